@@ -187,6 +187,8 @@ class Network:
                 self.verify(value.signer, inner, value.statement, value.signature)
                 for note, consent in value.statement.notes if inner == "Pay" else []:
                     self.verify(note.key, "Consent", Struct(to=value.signer), consent)
+                for key, consent in value.statement.batch.value.keys if inner == "GiftTx" else []:
+                    self.verify(key, "Consent", Struct(to=value.signer), consent)
                 for probe in value.statement.channels if inner == "Reports" else []:
                     disclosure = Struct(prober=value.signer, epoch=value.statement.epoch)
                     self.verify(probe.receipt.channel, "ProbeDisclosure", disclosure, probe.signature)

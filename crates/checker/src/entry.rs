@@ -5,9 +5,9 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::{
-    AccountId, AccountState, Amount, ByteCount, ChannelId, ChannelState, ChannelTerms, Checkpoint,
-    Denomination, Digest, DrawProof, Epoch, EpochSummary, Era, EraNumber, Measurement, Payout,
-    ProberId, PublicKey, Purchase, PurseState, Rate, RelayId, RelayRecord, Role, Timestamp,
+    AccountId, AccountState, Amount, BatchState, ByteCount, ChannelId, ChannelState, ChannelTerms,
+    Checkpoint, Denomination, Digest, DrawProof, Epoch, EpochSummary, Era, EraNumber, Measurement,
+    Payout, ProberId, PublicKey, Purchase, PurseState, Rate, RelayId, RelayRecord, Role, Timestamp,
     ValidatorId,
 };
 
@@ -113,6 +113,8 @@ pub enum Entry {
     Purse { purse: AccountId, state: PurseState, height: u64 },
     /// This account signed a transfer or a withdrawal, whether or not it arrived.
     Debited(AccountId),
+    /// A batch of gifts at `height`.
+    GiftBatch { id: Digest, state: Option<BatchState>, height: u64 },
 }
 
 /// A [`Pay`](tollgate_protocol::Pay), without its signatures.

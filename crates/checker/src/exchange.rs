@@ -37,6 +37,9 @@ pub(crate) fn sent(network: &Network, request: &Request) -> Vec<Entry> {
             }
             _ => Vec::new(),
         },
+        Some(Transaction::Gifts(signed)) => {
+            vec![Entry::Credited(signed.signer()), Entry::Debited(signed.signer())]
+        }
         Some(Transaction::Pay(signed)) => vec![Entry::Paying(payment(signed))],
         Some(Transaction::Reclaim(reclaim)) => vec![Entry::Credited(reclaim.to)],
         Some(read @ Transaction::Query { query: Query::Channels(_), .. }) => {
@@ -225,6 +228,10 @@ fn outcomes(
                 entries.push(Entry::Read { channel, saved, epoch, asked, by, query_id });
             }
             entries
+        }
+        (Transaction::Query { query: Query::Gifts(ids), .. }, TxResult::Gifts(states)) => {
+            let read = |(&id, state)| Entry::GiftBatch { id, state, height };
+            ids.iter().zip(states.iter().cloned()).map(read).collect()
         }
         (Transaction::Query { query: Query::Relay(relay), .. }, TxResult::Relay(record)) => {
             vec![Entry::Totals(*relay, record.clone())]

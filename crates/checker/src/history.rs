@@ -5,9 +5,9 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque};
 
 use tollgate_protocol::{
-    AccountId, AccountState, Amount, ByteCount, ChannelId, ChannelTerms, Checkpoint, Digest,
-    DrawProof, Epoch, EpochSummary, Era, EraNumber, Measurement, Payout, ProberId, PublicKey, Rate,
-    RelayId, RelayRecord, Role, Timestamp, ValidatorId,
+    AccountId, AccountState, Amount, BatchState, ByteCount, ChannelId, ChannelTerms, Checkpoint,
+    Digest, DrawProof, Epoch, EpochSummary, Era, EraNumber, Measurement, Payout, ProberId,
+    PublicKey, Rate, RelayId, RelayRecord, Role, Timestamp, ValidatorId,
 };
 
 use crate::query::{RecorderId, Sightings};
@@ -34,6 +34,7 @@ pub(crate) struct History {
     pub unbonded: BTreeSet<(AccountId, Role)>,
     pub credited: HashSet<AccountId>,
     pub accounts: HashMap<AccountId, BTreeMap<u64, AccountState>>,
+    pub gift_batches: HashMap<Digest, BTreeMap<u64, Option<BatchState>>>,
     pub checkpoints: BTreeMap<u64, Vec<Checkpoint>>,
     pub epochs: BTreeMap<Epoch, EpochHistory>,
     /// Each list should hold one.
@@ -228,6 +229,9 @@ impl History {
             Entry::Credited(account) => _ = self.credited.insert(account),
             Entry::Account { account, state, height } => {
                 self.accounts.entry(account).or_default().insert(height, state);
+            }
+            Entry::GiftBatch { id, state, height } => {
+                self.gift_batches.entry(id).or_default().insert(height, state);
             }
             Entry::Checkpoint(block) => {
                 keep_first(self.claiming_by.entry(claiming(&block)).or_insert(heard), heard);

@@ -100,6 +100,22 @@ impl Driver {
         let amount = Amount(number(input)?);
         let rate = Rate(number(input)?);
         let transaction = match input.int_in_range(0..=15)? {
+            0 if rate.0 % 2 == 1 => {
+                let last_epoch = input.arbitrary::<Option<u8>>()?.map(|last| Epoch(last.into()));
+                let terms = GiftTerms { amount, last_epoch, is_stake: input.arbitrary()? };
+                let consent = key(other).sign(network().id(), &Consent { to: key(who).id() });
+                let keys = vec![(key(other).public(), consent); input.int_in_range(0..=2)?];
+                let batch = input.arbitrary::<bool>()?.then_some(GiftBatch { terms, keys });
+                let tx =
+                    GiftTx { valid_through: self.epoch(), serial: Digest([other % 3; 32]), batch };
+                Transaction::Gifts(Signed::new(network().id(), key(who), tx))
+            }
+            1 if amount.0 % 2 == 1 => {
+                let sponsor = key(input.int_in_range(0..=KEYS - 1)?).id();
+                let voucher = Voucher::new(network().id(), sponsor, key(other), key(who).id());
+                let tag = AddressTag([other % 3; 16]);
+                self.account_tx(who, Action::SponsoredRelay { voucher, claim: rate, tag })
+            }
             0 => self.account_tx(who, Action::Transfer { to: key(other).id(), amount }),
             1 => {
                 let tag = AddressTag([other % 3; 16]);

@@ -4,7 +4,8 @@
 //! someone sent it again, until it expires or another transaction takes that nonce.
 
 use tollgate_protocol::{
-    AccountId, AccountTx, Action, Amount, Digest, Epoch, Refusal, Role, TxResult, Withdrawal,
+    AccountId, AccountTx, Action, Amount, Digest, Epoch, Refusal, Role, TxResult, Voucher,
+    Withdrawal,
 };
 
 use crate::execute::BlockRun;
@@ -47,6 +48,9 @@ impl BlockRun<'_> {
             Action::Relay { stake, claim, tag } => {
                 self.bond(id, Entry::Relay { claim, tag }, stake)
             }
+            Action::SponsoredRelay { voucher, claim, tag } => {
+                self.bond_sponsored(id, Entry::Relay { claim, tag }, voucher)
+            }
             Action::Prober { stake, link } => self.bond(id, Entry::Prober { link }, stake),
             Action::Validator { ref endpoint, .. } if endpoint.id.account() != id => {
                 Err(Refusal::Malformed)
@@ -83,6 +87,27 @@ impl BlockRun<'_> {
     /// delay starts with the next.
     pub fn unbonding_ends(&self) -> Epoch {
         self.now.epoch.next().plus(self.params.unbond_epochs)
+    }
+
+    fn bond_sponsored(
+        &mut self,
+        id: AccountId,
+        entry: Entry,
+        Voucher { sponsor, key, .. }: Voucher,
+    ) -> Result<(), Refusal> {
+        if self.state.stakes.bond(Role::Relay, id).is_some() {
+            return Err(Refusal::Malformed);
+        }
+        let source = Voucher::account_of(sponsor, key);
+        let stake = self.state.accounts.balance(source);
+        if !self.state.accounts.holds_gift(source, self.params.relay_stake) {
+            return Err(Refusal::SpentVoucher);
+        }
+        self.state.accounts.debit(self.now, source, stake)?;
+        self.state.stakes.enter(id, entry, stake);
+        self.state.stakes.record_loan(id, sponsor, stake);
+        self.paid += stake;
+        Ok(())
     }
 
     fn bond(&mut self, id: AccountId, entry: Entry, stake: Amount) -> Result<(), Refusal> {

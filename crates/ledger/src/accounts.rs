@@ -4,7 +4,7 @@
 //! [`AccountTx::LIFE_EPOCHS`] ahead. So an account that has been empty for that long is forgotten, nonce
 //! and all: every transaction that it ever ran has expired. One that holds less than the smallest note
 //! is forgotten too, after lying untouched for that share of two weeks: otherwise single units
-//! would buy weeks of every validator's memory. One with a memo or an open channel is kept.
+//! would buy weeks of every validator's memory. One with a memo, an open channel or a batch's gift is kept.
 //!
 //! A restart moves every nonce on, so nothing that was signed for the old log runs on the new one. A wallet may have
 //! signed twice for one payment, on the word of blocks that were lost.
@@ -40,6 +40,8 @@ state! {
         balance: Amount,
         next_nonce: u64,
         may_empty_for_free: bool,
+        /// Whether a batch of gifts has paid into it, and nothing has been taken out since.
+        has_gift: bool,
         /// Its number, while it is a purse with open channels.
         payer: Payer,
         memo: Option<Box<Memo>>,
@@ -139,6 +141,17 @@ impl Accounts {
     /// Adds to a balance, with no right to a free transfer.
     pub fn deposit(&mut self, now: Now, id: AccountId, amount: Amount) {
         self.add(now, id, amount, false);
+    }
+
+    /// Adds a batch's gift to a balance.
+    pub fn give(&mut self, now: Now, id: AccountId, amount: Amount) {
+        self.credit(now, id, amount);
+        self.update(now, id, |account| account.has_gift = true);
+    }
+
+    /// Whether such a gift is still whole.
+    pub fn holds_gift(&self, id: AccountId, amount: Amount) -> bool {
+        self.accounts.get(&id).is_some_and(|account| account.has_gift && account.balance >= amount)
     }
 
     /// The most that one transfer can move out of an account.
@@ -243,7 +256,9 @@ impl Accounts {
     fn update(&mut self, now: Now, id: AccountId, change: impl FnOnce(&mut Account)) {
         if let Some(place) = self.accounts.find(&id) {
             let account = self.accounts.at_mut(place);
+            let before = account.balance;
             change(account);
+            account.has_gift &= account.balance >= before;
             let deadline = account.deadline(now);
             self.accounts.set_deadline(place, deadline);
         } else {
@@ -252,6 +267,7 @@ impl Accounts {
                 balance: Amount::ZERO,
                 next_nonce: 0,
                 may_empty_for_free: false,
+                has_gift: false,
                 payer: Payer::NONE,
                 memo: None,
             };
@@ -264,7 +280,8 @@ impl Accounts {
 impl Account {
     fn deadline(&self, Now { params, epoch }: Now) -> Deadline {
         let note = Denomination::SMALLEST.value();
-        if self.balance >= note || self.payer != Payer::NONE || self.memo.is_some() {
+        if self.balance >= note || self.payer != Payer::NONE || self.memo.is_some() || self.has_gift
+        {
             return Deadline::NEVER;
         }
         let share = params.hold_epochs.saturating_mul(2 * self.balance.0) / note.0;
@@ -285,8 +302,15 @@ impl BorshDeserialize for Format1Accounts {
                 // One that no fee had paid for was to be charged at its deadline. That is waived.
                 let is_dust = balance < Denomination::SMALLEST.value();
                 let payer = Payer::NONE;
-                let account =
-                    Account { id, balance, next_nonce, may_empty_for_free, payer, memo: None };
+                let account = Account {
+                    id,
+                    balance,
+                    next_nonce,
+                    may_empty_for_free,
+                    has_gift: false,
+                    payer,
+                    memo: None,
+                };
                 accounts.insert(if is_dust { deadline } else { Deadline::NEVER }, account);
             }
         }

@@ -121,6 +121,7 @@ impl BlockRun<'_> {
             Ok(Body::Pay { purse, pay, key }) => self.pay(*purse, pay, *key),
             Ok(Body::Reclaim(reclaim)) => self.reclaim(reclaim),
             Ok(Body::Account { account, tx }) => self.account_tx(*digest, *account, tx),
+            Ok(Body::Gifts { giver, tx }) => self.gift_tx(*giver, tx),
             Ok(Body::Reports { prober, reports }) => self.reports(*prober, reports),
             Ok(Body::Census { signer, report }) => self.census_report(*signer, report),
             Ok(Body::Beacon(beacon)) => self.draw(beacon),
@@ -252,6 +253,9 @@ impl BlockRun<'_> {
                     state.notes.find(&Lookup::spent(keyset, key)).is_some()
                 };
                 TxResult::Notes(serials.iter().map(is_spent).collect())
+            }
+            Query::Gifts(ids) => {
+                TxResult::Gifts(ids.iter().map(|&id| state.gift_batch(id)).collect())
             }
             Query::Purses(ids) => TxResult::Purses(ids.iter().map(|&id| state.purse(id)).collect()),
             Query::Generations => TxResult::Generations(state.notes.keysets.generations()),

@@ -18,7 +18,7 @@ use crate::measurement::Scorer;
 use crate::notes::Notes;
 use crate::nullifiers::Nullifiers;
 use crate::probes::Probes;
-use crate::stakes::Stakes;
+use crate::stakes::Format1Stakes;
 use crate::upgrades::Upgrades;
 use crate::validators::Validators;
 use crate::{BadSnapshot, Keysets, Ledger, snapshot};
@@ -36,7 +36,7 @@ struct OldState {
     fees: Amount,
     burned: Amount,
     validators: Validators,
-    stakes: Stakes,
+    stakes: Format1Stakes,
     scorer: Scorer,
     probes: Probes,
     earnings: Earnings,
@@ -59,7 +59,7 @@ impl State {
             fees: old.fees,
             burned: old.burned,
             validators: old.validators,
-            stakes: old.stakes,
+            stakes: old.stakes.into(),
             scorer: old.scorer,
             probes: old.probes,
             earnings: old.earnings,

@@ -14,12 +14,14 @@ use crate::census::{Census, CensusCount};
 use crate::channels::Channels;
 use crate::clock::{Clock, Closing};
 use crate::earnings::Earnings;
+use crate::gifts::Batch;
 use crate::measurement::Scorer;
 use crate::notes::Notes;
 use crate::probes::Probes;
 use crate::purses::Purses;
 use crate::refunds::Refunds;
 use crate::stakes::{Entry, Stakes};
+use crate::table::Table;
 use crate::totals::Totals;
 use crate::upgrades::Upgrades;
 use crate::validators::Validators;
@@ -95,6 +97,7 @@ state! {
         pub roots: Vec<Digest>,
         pub totals: Totals,
         pub refunds: Refunds,
+        pub gifts: Table<Batch>,
         pub census: Census,
         pub purses: Purses,
     }

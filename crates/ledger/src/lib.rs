@@ -37,6 +37,7 @@ mod disclosure;
 mod earnings;
 mod execute;
 mod format1;
+mod gifts;
 mod idle;
 mod keysets;
 mod lazy;

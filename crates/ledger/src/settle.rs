@@ -114,6 +114,7 @@ impl BlockRun<'_> {
             let Some(change) = channels.expire(earnings, settled, last_call) else { break };
             self.refund(change);
         }
+        self.expire_gifts(settled, AT_ONCE);
         self.state.burned += self.state.accounts.expire(settled, AT_ONCE);
         self.state.purses.expire(settled, AT_ONCE);
     }

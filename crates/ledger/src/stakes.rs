@@ -16,6 +16,14 @@ state! {
     pub struct Stakes {
         members: BTreeMap<(Role, AccountId), Member>,
         total: Amount,
+        /// Each sponsored relay's sponsor, and what it has lent.
+        loans: BTreeMap<(Role, AccountId), (AccountId, Amount)>,
+    }
+
+    /// The bonds as format 1 stored them.
+    pub struct Format1Stakes {
+        members: BTreeMap<(Role, AccountId), Member>,
+        total: Amount,
     }
 
     /// What a member says about itself.
@@ -51,7 +59,8 @@ impl Stakes {
     /// An account's bond in a role, even if it is leaving.
     pub fn bond(&self, role: Role, id: AccountId) -> Option<Bond> {
         let &Member { stake, earned, returns, .. } = self.members.get(&(role, id))?;
-        Some(Bond { role, stake, earned, returns })
+        let lent = self.loans.get(&(role, id)).map_or(Amount::ZERO, |&(_, lent)| lent);
+        Some(Bond { role, stake, earned, returns, lent })
     }
 
     /// An account's stake in a role that it is not leaving.
@@ -98,6 +107,11 @@ impl Stakes {
         self.total += added;
     }
 
+    /// Says that so much of a relay's stake is its sponsor's.
+    pub fn record_loan(&mut self, relay: AccountId, sponsor: AccountId, lent: Amount) {
+        self.loans.insert((Role::Relay, relay), (sponsor, lent));
+    }
+
     /// Adds pay to a prober's bond, and says whether it has one.
     pub fn earn(&mut self, id: AccountId, pay: Amount) -> bool {
         let Some(member) = self.members.get_mut(&(Role::Prober, id)) else { return false };
@@ -131,11 +145,12 @@ impl Stakes {
     /// Gives up the stakes that are due back in this epoch.
     pub fn release(&mut self, epoch: Epoch) -> Vec<(AccountId, Amount)> {
         let due = |_: &_, member: &mut Member| member.returns.is_some_and(|when| when <= epoch);
-        let released: Vec<_> = self
-            .members
-            .extract_if(.., due)
-            .map(|((_, id), member)| (id, member.worth()))
-            .collect();
+        let mut released = Vec::new();
+        for (key @ (_, id), member) in self.members.extract_if(.., due) {
+            let loan = self.loans.remove(&key);
+            released.push((id, member.worth() - loan.map_or(Amount::ZERO, |(_, lent)| lent)));
+            released.extend(loan);
+        }
         self.total -= released.iter().map(|&(_, stake)| stake).sum();
         released
     }
@@ -174,6 +189,12 @@ impl Stakes {
     }
 }
 
+impl From<Format1Stakes> for Stakes {
+    fn from(Format1Stakes { members, total }: Format1Stakes) -> Self {
+        Self { members, total, loans: BTreeMap::new() }
+    }
+}
+
 impl Member {
     fn worth(&self) -> Amount {
         self.stake + self.earned
@@ -201,6 +222,6 @@ mod tests {
         let entry = Entry::Validator { endpoint: None };
         let member = Member { entry, stake: most, earned: most, returns: None };
         let members = BTreeMap::from([((Role::Validator, AccountId([1; 32])), member)]);
-        assert_eq!(Stakes { members, total: most }.recount(), 2 * u128::from(u64::MAX));
+        assert_eq!(Stakes { members, ..Stakes::default() }.recount(), 2 * u128::from(u64::MAX));
     }
 }

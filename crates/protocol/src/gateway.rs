@@ -153,6 +153,7 @@ fn may_be_forwarded(request: &Request) -> bool {
             transaction,
             Transaction::Pay(_)
                 | Transaction::Reclaim(_)
+                | Transaction::Gifts(_)
                 | Transaction::Account(_)
                 | Transaction::Query { .. }
         ),

@@ -7,9 +7,9 @@
 use crate::census::SinkTicket;
 use crate::merkle::Path;
 use crate::{
-    Amount, BadCertificate, ByteCount, Certified, ChannelId, ChannelState, Denomination, Digest,
-    Epoch, EraNumber, Memo, Network, Params, ProberId, PublicKey, PurseState, RelayRecord, Role,
-    Statement, Timestamp, Version,
+    Amount, BadCertificate, BatchState, ByteCount, Certified, ChannelId, ChannelState,
+    Denomination, Digest, Epoch, EraNumber, Memo, Network, Params, ProberId, PublicKey, PurseState,
+    RelayRecord, Role, Statement, Timestamp, Version,
 };
 
 message! {
@@ -82,6 +82,8 @@ message! {
         Purses(Vec<PurseState>),
         /// Answers a query: the first and the last generation whose notes can be reclaimed.
         Generations(Option<(u64, u64)>),
+        /// Answers a giver, or a query in the order asked. `None` has not been paid for.
+        Gifts(Vec<Option<BatchState>>),
     }
 
     /// An outcome and the certificate that covers it: under a kilobyte for a channel.
@@ -118,6 +120,9 @@ document! {
         pub earned: Amount,
         /// When it returns to the balance, if its owner has left.
         pub returns: Option<Epoch>,
+        /// The part of a relay's stake that returns to its sponsor instead.
+        #[serde(default)]
+        pub lent: Amount,
     }
 
     /// Why the ledger would not do something.
@@ -167,6 +172,8 @@ document! {
         TooFewValidators,
         #[error("only a member of the committee may vote")]
         NotInCommittee,
+        #[error("the sponsored stake has been used, has expired, or was taken back")]
+        SpentVoucher,
     }
 }
 

@@ -9,9 +9,9 @@ use std::sync::Arc;
 use crate::census::CensusReport;
 use crate::{
     AccountId, AddressTag, Amount, Beacon, BlindedMessage, Certified, ChannelId, Consent, Digest,
-    Endpoint, Epoch, EraNumber, Keyset, Network, NetworkId, Note, Pay, ProberId, PublicKey, Rate,
-    Receipt, Reclaim, Refusal, RelayId, Reports, Signature, SignatureBatch, Signed, Statement,
-    ValidatorId, Verified, Version, Withdrawal,
+    Endpoint, Epoch, EraNumber, GiftTx, Keyset, Network, NetworkId, Note, Pay, ProberId, PublicKey,
+    Rate, Receipt, Reclaim, Refusal, RelayId, Reports, Signature, SignatureBatch, Signed,
+    Statement, ValidatorId, Verified, Version, Voucher, Withdrawal,
 };
 
 message! {
@@ -38,6 +38,8 @@ message! {
         Census(Signed<CensusReport>),
         /// Turns unspent notes back into a balance.
         Reclaim(Reclaim),
+        /// Pays for a batch of gifts from the account that signed, or closes one.
+        Gifts(Signed<GiftTx>),
     }
 
     /// Receipts to save, and channels to close afterwards.
@@ -103,6 +105,15 @@ message! {
         Evict(ValidatorId),
         /// Moves what a prober has earned from its bond to its balance.
         Collect,
+        /// Becomes a relay, with a stake that returns to its sponsor. It must have no relay's bond yet.
+        SponsoredRelay {
+            /// Which stake.
+            voucher: Voucher,
+            /// As for any relay.
+            claim: Rate,
+            /// Likewise.
+            tag: AddressTag,
+        },
     }
 
     /// What can be asked of the ledger.
@@ -129,6 +140,8 @@ message! {
         Purses(Vec<AccountId>),
         /// Which of format 1's [keysets](Keyset::Generation) there are, if the network began in that format.
         Generations,
+        /// Batches of gifts, by their [ids](GiftTx::batch_id). At most [`Transaction::MAX_BATCHES`].
+        Gifts(Vec<Digest>),
     }
 }
 
@@ -162,15 +175,21 @@ impl AccountTx {
     /// How far ahead `valid_through` may be.
     pub const LIFE_EPOCHS: u64 = 6;
 
-    fn gift(&self) -> Option<&(AccountId, Signature)> {
-        let Action::Withdraw(withdrawal) = &self.action else { return None };
-        withdrawal.gift.as_ref()
+    /// Another key's [`Consent`] to the account that signs.
+    fn consent(&self) -> Option<(PublicKey, Signature)> {
+        match &self.action {
+            Action::Withdraw(asked) => asked.gift.map(|(gift, consent)| (gift.key(), consent)),
+            Action::SponsoredRelay { voucher, .. } => Some((voucher.key, voucher.consent)),
+            _ => None,
+        }
     }
 }
 
 impl Transaction {
     /// The most receipts, closes, reports or questions in one transaction.
     pub const MAX_ITEMS: usize = 1024;
+    /// The most batches of gifts in one query. Each takes a lookup for every gift.
+    pub const MAX_BATCHES: usize = 16;
     /// The longest encoding.
     pub const MAX_BYTES: usize = 512 << 10;
 
@@ -239,6 +258,10 @@ impl Transaction {
                 reports.unverified().reports.len().max(reports.unverified().channels.len())
             }
             Self::Census(report) => report.unverified().items(),
+            Self::Gifts(tx) => tx.unverified().keys().len(),
+            Self::Query { query: Query::Gifts(ids), .. } => {
+                ids.len() * (Self::MAX_ITEMS / Self::MAX_BATCHES)
+            }
             Self::Query { query: Query::Sink(..) | Query::Counted(..), .. } => 0,
             Self::Beacon(_) | Self::Query { query: Query::Committee(..), .. } => 0,
             Self::Query {
@@ -348,8 +371,14 @@ impl Transaction {
             }
             Self::Account(tx) => {
                 tx.verify_in(batch);
-                if let Some((gift, consent)) = tx.unverified().gift() {
-                    batch.push(gift.key(), &Consent { to: tx.signer() }, consent);
+                if let Some((key, consent)) = tx.unverified().consent() {
+                    batch.push(key, &Consent { to: tx.signer() }, &consent);
+                }
+            }
+            Self::Gifts(tx) => {
+                tx.verify_in(batch);
+                for (key, consent) in tx.unverified().keys() {
+                    batch.push(*key, &Consent { to: tx.signer() }, consent);
                 }
             }
             Self::Reports(reports) => {
@@ -396,7 +425,12 @@ impl Transaction {
             Self::Account(tx) => {
                 let account = tx.signer();
                 let tx = tx.unverified().clone();
-                (signed(1 + tx.gift().iter().len()), Body::Account { account, tx })
+                (signed(1 + tx.consent().iter().len()), Body::Account { account, tx })
+            }
+            Self::Gifts(tx) => {
+                let giver = tx.signer();
+                let tx = Arc::new(tx.unverified().clone());
+                (signed(1 + tx.keys().len()), Body::Gifts { giver, tx })
             }
             Self::Reports(reports) => {
                 let prober = reports.signer();
@@ -459,6 +493,10 @@ pub enum Body {
     Account {
         account: AccountId,
         tx: AccountTx,
+    },
+    Gifts {
+        giver: AccountId,
+        tx: Arc<GiftTx>,
     },
     Reports {
         prober: ProberId,

@@ -96,7 +96,7 @@ impl Transaction {
             Self::Claims(_) | Self::Reports(_) | Self::Beacon(_) | Self::Census(_) => {
                 Version::FIRST
             }
-            Self::Reclaim(_) => Version::FIRST,
+            Self::Reclaim(_) | Self::Gifts(_) => Version::FIRST,
             Self::Pay(pay) => match pay.unverified().purchase {
                 Purchase::Channel { .. } | Purchase::Pass | Purchase::Renewal { .. } => {
                     Version::FIRST
@@ -106,6 +106,7 @@ impl Transaction {
                 Action::Transfer { .. }
                 | Action::Withdraw(_)
                 | Action::Relay { .. }
+                | Action::SponsoredRelay { .. }
                 | Action::Prober { .. }
                 | Action::Validator { .. }
                 | Action::Unbond(_)
@@ -116,7 +117,7 @@ impl Transaction {
             Self::Query { query, .. } => match query {
                 Query::Relay(_) | Query::Roots(_) | Query::Generations => Version::FIRST,
                 Query::Accounts(_) | Query::Channels(_) | Query::Purses(_) => Version::FIRST,
-                Query::Sink(..) | Query::Counted(..) => Version::FIRST,
+                Query::Sink(..) | Query::Counted(..) | Query::Gifts(_) => Version::FIRST,
                 Query::Notes(_) | Query::Committee(..) | Query::Issued(_) => Version::FIRST,
             },
         }

@@ -79,6 +79,8 @@ const SIGNATURE: usize = 7;
 const PURCHASE_KEY: usize = 22;
 const NOTE: usize = 220;
 const PAIRING: usize = 1200;
+/// Reading the accounts of a whole batch of gifts, which adds little to the answer.
+const GIFT_BATCH: usize = 250;
 /// As much as a transfer's fee pays for, so one that succeeds costs nothing more, and one that is
 /// refused costs as much as it can.
 const TRANSFER: usize = 960;
@@ -134,6 +136,10 @@ impl Transaction {
             Self::Reports(reports) => reports_us(reports.unverified()),
             Self::Census(report) => census_us(report.unverified()),
             Self::Beacon(_) => PAIRING,
+            Self::Gifts(tx) => {
+                TRANSFER + SIGNATURE * tx.unverified().keys().len().saturating_sub(1)
+            }
+            Self::Query { query: Query::Gifts(ids), .. } => GIFT_BATCH * ids.len(),
             Self::Query {
                 query: Query::Sink(..) | Query::Counted(..) | Query::Generations,
                 ..

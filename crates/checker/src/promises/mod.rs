@@ -8,6 +8,7 @@ mod closing;
 mod conservation;
 mod eras;
 mod finality;
+mod gifts;
 mod partition;
 mod payouts;
 mod probes;
@@ -47,6 +48,7 @@ pub(crate) fn check(history: &History, network: &Network) -> Vec<Violation> {
     conservation::check(history, network, &mut violations);
     purses::check(history, network.params(), &mut violations);
     accounts::check(history, network.params(), &mut violations);
+    gifts::check(history, &mut violations);
     stake::check(history, &mut violations);
     violations.into_list()
 }

@@ -206,6 +206,7 @@ fn channels_named(body: &Body) -> Vec<ChannelId> {
         },
         Body::Query(Query::Channels(ids)) => ids.clone(),
         Body::Reclaim(_)
+        | Body::Gifts { .. }
         | Body::Query(_)
         | Body::Account { .. }
         | Body::Census { .. }

@@ -6,6 +6,7 @@ mod accounts;
 mod caps;
 mod channels;
 mod epochs;
+mod gifts;
 mod model;
 mod notes;
 mod prober_pay;

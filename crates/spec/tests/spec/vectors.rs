@@ -76,6 +76,9 @@ fn derived(examples: &Examples) -> Value {
     })
 }
 
+const GIFT_TERMS: GiftTerms =
+    GiftTerms { amount: Amount(25), last_epoch: Some(EPOCH), is_stake: false };
+
 /// The shortest hello in which a relay finds its proof.
 fn proved_hello(examples: &Examples) -> Vec<u8> {
     let identity = examples.tls_identity();
@@ -91,8 +94,13 @@ fn proved_hello(examples: &Examples) -> Vec<u8> {
 
 /// Every type and every variant. Each signature and proof in them is valid.
 fn encodings(examples: &Examples) -> Vec<Value> {
-    let bond =
-        Bond { role: Role::Prober, stake: Amount(3), earned: Amount(4), returns: Some(EPOCH) };
+    let bond = Bond {
+        role: Role::Prober,
+        stake: Amount(3),
+        earned: Amount(4),
+        returns: Some(EPOCH),
+        lent: Amount(2),
+    };
     let account = AccountState {
         balance: Amount(1),
         next_nonce: 2,
@@ -158,6 +166,16 @@ fn encodings(examples: &Examples) -> Vec<Value> {
                 },
             ),
             vector("AccountState", &account),
+            vector(
+                "BatchState",
+                &BatchState {
+                    terms: GIFT_TERMS,
+                    opened: Epoch(1),
+                    closed: Some(EPOCH),
+                    count: 9,
+                    taken: vec![2, 1],
+                },
+            ),
             vector("SinkTicket", &sink_ticket(examples)),
             vector("CensusRecord", &census_record()),
             vector("Predecessor", &examples.predecessor()),
@@ -190,6 +208,10 @@ fn transactions(examples: &Examples) -> Vec<Transaction> {
         epoch: EPOCH,
         findings: census::Findings::Appeals(vec![tally(examples)]),
     };
+    let key = examples.gift().key();
+    let consent = key.sign(examples.authority.network().id(), &Consent { to: examples.relay.id() });
+    let batch = GiftBatch { terms: GIFT_TERMS, keys: vec![(key.public(), consent)] };
+    let gifts = GiftTx { valid_through: EPOCH, serial: Digest([24; 32]), batch: Some(batch) };
     vec![
         Transaction::Claims(examples.sign(&examples.relay, claims)),
         examples.opening(),
@@ -199,6 +221,7 @@ fn transactions(examples: &Examples) -> Vec<Transaction> {
         Transaction::Query { nonce: 11, query: Query::Channels(vec![channel]) },
         Transaction::Census(examples.sign(&examples.relay, appeal)),
         examples.reclaim(),
+        Transaction::Gifts(examples.sign(&examples.relay, gifts)),
     ]
 }
 

@@ -125,7 +125,7 @@ impl Allowances {
 impl Category {
     pub fn of(transaction: &Transaction) -> Self {
         let pays = match transaction {
-            Transaction::Pay(_) => true,
+            Transaction::Pay(_) | Transaction::Gifts(_) => true,
             Transaction::Account(order) => {
                 !matches!(order.unverified().action, Action::Withdraw(_))
             }

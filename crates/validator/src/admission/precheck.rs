@@ -4,7 +4,7 @@
 //! asks another validator. Whatever might be a repeat is let through, to get its proof again.
 
 use tollgate_ledger::LedgerView;
-use tollgate_protocol::{AccountId, AccountState, Action, Amount, Refusal, Transaction};
+use tollgate_protocol::{AccountId, AccountState, Action, Amount, Refusal, Transaction, Voucher};
 
 /// Why a transaction from a sender with no stake in its role should stay out of the log.
 pub fn precheck(ledger: LedgerView, transaction: &Transaction) -> Result<(), Refusal> {
@@ -37,6 +37,10 @@ pub fn precheck(ledger: LedgerView, transaction: &Transaction) -> Result<(), Ref
             let needed = match &order.unverified().action {
                 Action::Unbond(_) | Action::Collect => return Err(Refusal::NotBonded),
                 Action::Approve(_) | Action::Evict(_) => return Err(Refusal::NotInCommittee),
+                Action::SponsoredRelay { voucher: Voucher { sponsor, key, .. }, .. } => {
+                    let is_empty = is_unused(Voucher::account_of(*sponsor, *key));
+                    return if is_empty { Err(Refusal::SpentVoucher) } else { Ok(()) };
+                }
                 Action::Withdraw(asked) => {
                     asked.notes.iter().map(|note| note.denomination.value()).sum()
                 }
@@ -53,6 +57,7 @@ pub fn precheck(ledger: LedgerView, transaction: &Transaction) -> Result<(), Ref
         Transaction::Beacon(beacon) if beacon.era() != ledger.era() => Err(Refusal::BadSignature),
         Transaction::Beacon(_)
         | Transaction::Pay(_)
+        | Transaction::Gifts(_)
         | Transaction::Reclaim(_)
         | Transaction::Query { .. } => Ok(()),
     }

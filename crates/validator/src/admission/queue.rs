@@ -112,7 +112,7 @@ impl Kind {
         match transaction {
             Transaction::Pay(pay) if pay.unverified().notes.is_empty() => Self::Pay,
             Transaction::Pay(_) | Transaction::Reclaim(_) => Self::Notes,
-            Transaction::Account(_) => Self::Order,
+            Transaction::Account(_) | Transaction::Gifts(_) => Self::Order,
             Transaction::Query { .. } => Self::Query,
             _ => Self::Other,
         }

@@ -72,6 +72,7 @@ pub fn cost_us(transaction: &Transaction) -> u64 {
     /// A few reads of the nullifier store.
     const MARK: usize = 30;
     const PAIRING: usize = 1200;
+    const GIFT_BATCH: usize = 250;
     let cost = match transaction {
         Transaction::Claims(claims) => {
             SIGNATURE * claims.unverified().receipts.len() + claims.unverified().close.len()
@@ -90,6 +91,8 @@ pub fn cost_us(transaction: &Transaction) -> u64 {
             report.unverified().items() / 16 + SIGNATURE * report.unverified().signature_count()
         }
         Transaction::Beacon(_) => PAIRING,
+        Transaction::Gifts(tx) => GIFT_BATCH + SIGNATURE * tx.unverified().keys().len(),
+        Transaction::Query { query: Query::Gifts(ids), .. } => GIFT_BATCH * ids.len(),
         Transaction::Query {
             query: Query::Sink(..) | Query::Counted(..) | Query::Generations,
             ..

@@ -1,0 +1,124 @@
+//! Batches of gifts. Each gift's credit is in an account of its own, so taking one does not touch its batch.
+
+use std::sync::Arc;
+
+use tollgate_protocol::{
+    AccountId, Amount, BatchState, Digest, Epoch, GiftBatch, GiftTerms, GiftTx, Refusal,
+    Transaction, TxResult,
+};
+
+use crate::execute::BlockRun;
+use crate::ledger::State;
+use crate::table::{Deadline, Record};
+
+state! {
+    /// It lasts until its last epoch while it is open, and for ever once it is closed.
+    pub struct Batch {
+        id: Digest,
+        giver: AccountId,
+        /// Its bits are set only when it closes.
+        state: BatchState,
+        /// Empty from then on.
+        accounts: Arc<[AccountId]>,
+    }
+}
+
+impl BlockRun<'_> {
+    pub fn gift_tx(&mut self, giver: AccountId, tx: &GiftTx) -> Result<TxResult, Refusal> {
+        self.now.check_life(tx.valid_through)?;
+        let id = GiftTx::batch_id(giver, tx.serial);
+        match (self.state.gifts.find(&id), &tx.batch) {
+            (None, Some(batch)) => self.open_batch(id, giver, batch)?,
+            (Some(position), None) if self.state.gifts.at(position).state.closed.is_none() => {
+                let batch = self.state.gifts.remove(position);
+                // Each gift's fee has paid for emptying its account.
+                self.paid += Amount(self.params.transfer_fee().0 * u64::from(batch.state.count));
+                self.close_batch(batch);
+            }
+            _ => {}
+        }
+        Ok(TxResult::Gifts(vec![self.state.gift_batch(id)]))
+    }
+
+    /// Closes batches whose last epoch has settled, with at most so many gifts in all.
+    pub fn expire_gifts(&mut self, settled: Epoch, most: usize) {
+        for _ in 0..most / Transaction::MAX_ITEMS {
+            let Some(batch) = self.state.gifts.pop_due(settled) else { break };
+            self.close_batch(batch);
+        }
+    }
+
+    fn open_batch(
+        &mut self,
+        id: Digest,
+        giver: AccountId,
+        &GiftBatch { terms, ref keys }: &GiftBatch,
+    ) -> Result<(), Refusal> {
+        let GiftTerms { amount, last_epoch, is_stake } = terms;
+        if amount == Amount::ZERO || keys.is_empty() {
+            return Err(Refusal::Malformed);
+        }
+        if is_stake && amount < self.params.relay_stake {
+            return Err(Refusal::TooLittleStake { least: self.params.relay_stake });
+        }
+        if last_epoch.is_some_and(|last| last < self.now.epoch) {
+            return Err(Refusal::WrongEpoch);
+        }
+        self.state.accounts.debit(self.now, giver, terms.price(self.params, keys.len()))?;
+        let accounts: Arc<[_]> = keys.iter().map(|(key, _)| terms.account(giver, *key)).collect();
+        for &account in accounts.iter() {
+            self.state.accounts.give(self.now, account, amount);
+            self.collect(self.params.transfer_fee());
+        }
+        let count = keys.len() as u32;
+        let state =
+            BatchState { terms, opened: self.now.epoch, closed: None, count, taken: Vec::new() };
+        let deadline = last_epoch.map_or(Deadline::NEVER, Deadline::from);
+        self.state.gifts.insert(deadline, Batch { id, giver, state, accounts });
+        Ok(())
+    }
+
+    fn close_batch(&mut self, mut batch: Batch) {
+        let amount = batch.state.terms.amount;
+        let accounts = &mut self.state.accounts;
+        let mut returned = Amount::ZERO;
+        batch.state.taken = bits(&std::mem::take(&mut batch.accounts), |account| {
+            let is_left = accounts.holds_gift(account, amount)
+                && accounts.debit(self.now, account, amount).is_ok();
+            if is_left {
+                returned += amount;
+            }
+            !is_left
+        });
+        accounts.credit(self.now, batch.giver, returned);
+        batch.state.closed = Some(self.now.epoch);
+        self.state.gifts.insert(Deadline::NEVER, batch);
+    }
+}
+
+impl State {
+    pub fn gift_batch(&self, id: Digest) -> Option<BatchState> {
+        let Batch { state, accounts, .. } = self.gifts.get(&id)?;
+        if state.closed.is_some() {
+            return Some(state.clone());
+        }
+        let is_taken = |account| !self.accounts.holds_gift(account, state.terms.amount);
+        Some(BatchState { taken: bits(accounts, is_taken), ..*state })
+    }
+}
+
+fn bits(accounts: &[AccountId], mut is_set: impl FnMut(AccountId) -> bool) -> Vec<u8> {
+    let mut bytes = vec![0; accounts.len().div_ceil(8)];
+    for (place, &account) in accounts.iter().enumerate() {
+        bytes[place / 8] |= u8::from(is_set(account)) << (place % 8);
+    }
+    bytes
+}
+
+impl Record for Batch {
+    type Key = Digest;
+
+    fn key(&self) -> &Digest {
+        &self.id
+    }
+}

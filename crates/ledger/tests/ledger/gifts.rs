@@ -1,0 +1,130 @@
+//! Batches of gifts, and sponsored stakes.
+
+use tollgate_protocol::*;
+
+use crate::world::*;
+
+const GIFT: GiftTerms = GiftTerms { amount: Amount(100), last_epoch: None, is_stake: false };
+
+fn gift(place: u32) -> SecretKey {
+    key("gift", place)
+}
+
+fn batch(world: &World, terms: GiftTerms, count: u32) -> GiftBatch {
+    let consent = Consent { to: user(0).id() };
+    let keys = (0..count).map(gift).map(|key| (key.public(), key.sign(world.id(), &consent)));
+    GiftBatch { terms, keys: keys.collect() }
+}
+
+fn send(world: &mut World, giver: &SecretKey, batch: Option<GiftBatch>) -> TxResult {
+    let tx = GiftTx { valid_through: world.epoch(), serial: Digest::ZERO, batch };
+    world.submit(Transaction::Gifts(Signed::new(world.id(), giver, tx)))
+}
+
+fn give(world: &mut World, terms: GiftTerms, count: u32) -> TxResult {
+    send(world, &user(0), Some(batch(world, terms, count)))
+}
+
+fn state(world: &mut World) -> BatchState {
+    let id = GiftTx::batch_id(user(0).id(), Digest::ZERO);
+    match world.submit(Transaction::query(Query::Gifts(vec![id]))) {
+        TxResult::Gifts(mut states) => states.remove(0).unwrap(),
+        other => panic!("{other:?}"),
+    }
+}
+
+fn take(world: &mut World, place: u32) -> TxResult {
+    world.act(&gift(place), Action::Transfer { to: user(9).id(), amount: GIFT.amount })
+}
+
+#[test]
+fn a_batch_is_paid_for_once_and_only_its_giver_gets_back_what_was_not_taken() {
+    let mut world = World::new();
+    give(&mut world, GIFT, 10);
+    take(&mut world, 8);
+    // Dust that is a gift is not burned, and a refill does not make a gift untaken.
+    world.skip(3 * params().hold_epochs);
+    world.act(&user(1), Action::Transfer { to: gift(8).id(), amount: GIFT.amount });
+    give(&mut world, GIFT, 10);
+    assert_eq!(send(&mut world, &user(1), None), TxResult::Gifts(vec![None]));
+    let paid = RICH - GIFT.price(&params(), 10);
+    assert_eq!((world.balance(&user(0)), state(&mut world).taken), (paid, vec![0, 1]));
+
+    for _ in 0..2 {
+        send(&mut world, &user(0), None);
+        give(&mut world, GIFT, 10);
+        assert_eq!(world.balance(&user(0)), paid + Amount(900));
+        assert_eq!(state(&mut world).taken, [0, 1]);
+    }
+    assert!(matches!(take(&mut world, 0), TxResult::Refused(_)));
+    assert_eq!(world.balance(&gift(8)), GIFT.amount);
+}
+
+#[test]
+fn gifts_can_be_taken_through_their_last_epoch_and_then_return_by_themselves() {
+    let mut world = World::new();
+    let terms = GiftTerms { last_epoch: Some(world.epoch().plus(2)), ..GIFT };
+    give(&mut world, terms, 3);
+    world.skip(2);
+    assert!(matches!(take(&mut world, 1), TxResult::Accounts(_)));
+    world.skip(1);
+    world.block(Vec::new());
+    assert!(matches!(take(&mut world, 0), TxResult::Refused(_)));
+    assert_eq!(world.balance(&user(0)), RICH - terms.price(&params(), 3) + Amount(200));
+    let BatchState { closed, taken, .. } = state(&mut world);
+    assert_eq!((closed, taken), (Some(world.epoch()), vec![0b010]));
+}
+
+#[test]
+fn a_batch_that_is_unsound_or_names_a_strangers_account_changes_nothing() {
+    let mut world = World::new();
+    world.skip(1);
+    let mut with_stranger = batch(&world, GIFT, 2);
+    with_stranger.keys[1].0 = user(1).public();
+    let too_dear = Refusal::InsufficientFunds { needed: Amount(u64::MAX), available: RICH };
+    let too_small = Refusal::TooLittleStake { least: params().relay_stake };
+    for (batch, refusal) in [
+        (with_stranger, Refusal::BadSignature),
+        (batch(&world, GIFT, 0), Refusal::Malformed),
+        (batch(&world, GIFT, 1025), Refusal::Oversized),
+        (batch(&world, GiftTerms { amount: Amount::ZERO, ..GIFT }, 2), Refusal::Malformed),
+        (batch(&world, GiftTerms { amount: Amount(1 << 63), ..GIFT }, 2), too_dear),
+        (batch(&world, GiftTerms { amount: Amount(1), is_stake: true, ..GIFT }, 2), too_small),
+        (batch(&world, GiftTerms { last_epoch: Some(Epoch(0)), ..GIFT }, 2), Refusal::WrongEpoch),
+    ] {
+        assert_eq!(send(&mut world, &user(0), Some(batch)), TxResult::Refused(refusal));
+    }
+    assert_eq!(world.balance(&user(0)), RICH);
+}
+
+#[test]
+fn a_sponsored_stake_bonds_one_relay_and_goes_back_to_its_sponsor() {
+    let mut world = World::new();
+    let stake = params().relay_stake;
+    give(&mut world, GiftTerms { amount: stake, is_stake: true, ..GIFT }, 2);
+    let left = world.balance(&user(0));
+    let tag = AddressTag([9; 16]);
+    let network = world.id();
+    let join = |place, relay: &SecretKey| {
+        let voucher = Voucher::new(network, user(0).id(), &gift(place), relay.id());
+        Action::SponsoredRelay { voucher, claim: SPEED, tag }
+    };
+    let [volunteer, other] = [8, 9].map(user);
+    let walk_off = Action::Transfer { to: volunteer.id(), amount: stake };
+    assert!(matches!(world.act(&gift(0), walk_off), TxResult::Refused(_)));
+    assert_eq!(world.act(&other, join(0, &volunteer)), TxResult::Refused(Refusal::BadSignature));
+    world.act(&volunteer, join(0, &volunteer));
+    assert_eq!(world.ledger.account(volunteer.id()).bonds[0].lent, stake);
+    let spent = TxResult::Refused(Refusal::SpentVoucher);
+    assert_eq!(world.act(&other, join(0, &other)), spent);
+    assert_eq!(world.act(&volunteer, join(1, &volunteer)), TxResult::Refused(Refusal::Malformed));
+    assert_eq!(state(&mut world).taken, [0b01]);
+
+    // What she adds is hers.
+    let own = Amount(1 << 20);
+    world.act(&user(1), Action::Transfer { to: volunteer.id(), amount: own });
+    world.act(&volunteer, Action::Relay { stake: stake + own, claim: SPEED, tag });
+    world.act(&volunteer, Action::Unbond(Role::Relay));
+    world.skip(params().unbond_epochs + 1);
+    assert_eq!([&volunteer, &user(0)].map(|owner| world.balance(owner)), [own, left + stake]);
+}
