@@ -27,4 +27,7 @@ Asking that many daily would be about 500 requests a second at 2 million users. 
 
 A mirror that answers the first question and drops the sealed ones cannot be told from a slow ledger. So each gets a turn of 10 s, and no record is kept of who failed.
 
-On the simulated network, in one run each, a user was online 23 s after her relays were blocked in use, with one mirror silent and one lying. A newcomer took 13 s, and a restarted client 11 s, by a mirror or a proxy. Of each, 10 s is the wait for relays.
+The first version took no detour while any relay was connected. One relay of the censor's, which takes requests and forwards none, would then have kept a user from every mirror.
+It now goes by answers. The price is that in a halt of the ledger, a user with no prepaid path visits a mirror for nothing.
+
+On the simulated network, in one run each, a user was online 29 s after her relays were blocked in use, with one mirror silent and one lying. A newcomer took 13 s, and a restarted client 11 s, by a mirror or a proxy. Of each, 10 s is the wait for relays.

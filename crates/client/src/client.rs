@@ -188,6 +188,9 @@ impl Client {
         let roster = access.roster.clone();
         let links = access.links.clone();
         let paths = Arc::new(Paths::new(&config, wallet.network(), roster, links, &hooks));
+        let watched = Arc::downgrade(&paths);
+        let has_path = move || watched.upgrade().is_some_and(|paths| paths.is_ready());
+        access.detours.has_path.get_or_init(|| Box::new(has_path));
         let directory = Arc::new(Directory::new(treasury.clone(), paths.clone()));
         let supervisor = Supervisor {
             paths: paths.clone(),

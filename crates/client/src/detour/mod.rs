@@ -1,8 +1,9 @@
 //! Ways to the ledger for a client that can reach no relay: mirrors, and another tool's proxy.
 //!
 //! They carry the same sealed requests as relays do, so new relays cost a pass as they always do. A mirror is
-//! public, and a visit marks its user. So none is dialled until every relay has had its time.
+//! public, and a visit marks its user. So they are a [last resort](LastResort).
 
+mod last_resort;
 mod mirror;
 mod proxy;
 mod saved;
@@ -11,14 +12,14 @@ use std::collections::BTreeSet;
 use std::io;
 use std::net::IpAddr;
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+pub(crate) use last_resort::LastResort;
 use parking_lot::Mutex;
 pub use proxy::UpstreamProxy;
 use rand::seq::SliceRandom;
@@ -57,8 +58,9 @@ pub(crate) struct Detours {
     configured_mirrors: Vec<Mirror>,
     dialer: Dialer,
     links: LinkCache,
-    /// Whether any session with a relay answers.
-    pub has_session: AtomicBool,
+    /// Says whether the client has a path that it can use.
+    pub has_path: OnceLock<Box<dyn Fn() -> bool + Send + Sync>>,
+    last_used: Mutex<Option<Instant>>,
 }
 
 /// To the ledger by whichever detour works.
@@ -101,7 +103,8 @@ impl Detours {
             configured_mirrors: config.mirrors.clone(),
             dialer: Dialer { source: config.source, proxy, dialling: Arc::default() },
             links,
-            has_session: AtomicBool::new(false),
+            has_path: OnceLock::new(),
+            last_used: Mutex::default(),
         };
         config.invite.iter().for_each(|invitation| detours.introduce(invitation));
         Arc::new(detours)
@@ -154,7 +157,7 @@ impl Detours {
             let Saved { listed, checked, .. } = self.saved.lock().clone();
             let now = tollgate_platform::clock::now();
             let is_due = now.0.abs_diff(checked.0) > params.channel_epochs * params.epoch_ms;
-            if !is_due || !self.has_session.load(Relaxed) {
+            if !is_due || !self.has_path() {
                 continue;
             }
             if let Ok(listed) = uplink.mirrors(&listed).await {
@@ -169,8 +172,15 @@ impl Detours {
         }
     }
 
-    fn has_relay(&self) -> bool {
-        self.has_session.load(Relaxed) || self.links.is_any_up()
+    /// Whether there is any mirror or proxy.
+    pub fn is_any(&self) -> bool {
+        let Saved { listed, given, proxy, .. } = &*self.saved.lock();
+        let mirrors = listed.len() + given.len() + self.configured_mirrors.len();
+        mirrors > 0 || proxy.is_some() || self.dialer.proxy.is_some()
+    }
+
+    fn has_path(&self) -> bool {
+        self.has_path.get().is_some_and(|has_path| has_path())
     }
 
     /// A route by this way, once it has brought a validator's answer.
@@ -196,16 +206,6 @@ impl DetourRoute {
         Self { detours, contacts, turns: Default::default() }
     }
 
-    /// Spares the next request the wait for relays, which have just failed.
-    pub fn without_waiting(mut self) -> Self {
-        self.turns.get_mut().began = Some(Instant::now());
-        self
-    }
-
-    pub fn has_ways(&self) -> bool {
-        !self.ways().is_empty()
-    }
-
     fn ways(&self) -> Vec<Way> {
         let Detours { saved, configured_mirrors, dialer, .. } = &*self.detours;
         let Saved { listed, given, proxy, .. } = saved.lock().clone();
@@ -223,12 +223,7 @@ impl DetourRoute {
         let asked = Instant::now();
         let mut turns = self.turns.lock().await;
         let age = turns.began.map_or(Duration::MAX, |began| began.elapsed());
-        while age > 3 * TURN && asked.elapsed() < RELAYS_FIRST && !self.detours.has_relay() {
-            sleep(HEAD_START).await;
-        }
-        if self.detours.has_relay() {
-            *turns = Turns::default();
-        } else if age > TURN || (turns.current.is_none() && turns.began < Some(asked)) {
+        if age > TURN || (turns.current.is_none() && turns.began < Some(asked)) {
             let found = self.race(&turns.taken).await;
             turns.began = Some(Instant::now());
             turns.current = found.map(|(way, route)| {
@@ -269,10 +264,8 @@ impl DetourRoute {
 #[async_trait]
 impl Route for DetourRoute {
     async fn exchange(&self, request: Bytes) -> Result<Bytes, RpcError> {
-        if self.detours.has_relay() || !self.has_ways() {
-            return Err(RpcError::Unreachable);
-        }
         let route = self.current().await.ok_or(RpcError::Unreachable)?;
+        *self.detours.last_used.lock() = Some(Instant::now());
         timeout(TURN, route.exchange(request)).await.or(Err(RpcError::Unreachable))?
     }
 }

@@ -148,6 +148,10 @@ impl Paths {
         self.wake.notify_one();
     }
 
+    pub fn is_ready(&self) -> bool {
+        self.state.lock().pool.has_path(None, &[])
+    }
+
     /// Calls `find` now and after each plan, until it finds something.
     pub async fn until<T>(&self, find: impl Fn() -> Option<T>) -> T {
         let mut planned = self.planned.subscribe();

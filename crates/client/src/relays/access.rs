@@ -11,7 +11,6 @@
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -40,7 +39,7 @@ use super::links::LinkCache;
 use super::membership;
 use super::roster::{Entry, Known, RelayTable, Standing};
 use crate::config::{Config, RouteHook};
-use crate::detour::{DetourRoute, Detours};
+use crate::detour::{DetourRoute, Detours, LastResort};
 use crate::error::StartError;
 use crate::path::Paths;
 
@@ -54,7 +53,6 @@ pub struct Access {
     validators: Vec<Arc<dyn Route>>,
     fallback: Arc<dyn Route>,
     pub(crate) detours: Arc<Detours>,
-    detour: Arc<dyn Route>,
     gateway_keys: GatewayKeys,
     hook: Option<RouteHook>,
     folder: PathBuf,
@@ -147,7 +145,8 @@ impl Access {
                 let usable = invitation.relays.iter().filter(|relay| !(spares_exits && relay.exit));
                 let contacts = Vec::from_iter(usable.map(|relay| relay.contact.clone()));
                 let detour = DetourRoute::new(detours.clone(), Box::new(move || contacts.clone()));
-                let greeted = greet(invitation, &links, spares_exits, &detour).await?;
+                let detour = detours.is_any().then_some(&detour);
+                let greeted = greet(invitation, &links, spares_exits, detour).await?;
                 membership::check(&config.data, account, &greeted.network)?;
                 greeting.insert(greeted).network.clone()
             }
@@ -178,11 +177,7 @@ impl Access {
         let contacts = move || {
             table.lock().dialable(spares_exits).into_iter().map(|relay| relay.contact).collect()
         };
-        let mut detour = DetourRoute::new(detours.clone(), Box::new(contacts));
-        if greeting.is_some() && !links.is_any_up() {
-            detour = detour.without_waiting();
-        }
-        let detour = hooked(hook.as_ref(), Arc::new(gateway_keys.through(detour)));
+        let detour = DetourRoute::new(detours.clone(), Box::new(contacts));
         let uplink = Uplink::new(network, Vec::new());
         let tip = greeting.as_ref().and_then(|greeting| greeting.tip.as_ref());
         tip.and_then(|tip| tip.verify(uplink.network()).ok()).inspect(|tip| uplink.observe(**tip));
@@ -204,7 +199,12 @@ impl Access {
         };
         let validators =
             endpoints.iter().map(|endpoint| hooked(hook.as_ref(), direct(endpoint))).collect();
-        let fallback = hooked(hook.as_ref(), Arc::new(gateway_keys.through(fallback)));
+        let fallback = LastResort {
+            relays: Box::new(gateway_keys.through(fallback)),
+            detour: Box::new(gateway_keys.through(detour)),
+            detours: detours.clone(),
+        };
+        let fallback = hooked(hook.as_ref(), Arc::new(fallback));
         let account_uplink = uplink.sibling(Vec::new());
         let access = Self {
             uplink,
@@ -215,7 +215,6 @@ impl Access {
             validators,
             fallback,
             detours,
-            detour,
             gateway_keys,
             hook,
             folder: config.data.clone(),
@@ -381,20 +380,14 @@ impl Access {
     fn change_session_routes(&self, change: impl FnOnce(&mut Vec<(Tunnel, Arc<dyn Route>)>)) {
         let mut session_routes = self.session_routes.lock();
         change(&mut session_routes);
-        self.detours.has_session.store(!session_routes.is_empty(), Relaxed);
-        let detour = session_routes.is_empty().then_some(&self.detour);
         let session_routes = session_routes.iter().map(|(_, route)| route);
         let validators = self.validators.iter();
-        let routes = session_routes.clone().chain(validators.clone()).chain([&self.fallback]);
-        // Where one validator is blocked they all are, so a detour does not wait for the rest.
-        let mut routes = Vec::from_iter(routes.cloned());
-        let place = routes.len().min(4);
-        routes.splice(place..place, detour.cloned());
-        self.uplink.set_ranked_routes(routes);
+        let routes =
+            session_routes.clone().chain(validators.clone().take(4)).chain([&self.fallback]);
+        self.uplink.set_ranked_routes(routes.chain(validators.clone().skip(4)).cloned().collect());
         // Only one validator comes first, since where one is blocked they all are.
         let routes = validators.clone().take(1).chain([&self.fallback]).chain(session_routes);
-        self.account_uplink
-            .set_ranked_routes(routes.chain(detour).chain(validators.skip(1)).cloned().collect());
+        self.account_uplink.set_ranked_routes(routes.chain(validators.skip(1)).cloned().collect());
     }
 }
 

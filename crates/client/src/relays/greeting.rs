@@ -34,7 +34,7 @@ pub(super) async fn greet(
     invitation: &Invitation,
     links: &LinkCache,
     spares_exits: bool,
-    detour: &DetourRoute,
+    detour: Option<&DetourRoute>,
 ) -> Result<Greeting, StartError> {
     const RETRIES: usize = 4;
     let persist = async |contact: &Contact, delay: Duration| {
@@ -66,8 +66,8 @@ pub(super) async fn greet(
     let mut asked: FuturesUnordered<_> =
         turns.into_iter().map(|(contact, delay)| persist(contact, delay).left_future()).collect();
     let mut limit = timers::GREETING.max(last_turn + Liveness::MAX_TIMEOUT);
-    if detour.has_ways() {
-        asked.push(ask(detour, invitation).right_future());
+    if let Some(detour) = detour {
+        asked.push(sleep(RELAYS_FIRST).then(|()| ask(detour, invitation)).right_future());
         limit = limit.max(RELAYS_FIRST + timers::GREETING);
     }
     let mut failure = StartError::Unanswered("no answer in time".into());

@@ -179,3 +179,14 @@ async fn with_no_mirror_another_tools_proxy_brings_new_relays_through_a_blocked_
         assert_online_within_a_minute(&world, &client, Instant::now()).await;
     }
 }
+
+#[simulated]
+async fn a_relay_that_connects_and_forwards_nothing_does_not_keep_a_newcomer_from_her_mirror() {
+    let mut world = World::new(&[false]).await;
+    let config = Config { mirrors: vec![start_mirror(&world, true).0], ..world.config() };
+    world.relays[0].is_cut_off.store(true, Relaxed);
+    world.add_wired(1, true).await;
+    let since = Instant::now();
+    let client = world.try_client(config).await.unwrap();
+    assert_online_within_a_minute(&world, &client, since).await;
+}
