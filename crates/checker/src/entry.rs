@@ -6,9 +6,9 @@ use std::time::{SystemTime, UNIX_EPOCH};
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::{
     AccountId, AccountState, Amount, BatchState, ByteCount, ChannelId, ChannelState, ChannelTerms,
-    Checkpoint, Denomination, Digest, DrawProof, Epoch, EpochSummary, Era, EraNumber, Measurement,
-    Payout, ProberId, PublicKey, Purchase, PurseState, Rate, RelayId, RelayRecord, Role, Timestamp,
-    ValidatorId,
+    Checkpoint, Denomination, Digest, DrawProof, Epoch, EpochSummary, Era, EraNumber, LockId,
+    LockState, LockTerms, Measurement, Payout, ProberId, PublicKey, Purchase, PurseState, Rate,
+    RelayId, RelayRecord, Role, Timestamp, ValidatorId,
 };
 
 use crate::{EpochPart, QueryId};
@@ -109,6 +109,10 @@ pub enum Entry {
     Reclaimed(PublicKey),
     /// An answer about notes came from this era.
     InEra(EraNumber),
+    /// This account signed these terms for a lock, whether or not they arrived.
+    Locking(AccountId, Box<LockTerms>),
+    /// A lock at `height`, when `settled` was the newest settled epoch.
+    Lock { id: LockId, state: Option<Box<LockState>>, height: u64, settled: Option<Epoch> },
     /// A purse at `height`.
     Purse { purse: AccountId, state: PurseState, height: u64 },
     /// This account signed a transfer or a withdrawal, whether or not it arrived.

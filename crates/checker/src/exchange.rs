@@ -5,9 +5,9 @@ use crate::entry::Rows;
 use tollgate_protocol::census::{CensusReport, Findings, ProberTally, SinkState};
 use tollgate_protocol::rpc::{Request, Response};
 use tollgate_protocol::{
-    Action, Certified, Checkpoint, Digest, Epoch, EpochSummary, EraProof, Network, Pay, Piece,
-    ProbeDisclosure, ProberId, Query, Refusal, Report, Reports, Row, SignatureBatch, Signed,
-    Timestamp, Transaction, TxResult,
+    Action, Certified, Checkpoint, Digest, Epoch, EpochSummary, EraProof, LockId, LockState,
+    Network, Pay, Piece, ProbeDisclosure, ProberId, Query, Refusal, Report, Reports, Row,
+    SignatureBatch, Signed, SwapAction, SwapQuery, SwapTx, Timestamp, Transaction, TxResult,
 };
 
 use crate::{Entry, Payment, QueryId, ReadSource};
@@ -28,6 +28,17 @@ pub(crate) fn sent(network: &Network, request: &Request) -> Vec<Entry> {
             Action::Unbond(role) if signed.verify(network.id()).is_ok() => {
                 vec![Entry::Unbonded { account: signed.signer(), role }]
             }
+            Action::Swap(SwapAction::Lock(terms)) if signed.verify(network.id()).is_ok() => {
+                let from = signed.signer();
+                let locking = Entry::Locking(from, terms.into());
+                vec![
+                    locking,
+                    Entry::Debited(from),
+                    Entry::Credited(from),
+                    Entry::Credited(terms.to),
+                ]
+            }
+            Action::Swap(SwapAction::Offer(_)) => vec![Entry::Debited(signed.signer())],
             Action::Transfer { to, .. } => {
                 vec![Entry::Credited(to), Entry::Debited(signed.signer())]
             }
@@ -173,6 +184,17 @@ fn eras(network: &Network, offered: &[EraProof]) -> Vec<Entry> {
     taken.map(|proof| Entry::Era(proof.era.into())).collect()
 }
 
+fn locks(ids: &[LockId], states: &[Option<LockState>], block: &Checkpoint) -> Vec<Entry> {
+    let Checkpoint { height, settled, .. } = *block;
+    let read = |(&id, state): (_, &Option<_>)| Entry::Lock {
+        id,
+        state: state.map(Box::new),
+        height,
+        settled,
+    };
+    ids.iter().zip(states).map(read).collect()
+}
+
 fn outcomes(
     sent: &Transaction,
     result: &TxResult,
@@ -233,6 +255,13 @@ fn outcomes(
             let read = |(&id, state)| Entry::GiftBatch { id, state, height };
             ids.iter().zip(states.iter().cloned()).map(read).collect()
         }
+        (Transaction::Swap(SwapTx::Unlock(id, _)), TxResult::Locks(states)) => {
+            locks(&[*id], states, block)
+        }
+        (
+            Transaction::Query { query: Query::Swap(SwapQuery::Locks(ids)), .. },
+            TxResult::Locks(states),
+        ) => locks(ids, states, block),
         (Transaction::Query { query: Query::Relay(relay), .. }, TxResult::Relay(record)) => {
             vec![Entry::Totals(*relay, record.clone())]
         }

@@ -43,6 +43,7 @@ pub(crate) struct History {
     pub sealed: BTreeMap<EraNumber, (u64, Epoch)>,
     /// The epochs in which the log took something from each prober.
     pub reporting: HashMap<ProberId, BTreeSet<Epoch>>,
+    pub locks: crate::promises::locks::Locks,
     pub totals: Vec<(RelayId, RelayRecord)>,
     pub swept: BTreeSet<(Epoch, ValidatorId)>,
     pub supplies: BTreeSet<(ValidatorId, Amount, Vec<Amount>)>,
@@ -168,6 +169,10 @@ impl History {
                 self.payments.ran(*payment, terms, height, heard);
             }
             Entry::Reclaimed(note) => self.payments.reclaimed(note, heard),
+            Entry::Locking(from, terms) => self.locks.signed(from, *terms),
+            Entry::Lock { id, state, height, settled } => {
+                self.locks.read(id, state.map(|state| *state), height, settled)
+            }
             Entry::InEra(era) => self.payments.era(era, heard),
             Entry::Purse { purse, state, height } => self.payments.read(purse, state, height),
             Entry::Debited(account) => _ = self.payments.debited.insert(account),

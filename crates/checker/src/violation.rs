@@ -44,6 +44,8 @@ pub enum Breach {
     CutOff,
     /// Money appeared or vanished, or a note was spent twice.
     Unconserved,
+    /// A hash lock was not as signed, was opened without its preimage, was refunded early, or ended twice.
+    BrokenLock,
     /// An honest party's stake fell.
     LostStake,
     /// A relay kept what was saved on a probe's channel.
@@ -84,6 +86,7 @@ impl Breach {
             Self::Misdealt => "the census",
             Self::CutOff => "promise 5",
             Self::Unconserved => "conservation",
+            Self::BrokenLock => "hash locks",
             Self::LostStake => "honest stake",
             Self::PaidProbe => "probers' money",
             Self::ForkedEra | Self::StaleKey => "eras",

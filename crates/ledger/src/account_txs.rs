@@ -73,6 +73,7 @@ impl BlockRun<'_> {
                 }
                 Ok(())
             }
+            Action::Swap(ref action) => self.swap_action(id, action),
             Action::Collect => match state.stakes.collect(id)? {
                 Amount::ZERO => Err(Refusal::Malformed),
                 earned => {

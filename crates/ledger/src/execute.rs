@@ -126,6 +126,7 @@ impl BlockRun<'_> {
             Ok(Body::Census { signer, report }) => self.census_report(*signer, report),
             Ok(Body::Beacon(beacon)) => self.draw(beacon),
             Ok(Body::Query(query)) => Ok(self.query(query)),
+            Ok(Body::Swap(tx)) => self.swap_tx(tx),
         };
         Outcome { transaction: *digest, result: result.unwrap_or_else(TxResult::Refused) }
     }
@@ -232,6 +233,7 @@ impl BlockRun<'_> {
                 Ok(committee) => TxResult::Committee(committee),
                 Err(refusal) => TxResult::Refused(refusal),
             },
+            Query::Swap(query) => state.swap_query(query),
             Query::Relay(id) => TxResult::Relay(Box::new(state.relay(*id))),
             Query::Roots(first) => {
                 let roots = state.roots.iter().skip(usize::try_from(first.0).unwrap_or(usize::MAX));

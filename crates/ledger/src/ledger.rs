@@ -10,11 +10,13 @@ use tollgate_protocol::{
 
 use crate::accounts::{Accounts, Now};
 use crate::ahead::Ahead;
+use crate::board::Board;
 use crate::census::{Census, CensusCount};
 use crate::channels::Channels;
 use crate::clock::{Clock, Closing};
 use crate::earnings::Earnings;
 use crate::gifts::Batch;
+use crate::locks::Locks;
 use crate::measurement::Scorer;
 use crate::notes::Notes;
 use crate::probes::Probes;
@@ -98,6 +100,8 @@ state! {
         pub totals: Totals,
         pub refunds: Refunds,
         pub gifts: Table<Batch>,
+        pub locks: Locks,
+        pub board: Board,
         pub census: Census,
         pub purses: Purses,
     }
@@ -376,7 +380,7 @@ impl State {
         Supply {
             accounts: self.accounts.total(),
             notes: self.notes.outstanding(),
-            escrow: self.channels.escrow(),
+            escrow: self.channels.escrow().saturating_add(self.locks.total()),
             held: self.earnings.owed(),
             staked: self.stakes.total(),
             fees: self.fees,
@@ -391,7 +395,8 @@ impl State {
         let parts = [accounts, notes, escrow, held, staked, fees, burned];
         parts.into_iter().map(wide).sum::<u128>() == wide(self.issued)
             && self.accounts.recount() == wide(accounts)
-            && self.channels.recount() == wide(escrow)
+            && self.locks.recount() == wide(self.locks.total())
+            && self.channels.recount() + self.locks.recount() == wide(escrow)
             && self.purses.recount() <= wide(escrow)
             && self.earnings.recount() == wide(held)
             && self.stakes.recount() == wide(staked)

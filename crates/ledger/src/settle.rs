@@ -63,6 +63,7 @@ impl BlockRun<'_> {
             self.state.accounts.credit(self.now, account, stake);
         }
         self.forget(span.epoch);
+        self.state.board.expire(span.end);
         self.collect_debts(&mut payouts);
 
         let listed = self.list_open_probe_channels(span.epoch, &mut measurements);
@@ -108,6 +109,7 @@ impl BlockRun<'_> {
     /// would hold up its payouts for a second, so each of the blocks that follow takes a share.
     pub fn forget(&mut self, settled: Epoch) {
         const AT_ONCE: usize = 8192;
+        self.expire_locks(settled, AT_ONCE);
         for _ in 0..AT_ONCE {
             let State { channels, earnings, probes, .. } = self.state;
             let last_call = |relay, expires| probes.last_call(relay, self.params.opening(expires));

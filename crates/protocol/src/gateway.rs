@@ -156,6 +156,7 @@ fn may_be_forwarded(request: &Request) -> bool {
                 | Transaction::Gifts(_)
                 | Transaction::Account(_)
                 | Transaction::Query { .. }
+                | Transaction::Swap(_)
         ),
         None => matches!(
             request,

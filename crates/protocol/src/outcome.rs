@@ -6,6 +6,7 @@
 
 use crate::census::SinkTicket;
 use crate::merkle::Path;
+use crate::swap::{Letter, ListedOffer, LockState};
 use crate::{
     Amount, BadCertificate, BatchState, ByteCount, Certified, ChannelId, ChannelState,
     Denomination, Digest, Epoch, EraNumber, Memo, Network, Params, ProberId, PublicKey, PurseState,
@@ -84,6 +85,17 @@ message! {
         Generations(Option<(u64, u64)>),
         /// Answers a giver, or a query in the order asked. `None` has not been paid for.
         Gifts(Vec<Option<BatchState>>),
+        /// Answers an unlocking, or a query in the order asked. `None` never existed or is forgotten.
+        Locks(Vec<Option<LockState>>),
+        /// Answers a query: the board.
+        Offers(Vec<ListedOffer>),
+        /// Answers a letter, or a query.
+        Letters {
+            /// Oldest first.
+            letters: Vec<Letter>,
+            /// The number to read from next.
+            next: u64,
+        },
     }
 
     /// An outcome and the certificate that covers it: under a kilobyte for a channel.
@@ -174,6 +186,14 @@ document! {
         NotInCommittee,
         #[error("the sponsored stake has been used, has expired, or was taken back")]
         SpentVoucher,
+        #[error("there is no such lock")]
+        UnknownLock,
+        #[error("that secret does not open the lock")]
+        WrongPreimage,
+        #[error("the lock has not expired")]
+        LockNotExpired,
+        #[error("that account has no offer on the board")]
+        NoOffer,
     }
 }
 

@@ -7,6 +7,7 @@ use std::iter::{once, repeat};
 use std::sync::Arc;
 
 use crate::census::CensusReport;
+use crate::swap::{SwapAction, SwapQuery, SwapTx};
 use crate::{
     AccountId, AddressTag, Amount, Beacon, BlindedMessage, Certified, ChannelId, Consent, Digest,
     Endpoint, Epoch, EraNumber, GiftTx, Keyset, Network, NetworkId, Note, Pay, ProberId, PublicKey,
@@ -40,6 +41,8 @@ message! {
         Reclaim(Reclaim),
         /// Pays for a batch of gifts from the account that signed, or closes one.
         Gifts(Signed<GiftTx>),
+        /// Opens a lock, or writes to an exchange.
+        Swap(SwapTx),
     }
 
     /// Receipts to save, and channels to close afterwards.
@@ -114,6 +117,8 @@ message! {
             /// Likewise.
             tag: AddressTag,
         },
+        /// Locks credit under a hash, takes it back, or lists an exchange's offer.
+        Swap(SwapAction),
     }
 
     /// What can be asked of the ledger.
@@ -142,6 +147,8 @@ message! {
         Generations,
         /// Batches of gifts, by their [ids](GiftTx::batch_id). At most [`Transaction::MAX_BATCHES`].
         Gifts(Vec<Digest>),
+        /// Locks, offers or letters.
+        Swap(SwapQuery),
     }
 }
 
@@ -250,6 +257,7 @@ impl Transaction {
             Self::Reclaim(reclaim) if reclaim.notes.is_empty() => return Err(Refusal::Malformed),
             Self::Reclaim(reclaim) => return fits_at_once(&reclaim.notes),
             Self::Account(tx) => match &tx.unverified().action {
+                Action::Swap(SwapAction::Offer(offer)) => return offer.check(),
                 Action::Withdraw(withdrawal) => return fits_at_once(&withdrawal.notes),
                 Action::Validator { endpoint, .. } => endpoint.peers.len() + endpoint.api.len(),
                 _ => 0,
@@ -257,6 +265,8 @@ impl Transaction {
             Self::Reports(reports) => {
                 reports.unverified().reports.len().max(reports.unverified().channels.len())
             }
+            Self::Swap(tx) => return tx.check_shape(),
+            Self::Query { query: Query::Swap(query), .. } => query.items(),
             Self::Census(report) => report.unverified().items(),
             Self::Gifts(tx) => tx.unverified().keys().len(),
             Self::Query { query: Query::Gifts(ids), .. } => {
@@ -389,7 +399,7 @@ impl Transaction {
                 report.verify_in(batch);
                 report.unverified().gather(batch);
             }
-            Self::Beacon(_) | Self::Query { .. } => {}
+            Self::Beacon(_) | Self::Query { .. } | Self::Swap(_) => {}
         }
     }
 
@@ -446,6 +456,7 @@ impl Transaction {
                 (beacon.verify_in_own_era(network).is_ok(), Body::Beacon(beacon))
             }
             Self::Query { query, .. } => (true, Body::Query(query)),
+            Self::Swap(tx) => (true, Body::Swap(tx)),
         };
         if authentic { Ok(body) } else { Err(Refusal::BadSignature) }
     }
@@ -504,6 +515,7 @@ pub enum Body {
     },
     Beacon(Certified<Beacon>),
     Query(Query),
+    Swap(SwapTx),
     Census {
         signer: PublicKey,
         report: CensusReport,

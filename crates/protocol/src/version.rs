@@ -9,6 +9,7 @@
 
 use std::fmt;
 
+use crate::swap::{SwapAction, SwapQuery, SwapTx};
 use crate::{Action, Checkpoint, Epoch, Params, Purchase, Query, Timestamp, Transaction};
 
 document! {
@@ -102,6 +103,7 @@ impl Transaction {
                     Version::FIRST
                 }
             },
+            Self::Swap(SwapTx::Unlock(..) | SwapTx::Post(..)) => Version::FIRST,
             Self::Account(order) => match order.unverified().action {
                 Action::Transfer { .. }
                 | Action::Withdraw(_)
@@ -110,6 +112,9 @@ impl Transaction {
                 | Action::Prober { .. }
                 | Action::Validator { .. }
                 | Action::Unbond(_)
+                | Action::Swap(
+                    SwapAction::Lock(_) | SwapAction::Refund(_) | SwapAction::Offer(_),
+                )
                 | Action::Approve(_)
                 | Action::Evict(_)
                 | Action::Collect => Version::FIRST,
@@ -119,6 +124,9 @@ impl Transaction {
                 Query::Accounts(_) | Query::Channels(_) | Query::Purses(_) => Version::FIRST,
                 Query::Sink(..) | Query::Counted(..) | Query::Gifts(_) => Version::FIRST,
                 Query::Notes(_) | Query::Committee(..) | Query::Issued(_) => Version::FIRST,
+                Query::Swap(SwapQuery::Locks(_) | SwapQuery::Offers | SwapQuery::Letters(..)) => {
+                    Version::FIRST
+                }
             },
         }
     }

@@ -14,6 +14,7 @@ use std::time::Duration;
 
 use crate::census::CensusReport;
 use crate::rpc::Request;
+use crate::swap::{SwapAction, SwapTx};
 use crate::{Action, Body, Digest, Note, Query, Reports, Transaction};
 
 message! {
@@ -87,6 +88,8 @@ const TRANSFER: usize = 960;
 /// Charged for memory, to what leaves records in the ledger and pays no fee. It holds such records to
 /// 100 a second for each validator's whole allowance, where their CPU time would allow 15,000.
 const RECORD: usize = 10_000;
+/// About 60 ms of work for 256 bytes, once the free allowance is used up. That is too dear to carry traffic.
+const LETTER: usize = 2_000;
 
 impl Note {
     /// The price of looking for one in the files of notes issued.
@@ -131,10 +134,14 @@ impl Transaction {
             Self::Account(tx) => match &tx.unverified().action {
                 Action::Withdraw(withdrawal) => SIGNATURE + NOTE * withdrawal.notes.len(),
                 Action::Transfer { .. } => TRANSFER,
+                Action::Swap(SwapAction::Lock(_) | SwapAction::Refund(_)) => TRANSFER,
                 _ => RECORD,
             },
             Self::Reports(reports) => reports_us(reports.unverified()),
             Self::Census(report) => census_us(report.unverified()),
+            Self::Swap(SwapTx::Unlock(..)) => LOOKUP,
+            Self::Swap(SwapTx::Post(..)) => LETTER,
+            Self::Query { query: Query::Swap(query), .. } => LOOKUP * query.items(),
             Self::Beacon(_) => PAIRING,
             Self::Gifts(tx) => {
                 TRANSFER + SIGNATURE * tx.unverified().keys().len().saturating_sub(1)

@@ -9,6 +9,7 @@ mod conservation;
 mod eras;
 mod finality;
 mod gifts;
+pub(crate) mod locks;
 mod partition;
 mod payouts;
 mod probes;
@@ -46,6 +47,7 @@ pub(crate) fn check(history: &History, network: &Network) -> Vec<Violation> {
     caps::check(history, network.params(), &mut violations);
     partition::check(history, &mut violations);
     conservation::check(history, network, &mut violations);
+    locks::check(history, network.params(), &mut violations);
     purses::check(history, network.params(), &mut violations);
     accounts::check(history, network.params(), &mut violations);
     gifts::check(history, &mut violations);

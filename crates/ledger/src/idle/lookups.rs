@@ -210,6 +210,7 @@ fn channels_named(body: &Body) -> Vec<ChannelId> {
         | Body::Query(_)
         | Body::Account { .. }
         | Body::Census { .. }
+        | Body::Swap(_)
         | Body::Beacon(_) => Vec::new(),
     }
 }

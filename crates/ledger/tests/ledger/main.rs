@@ -14,6 +14,7 @@ mod probes;
 mod purses;
 mod random;
 mod snapshots;
+mod swaps;
 mod totals;
 mod upgrades;
 mod validators;

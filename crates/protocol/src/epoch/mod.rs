@@ -83,7 +83,7 @@ document! {
         pub accounts: Amount,
         /// Notes issued and not spent, expired ones included.
         pub notes: Amount,
-        /// Deposits not yet signed away.
+        /// Deposits not yet signed away, and hash locks.
         pub escrow: Amount,
         /// Signed away, and waiting for an epoch's end or for cap.
         pub held: Amount,

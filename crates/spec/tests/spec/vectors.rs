@@ -135,6 +135,10 @@ fn encodings(examples: &Examples) -> Vec<Value> {
         all_variants("Role", &zeroed_variants::<Role>()),
         all_variants("Query", &zeroed_variants::<Query>()),
         all_variants("Purchase", &zeroed_variants::<Purchase>()),
+        all_variants("SwapAction", &zeroed_variants::<SwapAction>()),
+        all_variants("SwapTx", &zeroed_variants::<SwapTx>()),
+        all_variants("SwapQuery", &zeroed_variants::<SwapQuery>()),
+        all_variants("LockStatus", &zeroed_variants::<LockStatus>()),
         all_variants("Keyset", &zeroed_variants::<Keyset>()),
         all_variants("TxResult", &zeroed_variants::<TxResult>()),
         all_variants("Refusal", &zeroed_variants::<Refusal>()),
@@ -176,6 +180,8 @@ fn encodings(examples: &Examples) -> Vec<Value> {
                     taken: vec![2, 1],
                 },
             ),
+            vector("LockState", &zeroed_variants::<LockState>()[1]),
+            vector("ListedOffer", &zeroed_variants::<ListedOffer>()[1]),
             vector("SinkTicket", &sink_ticket(examples)),
             vector("CensusRecord", &census_record()),
             vector("Predecessor", &examples.predecessor()),
@@ -222,6 +228,7 @@ fn transactions(examples: &Examples) -> Vec<Transaction> {
         Transaction::Census(examples.sign(&examples.relay, appeal)),
         examples.reclaim(),
         Transaction::Gifts(examples.sign(&examples.relay, gifts)),
+        Transaction::Swap(SwapTx::Unlock(LockId([1; 32]), Preimage([2; 32]))),
     ]
 }
 

@@ -4,7 +4,9 @@
 //! asks another validator. Whatever might be a repeat is let through, to get its proof again.
 
 use tollgate_ledger::LedgerView;
-use tollgate_protocol::{AccountId, AccountState, Action, Amount, Refusal, Transaction, Voucher};
+use tollgate_protocol::{
+    AccountId, AccountState, Action, Amount, Refusal, SwapAction, Transaction, Voucher,
+};
 
 /// Why a transaction from a sender with no stake in its role should stay out of the log.
 pub fn precheck(ledger: LedgerView, transaction: &Transaction) -> Result<(), Refusal> {
@@ -41,6 +43,9 @@ pub fn precheck(ledger: LedgerView, transaction: &Transaction) -> Result<(), Ref
                     let is_empty = is_unused(Voucher::account_of(*sponsor, *key));
                     return if is_empty { Err(Refusal::SpentVoucher) } else { Ok(()) };
                 }
+                Action::Swap(SwapAction::Lock(terms)) => terms.amount,
+                // An account that has locked all its credit is soon forgotten, and must still get its refund.
+                Action::Swap(_) => return Ok(()),
                 Action::Withdraw(asked) => {
                     asked.notes.iter().map(|note| note.denomination.value()).sum()
                 }
@@ -56,6 +61,7 @@ pub fn precheck(ledger: LedgerView, transaction: &Transaction) -> Result<(), Ref
         }
         Transaction::Beacon(beacon) if beacon.era() != ledger.era() => Err(Refusal::BadSignature),
         Transaction::Beacon(_)
+        | Transaction::Swap(_)
         | Transaction::Pay(_)
         | Transaction::Gifts(_)
         | Transaction::Reclaim(_)

@@ -114,6 +114,8 @@ impl Kind {
             Transaction::Pay(_) | Transaction::Reclaim(_) => Self::Notes,
             Transaction::Account(_) | Transaction::Gifts(_) => Self::Order,
             Transaction::Query { .. } => Self::Query,
+            // Anyone can send these for nothing, as they can a query.
+            Transaction::Swap(_) => Self::Query,
             _ => Self::Other,
         }
     }

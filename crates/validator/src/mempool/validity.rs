@@ -90,6 +90,8 @@ pub fn cost_us(transaction: &Transaction) -> u64 {
         Transaction::Census(report) => {
             report.unverified().items() / 16 + SIGNATURE * report.unverified().signature_count()
         }
+        Transaction::Swap(_) => ITEM,
+        Transaction::Query { query: Query::Swap(query), .. } => ITEM * query.items(),
         Transaction::Beacon(_) => PAIRING,
         Transaction::Gifts(tx) => GIFT_BATCH + SIGNATURE * tx.unverified().keys().len(),
         Transaction::Query { query: Query::Gifts(ids), .. } => GIFT_BATCH * ids.len(),
