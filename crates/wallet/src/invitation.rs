@@ -30,13 +30,21 @@ pub struct Invitation {
     pub mirrors: Vec<Mirror>,
 }
 
-/// A link with no era and no mirrors ends with its gift, as in format 1.
+/// What follows an [`Invitation`]'s gift. It is left out if it is empty, as it always was in format 1.
+#[derive(Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+#[allow(missing_docs, reason = "they are the invitation's fields")]
+pub struct InvitationEnd {
+    pub era: Option<Digest>,
+    pub mirrors: Vec<Mirror>,
+}
+
 impl BorshSerialize for Invitation {
     fn serialize<W: Write>(&self, to: &mut W) -> io::Result<()> {
         let Self { network, relays, gift, era, mirrors } = self;
         borsh::to_writer(&mut *to, &(network, relays, gift))?;
-        if era.is_some() || !mirrors.is_empty() {
-            borsh::to_writer(to, &(era, mirrors))?;
+        let end = InvitationEnd { era: *era, mirrors: mirrors.clone() };
+        if end != InvitationEnd::default() {
+            borsh::to_writer(to, &end)?;
         }
         Ok(())
     }
@@ -47,12 +55,12 @@ impl BorshDeserialize for Invitation {
         let (network, relays, gift) = BorshDeserialize::deserialize_reader(from)?;
         let mut rest = Vec::new();
         from.read_to_end(&mut rest)?;
-        let (era, mirrors): (Option<_>, Vec<_>) =
+        let end: InvitationEnd =
             if rest.is_empty() { Default::default() } else { borsh::from_slice(&rest)? };
-        if !rest.is_empty() && era.is_none() && mirrors.is_empty() {
+        if !rest.is_empty() && end == InvitationEnd::default() {
             return Err(io::ErrorKind::InvalidData.into());
         }
-        Ok(Self { network, relays, gift, era, mirrors })
+        Ok(Self { network, relays, gift, era: end.era, mirrors: end.mirrors })
     }
 }
 

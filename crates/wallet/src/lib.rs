@@ -43,7 +43,7 @@ mod wallet;
 pub use self::call::{Answer, Call, Ways};
 pub use self::error::{PaymentError, WalletError};
 pub use self::gift::Gift;
-pub use self::invitation::{Introduction, Invitation, Link};
+pub use self::invitation::{Introduction, Invitation, InvitationEnd, Link};
 pub use self::keys::Keys;
 pub use self::link::BadLink;
 pub use self::machine::{Machine, Usage};

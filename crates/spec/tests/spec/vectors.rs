@@ -14,7 +14,7 @@ use tollgate_transport::link::{self, Join, Offer};
 use tollgate_transport::padding::Padding;
 use tollgate_transport::punch::{Acceptance, PunchAnswer, PunchRequest};
 use tollgate_transport::tls::Recognition;
-use tollgate_wallet::Invitation;
+use tollgate_wallet::{Invitation, InvitationEnd};
 
 use crate::examples::{BINDING, CHALLENGE, EPOCH, ERA, Examples};
 use crate::repository;
@@ -186,6 +186,13 @@ fn encodings(examples: &Examples) -> Vec<Value> {
             vector("CensusRecord", &census_record()),
             vector("Predecessor", &examples.predecessor()),
             vector("ProofOfWork", &CHALLENGE.search(0..).unwrap()),
+            vector(
+                "InvitationEnd",
+                &InvitationEnd {
+                    era: Some(Digest([1; 32])),
+                    mirrors: examples.mirror_list().unverified().mirrors.clone(),
+                },
+            ),
             vector("Invitation", &Invitation { gift: None, ..examples.invitation() }),
             vector("Padding", &Padding::default()),
             vector("Join", &join),

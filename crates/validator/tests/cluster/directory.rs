@@ -77,6 +77,8 @@ async fn a_deal_takes_one_request_and_two_validators_that_agree_even_in_a_halt()
     rig.through(0).announce(new.clone()).await.unwrap();
     assert_eq!(deal(&rig, 0).await, Err(RpcError::NotYet.into()));
     rig.through(1).announce(new.clone()).await.unwrap();
+    // The second may not have the directory's secret yet, which takes a quorum.
+    eventually("both", async || deal(&rig, 0).await.ok()).await;
     rig.stop(2).await;
     rig.stop(3).await;
     assert_eq!(deal(&rig, 0).await.unwrap()[0].descriptor, new);
@@ -124,10 +126,11 @@ async fn every_validator_gets_a_deal_signed_though_each_heard_of_the_relays_in_a
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn users_are_told_only_of_mirrors_that_more_validators_list_than_can_lie() {
     let mut rig = Rig::new(600_000, 0);
-    let file = std::fs::read_to_string(rig.file("network.toml")).unwrap();
     for (validator, host) in ["liar", "shared", "shared", "shared"].into_iter().enumerate() {
+        let path = rig.config(validator).network;
+        let file = std::fs::read_to_string(&path).unwrap();
         let file = format!("mirrors = ['https://{host}.example/']\n{file}");
-        std::fs::write(rig.file("network.toml"), file).unwrap();
+        std::fs::write(path, file).unwrap();
         rig.start(validator);
     }
     let listed = async || rig.uplink.mirrors(&[].into()).await.ok().filter(|it| !it.is_empty());
