@@ -17,7 +17,8 @@ use std::io::{self, Read};
 
 use borsh::BorshDeserialize;
 use tollgate_protocol::{
-    AccountId, AccountTx, Amount, Denomination, Digest, Epoch, EraNumber, Memo, Params, Refusal,
+    AccountId, AccountState, AccountTx, Amount, Denomination, Digest, Epoch, EraNumber, Memo,
+    Params, Refusal,
 };
 
 use crate::purses::Payer;
@@ -93,7 +94,7 @@ impl Accounts {
 
     /// Voids every transaction that has not run, as a new log begins with this era.
     pub fn restart(&mut self, era: EraNumber) {
-        self.least_nonce = era.0 << 32;
+        self.least_nonce = era.0 * AccountState::NONCES_PER_LOG;
     }
 
     /// Whether an account is remembered.

@@ -197,6 +197,17 @@ document! {
     }
 }
 
+impl AccountState {
+    /// A restart raises every next nonce to its era's number times this.
+    pub const NONCES_PER_LOG: u64 = 1 << 32;
+
+    /// Whether it is what the ledger gives for an account that it does not know.
+    pub fn is_unused(&self) -> bool {
+        let first_nonce = self.next_nonce - self.next_nonce % Self::NONCES_PER_LOG;
+        *self == Self { next_nonce: first_nonce, ..Self::default() }
+    }
+}
+
 impl Statement for Checkpoint {
     const DOMAIN: &'static str = "tollgate/checkpoint/3";
 }

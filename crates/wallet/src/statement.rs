@@ -90,7 +90,7 @@ impl Wallet {
             return Ok(false);
         }
         let Statement { account, balance, .. } = self.statement(folder).await?;
-        Ok(account == AccountState::default() && balance == Some(Balance::default()))
+        Ok(account.is_unused() && balance == Some(Balance::default()))
     }
 
     /// What has been sent, given and redeemed here, and paid on these channels, oldest first. The uplink must have

@@ -3,7 +3,7 @@
 use std::io::IsTerminal;
 
 use anyhow::{Context, bail, ensure};
-use tollgate_protocol::{AccountId, AccountState, BadAccount, Query, Transaction, TxResult};
+use tollgate_protocol::{AccountId, BadAccount, Query, Transaction, TxResult};
 use tollgate_uplink::{CallError, Uplink};
 use tollgate_wallet::retry;
 
@@ -35,9 +35,7 @@ pub async fn check(
         let read = || uplink.submit(Transaction::query(Query::Accounts(accounts.to_vec())));
         let answer = retry(read).await.context("nothing was sent")?;
         let TxResult::Accounts(states) = answer.result else { bail!(CallError::Forged) };
-        for (account, _) in
-            accounts.iter().zip(states).filter(|(_, it)| *it == AccountState::default())
-        {
+        for (account, _) in accounts.iter().zip(states).filter(|(_, it)| it.is_unused()) {
             is_any_unknown = true;
             error_line(format_args!(
                 "warning: the ledger has no record of account {account}. Hexadecimal has no checksum, \

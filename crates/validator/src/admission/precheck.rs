@@ -4,9 +4,7 @@
 //! asks another validator. Whatever might be a repeat is let through, to get its proof again.
 
 use tollgate_ledger::LedgerView;
-use tollgate_protocol::{
-    AccountId, AccountState, Action, Amount, Refusal, SwapAction, Transaction, Voucher,
-};
+use tollgate_protocol::{AccountId, Action, Amount, Refusal, SwapAction, Transaction, Voucher};
 
 /// Why a transaction from a sender with no stake in its role should stay out of the log.
 pub fn precheck(ledger: LedgerView, transaction: &Transaction) -> Result<(), Refusal> {
@@ -30,7 +28,7 @@ pub fn precheck(ledger: LedgerView, transaction: &Transaction) -> Result<(), Ref
             ticket.map(drop).ok_or(Refusal::NotDrawn)
         }
         Transaction::Account(order) => {
-            let is_unused = |id: AccountId| ledger.account(id) == AccountState::default();
+            let is_unused = |id: AccountId| ledger.account(id).is_unused();
             let gift = transaction.withdrawal().and_then(|withdrawal| withdrawal.gift);
             let unused = is_unused(order.signer()) && gift.is_none_or(|(gift, _)| is_unused(gift));
             if !unused || ledger.has_executed(transaction.digest()) {
