@@ -46,6 +46,11 @@ impl Collector for Metrics {
                 "Whether users say that they cannot reach it",
                 overview.blocked.is_some().into(),
             ),
+            (
+                "resting",
+                "1 if it takes no users, as its owner has asked",
+                overview.resting.is_some().into(),
+            ),
             ("clients", "Connections with a channel", overview.clients as u64),
             ("unpaid_connections", "Connections without one", overview.unpaid_connections as u64),
             ("streams", "Open streams", overview.streams as u64),

@@ -41,9 +41,13 @@ impl Node {
         wait(&format!("{path} of {}", self.name), || self.get(path))
     }
 
+    /// Its whole response, unless it is down.
+    pub fn text(&self, path: &str) -> Option<String> {
+        fetch(self.api.strip_prefix("http://").unwrap(), path)
+    }
+
     pub fn is_healthy(&self) -> bool {
-        let response = fetch(self.api.strip_prefix("http://").unwrap(), "/health");
-        response.is_some_and(|response| response.get(9..12) == Some("200"))
+        self.text("/health").is_some_and(|response| response.get(9..12) == Some("200"))
     }
 
     pub fn settled(&self) -> Option<u64> {

@@ -8,6 +8,7 @@ mod origin;
 mod promises;
 mod stand_in;
 
+mod alerts;
 mod bad_input;
 mod behind_nat;
 mod committee_change;

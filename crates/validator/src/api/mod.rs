@@ -7,4 +7,5 @@ pub mod linearizable;
 pub mod rpc;
 pub mod server;
 pub mod state;
+mod status_metrics;
 pub mod tables;

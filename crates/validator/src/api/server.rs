@@ -53,6 +53,7 @@ use crate::api::explorer;
 use crate::api::history::RecentTotals;
 use crate::api::json;
 use crate::api::state::{ApiState, REQUEST_BYTES};
+use crate::api::status_metrics::StatusMetrics;
 use crate::timers;
 use crate::validator::{Status, Validator};
 
@@ -165,7 +166,9 @@ pub fn routes(validator: &Arc<Validator>) -> Router {
         Status { upgrade: Some(notice), .. } => Err(notice.to_string()),
         _ => Ok(()),
     };
-    let common = tollgate_web::common_routes(validator.context.metrics.registry(), health);
+    let mut metrics = validator.context.metrics.registry();
+    metrics.register_collector(Box::new(StatusMetrics(validator.clone())));
+    let common = tollgate_web::common_routes(metrics, health);
     let history = RecentTotals::follow(validator);
     let memory = Quota::new(IN_FLIGHT_BYTES);
     let api = ApiState { validator: validator.clone(), history, memory };

@@ -1,0 +1,119 @@
+//! The alert rules in `deploy`, evaluated by Prometheus's own `promtool`.
+
+use std::collections::BTreeSet;
+use std::process::Command;
+
+use rustix::process::Signal;
+use serde_json::json;
+
+use crate::devnet::{Devnet, Node, wait};
+
+const DEPLOY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy");
+
+fn promtool(arguments: &[&str]) {
+    let done =
+        Command::new("promtool").args(arguments).output().expect("run scripts/install-test-tools");
+    let said = [done.stdout, done.stderr].concat();
+    assert!(done.status.success(), "{}", String::from_utf8_lossy(&said));
+}
+
+/// Exactly these alerts fire after 50 minutes of these series, which have a sample for each minute.
+fn assert_firing(series: &[(impl AsRef<str>, impl AsRef<str>)], alerts: &[&str]) {
+    let series = series
+        .iter()
+        .map(|(name, values)| json!({ "series": name.as_ref(), "values": values.as_ref() }));
+    let alerts = alerts
+        .iter()
+        .map(|name| json!({ "labels": format!("{{alertname={name:?}}}"), "value": 1 }));
+    let test = json!({
+        "rule_files": [format!("{DEPLOY}/alerts.yml")],
+        "tests": [{
+            "interval": "1m",
+            "input_series": Vec::from_iter(series),
+            "promql_expr_test": [{
+                "expr": r#"group by (alertname) (ALERTS{alertstate="firing"})"#,
+                "eval_time": "50m",
+                "exp_samples": Vec::from_iter(alerts),
+            }],
+        }],
+    });
+    let file = tempfile::NamedTempFile::new().unwrap();
+    serde_json::to_writer(&file, &test).unwrap();
+    promtool(&["test", "rules", file.path().to_str().unwrap()]);
+}
+
+/// Each series that a node exports, and its value.
+fn scrape(node: &Node) -> Vec<(String, f64)> {
+    let text = wait("metrics", || node.text("/metrics").filter(|text| text.contains("# EOF")));
+    let sample = |line: &str| {
+        let (series, value) = line.rsplit_once(' ').unwrap();
+        let (name, labels) = series.split_once('{').unwrap_or((series, "}"));
+        (format!("{name}{{instance={:?},{labels}", node.name), value.parse().unwrap())
+    };
+    text.lines().filter(|line| line.starts_with("tollgate_")).map(sample).collect()
+}
+
+#[test]
+fn each_alert_fires_for_its_own_fault() {
+    promtool(&["check", "config", &format!("{DEPLOY}/prometheus.yml")]);
+    let low_score = [("tollgate_relay_score_bps", "4x60"), ("tollgate_relay_claim_bps", "9x60")];
+    for (series, alert) in [
+        (&[(r#"up{job="tollgate"}"#, "0x60")][..], "NodeDown"),
+        (&[("tollgate_validator_height", "0+60x40 2400x20")], "LedgerHalted"),
+        (&[("tollgate_validator_settled_epochs", "1x10 2x50")], "EpochsNotSettling"),
+        (&[("tollgate_validator_healthy", "0x60")], "ValidatorUnhealthy"),
+        (&[("tollgate_validator_witness_lag_blocks", "0+60x60")], "WitnessBehind"),
+        (&[("tollgate_validator_upgrade_due", "1x60")], "UpgradeDue"),
+        (
+            &[(r#"tollgate_validator_replies_total{result="busy"}"#, "0+1x60")],
+            "ValidatorOverloaded",
+        ),
+        (&[("tollgate_validator_known_relays", "90x30 40x30")], "RelaysVanishing"),
+        (&[("tollgate_relay_healthy", "0x60")], "RelayNotEarning"),
+        (&[("tollgate_relay_blocked", "1x60")], "RelayBlocked"),
+        (&low_score, "RelayScoreLow"),
+        (&[("tollgate_prober_epoch", "7x60")], "ProberIdle"),
+    ] {
+        assert_firing(series, &[alert]);
+    }
+    let resting = [("tollgate_relay_healthy", "0x60"), ("tollgate_relay_resting", "1x60")];
+    assert_firing(&[low_score, resting].concat(), &[]);
+}
+
+#[test]
+fn nodes_export_what_the_alerts_read_and_a_dead_validator_is_noticed_by_the_others() {
+    let net = Devnet::start(&["--relays", "1", "--probers", "1"]);
+    let nodes = ["validator", "relay", "prober"].map(|role| net.all(role)).concat();
+    let exported = Vec::from_iter(nodes.iter().flat_map(scrape));
+    let names =
+        BTreeSet::from_iter(exported.iter().filter_map(|(series, _)| series.split('{').next()));
+    let rules = std::fs::read_to_string(format!("{DEPLOY}/alerts.yml")).unwrap();
+    let words = rules.split(|letter: char| !letter.is_alphanumeric() && letter != '_');
+    for metric in words.filter(|word| word.starts_with("tollgate_")) {
+        assert!(names.contains(metric), "no node exports {metric}");
+    }
+
+    // What they say now, held for an hour in which the log goes on.
+    let hour_of = |validators: &[Node], unheard: f64| {
+        let settled = |node: &Node| {
+            let all = scrape(node);
+            let has = |name, value| all.iter().any(|it| it.0.contains(name) && it.1 == value);
+            let lags = all.iter().any(|it| it.0.contains("_lag_blocks{") && it.1 > 100.0);
+            (has("_unreachable_members{", unheard) && has("_healthy{", 1.0) && !lags).then_some(all)
+        };
+        let samples = validators.iter().flat_map(|node| wait("a steady state", || settled(node)));
+        Vec::from_iter(samples.map(|(series, value)| {
+            let rises = series.contains("_height{") || series.contains("_settled_epochs{");
+            (series, format!("{value}+{}x60", u8::from(rises)))
+        }))
+    };
+    let validators = net.all("validator");
+    assert_firing(&hour_of(&validators, 0.0), &[]);
+    net.signal(&validators[0], Signal::KILL);
+    let hour = hour_of(&validators[1..], 1.0);
+    assert!(
+        hour.iter()
+            .any(|(series, values)| series.contains(&validators[0].id) && values == "0+0x60")
+    );
+    assert_firing(&hour, &["ValidatorUnreachable", "NoFaultToSpare"]);
+}

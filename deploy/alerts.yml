@@ -1,0 +1,99 @@
+# Prometheus alert rules, for nodes that are scraped as the job `tollgate`. They assume epochs of 10 minutes or less.
+# A `critical` alert needs someone now.
+groups:
+  - name: tollgate-nodes
+    rules:
+      - alert: NodeDown
+        expr: up{job="tollgate"} == 0
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} does not answer. Read its log, and start it again."
+
+  - name: tollgate-validators
+    rules:
+      - alert: ValidatorUnreachable
+        expr: avg by (member) (tollgate_validator_member_reachable) <= 0.5
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "The others do not hear validator {{ $labels.member }}. Tell its operator, or evict it."
+      - alert: NoFaultToSpare
+        expr: max(tollgate_validator_spare_faults) <= 0 and min(tollgate_validator_unreachable_members) > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "So many validators are down that the ledger cannot bear another."
+      - alert: LedgerHalted
+        expr: max(changes(tollgate_validator_height[2m])) == 0
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: "No block is being made. Each validator's /health says why."
+      - alert: EpochsNotSettling
+        expr: max(changes(tollgate_validator_settled_epochs[15m])) == 0
+        for: 15m
+        labels: { severity: critical }
+        annotations:
+          summary: "No epoch has settled for half an hour, so no relay is being paid."
+      - alert: ValidatorUnhealthy
+        expr: tollgate_validator_healthy == 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} is not serving the ledger. Its /health says why."
+      - alert: WitnessBehind
+        expr: min by (witness) (tollgate_validator_witness_lag_blocks) > 100
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "Witness {{ $labels.witness }} has stopped cosigning. A third of them halt the ledger."
+      - alert: UpgradeDue
+        expr: tollgate_validator_upgrade_due == 1
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} will stop at the announced switch. Its /health has the date."
+      - alert: ValidatorOverloaded
+        expr: >-
+          sum by (instance) (rate(tollgate_validator_replies_total{result=~"busy|mint_behind"}[5m]))
+          > 0.1 * sum by (instance) (rate(tollgate_validator_replies_total[5m]))
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} turns away over a tenth of its requests."
+      - alert: RelaysVanishing
+        expr: max(tollgate_validator_known_relays) < 0.5 * max(max_over_time(tollgate_validator_known_relays[1h]))
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: "Over half of the relays have left the directory within an hour."
+
+  - name: tollgate-relays
+    rules:
+      - alert: RelayNotEarning
+        expr: tollgate_relay_healthy == 0 unless tollgate_relay_resting == 1
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} needs attention. `tollgate relay status` says why."
+      - alert: RelayBlocked
+        expr: tollgate_relay_blocked == 1
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "Users cannot reach {{ $labels.instance }}. A new IP address usually mends that."
+      - alert: RelayScoreLow
+        expr: tollgate_relay_score_bps < 0.5 * tollgate_relay_claim_bps unless tollgate_relay_resting == 1
+        for: 45m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} scores under half of its claim. `tollgate relay explain` says why."
+
+  - name: tollgate-probers
+    rules:
+      - alert: ProberIdle
+        expr: changes(tollgate_prober_epoch[15m]) == 0
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has planned no epoch for half an hour. Its /health says why."

@@ -1,0 +1,9 @@
+# List each node's `api` address, and run: prometheus --config.file prometheus.yml
+global:
+  scrape_interval: 15s
+  evaluation_interval: 15s
+rule_files: [alerts.yml]
+scrape_configs:
+  - job_name: tollgate
+    static_configs:
+      - targets: ["v1.example.org:7001", "v2.example.org:7001", "v3.example.org:7001", "v4.example.org:7001"]
