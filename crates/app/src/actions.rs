@@ -4,18 +4,20 @@ use std::path::Path;
 
 use anyhow::{Context, bail};
 use tollgate_client::{Client, Config, ConnectError, StartError};
+use tollgate_config::network_file::LocalNetwork;
 use tollgate_platform::files;
 use tollgate_platform::home::Ownership;
 use tollgate_protocol::{Amount, SecretKey};
 use tollgate_wallet::{
-    BadLink, BadPhrase, Invitation, PaymentError, RequestId, Wallet, WalletError, phrase_of,
+    BadLink, BadPhrase, CampaignError, Entrance, Invitation, Kind, PaymentError, RequestId, Wallet,
+    WalletError, phrase_of,
 };
 
-use crate::owner::{Reply, Request, Service};
+use crate::owner::{OwnersError, Reply, Request, Service};
 use crate::wallet::{self, OtherWallet};
 
 /// Why an action failed, for a program to act on.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Cause {
     /// A link, a phrase or an amount cannot be read, or is for another network.
@@ -35,6 +37,9 @@ pub enum Cause {
 impl Cause {
     /// That of an error from an action.
     pub fn of(error: &anyhow::Error) -> Self {
+        if let Some(OwnersError { cause, .. }) = error.downcast_ref() {
+            return *cause;
+        }
         let of_wallet = |error: &WalletError| match error {
             WalletError::Empty { .. } => Self::TooLittleCredit,
             WalletError::ForeignFolder => Self::Conflict,
@@ -42,6 +47,15 @@ impl Cause {
             _ if error.is_unanswered() => Self::Unreachable,
             _ => Self::Other,
         };
+        if let Some(error) = error.downcast_ref() {
+            return match error {
+                CampaignError::BadOrder(_) | CampaignError::Unknown(_) => Self::BadInput,
+                CampaignError::NameInUse(_) | CampaignError::Over(_) => Self::Conflict,
+                CampaignError::Short { .. } => Self::TooLittleCredit,
+                CampaignError::NoRelay => Self::Unreachable,
+                CampaignError::Wallet(error) => of_wallet(error),
+            };
+        }
         match (error.downcast_ref(), error.downcast_ref(), error.downcast_ref()) {
             (Some(error), ..)
             | (_, Some(StartError::Wallet(error)), _)
@@ -106,6 +120,17 @@ pub(crate) async fn invite(
         invitation.gift = Some(link.parse()?);
     }
     Ok(invitation)
+}
+
+/// What links of this kind need from the network's file.
+pub(crate) fn entrance(kind: Kind, file: Option<&Path>) -> anyhow::Result<Option<Entrance>> {
+    const ADVICE: &str =
+        "a volunteer's link names validators, so it takes the network's file: add --network";
+    if kind != Kind::Volunteer {
+        return Ok(None);
+    }
+    let file = LocalNetwork::load(file.ok_or(CampaignError::BadOrder(ADVICE.into()))?, None)?;
+    Ok(Some(Entrance::new(&file.network, &file.endpoints, &file.seeds)))
 }
 
 pub(crate) fn seed_phrase(key: &Path) -> anyhow::Result<String> {

@@ -10,7 +10,8 @@ mod folder;
 pub mod output;
 pub mod owner;
 pub mod restarts;
-mod site;
+mod sheet;
+pub mod site;
 pub mod status;
 pub mod wallet;
 

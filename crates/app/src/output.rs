@@ -25,7 +25,11 @@ impl Output {
 /// Prints a line. Unlike `println!`, it does not mind a reader that has gone, as `head` does.
 /// Any other failure is an error, since the line may be a seed phrase or a gift on its way to a file.
 pub fn line(text: impl Display) -> anyhow::Result<()> {
-    match writeln!(std::io::stdout(), "{text}") {
+    written(writeln!(std::io::stdout(), "{text}"))
+}
+
+pub(crate) fn written(outcome: std::io::Result<()>) -> anyhow::Result<()> {
+    match outcome {
         Err(error) if error.kind() == ErrorKind::BrokenPipe => Ok(()),
         written => written.context("the output could not be written"),
     }

@@ -19,15 +19,15 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use tokio_util::task::TaskTracker;
 use tollgate_platform::files::{self, FileError};
 use tollgate_platform::home::{Home, Listener, Ownership, Stream};
-use tollgate_protocol::SecretKey;
+use tollgate_protocol::{Amount, SecretKey};
 use tollgate_uplink::Uplink;
-use tollgate_wallet::{Wallet, WalletError};
+use tollgate_wallet::{Gift, RequestId, Wallet, WalletError};
 
 pub(crate) use self::caller::{Caller, LedgerAccess};
 use self::service::{Holdings, Relays};
-pub(crate) use self::service::{Service, ensure_funds, search};
+pub(crate) use self::service::{Service, search};
 use self::wire::Peer;
-pub(crate) use self::wire::{Reply, Report, Request};
+pub(crate) use self::wire::{GiftsAction, OwnersError, Reply, Report, Request};
 
 /// The pause between two looks for an owner, or for a lock that is free.
 const POLL: Duration = Duration::from_millis(50);
@@ -67,6 +67,24 @@ pub async fn take_over(home: &Home) -> Result<Ownership, FileError> {
             }
             taken => return taken,
         }
+    }
+}
+
+/// Makes a gift with a node's key, as a command in its folder would.
+pub async fn give(
+    key: &Path,
+    data: &Path,
+    uplink: Uplink,
+    request: RequestId,
+    amount: Amount,
+) -> anyhow::Result<Gift> {
+    let home = Home::of(key, Some(data));
+    let caller = Caller::new(home, files::read_key(key)?, None, LedgerAccess::Given(uplink))?;
+    let reply = caller.ask(Request::Give { request, amount }).await;
+    caller.finish().await;
+    match reply? {
+        Reply::Gift { link, .. } => Ok(link.parse()?),
+        _ => anyhow::bail!(Reply::WRONG),
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod balance;
 mod commands;
+mod gifts;
 mod history;
 mod list;
 mod recipient;
@@ -27,6 +28,7 @@ use crate::output::{Output, error_line};
 Examples:
   tollgate wallet balance
   tollgate wallet gift 2GB --invite        A link that lets a friend join, with credit
+  tollgate wallet gift 2GB --invite --count 100000 --name launch --expires 30d
   tollgate wallet redeem tollgate-gift:AQ…
   tollgate wallet backup                   24 words that bring everything back
   tollgate wallet send tollgate10ua… 500MB --key relay.key --network network.toml")]
@@ -78,10 +80,14 @@ enum Command {
         // page in 1.13 to 1.21 s at a round trip of 120 ms. See journal/invitations.md.
         #[arg(long)]
         invite: bool,
-        /// How many links to make, each with that amount.
-        #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..))]
-        count: u32,
+        #[command(flatten)]
+        options: gifts::Options,
     },
+    /// Make a link that starts a volunteer's relay, and lends it the stake.
+    Sponsor(gifts::Options),
+    /// See which of your links were taken, and take back the rest.
+    #[command(subcommand)]
+    Gifts(gifts::Command),
     /// Make an invitation with no credit in it.
     Invite,
     /// Take the credit of a gift or an invitation.
@@ -230,7 +236,9 @@ async fn execute(arguments: Arguments, output: Output) -> anyhow::Result<()> {
         Command::History => session.history().await,
         Command::Send { to, amount, id } => session.send(to, amount, id.as_deref()).await,
         Command::SendList { file, again } => session.send_list(&file, again).await,
-        Command::Gift { amount, invite, count } => session.gift(amount, invite, count).await,
+        Command::Gift { amount, invite, options } => session.gift(amount, invite, options).await,
+        Command::Sponsor(options) => session.sponsor(options).await,
+        Command::Gifts(command) => session.gifts(command).await,
         Command::Invite => {
             session.invitation().await.and_then(|link| output.show(&json!({ "link": link }), link))
         }

@@ -55,7 +55,7 @@ impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
 const LOCK: &str = "lock";
 const SOCKET: &str = "sock";
 /// The files that cannot be rebuilt.
-const KEPT: [&str; 3] = ["history", "gifts", "dialled"];
+const KEPT: [&str; 4] = ["history", "gifts", "campaigns", "dialled"];
 /// A symbolic link beside a key, to the name of that key beside which its files are.
 const POINTER: &str = "home";
 

@@ -28,6 +28,19 @@ message! {
         pub keys: Vec<(PublicKey, Signature)>,
     }
 
+    /// A relay's right to one [stake](GiftTerms::is_stake).
+    #[derive(Copy)]
+    pub struct Voucher {
+        /// Who gave it.
+        pub sponsor: AccountId,
+        /// The gift's key.
+        pub key: PublicKey,
+        /// That key's [`Consent`] to the relay's account.
+        pub consent: Signature,
+    }
+}
+
+document! {
     /// A batch at one moment.
     pub struct BatchState {
         /// As they were given.
@@ -42,19 +55,6 @@ message! {
         pub taken: Vec<u8>,
     }
 
-    /// A relay's right to one [stake](GiftTerms::is_stake).
-    #[derive(Copy)]
-    pub struct Voucher {
-        /// Who gave it.
-        pub sponsor: AccountId,
-        /// The gift's key.
-        pub key: PublicKey,
-        /// That key's [`Consent`] to the relay's account.
-        pub consent: Signature,
-    }
-}
-
-document! {
     /// What the gifts of a batch have in common.
     #[derive(Copy)]
     pub struct GiftTerms {

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use serde::{Deserialize, Serialize};
 use tollgate_config::{anchor, split_port};
 use tollgate_platform::files::FileError;
-use tollgate_protocol::{ByteCount, Disguise, Params, Rate};
+use tollgate_protocol::{ByteCount, Disguise, Params, Rate, Voucher};
 use tollgate_runtime::net;
 use tollgate_transport::padding::Padding;
 
@@ -45,8 +45,14 @@ pub struct Config {
     pub limit_mbps: Option<f64>,
     /// The most to carry in a calendar month.
     pub monthly_quota_gb: Option<u64>,
-    /// When to carry traffic, in local time, such as `"22:00-07:00"`.
+    /// When to carry traffic, in local time, such as `"Mon-Fri 22:00-07:00, Sat-Sun"`.
     pub hours: Option<Hours>,
+    /// Whether to rest at all hours.
+    // Off by default, since the relay then carries and earns nothing. Its owner's page turns it on when she needs
+    // her link for herself. See journal/campaigns.md.
+    pub paused: bool,
+    /// A sponsored stake, which `relay init` takes from a volunteer's link.
+    pub voucher: Option<Voucher>,
     /// The most paying connections at once.
     pub max_clients: usize,
     /// The processor time that one address may take on connections with no channel, in milliseconds
@@ -89,6 +95,8 @@ impl Default for Config {
             limit_mbps: None,
             monthly_quota_gb: None,
             hours: None,
+            paused: false,
+            voucher: None,
             max_clients: 4096,
             unpaid_cpu_ms_per_s: 200,
             drain_seconds: 10,

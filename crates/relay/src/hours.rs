@@ -1,15 +1,24 @@
-//! The part of the day that a volunteer gives.
+//! The part of the week that a volunteer gives.
 
 use std::fmt;
 use std::str::FromStr;
 
-use jiff::civil::Time;
+use jiff::civil::{DateTime, Time};
 use serde::{Deserialize, Serialize};
 
-/// A span of local time, such as `22:00-07:00`. It may run past midnight.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+const DAYS: [&str; 7] =
+    ["Monday", "Tuesday", "Wednesday", "Thursday", "Friday", "Saturday", "Sunday"];
+
+/// Spans of local time, such as `22:00-07:00` or `Mon-Fri 09:00-17:00, Sat-Sun`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
-pub struct Hours {
+pub struct Hours(Vec<Span>);
+
+/// It begins on each of its days, and may run past midnight. With equal times it lasts 24 hours.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct Span {
+    /// The first and the last, with Monday as 0.
+    days: Option<(usize, usize)>,
     from: Time,
     until: Time,
 }
@@ -17,18 +26,59 @@ pub struct Hours {
 /// Text that should have been [`Hours`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error(
-    "hours are two different times of day, written like 22:00-07:00; for the whole day, leave them out"
+    "hours are two different times of day, written like 22:00-07:00, or several spans, each with its own days and \
+     whole days last, like Mon-Fri 22:00-07:00, Sat-Sun; for the whole week, leave them out"
 )]
 pub struct BadHours;
 
 impl Hours {
-    /// Whether this time of day is inside the span.
-    pub fn contains(&self, time: Time) -> bool {
+    /// Whether this moment is inside any span.
+    pub fn contains(&self, moment: DateTime) -> bool {
+        self.0.iter().any(|span| span.contains(moment))
+    }
+}
+
+impl Span {
+    fn contains(&self, moment: DateTime) -> bool {
+        let today = moment.weekday().to_monday_zero_offset() as usize;
+        let begins_on = |day: usize| {
+            self.days.is_none_or(|(first, last)| (day + 7 - first) % 7 <= (last + 7 - first) % 7)
+        };
+        let time = moment.time();
         if self.from < self.until {
-            self.from <= time && time < self.until
+            begins_on(today) && (self.from..self.until).contains(&time)
         } else {
-            self.from <= time || time < self.until
+            (begins_on(today) && self.from <= time) || (begins_on(today + 6) && time < self.until)
         }
+    }
+
+    fn parse(text: &str) -> Option<Self> {
+        let day = |text: &str| {
+            let is = |name: &str| name.eq_ignore_ascii_case(text.trim());
+            DAYS.iter().position(|name| is(name) || is(&name[..3]))
+        };
+        let time = |text: &str| match text.trim() {
+            "24:00" => Some(Time::midnight()),
+            text => Time::strptime("%H:%M", text).ok(),
+        };
+        let (days, times) = text.split_at(text.find(char::is_numeric).unwrap_or(text.len()));
+        let (first, last) = days.split_once(['-', '–']).unwrap_or((days, days));
+        let days = if days.trim().is_empty() { None } else { Some((day(first)?, day(last)?)) };
+        if times.is_empty() {
+            return days.map(|_| Self { days, from: Time::midnight(), until: Time::midnight() });
+        }
+        let (from, until) = times.split_once(['-', '–'])?;
+        Some(Self { days, from: time(from)?, until: time(until)? }).filter(|it| it.from != it.until)
+    }
+
+    fn text(&self) -> String {
+        let days = self.days.map(|(first, last)| match [first, last].map(|day| &DAYS[day][..3]) {
+            [first, last] if first == last => first.to_owned(),
+            both => both.join("-"),
+        });
+        let [from, until] = [self.from, self.until].map(|time| time.strftime("%H:%M"));
+        let times = (self.from != self.until).then(|| format!("{from}-{until}"));
+        Vec::from_iter(days.into_iter().chain(times)).join(" ")
     }
 }
 
@@ -36,20 +86,21 @@ impl FromStr for Hours {
     type Err = BadHours;
 
     fn from_str(text: &str) -> Result<Self, BadHours> {
-        let time = |text: &str| match text.trim() {
-            "24:00" => Ok(Time::midnight()),
-            text => Time::strptime("%H:%M", text).map_err(|_| BadHours),
-        };
-        let (from, until) = text.split_once(['-', '–']).ok_or(BadHours)?;
-        let from = time(from)?;
-        let until = time(until)?;
-        if from == until { Err(BadHours) } else { Ok(Self { from, until }) }
+        let spans: Vec<_> =
+            text.split([',', ';']).map(Span::parse).collect::<Option<_>>().ok_or(BadHours)?;
+        // In `Mon 08:00-09:00, 20:00-22:00` the evening may mean Monday's, or every day's. In `Sat, Sun 08:00-09:00`
+        // Saturday may mean all of it, or that hour.
+        let is_ambiguous = spans.iter().zip(&spans[1..]).any(|(span, next)| {
+            span.days.is_some() != next.days.is_some()
+                || (span.from == span.until && next.from != next.until)
+        });
+        if is_ambiguous { Err(BadHours) } else { Ok(Self(spans)) }
     }
 }
 
 impl fmt::Display for Hours {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}-{}", self.from.strftime("%H:%M"), self.until.strftime("%H:%M"))
+        f.write_str(&Vec::from_iter(self.0.iter().map(Span::text)).join(", "))
     }
 }
 
@@ -90,17 +141,33 @@ pub(crate) fn month_start(
 
 #[cfg(test)]
 mod tests {
-    use jiff::civil::time;
+    use jiff::civil::date;
 
     use super::*;
 
     #[test]
     fn a_night_shift_runs_past_midnight() {
         let night: Hours = "22:00-07:30".parse().unwrap();
-        let inside =
-            [(21, 59), (22, 0), (3, 0), (7, 30)].map(|(h, m)| night.contains(time(h, m, 0, 0)));
+        let inside = [(21, 59), (22, 0), (3, 0), (7, 30)]
+            .map(|(h, m)| night.contains(date(2027, 1, 4).at(h, m, 0, 0)));
         assert_eq!(inside, [false, true, true, false]);
         assert_eq!(night.to_string(), "22:00-07:30");
+    }
+
+    #[test]
+    fn a_span_belongs_to_the_day_on_which_it_begins() {
+        let hours: Hours = "friday–Mon 22:00-07:00; Wed 12:00-13:00,Thu".parse().unwrap();
+        assert_eq!(hours.to_string(), "Fri-Mon 22:00-07:00, Wed 12:00-13:00, Thu");
+        // The 4th is a Monday.
+        let days_at = |hour| {
+            Vec::from_iter(
+                (4..=10).filter(|&day| hours.contains(date(2027, 1, day).at(hour, 0, 0, 0))),
+            )
+        };
+        assert_eq!(
+            [3, 12, 23].map(days_at),
+            [vec![4, 5, 7, 9, 10], vec![6, 7], vec![4, 7, 8, 9, 10]]
+        );
     }
 
     #[test]
@@ -112,7 +179,16 @@ mod tests {
 
     #[test]
     fn nonsense_is_refused() {
-        for text in ["", "9-5", "25:00-03:00", "08:00-08:00"] {
+        for text in [
+            "",
+            "9-5",
+            "25:00-03:00",
+            "08:00-08:00",
+            "Mo",
+            "Sat,",
+            "Mon 08:00-09:00, 20:00-22:00",
+            "Sat, Sun 08:00-09:00",
+        ] {
             assert_eq!(text.parse::<Hours>(), Err(BadHours), "{text}");
         }
     }

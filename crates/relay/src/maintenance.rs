@@ -28,6 +28,8 @@ use crate::timers;
 pub enum DrainReason {
     #[error("outside its hours")]
     OutsideHours,
+    #[error("its owner has paused it")]
+    Paused,
     #[error("this month's quota is used up")]
     QuotaUsed,
     #[error("stopping")]
@@ -189,9 +191,13 @@ pub(crate) async fn follow_ledger(
 }
 
 fn drain_reason(config: &Config, used: ByteCount) -> Option<DrainReason> {
+    if config.paused {
+        return Some(DrainReason::Paused);
+    }
     if config.quota().is_some_and(|quota| used >= quota) {
         return Some(DrainReason::QuotaUsed);
     }
-    let is_outside = config.hours.is_some_and(|hours| !hours.contains(crate::hours::now().time()));
+    let is_outside =
+        config.hours.as_ref().is_some_and(|hours| !hours.contains(crate::hours::now().datetime()));
     is_outside.then_some(DrainReason::OutsideHours)
 }

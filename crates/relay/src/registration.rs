@@ -13,9 +13,10 @@ use tollgate_platform::{clock, files};
 use tollgate_protocol::rpc::{Request, Response, RpcError};
 use tollgate_protocol::{
     AccountState, Action, AddressTag, Amount, Certified, Contact, Descriptor, Epoch, IpPrefix,
-    Locate, Params, Rate, Role, RoutedPrefix, Sighting, Signed, Timestamp, TxResult, ValidatorId,
+    Locate, Params, Rate, Refusal, Role, RoutedPrefix, Sighting, Signed, Timestamp, TxResult,
+    ValidatorId, Voucher,
 };
-use tollgate_uplink::{Announced, Backoff, CallError, Homes};
+use tollgate_uplink::{Announced, Backoff, CallError, Homes, Uplink};
 
 use crate::Reachability;
 use crate::identity::Proofs;
@@ -348,6 +349,12 @@ async fn certify(host: &Host, address: IpPrefix) -> Result<Certified<RoutedPrefi
     Err(RpcError::Unreachable.into())
 }
 
+/// Whether a sponsored stake is still there to be bonded.
+pub async fn is_funded(uplink: &Uplink, voucher: Voucher) -> Result<bool, CallError> {
+    let account = uplink.account(Voucher::account_of(voucher.sponsor, voucher.key)).await?;
+    Ok(account.balance >= uplink.network().params().relay_stake.max(Amount(1)))
+}
+
 /// Repeating this does no harm: the transaction names the whole bond, not an addition to it.
 async fn register(
     host: &Host,
@@ -355,17 +362,27 @@ async fn register(
     claim: Rate,
     tag: AddressTag,
 ) -> Result<(), RegistrationError> {
-    let Host { uplink, key, .. } = host;
+    let Host { uplink, key, config, .. } = host;
     let account = uplink.account(key.id()).await?;
     let bonded = account.bonds.iter().find(|bond| bond.role == Role::Relay);
+    let offered = config.voucher.filter(|_| bonded.is_none());
+    let voucher = match offered {
+        Some(voucher) if is_funded(uplink, voucher).await? => offered,
+        _ => None,
+    };
     let bonded = bonded.map_or(Amount::ZERO, |bond| bond.stake);
     let stake = bonded.max(uplink.network().params().relay_stake);
     let available = bonded + account.balance;
     registration.send_modify(|registration| registration.account = Some(account));
-    if available < stake {
-        return Err(RegistrationError::NoStake { account: key.id(), needed: stake, available });
-    }
-    let transaction = uplink.sign_order(key, Action::Relay { stake, claim, tag }).await?;
+    let action = match voucher {
+        Some(voucher) => Action::SponsoredRelay { voucher, claim, tag },
+        None if available >= stake => Action::Relay { stake, claim, tag },
+        None if offered.is_some() => return Err(RegistrationError::Refused(Refusal::SpentVoucher)),
+        None => {
+            return Err(RegistrationError::NoStake { account: key.id(), needed: stake, available });
+        }
+    };
+    let transaction = uplink.sign_order(key, action).await?;
     if let TxResult::Accounts(mut accounts) = uplink.submit(transaction).await?.result {
         registration.send_modify(|registration| registration.account = accounts.pop());
     }

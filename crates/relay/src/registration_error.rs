@@ -39,9 +39,16 @@ impl RegistrationError {
                 "Set `listen = \"[::]:0\"`. Only users who have IPv6 will reach it."
             }
             Self::NoLedger(_) => "Check the connection, and the endpoints in the network file.",
-            Self::NoStake { .. } => "Send the difference there; the relay then joins by itself.",
+            Self::NoStake { .. } => {
+                "Send the difference there, and the relay joins by itself. Or ask whoever runs the network \
+                 for a volunteer's link, give it to `tollgate relay init`, and restart the relay."
+            }
             Self::Leaving(_) | Self::Left => {
                 "You can stop it. Starting it again would bond the stake again."
+            }
+            Self::Refused(Refusal::SpentVoucher) => {
+                "Ask for another link, give it to `tollgate relay init`, and restart the relay. Or send \
+                 its account the stake."
             }
             Self::Refused(_) => {
                 "It keeps trying. If this lasts, check that the program is up to date."

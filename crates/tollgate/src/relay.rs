@@ -1,18 +1,28 @@
 //! `tollgate relay`: for volunteers.
 
 mod cover;
+mod entrance;
 mod init;
+mod invite;
+mod limits;
 pub mod report;
+mod site;
 
+use std::io::IsTerminal;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::Context;
 use clap::{Args, Subcommand};
+use futures::FutureExt;
+use tokio::sync::Notify;
 use tollgate_app::output::Output;
 use tollgate_app::restarts::{self, Ended};
-use tollgate_platform::{files, process, text};
-use tollgate_relay::Config;
+use tollgate_platform::process;
+use tollgate_protocol::Amount;
+use tollgate_relay::{Config, Relay};
+use tollgate_wallet::RequestId;
 
 /// Carry users' traffic, and be paid for it.
 #[derive(Args)]
@@ -27,9 +37,10 @@ pub struct Arguments {
 
 const EXAMPLES: &str = "\
 Examples:
-  tollgate relay init --network network.toml --mbps 50   Set up a relay in this folder
+  tollgate relay init tollgate-relay:4Fz… --mbps 50      Set up a relay in this folder
   tollgate relay run                                     Start it
   tollgate relay status                                  See how it is doing
+  tollgate relay invite 2GB                              Invite a relative to it, with credit
   tollgate relay statement --csv > earnings.csv          Export its epochs
   tollgate relay explain                                 See why its score is what it is";
 
@@ -40,6 +51,11 @@ enum Command {
     Run(Overrides),
     /// Show how a running relay is doing.
     Status,
+    /// Make an invitation to this relay, for someone you trust with its address.
+    Invite {
+        /// Credit to include from the relay's earnings, such as 2GB. A newcomer needs some.
+        amount: Option<Amount>,
+    },
     /// Change the relay's secret and TLS key from its next start, so that whoever listed it loses it.
     Rotate,
     /// Show where every byte that it carried has got to.
@@ -84,12 +100,34 @@ pub fn run(Arguments { command, config: path }: Arguments, output: Output) -> an
         loaded => Ok(loaded?),
     };
     if let Command::Run(overrides) = command {
-        return restarts::run_across(runtime, async || serve(config()?, overrides).await);
+        let restart = Arc::new(Notify::new());
+        let mut unserved = Some(path.clone());
+        return restarts::run_across(runtime, async || {
+            let config = config()?;
+            let stop = process::stop_signal()?;
+            let relay = start(config.clone(), overrides)?;
+            if let Some(path) = unserved.take_if(|_| config.api.is_some()) {
+                let network = relay.network().genesis().name.clone();
+                match site::start(path, &config, network, restart.clone()) {
+                    // A log must not have the key.
+                    Ok(link) if std::io::stdout().is_terminal() => output
+                        .show(&serde_json::json!({ "page": link }), format!("Your page: {link}"))?,
+                    Ok(_) => {}
+                    Err(error) => tracing::warn!("the owner's page is not served: {error:#}"),
+                }
+            }
+            serve(relay, stop, &restart).await
+        });
     }
     runtime()?.block_on(async {
         match command {
             Command::Init(arguments) => init::run(arguments, &path, output).await,
             Command::Run(_) => unreachable!("it has runtimes of its own"),
+            Command::Invite { amount } => {
+                let gift = amount.map(|amount| (RequestId::random(), amount));
+                let link = invite::make(&config()?, gift).await?;
+                output.show(&serde_json::json!({ "link": link, "amount": amount }), link)
+            }
             Command::Rotate => config().and_then(|_| rotate(&path, output)),
             Command::Status => report::status(&config()?, output).await,
             Command::Statement { csv } => report::statement(&config()?, csv, output).await,
@@ -99,21 +137,15 @@ pub fn run(Arguments { command, config: path }: Arguments, output: Output) -> an
 }
 
 fn rotate(path: &Path, output: Output) -> anyhow::Result<()> {
-    // Editing the document keeps the operator's comments, and the paths as they were written.
-    let mut document: toml_edit::DocumentMut = text::read(path)?.parse()?;
-    Config::load(path)?;
     let generation = tollgate_relay::new_secret_generation();
-    document["secret_generation"] = toml_edit::value(i64::from(generation));
-    let permissions = std::fs::metadata(path)?.permissions();
-    files::write(path, document.to_string().as_bytes())?;
-    std::fs::set_permissions(path, permissions)?;
+    limits::edit(path, [("secret_generation", Some(toml_edit::value(i64::from(generation))))])?;
     output.show(
         &serde_json::json!({ "secret_generation": generation }),
         "Restart the relay to use its new secret. Invitations that name it will no longer reach it.",
     )
 }
 
-async fn serve(config: Config, overrides: Overrides) -> anyhow::Result<Ended> {
+fn start(config: Config, overrides: Overrides) -> anyhow::Result<Relay> {
     let config = Config {
         listen: overrides.listen.unwrap_or(config.listen),
         api: overrides.api.or(config.api),
@@ -121,17 +153,27 @@ async fn serve(config: Config, overrides: Overrides) -> anyhow::Result<Ended> {
         limit_mbps: overrides.limit_mbps.or(config.limit_mbps),
         ..config
     };
-    let stop = process::stop_signal()?;
     let relay = tollgate_relay::start(config)?;
     let page = relay.api_address().map(|address| format!("http://{address}"));
     tracing::info!(id = %relay.id(), page, "relay started");
+    Ok(relay)
+}
+
+async fn serve(
+    relay: Relay,
+    stop: impl Future<Output = ()>,
+    restart: &Notify,
+) -> anyhow::Result<Ended> {
+    let mut stop = std::pin::pin!(stop.fuse());
     let ended = tokio::select! {
-        ended = restarts::until_ended(stop, relay.network(), relay.network().log()) => {
+        ended = restarts::until_ended(&mut stop, relay.network(), relay.network().log()) => {
             tracing::info!("letting streams finish, and claiming the last receipts");
             ended
         }
         () = relay.failed() => Ended::ForGood,
+        () = restart.notified() => Ended::ByRestart,
     };
     relay.stop().await.context("the relay stopped because it cannot write its data")?;
-    Ok(ended)
+    // The signal may have come while it was draining for a restart.
+    Ok(stop.now_or_never().map_or(ended, |()| Ended::ForGood))
 }

@@ -37,6 +37,7 @@ pub use follow::{find_validators, sitting_validators};
 pub use homes::Homes;
 pub use memory::WentBack;
 pub use oblivious::{GatewayKeys, Oblivious};
+pub use seeds::ask_seeds;
 pub use uplink::{Route, Uplink, exchange};
 
 #[cfg(test)]

@@ -16,7 +16,7 @@ const TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_ANSWER_BYTES: usize = 64 << 10;
 
 /// Up to a committee's worth of endpoints from each seed.
-pub(crate) async fn ask_seeds(seeds: &[String], source: Option<IpAddr>) -> Vec<Endpoint> {
+pub async fn ask_seeds(seeds: &[String], source: Option<IpAddr>) -> Vec<Endpoint> {
     let ask = async |seed: &String| match timeout(TIMEOUT, fetch(seed, source)).await {
         Ok(Ok(endpoints)) => endpoints,
         failure => {

@@ -16,7 +16,7 @@ pub enum WalletError {
          redeem a gift, or have credit sent to this wallet's account"
     )]
     Empty { needed: Amount, available: Amount },
-    #[error("spent gift: its credit has already been taken; ask for a new one")]
+    #[error("spent gift: its credit has already been taken, or has expired; ask for a new one")]
     SpentGift,
     #[error(
         "that gift is empty: this wallet was cut off while taking it, and the ledger can no longer \

@@ -48,6 +48,8 @@ struct Line {
     version: u32,
     request: Option<RequestId>,
     #[serde(skip_serializing_if = "Option::is_none")]
+    list_end: Option<RequestId>,
+    #[serde(skip_serializing_if = "Option::is_none")]
     confirmation: Option<Confirmation>,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     is_lost: bool,
@@ -96,6 +98,7 @@ impl History {
             order: entry.order.as_ref().map(|order| hex::encode(codec::encode(&(network, order)))),
             is_unreported: entry.is_unreported,
             is_named: entry.is_named,
+            list_end: entry.list_end,
             gift: entry.gift.map(|gift| gift.to_string()),
             genesis: Some(self.network.genesis_hash()),
             id: Some(entry.id),
@@ -138,6 +141,7 @@ impl History {
             gift: line.gift.and_then(|link| link.parse().ok()),
             is_unreported: line.is_unreported || was_cut_off,
             is_named: line.is_named,
+            list_end: line.list_end,
             confirmation: line.confirmation.filter(|_| is_believed),
             is_lost: line.is_lost,
             ..Entry::new(id, request, line.time_ms, line.event)

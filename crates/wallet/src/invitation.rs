@@ -8,8 +8,9 @@ use std::io::{self, Read, Write};
 use std::str::FromStr;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use rand::seq::SliceRandom;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use tollgate_protocol::{Contact, Digest, Mirror, NetworkId};
+use tollgate_protocol::{Contact, Digest, EraNumber, Mirror, Network, NetworkId};
 
 use crate::gift::Gift;
 use crate::link::{self, BadLink};
@@ -79,6 +80,15 @@ impl Invitation {
     const MAX_RELAYS: usize = 8;
     /// More would make a link too long for a QR code.
     pub const MAX_MIRRORS: usize = 2;
+
+    /// One with no gift, that names the network's newest era, and a few of these mirrors at random.
+    pub fn to(network: &Network, relays: Vec<Introduction>, mut mirrors: Vec<Mirror>) -> Self {
+        mirrors.shuffle(&mut tollgate_runtime::rng());
+        mirrors.truncate(Self::MAX_MIRRORS);
+        let era = Some(network.era()).filter(|era| *era != EraNumber::GENESIS);
+        let era = era.and_then(|era| network.digest_of(era));
+        Self { era, mirrors, ..Self::new(network.genesis_hash(), relays) }
+    }
 
     /// One that names only relays.
     pub fn new(network: NetworkId, relays: Vec<Introduction>) -> Self {

@@ -19,6 +19,7 @@
 #![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
 
 mod call;
+mod campaign;
 mod driver;
 mod error;
 mod format1;
@@ -36,11 +37,15 @@ mod record;
 mod redeem;
 mod retry;
 mod size;
+mod sponsorship;
 mod statement;
 mod store;
 mod wallet;
 
 pub use self::call::{Answer, Call, Ways};
+pub use self::campaign::{
+    Campaign, CampaignError, Gifts, Kind, Order, Row, SINGLES, State, Summary,
+};
 pub use self::error::{PaymentError, WalletError};
 pub use self::gift::Gift;
 pub use self::invitation::{Introduction, Invitation, InvitationEnd, Link};
@@ -55,5 +60,6 @@ pub use self::phrase::{BadPhrase, key_of, phrase_of};
 pub use self::record::{Balance, ChannelRecord, Lane, Record};
 pub use self::retry::{retry, retry_while_advancing};
 pub use self::size::ChannelSize;
+pub use self::sponsorship::{Entrance, Sponsorship};
 pub use self::statement::{Movement, Statement};
 pub use self::wallet::Wallet;

@@ -2,6 +2,7 @@
 //! Base58, which has no character that is taken for markup or punctuation.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use num_bigint::BigUint;
 use tollgate_protocol::{Digest, codec};
 
 /// Why some text is not an invitation or a gift.
@@ -21,7 +22,9 @@ pub enum BadLink {
 pub(crate) fn encode(prefix: &str, value: &impl BorshSerialize) -> String {
     let mut bytes = codec::encode(&(VERSION, value));
     bytes.extend(checksum(&bytes));
-    format!("{prefix}{}", bs58::encode(bytes).into_string())
+    // `bs58` divides byte by byte, and this word by word. The version rules out a leading zero.
+    let digits = BigUint::from_bytes_be(&bytes).to_radix_be(58).into_iter();
+    prefix.chars().chain(digits.map(|digit| char::from(BASE58[usize::from(digit)]))).collect()
 }
 
 /// Finds a link anywhere in a message, whatever was put around it or inside it: line breaks, quote
@@ -62,6 +65,7 @@ fn find<T: BorshDeserialize>(
 }
 
 const VERSION: u8 = 2;
+const BASE58: &[u8; 58] = b"123456789ABCDEFGHJKLMNPQRSTUVWXYZabcdefghijkmnopqrstuvwxyz";
 /// Decoding Base58 takes time in the square of the length, so the search is bounded three ways.
 const LONGEST: usize = 4096;
 const MAX_PREFIXES: usize = 3;

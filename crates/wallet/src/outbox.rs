@@ -137,6 +137,8 @@ pub(crate) struct Entry {
     pub is_unreported: bool,
     /// Whether a list's refusal has named it. It then answers no list's line, and a single payment asks first.
     pub is_named: bool,
+    /// If it pays a line of a list, the request of that list's last line.
+    pub list_end: Option<RequestId>,
     /// Set while it is done, unless the first release recorded that.
     pub confirmation: Option<Confirmation>,
     /// Whether a restart lost the block that confirmed it, and no other has since.
@@ -150,8 +152,8 @@ pub enum Origin {
     KeepsId,
     /// A command whose id dies with it.
     Command,
-    /// A line of a list.
-    List,
+    /// A line of the list whose last line has this request.
+    List(RequestId),
 }
 
 /// What to do next for a request.
@@ -201,6 +203,7 @@ impl Entry {
             gift: None,
             is_unreported: false,
             is_named: false,
+            list_end: None,
             confirmation: None,
             is_lost: false,
         }
@@ -392,7 +395,7 @@ impl Outbox {
             let answers = |entry: &&Entry| match origin {
                 Origin::KeepsId => event == Event::Other,
                 Origin::Command => entry.is_unreported,
-                Origin::List => entry.is_unreported && !entry.is_named,
+                Origin::List(_) => entry.is_unreported && !entry.is_named,
             };
             let Some(earlier) = self.abandoned().filter(answers).find(|entry| is_equal(entry))
             else {

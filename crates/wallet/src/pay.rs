@@ -112,13 +112,8 @@ impl Payment<'_> {
         let secret = self.driver.keys.account.derive("tollgate/gift-secret/1", &self.request.0);
         let gift = Gift::from_secret(Digest(secret).prefix(), amount);
         let is_new = self.driver.outbox.lock().get(self.request).is_none();
-        // The seed phrase does not cover gifts, so the link is on disk before it is worth anything.
-        if is_new && let Some(history) = self.driver.history.clone() {
-            let line = format!("{gift} {amount}\n");
-            on_disk(move || {
-                history.ownership.write(GIFTS, |it| files::append(it, line.as_bytes()))
-            })
-            .await?;
+        if is_new {
+            self.driver.keep_links(vec![gift]).await?;
         }
         let transfer = Action::Transfer { to: gift.account(), amount };
         match self.pay(transfer, Event::Gave { amount }, Origin::KeepsId).await {
@@ -244,6 +239,7 @@ impl Payment<'_> {
         driver.outbox.lock().put(Entry {
             order: Some(order.clone()),
             is_unreported: origin != Origin::KeepsId,
+            list_end: if let Origin::List(last) = origin { Some(last) } else { None },
             ..Entry::new(id, self.request, driver.latest_now(), event)
         });
         let give_up = |entry: &mut Entry| entry.outcome = Outcome::NotDone;
@@ -297,6 +293,16 @@ impl Driver {
         }
         self.outbox.lock().handle_saved(&entries);
         Ok(())
+    }
+
+    /// The seed phrase does not cover gifts, so a link is on disk before it is worth anything.
+    pub(crate) async fn keep_links(&self, gifts: Vec<Gift>) -> Result<(), WalletError> {
+        let Some(history) = self.history.clone() else { return Ok(()) };
+        on_disk(move || {
+            let lines: String = gifts.iter().map(|it| format!("{it} {}\n", it.amount())).collect();
+            history.ownership.write(GIFTS, |path| files::append(path, lines.as_bytes()))
+        })
+        .await
     }
 
     /// Has whatever a restart has undone looked into again.

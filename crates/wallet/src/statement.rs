@@ -45,6 +45,9 @@ pub struct Movement {
     /// Whether a restart of the network lost the block that had confirmed it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_lost: bool,
+    /// How many gifts of a campaign it stands for.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub gifts: Option<u32>,
 }
 
 impl Wallet {
@@ -109,6 +112,7 @@ impl Wallet {
                     event: entry.event,
                     outcome: entry.outcome,
                     is_lost: entry.is_lost,
+                    gifts: None,
                 });
             }
         }
@@ -118,6 +122,7 @@ impl Wallet {
                 event: Event::Channel { relay, signed_bytes, fee: params.open_fee },
                 outcome: Outcome::Done,
                 is_lost: false,
+                gifts: None,
             });
         }
         history.sort_by_key(|movement| movement.time_ms);

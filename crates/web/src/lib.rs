@@ -68,10 +68,13 @@ pub fn common_routes(
         Ok(()) => (StatusCode::OK, "ok\n".to_owned()),
         Err(problem) => (StatusCode::SERVICE_UNAVAILABLE, problem + "\n"),
     };
+    assets().route("/metrics", get(metrics)).route("/health", get(health))
+}
+
+/// What pages load.
+pub fn assets() -> Router {
     let asset = |kind, content: &'static str| get(([(header::CONTENT_TYPE, kind)], content));
     Router::new()
-        .route("/metrics", get(metrics))
-        .route("/health", get(health))
         .route("/page.css", asset("text/css", include_str!("page.css")))
         .route("/page.js", asset("text/javascript", include_str!("page.js")))
 }

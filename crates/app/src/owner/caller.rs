@@ -78,7 +78,13 @@ impl Caller {
                         0
                     }
                     Report::Sent { transfer, .. } => transfer.line,
-                    Report::Redeemed(_) => 1,
+                    Report::Ordered { ref name } => {
+                        if let Request::GiveMany(order) = &mut request {
+                            order.name.clone_from(name);
+                        }
+                        0
+                    }
+                    Report::Redeemed(_) | Report::Made { .. } => 1,
                 };
                 if place > last_shown {
                     last_shown = place;

@@ -685,6 +685,34 @@ async fn a_list_that_is_killed_at_any_line_is_finished_by_the_same_command() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_list_that_is_killed_and_then_edited_goes_on_and_pays_no_line_twice() {
+    const NEW: AccountId = AccountId([3; 32]);
+    let edited = [NEW, FRIEND, FRIEND, OTHER];
+    for (after, again) in [(1, false), (2, false), (2, true), (3, false)] {
+        let world = World::new();
+        world.kill_a_list(&[OTHER, FRIEND, FRIEND], again, after).await;
+        world.kill_a_list(&[OTHER, NEW, FRIEND, FRIEND], again, 1).await;
+        world.send_list(&edited, again).await.unwrap();
+        for list in [&edited[..], &[OTHER, FRIEND, FRIEND]] {
+            world.send_list(list, false).await.unwrap_err();
+        }
+        world.replay();
+        assert_eq!([OTHER, FRIEND, NEW].map(|it| world.balance(it).0 / AMOUNT.0), [1, 2, 1]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_list_that_was_killed_goes_on_though_an_edited_copy_has_been_refused() {
+    const NEW: AccountId = AccountId([3; 32]);
+    let world = World::new();
+    world.kill_a_list(&[OTHER, FRIEND, NEW], false, 2).await;
+    let told = world.send_list(&[FRIEND, NEW], false).await.unwrap_err().to_string();
+    assert!(told.contains("already sent in the last day: 1;"), "{told}");
+    world.send_list(&[OTHER, FRIEND, NEW], false).await.unwrap();
+    assert_eq!([OTHER, FRIEND, NEW].map(|it| world.balance(it)), [AMOUNT; 3]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_list_that_was_killed_days_ago_names_its_paid_lines_and_pays_none_twice() {
     let world = World::new();
     world.kill_a_list(&[FRIEND, OTHER, FRIEND], false, 2).await;

@@ -15,11 +15,11 @@ use tollgate_protocol::rpc::{self, Response, RpcError};
 use tollgate_protocol::{AccountId, Amount, NetworkId, SecretKey, codec};
 use tollgate_uplink::{CallError, Uplink};
 use tollgate_wallet::{
-    Event, Link, Origin, Paid, PaymentError, RequestId, Transfer, Wallet, WalletError, retry,
-    retry_while_advancing,
+    CampaignError, Event, Link, Origin, Paid, PaymentError, RequestId, Transfer, Wallet,
+    WalletError, retry, retry_while_advancing,
 };
 
-use super::wire::{Reply, Report, Reporter, Request};
+use super::wire::{GiftsAction, Reply, Report, Reporter, Request};
 
 /// What an owner answers with.
 pub struct Holdings {
@@ -46,11 +46,20 @@ pub(crate) struct Service {
     holdings: SetOnce<Holdings>,
     /// Held while a list is paid, so that a line which two lists share is seen to have been paid.
     listing: Mutex<()>,
+    /// Held while a campaign is changed, so that one which is under way is not taken for one that was cut short.
+    giving: Mutex<()>,
 }
 
 impl Service {
     pub fn new(ownership: Ownership, is_command: bool, stopped: CancellationToken) -> Self {
-        Self { ownership, is_command, stopped, holdings: SetOnce::new(), listing: Mutex::new(()) }
+        Self {
+            ownership,
+            is_command,
+            stopped,
+            holdings: SetOnce::new(),
+            listing: Mutex::new(()),
+            giving: Mutex::new(()),
+        }
     }
 
     pub fn serve(&self, holdings: Holdings) {
@@ -138,6 +147,10 @@ impl Service {
     ) -> anyhow::Result<Reply> {
         /// As long as another list may wait out a rate limit.
         const LIST_TIMEOUT: Duration = Duration::from_secs(600);
+        let turn_to_give = async || {
+            let turn = timeout(LIST_TIMEOUT, self.giving.lock()).await;
+            turn.ok().context("other gifts are being made; nothing was changed")
+        };
         Ok(match request {
             Request::StepDown => Reply::Done,
             Request::Genesis => {
@@ -162,8 +175,9 @@ impl Service {
                 let run = wallet.plan_list(&lines, again, run).await?;
                 ensure_funds(wallet.account_uplink(), wallet.account(), run.unpaid).await?;
                 report(reporter, Report::Begun { run: run.number }).await;
+                let origin = Origin::List(*run.requests.last().context("the list is empty")?);
                 for (line, request) in lines.into_iter().zip(run.requests) {
-                    send(wallet, request, line, Origin::List, reporter).await.with_context(|| {
+                    send(wallet, request, line, origin, reporter).await.with_context(|| {
                         format!(
                             "stopped at line {}; every line before it was sent, and the same command goes on from there",
                             line.line
@@ -175,6 +189,35 @@ impl Service {
             Request::Give { request, amount } => {
                 let link = wallet.payment(request).give(amount).await?.to_string();
                 Reply::Gift { link, copies: gift_files(wallet) }
+            }
+            Request::GiveMany(order) => {
+                let _turn = turn_to_give().await?;
+                let name = wallet.order_gifts(order).await?;
+                report(reporter, Report::Ordered { name: name.clone() }).await;
+                let (gifts, is_repeat) = match wallet.pay_for(&name).await {
+                    Err(CampaignError::Wallet(error)) => Err(error).context(format!(
+                        "`{name}` was cut short, and the same request finishes it; its gifts are in {}",
+                        gift_files(wallet)
+                    ))?,
+                    paid => paid?,
+                };
+                report(reporter, Report::Made { gifts, is_repeat }).await;
+                wallet.acknowledge_gifts(&name).await.context(
+                    "they were made, but that could not be recorded, so the same request will give the same links",
+                )?;
+                Reply::Done
+            }
+            Request::GiftSummaries => Reply::Summaries(wallet.gift_summaries().await?),
+            Request::Gifts { name, action: GiftsAction::Read } => {
+                Reply::Gifts(wallet.gifts(&name).await?)
+            }
+            Request::Gifts { name, action: GiftsAction::Reclaim } => {
+                let _turn = turn_to_give().await?;
+                Reply::Gifts(wallet.reclaim_gifts(&name).await?)
+            }
+            Request::Gifts { name, action: GiftsAction::Refresh } => {
+                let _turn = turn_to_give().await?;
+                Reply::Gifts(wallet.refresh_invitations(&name).await?)
             }
             Request::Act { request, action } => {
                 let action = codec::decode(&action, action.len())?;
@@ -188,7 +231,7 @@ impl Service {
                 };
                 Reply::Invitation(invitation.context(
                     "an invitation names relays, and this machine knows none; \
-                     run `tollgate client` once first, or make a gift without --invite",
+                     run `tollgate client` once first, or for your own relay use `tollgate relay invite`",
                 )?)
             }
             Request::Redeem { link } => redeem(wallet, relays, link.parse()?, reporter).await?,
@@ -214,7 +257,7 @@ pub(crate) async fn search(wallet: &Wallet) -> anyhow::Result<()> {
 }
 
 /// Fails unless an account covers all of these transfers.
-pub(crate) async fn ensure_funds(
+async fn ensure_funds(
     uplink: &Uplink,
     account: AccountId,
     transfers: impl IntoIterator<Item = Amount>,
@@ -288,7 +331,14 @@ async fn history(wallet: &Wallet, data: Option<&Path>) -> anyhow::Result<Reply> 
         }),
         None => Vec::new(),
     };
-    let movements = wallet.history(&channels);
+    let mut movements = wallet.history(&channels);
+    match wallet.campaign_history().await {
+        Ok(more) => movements.extend(more),
+        Err(error) => {
+            remarks.push(format!("Gifts that were made in numbers are not listed: {error}."))
+        }
+    }
+    movements.sort_by_key(|movement| movement.time_ms);
     if movements.iter().any(|movement| matches!(movement.event, Event::Gave { .. })) {
         remarks.push(format!("Every gift's link is in {}.", gift_files(wallet)));
     }

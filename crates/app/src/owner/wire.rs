@@ -16,9 +16,12 @@ use tokio::sync::{Notify, mpsc};
 use tokio::time::{sleep, timeout};
 use tollgate_platform::home::Stream;
 use tollgate_protocol::{AccountId, AccountState, Amount, NetworkId, SecretKey};
-use tollgate_wallet::{Invitation, Movement, Origin, RequestId, Statement, Transfer};
+use tollgate_wallet::{
+    Gifts, Invitation, Movement, Order, Origin, RequestId, Statement, Summary, Transfer,
+};
 
 use super::service::Service;
+use crate::Cause;
 
 /// `data` is always the folder that has the key's record, as an absolute path.
 #[derive(Clone, Serialize, Deserialize)]
@@ -48,6 +51,12 @@ pub enum Request {
         request: RequestId,
         amount: Amount,
     },
+    GiveMany(Order),
+    GiftSummaries,
+    Gifts {
+        name: String,
+        action: GiftsAction,
+    },
     /// An encoded action that is no payment.
     Act {
         request: RequestId,
@@ -61,6 +70,13 @@ pub enum Request {
         data: OsString,
     },
     StepDown,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub enum GiftsAction {
+    Read,
+    Reclaim,
+    Refresh,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -82,6 +98,8 @@ pub enum Reply {
         link: String,
         copies: String,
     },
+    Gifts(Gifts),
+    Summaries(Vec<Summary>),
     Account(AccountState),
     Invitation(Invitation),
 }
@@ -91,7 +109,7 @@ impl Reply {
 }
 
 /// Something that the user must have been shown before the owner goes on.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 pub enum Report {
     Begun {
         run: u32,
@@ -103,6 +121,14 @@ pub enum Report {
         is_repeat: bool,
     },
     Redeemed(Amount),
+    /// Gifts are about to be paid for under this name.
+    Ordered {
+        name: String,
+    },
+    Made {
+        gifts: Gifts,
+        is_repeat: bool,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -110,7 +136,15 @@ enum Answer {
     /// The owner is still at work.
     Alive,
     Report(Report),
-    Reply(Result<Reply, String>),
+    Reply(Result<Reply, OwnersError>),
+}
+
+/// Why the owner failed.
+#[derive(Debug, Serialize, Deserialize, thiserror::Error)]
+#[error("{message}")]
+pub struct OwnersError {
+    pub cause: Cause,
+    message: String,
 }
 
 /// A connection to someone who has the key.
@@ -175,7 +209,9 @@ impl Peer {
                 }
                 Err(error) => Err(anyhow!("{} ({error})", Reply::WRONG)),
             };
-            reporter.to.send(Answer::Reply(reply.map_err(|error| format!("{error:#}")))).ok();
+            let explain =
+                |error| OwnersError { cause: Cause::of(&error), message: format!("{error:#}") };
+            reporter.to.send(Answer::Reply(reply.map_err(explain))).ok();
         };
         let answering = async {
             while let Some(answer) =

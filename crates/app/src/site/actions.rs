@@ -208,8 +208,8 @@ fn most_to_give(client: &Client, balance: Balance) -> Amount {
     balance.account.saturating_sub(client.wallet().network().params().transfer_fee())
 }
 
-/// Reads a number of gigabytes as it is typed on a Latin, Persian, Arabic or Chinese keyboard.
-fn gigabytes(typed: &str) -> Result<Amount, BadAmount> {
+/// A number as it is typed on a Latin, Persian, Arabic or Chinese keyboard, in ASCII.
+pub fn latin_digits(typed: &str) -> String {
     let latin = |character: char| {
         for zero in ['۰', '٠', '０'] {
             if let Some(digit) = char::from_digit((character as u32).wrapping_sub(zero as u32), 10)
@@ -219,7 +219,12 @@ fn gigabytes(typed: &str) -> Result<Amount, BadAmount> {
         }
         if [',', '٫', '．', '。'].contains(&character) { '.' } else { character }
     };
-    let number: String = typed.trim().chars().map(latin).collect();
+    typed.trim().chars().map(latin).collect()
+}
+
+/// Reads a number of gigabytes from a form.
+pub fn gigabytes(typed: &str) -> Result<Amount, BadAmount> {
+    let number = latin_digits(typed);
     // `1,500` is 1.5 in one language, and 1,500 in another.
     let is_ambiguous =
         typed.trim().split_once(',').is_some_and(|(_, rest)| rest.chars().count() == 3);
@@ -266,7 +271,7 @@ fn backup_page(visitor: &Visitor, client: &Client, body: Markup) -> Page {
     inner_page(visitor, client, body)
 }
 
-fn inner_page(visitor: &Visitor, client: &Client, body: Markup) -> Page {
+pub fn inner_page(visitor: &Visitor, client: &Client, body: Markup) -> Page {
     let body =
         html! { (body) nav { a.button href=(visitor.link("/")) { (visitor.text("back")) } } };
     visitor.page(&client.wallet().network().genesis().name, None, body)
@@ -290,7 +295,7 @@ fn show(visitor: &Visitor, invitation: &Invitation) -> Markup {
 }
 
 /// Nothing, if the text is too long for one.
-fn qr_code(text: &str, label: &str) -> Markup {
+pub fn qr_code(text: &str, label: &str) -> Markup {
     /// The blank border that ISO/IEC 18004 asks for, in modules.
     const QUIET_ZONE: usize = 4;
     let Ok(code) = QrCode::with_error_correction_level(text, EcLevel::L) else { return html! {} };

@@ -1,7 +1,7 @@
 //! Says why an action failed and what to do about it, in the visitor's language.
 
 use tollgate_client::{ConnectError, StartError};
-use tollgate_wallet::{BadLink, BadPhrase, WalletError};
+use tollgate_wallet::{BadLink, BadPhrase, CampaignError, WalletError};
 use tollgate_web::page::{self, Markup, Tone};
 
 use super::visitor::Visitor;
@@ -28,6 +28,12 @@ fn message(error: &anyhow::Error) -> &'static str {
         Some(BadLink::Version(_)) => return "error-link-version",
         Some(BadLink::Several) => return "error-link-several",
         None => {}
+    }
+    match error.downcast_ref() {
+        Some(CampaignError::Short { .. }) => return "error-too-much",
+        Some(CampaignError::NameInUse(_) | CampaignError::Over(_)) => return "error-name-used",
+        Some(CampaignError::BadOrder(_)) => return "error-form",
+        _ => {}
     }
     match error.downcast_ref() {
         Some(BadAmount::Unreadable) => return "error-amount",

@@ -152,6 +152,7 @@ fn actions(visitor: &Visitor) -> Markup {
     let actions = [
         ("/redeem", "redeem-title"),
         ("/invite", "invite-title"),
+        ("/gifts", "gifts-title"),
         ("/backup", "backup-title"),
         ("/detour", "detour-title"),
     ];

@@ -13,19 +13,19 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use tollgate_client::Client;
 use tollgate_protocol::Amount;
-use tollgate_wallet::RequestId;
+use tollgate_wallet::{CampaignError, RequestId};
 
 use super::actions::{finish, try_to_join};
 use super::state::Site;
 use super::visitor::Visitor;
 use crate::actions::{self, Cause};
 
-type Outcome = Result<Json<Value>, Failure>;
+pub type Outcome = Result<Json<Value>, Failure>;
 
 /// A status, a word for programs, and a sentence for people.
-struct Failure(StatusCode, Value, String);
+pub struct Failure(StatusCode, Value, String);
 
-type Body<T> = Result<Json<T>, JsonRejection>;
+pub type Body<T> = Result<Json<T>, JsonRejection>;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -40,9 +40,10 @@ struct Redeem {
     link: String,
 }
 
+/// The body of `POST /v1/invite`.
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-struct Invite {
+pub struct Invite {
     gift: Option<Gift>,
 }
 
@@ -60,6 +61,7 @@ pub fn routes(site: Arc<Site>) -> Router {
         .route("/v1/invite", post(invite))
         .route("/v1/detour", post(detour))
         .route("/v1/backup", post(backup))
+        .merge(super::gifts::json_routes())
         .route_layer(from_fn_with_state(site.clone(), require_key))
         .with_state(site)
 }
@@ -69,7 +71,7 @@ async fn require_key(visitor: Visitor, request: Request, next: Next) -> Response
         return next.run(request).await;
     }
     let advice = "add ?key= and the content of data/page.key, which is new at each start";
-    Failure(StatusCode::FORBIDDEN, json!("no_key"), advice.into()).into_response()
+    Failure::no_key(advice).into_response()
 }
 
 async fn join(State(site): State<Arc<Site>>, body: Body<Join>) -> Outcome {
@@ -86,9 +88,8 @@ async fn redeem(State(site): State<Arc<Site>>, body: Body<Redeem>) -> Outcome {
 }
 
 async fn invite(State(site): State<Arc<Site>>, body: Body<Invite>) -> Outcome {
-    let Json(Invite { gift }) = body?;
+    let gift = body?.0.gift();
     let client = running(&site)?;
-    let gift = gift.map(|gift| (RequestId::named(&gift.id), Amount(gift.amount.get())));
     let invitation =
         finish(async move { actions::invite(&site.service, &client, gift).await }).await?;
     Ok(Json(json!({ "link": invitation.to_string() })))
@@ -104,7 +105,7 @@ async fn backup(State(site): State<Arc<Site>>) -> Outcome {
     Ok(Json(json!({ "phrase": actions::seed_phrase(&site.wallet_key)? })))
 }
 
-fn running(site: &Site) -> Result<Arc<Client>, Failure> {
+pub fn running(site: &Site) -> Result<Arc<Client>, Failure> {
     let unjoined = || {
         Failure(
             StatusCode::CONFLICT,
@@ -115,10 +116,32 @@ fn running(site: &Site) -> Result<Arc<Client>, Failure> {
     site.client.get().cloned().ok_or_else(unjoined)
 }
 
+impl Invite {
+    /// The gift that is asked for.
+    pub fn gift(self) -> Option<(RequestId, Amount)> {
+        self.gift.map(|gift| (RequestId::named(&gift.id), Amount(gift.amount.get())))
+    }
+}
+
+impl Failure {
+    /// The request lacks the page's key.
+    pub fn no_key(advice: &str) -> Self {
+        Self(StatusCode::FORBIDDEN, json!("no_key"), advice.into())
+    }
+
+    /// Its body makes no sense.
+    pub fn bad_input(why: impl ToString) -> Self {
+        Self(StatusCode::BAD_REQUEST, json!(Cause::BadInput), why.to_string())
+    }
+}
+
 impl From<anyhow::Error> for Failure {
     fn from(error: anyhow::Error) -> Self {
         let cause = Cause::of(&error);
         let status = match cause {
+            _ if matches!(error.downcast_ref(), Some(CampaignError::Unknown(_))) => {
+                StatusCode::NOT_FOUND
+            }
             Cause::BadInput => StatusCode::BAD_REQUEST,
             Cause::TooLittleCredit => StatusCode::PAYMENT_REQUIRED,
             Cause::SpentGift => StatusCode::GONE,

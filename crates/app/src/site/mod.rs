@@ -1,9 +1,12 @@
 //! What a client serves to its user: a page that works without scripts, a PAC file, metrics and JSON.
+//!
+//! What is public here, the page of a relay's owner shares.
 
 mod actions;
 mod api;
 mod detour;
 mod failure;
+mod gifts;
 mod home;
 mod json_actions;
 mod language;
@@ -22,13 +25,15 @@ use tollgate_client::{Client, Config};
 use tollgate_platform::files;
 use tollgate_runtime::net::TcpListener;
 
-pub use self::state::Join;
+pub use self::actions::{gigabytes, qr_code};
+pub use self::json_actions::{Failure, Invite};
+pub(crate) use self::state::Join;
 use self::state::Site;
 use self::visitor::Visitor;
 use crate::owner::Service;
 
 /// The server, until it is dropped.
-pub struct Server {
+pub(crate) struct Server {
     site: Arc<Site>,
     joins: mpsc::Receiver<Join>,
     /// Until there is something to show. Requests wait in their queues meanwhile.
@@ -52,6 +57,7 @@ impl Server {
             key: page_key(config),
             wallet_key: config.key.clone(),
             data: config.data.clone(),
+            network_file: config.network.clone(),
             service,
             client: OnceLock::new(),
             joins: sender,
@@ -111,6 +117,7 @@ fn routes(site: &Arc<Site>) -> Router {
         .route("/invite", get(actions::invite_form).post(actions::invite))
         .route("/detour", get(detour::form).post(detour::submit))
         .route("/backup", get(actions::backup_form).post(actions::backup))
+        .merge(gifts::pages())
         .with_state(site.clone())
         .merge(api::routes(site.clone()))
         .merge(json_actions::routes(site.clone()))
@@ -121,7 +128,7 @@ fn routes(site: &Arc<Site>) -> Router {
 /// Whoever once served an origin may have left a service worker or a cached script in the owner's browser, which
 /// would see the key and all that the page shows. Anyone can serve the usual address while the client is off. So
 /// the link leads to an origin that nobody could foresee, that is held from now until the stop, and is not used again.
-fn listen_at_new_origin() -> Result<TcpListener, tollgate_web::ListenError> {
+pub fn listen_at_new_origin() -> Result<TcpListener, tollgate_web::ListenError> {
     let [b, c, d]: [u8; 3] = tollgate_runtime::random();
     // 127.0.0.1 and the broadcast address both have an odd last byte.
     let address = Ipv4Addr::new(127, b, c, d & !1);

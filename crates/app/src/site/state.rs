@@ -27,6 +27,8 @@ pub struct Site {
     pub wallet_key: PathBuf,
     /// The client's data folder.
     pub data: PathBuf,
+    /// The network's file, if the client was given one.
+    pub network_file: Option<PathBuf>,
     /// Takes the same requests from the page as from commands.
     pub service: Arc<Service>,
     /// Set once the client has started.

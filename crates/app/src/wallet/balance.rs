@@ -66,8 +66,12 @@ pub fn describe_bonds(account: &AccountState, uplink: &Uplink) -> impl Iterator<
         let role = format!("{:?}", bond.role).to_lowercase();
         let returns = bond.returns.and_then(|epoch| uplink.start_of(epoch));
         let returns = returns.map(|time| format!(", and returning at about {}", time.utc()));
+        let lent = match bond.lent {
+            Amount::ZERO => String::new(),
+            lent => format!(" ({lent} of it is its sponsor's)"),
+        };
         let staked =
-            format!("{:>10}  staked as a {role}{}", bond.stake, returns.unwrap_or_default());
+            format!("{:>10}  staked as a {role}{lent}{}", bond.stake, returns.unwrap_or_default());
         match bond.earned {
             Amount::ZERO => staked,
             earned => {

@@ -15,13 +15,13 @@ use tollgate_protocol::{
 };
 use tollgate_uplink::Uplink;
 use tollgate_wallet::{
-    Balance, Invitation, Origin, RequestId, Transfer, Wallet, WalletError, key_of, retry,
+    Balance, Invitation, Kind, Origin, RequestId, Transfer, Wallet, WalletError, key_of, retry,
 };
 
 use super::recipient::{self, Recipient};
-use super::{RoleName, Stake, balance, history, install_key, list, read_key};
+use super::{RoleName, Stake, balance, gifts, history, install_key, list, read_key};
 use crate::output::{Output, error_line, spinner};
-use crate::owner::{self, Caller, LedgerAccess, Owner, Reply, Report, Request, ensure_funds};
+use crate::owner::{self, Caller, LedgerAccess, Owner, Reply, Report, Request};
 
 /// Whose files a command uses.
 pub struct Files {
@@ -37,13 +37,13 @@ pub struct Files {
 
 /// A key, and the ways to its owner and to the ledger.
 pub struct Session {
-    files: Files,
+    pub files: Files,
     key: SecretKey,
-    owner: Arc<Caller>,
+    pub owner: Arc<Caller>,
     /// The owner of the client's relays.
     client: Arc<Caller>,
-    uplink: Uplink,
-    output: Output,
+    pub uplink: Uplink,
+    pub output: Output,
 }
 
 impl Files {
@@ -138,27 +138,31 @@ impl Session {
         self.pay(Request::SendList { lines, again, run: None }).await.map(drop)
     }
 
-    pub async fn gift(&self, amount: Amount, invite: bool, count: u32) -> anyhow::Result<()> {
-        if count > 1 {
-            ensure_funds(&self.uplink, self.key.id(), (0..count).map(|_| amount)).await?;
+    pub async fn gift(
+        &self,
+        amount: Amount,
+        invite: bool,
+        options: gifts::Options,
+    ) -> anyhow::Result<()> {
+        // A machine with no client knows no relays, and has to buy some.
+        if !options.is_single() || (invite && !Access::has_joined(&self.files.client.data)) {
+            let kind = if invite { Kind::Invitation } else { Kind::Gift };
+            return self.give_many(kind, amount, options).await;
         }
-        for made in 1..=count {
-            let invitation = if invite { Some(self.invitation().await?) } else { None };
-            let request = Request::Give { request: RequestId::random(), amount };
-            let Reply::Gift { mut link, copies } = self.ask(WAITING, request).await? else {
-                bail!(Reply::WRONG)
-            };
-            if let Some(invitation) = invitation {
-                link = Invitation { gift: Some(link.parse()?), ..invitation }.to_string();
-            }
-            let shown = self.output.show(&json!({ "link": link, "amount": amount }), &link);
-            shown.with_context(|| format!("the gifts made so far are in {copies}"))?;
-            if made == count && !self.output.json {
-                // Standard output has the links alone, so that it can be saved as a list.
-                error_line(format_args!(
-                    "\nWhoever opens a link first gets {amount}. Copies are in {copies}."
-                ));
-            }
+        let invitation = if invite { Some(self.invitation().await?) } else { None };
+        let request = Request::Give { request: RequestId::random(), amount };
+        let Reply::Gift { mut link, copies } = self.ask(WAITING, request).await? else {
+            bail!(Reply::WRONG)
+        };
+        if let Some(invitation) = invitation {
+            link = Invitation { gift: Some(link.parse()?), ..invitation }.to_string();
+        }
+        let shown = self.output.show(&json!({ "link": link, "amount": amount }), &link);
+        shown.with_context(|| format!("the gifts made so far are in {copies}"))?;
+        if !self.output.json {
+            error_line(format_args!(
+                "\nWhoever opens it first gets {amount}. A copy is in {copies}."
+            ));
         }
         Ok(())
     }
@@ -293,7 +297,7 @@ impl Session {
         Ok(account)
     }
 
-    async fn ask(&self, doing: &'static str, request: Request) -> anyhow::Result<Reply> {
+    pub async fn ask(&self, doing: &'static str, request: Request) -> anyhow::Result<Reply> {
         let _progress = spinner(doing);
         self.owner.ask(request).await
     }
@@ -317,7 +321,7 @@ impl Session {
     }
 }
 
-const WAITING: &str = "Waiting for the ledger";
+pub const WAITING: &str = "Waiting for the ledger";
 
 pub async fn restore(files: Files, output: Output) -> anyhow::Result<()> {
     let key = read_phrase()?;
@@ -374,7 +378,7 @@ fn read_phrase() -> anyhow::Result<SecretKey> {
 
 fn show_payment(report: Report, output: Output) -> anyhow::Result<()> {
     match report {
-        Report::Begun { .. } => Ok(()),
+        Report::Begun { .. } | Report::Ordered { .. } | Report::Made { .. } => Ok(()),
         Report::Sent { transfer: Transfer { to, amount, .. }, balance, is_repeat } => {
             let payment = format!("{amount} to {}", to.to_bech32m());
             let text = if is_repeat {

@@ -15,11 +15,12 @@ pub fn show(movements: &[Movement], remarks: Vec<String>, output: Output) -> any
 }
 
 fn describe(movement: &Movement) -> String {
+    let gifts = movement.gifts.map_or("a gift".into(), |count| format!("{count} gifts"));
     let (sign, amount, what) = match movement.event {
         Event::Other => (' ', Amount::ZERO, "a stake or a vote".into()),
         Event::Sent { amount, to } => ('-', amount, format!("sent to {}", to.to_bech32m())),
-        Event::Gave { amount } => ('-', amount, "made into a gift".into()),
-        Event::Redeemed { amount } => ('+', amount, "redeemed from a gift".into()),
+        Event::Gave { amount } => ('-', amount, format!("made into {gifts}")),
+        Event::Redeemed { amount } => ('+', amount, format!("redeemed from {gifts}")),
         Event::Channel { relay, signed_bytes, fee } => (
             '-',
             signed_bytes.price().saturating_add(fee),

@@ -25,9 +25,7 @@ use tollgate_config::network_file::Contents;
 use tollgate_platform::files::{self, FileError, Problem};
 use tollgate_platform::home::Ownership;
 use tollgate_protocol::rpc::{self, RpcError};
-use tollgate_protocol::{
-    AccountId, Contact, Endpoint, EraNumber, Genesis, Network, NetworkId, RelayId,
-};
+use tollgate_protocol::{AccountId, Contact, Endpoint, Genesis, Network, NetworkId, RelayId};
 use tollgate_session::paths::Hops;
 use tollgate_transport::{Denial, RelayConnection, Tunnel, TunnelError};
 use tollgate_uplink::{Direct, GatewayKeys, Route, Uplink};
@@ -278,11 +276,7 @@ impl Access {
         let introduce =
             |entry: Entry| Introduction { exit: entry.exit.is_some(), contact: entry.contact };
         let relays = relays.into_iter().take(RELAYS).map(introduce).collect();
-        let network = self.uplink.network();
-        let era = Some(network.era()).filter(|era| *era != EraNumber::GENESIS);
-        let era = era.and_then(|era| network.digest_of(era));
-        let mirrors = self.detours.for_invitation();
-        Some(Invitation { era, mirrors, ..Invitation::new(network.genesis_hash(), relays) })
+        Some(Invitation::to(self.uplink.network(), relays, self.detours.for_invitation()))
     }
 
     pub(crate) fn bank(&self) -> &Uplink {

@@ -32,6 +32,7 @@ use tollgate_transport::{Denial, RelayConnection, TunnelError, wire};
 use tollgate_uplink::{CallError, Uplink};
 
 use crate::carry::Server;
+use crate::identity::RotatingIdentity;
 use crate::registration_error::RegistrationError;
 use crate::timers;
 use crate::{Config, port};
@@ -61,7 +62,8 @@ impl Reachability {
             Self::Direct | Self::Mapped | Self::Punched => None,
             Self::HardNat => Some(
                 "Your router picks a new port for every peer, so most home and mobile users cannot \
-                 get through. Turn on UPnP, or forward the relay's port.",
+                 get through. If the router is yours, turn on UPnP, or forward the relay's port. On a \
+                 mobile, cafe or campus network you cannot, and the relay is of more use elsewhere.",
             ),
             Self::Untested => Some(
                 "No other relay answered over UDP. If the score stays withheld, this network blocks \
@@ -132,6 +134,13 @@ pub(crate) async fn observed_prefix(
 pub(crate) fn last_prefix(config: &Config) -> IpPrefix {
     crate::carry::recorded_public_address(&config.data)
         .unwrap_or_else(|| IpPrefix::of(port::own_ip(config)))
+}
+
+/// How users reached the relay when it last ran, or do now.
+pub fn last_contact(config: &Config, key: &SecretKey) -> Option<Contact> {
+    let Way { address, via, .. } = Way::load(config)?;
+    let identity = RotatingIdentity::new(key, config, last_prefix(config));
+    Some(Contact { via, ..identity.info().contact(key.id(), address) })
 }
 
 /// The relay that is to be made reachable.

@@ -36,6 +36,7 @@ pub(super) fn render(relay: &Sources) -> Html<String> {
             }
         }
         (tiles(&overview))
+        p.hint { "To invite your family, pause, or change your limits, open the link that " code { "tollgate relay status" } " prints." }
         (page::section("Traffic", "Payload in both directions over the last two minutes, with probes, which earn nothing.", traffic(&overview)))
         (page::section("Earnings", "What was paid in each epoch, before the network's fee. Probes earn nothing.", earnings(&epochs)))
         (page::section("Claim and score", "The score caps the pay. It is what a committee of probers measured, and never more than the claim.", scores(&epochs)))

@@ -14,7 +14,7 @@ use tollgate_transport::link::{self, Join, Offer};
 use tollgate_transport::padding::Padding;
 use tollgate_transport::punch::{Acceptance, PunchAnswer, PunchRequest};
 use tollgate_transport::tls::Recognition;
-use tollgate_wallet::{Invitation, InvitationEnd};
+use tollgate_wallet::{Entrance, Invitation, InvitationEnd, Sponsorship};
 
 use crate::examples::{BINDING, CHALLENGE, EPOCH, ERA, Examples};
 use crate::repository;
@@ -109,6 +109,11 @@ fn encodings(examples: &Examples) -> Vec<Value> {
     };
     let join = Join::new(Join::ticket(BINDING), 2, 1, link::Role::Spare);
     let host = || "example.org".to_owned();
+    let entrance = Entrance {
+        era: Some((EraNumber(1), first_era(examples).era.digest())),
+        validators: vec![(examples.relay.id(), "v1.example.org:7001".into())],
+        ..Entrance::new(examples.authority.network(), &[], &["seed.example.org:7001".into()])
+    };
     let targets = [
         wire::Target::Host { host: host(), port: 443 },
         wire::Target::Datagrams { host: host(), port: 53 },
@@ -194,6 +199,10 @@ fn encodings(examples: &Examples) -> Vec<Value> {
                 },
             ),
             vector("Invitation", &Invitation { gift: None, ..examples.invitation() }),
+            vector(
+                "Sponsorship",
+                &Sponsorship { entrance, sponsor: examples.relay.id(), stake: examples.gift() },
+            ),
             vector("Padding", &Padding::default()),
             vector("Join", &join),
             vector("StreamAnswer", &wire::Answer::Ok(Version::FIRST)),

@@ -8,23 +8,27 @@ use clap::Args;
 use serde_json::json;
 use tollgate_app::output::{Output, spinner};
 use tollgate_platform::files;
-use tollgate_protocol::{Amount, RelayId, Role};
+use tollgate_protocol::{Amount, Refusal, RelayId, Role, SecretKey, Voucher};
 use tollgate_relay::{Config, CoverSite, ExitConfig, Hours};
 use tollgate_uplink::{Uplink, find_validators};
+use tollgate_wallet::Sponsorship;
 
-use super::cover;
+use super::{cover, entrance, limits};
 
 /// Make a relay's key and configuration, and check that it can join.
 #[derive(Args)]
-#[command(after_help = "Example:\n  tollgate relay init --network network.toml --mbps 50 \
+#[command(after_help = "Example:\n  tollgate relay init tollgate-relay:4Fz… --mbps 50 \
     --cover www.example.org --monthly-quota-gb 500 --hours 22:00-07:00")]
 pub struct Arguments {
-    /// The network to join.
+    /// A volunteer's link, which names the network and lends the stake. A relay that is set up already takes only the stake.
+    #[arg(required_unless_present = "network", conflicts_with = "network")]
+    link: Option<String>,
+    /// The network's file, for a relay that brings its own stake.
     #[arg(long, value_name = "FILE")]
-    network: PathBuf,
+    network: Option<PathBuf>,
     /// The upload speed to give, in megabits a second.
-    #[arg(long, value_name = "MBPS")]
-    mbps: f64,
+    #[arg(long, value_name = "MBPS", required_unless_present = "link")]
+    mbps: Option<f64>,
     /// Where clients connect. Without it, the relay takes port 443 if it can, or else a random port.
     #[arg(long, value_name = "ADDRESS")]
     listen: Option<SocketAddr>,
@@ -50,32 +54,44 @@ pub struct Arguments {
     hours: Option<Hours>,
 }
 
+const REMEDY: &str = "check your connection, and the endpoints in the network file";
+
 pub async fn run(arguments: Arguments, path: &Path, output: Output) -> anyhow::Result<()> {
-    const REMEDY: &str = "check your connection, and the endpoints in the network file";
+    let link: Option<Sponsorship> = arguments.link.map(|link| link.parse()).transpose()?;
+    if let Some(link) = link.as_ref().filter(|_| path.exists()) {
+        return sponsor_again(link, path, output).await;
+    }
     ensure!(
         !path.exists(),
         "{} exists already; edit it, or choose another --config",
         path.display()
     );
-    let (network, endpoints) = find_validators(&arguments.network, None).await?;
+    let mbps = arguments.mbps.filter(|mbps| (0.1..=100_000.0).contains(mbps));
+    let mbps =
+        mbps.context("give your upload speed: --mbps is in megabits a second, from 0.1 to 100000")?;
+    let folder = std::path::absolute(path)?.parent().map(Path::to_owned).unwrap_or_default();
+    let file = arguments.network.map(std::path::absolute).transpose()?;
+    let file = file.unwrap_or(Config::default().network);
+    if let Some(link) = link.as_ref().filter(|_| !folder.join(&file).exists()) {
+        let _progress = spinner("fetching the network's file");
+        let contents = entrance::fetch(&link.entrance).await?;
+        files::create_folder(&folder)?;
+        tollgate_config::save_public(&folder.join(&file), &contents)?;
+    }
+    let (network, endpoints) = find_validators(&folder.join(&file), None).await?;
     let mut settings = Config {
-        network: std::path::absolute(&arguments.network)?,
+        network: file,
         listen: arguments.listen.unwrap_or(Config::default().listen),
         cover: arguments.cover,
         cover_address: arguments.cover_address,
         api: Some(arguments.api),
-        claim_mbps: arguments.mbps,
+        claim_mbps: mbps,
         monthly_quota_gb: arguments.monthly_quota_gb,
         hours: arguments.hours,
         exit: ExitConfig { enabled: arguments.exit, ..ExitConfig::default() },
         ..Config::default()
     };
-    ensure!(
-        (0.1..=100_000.0).contains(&arguments.mbps),
-        "--mbps is in megabits a second, from 0.1 to 100000"
-    );
     let cover = cover::choose(&mut settings).await?;
-    let folder = std::path::absolute(path)?.parent().map(Path::to_owned).unwrap_or_default();
     files::create_folder(&folder)?;
     let key_path = folder.join(&settings.key);
     let key = files::read_or_create_key(&key_path)?;
@@ -85,10 +101,14 @@ pub async fn run(arguments: Arguments, path: &Path, output: Output) -> anyhow::R
     let progress = spinner("asking the validators");
     let uplink = Uplink::direct(network, &endpoints, settings.uplink_source());
     let account = uplink.account(id.account()).await.context(REMEDY)?;
+    let is_bonded = account.bonds.iter().any(|bond| bond.role == Role::Relay);
+    if let Some(link) = link.filter(|_| !is_bonded) {
+        settings.voucher = Some(voucher(&link, &key, &uplink).await?);
+    }
     // Its users know only its last secret, and a censor may know the earlier ones.
     let mut last_generation = None;
     let mut lost_secret = "";
-    if account.bonds.iter().any(|bond| bond.role == Role::Relay) {
+    if is_bonded {
         last_generation =
             tollgate_relay::last_secret_generation(&key, &uplink).await.with_context(|| {
                 format!("too few validators answered to tell this relay's last secret; {REMEDY}")
@@ -106,8 +126,11 @@ pub async fn run(arguments: Arguments, path: &Path, output: Output) -> anyhow::R
     tollgate_config::save_changes(path, &settings, include_str!("settings.toml"))?;
 
     let has = account.balance + account.bonds.iter().map(|bond| bond.stake).sum();
-    let missing = stake.saturating_sub(has);
+    let missing = if settings.voucher.is_some() { Amount::ZERO } else { stake.saturating_sub(has) };
     let funding = match missing {
+        _ if settings.voucher.is_some() => {
+            format!("The link lends it the stake of {stake}, from its first start.")
+        }
         Amount::ZERO => format!("Its account has the stake of {stake}."),
         _ => format!(
             "It needs a stake of {missing}, which comes back when it leaves. From any wallet, in another folder:\n  \
@@ -130,4 +153,28 @@ pub async fn run(arguments: Arguments, path: &Path, output: Output) -> anyhow::R
         &json!({ "id": id, "config": path, "reach": reachability, "cover": settings.cover, "missing_stake": missing }),
         text,
     )
+}
+
+async fn sponsor_again(link: &Sponsorship, path: &Path, output: Output) -> anyhow::Result<()> {
+    let config = Config::load(path)?;
+    let (network, endpoints) = find_validators(&config.network, None).await?;
+    let uplink = Uplink::direct(network, &endpoints, config.uplink_source());
+    let key = files::read_key(&config.key)?;
+    let voucher = json!(voucher(link, &key, &uplink).await?);
+    limits::edit(path, [("voucher", voucher.as_str().map(toml_edit::value))])?;
+    output.show(
+        &json!({ "id": key.id::<RelayId>(), "config": path, "missing_stake": 0 }),
+        "This relay was set up already, and keeps its settings. If it has no stake, it bonds the link's when it next starts.",
+    )
+}
+
+async fn voucher(link: &Sponsorship, key: &SecretKey, uplink: &Uplink) -> anyhow::Result<Voucher> {
+    ensure!(
+        link.entrance.genesis == uplink.network().genesis_hash(),
+        "this folder has another network's file; use an empty folder"
+    );
+    let voucher = link.voucher(uplink.network().id(), key.id());
+    let is_funded = tollgate_relay::is_funded(uplink, voucher).await.context(REMEDY)?;
+    ensure!(is_funded, "{}; ask for another link", Refusal::SpentVoucher);
+    Ok(voucher)
 }

@@ -31,6 +31,9 @@ pub async fn status(config: &Config, output: Output) -> anyhow::Result<()> {
         statement.earned,
         statement.held_bytes,
     );
+    if let Ok(link) = std::fs::read_to_string(config.data.join(super::site::LINK)) {
+        write!(text, "\nyour page {}", link.trim())?;
+    }
     for notice in &overview.notices {
         write!(text, "\n\n{}\n{}", notice.what, notice.advice)?;
     }

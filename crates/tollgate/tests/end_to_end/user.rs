@@ -1,5 +1,7 @@
 //! `docs/guides/user.md`, followed by a newcomer who has only a link.
 
+mod launch;
+
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader, Lines, Write};

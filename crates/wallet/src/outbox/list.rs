@@ -1,5 +1,6 @@
 //! Lists of transfers. Each line's request id follows from the whole list, how often it has been run, and the line's
-//! place. So a run that was cut short is finished by giving the same list again.
+//! place. So a run that was cut short is finished by giving the same list again. An edited list takes over that
+//! run's payments, provided that it still has a line for each.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -50,13 +51,13 @@ impl Outbox {
 
         let last = runs.checked_sub(1).map(requests).unwrap_or_default();
         let of_last = || last.iter().filter_map(|request| self.get(*request));
-        let is_over = |entry: &&Entry| entry.outcome == Outcome::Done && !entry.is_unreported;
-        let is_unfinished = of_last().filter(is_over).count() < last.len();
+        let is_unfinished = of_last().filter(|entry| is_over(entry)).count() < last.len();
         let can_go_on = is_unfinished
             && of_last().any(is_recent)
-            && of_last().all(|entry| entry.outcome != Outcome::Unknown && !entry.is_named);
+            && of_last().all(|entry| entry.outcome != Outcome::Unknown);
         let number = begun.unwrap_or(runs - u32::from(can_go_on));
         let requests = requests(number);
+        self.take_over_runs(lines, &requests, now);
         let is_paid = |request| self.get(request).is_some_and(|it| it.outcome == Outcome::Done);
         let unpaid = lines.iter().zip(&requests).filter(|(_, request)| !is_paid(**request));
         let unpaid: Vec<_> = unpaid.map(|(line, _)| *line).collect();
@@ -90,6 +91,53 @@ impl Outbox {
         }
         Ok(Run { number, requests, unpaid: unpaid.iter().map(|line| line.amount).collect() })
     }
+
+    /// Gives these requests the payments of each other run that was cut short in the last day, if all of them fit.
+    fn take_over_runs(&mut self, lines: &[Transfer], requests: &[RequestId], now: Timestamp) {
+        let own_end = requests.last().copied();
+        let is_live = |entry: &&Entry| entry.outcome != Outcome::NotDone;
+        let mut runs = BTreeMap::<_, Vec<&Entry>>::new();
+        for entry in self.entries().filter(is_live).filter(|entry| entry.list_end != own_end) {
+            if let Some(end) = entry.list_end.filter(|end| !self.get(*end).is_some_and(is_over)) {
+                runs.entry(end).or_default().push(entry);
+            }
+        }
+        let mut unpaid = BTreeMap::<_, VecDeque<_>>::new();
+        for (line, &request) in lines.iter().zip(requests) {
+            if self.get(request).filter(is_live).is_none() {
+                unpaid.entry((line.to, line.amount)).or_default().push_back(request);
+            }
+        }
+        let mut taken = Vec::new();
+        for run in runs.values().filter(|run| run.iter().any(|it| now.ms_since(it.time) <= DAY_MS))
+        {
+            let mut left = unpaid.clone();
+            let mut matched = Vec::new();
+            let fits = run.iter().all(|entry| {
+                let Event::Sent { amount, to } = entry.event else { return false };
+                let request = left.get_mut(&(to, amount)).and_then(VecDeque::pop_front);
+                matched.extend(request.map(|request| (entry.id, request)));
+                // The next payment takes the nonce of one that is pending.
+                entry.outcome == Outcome::Pending
+                    || entry.outcome == Outcome::Done && request.is_some()
+            });
+            if fits {
+                unpaid = left;
+                taken.append(&mut matched);
+            }
+        }
+        for (id, request) in taken {
+            self.change(id, |entry| {
+                entry.request = request;
+                entry.list_end = own_end;
+                entry.is_unreported = true;
+            });
+        }
+    }
+}
+
+fn is_over(entry: &Entry) -> bool {
+    entry.outcome == Outcome::Done && !entry.is_unreported
 }
 
 /// The lines of a list that earlier payments account for. A list may have equal lines, and one payment accounts for

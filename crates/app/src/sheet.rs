@@ -1,0 +1,81 @@
+//! Gifts as a spreadsheet has them: a file of labels comes in, and a CSV table goes out.
+
+use anyhow::ensure;
+use tollgate_wallet::{CampaignError, Row};
+
+/// The first line of a table.
+pub const HEADING: &str = "number,label,amount,state,link";
+
+/// Reads a label from each line that is not empty, less the quotes and the empty cells that a spreadsheet adds.
+pub fn labels(text: &str) -> anyhow::Result<Vec<String>> {
+    let is_padding = |character: char| {
+        character.is_whitespace() || matches!(character, ',' | ';' | '\u{feff}' | '\u{1a}')
+    };
+    let bad = |why| CampaignError::BadOrder(why);
+    let mut labels = Vec::new();
+    for (number, line) in (1..).zip(text.replace("\r\n", "\n").split(['\n', '\r'])) {
+        let line = line.trim_matches(is_padding).replace('\t', " ");
+        let opens_cell = line.starts_with('"') || line.contains(",\"") || line.contains(";\"");
+        ensure!(
+            !opens_cell || line.matches('"').count() % 2 == 0,
+            bad(format!("line {number} has a quote that it does not close; a label is one line"))
+        );
+        let cell = line.strip_prefix('"').and_then(|rest| rest.strip_suffix('"'));
+        let cell = cell.filter(|cell| !cell.replace("\"\"", "").contains('"'));
+        let label = cell.map_or(line.clone(), |cell| cell.trim().replace("\"\"", "\""));
+        if !label.is_empty() && (number, &*label) != (1, "sep=") {
+            labels.push(label);
+        }
+    }
+    ensure!(!labels.is_empty(), bad("no line has a label".into()));
+    Ok(labels)
+}
+
+/// One line of a table. An apostrophe keeps a spreadsheet from running a label as a formula, also where it would
+/// part cells at semicolons.
+pub fn line(Row { number, label, amount, state, link }: &Row) -> String {
+    let guard = |part: &str| {
+        let start = part.trim_start_matches(|it: char| it.is_whitespace() || it == '"');
+        let is_formula = start.starts_with(['=', '+', '-', '@', '＝', '＋', '－', '＠']);
+        format!("{}{part}", if is_formula { "'" } else { "" })
+    };
+    let label = Vec::from_iter(label.split(';').map(guard)).join(";").replace('"', "\"\"");
+    let link = link.as_deref().unwrap_or_default();
+    format!("{number},\"{label}\",{},{},{link}", amount.0, state.name())
+}
+
+#[cfg(test)]
+mod tests {
+    use tollgate_protocol::Amount;
+    use tollgate_wallet::State;
+
+    use super::*;
+
+    #[test]
+    fn labels_are_read_as_editors_and_spreadsheets_save_them() {
+        for text in [
+            "Doe, Jane\nمینا \"M\"",
+            "sep=;\r\n\"Doe, Jane\";;\r\n;;\r\n\"مینا \"\"M\"\"\"\r\n",
+            "\r Doe,\tJane\u{a0}\r\"\"\rمینا \"M\"\r",
+        ] {
+            assert_eq!(labels(text).unwrap(), ["Doe, Jane", "مینا \"M\""], "{text:?}");
+        }
+        assert!(labels("a\n\"two\nlines\"").unwrap_err().to_string().contains("line 2"));
+        assert!(labels(",\n").is_err());
+    }
+
+    #[test]
+    fn a_label_stays_text_in_a_table() {
+        for (label, cell) in [
+            ("=1+1", "'=1+1"),
+            ("+98 912", "'+98 912"),
+            ("a;@b", "a;'@b"),
+            ("a\",=b", "a\"\",=b"),
+            ("a@b.org", "a@b.org"),
+        ] {
+            let label = label.into();
+            let row = Row { number: 1, label, amount: Amount(2), state: State::Taken, link: None };
+            assert_eq!(line(&row), format!("1,\"{cell}\",2,taken,"));
+        }
+    }
+}

@@ -1,0 +1,302 @@
+//! Links in numbers, from the page and as JSON: making them, seeing which were taken, and taking back the rest.
+
+use std::sync::Arc;
+
+use anyhow::bail;
+use axum::extract::{DefaultBodyLimit, Path, State};
+use axum::http::header::{CONTENT_DISPOSITION, CONTENT_TYPE};
+use axum::response::{Html, IntoResponse, Redirect, Response};
+use axum::routing::{get, post};
+use axum::{Form, Json, Router};
+use serde::Deserialize;
+use serde_json::json;
+use tollgate_client::Client;
+use tollgate_protocol::Amount;
+use tollgate_wallet::{CampaignError, Gifts, Kind, Order, Row, Summary};
+use tollgate_web::page::{self, Markup, html, section};
+
+use super::actions::{finish, gigabytes, inner_page, latin_digits};
+use super::failure;
+use super::json_actions::{Body, Failure, Outcome, running};
+use super::state::{Running, Site};
+use super::visitor::{Owner, Visitor};
+use crate::owner::{GiftsAction, Reply, Request};
+use crate::{actions, sheet};
+
+const DAY_MS: u64 = 24 * 3_600_000;
+/// Room for a million e-mail addresses.
+const BODY_LIMIT: usize = 64 << 20;
+
+type Shared = State<Arc<Site>>;
+
+#[derive(Clone, Default, Deserialize)]
+#[serde(default)]
+struct Fields {
+    name: String,
+    kind: Option<Kind>,
+    amount: String,
+    count: String,
+    labels: String,
+    days: String,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Asked {
+    name: String,
+    kind: Kind,
+    amount: Option<u64>,
+    count: Option<u32>,
+    #[serde(default)]
+    labels: Vec<String>,
+    life_ms: Option<u64>,
+}
+
+pub fn pages() -> Router<Arc<Site>> {
+    let act = |action| {
+        post(
+            move |State(site): Shared,
+                  Owner(visitor): Owner,
+                  Running(client): Running,
+                  Path(name)| async move {
+                match finish(act(site.clone(), name, action)).await {
+                    Ok(_) => Ok(Redirect::to(&visitor.link("/gifts"))),
+                    Err(error) => {
+                        Err(render(&site, &visitor, &client, &Fields::default(), Some(error)).await)
+                    }
+                }
+            },
+        )
+    };
+    Router::new()
+        .route("/gifts", get(show).post(make_by_form))
+        .route("/gifts/{name}", get(download))
+        .route("/gifts/{name}/reclaim", act(GiftsAction::Reclaim))
+        .route("/gifts/{name}/refresh", act(GiftsAction::Refresh))
+        .layer(DefaultBodyLimit::max(BODY_LIMIT))
+}
+
+/// The caller must ask for the page's key.
+pub fn json_routes() -> Router<Arc<Site>> {
+    let list = async |State(site): Shared| {
+        running(&site)?;
+        Outcome::Ok(Json(json!(summaries(&site).await?)))
+    };
+    let make = async |State(site): Shared, body: Body<Asked>| {
+        let Json(asked) = body?;
+        let client = running(&site)?;
+        Outcome::Ok(Json(json!(finish(make(site, client, asked)).await?.summary())))
+    };
+    let rows = async |State(site): Shared, Path(name)| {
+        running(&site)?;
+        let rows = lines(site, name, |row| json!(row).to_string()).await?.join(",");
+        Ok::<_, Failure>(([(CONTENT_TYPE, "application/json")], format!("[{rows}]")))
+    };
+    let act = |action| {
+        post(move |State(site): Shared, Path(name)| async move {
+            running(&site)?;
+            Outcome::Ok(Json(json!(finish(act(site, name, action)).await?.summary())))
+        })
+    };
+    Router::new()
+        .route("/v1/gifts", get(list).post(make))
+        .route("/v1/gifts/{name}", get(rows))
+        .route("/v1/gifts/{name}/reclaim", act(GiftsAction::Reclaim))
+        .route("/v1/gifts/{name}/refresh", act(GiftsAction::Refresh))
+        .layer(DefaultBodyLimit::max(BODY_LIMIT))
+}
+
+async fn show(
+    State(site): Shared,
+    Owner(visitor): Owner,
+    Running(client): Running,
+) -> Html<String> {
+    render(&site, &visitor, &client, &Fields::default(), None).await
+}
+
+async fn make_by_form(
+    State(site): Shared,
+    Owner(visitor): Owner,
+    Running(client): Running,
+    Form(fields): Form<Fields>,
+) -> Result<Redirect, Html<String>> {
+    let made = async { finish(make(site.clone(), client.clone(), fields.read()?)).await };
+    match made.await {
+        Ok(_) => Ok(Redirect::to(&visitor.link("/gifts"))),
+        Err(error) => Err(render(&site, &visitor, &client, &fields, Some(error)).await),
+    }
+}
+
+async fn download(
+    State(site): Shared,
+    Owner(visitor): Owner,
+    Running(client): Running,
+    Path(name): Path<String>,
+) -> Response {
+    const HEADERS: [(axum::http::HeaderName, &str); 2] = [
+        (CONTENT_TYPE, "text/csv; charset=utf-8"),
+        (CONTENT_DISPOSITION, "attachment; filename=links.csv"),
+    ];
+    match lines(site.clone(), name, sheet::line).await {
+        // Without a byte order mark, Excel takes it for a legacy code page.
+        Ok(lines) => {
+            (HEADERS, format!("\u{feff}{}\n{}\n", sheet::HEADING, lines.join("\n"))).into_response()
+        }
+        Err(error) => {
+            render(&site, &visitor, &client, &Fields::default(), Some(error)).await.into_response()
+        }
+    }
+}
+
+async fn make(site: Arc<Site>, client: Arc<Client>, asked: Asked) -> anyhow::Result<Gifts> {
+    let Asked { name, kind, amount, count, labels, life_ms } = asked;
+    actions::entrance(kind, site.network_file.as_deref())?;
+    let amount = match kind {
+        Kind::Volunteer => client.wallet().network().params().relay_stake,
+        _ => Amount(amount.unwrap_or_default()),
+    };
+    let count = count.unwrap_or(labels.len().try_into().unwrap_or(u32::MAX));
+    let order = Order { name: name.clone(), is_named: true, kind, amount, count, labels, life_ms };
+    site.service.handle(Request::GiveMany(order)).await?;
+    act(site, name, GiftsAction::Read).await
+}
+
+async fn act(site: Arc<Site>, name: String, action: GiftsAction) -> anyhow::Result<Gifts> {
+    match site.service.handle(Request::Gifts { name, action }).await? {
+        Reply::Gifts(gifts) => Ok(gifts),
+        _ => bail!(Reply::WRONG),
+    }
+}
+
+async fn summaries(site: &Site) -> anyhow::Result<Vec<Summary>> {
+    match site.service.handle(Request::GiftSummaries).await? {
+        Reply::Summaries(all) => Ok(all),
+        _ => bail!(Reply::WRONG),
+    }
+}
+
+/// That takes seconds for a large campaign, and the client's own thread carries traffic.
+async fn lines(
+    site: Arc<Site>,
+    name: String,
+    line: fn(&Row) -> String,
+) -> anyhow::Result<Vec<String>> {
+    let gifts = act(site.clone(), name, GiftsAction::Read).await?;
+    let entrance = actions::entrance(gifts.summary().kind, site.network_file.as_deref());
+    let entrance = entrance.unwrap_or_default();
+    let write = move || gifts.rows(entrance.as_ref()).map(|row| line(&row)).collect();
+    Ok(tokio::task::spawn_blocking(write).await?)
+}
+
+impl Fields {
+    fn read(&self) -> anyhow::Result<Asked> {
+        let given = |text: &str| !text.trim().is_empty();
+        let number = |typed: &str| {
+            let bad = |_| CampaignError::BadOrder(format!("`{typed}` is not a whole number"));
+            given(typed).then(|| latin_digits(typed).parse::<u32>().map_err(bad)).transpose()
+        };
+        Ok(Asked {
+            name: self.name.trim().into(),
+            kind: self.kind.unwrap_or(Kind::Invitation),
+            amount: given(&self.amount)
+                .then(|| gigabytes(&self.amount))
+                .transpose()?
+                .map(|it| it.0),
+            count: number(&self.count)?,
+            labels: if given(&self.labels) { sheet::labels(&self.labels)? } else { Vec::new() },
+            life_ms: number(&self.days)?.map(|days| u64::from(days) * DAY_MS),
+        })
+    }
+}
+
+async fn render(
+    site: &Site,
+    visitor: &Visitor,
+    client: &Client,
+    fields: &Fields,
+    error: Option<anyhow::Error>,
+) -> Html<String> {
+    let made = match summaries(site).await {
+        Ok(all) => table(visitor, &all),
+        Err(error) => failure::notice(visitor, &error),
+    };
+    let fee = client.wallet().network().params().transfer_fee();
+    let hint = visitor.format("gifts-hint", &[("fee", &fee)]);
+    let body = html! {
+        @if let Some(error) = error { (failure::notice(visitor, &error)) }
+        (section(&visitor.text("gifts-made"), &visitor.text("gifts-made-hint"), made))
+        (section(&visitor.text("gifts-title"), &hint, form(visitor, fields)))
+    };
+    inner_page(visitor, client, body)
+}
+
+fn table(visitor: &Visitor, all: &[Summary]) -> Markup {
+    let rows = all.iter().rev().map(|summary| {
+        let path = format!("/gifts/{}", summary.name);
+        let button = |action, label| {
+            html! {
+                form method="post" action=(visitor.link(&format!("{path}/{action}"))) {
+                    button { (visitor.text(label)) }
+                }
+            }
+        };
+        let count = |name, count: u32| page::exact(&format!("{name}:{}", summary.name), count.into());
+        [
+            html! { a href=(visitor.link(&path)) { bdi { (summary.name) } } },
+            count("count", summary.count),
+            count("taken", summary.taken),
+            count("waiting", summary.waiting),
+            count("returned", summary.returned),
+            summary.expires_ms.map_or(page::text("–"), page::time),
+            html! {
+                @if summary.waiting > 0 {
+                    @if summary.kind == Kind::Invitation { (button("refresh", "gifts-refresh")) }
+                    // It cannot be undone, so it takes two clicks.
+                    details { summary { (visitor.text("gifts-reclaim")) } (button("reclaim", "gifts-confirm")) }
+                }
+            },
+        ]
+    });
+    let headings = [
+        "gifts-name",
+        "gifts-count",
+        "gifts-taken",
+        "gifts-waiting",
+        "gifts-returned",
+        "gifts-expires",
+        "gifts-actions",
+    ];
+    let headings = headings.map(|id| visitor.text(id));
+    page::table(headings, rows, &visitor.text("none-yet"))
+}
+
+fn form(visitor: &Visitor, Fields { name, kind, amount, count, labels, days }: &Fields) -> Markup {
+    let input = |label, name, value| {
+        html! { label { (visitor.text(label)) input name=(name) value=(value) dir="auto" autocomplete="off"; } }
+    };
+    let kinds = [
+        (Kind::Invitation, "invitation", "gifts-invitations"),
+        (Kind::Gift, "gift", "gifts-gifts"),
+        (Kind::Volunteer, "volunteer", "gifts-volunteers"),
+    ];
+    html! {
+        form method="post" action=(visitor.link("/gifts")) {
+            (input("gifts-name", "name", name))
+            label {
+                (visitor.text("gifts-kind"))
+                select name="kind" {
+                    @for (option, value, label) in kinds {
+                        option value=(value) selected[*kind == Some(option)] {
+                            (visitor.text(label))
+                        }
+                    }
+                }
+            }
+            (input("gifts-amount", "amount", amount))
+            (input("gifts-count", "count", count))
+            label { (visitor.text("gifts-labels")) textarea name="labels" rows="4" dir="auto" { (labels) } }
+            (input("gifts-days", "days", days))
+            button.main { (visitor.text("gifts-button")) }
+        }
+    }
+}

@@ -1,0 +1,95 @@
+//! Changes to `relay.toml` that the program makes for its owner.
+
+use std::path::Path;
+
+use anyhow::bail;
+use serde::{Deserialize, Serialize};
+use tollgate_platform::{files, text};
+use tollgate_relay::{Config, Hours};
+use toml_edit::{DocumentMut, Item, value};
+
+/// What a volunteer can set on her page.
+#[derive(PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Limits {
+    pub claim_mbps: f64,
+    pub monthly_quota_gb: Option<u32>,
+    pub hours: Option<Hours>,
+    #[serde(default)]
+    pub paused: bool,
+}
+
+/// The relay would not start with a setting.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}; nothing was changed")]
+pub struct BadSetting(pub String);
+
+impl Limits {
+    pub fn of(config: &Config) -> Self {
+        Self {
+            claim_mbps: config.claim_mbps,
+            monthly_quota_gb: config.monthly_quota_gb.map(|gb| gb.try_into().unwrap_or(u32::MAX)),
+            hours: config.hours.clone(),
+            paused: config.paused,
+        }
+    }
+
+    pub fn save(&self, path: &Path) -> anyhow::Result<()> {
+        edit(
+            path,
+            [
+                ("claim_mbps", Some(value(self.claim_mbps))),
+                ("monthly_quota_gb", self.monthly_quota_gb.map(i64::from).map(value)),
+                ("hours", self.hours.as_ref().map(Hours::to_string).map(value)),
+                ("paused", self.paused.then(|| value(true))),
+            ],
+        )
+    }
+}
+
+/// Sets or removes settings. It keeps the owner's comments, and the paths as they were written.
+pub fn edit<const N: usize>(path: &Path, changes: [(&str, Option<Item>); N]) -> anyhow::Result<()> {
+    let mut document: DocumentMut = text::read(path)?.parse()?;
+    for (key, item) in changes {
+        if let Some(item) = item {
+            document[key] = item;
+        } else if let Some((key, _)) = document.remove_entry(key) {
+            // All the comments since the setting before count as this one's.
+            let comments = key.leaf_decor().prefix().and_then(|it| it.as_str()).unwrap_or_default();
+            let rest = document.trailing().as_str().unwrap_or_default();
+            let trailing = format!("{comments}{rest}");
+            document.set_trailing(trailing);
+        }
+    }
+    let edited = document.to_string();
+    if let Some(rule) = toml::from_str::<Config>(&edited)?.validation_error() {
+        bail!(BadSetting(rule.into()));
+    }
+    let permissions = std::fs::metadata(path)?.permissions();
+    files::write(path, edited.as_bytes())?;
+    Ok(std::fs::set_permissions(path, permissions)?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn limits_are_set_and_lifted_with_no_comment_lost_and_a_bad_one_changes_nothing() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("relay.toml");
+        let typed =
+            "# mine\nclaim_mbps = 5\n# at night\nhours = \"22:00-07:00\"\n[exit]\nenabled = true\n";
+        std::fs::write(&path, typed).unwrap();
+        let limits =
+            Limits { claim_mbps: 0.0, monthly_quota_gb: Some(9), hours: None, paused: true };
+        assert!(limits.save(&path).unwrap_err().is::<BadSetting>());
+        assert_eq!(text::read(&path).unwrap(), typed);
+
+        let limits = Limits { claim_mbps: 7.5, ..limits };
+        limits.save(&path).unwrap();
+        let config = Config::load(&path).unwrap();
+        assert!(Limits::of(&config) == limits && config.exit.enabled);
+        assert_eq!(text::read(&path).unwrap().matches("# ").count(), 2);
+    }
+}

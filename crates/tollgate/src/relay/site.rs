@@ -1,0 +1,225 @@
+//! The page on which a relay's owner acts: she invites her family, and sets her limits.
+//!
+//! As with a client's, its address and its key are new at each start. It has a thread of its own, so it outlives the
+//! restart that new limits take.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use axum::extract::rejection::JsonRejection;
+use axum::extract::{Request, State};
+use axum::middleware::{Next, from_fn_with_state};
+use axum::response::{Html, IntoResponse, Response};
+use axum::routing::{get, post};
+use axum::{Form, Json, Router};
+use serde::Deserialize;
+use serde_json::{Value, json};
+use subtle::ConstantTimeEq;
+use tokio::sync::{Mutex, Notify};
+use tollgate_app::site::{self, Failure};
+use tollgate_platform::files;
+use tollgate_protocol::Amount;
+use tollgate_relay::Config;
+use tollgate_wallet::{Invitation, RequestId};
+use tollgate_web::page::{self, Frame, Markup, Tone, html, section};
+
+use super::invite;
+use super::limits::{BadSetting, Limits};
+
+/// In the data folder. It has the page's address, with its key.
+pub const LINK: &str = "page.link";
+
+struct Site {
+    config: PathBuf,
+    network: String,
+    /// `key=…`
+    query: String,
+    restart: Arc<Notify>,
+    /// One action at a time.
+    turn: Mutex<()>,
+}
+
+type Shared = State<Arc<Site>>;
+
+#[derive(Default, Deserialize)]
+#[serde(default)]
+struct Fields {
+    amount: String,
+    /// New each time that the form is shown, so that a reload gives the same gift.
+    id: String,
+    mbps: String,
+    quota: String,
+    hours: String,
+    paused: bool,
+}
+
+/// Serves the page until the process ends, and returns its link. It asks for a `restart` when the limits have changed.
+pub fn start(
+    path: PathBuf,
+    config: &Config,
+    network: String,
+    restart: Arc<Notify>,
+) -> anyhow::Result<String> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let handle = runtime.handle().clone();
+    std::thread::spawn(move || runtime.block_on(std::future::pending::<()>()));
+    let _entered = handle.enter();
+    let listener = site::listen_at_new_origin()?;
+    let query = format!("key={:032x}", u128::from_le_bytes(tollgate_runtime::random()));
+    let link = format!("http://{}/?{query}", listener.local_addr()?);
+    files::write(&config.data.join(LINK), format!("{link}\n").as_bytes())?;
+    let site = Arc::new(Site { config: path, network, query, restart, turn: Mutex::new(()) });
+    let routes = Router::new()
+        .route("/", get(async |site: Shared| site.render(Ok(html! {}))))
+        .route("/invite", post(invite_by_form))
+        .route("/limits", post(limit_by_form))
+        .route("/v1/invite", post(invite_by_json))
+        .route("/v1/limits", get(limits_as_json).post(limit_by_json))
+        .route_layer(from_fn_with_state(site.clone(), require_key))
+        .with_state(site)
+        .merge(tollgate_web::assets());
+    tokio::spawn(tollgate_web::serve(listener, routes, Default::default()));
+    Ok(link)
+}
+
+async fn require_key(site: Shared, request: Request, next: Next) -> Response {
+    let query = request.uri().query().unwrap_or_default();
+    if query.as_bytes().ct_eq(site.query.as_bytes()).into() {
+        return next.run(request).await;
+    }
+    Failure::no_key("use the link that `tollgate relay status` prints, which is new at each start")
+        .into_response()
+}
+
+async fn invite_by_form(site: Shared, Form(Fields { amount, id, .. }): Form<Fields>) -> Response {
+    let made = async {
+        let amount = (!amount.trim().is_empty()).then(|| site::gigabytes(&amount)).transpose()?;
+        let link =
+            site.invite(amount.map(|amount| (RequestId::named(&id), amount))).await?.to_string();
+        let body = html! {
+            (site::qr_code(&link, "The invitation as a QR code"))
+            div.copyable {
+                code #invitation { (link) }
+                button type="button" data-copy="invitation" data-done="Copied" { "Copy" }
+            }
+        };
+        let hint = "Whoever uses it first gets its credit. Whoever sees it can block your relay.";
+        Ok(section("Your invitation", hint, body))
+    };
+    site.render(made.await)
+}
+
+async fn invite_by_json(
+    site: Shared,
+    body: Result<Json<site::Invite>, JsonRejection>,
+) -> Result<Json<Value>, Failure> {
+    Ok(Json(json!({ "link": site.invite(body?.0.gift()).await? })))
+}
+
+async fn limit_by_form(site: Shared, Form(fields): Form<Fields>) -> Response {
+    fn read<T: std::str::FromStr>(
+        typed: &str,
+        rule: impl ToString,
+    ) -> Result<Option<T>, BadSetting> {
+        let typed = Some(typed.trim()).filter(|typed| !typed.is_empty());
+        typed.map(str::parse).transpose().map_err(|_| BadSetting(rule.to_string()))
+    }
+    let saved = async {
+        site.limit(Limits {
+            claim_mbps: read(&fields.mbps, "the speed is a number, such as 50 or 7.5")?
+                .unwrap_or(0.0),
+            monthly_quota_gb: read(&fields.quota, "the quota is a whole number of gigabytes")?,
+            hours: read(&fields.hours, tollgate_relay::BadHours)?,
+            paused: fields.paused,
+        })
+        .await?;
+        Ok(page::notice(Tone::Good, "Saved.", "Open connections get a few seconds to finish."))
+    };
+    site.render(saved.await)
+}
+
+async fn limits_as_json(site: Shared) -> Result<Json<Limits>, Failure> {
+    Ok(Json(Limits::of(&site.load()?)))
+}
+
+async fn limit_by_json(
+    site: Shared,
+    body: Result<Json<Limits>, JsonRejection>,
+) -> Result<Json<Limits>, Failure> {
+    match site.limit(body?.0).await {
+        Err(error) if error.is::<BadSetting>() => Err(Failure::bad_input(error)),
+        Err(error) => Err(error.into()),
+        Ok(()) => limits_as_json(site).await,
+    }
+}
+
+impl Site {
+    fn load(&self) -> anyhow::Result<Config> {
+        Ok(Config::load(&self.config)?)
+    }
+
+    async fn invite(&self, gift: Option<(RequestId, Amount)>) -> anyhow::Result<Invitation> {
+        let _turn = self.turn.lock().await;
+        invite::make(&self.load()?, gift).await
+    }
+
+    async fn limit(&self, limits: Limits) -> anyhow::Result<()> {
+        let _turn = self.turn.lock().await;
+        if limits != Limits::of(&self.load()?) {
+            limits.save(&self.config)?;
+        }
+        self.restart.notify_one();
+        Ok(())
+    }
+
+    fn render(&self, outcome: anyhow::Result<Markup>) -> Response {
+        let shown = |part: anyhow::Result<Markup>| {
+            let failed =
+                |error| page::notice(Tone::Bad, "That did not work:", format!("{error:#}"));
+            part.unwrap_or_else(failed)
+        };
+        let frame = Frame {
+            role: "relay",
+            network: &self.network,
+            language: "en",
+            is_right_to_left: false,
+            home: &format!("/?{}", self.query),
+            status: None,
+            offline: "",
+            menu: html! {},
+        };
+        let forms = self.load().map(|config| self.forms(&config));
+        Html::into_response(frame.around(html! { (shown(outcome)) (shown(forms)) }))
+    }
+
+    fn forms(&self, config: &Config) -> Markup {
+        let Limits { claim_mbps, monthly_quota_gb, hours, paused } = Limits::of(config);
+        let invite = html! {
+            form method="post" action={ "/invite?" (self.query) } {
+                label { "Credit to include, in GB" input name="amount" inputmode="decimal" autocomplete="off"; }
+                input type="hidden" name="id" value=(tollgate_runtime::random::<u64>());
+                button.main { "Make an invitation" }
+            }
+        };
+        let limits = html! {
+            form method="post" action={ "/limits?" (self.query) } {
+                label { "Upload speed, in Mbps" input name="mbps" value=(claim_mbps) required; }
+                label { "Monthly quota, in GB" input name="quota" value=[monthly_quota_gb]; }
+                label { "Hours" input name="hours" value=[hours] placeholder="Mon-Fri 22:00-07:00, Sat-Sun"; }
+                label {
+                    "State"
+                    select name="paused" {
+                        option value="false" { "Relaying" }
+                        option value="true" selected[paused] { "Paused" }
+                    }
+                }
+                button.main { "Save" }
+            }
+        };
+        html! {
+            (section("Invite your family", "The link leads to this relay. A newcomer needs credit, which comes from your earnings.", invite))
+            (section("Limits", "Leave the quota or the hours empty for no limit.", limits))
+            @if let Some(api) = config.api { nav { a.button href={ "http://" (api) } { "Traffic and earnings" } } }
+        }
+    }
+}

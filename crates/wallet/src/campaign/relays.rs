@@ -1,0 +1,99 @@
+//! Spreading a campaign's invitations over the relays.
+//!
+//! The giver buys ordinary passes at the ordinary price, so a campaign shows nobody more than passes would. Each pass
+//! serves a run of consecutive invitations, so a block of links that leaks gives away few relays.
+
+use std::collections::BTreeSet;
+
+use futures::{StreamExt, stream};
+use tollgate_protocol::{
+    AccountTx, Descriptor, Discover, ExitPolicy, Mirror, Pay, Purchase, Signed,
+};
+
+use super::file::{Saved, Step, Tickets};
+use super::{Campaign, CampaignError, Kind, State};
+use crate::{Introduction, Invitation, Wallet, retry};
+
+/// Fewer than one connection to a relay may have under way.
+const AT_ONCE: usize = 24;
+
+impl Campaign {
+    /// `n` invitations have about `√n` passes. A validator shows one address only a few hundred for free.
+    pub(super) fn deal_of(&self, place: u32) -> u32 {
+        place / self.order.count.isqrt()
+    }
+
+    pub(super) fn relay_count(&self) -> usize {
+        let relays = self.deals.values().flat_map(|deal| &deal.relays);
+        BTreeSet::from_iter(relays.map(|relay| relay.contact.relay)).len()
+    }
+}
+
+impl Saved {
+    /// The deals that are stale or missing, and that someone may yet use.
+    pub fn wanted_deals(&self) -> BTreeSet<u32> {
+        let campaign = &self.campaign;
+        if campaign.order.kind != Kind::Invitation {
+            return BTreeSet::new();
+        }
+        let is_open = |place: &u32| matches!(campaign.state(*place), State::Empty | State::Waiting);
+        let deals = (0..campaign.order.count).filter(is_open).map(|place| campaign.deal_of(place));
+        deals.filter(|deal| !self.fresh.contains(deal)).collect()
+    }
+}
+
+impl Wallet {
+    pub(super) async fn deal_relays(&self, saved: &mut Saved) -> Result<(), CampaignError> {
+        let wanted = saved.wanted_deals();
+        if wanted.is_empty() {
+            return Ok(());
+        }
+        let life = self.latest_epoch()..=self.latest_epoch().plus(AccountTx::LIFE_EPOCHS);
+        let tickets = saved.tickets.filter(|tickets| life.contains(&tickets.valid_through));
+        let tickets = tickets.unwrap_or_else(|| Tickets {
+            valid_through: *life.end(),
+            first_nonce: tollgate_runtime::random(),
+        });
+        saved.record(self, Step::Buying(tickets)).await?;
+        let mirrors = self.account_uplink().mirrors(&BTreeSet::new()).await;
+        let mirrors = &Vec::from_iter(mirrors.unwrap_or_default());
+        let deals = stream::iter(wanted).map(|deal| self.buy_deal(tickets, deal, mirrors));
+        let mut deals = deals.buffer_unordered(AT_ONCE).ready_chunks(AT_ONCE);
+        while let Some(deals) = deals.next().await {
+            saved.record(self, Step::Dealt(deals.iter().flatten().cloned().collect())).await?;
+            deals.into_iter().try_for_each(|deal| deal.map(drop))?;
+        }
+        Ok(())
+    }
+
+    async fn buy_deal(
+        &self,
+        Tickets { valid_through, first_nonce }: Tickets,
+        deal: u32,
+        mirrors: &[Mirror],
+    ) -> Result<(u32, Invitation), CampaignError> {
+        let uplink = self.account_uplink();
+        let network = self.network().id();
+        let nonce = first_nonce.wrapping_add(deal.into());
+        let pay = Pay::new(network, self.account(), valid_through, nonce, &[], Purchase::Pass);
+        let (transaction, key) = pay.sign(network, self.key());
+        let pass = retry(|| uplink.submit(transaction.clone())).await?.proof;
+        let pass = Signed::new(network, &key, Discover { pass });
+        let listings = retry(|| uplink.deal(pass.clone())).await?;
+        let mut dealt = Vec::from_iter(listings.iter().map(|it| it.descriptor.unverified()));
+        dealt.retain(|relay| relay.prefix.is_some());
+        if dealt.is_empty() {
+            return Err(CampaignError::NoRelay);
+        }
+        // A newcomer's first connection is quickest through an exit that is not behind NAT.
+        dealt.sort_by_key(|relay| {
+            (!relay.exit.as_ref().is_some_and(ExitPolicy::is_general), relay.contact.via.is_some())
+        });
+        let introduce = |relay: &Descriptor| Introduction {
+            contact: relay.contact.clone(),
+            exit: relay.exit.is_some(),
+        };
+        let relays = dealt.into_iter().map(introduce).collect();
+        Ok((deal, Invitation::to(self.network(), relays, mirrors.to_vec())))
+    }
+}

@@ -1,0 +1,242 @@
+//! Campaigns that are killed at every request, and whose files are torn or lost.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use tempfile::TempDir;
+use tokio::sync::Notify;
+use tollgate_platform::home::Home;
+use tollgate_protocol::testing::Authority;
+use tollgate_protocol::*;
+use tollgate_testkit::{Chain, Fate, Pace};
+use tollgate_uplink::Uplink;
+use tollgate_wallet::{
+    CampaignError, Gift, Invitation, Kind, Link, Order, RequestId, Row, SINGLES, State, Wallet,
+};
+
+const FUNDS: Amount = Amount(1 << 40);
+const AMOUNT: Amount = Amount(5 << 20);
+const FEE: u64 = 1 << 20;
+const EPOCH_MS: u64 = 60_000;
+
+struct World {
+    chain: Arc<Chain>,
+    key: SecretKey,
+    folder: TempDir,
+}
+
+impl World {
+    async fn new(relays: u8) -> Self {
+        let key = |number| SecretKey::from_seed([number; 32]);
+        let funds =
+            (0..=relays).map(|number| Allocation { account: key(number).id(), amount: FUNDS });
+        let authority = Authority::new(Params::for_epoch_ms(EPOCH_MS), funds.collect());
+        let chain = Chain::new(authority, Pace::Manual);
+        chain.run_until(|_| true);
+        let uplink = chain.uplink();
+        for number in 1..=relays {
+            let key = key(number);
+            let contact = Contact {
+                relay: key.id(),
+                address: ([10, 0, number, 1], 443).into(),
+                pin: Digest::ZERO,
+                bridge_secret: BridgeSecret([number; 16]),
+                disguise: Disguise::default(),
+                via: None,
+            };
+            let prefix = chain.authority.certify(RoutedPrefix::of(contact.address.ip()));
+            let bond = Action::Relay { stake: FUNDS, claim: Rate::mbps(50), tag: prefix.tag() };
+            uplink.submit(uplink.sign_order(&key, bond).await.unwrap()).await.unwrap();
+            let exit = Some(ExitPolicy::default());
+            let descriptor = Descriptor { contact, exit, prefix: Some(prefix), serial: 1 };
+            uplink.announce(Signed::new(chain.network().id(), &key, descriptor)).await.unwrap();
+        }
+        Self { chain, key: key(0), folder: tempfile::tempdir().unwrap() }
+    }
+
+    async fn wallet_over(&self, uplink: Uplink) -> Wallet {
+        let owner = Home::within(self.folder.path()).take_soon().await.unwrap();
+        Wallet::open_account(&owner, self.key.clone(), None, uplink).unwrap()
+    }
+
+    async fn wallet(&self) -> Wallet {
+        self.wallet_over(self.chain.uplink()).await
+    }
+
+    /// Kills the work once the ledger has run so many of its requests, or returns false if it ends first.
+    async fn kill<T>(&self, after: usize, work: impl AsyncFn(Wallet) -> T) -> bool {
+        let killed = Arc::new(Notify::new());
+        let kill = killed.clone();
+        let chain = self.chain.clone();
+        let count = AtomicUsize::new(0);
+        let uplink = self.chain.uplink_with(move |request| {
+            if count.fetch_add(1, Relaxed) < after {
+                return Fate::Answer;
+            }
+            if let Some(transaction) = request.transaction() {
+                chain.submit(transaction.clone());
+            }
+            kill.notify_one();
+            Fate::LoseRequest
+        });
+        tokio::select! {
+            biased;
+            () = killed.notified() => true,
+            _ = work(self.wallet_over(uplink).await) => false,
+        }
+    }
+
+    async fn take(&self, row: &Row) {
+        let key = gift(row).key();
+        let uplink = self.chain.uplink();
+        let transfer = Action::Transfer { to: AccountId([9; 32]), amount: AMOUNT };
+        uplink.submit(uplink.sign_order(&key, transfer).await.unwrap()).await.unwrap();
+    }
+
+    fn spent(&self) -> u64 {
+        (FUNDS - self.chain.ledger(|ledger| ledger.account(self.key.id())).balance).0
+    }
+
+    fn skip(&self, epochs: u64) {
+        let until = self.chain.ledger(|ledger| ledger.checkpoint()).unwrap().epoch.plus(epochs);
+        self.chain.run_until(|checkpoint| checkpoint.epoch >= until);
+    }
+}
+
+fn gift(row: &Row) -> Gift {
+    row.link.as_ref().unwrap().parse::<Link>().unwrap().gift().unwrap()
+}
+
+fn unnamed(kind: Kind, count: u32) -> Order {
+    let name = Order::new_name();
+    Order { name, is_named: false, kind, amount: AMOUNT, count, labels: Vec::new(), life_ms: None }
+}
+
+fn named(kind: Kind, count: u32) -> Order {
+    Order { name: "launch".into(), is_named: true, ..unnamed(kind, count) }
+}
+
+async fn give(wallet: Wallet, order: Order) -> Result<Vec<Row>, CampaignError> {
+    let name = wallet.order_gifts(order).await?;
+    let (gifts, _) = wallet.pay_for(&name).await?;
+    wallet.acknowledge_gifts(&name).await?;
+    Ok(gifts.rows(None).collect())
+}
+
+async fn states(world: &World, name: &str) -> Vec<State> {
+    world.wallet().await.gifts(name).await.unwrap().rows(None).map(|row| row.state).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_campaign_that_is_killed_at_any_request_is_paid_for_once_and_the_next_is_new() {
+    for (kind, count, passes) in [(Kind::Invitation, 4, 2), (Kind::Gift, 1025, 0)] {
+        let price = u64::from(count) * (AMOUNT.0 + FEE) + passes * FEE;
+        let world = World::new(2).await;
+        let mut seen = BTreeSet::new();
+        for after in 0.. {
+            if !world.kill(after, async |wallet| give(wallet, unnamed(kind, count)).await).await {
+                assert!(after > 4);
+                break;
+            }
+            let rows = give(world.wallet().await, unnamed(kind, count)).await.unwrap();
+            assert!(
+                rows.iter().all(|row| row.state == State::Waiting) && seen.insert(gift(&rows[0]))
+            );
+            assert_eq!(world.spent(), (after as u64 + 1) * price, "{after}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_name_is_paid_for_once_whatever_became_of_the_file_and_however_late_it_is_given() {
+    let world = World::new(0).await;
+    let rows = give(world.wallet().await, named(Kind::Gift, 3)).await.unwrap();
+    world.skip(3 * AccountTx::LIFE_EPOCHS);
+    let path = world.folder.path().join("wallet.campaigns");
+    let whole = std::fs::read(&path).unwrap();
+    for kept in (0..whole.len()).step_by(50) {
+        std::fs::write(&path, &whole[..kept]).unwrap();
+        let other = give(world.wallet().await, named(Kind::Gift, 4)).await;
+        assert!(matches!(other, Err(CampaignError::NameInUse(_))));
+        assert_eq!(give(world.wallet().await, named(Kind::Gift, 3)).await.unwrap(), rows);
+        assert_eq!(world.spent(), 3 * (AMOUNT.0 + FEE));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn taken_is_told_from_returned_after_an_expiry_and_after_a_reclaim_that_was_killed() {
+    for after in [None, Some(0), Some(1), Some(2)] {
+        let world = World::new(0).await;
+        let life_ms = after.is_none().then_some(2 * EPOCH_MS);
+        let order = Order { life_ms, ..named(Kind::Gift, 1026) };
+        let rows = give(world.wallet().await, order.clone()).await.unwrap();
+        world.take(&rows[1025]).await;
+        if let Some(after) = after {
+            assert!(world.kill(after, async |wallet| wallet.reclaim_gifts("launch").await).await);
+        }
+        world.skip(3 * AccountTx::LIFE_EPOCHS);
+        if after.is_some() {
+            world.wallet().await.reclaim_gifts("launch").await.unwrap();
+        }
+        assert_eq!(
+            states(&world, "launch").await,
+            [&[State::Returned; 1025][..], &[State::Taken]].concat()
+        );
+        assert!(matches!(give(world.wallet().await, order).await, Err(CampaignError::Over(_))));
+        assert_eq!(world.spent(), AMOUNT.0 + 1026 * FEE);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn invitations_are_spread_at_the_price_of_passes_and_neighbours_share_their_relays() {
+    let world = World::new(40).await;
+    let relays = |rows: &[Row]| {
+        let links =
+            rows.iter().map(|row| row.link.as_ref().unwrap().parse::<Invitation>().unwrap());
+        BTreeSet::from_iter(links.flat_map(|it| it.relays).map(|it| it.contact.relay))
+    };
+    let rows = give(world.wallet().await, named(Kind::Invitation, 100)).await.unwrap();
+    assert_eq!(world.spent(), 100 * (AMOUNT.0 + FEE) + 10 * FEE);
+    assert!(relays(&rows[..10]).len() == 4 && relays(&rows).len() > 10);
+
+    let refreshed = world.wallet().await.refresh_invitations("launch").await.unwrap();
+    let refreshed = Vec::from_iter(refreshed.rows(None));
+    assert!(refreshed != rows && refreshed.iter().map(gift).eq(rows.iter().map(gift)));
+    assert_eq!(world.spent(), 100 * (AMOUNT.0 + FEE) + 20 * FEE);
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_gift_is_paid_for_if_the_order_is_unsound_or_there_is_no_relay() {
+    let world = World::new(0).await;
+    let sound = named(Kind::Gift, 1);
+    for order in [
+        Order { name: "../a".into(), ..sound.clone() },
+        Order { name: SINGLES.into(), ..sound.clone() },
+        Order { count: u32::MAX, ..sound.clone() },
+        Order { labels: vec!["a".into(); 2], ..sound.clone() },
+        Order { labels: vec!["\u{1b}[2J".into()], ..sound.clone() },
+        Order { amount: Amount(u64::MAX), ..sound },
+    ] {
+        assert!(give(world.wallet().await, order).await.is_err() && world.spent() == 0);
+    }
+    assert_eq!(world.wallet().await.gift_summaries().await.unwrap(), []);
+    let refused = give(world.wallet().await, named(Kind::Invitation, 1)).await;
+    assert!(matches!(refused, Err(CampaignError::NoRelay)) && world.spent() == FEE);
+}
+
+#[tokio::test(start_paused = true)]
+async fn gifts_that_were_made_one_at_a_time_are_listed_and_taken_back_too() {
+    let world = World::new(0).await;
+    give(world.wallet().await, named(Kind::Gift, 2)).await.unwrap();
+    let wallet = world.wallet().await;
+    for amount in [AMOUNT, AMOUNT, FUNDS] {
+        wallet.payment(RequestId::random()).give(amount).await.ok();
+    }
+    let rows = Vec::from_iter(wallet.gifts(SINGLES).await.unwrap().rows(None));
+    world.take(&rows[0]).await;
+    wallet.reclaim_gifts(SINGLES).await.unwrap();
+    drop(wallet);
+    assert_eq!(states(&world, SINGLES).await, [State::Taken, State::Returned, State::Empty]);
+    assert_eq!(states(&world, "launch").await, [State::Waiting; 2]);
+}
