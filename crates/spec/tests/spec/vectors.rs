@@ -14,7 +14,7 @@ use tollgate_transport::link::{self, Join, Offer};
 use tollgate_transport::padding::Padding;
 use tollgate_transport::punch::{Acceptance, PunchAnswer, PunchRequest};
 use tollgate_transport::tls::Recognition;
-use tollgate_wallet::{Entrance, Invitation, InvitationEnd, Sponsorship};
+use tollgate_wallet::{Entrance, Gift, Invitation, InvitationEnd, Sponsorship};
 
 use crate::examples::{BINDING, CHALLENGE, EPOCH, ERA, Examples};
 use crate::repository;
@@ -114,6 +114,13 @@ fn encodings(examples: &Examples) -> Vec<Value> {
         validators: vec![(examples.relay.id(), "v1.example.org:7001".into())],
         ..Entrance::new(examples.authority.network(), &[], &["seed.example.org:7001".into()])
     };
+    let stake = Gift::from_secret([26; 16], Amount(27));
+    let mut sponsorship =
+        vector("Sponsorship", &Sponsorship { entrance, sponsor: examples.relay.id(), stake });
+    // A gift keeps its secret out of its debug text.
+    let spelt_out = format!("Gift {{ secret: {:?}, amount: {:?} }}", [26; 16], stake.amount());
+    sponsorship["value"] =
+        sponsorship["value"].as_str().unwrap().replace(&format!("{stake:?}"), &spelt_out).into();
     let targets = [
         wire::Target::Host { host: host(), port: 443 },
         wire::Target::Datagrams { host: host(), port: 53 },
@@ -199,10 +206,7 @@ fn encodings(examples: &Examples) -> Vec<Value> {
                 },
             ),
             vector("Invitation", &Invitation { gift: None, ..examples.invitation() }),
-            vector(
-                "Sponsorship",
-                &Sponsorship { entrance, sponsor: examples.relay.id(), stake: examples.gift() },
-            ),
+            sponsorship,
             vector("Padding", &Padding::default()),
             vector("Join", &join),
             vector("StreamAnswer", &wire::Answer::Ok(Version::FIRST)),
