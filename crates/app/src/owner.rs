@@ -25,7 +25,7 @@ use tollgate_wallet::{Gift, RequestId, Wallet, WalletError};
 
 pub(crate) use self::caller::{Caller, LedgerAccess};
 use self::service::{Holdings, Relays};
-pub(crate) use self::service::{Service, search};
+pub(crate) use self::service::{Service, collect, search};
 use self::wire::Peer;
 pub(crate) use self::wire::{GiftsAction, OwnersError, Reply, Report, Request};
 

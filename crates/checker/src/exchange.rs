@@ -42,6 +42,7 @@ pub(crate) fn sent(network: &Network, request: &Request) -> Vec<Entry> {
             Action::Transfer { to, .. } => {
                 vec![Entry::Credited(to), Entry::Debited(signed.signer())]
             }
+            Action::Deposit(_) => vec![Entry::Credited(signed.signer())],
             Action::Withdraw(ref asked) => {
                 let giver = asked.gift.map(|(giver, _)| giver);
                 giver.into_iter().chain([signed.signer()]).map(Entry::Debited).collect()

@@ -45,6 +45,7 @@ impl BlockRun<'_> {
                 Ok(())
             }
             Action::Withdraw(ref asked) => self.withdraw(id, asked),
+            Action::Deposit(ref deposit) => self.deposit(id, deposit),
             Action::Relay { stake, claim, tag } => {
                 self.bond(id, Entry::Relay { claim, tag }, stake)
             }

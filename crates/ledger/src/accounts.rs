@@ -107,8 +107,8 @@ impl Accounts {
         self.accounts.get(&id)?.memo.as_deref().copied()
     }
 
-    pub fn set_memo(&mut self, now: Now, id: AccountId, memo: Memo) {
-        self.update(now, id, |account| account.memo = Some(Box::new(memo)));
+    pub fn set_memo(&mut self, now: Now, id: AccountId, memo: Option<Memo>) {
+        self.update(now, id, |account| account.memo = memo.map(Box::new));
     }
 
     /// A purse's number.

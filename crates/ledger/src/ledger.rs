@@ -359,6 +359,7 @@ impl State {
             balance: self.accounts.balance(id),
             escrow: record.map_or(Amount::ZERO, |purse| purse.escrow),
             channels: record.map_or(0, |purse| purse.channels),
+            memo: self.accounts.memo(id),
         }
     }
 

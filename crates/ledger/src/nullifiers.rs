@@ -11,8 +11,8 @@
 use std::collections::BTreeMap;
 
 use tollgate_protocol::{
-    AccountTx, Action, BlindedMessage, Body, Checked, Denomination, Digest, Epoch, EraNumber,
-    Keyset, PublicKey, Query, Reclaim, Transaction, Verified,
+    AccountTx, Action, BlindedMessage, Body, Checked, Denomination, Deposit, Digest, Epoch,
+    EraNumber, Keyset, Pay, PublicKey, Query, Reclaim, Transaction, Verified,
 };
 
 use crate::Keysets;
@@ -81,8 +81,12 @@ impl Lookup {
         let mut all = Vec::new();
         for body in transactions.iter().flat_map(|checked| &checked.body) {
             match body {
-                Body::Pay { pay, .. } => {
-                    let notes = pay.notes.iter().filter(|(note, _)| note.era >= era);
+                Body::Pay { pay: Pay { notes, .. }, .. }
+                | Body::Account {
+                    tx: AccountTx { action: Action::Deposit(Deposit { notes, .. }), .. },
+                    ..
+                } => {
+                    let notes = notes.iter().filter(|(note, _)| note.era >= era);
                     all.extend(notes.map(|(note, _)| Self::spent(note.era.into(), note.key)));
                 }
                 Body::Account { tx: AccountTx { action: Action::Withdraw(asked), .. }, .. }
@@ -206,5 +210,35 @@ impl Record for Nullifier {
 
     fn key(&self) -> &Fingerprint {
         &self.fingerprint
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Somebody who chooses both notes can find two with one fingerprint, in 2^60 steps.
+    #[test]
+    fn a_colliding_lookup_of_a_later_era_or_another_fact_does_not_hide_a_spent_note() {
+        let mut keysets = Keysets::default();
+        keysets.begin(EraNumber(1), Epoch(5));
+        keysets.begin(EraNumber(2), Epoch(10));
+        let fingerprint = Fingerprint([7; 15]);
+        let lookup = |era, fact| Lookup { fingerprint, keyset: EraNumber(era).into(), fact };
+        let spent = lookup(1, Fact::Spent);
+        let answers = [
+            (lookup(0, Fact::Issued), None),
+            (spent, Some(Denomination::SMALLEST)),
+            (lookup(2, Fact::Spent), None),
+        ];
+        let mut nullifiers = Nullifiers::default();
+        nullifiers.add(Epoch(7), spent, Denomination::SMALLEST);
+        for flushed_before in [0, 11] {
+            nullifiers.drop_before(Epoch(flushed_before));
+            nullifiers.set_results(answers.into());
+            for (lookup, answer) in answers {
+                assert_eq!(nullifiers.find(&keysets, &lookup), answer);
+            }
+        }
     }
 }

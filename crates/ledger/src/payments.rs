@@ -1,8 +1,8 @@
 //! The way of credit from an account to a channel and back: withdrawals, payments from purses, change and reclaims.
 
 use tollgate_protocol::{
-    AccountId, Amount, ByteCount, ChannelId, ChannelTerms, Denomination, Keyset, Pay, PublicKey,
-    Purchase, Reclaim, Refusal, Role, TxResult, Withdrawal,
+    AccountId, Amount, ByteCount, ChannelId, ChannelTerms, Denomination, Deposit, Keyset, Pay,
+    PublicKey, Purchase, Reclaim, Refusal, Role, TxResult, Withdrawal,
 };
 
 use crate::accounts::Now;
@@ -31,8 +31,22 @@ impl BlockRun<'_> {
         accounts.debit(self.now, id, issued.value())?;
         notes.issue(self.now.epoch, issued);
         if let Some(memo) = asked.memo {
-            accounts.set_memo(self.now, id, memo);
+            accounts.set_memo(self.now, id, Some(memo));
         }
+        Ok(())
+    }
+
+    pub fn deposit(&mut self, id: AccountId, deposit: &Deposit) -> Result<(), Refusal> {
+        let State { accounts, notes, .. } = self.state;
+        let spent = notes.check_spendable(deposit.notes.iter().map(|(note, _)| note))?;
+        // It has no fee, so it must not open an account, nor be repeated for nothing.
+        let erases = deposit.memo.is_none() && accounts.memo(id).is_some();
+        if !accounts.knows(id) || deposit.notes.is_empty() && !erases {
+            return Err(Refusal::Malformed);
+        }
+        accounts.deposit(self.now, id, spent.value());
+        notes.spend(self.now.epoch, spent);
+        accounts.set_memo(self.now, id, deposit.memo);
         Ok(())
     }
 

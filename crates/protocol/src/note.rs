@@ -139,6 +139,15 @@ message! {
         pub gift: Option<(AccountId, Signature)>,
     }
 
+    /// Puts notes of the running era into an account, whoever paid for them. So a purse can return credit to its
+    /// owner, and name nobody.
+    pub struct Deposit {
+        /// At most [`Note::MAX_AT_ONCE`], each with its key's [`Consent`].
+        pub notes: Vec<(Note, Signature)>,
+        /// Replaces the account's memo, or erases it. Only a deposit that erases one may have no notes.
+        pub memo: Option<Memo>,
+    }
+
     /// Pays unspent notes into an account, with no need of the mint's signatures. It has no deadline.
     ///
     /// A note that is spent, or was never paid for, is passed over. So afterwards none of them is worth anything.
@@ -201,6 +210,19 @@ impl Withdrawal {
     /// One that only buys notes.
     pub fn new(era: EraNumber, notes: Vec<NoteRequest>) -> Self {
         Self { era, notes, memo: None, gift: None }
+    }
+}
+
+impl Deposit {
+    /// A deposit of these notes, each with its key.
+    pub fn new(
+        network: NetworkId,
+        to: AccountId,
+        notes: impl IntoIterator<Item = (Note, SecretKey)>,
+        memo: Option<Memo>,
+    ) -> Self {
+        let consent = |(note, key): (Note, SecretKey)| (note, key.sign(network, &Consent { to }));
+        Self { notes: notes.into_iter().map(consent).collect(), memo }
     }
 }
 

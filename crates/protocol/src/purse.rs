@@ -5,8 +5,8 @@
 //! no transaction. Validators see a purse's purchases as one pseudonym. Relays never see the purse.
 
 use crate::{
-    AccountId, Amount, ByteCount, ChannelId, Digest, Epoch, NetworkId, Note, Params, PublicKey,
-    RelayId, SecretKey, Signature, Signed, Statement, Transaction,
+    AccountId, Amount, ByteCount, ChannelId, Digest, Epoch, Memo, NetworkId, Note, Params,
+    PublicKey, RelayId, SecretKey, Signature, Signed, Statement, Transaction,
 };
 
 message! {
@@ -65,6 +65,8 @@ document! {
         pub escrow: Amount,
         /// How many of its channels are open.
         pub channels: u32,
+        /// Its account's. A purse has one while notes that it has withdrawn are on their way.
+        pub memo: Option<Memo>,
     }
 }
 

@@ -9,10 +9,10 @@ use std::sync::Arc;
 use crate::census::CensusReport;
 use crate::swap::{SwapAction, SwapQuery, SwapTx};
 use crate::{
-    AccountId, AddressTag, Amount, Beacon, BlindedMessage, Certified, ChannelId, Consent, Digest,
-    Endpoint, Epoch, EraNumber, GiftTx, Keyset, Network, NetworkId, Note, Pay, ProberId, PublicKey,
-    Rate, Receipt, Reclaim, Refusal, RelayId, Reports, Signature, SignatureBatch, Signed,
-    Statement, ValidatorId, Verified, Version, Voucher, Withdrawal,
+    AccountId, AddressTag, Amount, Beacon, BlindedMessage, Certified, ChannelId, Consent, Deposit,
+    Digest, Endpoint, Epoch, EraNumber, GiftTx, Keyset, Network, NetworkId, Note, Pay, ProberId,
+    PublicKey, Rate, Receipt, Reclaim, Refusal, RelayId, Reports, Signature, SignatureBatch,
+    Signed, Statement, ValidatorId, Verified, Version, Voucher, Withdrawal,
 };
 
 message! {
@@ -119,6 +119,8 @@ message! {
         },
         /// Locks credit under a hash, takes it back, or lists an exchange's offer.
         Swap(SwapAction),
+        /// Takes in notes.
+        Deposit(Deposit),
     }
 
     /// What can be asked of the ledger.
@@ -190,6 +192,11 @@ impl AccountTx {
             _ => None,
         }
     }
+
+    /// The notes that it deposits.
+    pub fn deposited(&self) -> &[(Note, Signature)] {
+        if let Action::Deposit(deposit) = &self.action { &deposit.notes } else { &[] }
+    }
 }
 
 impl Transaction {
@@ -229,11 +236,7 @@ impl Transaction {
     pub fn era(&self) -> EraNumber {
         match self {
             Self::Beacon(beacon) => beacon.era(),
-            Self::Pay(pay) => {
-                let eras = pay.unverified().notes.iter().map(|(note, _)| note.era);
-                eras.max().unwrap_or(EraNumber::GENESIS)
-            }
-            _ => EraNumber::GENESIS,
+            _ => self.spent().iter().map(|(note, _)| note.era).max().unwrap_or(EraNumber::GENESIS),
         }
     }
 
@@ -259,6 +262,7 @@ impl Transaction {
             Self::Account(tx) => match &tx.unverified().action {
                 Action::Swap(SwapAction::Offer(offer)) => return offer.check(),
                 Action::Withdraw(withdrawal) => return fits_at_once(&withdrawal.notes),
+                Action::Deposit(deposit) => return fits_at_once(&deposit.notes),
                 Action::Validator { endpoint, .. } => endpoint.peers.len() + endpoint.api.len(),
                 _ => 0,
             },
@@ -355,6 +359,21 @@ impl Transaction {
         all_hold.then_some(()).ok_or(Refusal::ForgedNote)
     }
 
+    fn spent(&self) -> &[(Note, Signature)] {
+        match self {
+            Self::Pay(pay) => &pay.unverified().notes,
+            Self::Account(tx) => tx.unverified().deposited(),
+            _ => &[],
+        }
+    }
+
+    fn gather_spent(&self, to: AccountId, batch: &mut SignatureBatch, notes: &mut Vec<Note>) {
+        for (note, consent) in self.spent() {
+            batch.push(note.key, &Consent { to }, consent);
+            notes.push(*note);
+        }
+    }
+
     fn claimed(&self) -> &[Receipt] {
         if let Self::Claims(claims) = self { &claims.unverified().receipts } else { &[] }
     }
@@ -369,10 +388,7 @@ impl Transaction {
             }
             Self::Pay(pay) => {
                 pay.verify_in(batch);
-                for (note, consent) in &pay.unverified().notes {
-                    batch.push(note.key, &Consent { to: pay.signer() }, consent);
-                    notes.push(*note);
-                }
+                self.gather_spent(pay.signer(), batch, notes);
             }
             Self::Reclaim(Reclaim { to, notes }) => {
                 for note in notes {
@@ -381,6 +397,7 @@ impl Transaction {
             }
             Self::Account(tx) => {
                 tx.verify_in(batch);
+                self.gather_spent(tx.signer(), batch, notes);
                 if let Some((key, consent)) = tx.unverified().consent() {
                     batch.push(key, &Consent { to: tx.signer() }, &consent);
                 }
@@ -435,7 +452,12 @@ impl Transaction {
             Self::Account(tx) => {
                 let account = tx.signer();
                 let tx = tx.unverified().clone();
-                (signed(1 + tx.consent().iter().len()), Body::Account { account, tx })
+                let count = tx.deposited().len();
+                let authentic = signed(1 + count + tx.consent().iter().len());
+                if !all_of(notes, count) {
+                    return Err(Refusal::ForgedNote);
+                }
+                (authentic, Body::Account { account, tx })
             }
             Self::Gifts(tx) => {
                 let giver = tx.signer();

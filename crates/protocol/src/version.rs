@@ -107,6 +107,7 @@ impl Transaction {
             Self::Account(order) => match order.unverified().action {
                 Action::Transfer { .. }
                 | Action::Withdraw(_)
+                | Action::Deposit(_)
                 | Action::Relay { .. }
                 | Action::SponsoredRelay { .. }
                 | Action::Prober { .. }

@@ -133,6 +133,7 @@ impl Transaction {
             Self::Reclaim(reclaim) => RECORD + (NOTE + RECORD / 8) * reclaim.notes.len(),
             Self::Account(tx) => match &tx.unverified().action {
                 Action::Withdraw(withdrawal) => SIGNATURE + NOTE * withdrawal.notes.len(),
+                Action::Deposit(deposit) => RECORD + (NOTE + RECORD / 8) * deposit.notes.len(),
                 Action::Transfer { .. } => TRANSFER,
                 Action::Swap(SwapAction::Lock(_) | SwapAction::Refund(_)) => TRANSFER,
                 _ => RECORD,

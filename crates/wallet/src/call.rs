@@ -5,8 +5,8 @@ use std::ops::{Range, RangeInclusive};
 
 use tollgate_protocol::{
     AccountId, AccountState, AccountTx, Action, Amount, ChannelId, ChannelState, Checkpoint,
-    Consent, Discover, Epoch, EraNumber, Note, NoteRequest, Pay, Proof, Purchase, PurseState,
-    Query, Reclaim, Refusal, SecretKey, Signed, Transaction, TxResult, Withdrawal,
+    Consent, Deposit, Discover, Epoch, EraNumber, Note, NoteRequest, Pay, Proof, Purchase,
+    PurseState, Query, Reclaim, Refusal, SecretKey, Signed, Transaction, TxResult, Withdrawal,
 };
 use tollgate_uplink::{CallError, Uplink};
 
@@ -17,6 +17,7 @@ use crate::keys::Keys;
 use crate::outbox;
 use crate::pass::Pass;
 use crate::record::{Order, Ordered, PurseId, Ticket};
+use crate::refund::{Refund, RefundStep};
 
 /// One errand to the ledger.
 #[derive(Clone, Debug)]
@@ -26,7 +27,7 @@ pub enum Call {
     Tip,
     /// Reads the wallet's account.
     Account,
-    /// Buys notes and writes the memo, after taking any gift.
+    /// Buys notes after taking any gift, or deposits some. Either writes the memo.
     Withdraw { ordered: Ordered, nonce: u64, valid_through: Epoch, gift: Option<Gift> },
     /// Fetches the signatures of notes that are paid for.
     Mint(EraNumber, Vec<u32>),
@@ -52,6 +53,8 @@ pub enum Call {
     },
     /// Moves a purse's balance to the account.
     Empty(PurseId),
+    /// Takes a step of a purse's refund, in this era or a later one.
+    Refund { purse: PurseId, refund: Refund, step: RefundStep, era: EraNumber },
     /// Takes a step of the sweep of format 1.
     Format1(format1::Step),
 }
@@ -76,6 +79,10 @@ pub enum Answer {
         state: PurseState,
     },
     Moved(Amount),
+    /// The step was taken. With the refund's notes, if the mint has signed them.
+    Refund(Option<Vec<Note>>),
+    /// The purse is not as the record has it, so nothing was sent.
+    Changed,
     Format1(format1::Swept),
 }
 
@@ -139,6 +146,9 @@ impl Call {
                 check(uplink, &keys.purse(*purse), known, search.clone()).await?
             }
             Self::Empty(purse) => Answer::Moved(empty(bank, &keys.purse(*purse), keys.id()).await?),
+            Self::Refund { purse, refund, step, .. } => {
+                refund.perform(*step, *purse, keys, uplink).await?
+            }
             Self::Format1(step) => Answer::Format1(step.perform(keys, ways).await?),
         })
     }
@@ -147,12 +157,22 @@ impl Call {
 async fn withdraw(
     keys: &Keys,
     bank: &Uplink,
-    Ordered { outline, memo, notes }: &Ordered,
+    Ordered { outline, memo, notes, deposit }: &Ordered,
     nonce: u64,
     valid_through: Epoch,
     gift: Option<Gift>,
 ) -> Result<Answer, CallError> {
     let era = outline.era;
+    let sign = |action| {
+        Signed::new(keys.network, &keys.account, AccountTx { nonce, valid_through, action })
+    };
+    if !deposit.is_empty() {
+        let notes = deposit.iter().map(|(id, note)| (*note, keys.any_note(note.era, *id)));
+        let deposit = Deposit::new(keys.network, keys.id(), notes, Some(*memo));
+        let order = Transaction::Account(sign(Action::Deposit(deposit)));
+        let (state, checkpoint) = account_in(bank.submit(order).await?)?;
+        return Ok(Answer::Account(state, checkpoint, Vec::new()));
+    }
     let blinded_notes: Vec<_> = notes.iter().map(|(it, _)| keys.blinded_note(era, *it)).collect();
     let mut requests = Vec::new();
     for (&(_, denomination), note) in notes.iter().zip(&blinded_notes) {
@@ -161,9 +181,7 @@ async fn withdraw(
     let consent = Consent { to: keys.id() };
     let gift = gift.map(|gift| (gift.account(), gift.key().sign(keys.network, &consent)));
     let action = Action::Withdraw(Withdrawal { era, notes: requests, memo: Some(*memo), gift });
-    let order =
-        Signed::new(keys.network, &keys.account, AccountTx { nonce, valid_through, action });
-    let (answer, minted) = bank.withdraw(order, &blinded_notes).await?;
+    let (answer, minted) = bank.withdraw(sign(action), &blinded_notes).await?;
     let (state, checkpoint) = account_in(answer)?;
     let minted = notes.iter().zip(minted).filter_map(|((index, _), note)| Some((*index, note?)));
     Ok(Answer::Account(state, checkpoint, minted.collect()))

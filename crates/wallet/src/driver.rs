@@ -10,7 +10,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{sleep, timeout_at};
 use tokio_util::sync::CancellationToken;
-use tollgate_protocol::{AccountId, ChannelId, SecretKey};
+use tollgate_protocol::{AccountId, Amount, ChannelId, SecretKey};
 use tollgate_uplink::Uplink;
 
 use crate::call::{Call, Ways};
@@ -133,6 +133,17 @@ impl Driver {
         self.handle(Event::Request(waiting.1, request));
         let reply = self.stop.run_until_cancelled(reply).await.and_then(Result::ok);
         reply.unwrap_or(Err(WalletError::Stopped))
+    }
+
+    /// Has notes put back into the account, which has just been read, and says whether it can now send this much.
+    pub async fn release(self: &Arc<Self>, amount: Amount) -> Result<bool, WalletError> {
+        if self.stop.is_cancelled() {
+            return Ok(false);
+        }
+        match self.request(Request::Release(amount)).await {
+            Err(WalletError::Empty { .. }) => Ok(false),
+            released => released.map(|_| true),
+        }
     }
 
     /// See [`Store::save`].

@@ -43,7 +43,9 @@ pub enum WalletError {
 pub enum PaymentError {
     #[error("nothing was sent: {0}")]
     Unsent(WalletError),
-    #[error("{0} in the account, which is all that can be sent; nothing was changed")]
+    #[error(
+        "{0} in the account; nothing was changed. `tollgate wallet collect` moves any notes and purses there"
+    )]
     Short(Refusal),
     #[error("nothing was sent, because {0}")]
     MayRepeat(String),

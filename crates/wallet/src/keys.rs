@@ -1,14 +1,18 @@
 //! All that follows from a wallet's key, so that its phrase restores it. `docs/protocol.md` specifies each derivation.
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use chacha20poly1305::aead::Aead;
 use chacha20poly1305::{ChaCha20Poly1305, KeyInit, Nonce};
 use tollgate_protocol::{
     AccountId, BlindedNote, EraNumber, Memo, NetworkId, Pay, SecretKey, codec,
 };
 
-use crate::record::{Outline, PurseId, Source};
+use crate::record::{NoteId, Outline, PurseId, Source};
+use crate::refund::RefundTerms;
 
 const NONCE_BYTES: usize = 12;
+const ACCOUNT_MEMO: &str = "tollgate/wallet/memo/1";
+const PURSE_MEMO: &str = "tollgate/wallet/purse-memo/1";
 
 /// A wallet's key on one network.
 #[derive(Clone)]
@@ -32,6 +36,16 @@ impl Keys {
         SecretKey::from_seed(self.account.derive("tollgate/wallet/note/1", &path))
     }
 
+    pub(crate) fn any_note(&self, era: EraNumber, id: NoteId) -> SecretKey {
+        match id {
+            NoteId::Stock(index) => self.note(era, index),
+            NoteId::Refund(salt, place) => {
+                let path = (self.network, salt, place);
+                SecretKey::from_seed(self.account.derive("tollgate/wallet/refund/1", &path))
+            }
+        }
+    }
+
     pub(crate) fn blinded_note(&self, era: EraNumber, index: u32) -> BlindedNote {
         BlindedNote::new(&self.note(era, index), era)
     }
@@ -51,18 +65,34 @@ impl Keys {
 
     /// The nonce must be random. It also tells this device's withdrawal from another's equal one.
     pub(crate) fn seal(&self, outline: &Outline, nonce: [u8; NONCE_BYTES]) -> Memo {
-        let sealed = self.cipher().encrypt(&Nonce::from(nonce), &codec::encode(outline)[..]);
-        let memo = [&nonce[..], &sealed.expect("it is far below the cipher's limit")].concat();
-        Memo(memo.try_into().expect("an outline has 36 bytes"))
+        self.seal_as(ACCOUNT_MEMO, outline, nonce)
     }
 
     pub(crate) fn open(&self, memo: &Memo) -> Option<Outline> {
+        self.open_as(ACCOUNT_MEMO, memo)
+    }
+
+    pub(crate) fn seal_refund(&self, terms: &RefundTerms, nonce: [u8; NONCE_BYTES]) -> Memo {
+        self.seal_as(PURSE_MEMO, terms, nonce)
+    }
+
+    pub(crate) fn open_refund(&self, memo: &Memo) -> Option<RefundTerms> {
+        self.open_as(PURSE_MEMO, memo)
+    }
+
+    fn seal_as(&self, domain: &str, text: &impl BorshSerialize, nonce: [u8; NONCE_BYTES]) -> Memo {
+        let sealed = self.cipher(domain).encrypt(&Nonce::from(nonce), &codec::encode(text)[..]);
+        let memo = [&nonce[..], &sealed.expect("it is far below the cipher's limit")].concat();
+        Memo(memo.try_into().expect("a memo's plaintext has 36 bytes"))
+    }
+
+    fn open_as<T: BorshDeserialize>(&self, domain: &str, memo: &Memo) -> Option<T> {
         let (nonce, sealed) = memo.0.split_first_chunk::<NONCE_BYTES>()?;
-        let opened = self.cipher().decrypt(&Nonce::from(*nonce), sealed).ok()?;
+        let opened = self.cipher(domain).decrypt(&Nonce::from(*nonce), sealed).ok()?;
         codec::decode(&opened, opened.len()).ok()
     }
 
-    fn cipher(&self) -> ChaCha20Poly1305 {
-        ChaCha20Poly1305::new(&self.account.derive("tollgate/wallet/memo/1", &self.network).into())
+    fn cipher(&self, domain: &str) -> ChaCha20Poly1305 {
+        ChaCha20Poly1305::new(&self.account.derive(domain, &self.network).into())
     }
 }

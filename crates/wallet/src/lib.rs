@@ -35,6 +35,7 @@ mod pay;
 mod phrase;
 mod record;
 mod redeem;
+mod refund;
 mod retry;
 mod size;
 mod sponsorship;

@@ -6,6 +6,7 @@
 mod notes;
 mod purchases;
 mod purses;
+mod surplus;
 mod sweep;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,8 +16,8 @@ use std::time::Duration;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tollgate_protocol::{
-    AccountState, Amount, ByteCount, ChannelId, Checkpoint, Epoch, EraNumber, NetworkId, Params,
-    RelayId,
+    AccountState, Amount, ByteCount, ChannelId, Checkpoint, Denomination, Epoch, EraNumber,
+    NetworkId, Params, RelayId,
 };
 use tollgate_runtime::Instant;
 use tollgate_transport::Funding;
@@ -27,7 +28,8 @@ use crate::error::WalletError;
 use crate::gift::Gift;
 use crate::keys::Keys;
 use crate::pass::Pass;
-use crate::record::{Balance, Lane, NoteDoubt, PurseId, Record, Stage, Ticket};
+use crate::record::{Balance, Lane, NoteDoubt, Purse, PurseId, Record, Stage, Ticket};
+use crate::refund::RefundStep;
 
 /// The most calls that nobody waits for at one time.
 const BACKGROUND_CALLS: usize = 16;
@@ -119,6 +121,8 @@ pub enum Request {
     Settle,
     /// A balance that the ledger has borne out.
     Verify,
+    /// Enough in the account to send this much, if its notes can make that up. That links nothing.
+    Release(Amount),
     /// The return of all notes and purses to the account.
     Collect,
 }
@@ -196,6 +200,10 @@ pub enum Job {
     Prove(ChannelId),
     Check(PurseId),
     Empty(PurseId),
+    Refund(PurseId),
+    /// This and the next name only alarms.
+    Deposit(PurseId),
+    Surplus,
     Sweep,
     OldChannel(ChannelId),
 }
@@ -419,6 +427,7 @@ impl Machine {
     }
 
     fn finish_requests(&mut self) {
+        self.finish_releases();
         for id in self.waiting(|it| matches!(it.request, Request::Settle) && !self.has_orders()) {
             self.finish(id, Ok(Reply::Done));
         }
@@ -426,7 +435,11 @@ impl Machine {
         if self.requests.is_empty() || !is_proved || self.known_balance().is_none() {
             return;
         }
-        let is_collected = self.record.balance().notes == Amount::ZERO && !self.has_orders();
+        let is_dust = |purse: &&Purse| purse.balance < Denomination::SMALLEST.value();
+        let dust = self.record.purses.values().filter(is_dust).map(|purse| purse.balance);
+        let is_collected = self.record.balance().notes == dust.sum()
+            && self.record.purses.values().all(|purse| purse.refund.is_none())
+            && !self.has_orders();
         for id in self.waiting(|it| match it.request {
             Request::Verify => true,
             Request::Collect => is_collected,
@@ -470,6 +483,7 @@ impl Machine {
                 self.handle_swept(step, swept, is_overtaken);
             }
             _ if is_overtaken => {}
+            (call @ Call::Refund { .. }, answer) => self.handle_refund(call, answer),
             (Call::Purses(ids), Answer::Purses(states)) => self.handle_purses(&ids, states),
             (Call::Channels(ids), Answer::Channels(states)) => self.handle_channels(&ids, states),
             (
@@ -500,9 +514,12 @@ impl Machine {
                 is_final |= gift.is_some();
                 self.handle_unwithdrawn(ordered, &error);
             }
+            (Call::Refund { purse, step: RefundStep::Withdraw { .. }, .. }, Some(_)) => {
+                self.doubt_purse(*purse);
+            }
             _ => {}
         }
-        let is_background = matches!(job, Job::Channels(_) | Job::OldChannel(_));
+        let is_background = matches!(job, Job::Channels(_) | Job::OldChannel(_) | Job::Refund(_));
         let is_held_up = |waiting: &Waiting| match (waiting.job, waiting.request) {
             (Some(own), _) => own == job,
             (None, Request::Verify | Request::Collect) => true,
@@ -592,7 +609,9 @@ impl Machine {
         }
         self.calls.insert(job, Flight { call: call.clone(), is_overtaken: false });
         match call {
-            Call::Pay(..) | Call::Withdraw { .. } => self.save().push(Action::Call(job, call)),
+            Call::Pay(..) | Call::Withdraw { .. } | Call::Refund { .. } => {
+                self.save().push(Action::Call(job, call))
+            }
             _ => self.actions.push(Action::Call(job, call)),
         }
     }

@@ -159,7 +159,17 @@ impl Payment<'_> {
     ) -> Result<Paid, PaymentError> {
         let driver = self.driver;
         let has_signed = AtomicBool::new(false);
-        let outcome = retry(|| self.attempt(&action, event, origin, &has_signed)).await;
+        let attempt = async || {
+            let outcome = self.attempt(&action, event, origin, &has_signed).await;
+            if let (Ok(Err(PaymentError::Short(_))), &Action::Transfer { amount, .. }) =
+                (&outcome, &action)
+                && driver.release(amount).await?
+            {
+                return self.attempt(&action, event, origin, &has_signed).await;
+            }
+            outcome
+        };
+        let outcome = retry(attempt).await;
         let outcome = outcome.unwrap_or_else(|error| Err(self.explain(error)));
         // One that is about to be acknowledged is saved with that.
         if (outcome.is_err() || origin == Origin::KeepsId)

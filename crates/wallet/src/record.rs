@@ -2,6 +2,7 @@
 //! and privacy, so an old or missing copy loses nothing.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -12,6 +13,7 @@ use tollgate_protocol::{
 
 use crate::format1::{Slot, Sweep};
 use crate::pass::Pass;
+use crate::refund::Refund;
 
 /// Which of a wallet's purses pay for something. No purse serves two lanes, so the log does not link them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -112,7 +114,10 @@ pub(crate) struct Account {
 #[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Outline {
     /// That of every note from `first` on.
+    #[borsh(serialize_with = "write_short_era", deserialize_with = "read_short_era")]
     pub(crate) era: EraNumber,
+    /// How many deposits the account has made.
+    pub(crate) deposits: u32,
     /// Every note before this one is spent.
     pub(crate) first: u32,
     /// Every note before this one has been paid for.
@@ -130,11 +135,20 @@ pub struct Outline {
     pub(crate) gift: [u8; 6],
 }
 
+fn write_short_era(era: &EraNumber, to: &mut impl io::Write) -> io::Result<()> {
+    BorshSerialize::serialize(&u32::try_from(era.0).map_err(io::Error::other)?, to)
+}
+
+fn read_short_era(from: &mut impl io::Read) -> io::Result<EraNumber> {
+    Ok(EraNumber(u32::deserialize_reader(from)?.into()))
+}
+
 impl Default for Outline {
     /// Notes count from 1, so that purse 0 is free for format 1's credit.
     fn default() -> Self {
         Self {
             era: EraNumber(0),
+            deposits: 0,
             first: 1,
             next: 1,
             oldest: 0,
@@ -147,12 +161,32 @@ impl Default for Outline {
     }
 }
 
-/// A withdrawal.
+/// A withdrawal, or a deposit.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Ordered {
     pub(crate) outline: Outline,
     pub(crate) memo: Memo,
     pub(crate) notes: Vec<(u32, Denomination)>,
+    pub(crate) deposit: Vec<(NoteId, Note)>,
+}
+
+impl Ordered {
+    pub(crate) fn withdrawn(&self) -> Amount {
+        self.notes.iter().map(|(_, size)| size.value()).sum()
+    }
+
+    pub(crate) fn deposited(&self) -> Amount {
+        self.deposit.iter().map(|(_, note)| note.denomination.value()).sum()
+    }
+}
+
+/// What a note's key follows from.
+#[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum NoteId {
+    /// The index of one that the account bought.
+    Stock(u32),
+    /// A refund's salt, and the note's place in it.
+    Refund([u8; 20], u8),
 }
 
 /// Where one note is. A note that is spent or reclaimed leaves the record.
@@ -168,15 +202,18 @@ pub(crate) enum NoteState {
     /// The ledger has said that it is unspent, and it is going back to the account, or to the purse that it was
     /// shown with.
     Reclaiming(Option<Denomination>, Option<PurseId>),
+    /// The ledger has said that it is unspent, and the account is to deposit it. So it goes into no purse.
+    Leaving(Note),
 }
 
 impl NoteState {
     pub fn size(self) -> Option<Denomination> {
         match self {
             Self::Paid(size) | Self::Reclaiming(size, _) => size,
-            Self::Held(note) | Self::Spending(note, _) | Self::Shown(note, _) => {
-                Some(note.denomination)
-            }
+            Self::Held(note)
+            | Self::Leaving(note)
+            | Self::Spending(note, _)
+            | Self::Shown(note, _) => Some(note.denomination),
         }
     }
 
@@ -224,6 +261,7 @@ pub(crate) struct Purse {
     pub dropped: Option<(Epoch, BTreeSet<RelayId>)>,
     /// It must be checked before it is counted or used. The number counts the checks that have not settled it.
     pub doubt: Option<u32>,
+    pub refund: Option<Refund>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -256,6 +294,10 @@ impl Order {
 }
 
 impl Purse {
+    pub fn memo(&self) -> Option<Memo> {
+        self.refund.as_ref().map(|refund| refund.memo)
+    }
+
     /// What is left if all its orders run. Their notes count only once they have.
     pub fn available(&self, params: &Params) -> Amount {
         let cost = |order: &Order| order.purchase.price(params).saturating_sub(order.brings());
@@ -364,7 +406,8 @@ impl Record {
 
     /// Where the money is, if the record is right.
     pub fn balance(&self) -> Balance {
-        let in_purses: Amount = self.purses.values().map(|purse| purse.balance).sum();
+        let refunds = self.purses.values().flat_map(|purse| &purse.refund);
+        let in_purses = self.in_purses() + refunds.map(Refund::value).sum();
         let mut balance = Balance {
             account: self.in_account(),
             notes: self.in_notes() + in_purses + self.sweep.unswept(),
@@ -406,6 +449,7 @@ impl Record {
         self.doubts.all_purses = true;
         for purse in self.purses.values_mut() {
             purse.doubt = Some(0);
+            purse.refund = None;
             for (ticket, order) in std::mem::take(&mut purse.orders) {
                 purse.drop_order(ticket, &order);
             }
@@ -420,6 +464,10 @@ impl Record {
         self.notes.values().map(|note| note.value()).sum()
     }
 
+    pub(crate) fn in_purses(&self) -> Amount {
+        self.purses.values().map(|purse| purse.balance).sum()
+    }
+
     /// Whether its balance may be too low.
     pub(crate) fn is_short(&self) -> bool {
         let is_unsized = self.notes.values().any(|note| note.size().is_none());
@@ -432,6 +480,7 @@ impl Record {
             |note: &NoteState| matches!(note, NoteState::Paid(None) | NoteState::Reclaiming(..));
         self.doubts != Doubts::default()
             || self.purses.values().any(|purse| purse.doubt.is_some())
+            || self.purses.values().flat_map(|purse| &purse.refund).any(Refund::is_in_doubt)
             || self.notes.values().any(is_moving)
     }
 

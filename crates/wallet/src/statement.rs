@@ -65,8 +65,10 @@ impl Wallet {
             let saved = record.balance();
             let ordered =
                 record.ordered.as_ref().filter(|ordered| Some(ordered.memo) == account.memo);
-            let bought = ordered.into_iter().flat_map(|it| &it.notes).map(|(_, size)| size.value());
-            Balance { account: account.balance, notes: saved.notes + bought.sum(), ..saved }
+            let notes = ordered.map_or(saved.notes, |ordered| {
+                (saved.notes + ordered.withdrawn()).saturating_sub(ordered.deposited())
+            });
+            Balance { account: account.balance, notes, ..saved }
         });
         Ok(Statement { account, balance, is_saved: true, as_of: record.and_then(|it| it.as_of) })
     }

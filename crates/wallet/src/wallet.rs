@@ -433,10 +433,16 @@ impl Wallet {
         self.uplink().network()
     }
 
-    /// Moves all notes and purses into the account, from which they can be sent. That shows whose they were, so it
-    /// is for a prober that has stopped.
+    /// Puts notes back into the account if it can then send this much, and says whether it can. Payments do so
+    /// by themselves.
+    pub async fn release(&self, amount: Amount) -> Result<bool, WalletError> {
+        self.driver.read_account(self.account()).await?;
+        self.driver.release(amount).await
+    }
+
+    /// Moves all notes and purses into the account, from which they can be sent. It does not wait or round, so
+    /// validators may tell by times and amounts whose the purses were.
     pub async fn collect(&self) -> Result<(), WalletError> {
-        self.expect(Usage::Idle);
         self.driver.request(Request::Collect).await.map(drop)
     }
 

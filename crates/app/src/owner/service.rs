@@ -15,7 +15,7 @@ use tollgate_protocol::rpc::{self, Response, RpcError};
 use tollgate_protocol::{AccountId, Amount, NetworkId, SecretKey, codec};
 use tollgate_uplink::{CallError, Uplink};
 use tollgate_wallet::{
-    CampaignError, Event, Link, Origin, Paid, PaymentError, RequestId, Transfer, Wallet,
+    Balance, CampaignError, Event, Link, Origin, Paid, PaymentError, RequestId, Transfer, Wallet,
     WalletError, retry, retry_while_advancing,
 };
 
@@ -173,7 +173,7 @@ impl Service {
                 let turn = timeout(LIST_TIMEOUT, self.listing.lock()).await;
                 let _turn = turn.ok().context("another list is being paid; nothing was sent")?;
                 let run = wallet.plan_list(&lines, again, run).await?;
-                ensure_funds(wallet.account_uplink(), wallet.account(), run.unpaid).await?;
+                ensure_funds(wallet, run.unpaid).await?;
                 report(reporter, Report::Begun { run: run.number }).await;
                 let origin = Origin::List(*run.requests.last().context("the list is empty")?);
                 for (line, request) in lines.into_iter().zip(run.requests) {
@@ -223,6 +223,10 @@ impl Service {
                 let action = codec::decode(&action, action.len())?;
                 Reply::Account(wallet.payment(request).act(action).await?)
             }
+            Request::Collect if wallet.has_notes() => {
+                Reply::Collected(Some(collect(wallet).await?))
+            }
+            Request::Collect => Reply::Collected(None),
             Request::Invite => {
                 let invitation = match relays {
                     Relays::Client(client) => client.invitation(),
@@ -256,16 +260,25 @@ pub(crate) async fn search(wallet: &Wallet) -> anyhow::Result<()> {
     }
 }
 
-/// Fails unless an account covers all of these transfers.
+/// Moves a wallet's notes and purses to its account.
+pub(crate) async fn collect(wallet: &Wallet) -> anyhow::Result<Balance> {
+    const TIMEOUT: Duration = Duration::from_secs(300);
+    let collect = retry_while_advancing(|| wallet.collect(), || wallet.recovery_progress());
+    let collected = timeout(TIMEOUT, collect).await.context("the ledger did not answer");
+    collected.and_then(|collected| Ok(collected?)).context("run this again")?;
+    Ok(wallet.balance())
+}
+
+/// Fails unless an account covers all of these transfers, once any notes have been [released](Wallet::release).
 async fn ensure_funds(
-    uplink: &Uplink,
-    account: AccountId,
+    wallet: &Wallet,
     transfers: impl IntoIterator<Item = Amount>,
 ) -> anyhow::Result<()> {
-    let fee = uplink.network().params().transfer_fee();
+    let fee = wallet.network().params().transfer_fee();
     let costs = transfers.into_iter().map(|amount| amount.saturating_add(fee));
     let needed = costs.fold(Amount::ZERO, Amount::saturating_add);
-    let balance = retry(|| uplink.account(account)).await?.balance;
+    retry(|| wallet.release(needed.saturating_sub(fee))).await?;
+    let balance = retry(|| wallet.account_uplink().account(wallet.account())).await?.balance;
     ensure!(
         needed <= balance,
         "that takes {needed} with fees, and the account has {balance}; nothing was sent"

@@ -17,7 +17,7 @@ use tokio::time::{sleep, timeout};
 use tollgate_platform::home::Stream;
 use tollgate_protocol::{AccountId, AccountState, Amount, NetworkId, SecretKey};
 use tollgate_wallet::{
-    Gifts, Invitation, Movement, Order, Origin, RequestId, Statement, Summary, Transfer,
+    Balance, Gifts, Invitation, Movement, Order, Origin, RequestId, Statement, Summary, Transfer,
 };
 
 use super::service::Service;
@@ -62,6 +62,8 @@ pub enum Request {
         request: RequestId,
         action: Vec<u8>,
     },
+    /// Has a running client move all its notes and purses to its account.
+    Collect,
     Invite,
     Redeem {
         link: String,
@@ -101,6 +103,8 @@ pub enum Reply {
     Gifts(Gifts),
     Summaries(Vec<Summary>),
     Account(AccountState),
+    /// There is none from an owner that has only the account.
+    Collected(Option<Balance>),
     Invitation(Invitation),
 }
 

@@ -93,7 +93,7 @@ fn describe(
         format!("{:>10}  of credit{scope}", balance.total()),
     ];
     let parts = [
-        (balance.account, "in the account, which is what can be sent"),
+        (balance.account, "in the account"),
         (balance.notes, "in anonymous notes and purses"),
         (balance.channels, "prepaid at relays"),
         (balance.returning, "coming back from relays"),

@@ -215,8 +215,8 @@ impl Session {
 
     pub async fn collect(&self) -> anyhow::Result<()> {
         let float = match &self.files.data {
-            Some(data) if self.files.is_prober => self.collect_float(data).await?,
-            _ => None,
+            Some(data) => self.collect_float(data).await?,
+            None => None,
         };
         let mut account = self.account().await?;
         let has_earned = account.bonds.iter().any(|bond| bond.earned > Amount::ZERO);
@@ -254,9 +254,14 @@ impl Session {
         self.output.show(&json!({ "validator": validator, "vote": verb }), text)
     }
 
-    /// Moves what a prober has in notes and purses to its account, unless it is running.
+    /// Moves what is in notes and purses to the account, unless a prober is running on them.
     async fn collect_float(&self, data: &Path) -> anyhow::Result<Option<Balance>> {
-        const TIMEOUT: Duration = Duration::from_secs(300);
+        const COLLECTING: &str = "Collecting notes and change";
+        if !self.files.is_prober
+            && let Reply::Collected(Some(balance)) = self.ask(COLLECTING, Request::Collect).await?
+        {
+            return Ok(Some(balance));
+        }
         self.owner.finish().await;
         let ownership = match owner::take_over(&self.files.home()).await {
             Err(error) if error.is_in_use() => return Ok(None),
@@ -264,16 +269,10 @@ impl Session {
         };
         let (wallet, _owner) =
             Owner::with_wallet(&ownership, self.key.clone(), data, &self.uplink)?;
-        let _progress = spinner("Collecting notes and change");
-        let collect = async {
-            while wallet.known_balance_within(TIMEOUT).await.is_none() {}
-            wallet.collect().await
-        };
-        let collected = tokio::time::timeout(TIMEOUT, collect).await;
+        let _progress = spinner(COLLECTING);
+        let collected = owner::collect(&wallet).await;
         wallet.stop().await?;
-        let collected = collected.context("the ledger did not answer");
-        collected.and_then(|swept| Ok(swept?)).context("run this again")?;
-        Ok(Some(wallet.balance()))
+        collected.map(Some)
     }
 
     /// Prints each payment as it is made, and says whether there was any.

@@ -227,3 +227,43 @@ fn an_account_that_nobody_has_paid_for_keeps_no_memo() {
         assert_eq!(world.ledger.account(owner.id()).memo, kept);
     }
 }
+
+#[test]
+fn a_deposit_takes_each_note_once_in_its_own_era_and_only_into_the_account_that_it_names() {
+    let mut world = World::new();
+    let [first, second] = [(); 2].map(|()| world.note(size(3)));
+    let network = world.id();
+    let deposit = |to: &SecretKey, notes: &[&(Note, SecretKey)]| {
+        Action::Deposit(Deposit::new(network, to.id(), notes.iter().copied().cloned(), None))
+    };
+    let owner = user(1);
+    let inflated = (Note { denomination: size(4), ..first.0 }, first.1.clone());
+    assert_eq!(world.act(&owner, deposit(&owner, &[&inflated])), refused(Refusal::ForgedNote));
+    assert_eq!(world.act(&user(0), deposit(&owner, &[&first])), refused(Refusal::BadSignature));
+    assert_eq!(world.act(&purse(0), deposit(&purse(0), &[&first])), refused(Refusal::Malformed));
+    world.act(&owner, deposit(&owner, &[&first]));
+    world.skip(2);
+    assert_eq!(world.act(&owner, deposit(&owner, &[&second, &first])), refused(Refusal::SpentNote));
+    assert_eq!(world.buy(&purse(0), &[first], Purchase::Pass), refused(Refusal::SpentNote));
+    world.begin_era();
+    assert_eq!(world.act(&owner, deposit(&owner, &[&second])), refused(Refusal::WrongEra));
+    assert_eq!(world.balance(&owner), RICH + size(3).value());
+}
+
+#[test]
+fn a_purse_that_has_erased_its_memo_is_forgotten() {
+    let mut world = World::new();
+    let refunder = purse(0);
+    world.act(&user(0), Action::Transfer { to: refunder.id(), amount: size(3).value() });
+    let memo = Some(Memo([1; 64]));
+    let withdrawal = Withdrawal { memo, ..Withdrawal::new(EraNumber::GENESIS, vec![blinded(3)]) };
+    world.act(&refunder, Action::Withdraw(withdrawal));
+    world.skip(AccountTx::LIFE_EPOCHS + 3);
+    assert_eq!(world.ledger.purse(refunder.id()), PurseState { memo, ..Default::default() });
+    let bare = |memo| Action::Deposit(Deposit { notes: Vec::new(), memo });
+    assert_eq!(world.act(&refunder, bare(memo)), refused(Refusal::Malformed));
+    world.act(&refunder, bare(None));
+    assert_eq!(world.act(&refunder, bare(None)), refused(Refusal::Malformed));
+    world.skip(AccountTx::LIFE_EPOCHS + 3);
+    assert_eq!(world.ledger.account(refunder.id()), AccountState::default());
+}

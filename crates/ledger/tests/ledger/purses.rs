@@ -15,7 +15,12 @@ fn renewal(key: &SecretKey, mib: u64) -> Purchase {
 }
 
 fn state(balance_mib: u64, escrow_mib: u64, channels: u32) -> PurseState {
-    PurseState { balance: Amount(balance_mib * MIB), escrow: Amount(escrow_mib * MIB), channels }
+    PurseState {
+        balance: Amount(balance_mib * MIB),
+        escrow: Amount(escrow_mib * MIB),
+        channels,
+        memo: None,
+    }
 }
 
 /// Purse 0 has taken a note of 64 MiB, and opened a channel of 10.

@@ -167,7 +167,7 @@ fn encodings(examples: &Examples) -> Vec<Value> {
             vector("RowAnswer<Payout>", &no_row),
             vector(
                 "PurseState",
-                &PurseState { balance: Amount(1), escrow: Amount(2), channels: 3 },
+                &PurseState { balance: Amount(1), escrow: Amount(2), channels: 3, memo: None },
             ),
             vector(
                 "RelayRecord",

@@ -127,7 +127,7 @@ impl Category {
         let pays = match transaction {
             Transaction::Pay(_) | Transaction::Gifts(_) => true,
             Transaction::Account(order) => {
-                !matches!(order.unverified().action, Action::Withdraw(_))
+                !matches!(order.unverified().action, Action::Withdraw(_) | Action::Deposit(_))
             }
             _ => false,
         };

@@ -44,6 +44,7 @@ pub fn precheck(ledger: LedgerView, transaction: &Transaction) -> Result<(), Ref
                 Action::Swap(SwapAction::Lock(terms)) => terms.amount,
                 // An account that has locked all its credit is soon forgotten, and must still get its refund.
                 Action::Swap(_) => return Ok(()),
+                Action::Deposit(_) => return Err(Refusal::Malformed),
                 Action::Withdraw(asked) => {
                     asked.notes.iter().map(|note| note.denomination.value()).sum()
                 }

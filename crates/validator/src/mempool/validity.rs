@@ -81,6 +81,7 @@ pub fn cost_us(transaction: &Transaction) -> u64 {
         Transaction::Reclaim(reclaim) => (NOTE + 2 * MARK) * reclaim.notes.len(),
         Transaction::Account(order) => match &order.unverified().action {
             Action::Withdraw(withdrawal) => MARK * withdrawal.notes.len(),
+            Action::Deposit(deposit) => NOTE * deposit.notes.len(),
             _ => 0,
         },
         Transaction::Reports(reports) => {

@@ -126,8 +126,18 @@ async fn a_wiped_validator_refuses_a_double_spend_before_it_has_the_old_nullifie
     rig.set_history(3, History { recent_epochs: NonZeroU64::MIN, ..History::default() });
     rig.start_with(3, Hooks { interceptor: Some(cut.clone()), ..Hooks::default() });
     eventually("it to answer", async || rig.validator(3).status().caught_up.then_some(())).await;
+    let seen_by_it = async || {
+        eventually("a read", async || rig.through(3).account(rig.user.id()).await.ok())
+            .await
+            .balance
+    };
+    let before = seen_by_it().await;
+    let sent_to_it = rig.through(3).submit(reclaim_of(&rig, &spent)).await;
+    assert_eq!(sent_to_it.err(), Some(CallError::Unanswered(RpcError::CatchingUp)));
     assert_eq!(reclaim(&rig, 0, &spent).await, Amount::ZERO);
+    assert_eq!(seen_by_it().await, before);
     assert_eq!(reclaim(&rig, 0, &unspent).await, Denomination::LARGEST.value());
+    assert_eq!(seen_by_it().await, before + Denomination::LARGEST.value());
     assert_eq!(rig.get(3, "/v1/supply").await.unwrap()["where"]["notes"], 0);
     assert!(rig.metric(3, "borrowed_pages_total").await > 0);
     assert!(rig.validator(3).status().backfilling);

@@ -5,17 +5,18 @@ use std::time::Duration;
 use rand::RngExt;
 use tollgate_protocol::rpc::RpcError;
 use tollgate_protocol::{
-    AccountId, AccountState, Amount, ByteCount, Checkpoint, Denomination, Digest, EraNumber, Note,
-    Refusal,
+    AccountId, AccountState, Amount, ByteCount, Checkpoint, Denomination, Digest, Epoch, EraNumber,
+    Note, Refusal,
 };
 
 use super::{EPOCHS_UNASKED, Job, Machine, Reading, Reply, Request, Usage, Waiter};
 use crate::call::Call;
 use crate::error::WalletError;
 use crate::gift::Gift;
-use crate::record::{Account, Lane, NoteDoubt, NoteState, Ordered, Outline, PurseId};
+use crate::record::{Account, Lane, NoteDoubt, NoteId, NoteState, Ordered, Outline, PurseId};
+use crate::refund::RefundStage;
 
-/// A user's note is at most this share of her credit, and so is her stock, since only the account can be sent.
+/// A user's note is at most this share of her credit, and so is her stock.
 const SHARE: u64 = 3;
 /// The stock of a light user, and of the heaviest.
 const STOCK: (u64, u64) = (2, 16);
@@ -42,6 +43,7 @@ impl Machine {
     pub(super) fn plan_notes(&mut self, shortfall: Amount) {
         let era = self.record.outline.era;
         let is_leaving = self.are_notes_leaving();
+        let is_stock_to_leave = self.is_stock_to_leave() && shortfall == Amount::ZERO;
         let is_spending =
             self.record.notes.values().any(|note| matches!(note, NoteState::Spending(..)));
         let reclaiming =
@@ -56,13 +58,15 @@ impl Machine {
         } else if is_leaving && !self.record.notes.is_empty() {
             // Everyone's notes grow old at once, so those who can wait do.
             let is_wanted = shortfall > Amount::ZERO
-                || self.is_collecting()
+                || self.is_releasing()
                 || self.record.is_in_doubt()
                 || self.record.outline.is_prober;
             if is_wanted || self.is_due(Job::Reclaim, Duration::ZERO, self.day() / 8) {
                 self.ask_about_notes();
             }
-        } else if self.record.doubts.notes > NoteDoubt::None && !self.record.doubts.account {
+        } else if (self.record.doubts.notes > NoteDoubt::None || is_stock_to_leave)
+            && !self.record.doubts.account
+        {
             self.ask_about_notes();
         }
         let unsigned = self.notes_that(|note| matches!(note, NoteState::Paid(_)));
@@ -127,6 +131,8 @@ impl Machine {
         }
         if is_settled && self.are_notes_leaving() {
             self.begin_reclaiming();
+        } else if is_settled && !is_overtaken {
+            self.begin_leaving(asked);
         }
     }
 
@@ -216,17 +222,18 @@ impl Machine {
             return;
         }
         let outline = state.memo.and_then(|memo| self.keys.open(&memo)).unwrap_or_default();
-        if outline.next < self.record.outline.next {
+        let known = self.record.outline;
+        if outline.next < known.next || outline.deposits < known.deposits {
             // The ledger has gone back, or this is an old answer to a transaction that an earlier run made too.
             return self.start_over();
         }
         let own = self.record.ordered.take_if(|ordered| Some(ordered.memo) == state.memo);
-        let bought = own.as_ref().map_or(&[][..], |own| &own.notes);
-        let cost: Amount = bought.iter().map(|(_, size)| size.value()).sum();
+        let cost = own.as_ref().map_or(Amount::ZERO, Ordered::withdrawn);
+        let deposited = own.as_ref().map_or(Amount::ZERO, Ordered::deposited);
         let before = self.record.account;
         let account = Account { balance: state.balance, next_nonce: state.next_nonce };
         let expected = before.map(|before| Account {
-            balance: before.balance.saturating_sub(cost),
+            balance: (before.balance + deposited).saturating_sub(cost),
             next_nonce: before.next_nonce + u64::from(own.is_some()),
         });
         self.record.account = Some(account);
@@ -248,6 +255,12 @@ impl Machine {
             self.overtake(Job::Withdraw);
             self.record.doubts.all_purses |= known.next < outline.first;
             self.forget_spent(|index| index < outline.first);
+            if outline.deposits != known.deposits {
+                self.doubt_deposited();
+            }
+        }
+        for (id, _) in own.iter().flat_map(|own| &own.deposit) {
+            self.forget_deposited(*id);
         }
         for index in known.next.max(outline.first)..outline.next {
             let ordered = own.and_then(|own| own.notes.iter().find(|(it, _)| *it == index));
@@ -267,6 +280,21 @@ impl Machine {
         self.prepaid.clear();
         if outline.is_swept {
             self.end_sweep();
+        }
+    }
+
+    fn forget_deposited(&mut self, id: NoteId) {
+        match id {
+            NoteId::Stock(index) => drop(self.record.notes.remove(&index)),
+            NoteId::Refund(salt, _) => {
+                for (id, purse) in &mut self.record.purses {
+                    if let Some(refund) = purse.refund.as_mut().filter(|it| it.terms.salt == salt) {
+                        refund.stage = RefundStage::Over;
+                        let flight = self.calls.entry(Job::Refund(*id));
+                        flight.and_modify(|flight| flight.is_overtaken = true);
+                    }
+                }
+            }
         }
     }
 
@@ -301,6 +329,7 @@ impl Machine {
         {
             self.record.doubts.account = true;
         }
+        let deposit = self.due_deposit();
         let doubts = &self.record.doubts;
         let is_unsigned = |note: &NoteState| matches!(note, NoteState::Paid(_));
         if doubts.account
@@ -308,18 +337,25 @@ impl Machine {
             || self.has_old_notes()
             || self.record.notes.values().any(is_unsigned)
             || self.calls.contains_key(&Job::Issued)
-            || self.is_collecting() && !needs_memo
         {
             return;
         }
+        if !deposit.is_empty() {
+            self.order_on_account(Vec::new(), deposit, None);
+            return;
+        }
+        if self.is_releasing() && !is_needed {
+            return;
+        }
         let (size, stock) = self.stock(self.record.balance().total());
-        let held = self.record.in_notes();
-        let is_low = (self.is_prober() || 2 * held.0 <= stock.0) && held < stock;
-        let wanted = if self.is_collecting() { Amount::ZERO } else { stock.saturating_sub(held) };
+        // A purchase that is short takes all the notes in hand, and leaves up to one in its purse.
+        let held = if is_needed { Amount::ZERO } else { self.record.in_notes() };
+        let kept = self.record.in_purses() + if is_needed { size.value() } else { held };
+        let room = self.limit().map_or(stock, |limit| limit.saturating_sub(kept));
+        let wanted = stock.saturating_sub(held).min(Amount(room.0 - room.0 % size.value().0));
+        let is_low = self.is_prober() || 2 * held.0 <= stock.0;
         let budget = self.record.in_account();
-        let sizes =
-            sizes_for(size, shortfall, if is_needed { wanted.max(stock) } else { wanted }, budget);
-        let sizes = if self.is_collecting() { Vec::new() } else { sizes };
+        let sizes = sizes_for(size, shortfall, wanted, budget);
         if sizes.is_empty() && !needs_memo {
             // Credit may have come, and only a wallet that is running out has reason to look.
             let pause = EPOCHS_UNASKED * self.epoch();
@@ -329,13 +365,14 @@ impl Machine {
                 self.alarms.remove(&Job::Withdraw);
             }
         } else if is_needed || is_low && self.is_restock_due(held, stock, size) {
-            self.withdraw(sizes, None);
+            self.order_on_account(sizes, Vec::new(), None);
         }
     }
 
     /// Buying a note for each one that is spent would link the two by their times. So a light user waits for hours.
     fn is_restock_due(&mut self, held: Amount, stock: Amount, size: Denomination) -> bool {
         let is_first = self.record.outline.next == Outline::default().next;
+        let can_wait = held > Amount::ZERO || self.record.in_purses().0 >= size.value().0 / 8;
         let longest = match self.usage {
             _ if is_first => Duration::ZERO,
             // A stock is bought at twice the pace of its use. Probers all want theirs at the same moment.
@@ -344,7 +381,7 @@ impl Machine {
                 self.epoch().mul_f64(order as f64 / stock.0.max(4 * order) as f64)
             }
             Usage::Prober(_) => Duration::ZERO,
-            _ if held > Amount::ZERO && stock.0 <= STOCK.0 * size.value().0 => self.day() / 8,
+            _ if can_wait && stock.0 <= STOCK.0 * size.value().0 => self.day() / 8,
             _ => self.epoch() / 4,
         };
         // The alarm of a wallet that was running out has the same name, and may be far off.
@@ -354,7 +391,7 @@ impl Machine {
     }
 
     /// The size of notes to buy, and what to keep in them, for a wallet of this much credit.
-    fn stock(&self, total: Amount) -> (Denomination, Amount) {
+    pub(super) fn stock(&self, total: Amount) -> (Denomination, Amount) {
         let share = Amount(total.0 / SHARE);
         let size = Denomination::split(share).next().unwrap_or(Denomination::SMALLEST);
         let value = size.value().0;
@@ -362,7 +399,10 @@ impl Machine {
             Usage::Idle => 0,
             Usage::Prober(per_epoch) => per_epoch.0.div_ceil(value),
             Usage::Client { has_two_lanes } => {
-                let lately: ByteCount = self.record.spending.values().copied().sum();
+                let epochs = self.params.channel_epochs.div_ceil(12);
+                let since = Epoch(self.now.epoch.unwrap_or_default().0.saturating_sub(epochs));
+                let lately: ByteCount =
+                    self.record.spending.range(since..).map(|(_, bytes)| *bytes).sum();
                 let wanted = (lately.0 / value).clamp(STOCK.0, STOCK.1);
                 wanted.min(share.0 / value).max(1 + u64::from(has_two_lanes))
             }
@@ -381,13 +421,18 @@ impl Machine {
             return self.finish(id, Err(WalletError::Contested));
         }
         self.record.first_gift = Some((gift.account(), None));
-        if self.withdraw(sizes, Some(gift)) {
+        if self.order_on_account(sizes, Vec::new(), Some(gift)) {
             self.requests.entry(id).and_modify(|waiting| waiting.job = Some(Job::Withdraw));
         }
     }
 
-    /// Says whether it has been sent.
-    fn withdraw(&mut self, sizes: Vec<Denomination>, gift: Option<Gift>) -> bool {
+    /// Withdraws or deposits, and says whether that has been sent.
+    fn order_on_account(
+        &mut self,
+        sizes: Vec<Denomination>,
+        deposit: Vec<(NoteId, Note)>,
+        gift: Option<Gift>,
+    ) -> bool {
         let (Some(account), Some(valid_through)) = (self.record.account, self.valid_through())
         else {
             self.start(Job::Tip, Call::Tip);
@@ -401,14 +446,19 @@ impl Machine {
         let mut outline = self.next_outline();
         outline.next = notes.last().map_or(outline.next, |(index, _)| index + 1);
         outline.gift = gift.map_or(outline.gift, |gift| Digest(gift.account().0).prefix());
+        outline.deposits += u32::from(!deposit.is_empty());
         // The same memo again shows that it was this device's order, whichever try has run.
-        let same =
-            self.record.ordered.take().filter(|it| it.outline == outline && it.notes == notes);
+        let same = self
+            .record
+            .ordered
+            .take()
+            .filter(|it| it.outline == outline && it.notes == notes && it.deposit == deposit);
         self.is_withdrawal_old &= same.is_some();
         let ordered = same.unwrap_or_else(|| Ordered {
             outline,
             memo: self.keys.seal(&outline, self.random.random()),
             notes,
+            deposit,
         });
         self.record.ordered = Some(ordered.clone());
         let nonce = account.next_nonce;
@@ -457,6 +507,10 @@ impl Machine {
                 self.start(Job::Issued, Call::Issued(ordered.outline.era, indexes.collect()));
                 self.doubt_account();
             }
+            Some(_) if !ordered.deposit.is_empty() => {
+                self.doubt_notes(NoteDoubt::All);
+                self.doubt_account();
+            }
             Some(_) => self.doubt_account(),
             None if error.is(&RpcError::MintBehind) => self.pause(Job::Withdraw, BUSY_PAUSE),
             None => {}
@@ -469,9 +523,13 @@ impl Machine {
 
     /// Whether it is about to do what only a prober's memo allows.
     fn is_probing(&self) -> bool {
-        let is_probers =
-            |request| matches!(request, Request::Open(_, Lane::Probe, _) | Request::Collect);
+        let is_probers = |request| matches!(request, Request::Open(_, Lane::Probe, _));
         self.is_prober() || self.requests.values().any(|waiting| is_probers(waiting.request))
+    }
+
+    fn is_releasing(&self) -> bool {
+        let is_release = |request| matches!(request, Request::Release(_) | Request::Collect);
+        self.requests.values().any(|waiting| is_release(waiting.request))
     }
 
     fn notes_that(&self, is_chosen: impl Fn(&NoteState) -> bool) -> Vec<u32> {

@@ -13,11 +13,12 @@ use tollgate_protocol::{
 
 use super::purses::NONCES;
 use super::{Job, Machine, Reply, Request, Usage, Waiter};
-use crate::call::Answer;
+use crate::call::{Answer, Call};
 use crate::error::WalletError;
 use crate::record::{
     Channel, Intake, Lane, NoteDoubt, NoteState, Order, Purse, PurseId, Source, Stage, Ticket,
 };
+use crate::refund::RefundStep;
 use crate::size::ChannelSize;
 
 /// Several times as many relays as a client keeps, in both lanes.
@@ -35,7 +36,7 @@ struct Want {
 }
 
 /// What can be done for a request now.
-enum Step {
+pub(super) enum Step {
     Order(PurseId, Order),
     /// It needs this much more in notes.
     Withdraw(Amount),
@@ -149,7 +150,11 @@ impl Machine {
                 let least = self.params.renewal_fee() + Denomination::SMALLEST.value();
                 (purse.lane, most.max(least), least)
             }
-            Request::Join(_) | Request::Settle | Request::Verify | Request::Collect => return None,
+            Request::Join(_)
+            | Request::Release(_)
+            | Request::Settle
+            | Request::Verify
+            | Request::Collect => return None,
         };
         Some(Want { request, lane, most, least })
     }
@@ -163,6 +168,7 @@ impl Machine {
         // Such a purse may have the channel already, from an order that was given up.
         let is_unsettled = |(id, purse): (PurseId, &Purse)| {
             purse.doubt.is_some() && (want.lane != Lane::Probe || purse.dropped.is_some())
+                || self.is_withdrawing_from(id)
                 || purse.dropped.is_some()
                     && record.live_channels(id).any(|it| it.stage == Stage::Unproved)
         };
@@ -297,7 +303,7 @@ impl Machine {
 
     /// The next note has been seen with another purse, so that one takes it. Notes go in only with a purchase, and
     /// a pass is the one that is never refused.
-    fn flush(&mut self, id: PurseId) -> Step {
+    pub(super) fn flush(&mut self, id: PurseId) -> Step {
         let shown = self.record.notes.iter().filter_map(|(index, state)| match state {
             NoteState::Shown(note, purse) if *purse == id => Some((*index, *note)),
             _ => None,
@@ -312,6 +318,15 @@ impl Machine {
             self.place(None, id, order);
         }
         Step::Wait
+    }
+
+    pub(super) fn may_flush(&self, id: PurseId) -> bool {
+        id.number >= self.record.outline.floor && !self.record.is_in_doubt()
+    }
+
+    fn is_withdrawing_from(&self, id: PurseId) -> bool {
+        let call = self.calls.get(&Job::Refund(id)).map(|flight| &flight.call);
+        matches!(call, Some(Call::Refund { step: RefundStep::Withdraw { .. }, .. }))
     }
 
     /// With no notes to be had, any purse pays that can. Lanes are mixed only for a user who has given up two hops.
@@ -402,7 +417,7 @@ impl Machine {
             waiting.job = Some(job);
         }
         self.overtake(Job::Channels(id));
-        self.start(job, crate::call::Call::Pay(id, ticket, order));
+        self.start(job, Call::Pay(id, ticket, order));
     }
 
     /// Says that there is no credit, once the ledger has been asked whether any has come.
@@ -415,6 +430,8 @@ impl Machine {
         }
         let is_moving =
             self.has_orders() || self.calls.keys().any(|job| matches!(job, Job::Empty(_)));
+        let mut refunds = self.record.purses.values().flat_map(|purse| &purse.refund);
+        let is_moving = is_moving || refunds.any(|refund| refund.value() > Amount::ZERO);
         if is_renewal || self.known_balance().is_some() && !is_moving {
             // Purses cannot be added together.
             let available = self.record.balance().free();

@@ -11,6 +11,7 @@ use tollgate_protocol::{
 use super::{Job, Machine, RETRY, Request, Usage};
 use crate::call::Call;
 use crate::record::{Channel, Intake, Lane, NoteDoubt, Purse, PurseId, Source, Stage, Ticket};
+use crate::refund::RefundStage;
 
 /// How many nonces one search tries in each epoch. It is as many channels as a probe's purse buys.
 pub(super) const NONCES: u64 = 4;
@@ -53,9 +54,11 @@ impl Machine {
         if purse.dropped.as_ref().is_some_and(|(until, _)| Some(*until) < self.now.certified) {
             purse.doubt.get_or_insert(0);
         }
-        let is_spent = purse.balance == Amount::ZERO && purse.intake.is_none();
+        let is_spent =
+            purse.balance == Amount::ZERO && purse.intake.is_none() && purse.refund.is_none();
         let is_idle = live.ids.is_empty() && purse.dropped.is_none();
-        let is_emptying = self.calls.contains_key(&Job::Empty(id));
+        let is_emptying =
+            [Job::Empty(id), Job::Refund(id)].iter().any(|job| self.calls.contains_key(job));
         if !purse.orders.is_empty() {
             for (ticket, order) in purse.orders.clone() {
                 self.start(Job::Pay(id, ticket), Call::Pay(id, ticket, order));
@@ -70,8 +73,12 @@ impl Machine {
                 self.polls.remove(&Job::Channels(id));
                 self.shared.remove(&id);
             }
-        } else if self.is_for_the_account(id) && self.has_room() {
-            self.start(Job::Empty(id), Call::Empty(id));
+        } else if self.is_for_the_account(id) {
+            if self.has_room() {
+                self.start(Job::Empty(id), Call::Empty(id));
+            }
+        } else if self.plan_refund(id) {
+            // Its answer changes the balance.
         } else if live.is_any_returning && self.is_poll_due(Job::Channels(id)) {
             self.start(Job::Channels(id), Call::Channels(live.ids));
         }
@@ -103,6 +110,7 @@ impl Machine {
             }
         };
         purse.balance > Amount::ZERO
+            && purse.refund.is_none()
             && !self.record.doubts.purses.contains(&id)
             && (is_public
                 || self.is_collecting()
@@ -136,6 +144,7 @@ impl Machine {
             purse.doubt.get_or_insert(0);
         }
         self.overtake(Job::Check(id));
+        self.overtake(Job::Refund(id));
         self.overtake(Job::Channels(id));
     }
 
@@ -182,13 +191,13 @@ impl Machine {
         self.save();
         for (&id, state) in ids.iter().zip(states).rev() {
             self.record.doubts.purses.remove(&id);
-            let known = self.record.purses.get(&id).map(|purse| purse.balance);
+            let known = self.record.purses.get(&id).map(|purse| (purse.balance, purse.memo()));
             let count = live.get(&id).copied().unwrap_or(0);
             if known.is_none() && (id.lane == Lane::Probe || id == PurseId::FORMAT_1) {
                 // Another device may have emptied it into the account since that was read.
                 self.doubt_account();
             }
-            if (state.balance, state.channels) == (known.unwrap_or_default(), count) {
+            if ((state.balance, state.memo), state.channels) == (known.unwrap_or_default(), count) {
                 continue;
             }
             if known.is_none() {
@@ -267,9 +276,15 @@ impl Machine {
             return false;
         }
         let has_fallen = state.balance < purse.balance;
+        // Another run may have reclaimed its refund.
+        let refund = purse.refund.as_mut().filter(|refund| refund.stage != RefundStage::Over);
+        if let Some(refund) = refund.filter(|refund| refund.terms.era < self.now.era) {
+            refund.stage = RefundStage::InDoubt;
+        }
         purse.balance = state.balance;
         purse.doubt = None;
         purse.dropped.take_if(|(until, _)| Some(*until) < self.now.certified);
+        self.take_purse_memo(id, state.memo);
         if is_foreign || !is_expected {
             // It may have taken notes, or old channels' change, or have gone to the account.
             self.shared.insert(id);

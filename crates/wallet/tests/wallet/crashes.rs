@@ -16,6 +16,9 @@ use tollgate_wallet::{Call, Keys, Lane, Machine, Record, Usage, Ways};
 use crate::accounting::{EPOCH, FUNDS, SIZE, World};
 use crate::histories::holdings;
 
+/// The seed in whose history both devices collect their credit too.
+const COLLECTOR: u64 = 2;
+
 /// A machine, its disk, and the actions that it has yet to take.
 struct Device<'a> {
     world: &'a World,
@@ -90,8 +93,9 @@ impl<'a> Device<'a> {
         match action {
             Action::Save => self.disk = self.machine.record().clone(),
             Action::Call(job, call) => {
-                let is_denied = matches!(call, Call::Pay(..) | Call::Withdraw { .. })
-                    && self.random.random_ratio(1, 5);
+                let is_denied =
+                    matches!(call, Call::Pay(..) | Call::Withdraw { .. } | Call::Refund { .. })
+                        && self.random.random_ratio(1, 5);
                 let outcome = match &mut self.kept {
                     Some(kept) if is_denied => {
                         kept.push(call);
@@ -152,6 +156,10 @@ async fn history(seed: u64, crash_after: usize) -> bool {
     ];
     devices[0].errands = errands.into();
     devices[1].errands = [open(Lane::Direct, SIZE), open(last, SIZE.grown())].into();
+    if seed == COLLECTOR {
+        devices[0].errands = [open(Lane::Direct, SIZE), Request::Collect].into();
+        devices[1].errands = [Request::Collect].into();
+    }
     devices.iter_mut().for_each(|device| device.kept = Some(Vec::new()));
 
     let mut random = StdRng::seed_from_u64(seed);
@@ -163,8 +171,11 @@ async fn history(seed: u64, crash_after: usize) -> bool {
             "seed {seed} is stuck after a crash at {crash_after}"
         );
         let place = random.random_range(0..2);
-        let is_era_to_end = world.chain.network().era().0 == 0 && devices[0].errands.len() == 2;
-        if is_era_to_end {
+        let is_era_to_end = match seed {
+            COLLECTOR => taken == crash_after && crash_after.is_multiple_of(2),
+            _ => devices[0].errands.len() == 2,
+        };
+        if is_era_to_end && world.chain.network().era().0 == 0 {
             world.chain.begin_era();
         }
         if random.random_ratio(1, 8) {
@@ -202,4 +213,9 @@ async fn a_user_that_is_crashed_after_any_action_loses_nothing() {
 #[tokio::test(start_paused = true)]
 async fn a_prober_that_is_crashed_after_any_action_loses_nothing() {
     crash_after_each_action(1).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_user_that_is_crashed_after_any_action_of_collecting_loses_nothing() {
+    crash_after_each_action(COLLECTOR).await;
 }

@@ -166,7 +166,9 @@ async fn run(world: &World, dice: &Dice, folder: &TempDir) {
     wallet.expect([CLIENT, Usage::Client { has_two_lanes: true }][dice.roll(2) as usize]);
     let work = async {
         for _ in 0..=dice.roll(3) {
-            match dice.roll(6) {
+            match dice.roll(7) {
+                6 if dice.roll(2) == 0 => drop(wallet.collect().await),
+                6 => drop(wallet.release(wallet.balance().account + SIZE.value()).await),
                 0 => drop(wallet.redeem(world.gift).await),
                 1 => drop(wallet.buy_pass(Lane::Direct).await),
                 2 => sleep(dice.roll(5) * EPOCH).await,
@@ -174,7 +176,8 @@ async fn run(world: &World, dice: &Dice, folder: &TempDir) {
                 _ => {
                     let lane =
                         [Lane::Direct, Lane::Hidden, Lane::Probe][dice.roll(dice.lanes) as usize];
-                    let size = [SIZE, SIZE.grown()][dice.roll(2) as usize];
+                    let size =
+                        [SIZE, SIZE.grown(), SIZE.grown().grown()][dice.roll(5) as usize / 2];
                     let opened = wallet.open_channel_in(lane, world.relay.id(), size).await;
                     let Ok(channel) = opened else { continue };
                     if dice.roll(4) == 0 {

@@ -75,8 +75,8 @@ async fn four_months_of_restarts_kills_lost_data_and_absences() {
             spent += browse(&world, &wallet, &world.relay, SIZE.grown().grown(), 300 * MIB).await;
         }
         sleep(22 * HOUR).await;
-        let in_notes = world.chain.ledger(|ledger| ledger.supply()).notes;
-        assert!(in_notes.0 <= 3 * 256 * MIB, "{in_notes} in notes on day {day}");
+        let kept = crate::surplus::in_notes_and_purses(&world);
+        assert!(kept.0 <= 512 * MIB, "{kept} in notes and purses on day {day}");
         if rng.random_bool(0.5) {
             wallet.stop().await.unwrap();
         }

@@ -9,7 +9,7 @@ use tollgate_wallet::{Lane, Usage};
 use crate::accounting::{CLIENT, EPOCH, FUNDS, SIZE, World};
 
 /// Whether any chain of transactions leads from one key to the other, each sharing a key or a note with the next.
-fn are_linked(world: &World, from: PublicKey, to: PublicKey) -> bool {
+pub fn are_linked(world: &World, from: PublicKey, to: PublicKey) -> bool {
     let names = |transaction: &Transaction| -> Vec<PublicKey> {
         match transaction {
             Transaction::Pay(pay) => {
@@ -21,6 +21,9 @@ fn are_linked(world: &World, from: PublicKey, to: PublicKey) -> bool {
             }
             Transaction::Account(order) => match order.unverified().action {
                 Action::Transfer { to, .. } => vec![order.signer(), to.key()],
+                Action::Deposit(ref deposit) => {
+                    deposit.notes.iter().map(|(note, _)| note.key).chain([order.signer()]).collect()
+                }
                 _ => Vec::new(),
             },
             Transaction::Query { query, .. } => match query {
@@ -99,7 +102,8 @@ async fn an_opening_from_stock_is_one_payment_and_a_start_names_no_account_until
 async fn a_restore_shows_one_unspent_note_and_that_goes_into_a_purse_which_it_has_shown() {
     let mut world = World::new(FUNDS).await;
     let wallet = world.wallet().await;
-    wallet.expect(CLIENT);
+    // With one lane there would be only one unspent note.
+    wallet.expect(Usage::Client { has_two_lanes: true });
     let first = world.open(&wallet).await.unwrap();
     sleep(2 * EPOCH).await;
     drop(wallet);
