@@ -114,6 +114,7 @@ With an hour to spare, read [sustained scores](sustained-scores.md), [paths](pat
 | [one-owner](one-owner.md) | How do commands, the page and a running client share one wallet? |
 | [wallet](wallet.md) | How does bearer money survive kills, old backups and lying relays? |
 | [wallet-machine](wallet-machine.md) | How does one state machine keep purses safe on two devices, and keep them from chaining? |
+| [refunds](refunds.md) | How does a purse pay its owner back without naming her? |
 | [fewer-notes](fewer-notes.md) | How does change come back as three notes and not eleven, and what does that reveal? |
 | [newcomers](newcomers.md) | How large a crowd can the mint serve? |
 | [relay-sessions](relay-sessions.md) | Where does a relay keep a channel's total, and how does it take a channel back? |
@@ -461,7 +462,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [N226](bugs/bug-n226-bytes-behind-an-early-answer.md) | The HTTP proxy writes an error into an early answer | Fixed |
 | [N227](bugs/bug-n227-two-devices-count-change-twice.md) | With two devices at once, a balance can count change twice | Fixed |
 | [N228](bugs/bug-n228-slow-stop-after-a-reset.md) | A stop waits 80 s after an upload was reset | Fixed |
-| [N229](bugs/bug-n229-credit-that-cannot-be-sent.md) | Credit in notes and purses never returns to the account | **Open** |
+| [N229](bugs/bug-n229-credit-that-cannot-be-sent.md) | Credit in notes and purses never returns to the account | Fixed |
 | [N230](bugs/bug-n230-a-validator-panicked.md) | A validator panicked under a crowd | Fixed |
 | [N231](bugs/bug-n231-outbox-after-a-declared-loss.md) | After a declared loss, a wallet takes undone payments for done | **Partly fixed** |
 | [N232](bugs/bug-n232-a-lost-renewal.md) | A declared loss that undoes a renewal leaves the channel's relay unpaid | **Open** |

@@ -55,7 +55,6 @@ All are from tests, with a real ledger on simulated time.
 ## What is left
 
 - That first look, and a newcomer's first purse, can be linked to the account by timing. Reads that went to one validator with a proof, and not through the log, would leave only that one able to.
-- Change cannot go back to the account, so after a large download gigabytes can be spent and not sent. A purse could withdraw notes, if the memo had a second range for them.
 - A purse that serves a second term joins two pseudonyms, and one relay that is paid to keep a connection alive is a weak link between two.
 - The sweep shows all of a wallet's old notes together, as a restore did, also when it has its file.
 - A fifth cannot be kept under 20 MiB, or beside relays that have vanished with it, since a channel needs 4 MiB.

@@ -104,8 +104,8 @@ enum Command {
         #[command(subcommand)]
         role: Stake,
     },
-    /// Move a prober's pay from its bond, where it counts as stake, to its account. In the folder of one that has
-    /// stopped, also move its notes and its channels' change there.
+    /// Move all notes and purses to the account, from which they can be sent. Validators may then guess which relays
+    /// this wallet has used lately. A prober's pay moves from its bond too, but its notes only once it has stopped.
     Collect,
     /// Leave a role. The stake comes back after the unbonding delay.
     Unstake {

@@ -28,7 +28,7 @@ use crate::error::WalletError;
 use crate::gift::Gift;
 use crate::keys::Keys;
 use crate::pass::Pass;
-use crate::record::{Balance, Lane, NoteDoubt, Purse, PurseId, Record, Stage, Ticket};
+use crate::record::{Balance, Channel, Lane, NoteDoubt, Purse, PurseId, Record, Stage, Ticket};
 use crate::refund::RefundStep;
 
 /// The most calls that nobody waits for at one time.
@@ -37,6 +37,8 @@ const BACKGROUND_CALLS: usize = 16;
 const RETRY: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(4));
 /// The least time between reads of the account that nothing is waiting for.
 const REVIEW_PAUSE: Duration = Duration::from_secs(10);
+/// While somebody looks at the balance, purses are read this often for a minute after another device has spent.
+const WATCH: (Duration, Duration) = (Duration::from_millis(500), Duration::from_secs(60));
 /// For how many epochs the wallet goes by its own clock before it asks the ledger.
 const EPOCHS_UNASKED: u32 = 6;
 /// How often a request is tried again after the ledger has shown the record to be out of date.
@@ -69,6 +71,11 @@ pub struct Machine {
     wants_review: bool,
     /// Purses that another device uses. Validators already know whose they are, so each review reads them too.
     shared: BTreeSet<PurseId>,
+    /// When those were last read, and when that device was last seen to spend.
+    watched: Option<Instant>,
+    rival_spent: Option<Instant>,
+    /// Live channels that this run has signed on. A higher total on one is another device's.
+    signed_here: BTreeSet<ChannelId>,
     /// Indexes beyond the outline whose blinded notes a stranger has paid for.
     prepaid: BTreeSet<u32>,
     actions: Vec<Action>,
@@ -196,6 +203,7 @@ pub enum Job {
     Reclaim,
     Pay(PurseId, Ticket),
     Purses,
+    Watch(PurseId),
     Channels(PurseId),
     Prove(ChannelId),
     Check(PurseId),
@@ -269,6 +277,9 @@ impl Machine {
             polls: BTreeMap::new(),
             wants_review: false,
             shared: BTreeSet::new(),
+            watched: None,
+            rival_spent: None,
+            signed_here: BTreeSet::new(),
             prepaid: BTreeSet::new(),
             actions: Vec::new(),
             after_save: None,
@@ -299,6 +310,11 @@ impl Machine {
             Event::Review => {
                 self.verify();
                 self.wants_review |= !self.record.doubts.account;
+                if self.rival_spent.is_some_and(|at| now.instant < at + WATCH.1)
+                    && self.watched.is_none_or(|at| at + WATCH.0 <= now.instant)
+                {
+                    self.review_shared_purses();
+                }
             }
             Event::Expect(usage) => self.usage = usage,
             Event::StandFor(users) => self.haste = users.get(),
@@ -363,6 +379,10 @@ impl Machine {
         let more = self.record.raise(id, total);
         if let Some(epoch) = epoch {
             *self.record.spending.entry(epoch).or_default() += more;
+            self.signed_here.insert(id);
+        } else if more > ByteCount::ZERO && self.signed_here.contains(&id) {
+            self.shared.extend(self.record.channels.get(&id).and_then(Channel::purse));
+            self.rival_spent = Some(self.now.instant);
         }
         more
     }
@@ -484,6 +504,9 @@ impl Machine {
             }
             _ if is_overtaken => {}
             (call @ Call::Refund { .. }, answer) => self.handle_refund(call, answer),
+            (Call::Purses(ids), Answer::Purses(states)) if job != Job::Purses => {
+                ids.into_iter().zip(states).for_each(|(id, state)| self.handle_watched(id, state));
+            }
             (Call::Purses(ids), Answer::Purses(states)) => self.handle_purses(&ids, states),
             (Call::Channels(ids), Answer::Channels(states)) => self.handle_channels(&ids, states),
             (
@@ -519,7 +542,8 @@ impl Machine {
             }
             _ => {}
         }
-        let is_background = matches!(job, Job::Channels(_) | Job::OldChannel(_) | Job::Refund(_));
+        let is_background =
+            matches!(job, Job::Watch(_) | Job::Channels(_) | Job::OldChannel(_) | Job::Refund(_));
         let is_held_up = |waiting: &Waiting| match (waiting.job, waiting.request) {
             (Some(own), _) => own == job,
             (None, Request::Verify | Request::Collect) => true,

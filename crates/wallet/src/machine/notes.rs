@@ -42,7 +42,7 @@ impl Machine {
     /// `shortfall` is what the waiting purchases lack in notes.
     pub(super) fn plan_notes(&mut self, shortfall: Amount) {
         let era = self.record.outline.era;
-        let is_leaving = self.are_notes_leaving();
+        let are_old = self.has_old_notes();
         let is_stock_to_leave = self.is_stock_to_leave() && shortfall == Amount::ZERO;
         let is_spending =
             self.record.notes.values().any(|note| matches!(note, NoteState::Spending(..)));
@@ -55,7 +55,7 @@ impl Machine {
             self.start(Job::Reclaim, Call::Reclaim(era, indexes.collect(), to));
         } else if is_spending {
             // Its answer says more than a question could.
-        } else if is_leaving && !self.record.notes.is_empty() {
+        } else if are_old && !self.record.notes.is_empty() {
             // Everyone's notes grow old at once, so those who can wait do.
             let is_wanted = shortfall > Amount::ZERO
                 || self.is_releasing()
@@ -70,7 +70,7 @@ impl Machine {
             self.ask_about_notes();
         }
         let unsigned = self.notes_that(|note| matches!(note, NoteState::Paid(_)));
-        if !unsigned.is_empty() && !is_leaving && self.record.doubts.notes == NoteDoubt::None {
+        if !unsigned.is_empty() && !are_old && self.record.doubts.notes == NoteDoubt::None {
             let indexes = unsigned.into_iter().take(Note::MAX_AT_ONCE);
             self.start(Job::Mint, Call::Mint(era, indexes.collect()));
         }
@@ -79,10 +79,6 @@ impl Machine {
 
     pub(super) fn has_old_notes(&self) -> bool {
         self.record.outline.era < self.now.era && !self.record.notes.is_empty()
-    }
-
-    fn are_notes_leaving(&self) -> bool {
-        self.has_old_notes() || self.is_collecting() && self.record.outline.is_prober
     }
 
     pub(super) fn doubt_notes(&mut self, doubt: NoteDoubt) {
@@ -98,7 +94,9 @@ impl Machine {
             return;
         };
         let asks_all = self.record.outline.is_prober
-            && (self.record.doubts.notes == NoteDoubt::All || self.are_notes_leaving());
+            && (self.record.doubts.notes == NoteDoubt::All
+                || self.has_old_notes()
+                || self.is_releasing());
         let mut asked = self.notes_that(|note| asks_all || note.purse().is_some());
         if !asked.contains(&first) {
             asked.push(first);
@@ -120,7 +118,7 @@ impl Machine {
         let spent = self.forget_spent(|index| spent.contains(&index));
         let is_settled = if self.record.outline.is_prober {
             asked_all
-                || !spent && self.record.doubts.notes < NoteDoubt::All && !self.are_notes_leaving()
+                || !spent && self.record.doubts.notes < NoteDoubt::All && !self.has_old_notes()
         } else {
             self.record.notes.keys().next().is_none_or(|first| asked.contains(first))
         };
@@ -129,7 +127,7 @@ impl Machine {
         } else if spent {
             self.doubt_notes(NoteDoubt::All);
         }
-        if is_settled && self.are_notes_leaving() {
+        if is_settled && self.has_old_notes() {
             self.begin_reclaiming();
         } else if is_settled && !is_overtaken {
             self.begin_leaving(asked);
@@ -305,7 +303,10 @@ impl Machine {
             self.doubt_notes(NoteDoubt::All);
         }
         let epoch = self.now.epoch.unwrap_or_default();
-        let probes = self.record.purses_of(Lane::Probe).filter(|(_, purse)| purse.used < epoch);
+        let probes = self
+            .record
+            .purses_of(Lane::Probe)
+            .filter(|(_, purse)| purse.used < epoch || !self.is_prober());
         let mut purses: Vec<_> = probes.map(|(id, _)| id).collect();
         purses.extend(self.record.purses.get(&PurseId::FORMAT_1).map(|_| PurseId::FORMAT_1));
         self.reread(purses);

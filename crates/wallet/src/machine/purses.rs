@@ -25,6 +25,7 @@ struct Live {
 
 impl Machine {
     pub(super) fn plan_purses(&mut self) {
+        self.signed_here.retain(|id| self.record.channels.get(id).is_some_and(Channel::is_live));
         let mut live = BTreeMap::<PurseId, Live>::new();
         let mut unproved = Vec::new();
         for (id, channel) in self.record.channels.iter().filter(|(_, it)| it.is_live()) {
@@ -103,18 +104,18 @@ impl Machine {
     fn is_for_the_account(&self, id: PurseId) -> bool {
         let purse = &self.record.purses[&id];
         let is_public = match id.lane {
-            Lane::Probe => Some(purse.used) < self.now.certified,
+            Lane::Probe => Some(purse.used) < self.now.certified || self.is_collecting(),
             _ => {
                 id == PurseId::FORMAT_1
-                    && (matches!(self.usage, Usage::Prober(_)) || self.is_hidden_lane_starved())
+                    && (matches!(self.usage, Usage::Prober(_))
+                        || self.is_hidden_lane_starved()
+                        || self.is_collecting())
             }
         };
         purse.balance > Amount::ZERO
             && purse.refund.is_none()
             && !self.record.doubts.purses.contains(&id)
-            && (is_public
-                || self.is_collecting()
-                    && (self.record.outline.is_prober || id == PurseId::FORMAT_1))
+            && is_public
     }
 
     /// A two-hop user whose credit all came from format 1 can pay her exits only by way of the account and new notes.
@@ -249,6 +250,12 @@ impl Machine {
         let was_searched = found.is_some();
         let mut is_foreign = purse.doubt > Some(0);
         let mut unseen_change = Amount::ZERO;
+        let read =
+            known.iter().flat_map(|(_, it)| it).chain(found.iter().flatten().map(|(_, it)| it));
+        let left =
+            |it: &ChannelState| (it.terms.id, it.terms.deposit.saturating_sub(it.saved).price());
+        let escrow: Amount =
+            BTreeMap::from_iter(read.filter(|it| !it.closed).map(left)).into_values().sum();
         for (channel, state) in known {
             let Some(known) = self.record.channels.get_mut(&channel) else { continue };
             let source = known.source;
@@ -265,7 +272,8 @@ impl Machine {
         }
         let count = self.record.live_channels(id).count();
         let Some(purse) = self.record.purses.get_mut(&id) else { return true };
-        let is_whole = count == state.channels as usize;
+        // A renewal between the two readings would be in neither.
+        let is_whole = count == state.channels as usize && state.escrow <= escrow;
         let is_expected = (purse.balance..=purse.balance + unseen_change).contains(&state.balance);
         if !is_whole || !is_expected && !was_searched {
             // A channel that has closed between the two readings needs no search.
@@ -316,16 +324,35 @@ impl Machine {
     }
 
     pub(super) fn review_shared_purses(&mut self) {
+        self.watched = Some(self.now.instant);
         for id in self.shared.clone() {
+            if id.lane == Lane::Probe || !self.is_quiet(id) {
+                continue;
+            }
+            self.start(Job::Watch(id), Call::Purses(vec![id]));
             let ids: Vec<_> = self.record.live_channels(id).map(|it| it.terms.id).collect();
-            let is_quiet = |purse: &Purse| purse.doubt.is_none() && purse.orders.is_empty();
-            if id.lane != Lane::Probe
-                && !ids.is_empty()
-                && self.record.purses.get(&id).is_some_and(is_quiet)
-            {
+            if !ids.is_empty() {
                 self.start(Job::Channels(id), Call::Channels(ids));
             }
         }
+    }
+
+    /// Change only adds to a purse, so less credit or another channel shows a purchase.
+    pub(super) fn handle_watched(&mut self, id: PurseId, state: PurseState) {
+        let count = self.record.live_channels(id).count();
+        if self.is_quiet(id)
+            && (state.balance < self.record.purses[&id].balance || state.channels as usize > count)
+        {
+            self.rival_spent = Some(self.now.instant);
+            self.doubt_purse(id);
+            self.record.purses.entry(id).or_default().doubt = Some(1);
+        }
+    }
+
+    fn is_quiet(&self, id: PurseId) -> bool {
+        let is_quiet = |purse: &Purse| purse.doubt.is_none() && purse.orders.is_empty();
+        self.record.purses.get(&id).is_some_and(is_quiet)
+            && !self.calls.contains_key(&Job::Refund(id))
     }
 
     /// Takes the ledger's word on a channel, and adds any change to its purse. It says whether that shows a purchase
@@ -354,6 +381,9 @@ impl Machine {
         };
         let is_renewed = channel.terms != terms;
         channel.terms = terms;
+        if saved > channel.signed && !closed {
+            self.rival_spent = Some(self.now.instant);
+        }
         channel.signed = channel.signed.max(saved);
         if closed && channel.is_live() {
             channel.stage = Stage::Closed;
