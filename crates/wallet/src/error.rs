@@ -44,7 +44,7 @@ pub enum PaymentError {
     #[error("nothing was sent: {0}")]
     Unsent(WalletError),
     #[error(
-        "{0} in the account; nothing was changed. `tollgate wallet collect` moves any notes and purses there"
+        "{0} in the account (`tollgate wallet collect` moves any notes and purses there); nothing was changed"
     )]
     Short(Refusal),
     #[error("nothing was sent, because {0}")]
