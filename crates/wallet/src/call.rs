@@ -54,7 +54,7 @@ pub enum Call {
     /// Moves a purse's balance to the account.
     Empty(PurseId),
     /// Takes a step of a purse's refund, in this era or a later one.
-    Refund { purse: PurseId, refund: Refund, step: RefundStep, era: EraNumber },
+    Refund { purse: PurseId, refund: Box<Refund>, step: RefundStep, era: EraNumber },
     /// Takes a step of the sweep of format 1.
     Format1(format1::Step),
 }

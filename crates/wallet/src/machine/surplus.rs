@@ -47,7 +47,10 @@ impl Machine {
         let may_start = self.may_start(job);
         if may_start {
             self.overtake(Job::Channels(id));
-            self.start(job, Call::Refund { purse: id, refund, step, era: self.now.era });
+            self.start(
+                job,
+                Call::Refund { purse: id, refund: refund.into(), step, era: self.now.era },
+            );
         }
         may_start
     }
@@ -103,7 +106,7 @@ impl Machine {
             (RefundStep::Erase, Answer::Refund(_)) => None,
             _ => return self.doubt_purse(id),
         };
-        let refund = stage.map(|stage| Refund { stage, ..refund });
+        let refund = stage.map(|stage| Refund { stage, ..*refund });
         self.record.purses.entry(id).or_default().refund = refund;
         self.save();
     }
