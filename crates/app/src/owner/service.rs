@@ -12,7 +12,7 @@ use tollgate_client::{Access, Client, ConnectError, hears_of_restart};
 use tollgate_platform::files::{self, FileError};
 use tollgate_platform::home::Ownership;
 use tollgate_protocol::rpc::{self, Response, RpcError};
-use tollgate_protocol::{AccountId, Amount, NetworkId, SecretKey, codec};
+use tollgate_protocol::{Amount, NetworkId, SecretKey, codec};
 use tollgate_uplink::{CallError, Uplink};
 use tollgate_wallet::{
     Balance, CampaignError, Event, Link, Origin, Paid, PaymentError, RequestId, Transfer, Wallet,

@@ -172,7 +172,9 @@ impl Wallet {
         let unpaid = order.count.saturating_sub(paid) as usize;
         let needed = terms.price(params, unpaid).saturating_add(passes);
         let available = retry(|| self.driver.read_account(self.account())).await?.0.balance;
-        if needed > available { Err(CampaignError::Short { needed, available }) } else { Ok(()) }
+        let release = || self.release(needed.saturating_sub(params.transfer_fee()));
+        let is_covered = needed <= available || retry(release).await?;
+        is_covered.then_some(()).ok_or(CampaignError::Short { needed, available })
     }
 
     async fn read_batches(&self, campaign: &mut Campaign) -> Result<(), WalletError> {
