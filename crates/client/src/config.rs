@@ -54,10 +54,7 @@ pub struct Config {
     pub relays_at_once: usize,
     /// How many relays a path goes through.
     pub hops: Hops,
-    /// Whether to use UDP beside TCP, where it gets through. It is faster where packets are lost, and imitates nothing.
-    // Off by default, since one rule of a passive censor picks out both ends of such a flow. At 5% loss
-    // it makes a page take half of plain TCP's time, and keeps 99% of a call's packets in time. Turn it on
-    // where no censor watches this device's traffic. See journal/udp-lanes.md.
+    /// Whether to use UDP beside TCP, with relays at which it passes for HTTP/3.
     pub udp: bool,
     /// Whether to go back to relays that still hold a channel, which saves its opening fee.
     pub keep_relays: bool,
@@ -88,7 +85,7 @@ impl Default for Config {
             source: None,
             relays_at_once: 3,
             hops: Hops::Auto,
-            udp: false,
+            udp: true,
             keep_relays: true,
             optimistic: true,
             first_channel_bytes: ChannelSize::FIRST.value().buys(),

@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use crate::Time;
 use crate::delivery::{Bandwidth, MIN_RTT_PERIOD, Round, Rtt};
-use crate::path::MAX_DATAGRAM_PACKET;
+use crate::path::USUAL_DATAGRAM_PACKET;
 
-const PACKET: f64 = MAX_DATAGRAM_PACKET as f64;
+const PACKET: f64 = USUAL_DATAGRAM_PACKET as f64;
 /// Chromium's.
 const FIRST_WINDOW: f64 = 32.0 * PACKET;
 const MIN_RATE: f64 = 1.5 * PACKET;

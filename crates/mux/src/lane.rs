@@ -8,7 +8,7 @@ use crate::congestion::Congestion;
 use crate::delivery::{Bandwidth, Rtt, Stamp};
 use crate::inbound::{Inbound, MAX_ACK_DELAY};
 use crate::ordered_window::{MIN_PACKET, OrderedWindow, PACKET_TIME};
-use crate::parity::{PARITY_OVERHEAD, Protector, Rebuilder};
+use crate::parity::{Protector, Rebuilder};
 use crate::path::Path;
 use crate::streams::{Item, Streams};
 use crate::{Time, Violation};
@@ -258,7 +258,7 @@ impl Lane {
 
     pub fn packet_size(&self) -> usize {
         match self.carrier {
-            Carrier::Datagram => self.path.packet_size() - PARITY_OVERHEAD,
+            Carrier::Datagram => self.path.packet_size(),
             Carrier::Ordered => {
                 let mean = (self.ordered.rate() * PACKET_TIME.as_secs_f64()) as usize;
                 let mean = mean.clamp(MIN_PACKET as usize, MAX_ORDERED_PACKET - TLS_RECORD / 2);
@@ -390,7 +390,7 @@ impl Lane {
                     sent.items.iter().for_each(|item| streams.handle_ack(item));
                     bytes += sent.bytes;
                     packets += 1;
-                    self.path.handle_acked(sent.bytes);
+                    self.path.handle_acked();
                     if is_in_flight {
                         self.in_flight -= sent.bytes;
                     } else {
@@ -489,9 +489,7 @@ impl Lane {
     }
 
     fn handle_probe_lost(&mut self) {
-        let is_full = |oldest: &Sent| oldest.bytes >= self.path.packet_size() as u64;
-        if self.path.is_probing() && self.flight.front().is_some_and(is_full) {
-            self.path.handle_probe_lost();
+        if self.path.is_probing() {
             self.congestion.handle_probe_lost();
             self.wants_ping = true;
         }

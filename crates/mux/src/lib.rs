@@ -30,9 +30,10 @@ mod streams;
 
 pub use header::PADDING;
 pub use lane::{Carrier, Counts, LaneId, LaneStats, MAX_ORDERED_PACKET, Role};
-pub use path::MAX_DATAGRAM_PACKET;
+pub use parity::PARITY_OVERHEAD;
+pub use path::USUAL_DATAGRAM_PACKET;
 pub use recv::Read;
-pub use seal::{Mask, SEAL_OVERHEAD, Seal};
+pub use seal::{PacketKeys, Seal};
 pub use send::SendState;
 pub use session::{Session, Side};
 pub use streams::{CONTROL, MAX_HEAD_BYTES, Outgoing, StreamId, Streams};

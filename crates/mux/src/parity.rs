@@ -12,8 +12,8 @@ use bytes::Bytes;
 use crate::Time;
 use crate::header::{Header, PADDING, Shard};
 
-/// A packet of parity is this much longer than those that it covers.
-pub(crate) const PARITY_OVERHEAD: usize = 8;
+/// A packet of parity is this much longer than those that it covers, with a byte of padding.
+pub const PARITY_OVERHEAD: usize = 8;
 /// A block has so many packets, which is a round trip of 200 ms at 28 Mbit/s.
 const MOST_PACKETS: usize = 512;
 /// For fewer than these, parity would be a copy.
@@ -132,8 +132,8 @@ impl Rebuilder {
         if std::mem::replace(&mut self.block, (first, count, total)) != self.block {
             self.shards.clear();
         }
-        let size = bytes.len();
-        self.shards.insert(index.into(), bytes);
+        let size = bytes.len() & !1;
+        self.shards.insert(index.into(), bytes.slice(..size));
         let packets = self.packets.range(first..first + u64::from(count));
         let missing = usize::from(count) - packets.clone().count();
         if missing == 0 || self.shards.len() != missing {

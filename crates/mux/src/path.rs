@@ -1,14 +1,11 @@
 //! What a UDP lane must show before it carries anything: that the peer is at its address (path
-//! validation, RFC 9000, section 8.2), and that full packets get through.
+//! validation, RFC 9000, section 8.2), and that a ping gets through. The handshake that opened it has
+//! shown that full packets do.
 
-use crate::SEAL_OVERHEAD;
+use crate::parity::PARITY_OVERHEAD;
 
-/// A sealed packet is 1,400 bytes, which fits PPPoE and IPv6.
-pub const MAX_DATAGRAM_PACKET: usize = 1400 - SEAL_OVERHEAD;
-/// If none of those gets through, it is 1,200, which fits any path.
-const SAFE_DATAGRAM_PACKET: usize = 1200 - SEAL_OVERHEAD;
-/// So many full pings are tried first. At 5% loss each way, all fail once in 1,000.
-const FULL_TRIES: u32 = 3;
+/// What a datagram of 1,250 bytes holds.
+pub const USUAL_DATAGRAM_PACKET: usize = 1230;
 
 #[derive(Debug, Default)]
 pub(crate) struct Path {
@@ -18,22 +15,24 @@ pub(crate) struct Path {
     pub response: Option<u64>,
     /// Until then, one short packet may be sent for each that comes, so a forged address gains no flood.
     replies: u32,
-    is_size_known: bool,
-    failed_tries: u32,
+    is_answered: bool,
+    /// The longest packet, if the host has said.
+    pub size: Option<usize>,
 }
 
 impl Path {
     pub fn is_proven(&self) -> bool {
-        self.is_size_known && self.challenge.is_none()
+        self.is_answered && self.challenge.is_none()
     }
 
-    /// Whether a ping should be padded to [`Self::packet_size`].
+    /// Whether a ping has yet to be answered.
     pub fn is_probing(&self) -> bool {
-        !self.is_size_known && self.challenge.is_none()
+        !self.is_answered && self.challenge.is_none()
     }
 
+    /// The longest packet of frames. Parity needs room for its own header, and an even length.
     pub fn packet_size(&self) -> usize {
-        if self.failed_tries < FULL_TRIES { MAX_DATAGRAM_PACKET } else { SAFE_DATAGRAM_PACKET }
+        (self.size.unwrap_or(USUAL_DATAGRAM_PACKET) + 1 - PARITY_OVERHEAD) & !1
     }
 
     pub fn may_send(&self) -> bool {
@@ -57,11 +56,7 @@ impl Path {
         self.response = None;
     }
 
-    pub fn handle_acked(&mut self, bytes: u64) {
-        self.is_size_known |= bytes >= self.packet_size() as u64;
-    }
-
-    pub fn handle_probe_lost(&mut self) {
-        self.failed_tries = self.failed_tries.saturating_add(1);
+    pub fn handle_acked(&mut self) {
+        self.is_answered = true;
     }
 }

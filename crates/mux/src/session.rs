@@ -98,6 +98,13 @@ impl Session {
         self.lanes.get_mut(&id).map(Lane::handle_direct);
     }
 
+    /// Sets the length of a UDP lane's longest packet.
+    pub fn set_packet_size(&mut self, id: LaneId, size: usize) {
+        if let Some(lane) = self.lanes.get_mut(&id) {
+            lane.path.size = Some(size);
+        }
+    }
+
     /// Gives an ordered lane a random number for its next packet's size, which TLS's records would show.
     pub fn handle_draw(&mut self, id: LaneId, draw: u16) {
         if let Some(lane) = self.lanes.get_mut(&id) {
@@ -316,9 +323,6 @@ impl Session {
         lane.path.handle_sent();
         if !has_frames && !lane.wants_ping {
             return Some(lane.take_number());
-        }
-        if is_udp && lane.path.is_probing() {
-            out.resize(start + lane.path.packet_size(), PADDING);
         }
         let bytes = (out.len() - start) as u64;
         let is_ping = lane.should_ping(bytes);

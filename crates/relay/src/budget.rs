@@ -17,6 +17,8 @@ pub(crate) struct Budget {
     pub streams: usize,
     /// Streams to next hops behind NAT. Each has a QUIC endpoint, whose buffers are in this process.
     pub punched_streams: usize,
+    /// Strangers whose datagrams are being passed to the cover site, and as many clients again.
+    pub visits: usize,
 }
 
 impl Budget {
@@ -32,6 +34,7 @@ impl Budget {
     const OWN_FILES: usize = 128;
 
     const MAX_UNPAID: usize = 1024;
+    const MAX_VISITS: usize = 512;
     const MAX_DIALS: usize = 2048;
     const MAX_STREAMS: usize = 32_768;
     const STREAMS_PER_PUNCHED: usize = 32;
@@ -52,8 +55,9 @@ impl Budget {
 
     /// Connections get up to 2/3 of what is not set aside, and dials up to a third of the rest.
     pub fn within(files: usize, max_clients: usize) -> Self {
+        let visits = Self::MAX_VISITS.min(files / 64).max(1);
         // A sixteenth is slack, for sockets that have lost their places and are still closing.
-        let set_aside = Self::OWN_FILES + Self::CALLS + Self::CALLBACKS + files / 16;
+        let set_aside = Self::OWN_FILES + Self::CALLS + Self::CALLBACKS + 2 * visits + files / 16;
         let files = files.saturating_sub(set_aside).max(files / 2);
         let unpaid = Self::MAX_UNPAID.min(files / 6 / Self::FILES_PER_UNPAID);
         let connections = max_clients.saturating_mul(3).min(files / 3);
@@ -63,7 +67,15 @@ impl Budget {
         let dials = Self::MAX_DIALS.min(onward / 3 / Self::FILES_PER_DIAL);
         let streams = Self::MAX_STREAMS.min(onward - Self::FILES_PER_DIAL * dials);
         let punched_streams = streams / Self::STREAMS_PER_PUNCHED;
-        Self { unpaid, clients, lanes, dials, streams: streams - punched_streams, punched_streams }
+        Self {
+            unpaid,
+            clients,
+            lanes,
+            dials,
+            streams: streams - punched_streams,
+            punched_streams,
+            visits,
+        }
     }
 }
 
@@ -74,9 +86,10 @@ mod tests {
     #[test]
     fn the_parts_fit_in_any_limit_and_are_whole_in_the_one_that_a_relay_asks_for() {
         for files in [1024, 4096, 10_240, 20_000, 1 << 16] {
-            let Budget { unpaid, clients, lanes, dials, streams, punched_streams } =
+            let Budget { unpaid, clients, lanes, dials, streams, punched_streams, visits } =
                 Budget::within(files, 4096);
-            let held = 2 * unpaid + clients + lanes + 6 * dials + streams + punched_streams;
+            let held =
+                2 * (unpaid + visits) + clients + lanes + 6 * dials + streams + punched_streams;
             assert!(held + Budget::CALLS + Budget::CALLBACKS + Budget::OWN_FILES < files);
             assert!(unpaid.min(clients).min(dials).min(punched_streams) > 0);
         }
@@ -87,6 +100,7 @@ mod tests {
             dials: 2048,
             streams: 31_744,
             punched_streams: 1024,
+            visits: 512,
         };
         assert_eq!(Budget::within(1 << 16, 4096), whole);
     }

@@ -34,10 +34,7 @@ pub struct Config {
     pub public_address: Option<String>,
     /// Whether to ask the router to forward the port, with UPnP, PCP or NAT-PMP.
     pub map_port: bool,
-    /// Whether to offer users UDP beside TCP. It is faster where packets are lost, and imitates nothing.
-    // Off by default, since one rule of a passive censor picks out both ends of such a flow. At 5% loss
-    // it makes a page take half of plain TCP's time, and keeps 99% of a call's packets in time. Turn it on
-    // where being recognised as a relay does no harm. See journal/udp-lanes.md.
+    /// Whether to offer users UDP beside TCP, if the cover site has HTTP/3 for it to pass for.
     pub udp: bool,
     /// The speed to register. No score can exceed it.
     pub claim_mbps: f64,
@@ -90,7 +87,7 @@ impl Default for Config {
             source: None,
             public_address: None,
             map_port: true,
-            udp: false,
+            udp: true,
             claim_mbps: 0.0,
             limit_mbps: None,
             monthly_quota_gb: None,

@@ -1,10 +1,13 @@
 //! Chooses the address that a relay listens on. There is no fixed port for a censor to scan or block.
 
+use std::io::ErrorKind;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::sync::Arc;
 
 use tollgate_config::split_port;
 use tollgate_protocol::{Contact, SecretKey, is_public};
 use tollgate_runtime::net::{self, TcpListener};
+use tollgate_transport::link::UdpPort;
 use tollgate_web::ListenError;
 
 use crate::Config;
@@ -18,23 +21,43 @@ const ANYWHERE_V6: Ipv6Addr = Ipv6Addr::new(0x2001, 0xdb8, 0, 0, 0, 0, 0, 1);
 
 /// Listens where the configuration says. If that leaves the choice open, it takes the port that the
 /// operator forwards, or else 443, or else a random one that stays the same from run to run.
-pub(crate) fn listen(config: &Config, key: &SecretKey) -> Result<TcpListener, ListenError> {
-    if !config.listen.ip().is_unspecified() || config.listen.port() != 0 {
-        return tollgate_web::listen(config.listen);
-    }
+/// Of those it takes the first that is free for UDP too, if there is one.
+pub(crate) fn listen(
+    config: &Config,
+    key: &SecretKey,
+) -> Result<(TcpListener, Option<Arc<UdpPort>>), ListenError> {
     let ip = listen_ip(config);
-    let on = |port| tollgate_web::listen(SocketAddr::new(ip, port));
+    let mut fallback = None;
+    for port in candidates(config, key) {
+        let listener = tollgate_web::listen(SocketAddr::new(ip, port));
+        if let Ok(bound) = &listener {
+            let udp = bound.local_addr().and_then(net::bind_udp_now);
+            if !udp.as_ref().is_err_and(|error| error.kind() == ErrorKind::AddrInUse) {
+                return Ok((listener?, udp.and_then(UdpPort::new).ok()));
+            }
+        }
+        fallback = fallback.filter(Result::is_ok).or(Some(listener));
+    }
+    let listener = fallback.expect("there is always a candidate")?;
+    tracing::warn!(
+        "the port is taken for UDP, so users get only TCP, and this is a poor rendezvous"
+    );
+    Ok((listener, None))
+}
+
+fn candidates(config: &Config, key: &SecretKey) -> Vec<u16> {
+    if config.listen.port() != 0 {
+        return vec![config.listen.port()];
+    }
+    if !config.listen.ip().is_unspecified() {
+        return vec![0; ATTEMPTS];
+    }
     if let Some((_, forwarded)) = config.public_address.as_deref().and_then(split_port) {
-        return on(forwarded);
+        return vec![forwarded];
     }
     // Behind NAT a low port is a handicap, since most routers refuse to map one.
-    if is_public(own_ip(config))
-        && let Ok(listener) = on(Contact::HTTPS_PORT)
-    {
-        return Ok(listener);
-    }
-    let [earlier @ .., last] = random_ports(config, key);
-    earlier.into_iter().find_map(|port| on(port).ok()).map_or_else(|| on(last), Ok)
+    let https = is_public(own_ip(config)).then_some(Contact::HTTPS_PORT);
+    https.into_iter().chain(random_ports(config, key)).collect()
 }
 
 /// With the choice left open, a relay takes IPv4, which all users have, unless it has only IPv6.
@@ -85,12 +108,23 @@ mod tests {
     async fn behind_nat_a_relay_keeps_a_random_port_and_takes_another_if_that_is_in_use() {
         let config = Config { source: Some([192, 168, 1, 2].into()), ..Config::default() };
         let key = SecretKey::generate();
-        let port = |listener: &TcpListener| listener.local_addr().unwrap().port();
+        let port = |(listener, _): &(TcpListener, _)| listener.local_addr().unwrap().port();
         let first = port(&listen(&config, &key).unwrap());
         let again = listen(&config, &key).unwrap();
         let beside = listen(&config, &key).unwrap();
         assert_eq!(port(&again), first);
         assert!(RANDOM_PORTS.contains(&first) && RANDOM_PORTS.contains(&port(&beside)));
+    }
+
+    #[tokio::test]
+    async fn a_port_that_is_taken_only_for_udp_is_passed_over() {
+        let config = Config { source: Some([192, 168, 1, 2].into()), ..Config::default() };
+        let key = SecretKey::generate();
+        let (first, _held) = listen(&config, &key).unwrap();
+        let taken = first.local_addr().unwrap();
+        drop(first);
+        let (second, udp) = listen(&config, &key).unwrap();
+        assert!(udp.is_some() && second.local_addr().unwrap() != taken);
     }
 
     #[test]

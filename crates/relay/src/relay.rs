@@ -13,13 +13,14 @@ use tollgate_limit::cpu::CpuLimit;
 use tollgate_platform::files::{self, FileError};
 use tollgate_protocol::{Contact, Network, Rate, Receipt, RelayId, SecretKey};
 use tollgate_session::relay::{CreditRule, Sessions};
+use tollgate_transport::link::UdpPort;
 use tollgate_uplink::Uplink;
 use tollgate_web::ListenError;
 
 use crate::budget::Budget;
 use crate::carry::{
-    self, AddressGuard, Admission, Backlog, Control, Cover, LedgerProxy, Lookups, Overhead, Pipes,
-    Priority, RendezvousService, Server, Services, Tickets,
+    AddressGuard, Admission, Backlog, Control, Cover, LedgerProxy, Lookups, Overhead, Pipes,
+    Priority, RendezvousService, Server, Services, Tickets, UdpService,
 };
 use crate::census::{Census, CensusPlanner};
 use crate::identity::{AddressProofs, RotatingIdentity};
@@ -93,7 +94,7 @@ pub fn start_with(
     if let Some(error) = config.validation_error() {
         return Err(StartError::Config(error));
     }
-    let listener = port::listen(&config, &key)?;
+    let (listener, udp) = port::listen(&config, &key)?;
     let api = config.api.map(tollgate_web::listen).transpose()?;
     let address =
         listener.local_addr().map_err(|error| ListenError::Other(config.listen, error))?;
@@ -116,7 +117,8 @@ pub fn start_with(
     let status = watch::Sender::<Status>::default();
     let registration = watch::Sender::default();
     let claim = watch::Sender::new(config.claim_within_quota(params));
-    let server = assemble_server(&config, &key, &uplink, &hooks, &sessions, &earnings, &status);
+    let server =
+        assemble_server(&config, &key, &uplink, &hooks, &sessions, &earnings, &status, udp);
     let Server { tasks, scheduler, identity, .. } = &*server;
     tasks.spawn(server.services.blocking.clone().report(key.clone()));
     let sources = Arc::new(Sources {
@@ -191,7 +193,7 @@ pub fn start_with(
         status.subscribe(),
         registration,
     ));
-    tasks.spawn(server.services.udp.clone().run(identity.clone(), address));
+    tasks.spawn(server.services.udp.clone().run(identity.clone()));
     if let Some(api) = api {
         tokio::spawn(tollgate_web::serve(api, crate::web::routes(&sources), tasks.killed.clone()));
     }
@@ -317,6 +319,7 @@ impl Relay {
     }
 }
 
+#[allow(clippy::too_many_arguments, reason = "each part is handed only what it needs")]
 fn assemble_server(
     config: &Arc<Config>,
     key: &SecretKey,
@@ -325,6 +328,7 @@ fn assemble_server(
     sessions: &SessionTable,
     earnings: &Earnings,
     status: &watch::Sender<Status>,
+    udp: Option<Arc<UdpPort>>,
 ) -> Arc<Server> {
     let tasks = Tasks::default();
     let budget = Budget::of_process(config.max_clients);
@@ -351,9 +355,12 @@ fn assemble_server(
     let ledger = Arc::new(LedgerProxy::new(uplink.clone()));
     let guard = Arc::new(AddressGuard::new(config));
     let admission = Arc::new(Admission::new(&budget));
+    let cover = Arc::new(Cover::new(config));
+    let udp =
+        UdpService::new(udp, config, &budget, cover.clone(), scheduler.clone(), tasks.clone());
     let services = Services {
         blocking: Arc::new(crate::blocking::Blocking::new(uplink.clone(), admission.clone())),
-        udp: Arc::new(carry::UdpService::new(config.udp, scheduler.clone())),
+        udp: Arc::new(udp),
         control,
         pipes: Arc::new(Pipes::new(dial, &budget, status.subscribe(), earnings.carried.clone())),
         rendezvous: RendezvousService::new(
@@ -382,7 +389,7 @@ fn assemble_server(
         guard,
         proofs: AddressProofs::load(&config.data),
         identity: Arc::new(RotatingIdentity::new(key, config, last_prefix(config))),
-        cover: Arc::new(Cover::new(config)),
+        cover,
         padding: config.padding,
         admission,
         overhead: Arc::new(Overhead::new(

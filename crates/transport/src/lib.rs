@@ -12,6 +12,7 @@
 mod brake;
 mod connection;
 mod error;
+pub mod http3;
 mod io;
 mod lanes;
 pub mod link;

@@ -5,24 +5,34 @@
 
 use std::future::poll_fn;
 use std::net::{IpAddr, SocketAddr};
+use std::time::Duration;
 
 use parking_lot::Mutex;
+use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
-use tollgate_protocol::{Contact, codec};
+use tollgate_protocol::{Contact, Disguise, codec};
 use tollgate_session::wire::Request;
 
+use crate::http3::Opening;
 use crate::link::{Link, Offer, UdpLane};
+
+/// Room for 6 RSA keys of 4,096 bits.
+const LONGEST_OFFER: usize = 4096;
+/// Chromium waits this long before it tries HTTP/3 again, and twice as long each time after.
+const FIRST_PAUSE: Duration = Duration::from_secs(300);
 
 /// How a relay was dialled, if that was by TCP with nobody between.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct DirectWay {
     relay: SocketAddr,
     source: Option<IpAddr>,
+    disguise: Disguise,
 }
 
 impl DirectWay {
     pub fn of(contact: &Contact, source: Option<IpAddr>) -> Option<Self> {
-        contact.via.is_none().then_some(Self { relay: contact.address, source })
+        let way = Self { relay: contact.address, source, disguise: contact.disguise };
+        contact.via.is_none().then_some(way)
     }
 }
 
@@ -61,20 +71,33 @@ impl UdpDialer {
 
     fn restart(&self, state: &mut State) {
         self.link.set_udp(None);
-        let asking = |way| AbortOnDropHandle::new(tokio::spawn(ask(self.link.clone(), way)));
+        let asking = |way| AbortOnDropHandle::new(tokio::spawn(dial(self.link.clone(), way)));
         state.asking = state.way.filter(|_| state.is_enabled).map(asking);
     }
 }
 
-async fn ask(link: Link, way: DirectWay) -> Option<()> {
+async fn dial(link: Link, DirectWay { relay, source, disguise }: DirectWay) -> Option<()> {
+    let mut pause = FIRST_PAUSE;
+    loop {
+        let Offer { first_id, site_keys, secret } = ask(&link).await?;
+        let rtt = link.min_rtt().unwrap_or_default();
+        let opening = Opening { address: relay, source, disguise, site_keys, first_id, rtt };
+        if let Some(opened) = opening.run().await {
+            link.set_udp(UdpLane::accept(&secret, opened));
+            return Some(());
+        }
+        sleep(pause).await;
+        pause *= 2;
+    }
+}
+
+async fn ask(link: &Link) -> Option<Offer> {
     let stream = poll_fn(|cx| link.poll_open(&Request::Udp, cx)).await.ok()?;
     stream.finish();
     stream.granted().await.ok()?;
     let mut body = Vec::new();
-    while let Some(chunk) = stream.data().await.ok()?.filter(|_| body.len() <= size_of::<Offer>()) {
+    while let Some(chunk) = stream.data().await.ok()?.filter(|_| body.len() <= LONGEST_OFFER) {
         body.extend_from_slice(&chunk);
     }
-    let offer = codec::decode(&body, size_of::<Offer>()).ok()?;
-    link.set_udp(UdpLane::accept(offer, way.relay, way.source).await);
-    Some(())
+    codec::decode(&body, LONGEST_OFFER).ok()
 }

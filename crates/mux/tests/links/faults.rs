@@ -48,9 +48,10 @@ fn udp_that_is_throttled_does_not_slow_a_download() {
 fn a_path_that_drops_full_packets_carries_shorter_ones() {
     let mut world = World::new(
         0,
-        &[Conditions { longest_packet: Some(1280), ..Conditions::new(10.0, 100, 0.0) }],
+        &[Conditions { longest_packet: Some(1180), ..Conditions::new(10.0, 100, 0.0) }],
     );
     world.add_user(&[(Carrier::Datagram, Role::Main, 0)]);
+    world.users[0].ends.iter_mut().for_each(|end| end.session.set_packet_size(0, 1121));
     world.open(0, 0, ENDLESS);
     world.run(5.0);
     let rate = world.mbps(Side::Client, 5.0)[0];

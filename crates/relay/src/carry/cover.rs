@@ -6,7 +6,7 @@
 use std::collections::HashSet;
 use std::future::pending;
 use std::io;
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -22,8 +22,9 @@ use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use tollgate_limit::rate::Bucket;
 use tollgate_protocol::{BridgeSecret, Disguise};
 use tollgate_runtime::net::{self, TcpStream};
+use tollgate_transport::http3::Opening;
 use tollgate_transport::monitor::{Monitored, Socket};
-use tollgate_transport::tls::{ProvedHello, Recognition, Shape, TlsIdentity, UnfitSite};
+use tollgate_transport::tls::{ProvedHello, Recognition, Shape, SiteKey, TlsIdentity, UnfitSite};
 
 use crate::timers;
 use crate::{Config, CoverSite};
@@ -48,6 +49,8 @@ const REJECTION: [u8; 7] = [21, 3, 3, 0, 2, 2, 112];
 pub(crate) struct Cover {
     /// As `host:port`.
     address: Option<String>,
+    /// Where it last took a connection.
+    reached_at: Mutex<Option<SocketAddr>>,
     name: String,
     /// Who may sign its certificate. On a test network anyone may.
     roots: Option<Arc<RootCertStore>>,
@@ -66,6 +69,12 @@ pub async fn check_cover(config: &Config) -> Result<Shape, UnfitSite> {
     Cover::new(config).measure().await
 }
 
+/// Whether the configuration's cover site speaks HTTP/3, without which the relay offers no UDP.
+pub async fn cover_has_http3(config: &Config, shape: Shape) -> bool {
+    let cover = Cover::new(config);
+    cover.dial().await.is_ok() && cover.has_http3(vec![shape.key]).await
+}
+
 impl Cover {
     pub fn new(config: &Config) -> Self {
         let address =
@@ -74,6 +83,7 @@ impl Cover {
         Self {
             shapes: watch::Sender::new(address.is_none().then(Vec::new)),
             address,
+            reached_at: Mutex::default(),
             name: config.cover.as_ref().map(CoverSite::host).unwrap_or_default().to_owned(),
             roots: (!config.exit.allow_private)
                 .then(|| RootCertStore { roots: webpki_roots::TLS_SERVER_ROOTS.into() }.into()),
@@ -113,6 +123,39 @@ impl Cover {
             }
             sleep(pause.mul_f32(tollgate_runtime::random_range(0.5..1.5))).await;
         }
+    }
+
+    /// The site's latest handshakes.
+    pub(super) fn measurements(&self) -> watch::Receiver<Option<Vec<Shape>>> {
+        self.shapes.subscribe()
+    }
+
+    pub(super) fn site_address(&self) -> Option<SocketAddr> {
+        *self.reached_at.lock()
+    }
+
+    /// Whether the site completes the QUIC handshake that a client would make.
+    pub(super) async fn has_http3(&self, site_keys: Vec<SiteKey>) -> bool {
+        let Some(address) = self.site_address() else { return false };
+        let opening = Opening {
+            address,
+            source: self.source,
+            disguise: self.disguise,
+            site_keys,
+            first_id: tollgate_runtime::random(),
+            rtt: Duration::ZERO,
+        };
+        opening.run().await.is_some()
+    }
+
+    /// Charges the allowance for a datagram, unless it is used up.
+    pub(super) fn try_charge(&self, bytes: usize) -> bool {
+        let mut allowance = self.allowance.lock();
+        let is_open = allowance.is_open(self.started.elapsed());
+        if is_open {
+            allowance.charge(bytes as f64);
+        }
+        is_open
     }
 
     /// How long to wait for a client's `Finished`: as long as the site does, unless that is too short.
@@ -268,7 +311,12 @@ impl Cover {
 
     async fn dial(&self) -> io::Result<TcpStream> {
         let address = self.address.as_ref().ok_or(io::ErrorKind::NotFound)?;
-        timeout(timers::COVER_SITE, net::connect_to_host(address, self.source)).await?
+        let site =
+            timeout(timers::COVER_SITE, net::connect_to_host(address, self.source)).await??;
+        if let Ok(address) = site.peer_addr() {
+            *self.reached_at.lock() = Some(address);
+        }
+        Ok(site)
     }
 }
 

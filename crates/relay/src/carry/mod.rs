@@ -23,12 +23,13 @@ mod sink;
 mod site;
 mod source_address;
 mod udp;
+mod visitor;
 
 pub(crate) use admission::Admission;
 pub(crate) use backlog::Backlog;
 pub(crate) use control::{Control, Lookups};
 pub(crate) use cover::Cover;
-pub use cover::check_cover;
+pub use cover::{check_cover, cover_has_http3};
 pub use egress::{Dial, Internet};
 pub(crate) use lanes::Tickets;
 pub(crate) use ledger::LedgerProxy;

@@ -273,11 +273,11 @@ impl Server {
             (Some(Request::Callback), false) => {
                 reply(stream.clone(), rendezvous.call_back(peer, stream)).boxed()
             }
-            (Some(Request::Udp), false) => reply(stream, ready(udp.offer(peer))).boxed(),
             (Some(Request::Complaint), false) if is_first() => {
                 blocking.handle_complaint();
                 reply(stream, ready(Ok(Vec::new()))).boxed()
             }
+            (Some(Request::Udp), false) => reply(stream, udp.offer(peer)).boxed(),
             (Some(Request::Census), false) if is_first() => {
                 super::sink::serve(census, peer, stream).map(|_| true).boxed()
             }

@@ -152,23 +152,24 @@ mod tests {
     const INSIDE_PORT: u16 = 4430;
     const NEIGHBOURS_PORT: u16 = 22;
 
-    /// A router's mappings, from the outside port to the inside one.
-    type Table = Arc<parking_lot::Mutex<BTreeMap<u16, u16>>>;
+    /// A router's mappings, from the outside port and its protocol to the inside port.
+    type Table = Arc<parking_lot::Mutex<BTreeMap<(u16, &'static str), u16>>>;
 
     fn answer(table: &Table, request: &str) -> String {
         let port = |name: &str| -> u16 {
             let (_, rest) = request.split_once(&format!("<New{name}Port>")).unwrap();
             rest.split_once('<').unwrap().0.parse().unwrap()
         };
+        let outside = || (port("External"), if request.contains(">UDP<") { "UDP" } else { "TCP" });
         let body = if request.contains("GetExternalIPAddress") {
             &format!(
                 "<GetExternalIPAddressResponse><NewExternalIPAddress>{OUTSIDE}\
                  </NewExternalIPAddress></GetExternalIPAddressResponse>"
             )
         } else if request.contains("DeletePortMapping") {
-            table.lock().remove(&port("External"));
+            table.lock().remove(&outside());
             "<DeletePortMappingResponse/>"
-        } else if *table.lock().entry(port("External")).or_insert(port("Internal")) == INSIDE_PORT {
+        } else if *table.lock().entry(outside()).or_insert(port("Internal")) == INSIDE_PORT {
             "<AddPortMappingResponse/>"
         } else {
             "<Fault><detail><UPnPError><errorCode>718</errorCode>\
@@ -180,14 +181,15 @@ mod tests {
     /// A mapper that has found a UPnP router with this table.
     async fn mapper(table: &Table, saved_port: Option<u16>) -> PortMapper {
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let ports = vec!["NewExternalPort".to_owned(), "NewInternalPort".to_owned()];
+        let ports =
+            ["NewExternalPort", "NewProtocol", "NewInternalPort"].map(String::from).to_vec();
         let gateway = Gateway {
             addr: listener.local_addr().unwrap(),
             root_url: "/".into(),
             control_url: "/".into(),
             control_schema_url: "/".into(),
             control_schema: [
-                ("DeletePortMapping".into(), ports[..1].to_vec()),
+                ("DeletePortMapping".into(), ports[..2].to_vec()),
                 ("AddPortMapping".into(), ports),
             ]
             .into(),
@@ -212,17 +214,19 @@ mod tests {
     #[tokio::test]
     async fn one_outside_port_outlives_restarts_of_the_router_and_of_the_relay() {
         let table = Table::default();
-        table.lock().insert(INSIDE_PORT, NEIGHBOURS_PORT);
+        table.lock().insert((INSIDE_PORT, "TCP"), NEIGHBOURS_PORT);
         let first_run = mapper(&table, None).await;
         let port = map(&first_run).await;
         for _ in 0..5 {
             assert_eq!(map(&first_run).await, port);
         }
-        assert_eq!(*table.lock(), [(INSIDE_PORT, NEIGHBOURS_PORT), (port, INSIDE_PORT)].into());
+        let ours = BTreeMap::from(["TCP", "UDP"].map(|protocol| ((port, protocol), INSIDE_PORT)));
+        assert_eq!(table.lock().remove(&(INSIDE_PORT, "TCP")), Some(NEIGHBOURS_PORT));
+        assert_eq!(*table.lock(), ours);
 
         table.lock().clear();
         map(&first_run).await;
-        assert_eq!(*table.lock(), [(port, INSIDE_PORT)].into());
+        assert_eq!(*table.lock(), ours);
 
         first_run.release().await;
         assert!(table.lock().is_empty());

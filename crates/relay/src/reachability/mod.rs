@@ -93,7 +93,8 @@ pub async fn check_reachability(
 ) -> Result<Reachability, CallError> {
     let sightings = uplink.sightings(key.id()).await?;
     let ip_prefix = observed_prefix(uplink, config, &sightings, last_prefix(config)).await?;
-    let listening = port::listen(config, key).ok().and_then(|listener| listener.local_addr().ok());
+    let listening =
+        port::listen(config, key).ok().and_then(|(listener, _)| listener.local_addr().ok());
     let listening = listening.unwrap_or(config.listen);
     if config.public_address.is_some() || own_address(config, listening, ip_prefix).is_some() {
         return Ok(Reachability::Direct);

@@ -59,7 +59,27 @@ impl Router {
     /// Has `port` forwarded to `inside`, and returns the outside address. With PCP and NAT-PMP, the
     /// router picks another port if that one is taken.
     pub async fn map(&self, inside: SocketAddr, port: u16) -> Result<SocketAddr, MapError> {
-        let protocol = InternetProtocol::Tcp;
+        let outside = self.map_one(InternetProtocol::Tcp, inside, port).await?;
+        // Users send UDP to the port that they know, and do without it if nothing answers.
+        let udp = self.map_one(InternetProtocol::Udp, inside, outside.port()).await;
+        if let Some(other) = udp.ok().filter(|&udp| udp != outside) {
+            self.unmap_one(InternetProtocol::Udp, inside, other.port()).await.ok();
+        }
+        Ok(outside)
+    }
+
+    /// Undoes [`Self::map`]. If the router does not hear, the lease runs out.
+    pub async fn unmap(&self, inside: SocketAddr, port: u16) -> Result<(), MapError> {
+        let tcp = self.unmap_one(InternetProtocol::Tcp, inside, port).await;
+        tcp.and(self.unmap_one(InternetProtocol::Udp, inside, port).await)
+    }
+
+    async fn map_one(
+        &self,
+        protocol: InternetProtocol,
+        inside: SocketAddr,
+        port: u16,
+    ) -> Result<SocketAddr, MapError> {
         let inside_port = NonZeroU16::try_from(inside.port())?;
         let options = PortMappingOptions {
             external_port: NonZeroU16::new(port),
@@ -86,8 +106,7 @@ impl Router {
                 let ip = timeout(UPNP_TIMEOUT, router.get_external_ip()).await??;
                 let add = |seconds| {
                     // Whoever manages the router can read the description, so it names no program.
-                    let added =
-                        router.add_port(PortMappingProtocol::TCP, port, inside, seconds, "https");
+                    let added = router.add_port(for_upnp(protocol), port, inside, seconds, "https");
                     timeout(UPNP_TIMEOUT, added)
                 };
                 let added = match add(LEASE_SECONDS).await? {
@@ -105,9 +124,12 @@ impl Router {
         }
     }
 
-    /// Undoes [`Self::map`]. If the router does not hear, the lease runs out.
-    pub async fn unmap(&self, inside: SocketAddr, port: u16) -> Result<(), MapError> {
-        let protocol = InternetProtocol::Tcp;
+    async fn unmap_one(
+        &self,
+        protocol: InternetProtocol,
+        inside: SocketAddr,
+        port: u16,
+    ) -> Result<(), MapError> {
         let internal_port = NonZeroU16::try_from(inside.port())?;
         match self {
             &Self::Pcp(router, nonce) => {
@@ -120,9 +142,16 @@ impl Router {
                     .await?;
             }
             Self::Upnp(router) => {
-                timeout(UPNP_TIMEOUT, router.remove_port(PortMappingProtocol::TCP, port)).await??;
+                timeout(UPNP_TIMEOUT, router.remove_port(for_upnp(protocol), port)).await??;
             }
         }
         Ok(())
+    }
+}
+
+fn for_upnp(protocol: InternetProtocol) -> PortMappingProtocol {
+    match protocol {
+        InternetProtocol::Tcp => PortMappingProtocol::TCP,
+        InternetProtocol::Udp => PortMappingProtocol::UDP,
     }
 }

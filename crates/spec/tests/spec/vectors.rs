@@ -210,7 +210,14 @@ fn encodings(examples: &Examples) -> Vec<Value> {
             vector("Padding", &Padding::default()),
             vector("Join", &join),
             vector("StreamAnswer", &wire::Answer::Ok(Version::FIRST)),
-            vector("UdpOffer", &Offer { mask: [1; 32], route: 2, secret: [3; 32] }),
+            vector(
+                "UdpOffer",
+                &Offer {
+                    first_id: [1; 8],
+                    site_keys: vec![tollgate_transport::tls::SiteKey(vec![2; 4])],
+                    secret: [3; 32],
+                },
+            ),
             vector("PunchRequest", &call),
             vector(
                 "PunchAnswer",

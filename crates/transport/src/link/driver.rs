@@ -135,8 +135,9 @@ impl Driver {
         let had_lane = std::mem::replace(&mut self.udp, lane).is_some();
         let mux = &mut self.link.0.state.lock().mux;
         mux.remove_lane(UDP_LANE);
-        if self.udp.is_some() {
+        if let Some(udp) = &self.udp {
             mux.add_lane(UDP_LANE, Carrier::Datagram, Role::Main, self.link.now());
+            mux.set_packet_size(UDP_LANE, udp.packet_size());
         } else if had_lane {
             self.link.0.changed.notify_waiters();
         }

@@ -22,16 +22,16 @@ use tokio::sync::Notify;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 use tollgate_mux::{CONTROL, Carrier, LaneStats, SendState, Session, StreamId, Time, Violation};
-pub use tollgate_mux::{LaneId, MAX_DATAGRAM_PACKET, Mask, Role, Side};
+pub use tollgate_mux::{LaneId, Role, Side, USUAL_DATAGRAM_PACKET};
 use tollgate_protocol::{ByteCount, codec};
 use tollgate_session::wire::{self, Request};
 
 pub use self::driver::Driver;
 pub use self::ordered::{Join, NewLane};
-pub use self::port::{Route, UdpPort};
+pub use self::port::{Addresses, UdpPort, bind_towards};
 pub use self::stream::RawStream;
 use self::udp::UDP_LANE;
-pub use self::udp::{Offer, UdpAccount, UdpLane};
+pub use self::udp::{Offer, PendingLane, UdpAccount, UdpLane};
 use crate::padding::StreamOpenings;
 
 /// The most connections that a session has at once. Another pushes out the oldest.
@@ -178,6 +178,11 @@ impl Link {
     /// Whether a UDP lane works, and is what this end sends on.
     pub fn has_udp(&self) -> bool {
         self.0.state.lock().mux.prefers(UDP_LANE, self.now())
+    }
+
+    /// The least round trip of any lane, once there has been one.
+    pub fn min_rtt(&self) -> Option<std::time::Duration> {
+        self.0.state.lock().mux.min_rtt()
     }
 
     /// Closes every lane whose number is below this.

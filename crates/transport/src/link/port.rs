@@ -1,8 +1,9 @@
-//! A UDP socket that several lanes share. It hands each its datagrams, and answers nobody else.
+//! A UDP socket that several lanes share. It hands each the datagrams that have its connection id.
 
 use std::collections::BTreeMap;
 use std::io::{self, IoSliceMut};
-use std::net::{IpAddr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::ops::Bound::{Included, Unbounded};
 use std::sync::Arc;
 use std::task::{Context, Waker};
 
@@ -11,8 +12,9 @@ use parking_lot::Mutex;
 use quinn::udp::{BATCH_SIZE, RecvMeta, Transmit, UdpSocketState};
 use tokio::io::Interest;
 use tokio::net::UdpSocket;
-use tollgate_mux::Mask;
-use tollgate_runtime::{net, random};
+use tollgate_runtime::net;
+
+use crate::http3::is_short;
 
 /// The kernel may join datagrams up to this size.
 const JOINED_BYTES: usize = 64 << 10;
@@ -32,7 +34,7 @@ pub struct Addresses {
     pub local: Option<IpAddr>,
 }
 
-/// Datagrams of one route and sender, unmasked. All but the last have `stride` bytes.
+/// Datagrams of one route and sender. All but the last have `stride` bytes.
 pub(super) struct Batch {
     pub bytes: BytesMut,
     pub stride: usize,
@@ -50,46 +52,48 @@ struct Inbox {
 pub struct UdpPort {
     socket: UdpSocket,
     state: UdpSocketState,
-    pub(super) mask: Mask,
-    inboxes: Mutex<BTreeMap<u32, Inbox>>,
+    /// By connection id. None is the start of another.
+    inboxes: Mutex<BTreeMap<Vec<u8>, Inbox>>,
 }
 
 /// A lane's place on a port, which is given up when this is dropped.
-pub struct Route {
+pub(super) struct Route {
     pub(super) port: Arc<UdpPort>,
-    pub(super) number: u32,
+    id: Vec<u8>,
+}
+
+/// A socket for one peer. Unless it has a `source`, it follows the machine's address.
+pub async fn bind_towards(peer: SocketAddr, source: Option<IpAddr>) -> io::Result<UdpSocket> {
+    let any =
+        if peer.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
+    let source = source.filter(|source| source.is_ipv4() == peer.is_ipv4()).unwrap_or(any);
+    net::bind_udp(SocketAddr::new(source, 0)).await
 }
 
 impl UdpPort {
-    /// Binds a socket, whose datagrams' headers have this mask.
-    pub async fn bind(address: SocketAddr, mask: Mask) -> io::Result<Arc<Self>> {
-        let socket = net::bind_udp(address).await?;
+    /// Takes over a socket.
+    pub fn new(socket: UdpSocket) -> io::Result<Arc<Self>> {
         let state = UdpSocketState::new((&socket).into())?;
         let _ = state.set_recv_buffer_size((&socket).into(), SOCKET_BUFFER_BYTES);
         let _ = state.set_send_buffer_size((&socket).into(), SOCKET_BUFFER_BYTES);
-        Ok(Arc::new(Self { socket, state, mask, inboxes: Mutex::default() }))
+        Ok(Arc::new(Self { socket, state, inboxes: Mutex::default() }))
     }
 
-    /// Opens a route with a number that nobody can guess.
-    pub fn new_route(self: &Arc<Self>) -> Route {
-        loop {
-            if let Some(route) = self.open_route(random()) {
-                return route;
-            }
-        }
-    }
-
-    pub(super) fn open_route(self: &Arc<Self>, number: u32) -> Option<Route> {
+    /// Opens a route for the short headers that have this id, unless those could be another route's.
+    pub(super) fn open_route(self: &Arc<Self>, id: &[u8]) -> Option<Route> {
         let mut inboxes = self.inboxes.lock();
-        let is_free = !inboxes.contains_key(&number);
-        is_free.then(|| {
-            inboxes.insert(number, Inbox::default());
-            Route { port: self.clone(), number }
+        let before = inboxes.range::<[u8], _>((Unbounded, Included(id))).next_back();
+        let after = inboxes.range::<[u8], _>((Included(id), Unbounded)).next();
+        let is_taken = before.is_some_and(|(other, _)| id.starts_with(other))
+            || after.is_some_and(|(other, _)| other.starts_with(id));
+        (!is_taken).then(|| {
+            inboxes.insert(id.to_vec(), Inbox::default());
+            Route { port: self.clone(), id: id.to_vec() }
         })
     }
 
-    /// Receives for ever. A datagram of no route is given to `answer`, as it came.
-    pub async fn run(&self, mut answer: impl FnMut(&mut [u8], SocketAddr) -> Option<Vec<u8>>) {
+    /// Receives for ever. A datagram of no route is given to `other`.
+    pub async fn run(&self, mut other: impl FnMut(&mut [u8], Addresses)) {
         let mut space = vec![0; READS * JOINED_BYTES];
         let mut metas = [RecvMeta::default(); READS];
         while self.socket.readable().await.is_ok() {
@@ -104,7 +108,16 @@ impl UdpPort {
             });
             for (meta, part) in metas[..count].iter().zip(space.chunks_mut(JOINED_BYTES)) {
                 let from = Addresses { peer: meta.addr, local: meta.dst_ip };
-                self.sort(&mut part[..meta.len], meta.stride.max(1), from, &mut answer);
+                let joined = &mut part[..meta.len];
+                let stride = meta.stride.max(1);
+                if self.deliver_joined(joined, stride, from) {
+                    continue;
+                }
+                for datagram in joined.chunks_mut(stride) {
+                    if !self.deliver(datagram, from) {
+                        other(datagram, from);
+                    }
+                }
             }
             if count == READS {
                 tokio::task::yield_now().await;
@@ -112,44 +125,25 @@ impl UdpPort {
         }
     }
 
-    fn sort(
-        &self,
-        bytes: &mut [u8],
-        stride: usize,
-        from: Addresses,
-        answer: &mut impl FnMut(&mut [u8], SocketAddr) -> Option<Vec<u8>>,
-    ) {
+    /// Hands a datagram to its lane, and returns whether it has one.
+    pub fn deliver(&self, datagram: &[u8], from: Addresses) -> bool {
+        self.deliver_joined(datagram, datagram.len(), from)
+    }
+
+    /// Datagrams that the kernel has joined are of one sender, and go where the first of them does.
+    fn deliver_joined(&self, bytes: &[u8], stride: usize, from: Addresses) -> bool {
+        let Some(after_flags) = bytes.get(1..).filter(|_| is_short(bytes)) else { return false };
         let mut inboxes = self.inboxes.lock();
-        let (mut last_route, mut left) = (None, bytes.len());
-        for datagram in bytes.chunks_mut(stride) {
-            let route = self.mask.apply(datagram);
-            match route.and_then(|route| inboxes.get_mut(&route)) {
-                Some(inbox) if last_route == route => {
-                    inbox
-                        .batches
-                        .last_mut()
-                        .expect("it was begun")
-                        .bytes
-                        .extend_from_slice(datagram);
-                }
-                Some(inbox) if inbox.bytes < INBOX_BYTES => {
-                    let mut bytes = BytesMut::with_capacity(left);
-                    bytes.extend_from_slice(datagram);
-                    inbox.bytes += left.max(LEAST_READ_BYTES);
-                    inbox.batches.push(Batch { bytes, stride, from });
-                    inbox.reader.take().into_iter().for_each(Waker::wake);
-                    last_route = route;
-                }
-                Some(_) => {}
-                None => {
-                    self.mask.apply(datagram);
-                    if let Some(reply) = answer(datagram, from.peer) {
-                        self.send(from, &reply, reply.len());
-                    }
-                }
-            }
-            left -= datagram.len();
+        let nearest = inboxes.range_mut::<[u8], _>((Unbounded, Included(after_flags))).next_back();
+        let Some((_, inbox)) = nearest.filter(|(id, _)| after_flags.starts_with(id)) else {
+            return false;
+        };
+        if inbox.bytes < INBOX_BYTES {
+            inbox.bytes += bytes.len().max(LEAST_READ_BYTES);
+            inbox.batches.push(Batch { bytes: bytes.into(), stride, from });
+            inbox.reader.take().into_iter().for_each(Waker::wake);
         }
+        true
     }
 
     /// The most datagrams that [`Self::send`] takes at once.
@@ -158,7 +152,7 @@ impl UdpPort {
     }
 
     /// Sends datagrams of `stride` bytes each, except the last. What the socket refuses is lost.
-    pub(super) fn send(&self, to: Addresses, contents: &[u8], stride: usize) {
+    pub fn send(&self, to: Addresses, contents: &[u8], stride: usize) {
         let segment_size = (contents.len() > stride).then_some(stride);
         let transmit =
             Transmit { destination: to.peer, ecn: None, contents, segment_size, src_ip: to.local };
@@ -170,7 +164,7 @@ impl Route {
     /// What has arrived. The task is woken when there is more.
     pub(super) fn take(&self, cx: &Context<'_>) -> Vec<Batch> {
         let mut inboxes = self.port.inboxes.lock();
-        let inbox = inboxes.entry(self.number).or_default();
+        let inbox = inboxes.get_mut(&self.id).expect("it is there until the route is dropped");
         inbox.bytes = 0;
         inbox.reader.get_or_insert_with(|| cx.waker().clone());
         std::mem::take(&mut inbox.batches)
@@ -179,6 +173,6 @@ impl Route {
 
 impl Drop for Route {
     fn drop(&mut self) {
-        self.port.inboxes.lock().remove(&self.number);
+        self.port.inboxes.lock().remove(&self.id);
     }
 }

@@ -1,39 +1,49 @@
 //! A lane on UDP, straight between a client and the relay that it dialled.
 //!
 //! The client asks for it inside TLS, with [`Request::Udp`], and the relay answers with an [`Offer`].
-//! So a relay's port is silent to anyone who has no session, and the lane's keys are as secret as TLS's.
+//! So the lane's keys are as secret as TLS's. It [opens as HTTP/3 does](crate::http3).
 
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::ops::RangeInclusive;
+use std::sync::Arc;
 use std::task::Context;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tokio_util::task::AbortOnDropHandle;
-use tollgate_mux::{LaneId, LaneStats, Mask, PADDING, Seal, Side, Time, Violation};
+use tollgate_mux::{
+    LaneId, LaneStats, PADDING, PARITY_OVERHEAD, PacketKeys, Seal, Side, Time, Violation,
+};
 use tollgate_runtime::{random, random_range};
 
 use super::Link;
 use super::port::{Addresses, Route, UdpPort};
+use crate::http3::{FirstId, HANDSHAKE_TIMEOUT, LongHeader, Opened};
 use crate::monitor::{Sample, Sampler, SocketTotals};
+use crate::tls::SiteKey;
 
 /// A session has one UDP lane at most, and no ordered lane may take its number.
 pub(super) const UDP_LANE: LaneId = LaneId::MAX;
-/// A client stops pinging a port that has not answered in this time, since a firewall may be counting.
-const GIVE_UP_AFTER: Duration = Duration::from_secs(6);
 /// How soon a lane that its host has held back asks again.
 const RETRY_AFTER: Duration = Duration::from_millis(20);
 /// One write holds no more, with room for another packet under UDP's 64 KiB.
 const BATCH_BYTES: usize = 62 << 10;
-/// A packet under the first size gets up to the second in padding: acknowledgements, and the rest.
-const PADDINGS: [(usize, usize); 2] = [(64, 32), (900, 256)];
+/// Datagrams of these sizes, such as receipts and inner handshakes, get up to so much padding.
+/// Shorter ones are acknowledgements, and have the sizes of QUIC's own.
+const PADDED: RangeInclusive<usize> = 72..=900;
+const MOST_PADDING: usize = 256;
+/// A client's first ping is as long as a browser's first request.
+const REQUEST: RangeInclusive<usize> = 380..=560;
+/// QUIC's least datagram, and the most that fits PPPoE and IPv6.
+const DATAGRAM_BYTES: RangeInclusive<usize> = 1200..=1400;
+/// A shorter connection id would often be another lane's, or a stranger's.
+const SHORTEST_ID: usize = 4;
 
 /// A relay's answer to [`Request::Udp`](tollgate_session::wire::Request::Udp).
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Offer {
-    /// The key of the mask on its port's headers.
-    pub mask: [u8; 32],
-    /// Names the lane on that port.
-    pub route: u32,
+    /// By this the relay knows the client's handshake from a stranger's.
+    pub first_id: FirstId,
+    /// The keys that the cover site has lately signed with.
+    pub site_keys: Vec<SiteKey>,
     /// The lane's keys are derived from this.
     pub secret: [u8; 32],
 }
@@ -49,7 +59,7 @@ pub trait UdpAccount: Send + 'static {
 }
 
 enum End {
-    Client { _receiver: AbortOnDropHandle<()>, is_answered: bool },
+    Client { opened: Box<Opened>, is_answered: bool },
     Relay { account: Box<dyn UdpAccount>, sampler: Sampler, is_held: bool },
 }
 
@@ -58,41 +68,65 @@ pub struct UdpLane {
     end: End,
     route: Route,
     seal: Seal,
+    /// The size of a full datagram, which is that of the handshake.
+    datagram_bytes: usize,
     /// A relay learns this from the client's first datagram.
     to: Option<Addresses>,
     began: Option<Time>,
 }
 
-impl UdpLane {
-    /// A relay's end, and what the client needs for its own.
-    pub fn offer(route: Route, account: impl UdpAccount) -> (Self, Offer) {
-        let offer = Offer { mask: route.port.mask.key(), route: route.number, secret: random() };
-        let end =
-            End::Relay { account: Box::new(account), sampler: Sampler::default(), is_held: false };
-        (
-            Self { end, route, seal: Seal::new(&offer.secret, Side::Relay), to: None, began: None },
-            offer,
-        )
+/// A relay's end of a lane whose handshake is not over.
+pub struct PendingLane {
+    secret: [u8; 32],
+    account: Box<dyn UdpAccount>,
+}
+
+impl PendingLane {
+    /// Enough for a handshake with a long chain of certificates, both ways, and its repeats.
+    pub const HANDSHAKE_BYTES: usize = 32 << 10;
+
+    /// Also returns what the client needs for its own end.
+    pub fn new(site_keys: Vec<SiteKey>, account: impl UdpAccount) -> (Self, Offer) {
+        let offer = Offer { first_id: random(), site_keys, secret: random() };
+        (Self { secret: offer.secret, account: Box::new(account) }, offer)
     }
 
-    /// A client's end, on a socket of its own. Unless it has a `source`, it follows the machine's address.
-    pub async fn accept(offer: Offer, relay: SocketAddr, source: Option<IpAddr>) -> Option<Self> {
-        let any = if relay.is_ipv4() {
-            Ipv4Addr::UNSPECIFIED.into()
-        } else {
-            Ipv6Addr::UNSPECIFIED.into()
-        };
-        let source = source.filter(|source| source.is_ipv4() == relay.is_ipv4()).unwrap_or(any);
-        let port = UdpPort::bind(SocketAddr::new(source, 0), Mask::new(offer.mask)).await.ok()?;
-        let route = port.open_route(offer.route)?;
-        let receiver = tokio::spawn(async move { port.run(|_, _| None).await });
-        Some(Self {
-            end: End::Client { _receiver: AbortOnDropHandle::new(receiver), is_answered: false },
-            route,
-            seal: Seal::new(&offer.secret, Side::Client),
-            to: Some(Addresses { peer: relay, local: None }),
+    /// Takes over the ids of the packet that `finished` the handshake, in which the site's `longest`
+    /// datagram had so many bytes.
+    pub fn open(
+        self,
+        port: &Arc<UdpPort>,
+        finished: LongHeader,
+        longest: usize,
+    ) -> Option<UdpLane> {
+        let own_id = Some(finished.destination).filter(|id| id.len() >= SHORTEST_ID)?;
+        Some(UdpLane {
+            end: End::Relay { account: self.account, sampler: Sampler::default(), is_held: false },
+            route: port.open_route(&own_id)?,
+            seal: Seal::new(&self.secret, Side::Relay, &own_id, &finished.source),
+            datagram_bytes: longest.clamp(*DATAGRAM_BYTES.start(), *DATAGRAM_BYTES.end()),
+            to: None,
             began: None,
         })
+    }
+}
+
+impl UdpLane {
+    /// A client's end, which goes on where its handshake ended.
+    pub fn accept(secret: &[u8; 32], opened: Opened) -> Option<Self> {
+        let Opened { port, to, visit, .. } = &opened;
+        Some(Self {
+            route: port.open_route(&visit.own_id).filter(|_| visit.site_id.len() >= SHORTEST_ID)?,
+            seal: Seal::new(secret, Side::Client, &visit.own_id, &visit.site_id),
+            datagram_bytes: visit.datagram_bytes,
+            to: Some(*to),
+            began: None,
+            end: End::Client { opened: opened.into(), is_answered: false },
+        })
+    }
+
+    pub(super) fn packet_size(&self) -> usize {
+        self.datagram_bytes - self.seal.overhead()
     }
 
     pub(super) fn receive(&mut self, link: &Link, cx: &Context<'_>) -> Result<(), Violation> {
@@ -170,16 +204,27 @@ impl UdpLane {
         now: Time,
     ) -> Option<usize> {
         let start = batch.len();
-        Seal::begin(batch);
+        self.seal.begin(batch);
         let Some(number) = mux.poll_packet(UDP_LANE, batch, now) else {
             batch.truncate(start);
             return None;
         };
-        if let Some((_, most)) = PADDINGS.iter().find(|(under, _)| batch.len() - start < *under) {
-            batch.resize(batch.len() + random_range(0..=*most), PADDING);
+        let size = batch.len() - start + PacketKeys::TAG_BYTES;
+        let mut padded = match size {
+            _ if size + PARITY_OVERHEAD >= self.datagram_bytes => self.datagram_bytes,
+            _ if PADDED.contains(&size) => size + random_range(0..=MOST_PADDING),
+            _ => size,
+        };
+        if let End::Client { opened, is_answered: false } = &mut self.end {
+            padded = padded.max(random_range(REQUEST));
+            // What was lost may be the end of the handshake.
+            if number > 0 {
+                let finished = opened.visit.finished();
+                opened.port.send(opened.to, &finished, finished.len());
+            }
         }
-        self.seal.seal(self.route.number, number, batch, start);
-        self.route.port.mask.apply(&mut batch[start..]);
+        batch.resize(batch.len() + padded - size, PADDING);
+        self.seal.seal(number, batch, start);
         Some(batch.len() - start)
     }
 
@@ -215,6 +260,6 @@ impl UdpLane {
     /// Whether it is a client's, and UDP does not get through.
     pub(super) fn is_blocked(&self, now: Time) -> bool {
         matches!(self.end, End::Client { is_answered: false, .. })
-            && self.began.is_some_and(|began| now > began + GIVE_UP_AFTER)
+            && self.began.is_some_and(|began| now > began + HANDSHAKE_TIMEOUT)
     }
 }

@@ -2,6 +2,8 @@
 //!
 //! `tests/browser_hello.rs` holds each against the real browser, and so says when that has moved on.
 
+use std::collections::BTreeMap;
+
 use rand::Rng as _;
 use rand::seq::SliceRandom;
 use rustls::crypto::SupportedKxGroup;
@@ -29,7 +31,8 @@ const RECORD_SIZE_LIMIT: u16 = 0x1c;
 const DELEGATED_CREDENTIAL: u16 = 0x22;
 const SESSION_TICKET: u16 = 0x23;
 pub const PSK_MODES: u16 = 0x2d;
-const APPLICATION_SETTINGS: u16 = 0x44cd;
+const TRANSPORT_PARAMETERS: u16 = 0x39;
+pub const APPLICATION_SETTINGS: u16 = 0x44cd;
 const TRUST_ANCHORS: u16 = 0xca34;
 const ENCRYPTED_HELLO: u16 = 0xfe0d;
 const RENEGOTIATION_INFO: u16 = 0xff01;
@@ -56,6 +59,58 @@ pub fn hello(disguise: Disguise, shares: &ClientShares) -> ClientHello {
         _ => chromium(name, shares),
     };
     ClientHello { random: shares.random, session_id: [0; 32], suites, extensions }
+}
+
+/// The same inside QUIC, where both browsers drop what TLS 1.2 needs, and shuffle what is left.
+pub fn quic_hello(disguise: Disguise, shares: &ClientShares, parameters: Vec<u8>) -> ClientHello {
+    let hello = hello(disguise, shares);
+    let mut extensions = BTreeMap::from_iter(hello.extensions);
+    let mut change = |gone: &[u16], groups: &[u16], signatures: &[u16]| {
+        extensions.retain(|kind, _| !gone.contains(kind) && kind & 0x0f0f != 0x0a0a);
+        extensions.extend([
+            (SUPPORTED_GROUPS, counted(&words(groups))),
+            (SIGNATURE_ALGORITHMS, counted(&words(signatures))),
+            (ALPN, counted(b"\x02h3")),
+            (SUPPORTED_VERSIONS, vec![2, 3, 4]),
+            (TRANSPORT_PARAMETERS, parameters.clone()),
+        ]);
+    };
+    let is_firefox = disguise.browser == BrowserId::FIREFOX;
+    if is_firefox {
+        change(
+            &[POINT_FORMATS, SESSION_TICKET, CERTIFICATE_TIMESTAMPS],
+            &[X25519_MLKEM768, X25519, P256, P384, 0x0019],
+            &[
+                0x0403, 0x0503, 0x0603, 0x0203, 0x0804, 0x0805, 0x0806, 0x0401, 0x0501, 0x0601,
+                0x0201,
+            ],
+        );
+        extensions.insert(COMPRESS_CERTIFICATE, vec![6, 0, 1, 0, 3, 0, 2]);
+    } else {
+        change(
+            &[
+                POINT_FORMATS,
+                SESSION_TICKET,
+                CERTIFICATE_TIMESTAMPS,
+                STATUS_REQUEST,
+                EXTENDED_MASTER_SECRET,
+                RENEGOTIATION_INFO,
+            ],
+            &[X25519_MLKEM768, X25519, P256, P384],
+            &[0x0403, 0x0804, 0x0401, 0x0503, 0x0805, 0x0501, 0x0806, 0x0601, 0x0201],
+        );
+        let shares = [(X25519_MLKEM768, shares.hybrid.clone()), (X25519, shares.x25519.clone())];
+        extensions.insert(KEY_SHARE, encode_list(&shares));
+        extensions.insert(APPLICATION_SETTINGS, counted(b"\x02h3"));
+    }
+    let mut extensions = Vec::from_iter(extensions);
+    extensions.shuffle(&mut rng());
+    if is_firefox {
+        extensions
+            .sort_by_key(|&(kind, _)| (kind == ENCRYPTED_HELLO, kind == TRANSPORT_PARAMETERS));
+    }
+    let suites = hello.suites.chunks(2).filter(|suite| suite[0] == 0x13).flatten().copied();
+    ClientHello { suites: suites.collect(), extensions, ..hello }
 }
 
 /// Whether the browser's X25519 share is the same key as the one inside its hybrid share.

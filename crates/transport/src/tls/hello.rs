@@ -7,6 +7,8 @@ pub const FIRST_RECORD: [u8; 3] = [22, 3, 1];
 pub const HANDSHAKE: [u8; 3] = [22, 3, 3];
 pub const CLIENT_HELLO: u8 = 1;
 pub const SERVER_HELLO: u8 = 2;
+/// After a hello's type, length, version and random.
+const SESSION_ID_AT: usize = 4 + 2 + 32;
 
 pub const SUPPORTED_VERSIONS: u16 = 0x2b;
 pub const KEY_SHARE: u16 = 0x33;
@@ -38,6 +40,13 @@ impl ClientHello {
         let no_compression = [1, 0];
         let rest = [&counted(&self.suites), &no_compression[..], &encode_list(&self.extensions)];
         encode_hello(FIRST_RECORD, CLIENT_HELLO, self.random, self.session_id, &rest.concat())
+    }
+
+    /// Inside QUIC there is no record and no session id.
+    pub fn encode_for_quic(&self) -> Vec<u8> {
+        let mut message = self.encode().split_off(HEADER_BYTES);
+        message.splice(SESSION_ID_AT..=SESSION_ID_AT + 32, [0]);
+        [&message[..2], &counted(&message[4..])].concat()
     }
 
     /// It accepts only what [`Self::encode`] writes, so no two records give the same hello.
@@ -80,6 +89,12 @@ impl ServerHello {
         let no_compression = [0];
         let rest = [&self.suite.to_be_bytes(), &no_compression[..], &encode_list(&extensions)];
         encode_hello(HANDSHAKE, SERVER_HELLO, self.random, self.session_id, &rest.concat())
+    }
+
+    pub fn decode_from_quic(message: &[u8]) -> Option<Self> {
+        let (start, rest) = message.split_at_checked(SESSION_ID_AT)?;
+        let rest = rest.strip_prefix(&[0])?;
+        Self::decode(&encode_hello(HANDSHAKE, start[0], *start.last_chunk()?, [0; 32], rest))
     }
 
     /// It accepts only what [`Self::encode`] writes.

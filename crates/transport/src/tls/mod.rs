@@ -25,6 +25,7 @@ mod flight;
 mod hello;
 mod identity;
 mod inner;
+pub(crate) mod quic;
 mod records;
 mod sample;
 mod server;
@@ -33,6 +34,7 @@ mod shape;
 pub(crate) use client::seed_keys;
 pub use client::{ClientStream, connect};
 pub use identity::{ServerInfo, TlsIdentity};
+pub use sample::SiteKey;
 pub use server::{ProvedHello, Recognition, ServerStream};
 pub use shape::{Shape, UnfitSite};
 

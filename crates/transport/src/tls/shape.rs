@@ -17,7 +17,7 @@ use super::flight::{MOST_BYTES, SHORTEST_RECORD};
 use super::hello::{ServerHello, X25519_MLKEM768};
 use super::inner;
 use super::records::{APPLICATION_DATA, CHANGE_CIPHER_SPEC, HEADER_BYTES, read_record};
-use super::sample::SampleHello;
+use super::sample::{SampleHello, SiteKey};
 use crate::io::Transport;
 
 /// HTTP/2's connection preface (RFC 9113, section 3.4). A `SETTINGS` frame after it would be
@@ -43,6 +43,8 @@ pub struct Shape {
     pub afterwards: Vec<u16>,
     /// How long it took to connect to it and get its hello.
     pub delay: Duration,
+    /// What it signed with. An observer does not see this.
+    pub key: SiteKey,
 }
 
 /// Why a site cannot serve as cover.
@@ -77,6 +79,7 @@ impl Shape {
             flight: vec![32, 400 + u16::from(certificate), signature, 53],
             afterwards: Vec::new(),
             delay: Duration::ZERO,
+            key: SiteKey::default(),
         }
     }
 
@@ -111,8 +114,8 @@ impl Shape {
         let (mut tls, early) =
             finish_plain_handshake(&mut site, name, roots, suite, disguise.browser).await?;
         let certificate = tls.peer_certificates().and_then(<[_]>::first);
-        let certificate = certificate.ok_or(UnfitSite::Handshake)?;
-        let seen = sample.verify_answer(&hello, &flight, certificate).ok_or(UnfitSite::Impostor)?;
+        let key = certificate.and_then(SiteKey::of).ok_or(UnfitSite::Handshake)?;
+        let seen = sample.verify_answer(&hello, &flight, &key).ok_or(UnfitSite::Impostor)?;
         // The first connection is never finished, so nothing there shows that its last records have come.
         flight.extend(early.into_iter().skip(seen));
 
@@ -126,7 +129,7 @@ impl Shape {
         });
         let late = timeout(Self::ACK_TIMEOUT, read_late_records(&mut site, &mut tls)).await;
         afterwards.extend(late.map_err(io::Error::from)??);
-        Ok(Self { suite, group, has_version_first, flight, afterwards, delay })
+        Ok(Self { suite, group, has_version_first, flight, afterwards, delay, key })
     }
 
     /// How long a site waits for the `Finished` that should follow its flight, up to `longest`.
