@@ -37,6 +37,8 @@ const EXPRESS_OVERDRAFT: u64 = 16 << 10;
 const DEAD_AFTER: Duration = Duration::from_secs(4);
 /// Until then, a stalled UDP lane is probed at least this often.
 const MAX_BACKOFF: Duration = Duration::from_millis(500);
+/// So many pings follow a timeout, since the burst of loss that caused it may take one or two more.
+const PROBES: u8 = 3;
 
 /// What carries a lane's packets.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -137,6 +139,7 @@ pub(crate) struct Lane {
     reordering: Duration,
     progress_at: Time,
     timeouts: u32,
+    probes_left: u8,
     stalled_since: Option<Time>,
     /// The stall is more than the loss of a burst's last packets.
     has_collapsed: bool,
@@ -180,6 +183,7 @@ impl Lane {
             reordering: Duration::from_millis(1),
             progress_at: now,
             timeouts: 0,
+            probes_left: 0,
             stalled_since: None,
             rescued: [0; 2],
             bulk_end: 0,
@@ -361,7 +365,8 @@ impl Lane {
         self.in_flight += bytes;
         self.counts.sent += 1;
         self.bytes_since_ping = if is_ping { 0 } else { self.bytes_since_ping + bytes };
-        self.wants_ping &= !is_ping;
+        self.probes_left = self.probes_left.saturating_sub(1);
+        self.wants_ping &= !is_ping || self.probes_left > 0;
         self.congestion.handle_sent(bytes, now);
         number
     }
@@ -552,6 +557,7 @@ impl Lane {
             self.handle_probe_lost();
             self.give_up_all(streams);
             self.wants_ping = true;
+            self.probes_left = if self.path.is_proven() { PROBES } else { 1 };
         }
     }
 
