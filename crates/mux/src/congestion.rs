@@ -143,7 +143,7 @@ impl Congestion {
             let is_repeated = std::mem::replace(&mut self.was_congested, is_congested);
             // Lanes that each remember having the link alone would overflow it with every page.
             let has_overflowed =
-                self.most_pressure > 1.5 && round.lost >= 4 && 8 * round.lost > round.acked;
+                self.most_pressure > 1.5 && round.lost >= 4 && 16 * round.lost > round.acked;
             if is_congested && is_repeated || has_overflowed {
                 bandwidth.replace(round.rate);
                 self.is_starting = false;
