@@ -13,6 +13,8 @@ pub(crate) enum Rank {
     StalledUdp,
     Ordered,
     StandbyOrdered,
+    /// It has left bulk to TLS only to save CPU.
+    IdleUdp,
     StalledOrdered,
     /// It is meant for the other class.
     Borrowed,
@@ -36,6 +38,9 @@ impl Rank {
             (Carrier::Datagram, _) if preference == Preference::Tls => Self::ThrottledUdp,
             (Carrier::Datagram, _) if preference == Preference::Both && !is_express => {
                 Self::Ordered
+            }
+            (Carrier::Datagram, _) if preference == Preference::TlsForBulk && !is_express => {
+                Self::IdleUdp
             }
             (Carrier::Datagram, _) if is_stalled => Self::StalledUdp,
             (Carrier::Datagram, Role::Main) => Self::Udp,

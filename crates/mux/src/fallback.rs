@@ -3,6 +3,8 @@
 //! Both cross the same links. So UDP is suspected when it stalls, queues or loses much while a ping
 //! by TLS meets no queue. A stall ends its use at once. Otherwise both carry bulk for a trial, and
 //! UDP is set aside if TLS is twice as fast.
+//!
+//! On a fast path with no loss, bulk also goes by TLS, which is as fast there for half the CPU.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -24,6 +26,9 @@ const SUSPECT_LOSS: f64 = 0.08;
 const SUSPECT_QUEUE: Duration = Duration::from_millis(30);
 /// A faster lane has such a queue only for moments, and is not worth a trial. In bytes a second.
 const SUSPECT_RATE: f64 = 500_000.0;
+/// Above this many bytes a second, and below this loss, bulk is left to TLS.
+const FAST_RATE: f64 = 25_000_000.0;
+const FAST_LOSS: f64 = 0.005;
 
 /// Which carrier has the bulk.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -31,6 +36,8 @@ pub(crate) enum Preference {
     #[default]
     Udp,
     Both,
+    /// UDP keeps the urgent packets.
+    TlsForBulk,
     Tls,
 }
 
@@ -89,7 +96,14 @@ impl Fallback {
         let is_shaped = udp.rtt.queue() > SUSPECT_QUEUE && udp.stats().bandwidth < SUSPECT_RATE;
         let is_suspect = udp.is_busy() && (is_shaped || udp.loss > SUSPECT_LOSS);
         let was_suspect = std::mem::replace(&mut self.is_suspect, is_suspect);
+        let is_fast = udp.stats().bandwidth > FAST_RATE && udp.loss < FAST_LOSS && udp.is_busy();
         match self.verdict {
+            Preference::Udp if is_fast => self.verdict = Preference::TlsForBulk,
+            Preference::TlsForBulk if tls.rate() < FAST_RATE / 2.0 => {
+                self.verdict = Preference::Udp;
+                self.until = now + if tls.is_busy() { VERDICT } else { LOOK };
+            }
+            Preference::TlsForBulk => {}
             Preference::Udp if !was_suspect || !is_suspect => {}
             Preference::Udp if udp.rtt.queue() > SUSPECT_QUEUE => {
                 self.until = now + LOOK_AFTER_PING;

@@ -45,6 +45,23 @@ fn udp_that_is_throttled_does_not_slow_a_download() {
 }
 
 #[test]
+fn bulk_goes_by_tls_only_while_the_link_is_fast_and_clean() {
+    let mut world = World::new(0, &[Conditions::new(300.0, 10, 0.0)]);
+    world.add_user(&[(Carrier::Ordered, Role::Main, 0), (Carrier::Datagram, Role::Main, 0)]);
+    world.open(0, 0, ENDLESS);
+    for (mbps, bulk_lane) in [(300.0, 0), (20.0, 1)] {
+        world.change(0, |link| link.mbps = mbps);
+        world.run(if bulk_lane == 0 { 2.5 } else { 10.0 });
+        let delivered = |world: &World| {
+            world.users[0].ends[1].session.lane(bulk_lane).unwrap().counts.delivered as f64
+        };
+        let before = delivered(&world);
+        world.run(1.0);
+        assert!((delivered(&world) - before) * 8e-6 > 0.9 * mbps, "{mbps}");
+    }
+}
+
+#[test]
 fn a_path_that_drops_full_packets_carries_shorter_ones() {
     let mut world = World::new(
         0,
