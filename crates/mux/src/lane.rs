@@ -264,10 +264,9 @@ impl Lane {
         match self.carrier {
             Carrier::Datagram => self.path.packet_size(),
             Carrier::Ordered => {
-                let mean = (self.ordered.rate() * PACKET_TIME.as_secs_f64()) as usize;
-                let mean = mean.clamp(MIN_PACKET as usize, MAX_ORDERED_PACKET - TLS_RECORD / 2);
-                let spread = mean.min(TLS_RECORD);
-                mean - spread / 2 + ((spread * usize::from(self.draw)) >> u16::BITS)
+                let most = (self.ordered.rate() * PACKET_TIME.as_secs_f64()) as usize;
+                let most = most.clamp(MIN_PACKET as usize, MAX_ORDERED_PACKET);
+                most - ((TLS_RECORD.min(most / 2) * usize::from(self.draw)) >> u16::BITS)
             }
         }
     }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream, UdpSocket};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use tokio::time::{sleep, timeout};
 use tollgate_protocol::Contact;
 use tollgate_transport::http3::{LongHeader, is_short};
@@ -18,7 +18,7 @@ use tollgate_transport::{
 
 use crate::world::*;
 
-/// A NAT in front of a relay, which passes TCP and does as it is told with UDP.
+/// A NAT in front of a relay, which does as it is told.
 #[derive(Clone, Default)]
 struct Nat(Arc<Mutex<NatState>>);
 
@@ -28,6 +28,8 @@ struct NatState {
     drops_one_in: Option<u64>,
     /// The next datagram from the client leaves by a new port.
     rebinds: bool,
+    /// While it does, whatever arrives has come by UDP, however slow the machine is.
+    holds_tcp: watch::Sender<bool>,
     datagrams: u64,
     bytes_down: u64,
     /// Each datagram that came, and whether it was the client's.
@@ -49,15 +51,29 @@ impl Nat {
         let contact = Contact { address: tcp.local_addr().unwrap(), ..relay.clone() };
         let (nat, to) = (Self::default(), relay.address);
         tokio::spawn(nat.clone().pass_udp(udp, to));
+        let held = nat.0.lock().holds_tcp.subscribe();
         tokio::spawn(async move {
-            while let Ok((mut near, _)) = tcp.accept().await {
-                tokio::spawn(async move {
-                    tokio::io::copy_bidirectional(&mut near, &mut TcpStream::connect(to).await?)
-                        .await
-                });
+            while let Ok((near, _)) = tcp.accept().await {
+                tokio::spawn(Self::pass_tcp(near, to, held.clone()));
             }
         });
         (nat, contact)
+    }
+
+    async fn pass_tcp(mut near: TcpStream, relay: SocketAddr, mut held: watch::Receiver<bool>) {
+        let mut far = TcpStream::connect(relay).await.unwrap();
+        let mut copy = std::pin::pin!(tokio::io::copy_bidirectional(&mut near, &mut far));
+        loop {
+            let is_held = *held.borrow_and_update();
+            tokio::select! {
+                _ = &mut copy, if !is_held => return,
+                _ = held.changed() => {}
+            }
+        }
+    }
+
+    fn hold_tcp(&self, is_held: bool) {
+        self.0.lock().holds_tcp.send_replace(is_held);
     }
 
     async fn pass_udp(self, near: UdpSocket, relay: SocketAddr) {
@@ -109,7 +125,7 @@ async fn user_behind_nat(
 async fn user_on_udp(world: &World, relay: &tollgate_relay::Relay) -> (Nat, Tunnel) {
     let (nat, tunnel) = user_behind_nat(world, relay, with_udp()).await;
     until("UDP", || tunnel.link().has_udp().then_some(())).await;
-    // The relay's own full ping follows the client's by a round trip.
+    // The relay's own ping follows the client's by a round trip.
     tunnel.ping().await.unwrap();
     (nat, tunnel)
 }
@@ -120,7 +136,9 @@ async fn a_download_comes_by_udp_and_what_is_repeated_is_paid_for_once() {
     let relay = world.relay_with(0, |_| ()).await;
     let (nat, tunnel) = user_on_udp(&world, &relay).await;
     nat.0.lock().drops_one_in = Some(29);
+    nat.hold_tcp(true);
     let moved = world.download(&tunnel, 2 * MB).await;
+    nat.hold_tcp(false);
     tunnel.close().await;
     assert!(nat.0.lock().bytes_down > MB);
     assert_eq!(signed(&tunnel), moved);
@@ -132,6 +150,7 @@ async fn a_download_outlives_a_new_port_and_then_the_end_of_udp() {
     let relay = world.relay_with(0, |_| ()).await;
     let (nat, tunnel) = user_on_udp(&world, &relay).await;
     let mut stream = tunnel.open(&world.target()).await.unwrap();
+    nat.hold_tcp(true);
     stream.write_u64(9 * MB).await.unwrap();
     let mut body = vec![0; 9 * MB as usize];
     let [first, second, third] =
@@ -141,6 +160,7 @@ async fn a_download_outlives_a_new_port_and_then_the_end_of_udp() {
     stream.read_exact(second).await.unwrap();
     assert!(nat.0.lock().bytes_down > 3 * MB);
     nat.0.lock().drops_one_in = Some(1);
+    nat.hold_tcp(false);
     timeout(Duration::from_secs(10), stream.read_exact(third)).await.unwrap().unwrap();
     assert!(body == pattern(9 * MB));
 }
@@ -211,14 +231,15 @@ async fn a_lane_begins_as_a_visit_to_the_site_and_strangers_and_replays_get_the_
     let (site, mut handshakes) = site(true).await;
     let relay = relay_before(&world, site).await;
     let _relays_own = handshakes.recv().await.unwrap().unwrap();
+    let (_, scout) = user_behind_nat(&world, &relay, TunnelOptions::default()).await;
+    while ask_for_lane(&scout).await.is_err() {}
     let (nat, tunnel) = user_on_udp(&world, &relay).await;
     let hello = handshakes.recv().await.unwrap().unwrap().handshake_data().unwrap();
     let hello = hello.downcast::<quinn::crypto::rustls::HandshakeData>().unwrap();
     assert_eq!(hello.server_name.as_deref(), Some("www.example.org"));
     assert_eq!(hello.protocol.as_deref(), Some(&b"h3"[..]));
-    while nat.0.lock().bytes_down < 100_000 {
-        world.download(&tunnel, 100_000).await;
-    }
+    nat.hold_tcp(true);
+    world.download(&tunnel, 100_000).await;
 
     let seen = nat.0.lock().seen.clone();
     let headers =
@@ -301,6 +322,7 @@ async fn a_client_stops_knocking_where_udp_is_blocked() {
     let tunnel = Tunnel::connect(&contact, &with_udp()).await.unwrap();
     tunnel.attach(world.network(), world.channel(relay.id(), 15 * MB)).await.unwrap();
     world.download(&tunnel, MB).await;
+    until("a knock", || (nat.0.lock().datagrams > 0).then_some(())).await;
     sleep(Duration::from_secs(7)).await;
     let knocks = nat.0.lock().datagrams;
     world.download(&tunnel, MB).await;
