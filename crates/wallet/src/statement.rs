@@ -91,7 +91,13 @@ impl Wallet {
         self.assume_new_key();
         // This comes first, since a transfer can run after the account is read and then expire.
         let (_, epoch) = self.driver.read_account(self.account()).await?;
-        if self.driver.outbox.lock().pending().any(|it| it.live_order(epoch).is_some()) {
+        // A gift that a first withdrawal takes has no order of its own.
+        let joining = self.driver.machine.lock().first_gift();
+        let may_run = self.driver.outbox.lock().pending().any(|entry| {
+            entry.live_order(epoch).is_some()
+                || entry.gift.is_some_and(|gift| Some(gift.account()) == joining)
+        });
+        if may_run {
             return Ok(false);
         }
         let Statement { account, balance, .. } = self.statement(folder).await?;

@@ -34,6 +34,11 @@ impl Machine {
         }
     }
 
+    /// The account of the gift that this device has planned a first withdrawal from.
+    pub(crate) fn first_gift(&self) -> Option<AccountId> {
+        self.record.first_gift.map(|(account, _)| account)
+    }
+
     /// What this device's first withdrawal has taken from the gift in this account, if it has.
     pub(crate) fn joined_with(&self, gift: AccountId) -> Option<Amount> {
         self.record.first_gift.filter(|(account, _)| *account == gift)?.1
