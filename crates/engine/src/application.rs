@@ -3,7 +3,7 @@
 use async_trait::async_trait;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use tollgate_protocol::{Era, EraNumber, NetworkId, NoteRequest, Statement, ValidatorId, codec};
+use tollgate_protocol::{Digest, Era, EraNumber, NetworkId, NoteRequest, Statement, ValidatorId, codec};
 
 use crate::Block;
 
@@ -41,6 +41,10 @@ pub trait Application: Send + Sync + 'static {
     /// validators, so waiting here until the data that it names is durable keeps that data alive.
     /// `false` must mean that no honest validator would ever accept it. To abstain, keep waiting.
     async fn verify(&self, block: &Block) -> bool;
+
+    /// Shows a block that has been proposed, with its digest and its parent's. It may be invalid, may never become
+    /// final, and may be shown twice. It must not block.
+    fn see(&self, _block: &Block, _digest: Digest, _parent: Digest) {}
 
     /// Whether to help another validator sign something that this one has not been asked to sign,
     /// or has forgotten. `evidence` is the asker's own, and as untrusted as the subject.

@@ -159,6 +159,11 @@ impl EngineState {
         }))
     }
 
+    /// The digest of the block that it follows.
+    pub fn last_block(&self) -> Digest {
+        Digest(self.0.digest)
+    }
+
     pub(crate) fn genesis_block(&self) -> Framed {
         Framed::genesis(self.0.origin.0)
     }

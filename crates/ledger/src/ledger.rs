@@ -151,6 +151,16 @@ impl Ledger {
         self.state.clock.closing(self.network.params())
     }
 
+    /// Takes note of the digest of the block that was last executed. A validator's word on a grace may name one.
+    pub fn note_block(&mut self, digest: Digest) {
+        self.state.clock.note_block(digest);
+    }
+
+    /// Whether a block has lately been [noted](Self::note_block) in the running grace.
+    pub fn has_block(&self, digest: Digest) -> bool {
+        self.state.clock.has_block(digest)
+    }
+
     /// How many channels lead to a relay, those that closed lately included.
     pub fn channel_count(&self, relay: RelayId) -> usize {
         self.state.earnings.channel_count(relay)

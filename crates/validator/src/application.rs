@@ -8,7 +8,7 @@ use bytes::Bytes;
 use tollgate_directory::DirectorySecret;
 use tollgate_engine::{Application, Block, Subject, Watch};
 use tollgate_protocol::{
-    Beacon, Checkpoint, Disowned, EpochSummary, Era, Head, RoutedPrefix, Statement, ValidatorList,
+    Beacon, Checkpoint, Digest, Disowned, EpochSummary, Era, Head, RoutedPrefix, Statement, ValidatorList,
 };
 
 use crate::execution::era;
@@ -61,6 +61,12 @@ impl Application for EngineAdapter {
         let network = validator.context.network.id();
         payload.drained.iter().all(|signed| signed.verify(network).is_ok())
             && validator.mempool.secure(block, &payload).await
+    }
+
+    fn see(&self, block: &Block, digest: Digest, parent: Digest) {
+        if let Some(validator) = self.0.read(Weak::upgrade) {
+            validator.grace.see(block, digest, parent);
+        }
     }
 
     async fn endorse(&self, subject: &Subject, evidence: &[u8]) -> bool {

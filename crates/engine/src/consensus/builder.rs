@@ -85,6 +85,7 @@ impl<E: Runtime> commonware_consensus::Application<E> for Builder {
             dealing: era.or_else(|| self.dealing()).unwrap_or_default(),
         };
         let digest = framed.digest();
+        self.show(&framed, digest);
         Some(Digested::precomputed(framed, digest))
     }
 
@@ -97,6 +98,9 @@ impl<E: Runtime> commonware_consensus::Application<E> for Builder {
         let (Some(framed), Some(parent)) = (ancestry.next().await, ancestry.next().await) else {
             return std::future::pending().await;
         };
+        for seen in [&parent, &framed] {
+            self.show(seen.inner(), seen.digest());
+        }
         let block = &framed.inner().block;
         let parent = &parent.inner().block;
         if block.proposer != validator_id(&context.leader) || block.time < parent.time {
@@ -127,6 +131,11 @@ impl<E: Runtime> commonware_consensus::Application<E> for Builder {
 }
 
 impl Builder {
+    fn show(&self, framed: &Framed, digest: Digest) {
+        let [digest, parent] = [digest, framed.parent].map(|it| tollgate_protocol::Digest(it.0));
+        self.run.shared.application.see(&framed.block, digest, parent);
+    }
+
     async fn until_fit(&self) {
         let shared = &self.run.shared;
         let finalized = shared.progress.read(|progress| progress.finalized);

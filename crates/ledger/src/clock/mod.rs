@@ -11,10 +11,10 @@
 //! is for validators to judge, and is no part of the ledger's state. The ledger only tells them when the
 //! log has run for `max_grace_ms` since the end.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 
 use borsh::BorshDeserialize;
-use tollgate_protocol::{Epoch, Params, Timestamp, ValidatorId};
+use tollgate_protocol::{Digest, Epoch, Params, Timestamp, ValidatorId};
 
 state! {
     /// The ledger's time. It starts with the first block.
@@ -54,6 +54,8 @@ state! {
         of: Span,
         /// For how long the log has run since the end.
         ran_ms: u64,
+        /// Its last blocks, oldest first.
+        blocks: VecDeque<Digest>,
     }
 }
 
@@ -74,13 +76,14 @@ pub struct OldClock {
     now: Option<Timestamp>,
     running: Span,
     /// With what the grace's leaders had said.
-    grace: Option<(Grace, u64, BTreeSet<ValidatorId>)>,
+    grace: Option<(Span, u64, u64, BTreeSet<ValidatorId>)>,
     outages: Outages,
 }
 
 impl From<OldClock> for Clock {
     fn from(OldClock { now, running, grace, outages }: OldClock) -> Self {
-        Self { now, running, grace: grace.map(|(grace, ..)| grace), outages }
+        let grace = grace.map(|(of, ran_ms, ..)| Grace { of, ran_ms, blocks: VecDeque::new() });
+        Self { now, running, grace, outages }
     }
 }
 
@@ -88,6 +91,8 @@ impl From<OldClock> for Clock {
 const SHORTEST_OUTAGE_MS: u64 = 5_000;
 /// Lest a network that stumbles at every block, and so never runs, never settle.
 const MAX_POSTPONEMENTS: u8 = 4;
+/// Twice as many as may be final and not yet executed. A word that names a block is replaced once that is.
+const GRACE_BLOCKS: usize = 64;
 
 impl Clock {
     /// The epoch in which traffic now falls.
@@ -107,8 +112,22 @@ impl Clock {
 
     /// The same epoch, unless an outage has put its end ahead again.
     pub fn closing(&self, params: &Params) -> Option<Closing> {
-        let Grace { of, ran_ms } = self.grace.as_ref().filter(|it| self.now >= Some(it.of.end))?;
+        let Grace { of, ran_ms, .. } = self.grace.as_ref().filter(|it| self.now >= Some(it.of.end))?;
         Some(Closing { epoch: of.epoch, end: of.end, is_overdue: *ran_ms >= params.max_grace_ms })
+    }
+
+    /// Takes note of the last block's digest, if that was in a grace.
+    pub fn note_block(&mut self, digest: Digest) {
+        let Some(Grace { blocks, .. }) = &mut self.grace else { return };
+        if blocks.len() >= GRACE_BLOCKS {
+            blocks.pop_front();
+        }
+        blocks.push_back(digest);
+    }
+
+    /// Whether this is one of the last blocks of the running grace.
+    pub fn has_block(&self, digest: Digest) -> bool {
+        self.grace.as_ref().is_some_and(|grace| grace.blocks.contains(&digest))
     }
 
     /// Moves on to a block's time.
@@ -169,7 +188,7 @@ impl Clock {
 
     fn begin_grace(&mut self, params: &Params, of: Span) {
         self.running = Span::new(params, of.epoch.next(), of.end);
-        self.grace = Some(Grace { of, ran_ms: 0 });
+        self.grace = Some(Grace { of, ran_ms: 0, blocks: VecDeque::new() });
     }
 
     /// Makes up for an outage from `before` until `now`.

@@ -17,7 +17,7 @@
 //! one can have to say. So a flood holds nothing open. Others can forge a sender's name or replay
 //! its claims, so each [`Standing`] has a quota of its own.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::time::Duration;
 
 use tollgate_protocol::{PublicKey, RelayId, Timestamp};
@@ -26,6 +26,8 @@ use tollgate_protocol::{PublicKey, RelayId, Timestamp};
 const COLLUDERS_ONE_IN: usize = 10;
 /// How far they can move the cutoff. A crowd of under 2% of the roster a second is not waited for.
 const COLLUDERS_UNITS: f64 = 5.0;
+/// So few late claims cannot be a quartile, unless under a fifth of the roster claims at all.
+const STRAGGLERS_ONE_IN: usize = 20;
 const LONGEST_UNIT: Duration = Duration::from_secs(1);
 /// How far ahead of honest clocks a lying leader can put a block.
 const EARLIEST_END: Duration = Duration::from_millis(500);
@@ -74,16 +76,19 @@ pub struct Ticket {
     sender: PublicKey,
     standing: Standing,
     items: usize,
+    is_news: bool,
 }
 
 struct Closing {
     end: Timestamp,
+    /// The roster's size.
+    relays: usize,
     /// How many relays may collude.
     colluders: usize,
     /// When the epoch ended, by [`Host::uptime`](tollgate_engine::Host::uptime).
     began: Duration,
     /// The relays that have had claims executed since.
-    served: BTreeSet<RelayId>,
+    served: HashSet<RelayId>,
     /// When the first claims of each reached the mempool, in order.
     served_at: Vec<Duration>,
     /// The longest that any of those then took to be executed.
@@ -111,7 +116,7 @@ impl Backlog {
         let Submission { sender, standing, items, quota } = submission;
         self.tickets += 1;
         let ticket =
-            Ticket { arrived: now, serial: self.tickets, sender, standing, items: items.max(1) };
+            Ticket { arrived: now, serial: self.tickets, sender, standing, items: items.max(1), is_news };
         let load = self.loads.entry((sender, standing)).or_default();
         *load += ticket.items;
         if *load <= quota {
@@ -172,9 +177,10 @@ impl Backlog {
             let early = Duration::from_millis(end.ms_since(clock)).min(EARLIEST_END);
             Closing {
                 end,
+                relays,
                 colluders: relays.div_ceil(COLLUDERS_ONE_IN).max(1),
                 began: (now + early).saturating_sub(late),
-                served: BTreeSet::new(),
+                served: HashSet::new(),
                 served_at: Vec::new(),
                 latency: Duration::ZERO,
             }
@@ -196,6 +202,21 @@ impl Backlog {
     /// When the oldest submission came that is waited for, if it was in time.
     pub fn oldest(&self) -> Option<Duration> {
         self.awaited.first().map(|ticket| ticket.arrived)
+    }
+
+    /// Whether a submission came by this time, and is waited for.
+    pub fn awaits(&self, ticket: &Ticket, cutoff: Duration) -> bool {
+        ticket.arrived <= cutoff && self.awaited.contains(ticket)
+    }
+
+    /// Whether claims that wait here, at one of so many members, look like a late crowd. The fence counts them only
+    /// once they are executed, so until then the cutoff is not known.
+    pub fn may_be_crowded(&self, members: usize) -> bool {
+        let Some(closing) = &self.closing else { return true };
+        let is_late = |ticket: &&Ticket| ticket.arrived > closing.began + self.grace / 2;
+        let late = self.awaited.iter().rev().take_while(is_late);
+        let stragglers = closing.relays / STRAGGLERS_ONE_IN / members;
+        late.filter(|ticket| ticket.is_news).nth(stragglers).is_some()
     }
 }
 
@@ -287,6 +308,19 @@ mod tests {
         assert!(!is_drained(&backlog, 5000));
         backlog.leave(early);
         assert!(is_drained(&backlog, 5000));
+    }
+
+    #[test]
+    fn stragglers_and_copies_are_no_crowd_but_a_twentieth_of_the_relays_may_be() {
+        let mut backlog = closing();
+        for (relays, is_news, at) in [(0..900, true, 200), (900..1800, false, 650), (1800..1850, true, 700)] {
+            for relay in relays {
+                backlog.arrive(claims(relay, 1), is_news, ms(at));
+            }
+            assert!(!backlog.may_be_crowded(10));
+        }
+        backlog.arrive(claims(1850, 1), true, ms(800));
+        assert!(backlog.may_be_crowded(10));
     }
 
     #[test]

@@ -5,9 +5,13 @@
 //!
 //! Each validator tells the others where it stands:
 //!
-//! 1. [`Word::Waiting`], from when it sees the epoch end.
-//! 2. [`Word::Clear`], once its [cutoff](super::backlog) has passed and the claims that came before are executed.
-//! 3. [`Word::Signed`], once a quorum is clear and no member that it can hear is still waiting.
+//! 1. `Waiting`, from when it sees the epoch end.
+//! 2. `Ordered`, once its [cutoff](super::backlog) has passed and a proposed block completes the claims that came
+//!    before. It signs for any descendant of that block which has the signatures of all the members that it can hear.
+//! 3. `Clear`, once those claims are executed. It signs for any block with all those signatures.
+//! 4. `Signed`, once a quorum is clear and no member that it can hear is still waiting. It signs for any block.
+//!
+//! So if nobody lies or lags, the settling block is proposed one trip after the cutoff.
 //!
 //! Those that hold out could all be liars, so they get half a grace. But they could be honest, and their
 //! batches passed over by f lying leaders. So the batches that are here by then are waited for, until f + 1
@@ -19,14 +23,15 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use tollgate_engine::{Committee, SILENCE};
+use tollgate_engine::{Block, Committee, SILENCE};
 use tollgate_ledger::Closing;
-use tollgate_protocol::{Signed, ValidatorId};
+use tollgate_protocol::{Digest, Signed, ValidatorId};
 
+use crate::admission::proposals::Proposals;
 use crate::admission::service::Admission;
 use crate::context::Context;
 use crate::mempool::dissemination::Mempool;
-use crate::wire::grace::{Drained, Word};
+use crate::wire::grace::{Drained, EpochEnd, Word};
 use crate::wire::message::PeerMessage;
 
 /// How often the rule is applied in a grace, besides whenever a word or a block comes.
@@ -42,6 +47,7 @@ const FAILOVER_QUARTERS: u32 = 9;
 #[derive(Default)]
 pub struct Grace {
     state: Mutex<State>,
+    proposals: Mutex<Proposals>,
     news: Notify,
 }
 
@@ -55,7 +61,9 @@ struct State {
 }
 
 struct Round {
-    of: Drained,
+    of: EpochEnd,
+    /// Where this validator stands. It never goes back.
+    stage: Stage,
     /// When the ledger said that the grace had lasted its longest.
     overdue_at: Option<Duration>,
     /// When this validator and a quorum were clear.
@@ -80,11 +88,14 @@ struct Facts<'a> {
     oldest_batch: Option<Duration>,
     /// For how long each peer has sent nothing at all.
     silences: BTreeMap<ValidatorId, Duration>,
+    /// The proposed block that completes the claims which came by some time, unless they could still move the cutoff.
+    ordered_in: &'a (dyn Fn(Duration) -> Option<Digest> + Sync),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Stage {
     Waiting,
+    Ordered(Digest),
     Clear,
     Signed,
 }
@@ -106,6 +117,12 @@ impl Grace {
         self.news.notify_one();
     }
 
+    /// Takes note of a proposed block.
+    pub fn see(&self, block: &Block, digest: Digest, parent: Digest) {
+        self.proposals.lock().insert(digest, parent, &block.payload);
+        self.news.notify_one();
+    }
+
     /// Takes a peer's word.
     pub fn hear(&self, context: &Context, from: ValidatorId, word: Word) {
         let is_repeat = self.state.lock().words.get(&from) == Some(&word);
@@ -122,20 +139,20 @@ impl Grace {
         self.news.notify_one();
     }
 
-    /// A quorum's signatures for the end of this grace, or none.
+    /// Members' newest signatures for the end of this grace, or none if they are no quorum.
     pub fn signatures(&self, committee: &Committee) -> Vec<Signed<Drained>> {
         let state = self.state.lock();
         let signature = |member| match state.word_of(member)? {
             Word::Signed(signed) => Some(signed.clone()),
-            Word::Waiting(_) | Word::Clear(_) => None,
+            Word::Waiting(_) => None,
         };
         let members = committee.members().iter().copied();
-        let signatures = Vec::from_iter(members.filter_map(signature).take(committee.quorum()));
-        if signatures.len() == committee.quorum() { signatures } else { Vec::new() }
+        let signatures = Vec::from_iter(members.filter_map(signature)); 
+        if signatures.len() >= committee.quorum() { signatures } else { Vec::new() }
     }
 
     fn keep(&self, context: &Context, from: ValidatorId, word: Word) {
-        let is_signed = stage_of(&word) == Stage::Signed;
+        let is_signed = matches!(word, Word::Signed(_));
         self.state.lock().words.insert(from, word);
         if is_signed {
             context.engine.wake();
@@ -160,6 +177,10 @@ impl Grace {
             let silence = |&member| Some((member, context.engine.silence(member)?));
             let silences = committee.members().iter().filter_map(silence).collect();
             let oldest_batch = mempool.oldest_nameable();
+            let ordered_in = |cutoff| {
+                let batches = admission.batches_with_claims(cutoff, committee.members().len())?;
+                self.proposals.lock().first_with(batches)
+            };
             let facts = admission.backlog(|backlog| {
                 let (ended, cutoff) = backlog.span()?;
                 Some(Facts {
@@ -172,20 +193,20 @@ impl Grace {
                     oldest_claims: backlog.oldest(),
                     oldest_batch,
                     silences,
+                    ordered_in: &ordered_in,
                 })
             });
-            let stands = facts.and_then(|facts| self.state.lock().poll(&facts));
-            if let Some((of, stage)) = stands
+            let stands = facts.and_then(|facts| {
+                let (of, stage) = self.state.lock().poll(&facts)?;
+                Some((of, stage, stage.statement(of, &facts)))
+            });
+            if let Some((of, stage, statement)) = stands
                 && committee.contains(context.me)
                 && (said != stands || now >= said_at + REPEAT_EVERY)
             {
-                let word = match stage {
-                    Stage::Waiting => Word::Waiting(of),
-                    Stage::Clear => Word::Clear(of),
-                    Stage::Signed => {
-                        Word::Signed(Signed::new(context.network.id(), &context.key, of))
-                    }
-                };
+                let word = statement.map_or(Word::Waiting(of), |statement| {
+                    Word::Signed(Signed::new(context.network.id(), &context.key, statement))
+                });
                 if said != stands {
                     tracing::debug!(epoch = %of.epoch, ?stage, after_ms = context.host.now().ms_since(of.end), "the grace");
                 }
@@ -201,11 +222,12 @@ impl Grace {
 
 impl State {
     fn follow(&mut self, closing: Option<Closing>, leader: Option<ValidatorId>, now: Duration) {
-        let of = closing.map(Drained::from);
+        let of = closing.map(EpochEnd::from);
         if of != self.round.as_ref().map(|round| round.of) {
             self.leaders.clear();
             self.round = of.map(|of| Round {
                 of,
+                stage: Stage::Waiting,
                 overdue_at: None,
                 agreed_at: None,
                 polled_at: now,
@@ -219,34 +241,26 @@ impl State {
         self.leaders.extend(leader.map(|leader| (leader, now)));
     }
 
-    /// Where this validator now stands, which is never behind its last word.
-    fn poll(&mut self, facts: &Facts) -> Option<(Drained, Stage)> {
+    /// Where this validator now stands.
+    fn poll(&mut self, facts: &Facts) -> Option<(EpochEnd, Stage)> {
         let round = self.round.as_mut()?;
         if facts.now > std::mem::replace(&mut round.polled_at, facts.now) + SILENCE {
             round.thawed_at = Some(facts.now);
         }
-        let of = round.of;
-        let stage = self.word_of(facts.me).map_or(Stage::Waiting, stage_of);
-        if stage == Stage::Waiting && !self.is_clear(self.round.as_ref()?, facts) {
-            return Some((of, stage));
+        let mut stage = round.stage;
+        if stage < Stage::Clear {
+            stage = self.own_progress(self.round.as_ref()?, facts).unwrap_or(stage);
         }
-        let peers = || facts.committee.members().iter().filter(|&&member| member != facts.me);
-        let stage_of_peer = |peer: &ValidatorId| self.word_of(*peer).map(stage_of);
-        let clear = peers().filter(|peer| stage_of_peer(peer) >= Some(Stage::Clear)).count();
-        let is_heard = |peer| facts.silences.get(peer).is_some_and(|silence| *silence < SILENCE);
-        let is_held =
-            peers().any(|peer| stage_of_peer(peer) == Some(Stage::Waiting) && is_heard(peer));
-        if stage < Stage::Signed && clear + 1 < facts.committee.quorum() {
-            return Some((of, Stage::Clear));
+        if stage == Stage::Clear && self.waits_for_no_peer(facts)? {
+            stage = Stage::Signed;
         }
-        let agreed_at = *self.round.as_mut()?.agreed_at.get_or_insert(facts.now);
-        let has_waited = facts.now >= agreed_at + facts.unit / 2
-            && (facts.oldest_batch.is_none_or(|arrived| arrived > agreed_at)
-                || self.has_had_honest_leader(agreed_at, facts));
-        Some((of, stage.max(if !is_held || has_waited { Stage::Signed } else { Stage::Clear })))
+        let round = self.round.as_mut()?;
+        round.stage = stage;
+        Some((round.of, stage))
     }
 
-    fn is_clear(&self, round: &Round, facts: &Facts) -> bool {
+    /// How far the claims have got that came here in time, once no more can.
+    fn own_progress(&self, round: &Round, facts: &Facts) -> Option<Stage> {
         let mut cutoff = facts.cutoff;
         let has_just_gone = |silence: &&Duration| (SILENCE..JUST_GONE).contains(*silence);
         if facts.silences.values().filter(has_just_gone).count() > 1 {
@@ -257,9 +271,28 @@ impl State {
         }
         let has_drained = facts.oldest_claims.is_none_or(|arrived| arrived > cutoff);
         match round.overdue_at {
-            Some(since) => has_drained || self.has_had_honest_leader(since, facts),
-            None => has_drained && facts.now >= cutoff,
+            Some(since) => {
+                (has_drained || self.has_had_honest_leader(since, facts)).then_some(Stage::Clear)
+            }
+            None if facts.now < cutoff => None,
+            None if has_drained => Some(Stage::Clear),
+            None => (facts.ordered_in)(cutoff).map(Stage::Ordered),
         }
+    }
+
+    fn waits_for_no_peer(&mut self, facts: &Facts) -> Option<bool> {
+        let peers = || facts.committee.members().iter().filter(|&&member| member != facts.me);
+        let is_clear = |peer: &ValidatorId| Some(stage_of(self.word_of(*peer)?) >= Stage::Clear);
+        let clear = peers().filter(|peer| is_clear(peer) == Some(true)).count();
+        let is_held = peers().any(|peer| is_clear(peer) == Some(false) && facts.hears(*peer));
+        if clear + 1 < facts.committee.quorum() {
+            return Some(false);
+        }
+        let agreed_at = *self.round.as_mut()?.agreed_at.get_or_insert(facts.now);
+        let has_waited = facts.now >= agreed_at + facts.unit / 2
+            && (facts.oldest_batch.is_none_or(|arrived| arrived > agreed_at)
+                || self.has_had_honest_leader(agreed_at, facts));
+        Some(!is_held || has_waited)
     }
 
     fn has_had_honest_leader(&self, since: Duration, facts: &Facts) -> bool {
@@ -273,17 +306,38 @@ impl State {
     }
 }
 
+impl Facts<'_> {
+    fn hears(&self, member: ValidatorId) -> bool {
+        member == self.me || self.silences.get(&member).is_some_and(|silence| *silence < SILENCE)
+    }
+}
+
+impl Stage {
+    /// What a validator signs there.
+    fn statement(self, of: EpochEnd, facts: &Facts) -> Option<Drained> {
+        let heard = facts.committee.members().iter().copied().filter(|&it| facts.hears(it));
+        let (after, among) = match self {
+            Self::Waiting => return None,
+            Self::Ordered(block) => (Some(block), Some(heard)),
+            Self::Clear => (None, Some(heard)),
+            Self::Signed => (None, None),
+        };
+        Some(Drained { of, after, among: among.map(Drained::company) })
+    }
+}
+
 fn stage_of(word: &Word) -> Stage {
-    match word {
-        Word::Waiting(_) => Stage::Waiting,
-        Word::Clear(_) => Stage::Clear,
-        Word::Signed(_) => Stage::Signed,
+    let Word::Signed(signed) = word else { return Stage::Waiting };
+    match *signed.unverified() {
+        Drained { after: Some(block), .. } => Stage::Ordered(block),
+        Drained { among: Some(_), .. } => Stage::Clear,
+        Drained { .. } => Stage::Signed,
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use tollgate_protocol::{Epoch, SecretKey, Timestamp};
+    use tollgate_protocol::{Epoch, NetworkId, SecretKey, Timestamp};
 
     use super::*;
 
@@ -301,7 +355,7 @@ mod tests {
         holdouts: (usize, u64),
         /// So many of the others have been silent since this long before the end.
         gone: (usize, u64),
-        /// Claims that came here in time are executed then.
+        /// Claims that came here in time are executed then, and proposed 400 ms before.
         executed_ms: u64,
         /// A batch that no leader names came then.
         passed_over_ms: Option<u64>,
@@ -325,6 +379,12 @@ mod tests {
     const NEVER: u64 = 60_000;
 
     fn signs_ms(story: Story) -> u64 {
+        reaches_ms(Stage::Signed, story)
+    }
+
+    fn reaches_ms(stage: Stage, story: Story) -> u64 {
+        let clear = Drained { of: CLOSING.into(), after: None, among: Some(Digest::ZERO) };
+        let clear = Signed::new(NetworkId([0; 32]), &SecretKey::from_seed([0; 32]), clear);
         let key = |number: usize| SecretKey::from_seed([number as u8; 32]).id();
         let committee = Committee::new(&Vec::from_iter((0..story.validators).map(key))).unwrap();
         let members = committee.members();
@@ -338,8 +398,11 @@ mod tests {
                 state.follow(Some(closing), Some(leader), ms(now));
             }
             for (peers, until) in [(holdouts, story.holdouts.1), (prompt, 1_100)] {
-                let word = if now < until { Word::Waiting } else { Word::Clear };
-                state.words.extend(peers.iter().map(|&peer| (peer, word(CLOSING.into()))));
+                let word = match now < until {
+                    true => Word::Waiting(CLOSING.into()),
+                    false => Word::Signed(clear.clone()),
+                };
+                state.words.extend(peers.iter().map(|&peer| (peer, word.clone())));
             }
             let silence = |peer| if gone.contains(&peer) { story.gone.1 + now } else { 0 };
             let facts = Facts {
@@ -352,11 +415,10 @@ mod tests {
                 oldest_claims: (now < story.executed_ms).then_some(ms(200)),
                 oldest_batch: story.passed_over_ms.map(ms),
                 silences: members[1..].iter().map(|&peer| (peer, ms(silence(peer)))).collect(),
+                ordered_in: &|_| (now + 400 >= story.executed_ms).then_some(Digest::ZERO),
             };
-            match state.poll(&facts).unwrap() {
-                (_, Stage::Signed) => return now,
-                (of, Stage::Clear) => drop(state.words.insert(members[0], Word::Clear(of))),
-                (_, Stage::Waiting) => {}
+            if state.poll(&facts).unwrap().1 >= stage {
+                return now;
             }
         }
         NEVER
@@ -366,6 +428,14 @@ mod tests {
     fn a_grace_is_as_long_for_a_large_committee_as_for_a_small_one() {
         let signs = [4, 31].map(|validators| signs_ms(Story { validators, leaders: 4, ..CALM }));
         assert_eq!(signs, [1_100, 1_100]);
+    }
+
+    #[test]
+    fn a_validator_signs_for_a_proposed_block_but_never_before_its_cutoff() {
+        let ordered = |story| reaches_ms(Stage::Ordered(Digest::ZERO), story);
+        assert_eq!(ordered(Story { executed_ms: 1_200, ..CALM }), 1_000);
+        assert_eq!(ordered(Story { executed_ms: 1_800, ..CALM }), 1_400);
+        assert_eq!(ordered(Story { executed_ms: 2_400, gone: (10, 0), ..CALM }), 2_260);
     }
 
     #[test]

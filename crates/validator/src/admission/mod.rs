@@ -9,6 +9,7 @@ pub mod fair_queue;
 pub mod grace;
 pub mod precheck;
 pub mod proof_of_work;
+mod proposals;
 pub mod queue;
 pub mod quota;
 pub mod rate_limits;

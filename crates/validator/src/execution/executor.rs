@@ -38,7 +38,7 @@ use crate::sync::nullifiers::NullifierStore;
 use crate::sync::snapshots::{self, Snapshots};
 use crate::timers;
 use crate::wire::batch::Payload;
-use crate::wire::grace::Drained;
+use crate::wire::grace::EpochEnd;
 
 const WATCH_EVERY: Duration = Duration::from_millis(300);
 /// Replaying a block takes a sync or two, so this many take longer than fetching a small snapshot.
@@ -124,8 +124,10 @@ pub fn apply(
     if let Some(version) = payload.signal {
         ledger.signal(block.proposer, version);
     }
+    ledger.note_block(before.last_block());
     let drained = ledger.closing().is_some_and(|closing| {
-        Drained::from(closing).has_quorum(&payload.drained, before.committee())
+        let is_ancestor = |digest| ledger.has_block(digest);
+        EpochEnd::from(closing).is_drained(&payload.drained, before.committee(), is_ancestor)
     });
     let block =
         tollgate_ledger::Block { height: block.height, time: block.time, drained, transactions };
@@ -248,7 +250,7 @@ impl Cursor<'_> {
                 proposer = format_args!("{:.4}", block.proposer),
                 bytes = payload.size(),
                 claimants = claimants.len(),
-                drained = !payload.drained.is_empty(),
+                signatures = payload.drained.len(),
                 "a block of the grace"
             );
         }

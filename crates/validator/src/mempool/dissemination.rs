@@ -148,6 +148,12 @@ impl Mempool {
         self.pool.lock().carrier(transaction, &committee, now)
     }
 
+    /// A waiting batch for each of these transactions, if all have one.
+    pub fn batches_with(&self, transactions: impl Iterator<Item = Digest>) -> Option<BTreeSet<Digest>> {
+        let pool = self.pool.lock();
+        transactions.map(|transaction| pool.batch_with(transaction)).collect()
+    }
+
     /// Whether a batch that was a [carrier](Self::carrier) still waits, and can still be relied on.
     pub fn is_reliable(&self, batch: Digest) -> bool {
         let committee = self.context.committee();

@@ -9,7 +9,7 @@
 //! validator's blocks, which is cut when its proposal fails and grows when one succeeds (AIMD). It
 //! settles at what voters can fetch in time. A leader's own batches need no share.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::time::Duration;
 
 use tollgate_engine::Committee;
@@ -49,8 +49,8 @@ pub struct Pool<T> {
     sealed: BTreeMap<u64, Digest>,
     /// A peer's word can come before the batch does, so it is kept apart.
     holdings: BTreeMap<ValidatorId, RecentDigests>,
-    /// For a transaction, the first waiting batch that holds it.
-    carriers: BTreeMap<Digest, Digest>,
+    /// For a transaction, the first waiting batch that holds it. It is never iterated, so simulations replay.
+    carriers: HashMap<Digest, Digest>,
     /// Of all that wait. A batch weighs its length until it is checked.
     weight: usize,
     transactions: usize,
@@ -170,7 +170,7 @@ impl<T> Pool<T> {
         if origin == self.me {
             self.sealed.insert(arrival, batch.digest);
         }
-        let contents = if origin == self.me { Vec::new() } else { batch.contents() };
+        let contents = batch.contents();
         for transaction in &contents {
             self.carriers.entry(*transaction).or_insert(batch.digest);
         }
@@ -205,8 +205,13 @@ impl<T> Pool<T> {
         committee: &Committee,
         now: Duration,
     ) -> Option<Digest> {
-        let batch = self.carriers.get(&transaction).copied();
+        let batch = self.batch_with(transaction).filter(|it| self.pending[it].origin != self.me);
         batch.filter(|batch| self.is_reliable(*batch, committee, now))
+    }
+
+    /// A waiting batch that holds this transaction, whoever made it.
+    pub fn batch_with(&self, transaction: Digest) -> Option<Digest> {
+        self.carriers.get(&transaction).copied()
     }
 
     /// Whether a waiting batch will get into the log. One that a quorum holds surely will, even while it waits

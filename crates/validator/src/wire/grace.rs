@@ -1,79 +1,136 @@
 //! What validators say and sign to end an epoch's grace.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_engine::Committee;
 use tollgate_ledger::Closing;
-use tollgate_protocol::{Epoch, Signed, Statement, Timestamp, ValidatorId};
+use tollgate_protocol::{Digest, Epoch, Signed, Statement, Timestamp, ValidatorId};
 
-/// A validator's statement that the claims which came in time for an epoch are in the log.
+/// Names a grace.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct EpochEnd {
+    /// Which epoch.
+    pub epoch: Epoch,
+    /// Its end. All that was said of it is void if an outage postpones that.
+    pub end: Timestamp,
+}
+
+/// A validator's statement that a block may settle an epoch, on these conditions.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Drained {
     /// Which epoch.
-    pub epoch: Epoch,
-    /// Its end. The statement is void if an outage postpones that.
-    pub end: Timestamp,
+    pub of: EpochEnd,
+    /// It must come after this block, which orders the last claims that came to the signer in time.
+    pub after: Option<Digest>,
+    /// It must carry the statements of exactly [these members](Self::company), each with its `after` met.
+    pub among: Option<Digest>,
 }
 
 /// Where a validator stands in a grace.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Word {
     /// It still takes claims, or holds some that came in time.
-    Waiting(Drained),
-    /// All that came to it in time are executed.
-    Clear(Drained),
-    /// It waits for no other validator either.
+    Waiting(EpochEnd),
+    /// Its newest statement.
     Signed(Signed<Drained>),
 }
 
 impl Statement for Drained {
-    const DOMAIN: &'static str = "tollgate/drained/1";
+    const DOMAIN: &'static str = "tollgate/drained/2";
 }
 
-impl From<Closing> for Drained {
+impl From<Closing> for EpochEnd {
     fn from(Closing { epoch, end, .. }: Closing) -> Self {
         Self { epoch, end }
     }
 }
 
+impl EpochEnd {
+    /// Whether a block with these signatures, which have been checked, meets the conditions of a quorum.
+    pub fn is_drained(
+        self,
+        signatures: &[Signed<Drained>],
+        committee: &Committee,
+        is_ancestor: impl Fn(Digest) -> bool,
+    ) -> bool {
+        let mut wanted_by = BTreeMap::<ValidatorId, Option<Digest>>::new();
+        for signed in signatures {
+            let &Drained { of, after, among } = signed.unverified();
+            if of == self && committee.contains(signed.signer()) && after.is_none_or(&is_ancestor) {
+                wanted_by.insert(signed.signer(), among);
+            }
+        }
+        let present = Drained::company(wanted_by.keys().copied());
+        let content = wanted_by.values().filter(|among| among.is_none_or(|among| among == present));
+        content.count() >= committee.quorum()
+    }
+}
+
 impl Drained {
-    /// Whether a quorum has made this statement, given signatures that have been checked.
-    pub fn has_quorum(self, signatures: &[Signed<Self>], committee: &Committee) -> bool {
-        let agreeing = signatures.iter().filter(|signed| *signed.unverified() == self);
-        let signers = BTreeSet::<ValidatorId>::from_iter(agreeing.map(Signed::signer));
-        signers.into_iter().filter(|&signer| committee.contains(signer)).count()
-            >= committee.quorum()
+    /// Names a set of members.
+    pub fn company(members: impl IntoIterator<Item = ValidatorId>) -> Digest {
+        Digest::of("tollgate/company/1", &BTreeSet::from_iter(members))
     }
 }
 
 impl Word {
     /// The grace that it is about.
-    pub fn subject(&self) -> Drained {
+    pub fn subject(&self) -> EpochEnd {
         match self {
-            Self::Waiting(of) | Self::Clear(of) => *of,
-            Self::Signed(signed) => *signed.unverified(),
+            Self::Waiting(of) => *of,
+            Self::Signed(signed) => signed.unverified().of,
         }
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::ops::Range;
+
     use tollgate_protocol::{NetworkId, SecretKey};
 
     use super::*;
 
+    const OF: EpochEnd = EpochEnd { epoch: Epoch(3), end: Timestamp(9) };
+    const FINAL: Digest = Digest([1; 32]);
+    const SKIPPED: Digest = Digest([2; 32]);
+
+    fn key(number: u8) -> SecretKey {
+        SecretKey::from_seed([number; 32])
+    }
+
+    fn sign(signers: Range<u8>, after: Digest, among: Option<Range<u8>>) -> Vec<Signed<Drained>> {
+        let among = among.map(|members| Drained::company(members.map(|number| key(number).id())));
+        let drained = Drained { of: OF, after: Some(after), among };
+        signers.map(|number| Signed::new(NetworkId([0; 32]), &key(number), drained)).collect()
+    }
+
+    /// Among 7 members, of whom 5 are a quorum.
+    fn settles(signatures: &[Vec<Signed<Drained>>]) -> bool {
+        let members = Vec::from_iter((0..7).map(|number| key(number).id()));
+        OF.is_drained(&signatures.concat(), &Committee::new(&members).unwrap(), |it| it == FINAL)
+    }
+
     #[test]
-    fn repeats_strangers_and_words_about_another_end_make_no_quorum() {
-        let key = |number| SecretKey::from_seed([number; 32]);
-        let committee = Committee::new(&[0, 1, 2, 3].map(|number| key(number).id())).unwrap();
-        let of = Drained { epoch: Epoch(1), end: Timestamp(5) };
-        let with_third = |number, said| {
-            let sign = |(number, said)| Signed::new(NetworkId([0; 32]), &key(number), said);
-            of.has_quorum(&[(0, of), (1, of), (number, said)].map(sign), &committee)
-        };
-        assert!(with_third(2, of));
-        assert!(!with_third(1, of) && !with_third(4, of));
-        assert!(!with_third(2, Drained { end: Timestamp(4), ..of }));
+    fn a_leader_cannot_leave_out_a_member_that_the_others_wait_for() {
+        assert!(settles(&[sign(0..7, FINAL, Some(0..7))]));
+        assert!(settles(&[sign(0..5, FINAL, Some(0..5))]));
+        assert!(!settles(&[sign(0..6, FINAL, Some(0..7))]));
+        assert!(!settles(&[sign(0..2, FINAL, None), sign(2..6, FINAL, Some(0..7))]));
+        assert!(settles(&[sign(0..5, FINAL, None)]));
+    }
+
+    #[test]
+    fn a_leader_cannot_use_a_signature_without_the_block_that_it_names() {
+        assert!(!settles(&[sign(0..6, FINAL, Some(0..7)), sign(6..7, SKIPPED, Some(0..7))]));
+        assert!(!settles(&[sign(0..4, FINAL, None), sign(4..7, SKIPPED, None)]));
+    }
+
+    #[test]
+    fn repeats_and_strangers_make_no_quorum() {
+        assert!(!settles(&[sign(0..4, FINAL, None), sign(0..4, FINAL, None)]));
+        assert!(!settles(&[sign(3..9, FINAL, None)]));
+        assert!(!settles(&[sign(0..4, FINAL, Some(0..4))]));
     }
 }

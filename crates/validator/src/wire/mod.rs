@@ -5,5 +5,5 @@ pub(crate) mod grace;
 pub(crate) mod message;
 
 pub use batch::{Batch, Entry, Payload};
-pub use grace::{Drained, Word};
+pub use grace::{Drained, EpochEnd, Word};
 pub use message::{Fetch, PeerMessage, Span};

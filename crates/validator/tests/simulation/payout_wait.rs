@@ -163,7 +163,16 @@ fn with_a_third_of_the_validators_gone_relays_have_time_to_find_a_live_one() {
         let kill = || leaders().for_each(|site| site.machine.kill());
         let name = "the next f leaders killed at the end";
         assert!(world.wait_ms(name, 0, &[CLAIMS_MS[0], FAILOVER_MS], kill).await <= 5_000);
-        assert!(world.wait_ms("an epoch later", 0, &CLAIMS_MS, || ()).await <= 3_500);
+        assert!(world.wait_ms("an epoch later", 0, &CLAIMS_MS, || ()).await <= 2_500);
+    });
+}
+
+#[test]
+fn claims_that_are_slow_to_be_executed_hold_up_no_signature() {
+    tell(async |world| {
+        let sites = &world.cluster.hosts;
+        let slow = || sites.iter().for_each(|it| it.machine.disk().set_sync_time(ms(40)));
+        assert!(world.wait_ms("syncs of 40 ms", 5_000, &[200, 450], slow).await <= 9_000);
     });
 }
 
