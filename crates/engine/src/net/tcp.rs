@@ -163,6 +163,7 @@ fn config(
 }
 
 /// Messages a second to or from one peer: far above honest use, since what exceeds it is dropped.
+/// Commonware sets aside room for every possible peer's burst, which comes to 65 kB for each message of it.
 fn quota(topic: Topic) -> Quota {
     let (rate, burst) = match topic {
         Topic::Dealing => (NZU32!(8), NZU32!(16)),
@@ -172,7 +173,7 @@ fn quota(topic: Topic) -> Quota {
             (NZU32!(1024), NZU32!(128))
         }
         Topic::Backfill => (NZU32!(8192), NZU32!(256)),
-        Topic::Signing | Topic::Application => (NZU32!(20_000), NZU32!(1024)),
+        Topic::Signing | Topic::Application => (NZU32!(50_000), NZU32!(256)),
     };
     Quota::per_second(rate).allow_burst(burst)
 }
