@@ -6,7 +6,7 @@
 //!
 //! - five times an epoch, channels that are closing, have long been quiet, or have much at stake;
 //! - shortly before the end, all that are quiet;
-//! - in the last seconds of a long epoch, twice, all that are unlikely to have another receipt, since everyone's
+//! - in the last 40 s of a long epoch, four times, all that are unlikely to have another receipt, since everyone's
 //!   payout waits for the next step;
 //! - at the end, everything that is left;
 //! - when an answer comes after a hold-up, everything again: a grace that was held up too may be waiting.
@@ -348,7 +348,8 @@ impl PendingClaims {
             (0..5).map(move |index| (at(50_000 + (index * 1000 + phase) * 160), Sweep::Ripe));
         let quiet = (at(870_000 + phase * 100), Sweep::Quiet);
         // Each leaves the next a third as much, and is spread over a third as long.
-        let last_calls = [20_000 - phase * 12, 5_000 - phase * 7 / 2].map(|lead_ms| {
+        let last_calls = [40_500, 13_500, 4_500, 1_500].map(|earliest_ms| {
+            let lead_ms = earliest_ms * (1_500 - phase) / 1_500;
             (Timestamp(time.epoch_ends.0.saturating_sub(lead_ms)), Sweep::LastCall(time.epoch_ends))
         });
         let last_calls = last_calls.into_iter().filter(move |_| length >= Self::LONG_EPOCH_MS);
