@@ -185,13 +185,13 @@ impl Dealer {
             let Weighted { is_exit, weight, exit_weight, .. } =
                 *self.relays.get(&relay).filter(|_| is_eligible(relay))?;
             let exit_weight = is_exit.then_some(exit_weight);
-            Some(Candidate { weight, exit_weight, fresh: is_fresh(relay) })
+            Some(Candidate { weight, exit_weight })
         };
-        let mut dealt = self.ring.pick(pass, describe);
+        let mut dealt = self.ring.pick(pass, describe, &is_fresh);
         if !dealt.iter().any(|relay| self.https_ring.contains(*relay)) {
-            let fresh = |relay| describe(relay).filter(|candidate| candidate.fresh);
+            let fresh = |relay| describe(relay).filter(|_| is_fresh(relay));
             let by_weight = |relay| Some(Candidate { exit_weight: None, ..fresh(relay)? });
-            if let Some(&relay) = self.https_ring.pick(pass, by_weight).first() {
+            if let Some(&relay) = self.https_ring.pick(pass, by_weight, |_| true).first() {
                 dealt.truncate(Discover::RELAYS - 1);
                 dealt.push(relay);
             }
@@ -205,11 +205,12 @@ impl Dealer {
         asker: PublicKey,
         describe: impl Fn(RelayId) -> Option<bool>,
     ) -> Vec<RelayId> {
-        self.ring.pick(asker, |relay| {
+        let weigh = |relay| {
             // A score shows that probers can reach it, and speed does not matter here.
             let weight = if self.scored.contains_key(&relay) { 16.0 } else { 1.0 };
-            Some(Candidate { weight, exit_weight: None, fresh: describe(relay)? })
-        })
+            describe(relay).map(|_| Candidate { weight, exit_weight: None })
+        };
+        self.ring.pick(asker, weigh, |relay| describe(relay) == Some(true))
     }
 
     fn members(&self, is_wanted: impl Fn(&Weighted) -> bool) -> Vec<RelayLoad> {

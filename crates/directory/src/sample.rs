@@ -24,8 +24,6 @@ pub(crate) struct Candidate {
     pub weight: f64,
     /// For the places that are kept for exits, if it is one.
     pub exit_weight: Option<f64>,
-    /// A stale relay is picked only when there are no others, as just after a partition.
-    pub fresh: bool,
 }
 
 #[derive(Debug)]
@@ -62,39 +60,44 @@ impl HashRing {
         self.relays.retain(|_, relay| keep(*relay));
     }
 
+    /// A stale relay is picked only when there are no others, as just after a partition.
     pub fn pick(
         &self,
         pass: PublicKey,
         describe: impl Fn(RelayId) -> Option<Candidate>,
+        is_fresh: impl Fn(RelayId) -> bool,
     ) -> Vec<RelayId> {
         let start = self.hash("start", &pass);
         let window = self.relays.range(start..).chain(self.relays.range(..start)).take(WINDOW);
-        let mut queue: Vec<_> = window
+        let queue: Vec<_> = window
             .filter_map(|(place, &relay)| {
                 let candidate = describe(relay)?;
                 let uniform = (self.hash("wait", &(start, place)) as f64 + 1.0) / 2f64.powi(64);
                 Some((relay, candidate, uniform.ln().abs()))
             })
             .collect();
-        // Stale relays come last. Positive floats sort as their bits do.
-        let rank =
-            |fresh: bool, wait: f64, weight: f64| (!fresh, (wait / weight.max(1.0)).to_bits());
-        let mut exits: Vec<_> = queue
-            .iter()
-            .filter_map(|(relay, exit, wait)| {
-                Some((rank(exit.fresh, *wait, exit.exit_weight?), *relay))
-            })
-            .collect();
-        exits.sort_unstable();
-        let mut picked: Vec<_> = exits.iter().take(LEAST_EXITS).map(|(_, relay)| *relay).collect();
-        queue.sort_by_cached_key(|(_, candidate, wait)| {
-            rank(candidate.fresh, *wait, candidate.weight)
-        });
-        for (relay, ..) in queue {
-            if picked.len() < Discover::RELAYS && !picked.contains(&relay) {
-                picked.push(relay);
+        let mut picked = Vec::new();
+        let mut fill = |places: usize, weight_of: fn(&Candidate) -> Option<f64>| {
+            // Positive floats sort as their bits do.
+            let rank = |(relay, candidate, wait): &(RelayId, Candidate, f64)| {
+                Some(((wait / weight_of(candidate)?.max(1.0)).to_bits(), *relay))
+            };
+            let mut ranked = Vec::from_iter(queue.iter().filter_map(rank));
+            ranked.sort_unstable();
+            // Freshness takes several cache misses to find, so it is asked only of the first few.
+            for must_be_fresh in [true, false] {
+                for &(_, relay) in &ranked {
+                    if picked.len() < places
+                        && !picked.contains(&relay)
+                        && (!must_be_fresh || is_fresh(relay))
+                    {
+                        picked.push(relay);
+                    }
+                }
             }
-        }
+        };
+        fill(LEAST_EXITS, |candidate| candidate.exit_weight);
+        fill(Discover::RELAYS, |candidate| Some(candidate.weight));
         picked
     }
 
@@ -125,7 +128,7 @@ mod tests {
     }
 
     fn plain(weight: u64) -> Option<Candidate> {
-        Some(Candidate { weight: weight as f64, exit_weight: Some(weight as f64), fresh: true })
+        Some(Candidate { weight: weight as f64, exit_weight: Some(weight as f64) })
     }
 
     #[test]
@@ -133,7 +136,8 @@ mod tests {
         let ring = ring(2_000);
         let is_fast = |relay: RelayId| relay.0[0] == 0;
         let describe = |relay| plain(if is_fast(relay) { 9 } else { 1 });
-        let picks = (0..2_000).flat_map(|pass| ring.pick(PublicKey(name(pass)), describe));
+        let picks =
+            (0..2_000).flat_map(|pass| ring.pick(PublicKey(name(pass)), describe, |_| true));
         // A tenth of the relays have half of the weight.
         let fast = picks.filter(|&relay| is_fast(relay)).count();
         assert!((3_700..4_200).contains(&fast), "{fast} of 8,000");
@@ -146,7 +150,7 @@ mod tests {
         for pass in 0..20 {
             let wobble = |epoch: u32| {
                 let weight = move |relay| 900 + u64::from(Digest::of("", &(epoch, relay)).0[0]);
-                ring.pick(PublicKey(name(pass)), move |relay| plain(weight(relay)))
+                ring.pick(PublicKey(name(pass)), move |relay| plain(weight(relay)), |_| true)
             };
             revealed += (0..144).flat_map(wobble).collect::<BTreeSet<_>>().len();
         }
@@ -158,10 +162,10 @@ mod tests {
         let ring = ring(100);
         let describe = |relay: RelayId| {
             let exit_weight = (relay.0[0] == 0).then_some(1.0);
-            Some(Candidate { weight: 1.0, exit_weight, fresh: relay.0[0] < 5 })
+            Some(Candidate { weight: 1.0, exit_weight })
         };
         for pass in 0..100 {
-            let picked = ring.pick(PublicKey(name(pass)), describe);
+            let picked = ring.pick(PublicKey(name(pass)), describe, |relay| relay.0[0] < 5);
             assert!(picked.iter().filter(|relay| relay.0[0] == 0).count() >= LEAST_EXITS);
             assert!(picked.iter().all(|relay| relay.0[0] < 5));
         }

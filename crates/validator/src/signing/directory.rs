@@ -325,13 +325,15 @@ impl DirectoryService {
             let now = self.context.tip().time;
             let this = self.clone();
             let settle = move || {
-                let is_bonded = |relay: RelayId| ledger.stake(relay.key(), Role::Relay).is_some();
+                // Blocks wait while the ledger is read, and the rest takes a second with 200,000 relays.
+                let bonded = BTreeSet::from_iter(ledger.bonded(Role::Relay).map(|(key, _)| key));
+                drop(ledger);
+                let is_bonded = |relay: RelayId| bonded.contains(&relay.key());
                 let summary = settled.summary.unverified();
                 let length_ms = summary.end_ms.ms_since(summary.start_ms);
                 let roster = settled.draw.as_ref().map(|draw| &draw.roster);
                 directory.note_census(settled.probes.rows());
                 directory.settle(settled.payouts.rows(), roster, length_ms, is_bonded, now);
-                drop(ledger);
                 this.prefixes.lock().set_listed(directory.prefixes());
                 directory.known()
             };
