@@ -139,6 +139,7 @@ async fn flood(
     let since = |moment: Instant| (moment - release).as_secs_f64();
     let drained_s = outcomes.iter().map(|outcome| since(outcome.acknowledged)).reduce(f64::max);
     let waits: Vec<_> = outcomes.iter().map(|outcome| since(outcome.paid)).collect();
+    eprintln!("saved in {:.2} s; reading every channel back", drained_s.unwrap_or(0.0));
     measures.set("backlog_s", drained_s);
     measures.set("receipts_per_s", drained_s.map(|seconds| receipts / seconds));
     measures.set("payout_wait_p99_s", quantile(&waits, 0.99));
