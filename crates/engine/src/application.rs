@@ -3,7 +3,9 @@
 use async_trait::async_trait;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use tollgate_protocol::{Digest, Era, EraNumber, NetworkId, NoteRequest, Statement, ValidatorId, codec};
+use tollgate_protocol::{
+    Digest, Era, EraNumber, NetworkId, NoteRequest, Statement, ValidatorId, codec,
+};
 
 use crate::Block;
 

@@ -18,11 +18,11 @@ use std::io::{self, Read};
 use borsh::BorshDeserialize;
 use tollgate_protocol::{
     AccountId, AccountState, AccountTx, Amount, Denomination, Digest, Epoch, EraNumber, Memo,
-    Params, Refusal,
+    Params, Refusal, parallel,
 };
 
 use crate::purses::Payer;
-use crate::table::{Deadline, Record, Table};
+use crate::table::{Deadline, Position, Record, Table};
 
 state! {
     /// Every account that is worth remembering.
@@ -122,26 +122,31 @@ impl Accounts {
 
     /// Adds to a balance, for a reason that has cost somebody a fee or a stake.
     pub fn credit(&mut self, now: Now, id: AccountId, amount: Amount) {
-        self.add(now, id, amount, true);
+        self.add(now, id, None, amount, true);
     }
 
-    /// The same for many accounts, whose cache misses it overlaps.
-    pub fn credit_all<T>(
+    /// The same for many accounts. Other threads find them, and their cache misses overlap.
+    pub fn credit_all<T: Sync>(
         &mut self,
         now: Now,
         items: &[T],
-        due: impl Fn(&T) -> (AccountId, Amount),
+        due: impl Fn(&T) -> (AccountId, Amount) + Sync,
     ) {
-        for items in items.chunks(256) {
-            let dues = Vec::from_iter(items.iter().map(&due));
-            self.accounts.prefetch(dues.iter().map(|(id, _)| id));
-            dues.into_iter().for_each(|(id, amount)| self.credit(now, id, amount));
+        const AT_ONCE: usize = 128;
+        let guesses = parallel::map(items, |item| self.accounts.guess(&due(item).0));
+        for (items, guesses) in items.chunks(AT_ONCE).zip(guesses.chunks(AT_ONCE)) {
+            for account in guesses.iter().flatten().filter_map(|&it| self.accounts.peek(it)) {
+                std::hint::black_box((account.id.0[0], account.balance));
+            }
+            for ((id, amount), &guess) in items.iter().map(&due).zip(guesses) {
+                self.add(now, id, guess, amount, true);
+            }
         }
     }
 
     /// Adds to a balance, with no right to a free transfer.
     pub fn deposit(&mut self, now: Now, id: AccountId, amount: Amount) {
-        self.add(now, id, amount, false);
+        self.add(now, id, None, amount, false);
     }
 
     /// Adds a batch's gift to a balance.
@@ -244,10 +249,17 @@ impl Accounts {
         self.executed.build_index();
     }
 
-    fn add(&mut self, now: Now, id: AccountId, amount: Amount, is_paid_for: bool) {
+    fn add(
+        &mut self,
+        now: Now,
+        id: AccountId,
+        guess: Option<Position>,
+        amount: Amount,
+        is_paid_for: bool,
+    ) {
         if amount > Amount::ZERO {
             self.total += amount;
-            self.update(now, id, |account| {
+            self.update_from(now, id, guess, |account| {
                 account.balance += amount;
                 account.may_empty_for_free |= is_paid_for;
             });
@@ -255,7 +267,17 @@ impl Accounts {
     }
 
     fn update(&mut self, now: Now, id: AccountId, change: impl FnOnce(&mut Account)) {
-        if let Some(place) = self.accounts.find(&id) {
+        self.update_from(now, id, None, change);
+    }
+
+    fn update_from(
+        &mut self,
+        now: Now,
+        id: AccountId,
+        guess: Option<Position>,
+        change: impl FnOnce(&mut Account),
+    ) {
+        if let Some(place) = self.accounts.find_from(guess, &id) {
             let account = self.accounts.at_mut(place);
             let before = account.balance;
             change(account);

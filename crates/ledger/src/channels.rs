@@ -187,8 +187,9 @@ impl Channels {
         earnings: &mut Earnings,
         epoch: Epoch,
         receipt: &Receipt,
+        guess: Option<Position>,
     ) -> Result<Option<Rise>, Refusal> {
-        let active = self.table.find(&receipt.channel);
+        let active = self.table.find_from(guess, &receipt.channel);
         let channel = active.map(|position| self.table.at(position));
         let &Channel { deposit, saved, closed, payer, .. } =
             channel.or_else(|| self.get(&receipt.channel)).ok_or(Refusal::UnknownChannel)?;
@@ -214,9 +215,16 @@ impl Channels {
         Ok(Some(Rise { payer, bytes: rise, is_last: receipt.total == deposit }))
     }
 
-    /// Makes claims on these channels faster, and changes nothing.
-    pub fn prefetch<'a>(&self, ids: impl Iterator<Item = &'a ChannelId>) {
-        self.table.prefetch(ids);
+    /// Where a channel probably is. A [claim](Self::claim) is faster if that is right, and the same if it is not.
+    pub fn guess(&self, id: &ChannelId) -> Option<Position> {
+        self.table.guess(id)
+    }
+
+    /// Brings the channel that is there into the cache, and returns what else a claim on it changes.
+    pub fn prefetch(&self, guess: Position) -> Option<(RelayIndex, Payer)> {
+        let channel = self.table.peek(guess)?;
+        std::hint::black_box((channel.id.0[0], channel.saved));
+        Some((channel.relay, channel.payer))
     }
 
     /// Closes a channel, if it is open and `relay` is the one that it pays.

@@ -20,7 +20,7 @@ impl BlockRun<'_> {
             return;
         }
         // If the relay closed it early, what the relay did save is a probe's all the same.
-        self.save(receipt).ok();
+        self.save(receipt, None).ok();
         let channel = self.state.channel(receipt.channel).expect("saving forgets no channel");
         let delivered = match delivery {
             Some(signed)
@@ -110,14 +110,17 @@ impl BlockRun<'_> {
     }
 
     /// Takes what relays owe from their accounts. It comes after pay and stake have gone into them,
-    /// and before any transaction can take them out.
-    pub fn collect_debts(&mut self, payouts: &mut [Payout]) {
+    /// and before any transaction can take them out. Returns the places of the debtors' rows.
+    pub fn collect_debts(&mut self, payouts: &mut [Payout]) -> Vec<usize> {
         let State { probes, accounts, stakes, fees, refunds, .. } = self.state;
         let now = self.now;
         let kept_ppm = u128::from(1_000_000 - self.params.fee_ppm);
+        let mut places = Vec::new();
         probes.debts.retain(|&relay, debts| {
-            let row = payouts.binary_search_by_key(&relay, |row| row.relay);
-            let row = &mut payouts[row.expect("every debtor has a row")];
+            let place = payouts.binary_search_by_key(&relay, |row| row.relay);
+            let place = place.expect("every debtor has a row");
+            places.push(place);
+            let row = &mut payouts[place];
             let mut funds = accounts.balance(relay.account()).buys();
             let mut burned = row.burned_bytes;
             debts.retain(|(_, prober), debt| {
@@ -144,6 +147,7 @@ impl BlockRun<'_> {
                 row.held_bytes.0 > 0 || stakes.bond(Role::Relay, relay.account()).is_some();
             may_earn && !debts.is_empty()
         });
+        places
     }
 
     /// Tells each relay of the channels that were disclosed before this epoch, and are still open. Returns the

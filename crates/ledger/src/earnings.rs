@@ -97,6 +97,11 @@ impl Earnings {
         self.relays[index.0 as usize].relay
     }
 
+    /// Brings what a claim changes of a relay's entry into the cache.
+    pub fn prefetch(&self, index: RelayIndex) {
+        std::hint::black_box(self.relays[index.0 as usize].signed);
+    }
+
     /// Keeps a relay's entry, at the index returned, until [`Self::remove_channel`].
     pub fn add_channel(&mut self, relay: RelayId) -> RelayIndex {
         let index = self.index_of(relay);

@@ -15,6 +15,8 @@ use tollgate_protocol::{
 use crate::accounts::Now;
 use crate::ahead::Ahead;
 use crate::ledger::State;
+use crate::prefetch::Prefetcher;
+use crate::table::Position;
 use crate::{Block, Event, Executed, Ledger, Lookup, LookupResults};
 
 /// Most probes' channels are closed by then, and the settling block is spared looking them up.
@@ -47,6 +49,7 @@ impl Ledger {
         let mut run = BlockRun {
             params,
             now,
+            prefetcher: Prefetcher::new(state, block.transactions),
             state,
             ahead: &mut self.ahead,
             events: Vec::new(),
@@ -68,7 +71,7 @@ impl Ledger {
             // This comes last, so that a program which knows only the old rules can run all of the block.
             run.state.upgrades.count(params, span.epoch, &run.state.validators);
         } else if last.is_none() {
-            run.freeze();
+            run.freeze(run.state.stakes.roster(now.epoch));
         } else if let Some(settled) = run.state.clock.claiming().previous() {
             run.forget(settled);
         }
@@ -85,7 +88,7 @@ impl Ledger {
             state.channels.sweep(claiming, now.epoch);
         }
         assert_eq!(state.supply().total(), state.issued, "money is not conserved");
-        let tree = Tree::new(&outcomes);
+        let tree = Tree::new_parallel(&outcomes);
         let checkpoint = *state.checkpoint.insert(Checkpoint {
             height: block.height,
             time,
@@ -107,6 +110,7 @@ pub(crate) struct BlockRun<'a> {
     pub state: &'a mut State,
     pub ahead: &'a mut Ahead,
     pub events: Vec<Event>,
+    prefetcher: Prefetcher,
     /// What the running transaction has [paid](Executed::paid).
     pub paid: Amount,
 }
@@ -138,10 +142,12 @@ impl BlockRun<'_> {
         close: &[ChannelId],
     ) -> TxResult {
         let epoch = self.state.clock.claiming();
-        self.state.channels.prefetch(receipts.iter().flatten().map(|receipt| &receipt.channel));
         let escrow = self.state.channels.escrow();
         let refused = refusals(receipts, |receipt| match receipt {
-            Some(receipt) => self.save(receipt),
+            Some(receipt) => {
+                let guess = self.prefetcher.next(self.state);
+                self.save(receipt, guess)
+            }
             None => Err(Refusal::BadSignature),
         });
         // The fee is taken when the epoch settles. What is over the relay's cap may be burned whole.
@@ -156,14 +162,14 @@ impl BlockRun<'_> {
         TxResult::Saved { epoch, refused, total: self.state.earnings.signed(sender) }
     }
 
-    pub fn save(&mut self, receipt: &Receipt) -> Result<(), Refusal> {
+    pub fn save(&mut self, receipt: &Receipt, guess: Option<Position>) -> Result<(), Refusal> {
         let State { channels, earnings, clock, .. } = self.state;
-        let claimed = channels.claim(self.params, earnings, clock.claiming(), receipt);
+        let claimed = channels.claim(self.params, earnings, clock.claiming(), receipt, guess);
         // Its relay served on the proof of a higher deposit, and has kept no lower receipt. It gets what there is.
         if let Err(Refusal::OverDeposit { deposit }) = claimed
             && channels.may_have_lost_renewal(self.params, receipt.channel)
         {
-            self.save(&Receipt { total: deposit, ..*receipt })?;
+            self.save(&Receipt { total: deposit, ..*receipt }, guess)?;
         }
         if let Some(rise) = claimed? {
             self.charge(receipt.channel, rise);

@@ -48,6 +48,7 @@ mod measurement;
 mod notes;
 mod nullifiers;
 mod payments;
+mod prefetch;
 mod preload;
 mod prober_pay;
 mod probes;

@@ -13,7 +13,7 @@ use std::mem::replace;
 use std::sync::Arc;
 
 use tollgate_protocol::merkle::Tree;
-use tollgate_protocol::{Digest, Epoch, EpochSummary, Payout, Role};
+use tollgate_protocol::{Digest, Epoch, EpochSummary, Payout, Role, Roster, parallel};
 
 use crate::ahead::Findings;
 use crate::clock::Span;
@@ -28,8 +28,7 @@ impl BlockRun<'_> {
             self.ahead.take(self.params, self.state);
         let replaced =
             (replace(&mut self.state.scorer, scorer), replace(&mut self.state.census, census));
-        let State { clock, earnings, probes, stakes, accounts, fees, burned, refunds, .. } =
-            self.state;
+        let State { clock, earnings, probes, stakes, accounts, fees, refunds, .. } = self.state;
         let ended = probes.end_epoch(self.params, span.epoch);
         if is_patchy {
             clock.carry_over(self.params, &mut span);
@@ -49,27 +48,39 @@ impl BlockRun<'_> {
             earnings.settle(self.params, length_ms, &scores, &probes.debtors(), |id| {
                 stakes.bond(Role::Relay, id.account()).is_some()
             });
-        accounts.credit_all(self.now, &payouts, |row| (row.relay.account(), row.amount));
-        for row in &payouts {
-            *fees += row.fee;
-            *burned += row.burned_bytes.price();
-        }
         // A validator's unbonding delay starts only when its vote is no longer needed.
         let returns = self.unbonding_ends();
         for validator in self.state.validators.needed() {
             self.state.stakes.postpone(Role::Validator, validator.account(), returns);
         }
-        for (account, stake) in self.state.stakes.release(span.epoch.next()) {
-            self.state.accounts.credit(self.now, account, stake);
+        let now = self.now;
+        let relays = payouts.len();
+        let State { stakes, accounts, fees, burned, .. } = self.state;
+        let pay = || accounts.credit_all(now, &payouts, |row| (row.relay.account(), row.amount));
+        let hash = || Tree::new_parallel(&payouts);
+        let count = || {
+            for row in &payouts {
+                *fees += row.fee;
+                *burned += row.burned_bytes.price();
+            }
+            (stakes.release(span.epoch.next()), stakes.roster(now.epoch))
+        };
+        let ((mut payout_tree, (released, roster)), ()) =
+            parallel::join(relays, || parallel::join(relays, hash, count), pay);
+        for (account, stake) in released {
+            accounts.credit(now, account, stake);
         }
         self.forget(span.epoch);
         self.state.board.expire(span.end);
-        self.collect_debts(&mut payouts);
+        let debtors = self.collect_debts(&mut payouts);
+        payout_tree.replace(&payouts, debtors);
 
-        let listed = self.list_open_probe_channels(span.epoch, &mut measurements);
-        tree.replace(&measurements, listed);
+        let list = || {
+            let listed = self.list_open_probe_channels(span.epoch, &mut measurements);
+            tree.replace(&measurements, listed);
+        };
+        let (rows, ()) = parallel::join(relays, || Arc::<[Payout]>::from(&*payouts), list);
         let measurement_tree = tree;
-        let payout_tree = Tree::new_parallel(&payouts);
         let summary = EpochSummary {
             epoch: span.epoch,
             start_ms: span.start,
@@ -82,7 +93,6 @@ impl BlockRun<'_> {
         };
         let State { roots, totals, scorer, .. } = self.state;
         roots.push(summary.root());
-        let rows = Arc::<[Payout]>::from(&*payouts);
         let add_totals = totals.add(self.params, &summary, rows.clone(), gone);
         let earned = (0..rows.len()).map(move |place| {
             let Payout { relay, paid_bytes, signed_bytes, probe_bytes, .. } = rows[place];
@@ -93,11 +103,10 @@ impl BlockRun<'_> {
         self.ahead.chores = vec![add_totals, Chore::new(|| drop((replaced, ended)))];
         let settled = Settlement { summary, payouts, measurements, payout_tree, measurement_tree };
         self.events.push(Event::Settled(Box::new(settled)));
-        self.freeze();
+        self.freeze(roster);
     }
 
-    pub fn freeze(&mut self) {
-        let mut roster = self.state.stakes.roster(self.now.epoch);
+    pub fn freeze(&mut self, mut roster: Roster) {
         if self.state.clock.running().is_long(self.params) {
             roster.relays.retain(|relay| self.state.scorer.was_listed(relay.id));
         }

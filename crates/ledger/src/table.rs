@@ -80,18 +80,23 @@ impl<R: Record> Table<R> {
         index.shards[shard(hash)].find(hash, |&position| self.at(position).key() == key).copied()
     }
 
-    /// Brings these keys' records into the cache. A lookup is three misses, each waiting for the
-    /// last; in short loops like these the processor overlaps the misses of many lookups.
-    pub fn prefetch<'a>(&self, keys: impl Iterator<Item = &'a R::Key>)
-    where
-        R::Key: Copy + 'a,
-    {
+    /// Where the record with this key probably is, without reading any record.
+    pub fn guess(&self, key: &R::Key) -> Option<Position> {
         let index = self.index();
-        let hashes: Vec<_> = keys.map(|key| index.hash(key)).collect();
-        let likely = |&hash: &u64| index.shards[shard(hash)].iter_hash(hash).next();
-        for position in hashes.iter().filter_map(likely).copied().collect::<Vec<_>>() {
-            std::hint::black_box(*self.at(position).key());
-        }
+        let hash = index.hash(key);
+        index.shards[shard(hash)].iter_hash(hash).next().copied()
+    }
+
+    /// What [`Self::find`] gives, and sooner if the guess is right. It may be wrong or stale.
+    pub fn find_from(&self, guess: Option<Position>, key: &R::Key) -> Option<Position> {
+        let is_right = |&guess: &Position| self.peek(guess).is_some_and(|it| it.key() == key);
+        guess.filter(is_right).or_else(|| self.find(key))
+    }
+
+    /// Whatever is now at a position that may be stale.
+    pub fn peek(&self, Position { deadline, offset }: Position) -> Option<&R> {
+        let page = self.buckets.0.get(&deadline)?.pages.get(offset as usize / PAGE)?;
+        page.get(offset as usize % PAGE)
     }
 
     /// The record with this key.

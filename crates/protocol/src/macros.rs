@@ -24,10 +24,26 @@ macro_rules! byte_string {
     ($(#[$doc:meta])* $name:ident, $len:expr) => {
         $(#[$doc])*
         #[derive(
-            Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash,
+            Clone, Copy, PartialEq, Eq, Hash,
             borsh::BorshSerialize, borsh::BorshDeserialize,
         )]
         pub struct $name(pub [u8; $len]);
+
+        impl Ord for $name {
+            /// By bytes. The first 8 nearly always decide, which spares ordered maps a call to `memcmp` for each key.
+            #[inline]
+            fn cmp(&self, other: &Self) -> std::cmp::Ordering {
+                let head = |it: &Self| it.0.first_chunk().map(|head| u64::from_be_bytes(*head));
+                head(self).cmp(&head(other)).then_with(|| self.0.cmp(&other.0))
+            }
+        }
+
+        impl PartialOrd for $name {
+            #[inline]
+            fn partial_cmp(&self, other: &Self) -> Option<std::cmp::Ordering> {
+                Some(self.cmp(other))
+            }
+        }
 
         impl std::fmt::Display for $name {
             /// A precision shortens it: `{id:.8}`.

@@ -16,6 +16,26 @@ pub fn map_mut<T: Send, U: Send>(items: &mut [T], each: impl Fn(&mut T) -> U + S
     in_parts(parts, |part| part.iter_mut().map(&each).collect())
 }
 
+/// The results of two pieces of work on so many items, which run side by side if those are many.
+pub fn join<A: Send, B>(
+    items: usize,
+    first: impl FnOnce() -> A + Send,
+    second: impl FnOnce() -> B,
+) -> (A, B) {
+    if items < LEAST_EACH {
+        return (first(), second());
+    }
+    std::thread::scope(|scope| {
+        let first = scope.spawn(first);
+        let second = second();
+        (result_of(first), second)
+    })
+}
+
+fn result_of<T>(thread: std::thread::ScopedJoinHandle<T>) -> T {
+    thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+}
+
 fn part_length(items: usize) -> usize {
     items.div_ceil(THREADS).max(LEAST_EACH)
 }
@@ -29,10 +49,7 @@ fn in_parts<P: Send, U: Send>(
     }
     std::thread::scope(|scope| {
         let threads: Vec<_> = parts.map(|part| scope.spawn(|| map_part(part))).collect();
-        let join = |thread: std::thread::ScopedJoinHandle<Vec<U>>| {
-            thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
-        };
-        let parts = Vec::from_iter(threads.into_iter().map(join));
+        let parts = Vec::from_iter(threads.into_iter().map(result_of));
         let mut results = Vec::with_capacity(parts.iter().map(Vec::len).sum());
         parts.into_iter().for_each(|part| results.extend(part));
         results

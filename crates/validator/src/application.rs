@@ -8,7 +8,8 @@ use bytes::Bytes;
 use tollgate_directory::DirectorySecret;
 use tollgate_engine::{Application, Block, Subject, Watch};
 use tollgate_protocol::{
-    Beacon, Checkpoint, Digest, Disowned, EpochSummary, Era, Head, RoutedPrefix, Statement, ValidatorList,
+    Beacon, Checkpoint, Digest, Disowned, EpochSummary, Era, Head, RoutedPrefix, Statement,
+    ValidatorList,
 };
 
 use crate::execution::era;

@@ -112,7 +112,8 @@ impl Clock {
 
     /// The same epoch, unless an outage has put its end ahead again.
     pub fn closing(&self, params: &Params) -> Option<Closing> {
-        let Grace { of, ran_ms, .. } = self.grace.as_ref().filter(|it| self.now >= Some(it.of.end))?;
+        let Grace { of, ran_ms, .. } =
+            self.grace.as_ref().filter(|it| self.now >= Some(it.of.end))?;
         Some(Closing { epoch: of.epoch, end: of.end, is_overdue: *ran_ms >= params.max_grace_ms })
     }
 

@@ -115,8 +115,14 @@ impl Backlog {
     pub fn arrive(&mut self, submission: Submission, is_news: bool, now: Duration) -> Ticket {
         let Submission { sender, standing, items, quota } = submission;
         self.tickets += 1;
-        let ticket =
-            Ticket { arrived: now, serial: self.tickets, sender, standing, items: items.max(1), is_news };
+        let ticket = Ticket {
+            arrived: now,
+            serial: self.tickets,
+            sender,
+            standing,
+            items: items.max(1),
+            is_news,
+        };
         let load = self.loads.entry((sender, standing)).or_default();
         *load += ticket.items;
         if *load <= quota {
@@ -313,7 +319,9 @@ mod tests {
     #[test]
     fn stragglers_and_copies_are_no_crowd_but_a_twentieth_of_the_relays_may_be() {
         let mut backlog = closing();
-        for (relays, is_news, at) in [(0..900, true, 200), (900..1800, false, 650), (1800..1850, true, 700)] {
+        for (relays, is_news, at) in
+            [(0..900, true, 200), (900..1800, false, 650), (1800..1850, true, 700)]
+        {
             for relay in relays {
                 backlog.arrive(claims(relay, 1), is_news, ms(at));
             }

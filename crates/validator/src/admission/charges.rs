@@ -19,7 +19,7 @@ use tollgate_limit::rate::{Bucket, Limit};
 use tollgate_protocol::rpc::RpcError;
 use tollgate_protocol::{
     Action, Amount, Body, Challenge, Checked, IpPrefix, Params, ProofOfWork, PublicKey, Role,
-    RoutedPrefix, Timestamp, Transaction, Verified,
+    RoutedPrefix, Timestamp, Transaction, Verified, parallel,
 };
 
 use crate::admission::proof_of_work::Challenges;
@@ -211,18 +211,18 @@ impl Charges {
     ) {
         let now = Duration::from_millis(executed.checkpoint.time.0);
         let relay_stake = u128::from(params.relay_stake.0.max(1));
-        for (checked, paid) in block.iter().zip(&executed.paid) {
-            let Ok(body) = &checked.body else { continue };
+        let debts = parallel::map(block, |checked| {
+            let body = checked.body.as_ref().ok()?;
             let (sender, role) = match body {
                 Body::Claims { sender, .. } => (sender.key(), Role::Relay),
                 Body::Reports { prober, .. } => (prober.key(), Role::Prober),
                 Body::Census { signer, report } => (*signer, report.role()),
-                _ => continue,
+                _ => return None,
             };
-            let (Some(stake), Some(cost_us)) = (ledger.stake(sender, role), body.bonded_cost_us())
-            else {
-                continue;
-            };
+            Some((sender, ledger.stake(sender, role)?, body.bonded_cost_us()?))
+        });
+        for (debt, paid) in debts.into_iter().zip(&executed.paid) {
+            let Some((sender, stake, cost_us)) = debt else { continue };
             let paid_us = paid.0 / CREDIT_PER_US;
             let balance_us = u128::from(cost_us.abs_diff(paid_us));
             let units = (balance_us * relay_stake).div_ceil(u128::from(stake.0.max(1))) as usize;

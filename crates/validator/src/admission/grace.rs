@@ -147,7 +147,7 @@ impl Grace {
             Word::Waiting(_) => None,
         };
         let members = committee.members().iter().copied();
-        let signatures = Vec::from_iter(members.filter_map(signature)); 
+        let signatures = Vec::from_iter(members.filter_map(signature));
         if signatures.len() >= committee.quorum() { signatures } else { Vec::new() }
     }
 

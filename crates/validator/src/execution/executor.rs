@@ -14,7 +14,7 @@ use tollgate_ledger::{
 };
 use tollgate_protocol::{
     Body, Checked, Checkpoint, Digest, Epoch, Params, RelayId, Role, Timestamp, ValidatorId,
-    ValidatorList, Verified,
+    ValidatorList, Verified, parallel,
 };
 
 use crate::admission::bonded;
@@ -449,23 +449,14 @@ fn bonded_claimants<'a>(
     ledger: LedgerView,
     batches: impl Iterator<Item = (&'a Transactions, Duration)>,
 ) -> Vec<(RelayId, Duration)> {
-    let mut claimants = Vec::new();
-    for (batch, arrived) in batches {
-        for checked in batch.iter() {
-            if let Ok(Body::Claims { sender, receipts, close }) = &checked.body
-                && ledger.stake(sender.key(), Role::Relay).is_some()
-                && bonded::are_new(
-                    ledger,
-                    *sender,
-                    receipts.iter().flatten().map(Deref::deref),
-                    close,
-                )
-            {
-                claimants.push((*sender, arrived));
-            }
-        }
-    }
-    claimants
+    let dated = batches.flat_map(|(batch, arrived)| batch.iter().map(move |it| (it, arrived)));
+    let claimant = |&(checked, arrived): &(&Verified<Checked>, Duration)| {
+        let Ok(Body::Claims { sender, receipts, close }) = &checked.body else { return None };
+        ledger.stake(sender.key(), Role::Relay)?;
+        let receipts = receipts.iter().flatten().map(Deref::deref);
+        bonded::are_new(ledger, *sender, receipts, close).then_some((*sender, arrived))
+    };
+    parallel::map(&Vec::from_iter(dated), claimant).into_iter().flatten().collect()
 }
 
 /// Ends with a peer's snapshot, if the log alone cannot take this validator further.

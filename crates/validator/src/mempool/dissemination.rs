@@ -149,7 +149,10 @@ impl Mempool {
     }
 
     /// A waiting batch for each of these transactions, if all have one.
-    pub fn batches_with(&self, transactions: impl Iterator<Item = Digest>) -> Option<BTreeSet<Digest>> {
+    pub fn batches_with(
+        &self,
+        transactions: impl Iterator<Item = Digest>,
+    ) -> Option<BTreeSet<Digest>> {
         let pool = self.pool.lock();
         transactions.map(|transaction| pool.batch_with(transaction)).collect()
     }

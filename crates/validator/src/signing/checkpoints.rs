@@ -3,7 +3,7 @@
 //! A validator signs one only after the block and its batches are on its own disk, so a certificate
 //! means that a quorum could replay the block after a power cut.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -32,11 +32,11 @@ pub struct Certifier {
     saved: Mutex<Acknowledgements>,
 }
 
-/// Bounded by what the log can execute in twice [`ACKNOWLEDGEMENTS_KEPT`].
+/// Bounded by what the log can execute in twice [`ACKNOWLEDGEMENTS_KEPT`]. Neither is iterated, so simulations replay.
 #[derive(Default)]
 struct Acknowledgements {
-    newer: BTreeMap<Digest, Acknowledgement>,
-    older: BTreeMap<Digest, Acknowledgement>,
+    newer: HashMap<Digest, Acknowledgement>,
+    older: HashMap<Digest, Acknowledgement>,
     since: Duration,
 }
 
@@ -45,24 +45,22 @@ struct Acknowledgements {
 struct Acknowledgement {
     block: Arc<Watch<Option<CertifiedBlock>>>,
     place: usize,
-    outcome: Outcome,
 }
 
-type CertifiedBlock = Arc<(Tree, Certified<Checkpoint>)>;
+type CertifiedBlock = Arc<(Tree, Certified<Checkpoint>, Vec<Outcome>)>;
 
 /// One transaction's place in a certified block. Its proof is put together by whoever waits for it.
 #[derive(Clone)]
 pub struct Answer {
     block: CertifiedBlock,
     place: usize,
-    outcome: Outcome,
 }
 
 impl Answer {
     pub fn proof(&self) -> Proof {
-        let (tree, checkpoint) = &*self.block;
+        let (tree, checkpoint, outcomes) = &*self.block;
         let path = tree.path(self.place).expect("the tree has a leaf for each outcome");
-        Proof::new(self.outcome.clone(), path, checkpoint.clone())
+        Proof::new(outcomes[self.place].clone(), path, checkpoint.clone())
     }
 }
 
@@ -116,10 +114,9 @@ impl Certifier {
                     *newest = Some(certified.clone());
                 }
             });
-            let block = Arc::new((tree, certified));
-            let answer = |place, outcome| Answer { block: block.clone(), place, outcome };
+            let block = Arc::new((tree, certified, outcomes));
             for (place, reply) in replies {
-                reply.send(Ok(answer(place, outcomes[place].clone()))).ok();
+                reply.send(Ok(Answer { block: block.clone(), place })).ok();
             }
             awaited.set(Some(block));
         });
@@ -128,12 +125,12 @@ impl Certifier {
     /// The proof that these claims or reports were all saved a moment ago. That stays true, so a
     /// copy that was sent to a second validator need not go through the log again.
     pub async fn acknowledgement(&self, transaction: Digest) -> Option<Answer> {
-        let Acknowledgement { block, place, outcome } = {
+        let Acknowledgement { block, place } = {
             let saved = self.saved.lock();
             saved.newer.get(&transaction).or_else(|| saved.older.get(&transaction)).cloned()?
         };
         let block = self.context.host.within(CERTIFIED_WITHIN, block.find(Option::clone)).await?;
-        self.is_in_force(&block.1).then_some(Answer { block, place, outcome })
+        self.is_in_force(&block.1).then_some(Answer { block, place })
     }
 
     /// The newest certified checkpoint, once there is one.
@@ -161,13 +158,12 @@ impl Certifier {
         let mut saved = self.saved.lock();
         if now >= saved.since + ACKNOWLEDGEMENTS_KEPT {
             let older = std::mem::take(&mut saved.newer);
-            *saved = Acknowledgements { older, newer: BTreeMap::new(), since: now };
+            *saved = Acknowledgements { older, newer: HashMap::new(), since: now };
         }
         for (place, outcome) in outcomes.iter().enumerate() {
             if matches!(&outcome.result, TxResult::Saved { refused, .. } if refused.is_empty()) {
                 let block = Arc::clone(&block);
-                let outcome = outcome.clone();
-                saved.newer.insert(outcome.transaction, Acknowledgement { block, place, outcome });
+                saved.newer.insert(outcome.transaction, Acknowledgement { block, place });
             }
         }
         block
