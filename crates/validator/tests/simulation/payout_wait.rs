@@ -6,15 +6,18 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
+use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::join_all;
 use tollgate_engine::simulation::Simulation;
 use tollgate_engine::wire::{Interceptor, Topic, Transport};
+use tollgate_engine::{Application, Block, Subject};
 use tollgate_protocol::rpc::{Request, Response};
 use tollgate_protocol::{
-    Action, AddressTag, Claims, Params, Rate, Signed, Transaction, TxResult, ValidatorId,
+    Action, AddressTag, Claims, Digest, Era, Params, Rate, Signed, Transaction, TxResult,
+    ValidatorId,
 };
-use tollgate_validator::wire::{PeerMessage, Word};
+use tollgate_validator::wire::{Payload, PeerMessage, Word};
 
 use crate::clients::Clients;
 use crate::cluster::{Cluster, RELAY, Site, key};
@@ -55,12 +58,56 @@ impl Interceptor for HoldsOut {
     }
 }
 
+#[derive(Default)]
+struct Haste {
+    is_on: AtomicBool,
+    /// A hasty leader has had a signature that names a block.
+    has_tried: AtomicBool,
+}
+
+/// While its haste is on, its blocks carry every signature that it has, and no batch.
+struct Hasty(Arc<dyn Application>, Arc<Haste>);
+
+#[async_trait]
+impl Application for Hasty {
+    fn propose(&self, ancestors: &[Block]) -> Bytes {
+        let mut payload = Payload::decode(&self.0.propose(ancestors)).unwrap();
+        if self.1.is_on.load(Relaxed) {
+            payload.batches.clear();
+            let is_early = payload.drained.iter().any(|it| it.unverified().after.is_some());
+            self.1.has_tried.fetch_or(is_early, Relaxed);
+        }
+        payload.encode()
+    }
+
+    fn can_rest(&self) -> bool {
+        self.0.can_rest()
+    }
+
+    fn see(&self, block: &Block, digest: Digest, parent: Digest) {
+        self.0.see(block, digest, parent);
+    }
+
+    async fn verify(&self, block: &Block) -> bool {
+        self.0.verify(block).await
+    }
+
+    async fn endorse(&self, subject: &Subject, evidence: &[u8]) -> bool {
+        self.0.endorse(subject, evidence).await
+    }
+
+    async fn complete_era(&self, draft: Era) -> Era {
+        self.0.complete_era(draft).await
+    }
+}
+
 struct World<'a> {
     cluster: &'a Cluster,
     clients: Clients<'a>,
     /// Of the first `f` validators, for when they lie.
     plan: Plan,
     holds_out: Arc<HoldsOut>,
+    haste: Arc<Haste>,
 }
 
 impl World<'_> {
@@ -125,6 +172,11 @@ fn tell(story: impl AsyncFnOnce(&World)) {
         let params = Params::for_epoch_ms(EPOCH_MS);
         let mut cluster = Cluster::with(&simulation, validators, params, 256);
         let plan = lead_by(&mut cluster);
+        let haste = Arc::<Haste>::default();
+        let censor = cluster.wrapper.take().unwrap();
+        let shared = haste.clone();
+        cluster.wrapper =
+            Some(Arc::new(move |honest| Arc::new(Hasty(censor(honest), shared.clone()))));
         let holds_out = Arc::<HoldsOut>::default();
         cluster.interceptor = Some(holds_out.clone());
         for number in 0..validators {
@@ -140,7 +192,7 @@ fn tell(story: impl AsyncFnOnce(&World)) {
         let bond = Action::Relay { stake, claim: Rate::mbps(50), tag: AddressTag([0; 16]) };
         soon(&simulation, "a bond", clients.order(&key(RELAY), bond)).await;
         soon(&simulation, "a channel", clients.open_channel()).await;
-        story(&World { cluster: &cluster, clients, plan, holds_out }).await;
+        story(&World { cluster: &cluster, clients, plan, holds_out, haste }).await;
     });
 }
 
@@ -168,11 +220,14 @@ fn with_a_third_of_the_validators_gone_relays_have_time_to_find_a_live_one() {
 }
 
 #[test]
-fn claims_that_are_slow_to_be_executed_hold_up_no_signature() {
+fn leaders_who_bring_early_signatures_and_no_claims_shut_none_out() {
     tell(async |world| {
-        let sites = &world.cluster.hosts;
-        let slow = || sites.iter().for_each(|it| it.machine.disk().set_sync_time(ms(40)));
-        assert!(world.wait_ms("syncs of 40 ms", 5_000, &[200, 450], slow).await <= 9_000);
+        world.haste.is_on.store(true, Relaxed);
+        for _ in 0..3 {
+            let claims_ms = [200, 350, 420, 490];
+            assert!(world.wait_ms("f are hasty", 0, &claims_ms, || ()).await <= 2_000);
+        }
+        assert!(world.haste.has_tried.load(Relaxed), "no signature named a proposed block");
     });
 }
 
