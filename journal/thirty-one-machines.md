@@ -8,3 +8,5 @@ The short grace, the rounds, homes and purses had only run with 31 validators sh
 2. What does a validator spend its cores on, and what will bind at five times that?
 3. Does a flood reach 1,000,000 receipts a second, and if not, are blocks full?
 4. How many hosts does the load take?
+
+The first run missed the wait, and showed why. That left a second question: do the changes below hold at five times Driftway, and what binds there?
