@@ -130,6 +130,8 @@ impl PendingClaims {
     const MUCH_AT_STAKE: ByteCount = ByteCount(8 << 20);
     /// In a shorter one the sweep of quiet channels is near enough to the end.
     const LONG_EPOCH_MS: u64 = 150_000;
+    /// A channel with two receipts in this long is left for the end, however near that is.
+    const BUSY_MS: u64 = 1_500;
 
     /// Starts with what was left from before, which is sent at once.
     pub fn new(relay: RelayId, params: &Params, left: Vec<Unsaved>) -> Self {
@@ -366,7 +368,7 @@ impl PendingClaims {
                 // The end is near, so what is at stake can wait for it.
                 Sweep::Quiet => close || quiet_ms >= self.epoch_ms / 50,
                 Sweep::LastCall(ends) => {
-                    close || now.ms_since(entry.touched_before) >= ends.ms_since(now)
+                    close || now.ms_since(entry.touched_before) >= ends.ms_since(now).max(Self::BUSY_MS)
                 }
                 Sweep::All | Sweep::End => true,
             };
@@ -444,12 +446,12 @@ mod tests {
         let at =
             |ms| LedgerTime { epoch_ends: Timestamp(600_000), now: Timestamp(ms), epoch: Epoch(0) };
         for tick in 1000..1200 {
-            book.handle_receipt(receipt(tick as u8, 5), ByteCount(5), at(500 * tick));
             if let Some(claims) = book.poll_claims(at(500 * tick)) {
                 book.handle_saved(&claims, &[]);
             }
+            book.handle_receipt(receipt(tick as u8, 5), ByteCount(5), at(500 * tick));
         }
-        assert!((1..10).contains(&book.poll_claims(at(600_000)).unwrap().receipts.len()));
+        assert!((1..4).contains(&book.poll_claims(at(600_000)).unwrap().receipts.len()));
     }
 
     #[test]
