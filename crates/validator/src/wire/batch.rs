@@ -135,9 +135,9 @@ impl Batch {
 impl Payload {
     /// The most batches in a block.
     pub const MAX_BATCHES: usize = 1024;
-    /// The most that a block's batches weigh together: 320,000 receipts. A batch that is more work
+    /// The most that a block's batches weigh together: 160,000 receipts. A batch that is more work
     /// than its length in receipts weighs as much as that work would.
-    pub const MAX_BYTES: usize = 32 << 20;
+    pub const MAX_BYTES: usize = 16 << 20;
 
     /// Nothing at all for an idle block, which is how the engine knows one.
     pub fn encode(&self) -> Bytes {
