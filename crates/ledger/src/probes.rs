@@ -235,7 +235,7 @@ impl Round {
 
     /// Where an allowance is in `used`, if its prober was drawn for its relay.
     fn index(&self, params: &Params, id: AllowanceId) -> Option<usize> {
-        let relay = self.draw.roster().relay_place(id.relay)?;
+        let relay = self.draw.relay_place(id.relay)?;
         Some(relay * params.committee_size as usize + self.draw.place(id.prober, id.relay)?)
     }
 

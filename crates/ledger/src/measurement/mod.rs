@@ -187,7 +187,7 @@ impl Scorer {
         if draw.roster().epoch != epoch {
             return Err(Refusal::WrongEpoch);
         }
-        let relay = draw.roster().relay_place(report.relay).ok_or(Refusal::NotDrawn)?;
+        let relay = draw.relay_place(report.relay).ok_or(Refusal::NotDrawn)?;
         let place = draw.place(prober, report.relay).ok_or(Refusal::NotDrawn)?;
         let index = relay * params.committee_size as usize + place;
         if reports[index].is_none() {

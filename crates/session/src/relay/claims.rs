@@ -368,7 +368,9 @@ impl PendingClaims {
                 // The end is near, so what is at stake can wait for it.
                 Sweep::Quiet => close || quiet_ms >= self.epoch_ms / 50,
                 Sweep::LastCall(ends) => {
-                    close || now.ms_since(entry.touched_before) >= ends.ms_since(now).max(Self::BUSY_MS)
+                    close
+                        || now.ms_since(entry.touched_before)
+                            >= ends.ms_since(now).max(Self::BUSY_MS)
                 }
                 Sweep::All | Sweep::End => true,
             };
