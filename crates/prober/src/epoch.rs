@@ -99,7 +99,8 @@ async fn pass(
     }
     drop(deliver);
 
-    sleep_until(ends - epoch / 5).await;
+    let first_reports_ms = Plan::first_reports_ms(network.params(), round.prober.key.id());
+    sleep_until(start + Duration::from_millis(first_reports_ms)).await;
     let last_reports = start + Duration::from_millis(Plan::last_reports_ms(network.params()));
     let mut probes = Vec::new();
     while delivered.recv_many(&mut probes, usize::MAX).await > 0 {

@@ -20,8 +20,8 @@ use std::cmp::Reverse;
 use std::ops::Range;
 
 use tollgate_protocol::{
-    AddressTag, Digest, Draw, Lottery, Params, PrefixGroup, ProbeStatus, Rate, Report, RosterRelay,
-    ScoreHistory, SecretKey,
+    AddressTag, Digest, Draw, Lottery, Params, PrefixGroup, ProbeStatus, ProberId, Rate, Report,
+    RosterRelay, ScoreHistory, SecretKey,
 };
 
 use crate::short_probe::confirming;
@@ -67,6 +67,15 @@ pub enum PullKind {
 }
 
 impl Plan {
+    /// When a prober sends its first reports, in the epoch's last fifth. Those are most of its reports, so probers
+    /// spread them over most of a minute in 10.
+    pub fn first_reports_ms(params: &Params, prober: ProberId) -> u64 {
+        /// A short epoch needs all of its last fifth.
+        const UNSPREAD_MS: u64 = 6_000;
+        let spread_ms = (params.epoch_ms / 10).saturating_sub(UNSPREAD_MS);
+        params.epoch_ms - params.epoch_ms / 5 + spread_ms * u64::from(prober.0[0]) / 256
+    }
+
     /// When the last reports of a timely plan are sent: 8 s before the end of 10 minutes. Validators then have the
     /// scores ready when the grace ends. A later report still counts, but everyone's pay waits for it to be scored.
     pub fn last_reports_ms(params: &Params) -> u64 {

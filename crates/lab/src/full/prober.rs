@@ -141,7 +141,7 @@ impl ModelProber {
         }
         let ends = round.at(params.epoch_ms);
         let last_reports = round.at(Plan::last_reports_ms(params));
-        let mut next = ends - world.epochs(0.2) + world.epochs(rand::random_range(0.0..0.025));
+        let mut next = round.at(Plan::first_reports_ms(params, self.id));
         loop {
             world.sleep_until(next.min(ends)).await;
             let reports = std::mem::take(&mut *gathered.lock());
