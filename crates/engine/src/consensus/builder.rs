@@ -28,8 +28,8 @@ use crate::clock::TOLERANCE_MS;
 use crate::committee::{MAX_PEERS, validator_id};
 use crate::{Block, EngineState, MAX_PAYLOAD_BYTES};
 
-/// How many final blocks may await execution.
-const MAX_BACKLOG: u64 = 32;
+/// How many final blocks may await execution at a validator that votes.
+pub const MAX_BACKLOG: u64 = 32;
 
 #[derive(Clone)]
 pub(super) struct Builder {

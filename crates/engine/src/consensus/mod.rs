@@ -42,6 +42,7 @@ use parking_lot::Mutex;
 use rand::CryptoRng;
 use tollgate_protocol::ValidatorId;
 
+pub use self::builder::MAX_BACKLOG;
 pub use self::copies::BlockCopy;
 pub(crate) use self::gossip::Gossip;
 use self::gossip::Heard;

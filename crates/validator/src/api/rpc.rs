@@ -44,9 +44,20 @@ impl Validator {
         from: Requester,
     ) -> impl Future<Output = Reply> {
         // Not within the future, which would then hold the request twice.
-        let can_serve =
-            self.standing().serves(service(&request)) && !self.context.stop.is_cancelled();
+        let service = service(&request);
+        let can_serve = self.standing().serves(service)
+            && !self.context.stop.is_cancelled()
+            && (matches!(service, Service::Recovery) || !self.is_outrun());
         self.answer_if(can_serve, request, from)
+    }
+
+    /// Whether a quorum is getting through a busy log faster than this validator. Its callers are then better off
+    /// elsewhere, and its cores are needed for catching up: the log may soon need its vote.
+    fn is_outrun(&self) -> bool {
+        /// A quorum that is bound by execution has a few more on their way.
+        const MOST_BLOCKS: u64 = tollgate_engine::MAX_BACKLOG + 4;
+        let status = self.context.engine.status();
+        status.finalized > status.acknowledged + MOST_BLOCKS && self.mempool.is_busy()
     }
 
     async fn answer_if(&self, can_serve: bool, request: Request, from: Requester) -> Reply {

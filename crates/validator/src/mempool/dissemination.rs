@@ -122,6 +122,11 @@ impl Mempool {
         Pace::new(self.pool.lock().transactions(), members, is_epoch_ending)
     }
 
+    /// Whether so much waits that a new transaction has to wait wherever it goes.
+    pub fn is_busy(&self) -> bool {
+        self.pool.lock().is_busy()
+    }
+
     /// How long the oldest of this validator's batches has been waiting for a quorum to hold it.
     pub fn unavailable_for(&self) -> Duration {
         let committee = self.context.committee();
@@ -470,8 +475,7 @@ impl Mempool {
     }
 
     fn follow_load(&self) {
-        let is_busy = self.pool.lock().is_busy();
-        self.checker.set_load(self.pace(), is_busy);
+        self.checker.set_load(self.pace(), self.is_busy());
     }
 
     /// Keeps a batch that is too far ahead for the pool, if this validator is behind. Otherwise it
