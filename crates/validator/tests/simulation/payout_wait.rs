@@ -174,15 +174,19 @@ fn tell(story: impl AsyncFnOnce(&World)) {
         let plan = lead_by(&mut cluster);
         let haste = Arc::<Haste>::default();
         let censor = cluster.wrapper.take().unwrap();
-        let shared = haste.clone();
-        cluster.wrapper =
-            Some(Arc::new(move |honest| Arc::new(Hasty(censor(honest), shared.clone()))));
         let holds_out = Arc::<HoldsOut>::default();
         cluster.interceptor = Some(holds_out.clone());
         for number in 0..validators {
-            if number == (validators - 1) / 3 {
-                (cluster.wrapper, cluster.interceptor) = (None, None);
-            }
+            let may_lie = number < (validators - 1) / 3;
+            cluster.interceptor.take_if(|_| !may_lie);
+            let censor = censor.clone();
+            let haste = haste.clone();
+            // Haste is safe in any number of leaders, and over f make sure that it is tried.
+            cluster.wrapper = Some(Arc::new(move |honest| match may_lie {
+                true => Arc::new(Hasty(censor(honest), haste.clone())),
+                false if number % 2 == 0 => Arc::new(Hasty(honest, haste.clone())),
+                false => honest,
+            }));
             cluster.add(number, false);
         }
         let well = || cluster.hosts.iter().all(|site| site.machine.is_well());
@@ -223,11 +227,16 @@ fn with_a_third_of_the_validators_gone_relays_have_time_to_find_a_live_one() {
 fn leaders_who_bring_early_signatures_and_no_claims_shut_none_out() {
     tell(async |world| {
         world.haste.is_on.store(true, Relaxed);
-        for _ in 0..3 {
+        // Claims are then proposed before the cutoff, and executed after it.
+        world.cluster.hosts.iter().for_each(|it| it.machine.disk().set_sync_time(ms(20)));
+        for _ in 0..12 {
             let claims_ms = [200, 350, 420, 490];
-            assert!(world.wait_ms("f are hasty", 0, &claims_ms, || ()).await <= 2_000);
+            assert!(world.wait_ms("most are hasty", 0, &claims_ms, || ()).await <= 3_000);
+            if world.haste.has_tried.load(Relaxed) {
+                return;
+            }
         }
-        assert!(world.haste.has_tried.load(Relaxed), "no signature named a proposed block");
+        panic!("no hasty leader had a signature that named a proposed block");
     });
 }
 
