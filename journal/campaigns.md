@@ -34,6 +34,27 @@ Four at a time is what one address's allowance admits before the fees refund it.
 
 A link names all four of its pass's relays, where a client's names three. That keeps the pass's two exits and its port 443, and the link lives longer.
 
+## Measured
+
+Seconds for `wallet gift 1MB --invite --count N`, old and new in turns, each on a fresh devnet of 4 validators and 10 relays. Everything shared 3 cores of a busy machine, with files in memory.
+The new build had no link-time optimisation, which slows Ed25519.
+
+| N | e217baac | Now | Relays named now |
+| --- | --- | --- | --- |
+| 1 | 0.11, 0.09, 0.12 | 0.04 each | 3 |
+| 10 | 0.61, 0.57, 0.66 | 0.23 each | 7 to 9 |
+| 100 | 5.29, 5.39, 5.31 | 0.25, 0.26, 0.25 | 10 |
+| 1,000 | 52.4, 52.5, 52.4 | 0.51, 0.53, 0.49 | 10 |
+| 100,000 | Not run; 5,240 by extrapolation | 16.7, 17.9, 15.6 | 10 |
+
+The roofline is a key and a signature for each gift, and a check at each validator: at 40 and 4 × 7 µs, 2.3 s on 3 cores. We did not profile the gap, since the target was a minute.
+Over a real network the 60 or so round trips would count for more, and a ledger that takes a second to answer would miss that target narrowly. Base58 is now encoded word by word; that gain was not measured by itself.
+
+An unnamed campaign of 100,000 was killed 21 times at random, and a validator once, and its reclaim 5 times. The account was right to the unit after both.
+That run did find a fault: a kill just after the order was recorded kept its gifts out of the key's file of gifts for good. That is now a step of its own.
+
+We first took each whole line of a file as its label. Exported tables then had their titles and headings paid for, and their quotes kept. A file with several columns is now refused.
+
 ## A sponsored stake
 
 A plain gift of the stake can be redeemed by any user, or unbonded and spent after a day. A stake taken from first earnings lets anyone fill the roster for nothing.

@@ -7,6 +7,7 @@ use tollgate_wallet::{CampaignError, Row};
 pub const HEADING: &str = "number,label,amount,state,link";
 
 /// Reads a label from each line that is not empty, less the quotes and the empty cells that a spreadsheet adds.
+/// A table is refused, since its titles and headings would be paid for too.
 pub fn labels(text: &str) -> anyhow::Result<Vec<String>> {
     let is_padding = |character: char| {
         character.is_whitespace() || matches!(character, ',' | ';' | '\u{feff}' | '\u{1a}')
@@ -14,15 +15,23 @@ pub fn labels(text: &str) -> anyhow::Result<Vec<String>> {
     let bad = |why| CampaignError::BadOrder(why);
     let mut labels = Vec::new();
     for (number, line) in (1..).zip(text.replace("\r\n", "\n").split(['\n', '\r'])) {
-        let line = line.trim_matches(is_padding).replace('\t', " ");
-        let opens_cell = line.starts_with('"') || line.contains(",\"") || line.contains(";\"");
+        let line = line.trim_matches(is_padding);
+        if line.starts_with("# ") || line.starts_with("```") {
+            continue;
+        }
         ensure!(
-            !opens_cell || line.matches('"').count() % 2 == 0,
+            !line.starts_with('"') || line.matches('"').count() % 2 == 0,
             bad(format!("line {number} has a quote that it does not close; a label is one line"))
         );
         let cell = line.strip_prefix('"').and_then(|rest| rest.strip_suffix('"'));
         let cell = cell.filter(|cell| !cell.replace("\"\"", "").contains('"'));
-        let label = cell.map_or(line.clone(), |cell| cell.trim().replace("\"\"", "\""));
+        ensure!(
+            cell.is_some() || !line.replace(", ", "").contains([',', ';', '\t']),
+            bad(format!(
+                "line {number} has several columns; keep only the labels' column, with no heading, or put the label in quotes"
+            ))
+        );
+        let label = cell.map_or(line.into(), |cell| cell.trim().replace("\"\"", "\""));
         if !label.is_empty() && (number, &*label) != (1, "sep=") {
             labels.push(label);
         }
@@ -56,11 +65,14 @@ mod tests {
         for text in [
             "Doe, Jane\nمینا \"M\"",
             "sep=;\r\n\"Doe, Jane\";;\r\n;;\r\n\"مینا \"\"M\"\"\"\r\n",
-            "\r Doe,\tJane\u{a0}\r\"\"\rمینا \"M\"\r",
+            "# for May, and June;\r Doe, Jane\u{a0}\r\"\"\rمینا \"M\"\r",
         ] {
             assert_eq!(labels(text).unwrap(), ["Doe, Jane", "مینا \"M\""], "{text:?}");
         }
         assert!(labels("a\n\"two\nlines\"").unwrap_err().to_string().contains("line 2"));
+        for table in ["title\na,b", "title\na;b", "title\na\tb", "title\n\"a\",\"b\""] {
+            assert!(labels(table).unwrap_err().to_string().contains("line 2 has several columns"));
+        }
         assert!(labels(",\n").is_err());
     }
 

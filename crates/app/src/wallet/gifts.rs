@@ -71,6 +71,7 @@ impl Session {
         };
         let labels = labels.map(read).transpose()?.unwrap_or_default();
         let is_table = !labels.is_empty();
+        let first_label = labels.first().cloned();
         let order = Order {
             is_named: name.is_some(),
             name: name.unwrap_or_else(Order::new_name),
@@ -95,6 +96,10 @@ impl Session {
             if !self.output.json {
                 // Standard output has the links alone, so that it can be saved as a list.
                 error_line(describe(&gifts.summary(), amount));
+                // A heading cannot be told from a label.
+                if let Some(label) = &first_label {
+                    error_line(format_args!("The first link is labelled `{label}`."));
+                }
             }
             Ok(())
         };

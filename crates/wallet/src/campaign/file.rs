@@ -24,6 +24,8 @@ struct Line {
 #[serde(rename_all = "snake_case")]
 pub(super) enum Step {
     Ordered(Order),
+    /// Its gifts are among the key's other gifts too.
+    Kept,
     /// Passes are about to be bought with these.
     Buying(Tickets),
     Dealt(Vec<(u32, Invitation)>),
@@ -46,6 +48,7 @@ pub(super) struct Saved {
     pub tickets: Option<Tickets>,
     /// The deals that are not stale.
     pub fresh: BTreeSet<u32>,
+    pub is_kept: bool,
     pub is_reported: bool,
 }
 
@@ -61,7 +64,7 @@ impl Saved {
             deals: BTreeMap::new(),
             batches: Vec::new(),
         };
-        Self { campaign, tickets: None, fresh: BTreeSet::new(), is_reported: false }
+        Self { campaign, tickets: None, fresh: BTreeSet::new(), is_kept: false, is_reported: false }
     }
 
     /// Takes a step, once it would survive a power cut.
@@ -74,6 +77,7 @@ impl Saved {
     fn apply(&mut self, step: Step) {
         match step {
             Step::Ordered(_) => {}
+            Step::Kept => self.is_kept = true,
             Step::Buying(tickets) => self.tickets = Some(tickets),
             Step::Dealt(deals) => {
                 self.fresh.extend(deals.iter().map(|(deal, _)| deal));

@@ -46,10 +46,6 @@ impl Wallet {
         saved.campaign.check_batches()?;
         self.ensure_funds(&saved).await?;
         saved.record(self, Step::Ordered(order.clone())).await?;
-        if order.kind != Kind::Volunteer {
-            let gifts = (0..order.count).map(|place| saved.campaign.seed.gift(place, order.amount));
-            self.driver.keep_links(gifts.collect()).await?;
-        }
         Ok(order.name)
     }
 
@@ -61,8 +57,13 @@ impl Wallet {
         }
         self.ensure_funds(&saved).await?;
         self.deal_relays(&mut saved).await?;
+        let Order { amount, life_ms, kind, count, .. } = saved.campaign.order;
+        if kind != Kind::Volunteer && !saved.is_kept {
+            let gifts = (0..count).map(|place| saved.campaign.seed.gift(place, amount));
+            self.driver.keep_links(gifts.collect()).await?;
+            saved.record(self, Step::Kept).await?;
+        }
         let mut campaign = saved.campaign;
-        let Order { amount, life_ms, kind, .. } = campaign.order;
         let earlier = campaign.batches.iter().flatten().next().map(|batch| batch.terms);
         let epochs = life_ms.map(|life_ms| life_ms.div_ceil(self.network().params().epoch_ms));
         let last_epoch = epochs.map(|epochs| self.latest_epoch().plus(epochs));

@@ -143,6 +143,8 @@ async fn a_campaign_that_is_killed_at_any_request_is_paid_for_once_and_the_next_
             assert!(
                 rows.iter().all(|row| row.state == State::Waiting) && seen.insert(gift(&rows[0]))
             );
+            let kept = std::fs::read_to_string(world.folder.path().join("wallet.gifts")).unwrap();
+            assert!(kept.contains(&gift(&rows[0]).to_string()));
             assert_eq!(world.spent(), (after as u64 + 1) * price, "{after}");
         }
     }
