@@ -8,11 +8,9 @@ use crate::lane::{Carrier, Lane, Role};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Rank {
     Udp,
-    StandbyUdp,
     /// It has missed an acknowledgement. Whether TLS does better is for the fallback to find.
     StalledUdp,
     Ordered,
-    StandbyOrdered,
     /// It has left bulk to TLS only to save CPU.
     IdleUdp,
     StalledOrdered,
@@ -43,16 +41,14 @@ impl Rank {
                 Self::IdleUdp
             }
             (Carrier::Datagram, _) if is_stalled => Self::StalledUdp,
-            (Carrier::Datagram, Role::Main) => Self::Udp,
-            (Carrier::Datagram, _) => Self::StandbyUdp,
+            (Carrier::Datagram, _) => Self::Udp,
             (_, Role::Spare) if !is_express => Self::SpareForBulk,
             _ if is_dead => Self::DeadOrdered,
-            (_, Role::Main | Role::Standby) if is_stalled && is_express => Self::StalledBorrowed,
+            (_, Role::Main) if is_stalled && is_express => Self::StalledBorrowed,
             _ if is_stalled => Self::StalledOrdered,
             (_, Role::Spare) => Self::Ordered,
             (_, Role::Main) if !is_express => Self::Ordered,
             _ if is_express && lane.is_wide_and_empty() => Self::Ordered,
-            (_, Role::Standby) => Self::StandbyOrdered,
             (_, Role::Main) => Self::Borrowed,
         }
     }

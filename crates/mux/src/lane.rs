@@ -54,8 +54,6 @@ pub enum Carrier {
 pub enum Role {
     /// It carries bulk, striped with the other main lanes.
     Main,
-    /// It takes the bulk when the main lanes stall.
-    Standby,
     /// It is kept free of bulk while a main lane works, so that urgent packets find it empty.
     Spare,
 }

@@ -113,7 +113,7 @@ fn every_stream_arrives_whole_and_is_forgotten_whatever_its_lanes_do() {
         let mut world = World::new(seed, &[any_link(rng), any_link(rng)]);
         let mut lanes = vec![(Carrier::Ordered, Role::Main, 0)];
         for _ in 0..rng.random_range(0..4) {
-            let role = [Role::Main, Role::Standby, Role::Spare][rng.random_range(0..3)];
+            let role = [Role::Main, Role::Main, Role::Spare][rng.random_range(0..3)];
             lanes.push(if rng.random() {
                 (Carrier::Datagram, role, 1)
             } else {

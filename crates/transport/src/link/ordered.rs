@@ -31,7 +31,7 @@ const LAST: u8 = 1;
 const FORGOTTEN: u8 = 2;
 /// This, plus the index of the lane's new role.
 const ROLE: u8 = 3;
-const ROLES: [Role; 3] = [Role::Main, Role::Standby, Role::Spare];
+const ROLES: [Role; 2] = [Role::Main, Role::Spare];
 /// Short packets are read together, up to this much. An idle lane keeps no larger buffers.
 const SMALL_BUFFER: usize = 4096;
 
