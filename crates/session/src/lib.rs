@@ -16,6 +16,7 @@
 mod cancelled;
 mod client;
 mod delivery;
+mod flow;
 mod jitter;
 pub mod lanes;
 mod liveness;
@@ -25,6 +26,7 @@ pub mod relay;
 pub mod wire;
 
 pub use client::{ClientSession, Offer, Output, SessionError};
+pub use flow::{FlowWatch, Halt};
 pub use jitter::Jitter;
 pub use liveness::{Liveness, Responsiveness};
 pub use payer::{ChannelUse, Payer};

@@ -1,4 +1,5 @@
-//! Keeps the lanes that a tunnel's [`LanePlan`] asks for, and notices when the client's address has gone.
+//! Keeps the lanes that a tunnel's [`LanePlan`] asks for, and notices when its flow halts or the client's
+//! address has gone.
 //!
 //! It is part of every tunnel, so that a relay sees the same connections from a probe as from a user.
 
@@ -9,11 +10,12 @@ use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 use tollgate_protocol::{ByteCount, Contact};
 use tollgate_runtime::net;
 use tollgate_session::lanes::{ExtraLane, LanePlan, StaleQueue, Ways};
-use tollgate_session::{Liveness, Target};
+use tollgate_session::{FlowWatch, Halt, Liveness, Target};
 
 use crate::connection::{Leg, RelayConnection};
 use crate::error::TunnelError;
@@ -27,6 +29,7 @@ const PERIOD: Duration = Duration::from_millis(100);
 pub(crate) struct Traffic {
     /// Its payload so far.
     pub total: ByteCount,
+    pub round_trip: Duration,
     pub is_silent: bool,
     pub is_overloaded: bool,
 }
@@ -35,6 +38,7 @@ pub(crate) struct LaneKeeper {
     contact: Contact,
     source: Option<IpAddr>,
     way: Mutex<Way>,
+    pub halt: watch::Sender<Option<Halt>>,
 }
 
 /// How the tunnel's first lane runs.
@@ -63,8 +67,12 @@ type Dials<'a> = FuturesUnordered<BoxFuture<'a, (ExtraLane, Result<Leg, TunnelEr
 
 impl LaneKeeper {
     pub fn new(contact: &Contact, source: Option<IpAddr>, is_forwarded: bool) -> Self {
-        let keeper =
-            Self { contact: contact.clone(), source, way: Mutex::new(Way::Through(Vec::new())) };
+        let keeper = Self {
+            contact: contact.clone(),
+            source,
+            way: Mutex::new(Way::Through(Vec::new())),
+            halt: watch::Sender::default(),
+        };
         keeper.handle_first_lane(is_forwarded);
         keeper
     }
@@ -91,11 +99,15 @@ impl LaneKeeper {
     ) {
         let mut plan = LanePlan::new(Instant::now());
         let mut stale = StaleQueue::default();
+        let mut flow = FlowWatch::new(Instant::now());
         let mut kept = Vec::<Kept>::new();
         let mut dials = Dials::new();
         loop {
-            let Traffic { total, is_silent, is_overloaded } = traffic();
+            let Traffic { total, round_trip, is_silent, is_overloaded } = traffic();
             let now = Instant::now();
+            let link = connection.link();
+            let halt = flow.update(link.arrivals(), link.unanswered_since(), round_trip, now);
+            self.halt.send_if_modified(|old| std::mem::replace(old, halt) != halt);
             let mut lanes = connection.link().lanes();
             if stale.is_blocking(connection.link().unwanted(), total, now)
                 && lanes

@@ -5,6 +5,7 @@
 
 pub(crate) mod budget;
 mod fund;
+mod knock;
 mod supervisor;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -10,12 +10,15 @@ use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::task::TaskTracker;
 use tollgate_protocol::{ByteCount, ChannelId, Contact, RelayId};
 use tollgate_session::Liveness;
-use tollgate_session::paths::{Action, ChannelSummary, Closing, Funds, SessionId, SessionStatus};
+use tollgate_session::paths::{
+    Action, ChannelSummary, Closing, Funds, Knocking, SessionId, SessionStatus,
+};
 use tollgate_transport::{Ending, Leg, Target, Tunnel, TunnelError, TunnelOptions, TunnelStatus};
 use tollgate_wallet::Lane;
 use tracing::{Instrument, debug_span};
 
 use super::fund::{self, ChannelFunder};
+use super::knock::Knocker;
 use super::{Command, FirstHop, Hop, Paths, State, Way};
 use crate::error::ConnectError;
 use crate::relays::FailureReason;
@@ -73,13 +76,13 @@ impl Supervisor {
         let mut state = self.paths.with_roster();
         // Actions that events have already caused come first, or the statuses would be out of date.
         while let Some(action) = state.pool.poll_action() {
-            departures.extend(self.perform(action, &mut state.hops));
+            departures.extend(self.perform(action, &mut state));
         }
         state.pool.set_funds(self.funds());
         state.update_statuses(now);
         state.pool.handle_timeout(now);
         while let Some(action) = state.pool.poll_action() {
-            departures.extend(self.perform(action, &mut state.hops));
+            departures.extend(self.perform(action, &mut state));
         }
         state.share_first_hops();
         self.update_roster(&state, saved);
@@ -170,7 +173,7 @@ impl Supervisor {
     fn perform(
         self: &Arc<Self>,
         action: Action,
-        hops: &mut BTreeMap<SessionId, Hop>,
+        State { pool, hops, .. }: &mut State,
     ) -> Option<(RelayId, FailureReason)> {
         tracing::debug!(?action);
         match action {
@@ -189,6 +192,7 @@ impl Supervisor {
             Action::Ping(id) => {
                 drop(hops.get(&id)?.session.as_ref()?.tunnel().ping().now_or_never())
             }
+            Action::Knock(id) => self.knock(id, pool.knocking(id, Instant::now())?, hops)?,
             Action::AbandonChannels(relay) => {
                 let channels = self.treasury.wallet.channels();
                 self.give_up(channels.iter().filter(|it| it.relay == relay).map(|it| it.id));
@@ -214,6 +218,41 @@ impl Supervisor {
             }
         }
         None
+    }
+
+    /// Knocks at a session's exit for as long as its halt lasts.
+    fn knock(
+        &self,
+        id: SessionId,
+        knocking: Knocking,
+        hops: &BTreeMap<SessionId, Hop>,
+    ) -> Option<()> {
+        let tunnel = |id: &SessionId| Some(hops.get(id)?.session.as_ref()?.tunnel().clone());
+        let exit = tunnel(&id)?;
+        let way = |way: &Option<_>| way.as_ref().map_or(Some(None), |id| tunnel(id).map(Some));
+        let knocker = Knocker {
+            exit: self.paths.roster.lock().known.relays.get(&exit.relay())?.contact.clone(),
+            source: self.options.source,
+            links: self.access.links.clone(),
+            ways: knocking.ways.iter().map(way).collect::<Option<_>>()?,
+            witnesses: knocking.witnesses.iter().filter_map(tunnel).collect(),
+            until: knocking.until,
+        };
+        let paths = self.paths.clone();
+        self.tasks.serve(async move {
+            let heard = exit.heard();
+            let is_unanswered = tokio::select! {
+                biased;
+                _ = exit.wait_for(|_| exit.heard() != heard) => false,
+                is_unanswered = knocker.goes_unanswered() => is_unanswered,
+            };
+            tracing::debug!(?id, is_unanswered, "knocked");
+            if is_unanswered && exit.heard() == heard {
+                paths.state.lock().pool.handle_unanswered(id, &knocking, Instant::now());
+                paths.wake();
+            }
+        });
+        Some(())
     }
 
     /// Copies into the roster what has to outlive the process.
@@ -431,7 +470,7 @@ impl SessionTask {
                 status.overloaded,
                 status.unconfirmed_end,
             ];
-            (status.responsiveness, flags)
+            (status.responsiveness, status.halt, flags)
         };
         let mut seen = None;
         loop {
@@ -489,6 +528,7 @@ impl State {
 fn summary(status: &TunnelStatus, received: u64) -> SessionStatus {
     SessionStatus {
         responsiveness: status.responsiveness,
+        halt: status.halt,
         remaining: status.remaining,
         received: ByteCount(received),
         backlog: status.backlog,

@@ -49,6 +49,40 @@ async fn a_second_hop_that_is_gone_is_not_waited_for_because_the_first_answers()
     assert!(cut.elapsed() < Duration::from_secs(26), "it was given as long as a congested one");
 }
 
+/// Silences a two-hop download's exit after 4 s at 13 Mbps, and returns how much later it fails.
+async fn time_to_give_up(first_hops: Act) -> Duration {
+    let world = World::new(&[false, false, true, true]).await;
+    let client = world.client(Config { hops: Hops::Two, ..world.config() }, 2).await;
+    let exit = world.exit_of(&client);
+    *exit.conduct.act.lock() = Act::Pour;
+    let mut connection = client.connect("localhost", 1).await.unwrap();
+    connection.write_u8(0).await.unwrap();
+    let mut sink = tokio::io::sink();
+    let mut download = std::pin::pin!(tokio::io::copy(&mut connection, &mut sink));
+    tokio::time::timeout(Duration::from_secs(4), &mut download).await.unwrap_err();
+    exit.reachable.send_replace(false);
+    for first_hop in &world.relays[..2] {
+        *first_hop.conduct.act.lock() = first_hops.clone();
+    }
+    let died = Instant::now();
+    download.await.unwrap_err();
+    world.relays.iter().for_each(|relay| *relay.conduct.act.lock() = Act::Honest);
+    world.fetch(&client, 1000).await.unwrap();
+    died.elapsed()
+}
+
+#[simulated]
+async fn an_exit_that_no_first_hop_reaches_any_more_is_left_within_three_seconds() {
+    let took = time_to_give_up(Act::Hesitate).await;
+    assert!(took < Duration::from_secs(3), "{took:?}");
+}
+
+#[simulated]
+async fn a_silent_exit_whose_machine_still_takes_connections_is_waited_for() {
+    let took = time_to_give_up(Act::Honest).await;
+    assert!(took > Duration::from_secs(10), "{took:?}");
+}
+
 #[simulated]
 async fn a_relay_that_is_slow_to_shake_hands_is_passed_over_without_blame() {
     let world = World::new(&[true; 4]).await;

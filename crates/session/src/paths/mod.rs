@@ -27,6 +27,7 @@ mod delivery;
 mod demand;
 mod funds;
 mod health;
+mod knock;
 mod passes;
 mod plan;
 mod reroute;
@@ -53,9 +54,10 @@ pub use self::delivery::{ServiceRecord, Stopwatch, Transfer};
 use self::demand::Demand;
 pub use self::funds::{ChannelSummary, Funds};
 pub use self::health::{Health, PathView};
+pub use self::knock::Knocking;
 pub use self::passes::PassPolicy;
 use self::waste::Waste;
-use crate::{Liveness, Responsiveness};
+use crate::{Halt, Liveness, Responsiveness};
 
 /// A client's sessions, and the decisions about them.
 ///
@@ -180,6 +182,8 @@ pub struct SessionId(u64);
 pub struct SessionStatus {
     /// How promptly its relay answers.
     pub responsiveness: Responsiveness,
+    /// Its flow has stopped dead.
+    pub halt: Option<Halt>,
     /// What its attached channels can still pay for.
     pub remaining: ByteCount,
     /// What its connections have downloaded.
@@ -245,6 +249,8 @@ pub enum Action {
     OpenChannel(SessionId),
     /// Check that the relay is still there.
     Ping(SessionId),
+    /// Do what [`Pool::knocking`] says, and report [`Pool::handle_unanswered`] if nothing answers.
+    Knock(SessionId),
     /// Use none of a relay's channels again. It is changing between exit and first hop, and they
     /// would let it join the client's address to its destinations.
     AbandonChannels(RelayId),
@@ -324,6 +330,7 @@ struct Session {
     failed_ways: Vec<Option<SessionId>>,
     /// One of those attempts timed out, which a lossy link explains as well as a dead relay does.
     has_timed_out: bool,
+    knocked_for: Option<Halt>,
     /// When it last came back from a silence, or its relay was overloaded, or any
     /// direct session was resumed.
     last_trouble: Option<Instant>,
@@ -640,6 +647,7 @@ impl Pool {
             resumes,
             failed_ways: Vec::new(),
             has_timed_out: false,
+            knocked_for: None,
             last_trouble: None,
             redials: Vec::new(),
             has_lost_first_hop: false,

@@ -68,6 +68,7 @@ struct Shared {
     start: Time,
     state: Mutex<State>,
     heard: AtomicU64,
+    arrivals: AtomicU64,
     openings: StreamOpenings,
     changed: Notify,
 }
@@ -135,6 +136,7 @@ impl Link {
             start,
             state: Mutex::new(state),
             heard: AtomicU64::new(0),
+            arrivals: AtomicU64::new(0),
             openings: StreamOpenings::default(),
             changed: Notify::new(),
         }));
@@ -254,8 +256,26 @@ impl Link {
         self.0.heard.load(Relaxed)
     }
 
-    /// Counts bytes that have arrived.
+    /// About how many of the network's packets have arrived at a client.
+    pub fn arrivals(&self) -> u64 {
+        self.0.arrivals.load(Relaxed)
+    }
+
+    /// When the oldest packet was sent since which none has arrived.
+    pub fn unanswered_since(&self) -> Option<Instant> {
+        let since = self.0.state.lock().mux.unanswered_since()?;
+        Some(self.0.origin + since.saturating_sub(self.0.start))
+    }
+
+    /// Counts bytes that have come from the network.
     pub fn handle_heard(&self, bytes: usize) {
+        const FULL_PACKET: usize = 1500;
+        self.0.arrivals.fetch_add(bytes.div_ceil(FULL_PACKET) as u64, Relaxed);
+        self.handle_read(bytes);
+    }
+
+    /// Counts bytes that have come from a lane's connection.
+    fn handle_read(&self, bytes: usize) {
         self.0.heard.fetch_add(bytes as u64, Relaxed);
     }
 

@@ -153,7 +153,7 @@ impl OrderedLane {
             let space = &mut (&mut self.input).limit(most);
             match poll_read_buf(Pin::new(&mut self.connection), cx, space)? {
                 Poll::Ready(0) => return Err(LaneEnd::Broken),
-                Poll::Ready(bytes) => link.handle_heard(bytes),
+                Poll::Ready(bytes) => link.handle_read(bytes),
                 Poll::Pending => return Ok(()),
             }
         }

@@ -1,5 +1,6 @@
 //! What users get from the pool, on virtual time.
 
+mod failover;
 mod fees;
 mod world;
 

@@ -7,7 +7,7 @@ use tollgate_protocol::{Amount, ByteCount, Epoch, ExitPolicy, Params, Rate, Rela
 use tollgate_runtime::Instant;
 
 use crate::paths::*;
-use crate::{Liveness, Responsiveness};
+use crate::{FlowWatch, Liveness, Responsiveness};
 
 pub const SECOND: Duration = Duration::from_secs(1);
 const ROUND_TRIP: Duration = Duration::from_millis(100);
@@ -20,6 +20,8 @@ pub enum State {
     Blocked,
     /// Resets connections, and refuses new ones.
     Down,
+    /// Silent to everyone.
+    Dead,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -88,6 +90,10 @@ struct Link {
     /// When the ledger will answer its opening.
     opening: Option<Instant>,
     received: u64,
+    flow: FlowWatch,
+    packets: u64,
+    /// With how many rounds have passed.
+    knocking: Option<(Knocking, u32)>,
 }
 
 struct Download {
@@ -314,6 +320,7 @@ impl World {
         }
         for session in self.links.keys().copied().collect::<Vec<_>>() {
             self.step_link(session);
+            self.step_knocks(session);
         }
         let known: Vec<_> = self.known().collect();
         while let Some(action) = self.pool.poll_action() {
@@ -364,6 +371,9 @@ impl World {
                     heard: self.now,
                     opening: None,
                     received: 0,
+                    flow: FlowWatch::new(self.now),
+                    packets: 0,
+                    knocking: None,
                 };
                 self.links.insert(session, link);
             }
@@ -394,6 +404,10 @@ impl World {
                 }
             }
             Action::Ping(_) => {}
+            Action::Knock(session) => {
+                let knocking = self.pool.knocking(session, self.now).map(|knocking| (knocking, 0));
+                self.links.entry(session).and_modify(|link| link.knocking = knocking);
+            }
             Action::Close(session, why) => {
                 self.closings.extend(self.links.remove(&session).map(|link| (link.relay, why)));
             }
@@ -414,15 +428,36 @@ impl World {
     /// Whether bytes pass between the client and a session's relay.
     fn passes(&self, session: SessionId) -> bool {
         let Some(link) = self.links.get(&session) else { return false };
-        let is_own_hop_open = match self.relays[link.relay].state {
+        !link.is_cut && self.reaches(link.relay, link.via)
+    }
+
+    fn reaches(&self, relay: usize, via: Option<SessionId>) -> bool {
+        let is_own_hop_open = match self.relays[relay].state {
             State::Up => true,
-            State::Blocked => link.via.is_some(),
-            State::Down => false,
+            State::Blocked => via.is_some(),
+            State::Down | State::Dead => false,
         };
         let forwards = |first: &Link| first.is_funded && self.relays[first.relay].reaches_relays;
-        is_own_hop_open
-            && !link.is_cut
-            && link.via.is_none_or(|via| self.passes(via) && forwards(&self.links[&via]))
+        is_own_hop_open && via.is_none_or(|via| self.passes(via) && forwards(&self.links[&via]))
+    }
+
+    fn step_knocks(&mut self, session: SessionId) {
+        let Some(link) = self.links.get_mut(&session) else { return };
+        let relay = link.relay;
+        let Some((knocking, rounds)) = link.knocking.take() else { return };
+        if knocking.ways.iter().any(|&way| self.reaches(relay, way)) {
+            return;
+        }
+        let has_pong = |way: &Option<SessionId>| match *way {
+            Some(first) => self.passes(first),
+            None => knocking.witnesses.iter().any(|&witness| self.passes(witness)),
+        };
+        let rounds = rounds + u32::from(knocking.ways.iter().all(has_pong));
+        if rounds >= Knocking::ROUNDS && self.now >= knocking.until {
+            self.pool.handle_unanswered(session, &knocking, self.now);
+        } else {
+            self.links.get_mut(&session).unwrap().knocking = Some((knocking, rounds));
+        }
     }
 
     fn step_link(&mut self, session: SessionId) {
@@ -477,7 +512,10 @@ impl World {
         // Nothing is sent on an idle session until its next keepalive, so it cannot be missed sooner.
         let unnoticed = if is_stranded { Liveness::KEEPALIVE } else { SECOND };
         let missed = (now - link.heard).saturating_sub(unnoticed).as_secs() as u32;
+        link.packets += u64::from(passes);
+        let unanswered_since = (!passes).then_some(link.heard + ROUND_TRIP);
         let status = SessionStatus {
+            halt: link.flow.update(link.packets, unanswered_since, ROUND_TRIP, now),
             responsiveness: Responsiveness {
                 round_trip: Some(ROUND_TRIP),
                 timeout: SECOND,
@@ -566,6 +604,7 @@ impl World {
         }
         let link = self.links.get_mut(&at.path).unwrap();
         link.received += bytes;
+        link.packets += bytes / 1500;
         *self.delivered.entry(link.relay).or_default() += bytes;
         stopwatch.handle_wait(self.now - ROUND_TRIP);
         let lap = stopwatch.handle_data(ByteCount(bytes), self.now, ByteCount(link.received));

@@ -1,0 +1,80 @@
+//! An exit that dies in mid-flow is given up in seconds, and nothing else is taken for that.
+
+use super::*;
+
+const RELAYS: [(Hops, usize); 3] = [(Hops::One, 0), (Hops::Auto, 0), (Hops::Two, 2)];
+
+/// A client with two exits, 5 s into a download at this speed.
+fn downloading((hops, volunteers): (Hops, usize), mbps: f64) -> World {
+    let mut relays = vec![exit(20.0); 2];
+    relays.extend(vec![volunteer(20.0); volunteers]);
+    let mut world = busy(hops, &relays, 0);
+    world.relays.iter_mut().for_each(|relay| relay.mbps = mbps);
+    world.routes.clear();
+    world.download("video.example", 50 * MB);
+    world.run(5 * SECOND);
+    world
+}
+
+fn seconds_until_it_begins_again(mut world: World) -> f64 {
+    let died = world.now;
+    let relay = world.last_exit();
+    world.relays[relay].state = State::Dead;
+    while world.routes.len() == 1 {
+        world.run(SECOND / 10);
+    }
+    (world.now - died).as_secs_f64()
+}
+
+#[test]
+fn an_exit_that_dies_in_mid_flow_is_left_within_three_seconds() {
+    for relays in RELAYS {
+        let seconds = seconds_until_it_begins_again(downloading(relays, 20.0));
+        assert!((2.0..2.7).contains(&seconds), "{relays:?}: {seconds} s");
+    }
+}
+
+#[test]
+fn a_thinner_flow_must_be_silent_for_longer() {
+    let seconds = seconds_until_it_begins_again(downloading(RELAYS[0], 0.3));
+    assert!((4.0..8.0).contains(&seconds), "{seconds} s");
+}
+
+#[test]
+fn an_exit_that_has_lately_been_overloaded_is_not_left_for_unanswered_knocks() {
+    let mut world = downloading(RELAYS[0], 20.0);
+    for is_overloaded in [true, false] {
+        world.relays.iter_mut().for_each(|relay| relay.is_overloaded = is_overloaded);
+        world.run(SECOND);
+    }
+    assert!(seconds_until_it_begins_again(world) > 10.0);
+}
+
+#[test]
+fn an_outage_of_the_users_own_link_cuts_no_download() {
+    for relays in RELAYS {
+        for tenths in (5..90).step_by(4) {
+            let mut world = downloading(relays, 20.0);
+            world.relays.iter_mut().for_each(|relay| relay.state = State::Blocked);
+            world.run(tenths * SECOND / 10);
+            world.relays.iter_mut().for_each(|relay| relay.state = State::Up);
+            assert!(
+                world.finish(HOUR).is_some() && world.routes.len() == 1,
+                "{relays:?}, {tenths}"
+            );
+        }
+    }
+}
+
+#[test]
+fn an_exit_that_only_one_way_has_lost_keeps_its_download() {
+    let mut world = downloading(RELAYS[1], 20.0);
+    let relay = world.last_exit();
+    world.relays[relay].state = State::Blocked;
+    assert!(world.finish(HOUR).is_some() && world.routes.len() == 1);
+
+    let mut world = downloading(RELAYS[2], 20.0);
+    let first = world.route()[0];
+    world.relays[first].reaches_relays = false;
+    assert!(world.finish(HOUR).is_some() && world.routes.len() == 1);
+}
