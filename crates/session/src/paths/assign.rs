@@ -4,7 +4,7 @@
 //! site goes where it can expect the most: `quality / (1 + other sites that are downloading there)`.
 //! A path that has not been timed wins a tie, so each is tried without any being favoured by its score.
 //! Ties among the rest are drawn at random, and are common, since speed counts only up to a point
-//! (`demand.rs`).
+//! (`demand.rs`). Two hops are taken only if they are worth their price (`length.rs`).
 //!
 //! A connection cannot change its exit. So a path that is running out of money, and cannot be sure of
 //! more, takes none while another has several times as much.
@@ -257,7 +257,7 @@ impl Pool {
         paths.sort_by_cached_key(|&path| {
             // Positive floats are ordered as their bits are.
             let share = std::cmp::Reverse(self.share(path, rivals(path)).to_bits());
-            (self.health(path), share, self.is_timed(path), self.hops(path).count(), path)
+            (self.health(path), self.class(path), share, self.is_timed(path), path)
         });
     }
 
@@ -268,7 +268,7 @@ impl Pool {
         site: &str,
         now: Instant,
     ) -> Option<SessionId> {
-        let kind = |path| (self.health(path), self.hops(path).count());
+        let kind = |path| (self.health(path), self.class(path));
         let share = |path| self.share(path, self.rivals(path, site, now));
         let &first = ranked.first()?;
         if !self.is_timed(first) {
@@ -324,7 +324,7 @@ impl Pool {
     }
 
     fn share(&self, path: SessionId, rivals: usize) -> f64 {
-        self.quality(path, ServiceRecord::speed) / (1 + rivals) as f64
+        self.quality(path, ServiceRecord::speed) * self.thrift(path) / (1 + rivals) as f64
     }
 
     pub(super) fn rivals(&self, path: SessionId, site: &str, now: Instant) -> usize {
@@ -364,7 +364,10 @@ impl Pool {
             && self.sessions[&best].funded > Some(pin.placed)
             && self.rivals(home, site, now) > 0
             && share(home) < Self::CROWDED_OUT * share(best);
-        self.is_good(home) && (is_in_use || !is_crowded_out)
+        let length = |path| self.hops(path).count();
+        let has_wrong_length = length(best) != length(home)
+            && (self.class(best), length(best)) < (self.class(home), length(home));
+        self.is_good(home) && (is_in_use || !(is_crowded_out || has_wrong_length))
     }
 
     fn pin(&mut self, site: &str, path: SessionId, now: Instant) {

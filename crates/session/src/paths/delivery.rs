@@ -42,6 +42,11 @@ impl ServiceRecord {
         self.updated = epoch;
     }
 
+    pub(super) fn forget_speed(&mut self) {
+        self.bytes = 0.0;
+        self.seconds = 0.0;
+    }
+
     pub(super) fn expire(&mut self, epoch: Epoch) {
         if epoch > self.updated.plus(Self::LIFE_EPOCHS) {
             *self = Self::default();

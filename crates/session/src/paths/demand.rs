@@ -37,6 +37,11 @@ impl Demand {
         self.0 = decay * self.0 + (1.0 - decay) * transfer.download.0 as f64;
     }
 
+    /// The speed at which a typical download takes 1 s, so that round trips are most of the wait.
+    pub fn ample_speed(self) -> f64 {
+        self.0
+    }
+
     /// In bytes a second, for a path with this score, when the fastest path gives `best`.
     pub fn sufficient_speed(self, score: Option<Rate>, best: f64) -> f64 {
         let promised = (score.unwrap_or(Rate::ZERO).0 as f64 / 8.0).min(best);

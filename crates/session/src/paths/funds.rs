@@ -25,7 +25,8 @@ pub struct ChannelSummary {
 /// user opens about 14 a week, and a heavy one spends at most 3% on trying relays. The allowance is
 /// computed from the wallet's own record, so restarting the client does not refill it.
 ///
-/// A spare first hop is what lets a download outlive its own, so 4 more channels are kept for that alone.
+/// A spare first hop is what lets a download outlive its own, so 4 more channels are kept for that, and for
+/// trying two hops when every direct path is hindered.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Funds {
     pub(super) prepaid: BTreeSet<RelayId>,

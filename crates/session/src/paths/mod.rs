@@ -28,6 +28,7 @@ mod demand;
 mod funds;
 mod health;
 mod knock;
+mod length;
 mod passes;
 mod plan;
 mod reroute;
@@ -104,6 +105,8 @@ pub struct Pool {
     is_ledger_unreachable: bool,
     /// Relays that have turned out to know the address since the last plan, by no dial of the pool's.
     exposed: Vec<RelayId>,
+    /// When every direct path was last found to be hindered.
+    hindered_at: Option<Instant>,
     /// Grows while openings fail.
     ledger: Backoff,
     /// Grows with each opening that the fee allowance does not cover.
@@ -125,7 +128,7 @@ pub struct Settings {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Hops {
-    /// Any relay, and an exit after it if it is not one.
+    /// One, unless exits are blocked or two are much faster.
     #[default]
     Auto,
     /// Exits only: the cheapest, and the easiest to block.
@@ -336,6 +339,10 @@ struct Session {
     last_trouble: Option<Instant>,
     /// When it was lately resumed by the way that it already had.
     redials: Vec<Instant>,
+    /// Its direct connections have gone silent one after another.
+    keeps_freezing: bool,
+    /// For an attempt, it is to save the price of a first hop that works.
+    is_shortcut: bool,
     /// `via` has ended.
     has_lost_first_hop: bool,
     /// It was resumed by another way than was planned for it, and is closed once it is idle.
@@ -391,6 +398,7 @@ impl Pool {
             awaited_since: None,
             is_ledger_unreachable: false,
             exposed: Vec::new(),
+            hindered_at: None,
             ledger: Backoff::default(),
             overdraft: Backoff::default(),
         }
@@ -550,6 +558,7 @@ impl Pool {
             relay.waste.expire(now);
         }
         self.watch_sessions(&clock);
+        self.review_lengths(&clock);
         let good_paths = self.paths().filter(|&path| self.is_good(path)).count();
         if good_paths < std::mem::replace(&mut self.good_paths, good_paths) {
             self.hold_down =
@@ -628,7 +637,7 @@ impl Pool {
         }
     }
 
-    fn connect(&mut self, relay: RelayId, via: Option<SessionId>, now: Instant) {
+    fn connect(&mut self, relay: RelayId, via: Option<SessionId>, now: Instant) -> SessionId {
         let id = SessionId(self.take_id());
         if via.is_none() {
             for witness in [relay].into_iter().chain(self.relays[&relay].candidate.rendezvous) {
@@ -650,6 +659,8 @@ impl Pool {
             knocked_for: None,
             last_trouble: None,
             redials: Vec::new(),
+            keeps_freezing: false,
+            is_shortcut: false,
             has_lost_first_hop: false,
             is_detour: false,
             is_outlived: false,
@@ -662,6 +673,7 @@ impl Pool {
         };
         self.sessions.insert(id, session);
         self.actions.push_back(Action::Connect { session: id, relay, via, resumes });
+        id
     }
 
     fn close(&mut self, id: SessionId, why: Closing, now: Instant) {

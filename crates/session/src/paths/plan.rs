@@ -13,6 +13,7 @@ use tollgate_protocol::RelayId;
 use tollgate_runtime::Instant;
 
 use super::backoff::{Backoff, Clock};
+use super::length::Entrance;
 use super::{
     Action, Closing, Destination, Discovery, Hops, Opening, Pool, Relay, Session, SessionId,
     Shortage,
@@ -94,6 +95,10 @@ impl Pool {
         }
         for goal in &goals {
             while let Some(step) = self.next_step(goal, clock) {
+                if step.via.is_some() && self.wants_long_path(clock) {
+                    // That speed was the direct way's.
+                    self.relay_mut(step.relay).history.delivery.forget_speed();
+                }
                 self.connect(step.relay, step.via, clock.now);
             }
         }
@@ -116,7 +121,8 @@ impl Pool {
             1
         };
         let most = if self.settings.keep_relays { most } else { wanted };
-        let mut goals = vec![Goal { to: None, wanted, most }];
+        let trial = usize::from(self.wants_long_path(clock));
+        let mut goals = vec![Goal { to: None, wanted: wanted + trial, most: most + trial }];
         let is_standing_met = self.has_path(None, &[]);
         // Thousands may be waiting, and those that the same exits serve need the same path.
         let mut seen = BTreeSet::new();
@@ -134,7 +140,7 @@ impl Pool {
 
     /// Whether it has lately downloaded as much as another channel would cost, or from more sites at
     /// once than it had paths.
-    fn is_busy(&self, clock: &Clock) -> bool {
+    pub(super) fn is_busy(&self, clock: &Clock) -> bool {
         self.recent_bytes(clock.now) >= self.params.open_fee.buys().0 as f64
             || self.has_recent_batch(clock.now)
     }
@@ -200,7 +206,7 @@ impl Pool {
     }
 
     /// A direct handshake takes two round trips, and gets one timeout. Every other step gets two.
-    fn is_overdue(&self, id: SessionId, is_urgent: bool, clock: &Clock) -> bool {
+    pub(super) fn is_overdue(&self, id: SessionId, is_urgent: bool, clock: &Clock) -> bool {
         let session = &self.sessions[&id];
         let is_plain_dial = session.connected.is_none()
             && session.via.is_none()
@@ -227,6 +233,9 @@ impl Pool {
         let is_replacement = tally.working + tally.committed >= goal.wanted;
         if is_replacement && !(self.is_busy(clock) && clock.has_reached(self.next_trial)) {
             return 0;
+        }
+        if self.wants_long_path(clock) {
+            return self.funds.spare_allowance.saturating_sub(self.granted_openings());
         }
         let fee = self.params.open_fee.buys().0 as f64;
         let may_add_spare = tally.lacks_first_hop
@@ -526,13 +535,17 @@ impl Pool {
                 }
             }
         }
-        // While there is no path, one attempt takes the quickest way. The others are drawn fairly, or
-        // relays that are not exits would earn nothing.
+        // While there is no path, one attempt takes the quickest way, even if exits seem to be blocked.
         let is_dialling_exit =
             self.sessions.keys().any(|&id| self.is_exit(id) && !self.is_open(id));
         let wants_shortest = search.to.is_some() || search.tally.open == 0 && !is_dialling_exit;
-        if wants_shortest && !exits.is_empty() {
+        let entrance = self.entrance(search.tally.is_urgent, search.clock);
+        if (wants_shortest || entrance == Entrance::Exit) && !exits.is_empty() {
             first_hops.clear();
+        } else if entrance == Entrance::OnlyFirstHop
+            || entrance == Entrance::FirstHop && !first_hops.is_empty()
+        {
+            exits.clear();
         }
         let costs_no_exit =
             |relay: &&Relay| !relay.serves(None) || hops == Hops::Two && relay.history.is_dialled;

@@ -2,6 +2,7 @@
 
 mod failover;
 mod fees;
+mod length;
 mod world;
 
 use std::time::Duration;

@@ -28,6 +28,8 @@ pub enum State {
 pub struct Relay {
     pub is_exit: bool,
     pub mbps: f64,
+    /// What a censor lets through between it and the client.
+    pub direct_mbps: f64,
     pub score_mbps: f64,
     pub state: State,
     pub is_known: bool,
@@ -54,6 +56,7 @@ pub fn exit(mbps: f64) -> Relay {
     Relay {
         is_exit: true,
         mbps,
+        direct_mbps: f64::INFINITY,
         score_mbps: mbps,
         state: State::Up,
         is_known: true,
@@ -561,7 +564,8 @@ impl World {
                         let users = paths.iter().filter(|path| self.hops(**path).contains(&relay));
                         self.relays[relay].mbps * 125_000.0 / users.count() as f64
                     };
-                    let speed = hops.iter().map(share).fold(f64::MAX, f64::min);
+                    let throttle = self.relays[hops[0]].direct_mbps * 125_000.0;
+                    let speed = hops.iter().map(share).fold(throttle, f64::min);
                     let bytes = download.left.min((speed * ROUND_TRIP.as_secs_f64()) as u64);
                     download.left -= bytes;
                     download.is_answered = true;
