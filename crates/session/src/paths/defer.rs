@@ -6,6 +6,7 @@
 //! the missing paths is *deferred* until they open. Most batches are only web pages, so the wait is
 //! short, and comes at most once an epoch, and only while a path really is being built.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tollgate_runtime::Instant;
@@ -18,16 +19,20 @@ use crate::Liveness;
 const LONGEST_DEFERRAL: Duration = Liveness::MIN_TIMEOUT.saturating_mul(2);
 
 /// Connections to several sites that began together.
-#[derive(Clone, Copy, Debug)]
+#[derive(Debug)]
 pub(super) struct Batch {
     began: Instant,
-    /// How many of them are waiting. It is zero once the wait is over.
-    deferred: usize,
+    /// The sites that are waiting, until the wait is over.
+    deferred: BTreeSet<String>,
 }
 
 impl Pool {
     /// Whether a new connection should wait until [`Self::is_deferring`] is false, and be assigned then.
     pub fn defer(&mut self, to: &Destination, now: Instant) -> bool {
+        // Or this connection would settle its site on another exit, and the first would have waited in vain.
+        if self.batch.as_ref().is_some_and(|batch| batch.deferred.contains(&to.site)) {
+            return true;
+        }
         let paths: Vec<_> = self.eligible(None, &[]).filter(|&path| self.is_good(path)).collect();
         let missing = self.settings.paths.saturating_sub(paths.len());
         let least_rivals = paths.iter().map(|&path| self.rivals(path, &to.site, now)).min();
@@ -39,20 +44,20 @@ impl Pool {
             return false;
         }
         if !self.has_recent_batch(now) {
-            self.batch = Some(Batch { began: now, deferred: 1 });
+            self.batch = Some(Batch { began: now, deferred: [to.site.clone()].into() });
             return true;
         }
-        let batch = self.batch.as_mut().filter(|batch| (1..share).contains(&batch.deferred));
-        batch.map(|batch| batch.deferred += 1).is_some()
+        let batch = self.batch.as_mut().filter(|batch| (1..share).contains(&batch.deferred.len()));
+        batch.is_some_and(|batch| batch.deferred.insert(to.site.clone()))
     }
 
     /// Whether deferred connections have to wait on.
     pub fn is_deferring(&self) -> bool {
-        self.batch.is_some_and(|batch| batch.deferred > 0)
+        self.batch.as_ref().is_some_and(|batch| !batch.deferred.is_empty())
     }
 
     pub(super) fn has_recent_batch(&self, now: Instant) -> bool {
-        self.batch.is_some_and(|batch| now < batch.began + self.epoch())
+        self.batch.as_ref().is_some_and(|batch| now < batch.began + self.epoch())
     }
 
     /// Ends the wait if it has been long enough, or there is no path to wait for.
@@ -60,7 +65,7 @@ impl Pool {
         if let Some(batch) = &mut self.batch
             && (!is_path_coming || clock.has_reached(batch.began + LONGEST_DEFERRAL))
         {
-            batch.deferred = 0;
+            batch.deferred.clear();
         }
     }
 }

@@ -104,7 +104,10 @@ impl Pool {
         }
         if self.is_deferring() {
             let tally = self.tally(&goals[0], None, clock);
-            self.review_deferral(tally.good < self.settings.paths && tally.prompt > 0, clock);
+            // What is being built may be only a spare first hop.
+            let exits = self.relays.values().filter(|relay| relay.serves(None)).count();
+            let is_coming = tally.good < self.settings.paths.min(exits) && tally.prompt > 0;
+            self.review_deferral(is_coming, clock);
         }
         self.close_surplus(&goals, clock);
         self.consider_discovery(&goals[0]);
@@ -505,7 +508,7 @@ impl Pool {
 
     fn lacks_first_hop(&self, besides: Option<SessionId>, clock: &Clock) -> bool {
         let fees = self.recent_bytes(clock.now) / self.params.open_fee.buys().0 as f64;
-        let wanted = (1 + (fees / FEES_WORTH_A_SPARE) as usize).min(self.settings.paths).max(2);
+        let wanted = if fees < FEES_WORTH_A_SPARE { 2 } else { self.settings.paths.max(2) };
         let is_paid_for = |&id: &SessionId| {
             Some(id) != besides
                 && (self.is_open(id) || self.sessions[&id].opening == Opening::Granted)
