@@ -206,6 +206,7 @@ impl Client {
 
         // Relays are dialled while the gift is being taken.
         tasks.serve(Arc::new(supervisor).run());
+        tasks.serve(access.clone().fetch_first_gateway_key());
         if let Some(gift) = config.invite.as_ref().and_then(|invitation| invitation.gift) {
             let _user_is_waiting = paths.add_waiter(None);
             let has_joined = !is_new && Access::has_joined(&config.data);

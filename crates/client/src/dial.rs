@@ -103,10 +103,12 @@ impl Dialer {
 
     /// The same for an application, whose connection fails if none does.
     pub async fn ready(&self) -> Result<(), ConnectError> {
-        self.wait_for_path().await.inspect_err(|_| {
-            self.paths.count_connection();
-            self.paths.count_failure();
-        })
+        self.wait_for(None, || self.paths.has_path_at_hand().then_some(())).await.inspect_err(
+            |_| {
+                self.paths.count_connection();
+                self.paths.count_failure();
+            },
+        )
     }
 
     /// Opens a connection, and waits until a relay has reached the destination.
@@ -138,6 +140,7 @@ impl Dialer {
         loop {
             let path = slot.path();
             let began = Instant::now();
+            let tunnel = slot.tunnel.clone();
             tried.push(path);
             let error = match self.attempt(slot, &to, &tried, target, early_data).await {
                 Ok(connection) => {
@@ -152,7 +155,10 @@ impl Dialer {
                 Err(error) => return Err(error),
             };
             debug!(%error, "the path failed");
-            let is_denied = matches!(error, TunnelError::Denied(_));
+            // A relay that has refused every channel has passed nothing on.
+            let status = { tunnel }.status();
+            let is_denied = matches!(error, TunnelError::Denied(_))
+                || status.channels.is_empty() && !status.attaching;
             // One exit's policy or reach says nothing of another's, so each open path gets a try.
             let is_final = error.is_destinations_fault() || error == Denial::Forbidden.into();
             if tried.len() >= ATTEMPTS && !is_final

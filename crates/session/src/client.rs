@@ -272,6 +272,11 @@ impl ClientSession {
         &self.payer
     }
 
+    /// Whether the relay has yet to answer for a channel.
+    pub fn is_attaching(&self) -> bool {
+        !self.offers.is_empty()
+    }
+
     /// How promptly the relay answers.
     pub fn responsiveness(&self) -> Responsiveness {
         self.liveness.responsiveness()

@@ -60,6 +60,8 @@ pub struct TunnelStatus {
     pub channels: Vec<ChannelUse>,
     /// What they can still pay for.
     pub remaining: ByteCount,
+    /// The relay has yet to answer for a channel.
+    pub attaching: bool,
     /// What has been written to streams, and not yet passed on by the relay.
     pub backlog: ByteCount,
     /// The relay has yet to pass on the end of some upload.
@@ -171,6 +173,7 @@ impl Tunnel {
             state.offers.push_back(done);
             state.session.offer(offer, Attach { channel, proof, signature, receipt }, now);
         })?;
+        self.driver.changes.send_replace(());
         let total = answer.await.map_err(|_| self.explain(TunnelError::Closed))??;
         if self.driver.uses_udp {
             self.driver.connection.use_udp();
@@ -277,6 +280,7 @@ impl Tunnel {
         TunnelStatus {
             channels: session.payer().channels().collect(),
             remaining: session.payer().remaining(),
+            attaching: session.is_attaching(),
             backlog: if backlog.0 > 0 { backlog.min(self.link().backlog()) } else { backlog },
             unconfirmed_end: self.link().has_unconfirmed_end(),
             credit_blocked: session.is_credit_blocked(),

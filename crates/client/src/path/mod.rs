@@ -219,6 +219,10 @@ impl Paths {
         self.state.lock().pool.has_path(to, besides)
     }
 
+    pub fn has_path_at_hand(&self) -> bool {
+        self.state.lock().pool.has_path_at_hand()
+    }
+
     pub fn is_responsive(&self, path: SessionId) -> bool {
         self.state.lock().pool.is_responsive(path)
     }

@@ -464,6 +464,7 @@ impl SessionTask {
             let is_funded = status.remaining.0 > 0;
             let flags = [
                 is_funded,
+                status.attaching,
                 status.credit_blocked,
                 status.broken,
                 status.draining,
@@ -530,6 +531,7 @@ fn summary(status: &TunnelStatus, received: u64) -> SessionStatus {
         responsiveness: status.responsiveness,
         halt: status.halt,
         remaining: status.remaining,
+        is_attaching: status.attaching,
         received: ByteCount(received),
         backlog: status.backlog,
         has_unconfirmed_end: status.unconfirmed_end,

@@ -24,7 +24,7 @@ use tollgate_config::eras;
 use tollgate_config::network_file::Contents;
 use tollgate_platform::files::{self, FileError, Problem};
 use tollgate_platform::home::Ownership;
-use tollgate_protocol::rpc::{self, RpcError};
+use tollgate_protocol::rpc::{self, Request, Response, RpcError};
 use tollgate_protocol::{AccountId, Contact, Endpoint, Genesis, Network, NetworkId, RelayId};
 use tollgate_session::paths::Hops;
 use tollgate_transport::{Denial, RelayConnection, Tunnel, TunnelError};
@@ -288,8 +288,24 @@ impl Access {
         self.session_routes.lock().first().map(|(tunnel, _)| tunnel.clone())
     }
 
+    /// A client that knows no relay must talk to validators anyway. It gets the key for sealed requests from
+    /// them too, as others do in their greeting, so that its first channel does not wait for that.
+    pub(crate) async fn fetch_first_gateway_key(self: Arc<Self>) {
+        if !self.roster.lock().known.relays.is_empty() {
+            return;
+        }
+        let key_in = |response| match response {
+            Response::GatewayKey(key) => Some(key),
+            _ => None,
+        };
+        if let Ok(key) = self.uplink.ask(&Request::GatewayKey, key_in).await {
+            self.gateway_keys.learn(&key);
+        }
+    }
+
     /// The newest comes first, as the one most lately known to be there.
     pub(crate) fn add_session_route(&self, tunnel: &Tunnel) {
+        self.uplink.latest().inspect(|tip| self.gateway_keys.observe_checkpoint(tip));
         let route = self.gateway_keys.through(SessionRoute(tunnel.clone()));
         let route = hooked(self.hook.as_ref(), Arc::new(route));
         self.change_session_routes(|session_routes| {

@@ -120,6 +120,11 @@ impl Pool {
         self.eligible(to, besides).next().is_some()
     }
 
+    /// Whether a path to most destinations is open, or only waits for a relay to take its channel.
+    pub fn has_path_at_hand(&self) -> bool {
+        self.paths().any(|path| self.is_all_but_open(path) && self.relay_of(path).serves(None))
+    }
+
     /// The paths that could take a connection to this destination if they had a stream left.
     pub fn full_paths(&self, to: &Destination) -> impl Iterator<Item = SessionId> {
         self.paths().filter(move |&path| {
@@ -315,9 +320,10 @@ impl Pool {
         to: Option<&Destination>,
         besides: &[SessionId],
     ) -> impl Iterator<Item = SessionId> {
+        let may_hurry = to.is_some() && !self.paths().any(|path| self.is_open(path));
         self.paths().filter(move |&path| {
             !besides.contains(&path)
-                && self.is_open(path)
+                && if may_hurry { self.is_all_but_open(path) } else { self.is_open(path) }
                 && self.relay_of(path).serves(to)
                 && (to.is_none() || self.has_free_streams(path))
         })

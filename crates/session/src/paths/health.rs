@@ -102,6 +102,16 @@ impl Pool {
             && self.hops(id).all(|hop| self.sessions[&hop].status.remaining > ByteCount::ZERO)
     }
 
+    /// Whether a session is open, or will be once a relay has taken its first channel. A request that is
+    /// sent now arrives just behind that channel, which saves a round trip.
+    pub(super) fn is_all_but_open(&self, id: SessionId) -> bool {
+        let has_money = |session: &Session| {
+            session.status.remaining > ByteCount::ZERO
+                || session.status.is_attaching && session.funded.is_none()
+        };
+        self.is_responsive(id) && self.hops(id).all(|hop| has_money(&self.sessions[&hop]))
+    }
+
     pub(super) fn is_reliable(&self, path: SessionId) -> bool {
         self.relay_of(path).history.delivery.reliability() > POOR && !self.is_credit_blocked(path)
     }

@@ -189,6 +189,8 @@ pub struct SessionStatus {
     pub halt: Option<Halt>,
     /// What its attached channels can still pay for.
     pub remaining: ByteCount,
+    /// A channel has been offered, and the relay has not answered for it yet.
+    pub is_attaching: bool,
     /// What its connections have downloaded.
     pub received: ByteCount,
     /// What has been uploaded and not passed on. That of a stream which was reset never will be.
@@ -525,7 +527,7 @@ impl Pool {
     /// its first hop's, or that of a second attempt at a relay which is connected.
     pub fn handle_ended(&mut self, id: SessionId, fault: EndCause, now: Instant) -> bool {
         let Some(session) = self.remove(id, now) else { return false };
-        let way_is_down = session.via.is_some_and(|via| !self.is_open(via));
+        let way_is_down = session.via.is_some_and(|via| !self.is_all_but_open(via));
         if way_is_down && fault != EndCause::Cheated {
             return false;
         }

@@ -446,7 +446,7 @@ impl Pool {
         let mut steps = Vec::new();
         for first in self.direct_sessions().filter(|_| self.settings.hops != Hops::One) {
             let session = &self.sessions[&first];
-            if !self.is_open(first)
+            if !self.is_all_but_open(first)
                 || !is_chosen(first)
                 || !self.is_acceptable(self.relay_of(first), search)
             {
