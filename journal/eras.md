@@ -40,4 +40,5 @@ An invitation names its writer's newest era, but that only decides between rival
 ## What is left
 
 [The limits](../docs/eras.md#limits). The first is inherent: the founders' keys and files can always run a second history for a reader who has only the genesis.
-The second would go if tags and the directory's secret had a key of their own from the founding on. Existing networks cannot have that without changing every tag.
+Tags and the directory's secret were first signed with era 0's own key, so every later committee could pose as the founders too. A founding now makes a ninth key for them.
+It goes at the end of the genesis's `mint`, since a new field would change the hash of every genesis in format 1. Those networks keep the old key: another would change every tag, and with it every relay's score.

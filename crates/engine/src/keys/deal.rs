@@ -145,7 +145,12 @@ async fn start_dealing(shared: &Arc<Shared>, round: &Arc<Round>) -> Option<Deale
             return Dealer::new(&round, &identity, None, seed);
         }
         let shares = at.keys().lasting.open(&identity).shares?;
-        Dealer::new(&round, &identity, Some(&shares), seed)
+        Dealer::new(
+            &round,
+            &identity,
+            Some(std::slice::from_ref(super::era::lasting_in(&shares))),
+            seed,
+        )
     };
     shared.host.compute(deal).await
 }

@@ -1,8 +1,8 @@
 //! The keys of one era.
 //!
 //! Its committee deals them afresh, so no earlier one knows anything of them. But the signatures that serve as
-//! prefix tags and as the directory's secret must never change. For those alone, the key of the log's first era
-//! is handed on as well.
+//! prefix tags and as the directory's secret must never change. So a log's founders make one more key, which
+//! signs nothing else, and which each committee hands to the next.
 
 use std::sync::Arc;
 
@@ -67,5 +67,26 @@ impl EraKeys {
 
 /// In the order of a [`KeyRing`].
 fn arrange<T: Clone>(fresh: &[T], lasting: &[T]) -> Vec<T> {
-    [fresh, &lasting[..1]].concat()
+    fresh.iter().take(KEY_COUNT).chain([lasting_in(lasting)]).cloned().collect()
+}
+
+/// A founding makes it last, and a handover deals it alone. Format 1 used the key of its certificates.
+pub(super) fn lasting_in<T>(keys: &[T]) -> &T {
+    keys.get(LASTING_KEY).unwrap_or(&keys[0])
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Founding;
+
+    #[test]
+    fn the_key_that_every_committee_gets_neither_certifies_nor_mints_in_the_first_era() {
+        let founders = [1, 2, 3, 4].map(|seed| SecretKey::from_seed([seed; 32]));
+        let founding = Founding::among(&founders).unwrap();
+        let ring = EraKeys::founded(EraNumber::GENESIS, founding.keys()).open(&founders[0]);
+        let (lasting, others) = ring.sharings.split_last().unwrap();
+        assert_eq!(others.len(), KEY_COUNT);
+        assert!(others.iter().all(|other| other.public() != lasting.public()));
+    }
 }

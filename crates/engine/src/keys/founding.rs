@@ -128,7 +128,7 @@ impl Founding {
     }
 
     pub(super) fn new(keys: Arc<Keys>, base: Option<Digest>) -> Option<Self> {
-        let public = keys.public().filter(|public| public.len() == KEY_COUNT)?;
+        let public = keys.public().filter(|public| public.len() >= KEY_COUNT)?;
         Some(Self { term_blocks: Self::TERM_BLOCKS, keys, public, base })
     }
 

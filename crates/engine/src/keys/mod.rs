@@ -83,9 +83,9 @@ impl Keys {
         self.round.number()
     }
 
-    /// The round that deals the first of these keys to another committee.
+    /// The round that deals the lasting key to another committee.
     pub fn hand_over(&self, number: u64, players: Committee) -> Round {
-        self.round.successor(number, self.outputs[..1].to_vec(), players)
+        self.round.successor(number, vec![era::lasting_in(&self.outputs).clone()], players)
     }
 
     /// The round in which these keys' holders deal new ones among themselves.

@@ -35,10 +35,20 @@ pub(crate) struct Round {
     label: Digest,
     /// Zero at the founding, and afterwards the height at which the round began.
     number: u64,
-    /// The sharings that are dealt anew, unless the keys are being made.
-    previous: Option<ByKey>,
+    task: Task,
     dealers: Committee,
     players: Committee,
+}
+
+/// Format 1 has the first two.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+enum Task {
+    /// Makes an era's keys.
+    Renew,
+    /// Deals these sharings anew.
+    HandOver(ByKey),
+    /// Makes an era's keys, and then the lasting one.
+    Found,
 }
 
 /// From a dealer to one player, in private.
@@ -82,26 +92,30 @@ impl Statement for Sealed<'_> {
 
 impl Round {
     pub fn founding(label: Digest, founders: Committee) -> Self {
-        Self { label, number: 0, previous: None, dealers: founders.clone(), players: founders }
+        Self { label, number: 0, task: Task::Found, dealers: founders.clone(), players: founders }
     }
 
     pub(super) fn successor(&self, number: u64, outputs: ByKey, players: Committee) -> Self {
         let dealers = self.players.clone();
-        Self { label: self.label, number, previous: Some(outputs), dealers, players }
+        Self { label: self.label, number, task: Task::HandOver(outputs), dealers, players }
     }
 
     pub(super) fn renewal(&self, number: u64) -> Self {
         let players = self.players.clone();
-        Self { label: self.label, number, previous: None, dealers: players.clone(), players }
+        Self { label: self.label, number, task: Task::Renew, dealers: players.clone(), players }
     }
 
     /// Whether it makes new keys, and does not hand old ones on.
     pub fn is_fresh(&self) -> bool {
-        self.previous.is_none()
+        !matches!(self.task, Task::HandOver(_))
     }
 
     pub(super) fn key_count(&self) -> usize {
-        self.previous.as_ref().map_or(KEY_COUNT, Vec::len)
+        match &self.task {
+            Task::Renew => KEY_COUNT,
+            Task::HandOver(outputs) => outputs.len(),
+            Task::Found => KEY_COUNT + 1,
+        }
     }
 
     pub fn number(&self) -> u64 {
@@ -189,9 +203,9 @@ impl Round {
     /// Commonware's terms for each key.
     pub(super) fn infos(&self) -> Option<Vec<Info>> {
         let info = |key: usize| {
-            let previous = match &self.previous {
-                Some(outputs) => Some(output(outputs.get(key)?)?),
-                None => None,
+            let previous = match &self.task {
+                Task::HandOver(outputs) => Some(output(outputs.get(key)?)?),
+                Task::Renew | Task::Found => None,
             };
             let namespace = Digest::of("tollgate/dealing/1", &(self.label, key as u64));
             let mode = Mode::NonZeroCounter;

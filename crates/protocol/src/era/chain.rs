@@ -74,9 +74,16 @@ impl fmt::Display for Rivals {
 }
 
 impl EraKeys {
+    /// Verifies [lasting](crate::Statement::IS_LASTING) statements, if this era began the log.
+    pub fn lasting(&self) -> G2 {
+        self.mint.get(Denomination::COUNT).copied().unwrap_or(self.key)
+    }
+
     fn new(era: &Era) -> Result<Arc<Self>, BadGenesis> {
         let is_shared = |(place, key)| key == &era.key || era.mint[..place].contains(key);
-        if era.mint.len() != Denomination::COUNT || era.mint.iter().enumerate().any(is_shared) {
+        let begins_log = era.number == EraNumber::GENESIS || era.restart.is_some();
+        let counts = Denomination::COUNT..=Denomination::COUNT + usize::from(begins_log);
+        if !counts.contains(&era.mint.len()) || era.mint.iter().enumerate().any(is_shared) {
             // A mint that shared the certificates' key would blindly sign forged certificates.
             return Err(BadGenesis(
                 "there must be one mint key for each denomination, and no key used twice",

@@ -34,7 +34,7 @@ document! {
         pub previous: Digest,
         /// Verifies its certificates.
         pub key: ThresholdKey,
-        /// Verifies its notes: one key for each denomination.
+        /// Verifies its notes: one key for each denomination. A restart has the new log's lasting key last.
         pub mint: Vec<ThresholdKey>,
         /// Who holds those keys, in order of id.
         pub members: Vec<ValidatorId>,
