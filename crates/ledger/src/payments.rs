@@ -95,7 +95,9 @@ impl BlockRun<'_> {
 
     fn buy(&mut self, purse: AccountId, pay: &Pay, key: PublicKey) -> Result<(), Refusal> {
         // A wallet takes any later refusal to mean that it still has its notes.
-        let notes = self.state.notes.check_spendable(pay.notes.iter().map(|(note, _)| note))?;
+        let carried = pay.notes.iter().map(|(note, _)| note);
+        let new = Vec::from_iter(carried.filter(|note| !self.state.purses.has_taken(purse, note)));
+        let notes = self.state.notes.check_spendable(new.iter().copied())?;
         self.check_purchase(purse, pay.purchase)?;
         let needed = pay.purchase.price(self.params);
         let available = self.state.accounts.balance(purse) + notes.value();
@@ -104,6 +106,9 @@ impl BlockRun<'_> {
         }
         self.state.accounts.credit(self.now, purse, notes.value());
         self.state.notes.spend(self.now.epoch, notes);
+        for note in new {
+            self.state.purses.record(Payment::of_note(purse, note), pay.valid_through);
+        }
         self.state.accounts.debit(self.now, purse, needed)?;
         self.collect(pay.purchase.fee(self.params));
         match pay.purchase {

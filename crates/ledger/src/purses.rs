@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use tollgate_protocol::{AccountId, Amount, Digest, Epoch, Pay, PublicKey, Refusal};
+use tollgate_protocol::{AccountId, Amount, Digest, Epoch, Note, Pay, PublicKey, Refusal};
 
 use crate::table::{Record, Table};
 
@@ -55,6 +55,12 @@ impl Payment {
     pub fn new(key: PublicKey, pay: &Pay) -> Self {
         let content = Digest::of("tollgate/payment/1", pay).prefix();
         Self { key: Digest(key.0).prefix(), content }
+    }
+
+    /// That a payment has put this note into this purse.
+    pub fn of_note(purse: AccountId, note: &Note) -> Self {
+        let key = Digest::of("tollgate/payments-note/1", &(purse, note.era, note.key)).prefix();
+        Self { key, content: Default::default() }
     }
 }
 
@@ -106,9 +112,17 @@ impl Purses {
         }
     }
 
+    /// Whether a payment that has not expired has put this note into this purse.
+    pub fn has_taken(&self, purse: AccountId, note: &Note) -> bool {
+        let taken = Payment::of_note(purse, note);
+        self.payments.get(&taken.key) == Some(&taken)
+    }
+
     /// Notes that a payment has run.
     pub fn record(&mut self, payment: Payment, valid_through: Epoch) {
-        self.payments.insert(valid_through.into(), payment);
+        if self.payments.get(&payment.key).is_none() {
+            self.payments.insert(valid_through.into(), payment);
+        }
     }
 
     /// Forgets so many of the payments that have expired once an epoch has settled.

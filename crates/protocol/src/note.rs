@@ -8,6 +8,8 @@
 //! retired, and its signatures are worth nothing. An unspent note still comes back, at any time, by proof of its
 //! purchase: a [`Reclaim`] reveals the secret, and so shows which paid-for point was this note's.
 
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::io;
 
 use borsh::BorshDeserialize;
@@ -21,7 +23,7 @@ use commonware_math::algebra::{Field, Space};
 use commonware_parallel::Sequential;
 
 use crate::{
-    AccountId, Amount, BadCertificate, Consent, EraNumber, Network, NetworkId, PublicKey,
+    AccountId, Amount, BadCertificate, Consent, Digest, EraNumber, Network, NetworkId, PublicKey,
     SecretKey, Signature, ThresholdSignature, codec,
 };
 
@@ -317,8 +319,15 @@ impl Note {
     /// Whether the mint signed each note. It costs one multi-pairing, with a term for each denomination,
     /// plus a few more for each forgery.
     pub fn verify_all(network: &Network, notes: &[Note]) -> Vec<bool> {
+        let names = Vec::from_iter(notes.iter().map(|note| Digest::of("tollgate/checked/1", note)));
+        let mut verdicts: BTreeMap<_, _> = {
+            let checked = network.checked_notes();
+            names.iter().filter(|name| checked.contains(name)).map(|name| (name, true)).collect()
+        };
         let mut candidates = Vec::new();
         for (place, note) in notes.iter().enumerate() {
+            let Entry::Vacant(verdict) = verdicts.entry(&names[place]) else { continue };
+            verdict.insert(false);
             let Some(signature) = note.signature.point() else { continue };
             let Some(mint_key) = network.mint_key(note.era, note.denomination) else { continue };
             let serial = Keyset::Era(note.era).serial(network.id(), note.key);
@@ -328,7 +337,10 @@ impl Note {
         candidates.sort_by_key(|candidate| candidate.signer);
         let mut valid = vec![false; notes.len()];
         verify_batch(&candidates, &mut valid);
-        valid
+        let genuine = names.iter().zip(valid).filter_map(|(name, valid)| valid.then_some(name));
+        network.checked_notes().extend(genuine.clone());
+        verdicts.extend(genuine.map(|name| (name, true)));
+        names.iter().map(|name| verdicts[name]).collect()
     }
 }
 

@@ -20,7 +20,8 @@ message! {
         /// Any that the purse has not used with this `valid_through`. Devices that share a purse draw it at random.
         /// One that counts from 0 can find its channels again after losing its disk.
         pub nonce: u64,
-        /// Each with its key's consent to this purse. Usually there are none.
+        /// Each with its key's consent to this purse. Usually there are none. One that another unexpired payment has
+        /// put into this purse is passed over, so a purse's first payments need not wait for each other.
         pub notes: Vec<(Note, Signature)>,
         /// Only one, since its proof is shown to a relay, which must learn of no other.
         pub purchase: Purchase,

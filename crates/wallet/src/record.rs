@@ -262,6 +262,8 @@ pub(crate) struct Purse {
     /// It must be checked before it is counted or used. The number counts the checks that have not settled it.
     pub doubt: Option<u32>,
     pub refund: Option<Refund>,
+    /// The orders whose notes have come in with another.
+    pub credited: BTreeSet<Ticket>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -300,8 +302,34 @@ impl Purse {
 
     /// What is left if all its orders run. Their notes count only once they have.
     pub fn available(&self, params: &Params) -> Amount {
-        let cost = |order: &Order| order.purchase.price(params).saturating_sub(order.brings());
-        self.balance.saturating_sub(self.orders.values().map(cost).sum())
+        let brings_none =
+            |ticket, order: &Order| order.notes.is_empty() || self.credited.contains(ticket);
+        let plain = self.orders.iter().filter(|(ticket, order)| brings_none(ticket, order));
+        let cost = plain.map(|(_, order)| order.purchase.price(params)).sum();
+        self.balance.saturating_sub(cost).min(self.expected(params))
+    }
+
+    /// The same with their notes.
+    pub fn expected(&self, params: &Params) -> Amount {
+        let worth: Amount = self.incoming().values().map(|note| note.denomination.value()).sum();
+        let cost = self.orders.values().map(|order| order.purchase.price(params)).sum();
+        (self.balance + worth).saturating_sub(cost)
+    }
+
+    /// The notes that its orders bring. Several may carry the same.
+    pub fn incoming(&self) -> BTreeMap<u32, Note> {
+        let orders = self.orders.iter().filter(|(ticket, _)| !self.credited.contains(ticket));
+        orders.flat_map(|(_, order)| order.notes.iter().copied()).collect()
+    }
+
+    /// Takes out an order that has run, and returns what its notes have added.
+    pub fn settle(&mut self, ticket: Ticket, params: &Params) -> Option<(Order, Amount)> {
+        let order = self.orders.remove(&ticket)?;
+        let added = if self.credited.remove(&ticket) { Amount::ZERO } else { order.brings() };
+        let alike = self.orders.iter().filter(|(_, other)| other.notes == order.notes);
+        self.credited.extend(alike.map(|(ticket, _)| *ticket));
+        self.balance = (self.balance + added).saturating_sub(order.purchase.price(params));
+        Some((order, added))
     }
 }
 
@@ -528,6 +556,7 @@ impl Record {
 impl Purse {
     /// Stops sending an order. Anyone who kept it can still have it run, so the purse is checked once it has expired.
     pub fn drop_order(&mut self, ticket: Ticket, order: &Order) {
+        self.credited.remove(&ticket);
         let (until, relays) = self.dropped.get_or_insert_default();
         *until = ticket.valid_through.max(*until);
         if let Purchase::Channel { relay, .. } = order.purchase {

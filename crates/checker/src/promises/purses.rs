@@ -130,11 +130,14 @@ pub(super) fn check(history: &History, params: &Params, violations: &mut Violati
 }
 
 fn check_notes(payments: &Payments, violations: &mut Violations) {
-    let mut spent = HashSet::new();
+    let mut spent = HashMap::new();
     for sent in payments.answered() {
         let is_earlier = |heard: &Timestamp| heard.plus_ms(SKEW_MS) < sent.first_sent;
         for &(era, key, _) in &sent.payment.notes {
-            if !spent.insert((era, key)) || payments.reclaimed.get(&key).is_some_and(is_earlier) {
+            let purse = sent.payment.purse;
+            if *spent.entry((era, key)).or_insert(purse) != purse
+                || payments.reclaimed.get(&key).is_some_and(is_earlier)
+            {
                 violations.add(Breach::Unconserved, format_args!("note {key:.12} was spent twice"));
             }
             if payments.eras.iter().any(|(later, heard)| *later > era && is_earlier(heard)) {
@@ -187,13 +190,18 @@ fn bounds(history: &History, params: &Params, payments: &[&Sent], height: u64) -
     let odd = wide(Denomination::SMALLEST.value());
     let mut least = -odd;
     let mut most = 0;
+    let mut notes_sent = HashSet::new();
+    let mut notes_taken = HashSet::new();
     for sent in payments {
         let Payment { notes, purchase, .. } = &sent.payment;
-        let worth: i128 = notes.iter().map(|(.., size)| wide(size.value())).sum();
+        let worth = |counted: &mut HashSet<_>| -> i128 {
+            let new = notes.iter().filter(|(era, key, _)| counted.insert((*era, *key)));
+            new.map(|(.., size)| wide(size.value())).sum()
+        };
         let fee = wide(purchase.fee(params));
         let has_run = sent.ran_by.is_some_and(|ran| ran < height);
-        least += if has_run { worth - fee } else { -fee };
-        most += if has_run { worth - fee } else { worth };
+        least += if has_run { worth(&mut notes_taken) - fee } else { -fee };
+        most += worth(&mut notes_sent) - if has_run { fee } else { 0 };
         let id = match purchase {
             Purchase::Channel { .. } => sent.terms.map(|terms| terms.id),
             Purchase::Renewal { channel, .. } => Some(*channel),

@@ -25,10 +25,12 @@ fn a_note_goes_into_one_purse_or_back_to_its_buyer_and_only_once() {
 
     let supply = world.ledger.supply();
     assert_eq!(first.map(|transaction| world.submit(transaction)), results);
+    let more = Purchase::Channel { relay: relay(0).id(), deposit: world.balance(&purse(0)).buys() };
+    let again = world.buy(&purse(0), &spent, more);
+    assert!(matches!(again, TxResult::Refused(Refusal::InsufficientFunds { .. })), "{again:?}");
+    assert_eq!(world.buy(&purse(0), &reclaimed, Purchase::Pass), refused(Refusal::SpentNote));
     for note in [&spent, &reclaimed] {
-        for rival in [purse(0), purse(1)] {
-            assert_eq!(world.buy(&rival, note, Purchase::Pass), refused(Refusal::SpentNote));
-        }
+        assert_eq!(world.buy(&purse(1), note, Purchase::Pass), refused(Refusal::SpentNote));
         world.submit(world.reclaim(&user(1), note));
     }
     assert_eq!(world.ledger.supply(), supply);

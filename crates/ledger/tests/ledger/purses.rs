@@ -177,3 +177,17 @@ fn a_purse_with_an_open_channel_keeps_its_last_unit() {
     world.skip(10 * params().channel_epochs);
     assert_eq!(world.balance(&purse(0)), Amount(MIB + 1));
 }
+
+#[test]
+fn payments_of_one_purse_may_carry_the_same_note_and_it_counts_once() {
+    let mut world = World::new();
+    let note = [world.note(size(5))];
+    let payments = [10, 20, 40].map(|mib| world.pay(&purse(0), &note, channel(mib)).0);
+    let outcomes = world.block(payments.into()).outcomes;
+    assert!(matches!(outcomes[2].result, TxResult::Refused(Refusal::InsufficientFunds { .. })));
+    assert_eq!(world.ledger.purse(purse(0).id()), state(32, 30, 2));
+    let spent = TxResult::Refused(Refusal::SpentNote);
+    assert_eq!(world.buy(&purse(1), &note, Purchase::Pass), spent);
+    world.skip(AccountTx::LIFE_EPOCHS + 3);
+    assert_eq!(world.buy(&purse(0), &note, Purchase::Pass), spent);
+}

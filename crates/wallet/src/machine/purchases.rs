@@ -187,6 +187,16 @@ impl Machine {
             if available >= want.most || is_closed {
                 return self.order(want, id, available, Vec::new(), purse.intake.is_none());
             }
+            // A user waits for her second hop, so it carries the same notes as the first.
+            let expected = purse.expected(&self.params);
+            let is_awaited = matches!(want.request, Request::Open(..)) && want.lane != Lane::Probe;
+            let incoming = Vec::from_iter(purse.incoming());
+            if is_awaited
+                && expected >= want.most
+                && purse.orders.values().any(|it| it.notes == incoming)
+            {
+                return self.order(want, id, expected, incoming, false);
+            }
         }
         match self.fill(want, chosen, available) {
             Step::Fail if !is_renewal => self.last_resort(want),
@@ -442,10 +452,8 @@ impl Machine {
 
     pub(super) fn handle_paid(&mut self, id: PurseId, ticket: Ticket, answer: Answer) {
         let Some(purse) = self.record.purses.get_mut(&id) else { return };
-        let Some(order) = purse.orders.remove(&ticket) else { return };
-        purse.balance =
-            (purse.balance + order.brings()).saturating_sub(order.purchase.price(&self.params));
-        purse.intake.iter_mut().for_each(|intake| intake.taken += order.brings());
+        let Some((order, added)) = purse.settle(ticket, &self.params) else { return };
+        purse.intake.iter_mut().for_each(|intake| intake.taken += added);
         purse.intake.take_if(|_| id.lane == Lane::Probe);
         for (index, _) in &order.notes {
             self.record.notes.remove(index);
@@ -517,7 +525,8 @@ impl Machine {
         let Some(purse) = self.record.purses.get_mut(&id) else { return false };
         let Some(order) = purse.orders.remove(&ticket) else { return false };
         purse.drop_order(ticket, &order);
-        for (index, note) in &order.notes {
+        let incoming = purse.incoming();
+        for (index, note) in order.notes.iter().filter(|(index, _)| !incoming.contains_key(index)) {
             self.record.notes.entry(*index).and_modify(|it| *it = NoteState::Shown(*note, id));
         }
         let is_hopeless = matches!(refusal, UnknownRelay | UnknownChannel | ClosedChannel);

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
 
 use tokio::time::sleep;
 use tollgate_protocol::rpc::Request;
@@ -9,7 +10,7 @@ use tollgate_protocol::*;
 use tollgate_testkit::Fate;
 use tollgate_uplink::Uplink;
 use tollgate_wallet::Outcome::{Done, Unknown};
-use tollgate_wallet::{Event, Gift, Movement, WalletError};
+use tollgate_wallet::{ChannelSize, Event, Gift, Movement, WalletError};
 
 use crate::accounting::{CLIENT, EPOCH, World};
 
@@ -207,4 +208,26 @@ async fn a_restart_of_the_network_keeps_the_gifts_that_were_taken_and_those_that
     std::fs::write(folder.join("wallet.history"), lines.replace(&from, &to)).unwrap();
     let listed = open_in_a_halt(old).await.history(&[]);
     assert!(listed.iter().all(|it| it.outcome != Done), "it believes a network that it has left");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_newcomers_two_hops_and_her_pass_wait_for_one_answer_and_not_for_each_other() {
+    const LATENCY: Duration = Duration::from_millis(400);
+    let world = World::new(Amount::ZERO).await;
+    let wallet = world.wallet().await;
+    wallet.assume_new_key();
+    wallet.expect(CLIENT);
+    let gift = wallet.redeem(world.gift).await.unwrap();
+    *world.chain.latency.lock() = LATENCY;
+    let began = tokio::time::Instant::now();
+    let (pass, refused, first, second) = tokio::join!(
+        wallet.buy_pass(tollgate_wallet::Lane::Direct),
+        wallet.open_channel(RelayId([1; 32]), ChannelSize::FIRST),
+        world.open(&wallet),
+        world.open(&wallet)
+    );
+    assert!(pass.is_ok() && refused.is_err() && first.is_ok() && second.is_ok());
+    assert!(began.elapsed() < 2 * LATENCY, "{:?}", began.elapsed());
+    assert_eq!(wallet.balance().total(), gift - world.fee(3));
+    assert_eq!(world.audit(&wallet).await, world.fee(3));
 }
