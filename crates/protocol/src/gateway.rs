@@ -42,6 +42,8 @@ message! {
         /// How many validators the relay should pass over. It cannot see that one is lying, so the
         /// user, who can, asks again with a higher number.
         pub skip: u8,
+        /// The validator to ask first, if the request has a proof of work: its [setter](crate::Challenge::setter).
+        pub setter: Option<[u8; 4]>,
         ciphertext: Vec<u8>,
     }
 }
@@ -84,7 +86,10 @@ impl GatewayKey {
     pub fn seal(&self, request: &[u8], skip: u8) -> Option<(Sealed, Opener)> {
         let client = ClientRequest::from_encoded_config(&self.config).ok()?;
         let (ciphertext, response) = client.encapsulate(&pad(request)).ok()?;
-        Some((Sealed { era: self.era, key: self.from, skip, ciphertext }, Opener(response)))
+        Some((
+            Sealed { era: self.era, key: self.from, skip, setter: None, ciphertext },
+            Opener(response),
+        ))
     }
 }
 

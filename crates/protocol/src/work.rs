@@ -21,7 +21,8 @@ message! {
     /// A validator's demand for work.
     #[derive(Copy, PartialOrd, Ord)]
     pub struct Challenge {
-        /// Random, and changed every minute. So a proof is good at one validator, and not for long.
+        /// Random, and changed every minute. So a proof is good at one validator, and not for long. Its first
+        /// bytes [name](Challenge::setter) that validator.
         pub seed: u128,
         /// How many hashes a solution takes, on average.
         pub hashes: u64,
@@ -52,6 +53,11 @@ impl Challenge {
     /// The price's multiple at an address that has lately sent forgeries. Its signatures are
     /// checked in small batches, and a note checked alone takes six times as long.
     pub const FORGERY_SURCHARGE: u64 = 8;
+
+    /// How the id begins of the validator that will take its solution.
+    pub fn setter(self) -> [u8; 4] {
+        (self.seed as u32).to_le_bytes()
+    }
 
     /// Tries these nonces. It blocks.
     pub fn search(self, mut nonces: impl Iterator<Item = u64>) -> Option<ProofOfWork> {

@@ -16,6 +16,7 @@ mod direct;
 mod epochs;
 mod eras;
 mod follow;
+mod hedging;
 mod homes;
 mod memory;
 mod mirrors;

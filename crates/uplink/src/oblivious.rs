@@ -153,8 +153,10 @@ impl<Relay: Route> Oblivious<Relay> {
 
     /// One validator's encoded reply, which is empty if what came back does not open.
     async fn ask_validator(&self, request: Bytes, skip: u8) -> Result<Bytes, RpcError> {
+        let proof = rpc::decode_with_proof(&request).ok().and_then(|(_, proof)| proof);
         let send = async |key: GatewayKey| {
-            let (sealed, opener) = key.seal(&request, skip).ok_or(RpcError::Unreachable)?;
+            let (mut sealed, opener) = key.seal(&request, skip).ok_or(RpcError::Unreachable)?;
+            sealed.setter = proof.map(|proof| proof.challenge.setter());
             Ok(match self.ask_relay(&Request::Sealed(sealed)).await? {
                 Response::Sealed(ciphertext) => opener.open(&ciphertext).unwrap_or_default().into(),
                 _ => Bytes::new(),

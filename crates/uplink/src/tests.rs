@@ -717,3 +717,89 @@ async fn a_table_is_put_together_from_whoever_has_each_true_piece() {
     assert_eq!(fetch(&[1, 2]).await.unwrap().0, rows);
     assert_eq!(fetch(&[2]).await, Err(CallError::Forged));
 }
+
+/// An honest validator that takes this long, and counts what it is asked.
+struct Slow(u8, Duration, AtomicUsize);
+
+impl Slow {
+    fn committee(delays: impl IntoIterator<Item = Duration>) -> (Uplink, Vec<Arc<Self>>) {
+        let all =
+            Vec::from_iter((0..).zip(delays).map(|(id, it)| Arc::new(Self(id, it, 0.into()))));
+        let uplink = Uplink::new(Authority::default().network().clone(), Vec::new());
+        uplink.set_ranked_routes(all.iter().map(|it| it.clone() as _).collect());
+        (uplink, all)
+    }
+}
+
+#[async_trait]
+impl Route for Slow {
+    async fn exchange(&self, _: Bytes) -> Result<Bytes, RpcError> {
+        self.2.fetch_add(1, Relaxed);
+        tokio::time::sleep(self.1).await;
+        Ok(rpc::encode(&rpc::Reply::Ok(Response::Sealed(vec![self.0]))).into())
+    }
+
+    fn validator(&self) -> Option<tollgate_protocol::ValidatorId> {
+        Some(tollgate_protocol::ValidatorId([self.0; 32]))
+    }
+}
+
+fn first_gateway() -> Gateway {
+    Gateway::new(&Authority::default().certify(GatewaySecret { from: Epoch(0) }))
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_relay_sends_few_copies_while_all_validators_are_slow_and_still_leaves_one_that_alone_is()
+{
+    const SLOW: Duration = Duration::from_secs(5);
+    let (sealed, _) = first_gateway().key().seal(&[], 0).unwrap();
+    let (busy, validators) = Slow::committee([SLOW; 31]);
+    let (held, _) = Slow::committee([SLOW, SLOW / 10]);
+    let both = held.routes().to_vec();
+    held.set_ranked_routes(both[..1].to_vec());
+    held.forward(sealed.clone()).await.unwrap();
+    held.set_ranked_routes(both);
+    for _ in 0..8 {
+        held.forward(sealed.clone()).await.unwrap();
+    }
+    assert_eq!(held.forward(sealed.clone()).await, Ok(Response::Sealed(vec![1])));
+    for _ in 0..100 {
+        busy.forward(sealed.clone()).await.unwrap();
+    }
+    assert!(validators.iter().map(|it| it.2.load(Relaxed)).sum::<usize>() < 120);
+}
+
+/// Demands work in the name of validator 2, and then forwards.
+struct TurningRelay(Uplink);
+
+#[async_trait]
+impl Route for TurningRelay {
+    async fn exchange(&self, request: Bytes) -> Result<Bytes, RpcError> {
+        let Ok(Request::Sealed(sealed)) = rpc::decode_request(&request) else { panic!() };
+        let answer = async |_, proof: Option<_>| match proof {
+            None => Err(RpcError::WorkRequired(Challenge { seed: 0x0202_0202, hashes: 1 })),
+            Some(_) => self
+                .0
+                .forward(sealed.clone())
+                .await
+                .map_or(Err(RpcError::NotYet), |_| Err(RpcError::Busy)),
+        };
+        Ok(rpc::encode(&first_gateway().answer(&sealed, answer).await).into())
+    }
+}
+
+#[tokio::test]
+async fn a_proof_of_work_goes_to_the_validator_that_asked_though_the_relay_prefers_another() {
+    let authority = Authority::default();
+    let (relay, validators) = Slow::committee([Duration::ZERO; 4]);
+    let keys = GatewayKeys::new(authority.network().clone());
+    keys.observe_checkpoint(&Checkpoint {
+        time: tollgate_platform::clock::now(),
+        ..checkpoint(1, 0)
+    });
+    keys.learn(&authority.certify(first_gateway().key()));
+    let read = Request::Submit(Transaction::query(Query::Accounts(Vec::new())));
+    let relay = TurningRelay(relay.with_hedge_delay(Duration::from_secs(3600)));
+    keys.through(relay).exchange(rpc::encode(&read).into()).await.unwrap_err();
+    assert_eq!(Vec::from_iter(validators.iter().map(|it| it.2.load(Relaxed))), [0, 0, 1, 0]);
+}

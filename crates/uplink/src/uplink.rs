@@ -22,6 +22,7 @@ use tollgate_protocol::{
 };
 
 use crate::clock::LedgerClock;
+use crate::hedging::Hedging;
 use crate::pacing::Pacing;
 use crate::remember::Keeper;
 use crate::roll_call::Roll;
@@ -64,6 +65,7 @@ struct Inner {
     validators: Mutex<Vec<ValidatorId>>,
     /// Where the next call starts: the route that last answered, wrapping around.
     preferred: AtomicUsize,
+    hedging: Mutex<Hedging>,
     roll: watch::Sender<Roll>,
     clock: Arc<Mutex<Option<LedgerClock>>>,
     keeper: Arc<Keeper>,
@@ -208,13 +210,27 @@ impl Uplink {
         // Claims are large, and when two validators are slow with them it is because all are busy.
         let is_claims = matches!(request.transaction(), Some(Transaction::Claims(_)));
         let growth = if is_claims { 2 } else { 1 };
-        let mut hedge_delay = self.hedge_delay;
-        let may_be_logged = matches!(request, Request::Submit(_) | Request::Sealed(_));
+        let may_be_logged =
+            request.transaction().is_some() || matches!(request, Request::Sealed(_));
+        let is_adaptive = may_be_logged && !is_claims;
+        // A withdrawal waits for the mint too, and a sealed request may be one.
+        let may_mint = matches!(request, Request::Withdraw(_) | Request::Sealed(_));
+        let usual = if may_mint { self.hedge_delay * 3 / 2 } else { self.hedge_delay };
+        let mut hedge_delay = usual;
+        if is_adaptive {
+            hedge_delay = self.inner.hedging.lock().first_delay(usual, Instant::now());
+        }
+        let setter = if let Request::Sealed(sealed) = request { sealed.setter } else { None };
         let request = Bytes::from(rpc::encode(request));
         let routes = self.routes();
         let mut roll = self.inner.roll.subscribe();
         let mut order = self.order(&routes);
         order.rotate_left(skip % routes.len().max(1));
+        if let Some(setter) = setter {
+            order.sort_by_key(|&it| {
+                routes[it].validator().is_none_or(|id| !id.0.starts_with(&setter))
+            });
+        }
         if let Some(pacing) = &self.pacing {
             // A route that is waiting out its own pause must not hold up the rest for the hedge delay.
             order.sort_by_key(|&index| pacing.is_behind(index));
@@ -232,6 +248,9 @@ impl Uplink {
                 let reply = self.exchange(route, request).await;
                 if let Some(pacing) = &self.pacing {
                     pacing.handle_reply(index, began, &reply);
+                }
+                if is_adaptive && reply.is_ok() {
+                    self.inner.hedging.lock().handle_answer(began.elapsed(), Instant::now());
                 }
                 (index, reply)
             }
@@ -263,7 +282,11 @@ impl Uplink {
                     continue;
                 }
                 () = tokio::time::sleep(hedge_delay), if !untried.is_empty() => {
-                    hedge_delay = hedge_delay.saturating_mul(growth);
+                    hedge_delay = if is_adaptive {
+                        Hedging::next_delay(usual, hedge_delay)
+                    } else {
+                        hedge_delay.saturating_mul(growth)
+                    };
                     continue;
                 }
                 () = tokio::time::sleep_until(deadline.unwrap_or_else(Instant::now)), if deadline.is_some() && untried.is_empty() => {
@@ -305,7 +328,7 @@ impl Uplink {
             match reply.and_then(|response| accept(response).ok_or(CallError::Forged)) {
                 Ok(answer) => {
                     // A user who skips must not get to choose where this node's own calls go.
-                    if skip == 0 {
+                    if skip == 0 && setter.is_none() {
                         self.inner.preferred.store(index, Relaxed);
                     }
                     return Ok(answer);
@@ -483,7 +506,8 @@ impl Uplink {
         let routes = Mutex::new(shuffled(routes));
         let validators = Mutex::new(network.newest_era().members.clone());
         let roll = watch::Sender::default();
-        let inner = Inner { network, routes, validators, preferred, roll, clock, keeper };
+        let hedging = Mutex::default();
+        let inner = Inner { network, routes, validators, preferred, hedging, roll, clock, keeper };
         Self { inner: Arc::new(inner), hedge_delay: Self::HEDGE_DELAY, pacing: None }
     }
 

@@ -9,6 +9,7 @@ use tollgate_protocol::{Endpoint, Network, SecretKey, Version};
 
 use crate::admission::charges::Charges;
 use crate::admission::grace::Grace;
+use crate::admission::proof_of_work::Challenges;
 use crate::admission::rate_limits::RateLimits;
 use crate::admission::rate_limits::ReadLimits;
 use crate::admission::read_barrier::ReadBarrier;
@@ -116,7 +117,8 @@ impl Validator {
         let signal = ledger.signal_of(id);
         let progress =
             Progress { tip, era, committee, admitted, list, signal, executed_at: host.uptime() };
-        let charges = Charges::new(rate_limits, network.params(), host.random());
+        let charges =
+            Charges::new(rate_limits, network.params(), Challenges::new(id, host.random()));
         let head_state = head_state.unwrap_or_default();
         let chain = Chain::new(witnesses, head_state, executor::head_of(&ledger), host.uptime());
         let context = Arc::new(Context {

@@ -304,8 +304,14 @@ fn tally(examples: &Examples) -> census::ProberTally {
 fn requests(examples: &Examples) -> Vec<Request> {
     let relay = examples.relay.id();
     // A real ciphertext is random.
-    let sealed =
-        borsh::from_slice(&codec::encode(&(EraNumber(1), EPOCH, 1u8, vec![12u8; 4]))).unwrap();
+    let sealed = borsh::from_slice(&codec::encode(&(
+        EraNumber(1),
+        EPOCH,
+        1u8,
+        Some([13u8; 4]),
+        vec![12u8; 4],
+    )))
+    .unwrap();
     vec![
         Request::Network,
         Request::Tip,

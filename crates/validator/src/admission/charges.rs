@@ -136,14 +136,14 @@ impl Category {
 }
 
 impl Charges {
-    pub fn new(allowance: RateLimits, params: &Params, secret: [u8; 32]) -> Self {
+    pub fn new(allowance: RateLimits, params: &Params, challenges: Challenges) -> Self {
         let total = allowance.all_work_us_per_s.get();
         let reserve = f64::from(total) * RESERVE_SHARE;
         let reserve = Bucket::full(reserve, reserve * RESERVE_BURST.as_secs_f64(), Duration::ZERO);
         let bonded_us_per_s = (BONDED_US_PER_EPOCH * 1000).div_ceil(params.epoch_ms) as u32;
         let two_epochs = 2 * Duration::from_millis(params.epoch_ms);
         Self {
-            challenges: Challenges::new(secret),
+            challenges,
             categories: [BURST, BURST, BURST, RESTORE_BURST]
                 .map(|burst| Allowances::new(allowance.work_us_per_s.get(), total, burst)),
             reserve: Mutex::new(reserve),
@@ -242,7 +242,11 @@ mod tests {
     const MINUTE: Duration = Duration::from_secs(60);
 
     fn charges() -> Charges {
-        Charges::new(RateLimits::default(), &Params::for_epoch_ms(600_000), [0; 32])
+        Charges::new(
+            RateLimits::default(),
+            &Params::for_epoch_ms(600_000),
+            Challenges::new(tollgate_protocol::ValidatorId([0; 32]), [0; 32]),
+        )
     }
 
     fn origin(number: u32) -> Requester {

@@ -5,7 +5,7 @@ use std::sync::OnceLock;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tollgate_protocol::{Challenge, Digest, ProofOfWork};
+use tollgate_protocol::{Challenge, Digest, ProofOfWork, ValidatorId};
 
 /// A seed is handed out for this long, and accepted for at least as long again. That is a slow
 /// telephone's time for the largest withdrawal.
@@ -14,6 +14,7 @@ const SEED_LIFE: Duration = Duration::from_secs(60);
 const PROOFS_PER_SEED: usize = 1 << 18;
 
 pub struct Challenges {
+    me: ValidatorId,
     secret: [u8; 32],
     /// The seed that is handed out, and the one before it.
     seeds: Mutex<[Option<Seed>; 2]>,
@@ -30,8 +31,8 @@ struct Seed {
 
 impl Challenges {
     /// The secret must be new at each start, since the proofs taken before it are forgotten.
-    pub fn new(secret: [u8; 32]) -> Self {
-        Self { secret, seeds: Mutex::default(), is_excused: OnceLock::new() }
+    pub fn new(me: ValidatorId, secret: [u8; 32]) -> Self {
+        Self { me, secret, seeds: Mutex::default(), is_excused: OnceLock::new() }
     }
 
     pub fn issue(&self, hashes: u64, now: Duration) -> Challenge {
@@ -43,7 +44,8 @@ impl Challenges {
         }
         let seed = newest.get_or_insert_with(|| {
             let previous = older.as_ref().map(|seed| seed.value);
-            let digest = Digest::of("tollgate/challenge/1", &(self.secret, previous));
+            let mut digest = Digest::of("tollgate/challenge/1", &(self.secret, previous));
+            digest.0[..4].copy_from_slice(&self.me.0[..4]);
             Seed { value: u128::from_le_bytes(digest.prefix()), made: now, taken: BTreeSet::new() }
         });
         Challenge { seed: seed.value, hashes }
@@ -71,12 +73,12 @@ mod tests {
 
     #[test]
     fn a_proof_is_taken_once_for_its_own_price_by_its_own_validator_while_it_is_fresh() {
-        let [ours, theirs] = [[1; 32], [2; 32]].map(Challenges::new);
+        let [ours, theirs] = [[1; 32], [2; 32]].map(|it| Challenges::new(ValidatorId(it), it));
         let [start, later, too_late] = [0, 100, 130].map(Duration::from_secs);
         let mut nonces = 0..;
         let mut solve = || ours.issue(100, start).search(&mut nonces).unwrap();
         let [first, second, third] = [solve(), solve(), solve()];
-        theirs.issue(100, start);
+        assert_eq!(theirs.issue(100, start).setter(), [2; 4]);
         assert!(!ours.redeem(first, 101, start) && !theirs.redeem(first, 100, start));
         assert!(ours.redeem(first, 100, start) && !ours.redeem(first, 100, start));
         assert_ne!(ours.issue(100, later).seed, first.challenge.seed);
