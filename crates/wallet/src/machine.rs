@@ -58,6 +58,8 @@ pub struct Machine {
     is_verifying: bool,
     /// The record's withdrawal was first sent by an earlier run, so its notes may have been spent since.
     is_withdrawal_old: bool,
+    /// How often in a row the mint has had no room for its first withdrawal.
+    joins_turned_away: u32,
     reading: Option<Reading>,
     requests: BTreeMap<Waiter, Waiting>,
     calls: BTreeMap<Job, Flight>,
@@ -269,6 +271,7 @@ impl Machine {
             haste: 1,
             now,
             is_verifying: false,
+            joins_turned_away: 0,
             reading: None,
             requests: BTreeMap::new(),
             calls: BTreeMap::new(),
@@ -296,7 +299,10 @@ impl Machine {
         match event {
             Event::Request(id, request) => {
                 // Its caller has paused already, if this is a second try.
-                self.retries.retain(|job, _| matches!(job, Job::Empty(_)));
+                let is_in_crowd = self.joins_turned_away > 0;
+                self.retries.retain(|job, _| {
+                    matches!(job, Job::Empty(_)) || *job == Job::Withdraw && is_in_crowd
+                });
                 let waiting = Waiting { request, job: None, refusals: 0, has_looked: false };
                 self.requests.insert(id, waiting);
                 if matches!(request, Request::Verify | Request::Collect) {

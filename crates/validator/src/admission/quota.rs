@@ -35,6 +35,11 @@ impl Quota {
         self.0.lock().capacity = capacity;
     }
 
+    /// How much is held.
+    pub fn used(&self) -> usize {
+        self.0.lock().used
+    }
+
     /// A grant of nothing yet.
     pub fn open(&self, prefix: IpPrefix) -> Grant {
         Grant { quota: self.clone(), prefix, amount: 0 }

@@ -3,6 +3,8 @@
 use std::pin::pin;
 use std::time::Duration;
 
+use futures::FutureExt;
+use futures::future::{maybe_done, pending};
 use tollgate_ledger::Lookup;
 use tollgate_protocol::rpc::{self, Reply, Request, Response, RpcError};
 use tollgate_protocol::{
@@ -307,12 +309,32 @@ impl Validator {
         let asked = transaction.withdrawal().ok_or(RpcError::NotAdmitted(Refusal::Malformed))?;
         let era = asked.era;
         let notes: Vec<_> = asked.notes.iter().map(|note| note.blinded).collect();
-        let _reserved = self.mint.admit(origin.address, notes.len())?;
-        let proof = self.admission.submit(transaction, origin).await?;
+        let _reserved = self.mint.admit(origin.address, notes.len(), asked.gift.is_some())?;
+        let digest = transaction.digest();
+        // The notes are signed beside the block's certificate, and not after it.
+        let mut sign = pin!(maybe_done(async {
+            loop {
+                let height = self.context.tip().height;
+                if self.context.ledger.read().await.has_executed(digest) {
+                    break;
+                }
+                self.context.reach(height + 1).await;
+            }
+            self.mint.handle_logged(began);
+            self.mint.sign(era, &self.mint.paid(era, &notes).await).await.ok()
+        }));
+        let proof = tokio::select! {
+            biased;
+            proof = self.admission.submit(transaction, origin) => proof?,
+            never = sign.as_mut().then(|()| pending()) => never,
+        };
         if matches!(proof.unverified().result, TxResult::Refused(_)) {
             return Ok(Response::Withdrawn(proof, Vec::new()));
         }
-        let sign = async { self.mint.sign(era, &self.mint.paid(era, &notes).await).await.ok() };
+        let sign = async {
+            sign.as_mut().await;
+            sign.take_output()?
+        };
         let deadline = began + Duration::from_millis(rpc::WAIT_MS) - MARGIN;
         let signed =
             self.context.host.within(deadline.saturating_sub(self.context.now()), sign).await;
@@ -326,7 +348,7 @@ impl Validator {
             return Err(RpcError::Malformed("too many notes at once".into()));
         }
         self.charge_rows(from, notes.len())?;
-        let _reserved = self.mint.admit(from, notes.len())?;
+        let _reserved = self.mint.admit(from, notes.len(), false)?;
         let on_disk = self.mint.not_in_memory(era, notes).await;
         if !on_disk.is_empty() {
             // A wallet that is being restored would otherwise queue ahead of blocks for peers' pages.

@@ -26,7 +26,7 @@ use crate::admission::quota::Grant;
 use crate::context::Context;
 use crate::head::chain::Chain;
 use crate::signing::mint_queue::MintQueue;
-use crate::signing::mint_window::MintWindow;
+use crate::signing::mint_window::{Asker, MintWindow};
 use crate::sync::nullifiers::NullifierStore;
 
 /// To make the validators sign a note twice, one must have paid for this many others.
@@ -85,8 +85,14 @@ impl Mint {
     }
 
     /// Reserves the signing of so many notes, for as long as the grant is held.
-    pub fn admit(&self, from: IpPrefix, notes: usize) -> Result<Grant, RpcError> {
-        self.window.lock().admit(from, notes, self.members()).ok_or(RpcError::MintBehind)
+    pub fn admit(&self, from: IpPrefix, notes: usize, takes_gift: bool) -> Result<Grant, RpcError> {
+        let asker = Asker::of(notes, takes_gift);
+        self.window.lock().admit(from, asker, notes, self.members()).ok_or(RpcError::MintBehind)
+    }
+
+    /// Takes note that a withdrawal which arrived then has run.
+    pub fn handle_logged(&self, arrived: Duration) {
+        self.window.lock().handle_logged(arrived, self.context.now());
     }
 
     fn members(&self) -> usize {
@@ -201,7 +207,7 @@ impl Mint {
             host.within(Duration::from_millis(rpc::WAIT_MS), self.sign_together(waiters)).await;
             let now = self.context.now();
             let mut window = self.window.lock();
-            window.handle_round(since, now);
+            window.handle_round(since, now, self.members());
             self.context.metrics.mint_window.set(window.notes(self.members()) as i64);
         }
     }

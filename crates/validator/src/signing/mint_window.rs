@@ -19,6 +19,12 @@ const MAX_NOTES_PER_CORE: usize = 8_000;
 const SLOW: Duration = Duration::from_secs(1);
 /// The window grows from nothing to its largest in this time.
 const RECOVERY: Duration = Duration::from_secs(40);
+/// It passes this part of its largest only while half of it is in use (RFC 7661), so a crowd finds no idle excess.
+const UNTRIED: f64 = 0.25;
+/// From a withdrawal's arrival until it has run. Users send a second copy soon after that.
+const SLOW_LOG: Duration = Duration::from_millis(1_800);
+/// A slow log shrinks the window to this part of its largest at most, since dead leaders slow it too.
+const LEAST_FOR_THE_LOG: f64 = 1.0 / 32.0;
 
 pub struct MintWindow {
     largest: f64,
@@ -26,9 +32,28 @@ pub struct MintWindow {
     /// Requests from before then were admitted under a larger window.
     shrunk: Duration,
     changed: Duration,
-    /// For requests of up to [`Note::URGENT_COUNT`], which larger ones must not crowd out.
-    small: Quota,
-    large: Quota,
+    /// One for each [`Asker`], so that none crowds another out.
+    quotas: [Quota; 3],
+}
+
+/// Whose request it is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Asker {
+    /// She takes a gift, and needs up to [`Note::URGENT_COUNT`] notes.
+    Newcomer,
+    /// Anyone else who wants so few.
+    Regular,
+    Bulk,
+}
+
+impl Asker {
+    pub fn of(notes: usize, takes_gift: bool) -> Self {
+        match takes_gift {
+            _ if notes > Note::URGENT_COUNT => Self::Bulk,
+            true => Self::Newcomer,
+            false => Self::Regular,
+        }
+    }
 }
 
 impl MintWindow {
@@ -36,11 +61,10 @@ impl MintWindow {
         let largest = (cores * MAX_NOTES_PER_CORE) as f64;
         Self {
             largest,
-            notes: largest,
+            notes: largest * UNTRIED,
             shrunk: Duration::ZERO,
             changed: Duration::ZERO,
-            small: Quota::new(0),
-            large: Quota::new(0),
+            quotas: [(); 3].map(|()| Quota::new(0)),
         }
     }
 
@@ -50,25 +74,46 @@ impl MintWindow {
     }
 
     /// Room for a request, if there is any. However small the window, one request of each kind fits.
-    pub fn admit(&self, from: IpPrefix, notes: usize, members: usize) -> Option<Grant> {
-        let quarter = self.notes(members) / 4;
-        let (quota, room) = if notes <= Note::URGENT_COUNT {
-            (&self.small, (3 * quarter).max(2 * Note::URGENT_COUNT))
-        } else {
-            (&self.large, quarter.max(2 * notes))
+    pub fn admit(
+        &self,
+        from: IpPrefix,
+        asker: Asker,
+        notes: usize,
+        members: usize,
+    ) -> Option<Grant> {
+        let room = match asker {
+            // These get a quarter of each round.
+            Asker::Bulk => self.notes.min(self.largest / 4.0) as usize / members,
+            Asker::Newcomer | Asker::Regular => self.notes(members) * 3 / 4,
         };
-        quota.resize(room);
+        let quota = &self.quotas[asker as usize];
+        quota.resize(room.max(2 * notes));
         quota.take(from, notes)
     }
 
     /// A round has ended, whose requests had waited for the mint since then.
-    pub fn handle_round(&mut self, since: Duration, now: Duration) {
+    pub fn handle_round(&mut self, since: Duration, now: Duration, members: usize) {
         let elapsed = now.saturating_sub(std::mem::replace(&mut self.changed, now));
-        if now.saturating_sub(since) <= SLOW {
-            let step = self.largest * elapsed.div_duration_f64(RECOVERY);
-            self.notes = self.largest.min(self.notes + step);
-        } else if since >= self.shrunk {
-            self.notes *= 0.7;
+        if now.saturating_sub(since) > SLOW {
+            return self.shrink(since, now, 0.0);
+        }
+        let used = members * self.quotas.iter().map(Quota::used).sum::<usize>();
+        let most = (2.0 * used as f64).clamp(self.largest * UNTRIED, self.largest);
+        let step = self.largest * elapsed.div_duration_f64(RECOVERY);
+        self.notes = most.min(self.notes + step);
+    }
+
+    /// A withdrawal that arrived then has run.
+    pub fn handle_logged(&mut self, since: Duration, now: Duration) {
+        if now.saturating_sub(since) > SLOW_LOG {
+            self.changed = now;
+            self.shrink(since, now, self.largest * LEAST_FOR_THE_LOG);
+        }
+    }
+
+    fn shrink(&mut self, since: Duration, now: Duration, least: f64) {
+        if since >= self.shrunk {
+            self.notes = (0.7 * self.notes).max(least.min(self.notes));
             self.shrunk = now;
         }
     }
@@ -94,12 +139,13 @@ mod tests {
                 let from =
                     IpPrefix::of(std::net::Ipv4Addr::from_bits((tick * 997 + asker) << 8).into());
                 let logged = now + Duration::from_secs(1);
-                waiting.extend(window.admit(from, 1, 1).map(|grant| (logged, grant)));
+                waiting
+                    .extend(window.admit(from, Asker::Newcomer, 1, 1).map(|grant| (logged, grant)));
             }
             for _ in 0..capacity / 100 {
                 let is_due = |(logged, _): &mut (Duration, _)| *logged + 30 * TICK <= now;
                 let Some((logged, _grant)) = waiting.pop_front_if(is_due) else { break };
-                window.handle_round(logged, now);
+                window.handle_round(logged, now, 1);
                 in_time += usize::from(tick >= 6_000 && now - logged < Duration::from_secs(4));
             }
         }
@@ -116,13 +162,26 @@ mod tests {
     }
 
     #[test]
-    fn small_and_large_requests_do_not_crowd_each_other_out() {
+    fn no_kind_of_request_crowds_another_out() {
         let from = |number: u32| IpPrefix::of(std::net::Ipv4Addr::from_bits(number << 8).into());
-        for (flood, other) in [(1, Note::MAX_AT_ONCE), (Note::MAX_AT_ONCE, 1)] {
+        let kinds = [(1, true), (1, false), (Note::MAX_AT_ONCE, false)];
+        for flood in kinds {
             let window = MintWindow::new(1);
-            let held =
-                Vec::from_iter((0..).map_while(|number| window.admit(from(number), flood, 31)));
-            assert!(!held.is_empty() && window.admit(from(0), other, 31).is_some());
+            let admit = |number, (notes, gift)| {
+                window.admit(from(number), Asker::of(notes, gift), notes, 31)
+            };
+            let held = Vec::from_iter((0..).map_while(|number| admit(number, flood)));
+            assert!(!held.is_empty());
+            assert!(kinds.into_iter().all(|other| other == flood || admit(0, other).is_some()));
         }
+    }
+
+    #[test]
+    fn a_log_that_stays_slow_leaves_room_for_driftways_ordinary_load() {
+        let mut window = MintWindow::new(8);
+        for turn in 0..100 {
+            window.handle_logged(turn * 2 * SLOW_LOG, (turn + 1) * 2 * SLOW_LOG);
+        }
+        assert_eq!(window.notes(1), 2_000);
     }
 }

@@ -496,6 +496,7 @@ impl Machine {
         checkpoint: Checkpoint,
         notes: Vec<(u32, Note)>,
     ) {
+        self.joins_turned_away = 0;
         self.handle_account(state, checkpoint);
         self.handle_minted(notes);
         for id in self.waiting(|waiting| waiting.job == Some(Job::Withdraw)) {
@@ -504,7 +505,7 @@ impl Machine {
     }
 
     pub(super) fn handle_unwithdrawn(&mut self, ordered: &Ordered, error: &WalletError) {
-        /// A mint that is behind has a whole crowd waiting.
+        /// A mint that is behind has a whole crowd waiting. A newcomer's pause doubles, up to 3 times.
         const BUSY_PAUSE: Duration = Duration::from_secs(2);
         match error.refusal() {
             // Blinded notes are public, and whoever has seen one can pay for it first. That makes it a gift.
@@ -518,7 +519,10 @@ impl Machine {
                 self.doubt_account();
             }
             Some(_) => self.doubt_account(),
-            None if error.is(&RpcError::MintBehind) => self.pause(Job::Withdraw, BUSY_PAUSE),
+            None if error.is(&RpcError::MintBehind) => {
+                self.pause(Job::Withdraw, BUSY_PAUSE * (1 << self.joins_turned_away.min(3)));
+                self.joins_turned_away += u32::from(self.record.outline == Outline::default());
+            }
             None => {}
         }
     }
