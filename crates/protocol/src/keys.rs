@@ -5,7 +5,8 @@
 //! mistaken for a channel, but any of them can hold money as an [`AccountId`].
 
 use std::io;
-use std::sync::Arc;
+use std::iter::successors;
+use std::sync::{Arc, LazyLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use commonware_codec::DecodeFixed;
@@ -227,7 +228,16 @@ impl PublicKey {
     /// Bytes that are not a curve point stay as they are. Nothing verifies under them.
     pub(crate) fn tweaked(self, tweak: Digest) -> Self {
         let Some(point) = CompressedEdwardsY(self.0).decompress() else { return self };
-        Self((point + EdwardsPoint::mul_base(&Scalar::from_bytes_mod_order(tweak.0))).compress().0)
+        // Every validator does this for every payment. The tweak is public, so a table may be indexed by it.
+        static MULTIPLES: LazyLock<Vec<Vec<EdwardsPoint>>> = LazyLock::new(|| {
+            let row = |unit: EdwardsPoint| {
+                successors(Some(EdwardsPoint::default()), |it| Some(it + unit)).take(256).collect()
+            };
+            let next = |last: &Vec<EdwardsPoint>| Some(row(last[255] + last[1]));
+            successors(Some(row(EdwardsPoint::mul_base(&Scalar::ONE))), next).take(32).collect()
+        });
+        let terms = MULTIPLES.iter().zip(tweak.0).map(|(row, byte)| &row[usize::from(byte)]);
+        Self(terms.fold(point, |sum, term| sum + term).compress().0)
     }
 
     /// Checks that this key signed the statement.
