@@ -119,6 +119,8 @@ struct Relay {
 #[derive(Default, Serialize, Deserialize)]
 struct Findings {
     first_byte_s: Vec<f64>,
+    /// How many got that far in the second half of the arrivals.
+    served: usize,
     /// Until a newcomer had learnt of relays from its pass, and opened its second path.
     stocked_s: Vec<f64>,
     regular_s: Vec<f64>,
@@ -304,6 +306,8 @@ impl Load {
         let joined = time("stocked", self.size.newcomers(), |host| &host.stocked_s);
         let replaced = time("regular", regulars, |host| &host.regular_s);
 
+        let served: usize = hosts.iter().map(|host| host.served).sum();
+        measures.set("newcomers_served_per_s", 2.0 * served as f64 / length.as_secs_f64());
         after.report(&before, measures);
         measures
             .set("notes_per_s", after.count_since(&before, "minted_total") / length.as_secs_f64());
@@ -361,7 +365,10 @@ impl Load {
         let first_path = async {
             try_join(open(), open()).await?;
             let elsewhere = Duration::from_millis(self.size.user_rtt_ms) * OTHER_ROUND_TRIPS;
-            self.findings.lock().first_byte_s.push((arrived.elapsed() + elsewhere).as_secs_f64());
+            let length = Duration::from_secs(self.size.seconds.into());
+            let mut findings = self.findings.lock();
+            findings.first_byte_s.push((arrived.elapsed() + elsewhere).as_secs_f64());
+            findings.served += usize::from((length / 2..length).contains(&self.start.elapsed()));
             Ok(())
         };
         let ((), (pass, listed)) = Box::pin(try_join(first_path, wallet.buy_pass())).await?;

@@ -11,7 +11,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use tokio::time::sleep;
 use tollgate_client::Treasury;
-use tollgate_protocol::rpc::{self, RpcError};
+use tollgate_protocol::rpc::{self, Request, Response, RpcError};
 use tollgate_protocol::{Challenge, ChannelTerms, Network, ProofOfWork, RelayId, SecretKey};
 use tollgate_uplink::{Backoff, CallError, GatewayKeys, Route, Uplink};
 use tollgate_wallet::{ChannelSize, Gift, Lane, Pass, Wallet, WalletError};
@@ -20,6 +20,9 @@ use tollgate_wallet::{ChannelSize, Gift, Lane, Pass, Wallet, WalletError};
 pub struct UserWallet {
     treasury: Treasury,
     users: NonZeroU32,
+    gateway_keys: GatewayKeys,
+    /// Unsealed, as for a greeting.
+    first_relay: Box<dyn Route>,
     /// Whether its pass has shown its relays. Until then, one validator's word for them is not enough.
     knows_relays: AtomicBool,
 }
@@ -60,7 +63,9 @@ impl UserWallet {
         let wallet = Wallet::for_load_test(key, uplink);
         wallet.stand_for(users);
         let tollgate_client::Config { first_channel_bytes, hops, .. } = Default::default();
-        Self { treasury: Treasury::new(wallet, first_channel_bytes, hops), users, knows_relays }
+        let treasury = Treasury::new(wallet, first_channel_bytes, hops);
+        let first_relay = Box::new(RelayRoute(move || hop(0)));
+        Self { treasury, users, gateway_keys, first_relay, knows_relays }
     }
 
     pub fn wallet(&self) -> &Wallet {
@@ -76,9 +81,27 @@ impl UserWallet {
     /// Begins as a newcomer.
     pub async fn take_gift(&self, gift: Gift) -> Result<(), WalletError> {
         self.wallet().assume_new_key();
+        Box::pin(self.greet()).await;
         insist(|| self.treasury.take_gift(gift, false)).await?;
         self.treasury.open();
         Ok(())
+    }
+
+    /// Asks for the tip and the gateway key together, as a client does when it greets its invitation's relays.
+    async fn greet(&self) {
+        let ask =
+            |request| tollgate_uplink::exchange(&*self.first_relay, rpc::encode(&request).into());
+        let (tip, key) = tokio::join!(ask(Request::Tip), ask(Request::GatewayKey));
+        let uplink = self.wallet().uplink();
+        if let Ok(Response::Tip(tip)) = tip
+            && let Ok(tip) = tip.verify(uplink.network())
+        {
+            uplink.observe(*tip);
+            self.gateway_keys.observe_checkpoint(tip);
+        }
+        if let Ok(Response::GatewayKey(key)) = key {
+            self.gateway_keys.learn(&key);
+        }
     }
 
     /// Opens a channel, by default of the size that a client gives a new relay.
