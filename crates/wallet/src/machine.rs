@@ -292,6 +292,9 @@ impl Machine {
     /// Takes an event, and says what to do.
     pub fn handle(&mut self, event: Event, now: Now) -> Vec<Action> {
         let was_known = self.known_balance().is_some();
+        if self.now.epoch.is_none() && now.epoch.is_some() {
+            self.alarms.remove(&Job::Tip);
+        }
         self.now = now;
         if now.log != self.record.log {
             self.follow_restart();

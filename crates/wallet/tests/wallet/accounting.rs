@@ -131,11 +131,10 @@ impl World {
         let receipts = vec![*Receipt::sign(network, &channel.key, ByteCount(total))];
         let claims =
             Claims { receipts, close: close.then(|| channel.key.id()).into_iter().collect() };
-        self.chain
-            .uplink()
-            .submit(Transaction::Claims(Signed::new(network, &self.relay, claims)))
-            .await
-            .unwrap();
+        let claims = Transaction::Claims(Signed::new(network, &self.relay, claims));
+        let uplink = self.chain.uplink();
+        // An era may end while the answer is on its way.
+        retry(|| uplink.submit(claims.clone())).await.unwrap();
     }
 
     /// Lets every channel end, and checks that the wallet then holds every note and purse that the
