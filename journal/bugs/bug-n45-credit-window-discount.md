@@ -51,3 +51,13 @@ The limit is general while the relay sends bytes that are usable on arrival. If 
 **What is left to try: bytes that are useless until paid for.** Beyond `fee + paid / 50`, the relay encrypts each chunk under a key of its own, and sends the key once a receipt covers the chunk.
 Today's window still bounds what is in flight, so promise 5 is untouched, and the client signs only for what arrived. One who runs holds ciphertext, and so gets 2% off what it can use, though the relay still loses the bandwidth.
 It should cost a long download one round trip. It needs a second cipher pass and a change to the wire, and the client would sign before the application has seen the bytes, which lets [junk](bug-n44-junk-and-dropped-uploads.md) earn up to a window. Uploads need a rule of their own.
+
+## A third look, on the new session
+
+Neither idea was built. Both are reasoning from the code.
+
+**Locked bytes cost an honest user more than we thought.** Lost debt is never forgiven, so one cut or cancelled download fills the unlocked part, `fee + paid / 50`. Until that has grown again, which takes 50 times the loss,
+every answer waits a round trip for its key, a call's packets too. Locking only long streams does not help, since a cheat would use short ones. So it charges most on just the bad links that the target protects, and the relay still loses the bytes.
+
+**Today's growth only while the relay is cut off from the ledger,** and 2% otherwise. Promise 5 is about partitions, and with the ledger up a worn window costs only a new channel. But the relay that counts may not be the one that is cut off:
+a two-hop user whose first hop has lost the ledger can open nothing, while her exit sees no partition. The promise would have to be narrowed.
