@@ -230,7 +230,9 @@ impl Client {
         // Saved relays are the sign that it has joined, after which its page asks for no invitation.
         tasks.serve(access.clone().keep_saved(paths.clone()));
         tasks.serve(access.detours.clone().keep_listed(access.uplink().clone()));
-        tasks.serve(crate::relays::complaints::run(access.clone()));
+        if config.hops != Hops::One {
+            tasks.serve(crate::relays::complaints::run(access.clone()));
+        }
         treasury.open();
         paths.wake();
         tasks.serve(directory.clone().run());
