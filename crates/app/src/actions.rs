@@ -8,6 +8,8 @@ use tollgate_config::network_file::LocalNetwork;
 use tollgate_platform::files;
 use tollgate_platform::home::Ownership;
 use tollgate_protocol::{Amount, SecretKey};
+use tollgate_swap::SwapError;
+use tollgate_swap::chain::ChainError;
 use tollgate_wallet::{
     BadLink, BadPhrase, CampaignError, Entrance, Invitation, Kind, PaymentError, RequestId, Wallet,
     WalletError, phrase_of,
@@ -39,6 +41,9 @@ impl Cause {
     pub fn of(error: &anyhow::Error) -> Self {
         if let Some(OwnersError { cause, .. }) = error.downcast_ref() {
             return *cause;
+        }
+        if let Some(error) = error.downcast_ref() {
+            return Self::of_swap(error);
         }
         let of_wallet = |error: &WalletError| match error {
             WalletError::Empty { .. } => Self::TooLittleCredit,
@@ -79,6 +84,17 @@ impl Cause {
             _ if error.is::<OtherWallet>() => Self::Conflict,
             _ if error.is::<ConnectError>() => Self::Unreachable,
             _ => Self::Other,
+        }
+    }
+
+    fn of_swap(error: &SwapError) -> Self {
+        match error {
+            SwapError::TooLittleCredit { .. } | SwapError::NoGas { .. } => Self::TooLittleCredit,
+            SwapError::ReusedId | SwapError::NoOffer(_) => Self::Conflict,
+            SwapError::Ledger(_) | SwapError::Chain(ChainError::Unanswered(_)) => Self::Unreachable,
+            SwapError::File(_)
+            | SwapError::Chain(ChainError::Refused(_) | ChainError::Unreadable(_)) => Self::Other,
+            _ => Self::BadInput,
         }
     }
 }

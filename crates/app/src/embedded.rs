@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use tollgate_client::{Client, Config};
 use tollgate_protocol::Amount;
+use tollgate_swap::Customer;
 use tollgate_wallet::{Invitation, RequestId, key_of};
 
 use crate::actions;
@@ -43,6 +44,11 @@ impl Embedded {
     pub async fn invite(&self, gift: Option<(&str, Amount)>) -> anyhow::Result<Invitation> {
         let gift = gift.map(|(id, amount)| (RequestId::named(id), amount));
         actions::invite(&self.owner.service(), &self.client, gift).await
+    }
+
+    /// Buys credit. The client sees each swap through for as long as it runs.
+    pub fn customer(&self) -> anyhow::Result<Arc<Customer>> {
+        self.owner.service().customer()
     }
 
     /// The 24 words that are the whole wallet.

@@ -6,6 +6,7 @@ mod gifts;
 mod history;
 mod list;
 mod recipient;
+mod trade;
 
 use std::path::{Path, PathBuf};
 
@@ -19,6 +20,7 @@ use tollgate_wallet::{Link, phrase_of};
 
 use self::commands::{Files, Session};
 use self::recipient::Recipient;
+pub use self::trade::{describe_stage, describe_standing_order};
 use crate::folder::{Home, NodeFiles};
 use crate::output::{Output, error_line};
 
@@ -30,6 +32,7 @@ Examples:
   tollgate wallet gift 2GB --invite        A link that lets a friend join, with credit
   tollgate wallet gift 2GB --invite --count 100000 --name launch --expires 30d
   tollgate wallet redeem tollgate-gift:AQ…
+  tollgate wallet buy 20GB --refund-to 0x5aAe…
   tollgate wallet backup                   24 words that bring everything back
   tollgate wallet send tollgate10ua… 500MB --key relay.key --network network.toml")]
 pub struct Arguments {
@@ -95,6 +98,8 @@ enum Command {
         /// The link.
         link: String,
     },
+    #[command(flatten)]
+    Trade(trade::Command),
     /// Show the seed phrase. Whoever has it has the money.
     Backup,
     /// Read a seed phrase from standard input, and find its money again.
@@ -243,6 +248,7 @@ async fn execute(arguments: Arguments, output: Output) -> anyhow::Result<()> {
             session.invitation().await.and_then(|link| output.show(&json!({ "link": link }), link))
         }
         Command::Redeem { link } => session.redeem(link).await,
+        Command::Trade(command) => session.trade(command).await,
         Command::Stake { role } => session.stake(role).await,
         Command::Collect => session.collect().await,
         Command::Unstake { role } => session.unstake(role).await,

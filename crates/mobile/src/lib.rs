@@ -168,6 +168,35 @@ impl Tollgate {
         Ok(self.runtime.block_on(self.running()?.invite(gift))?.to_string())
     }
 
+    /// The JSON of the program's `/v1/offers`.
+    pub fn offers(&self) -> Result<String, TollgateError> {
+        to_json(self.runtime.block_on(self.running()?.customer()?.offers()))
+    }
+
+    /// Orders credit from an exchange, and returns the JSON of the program's `/v1/buy`. The same id gives the same swap.
+    pub fn buy(
+        &self,
+        id: String,
+        amount: u64,
+        exchange: String,
+        refund_to: String,
+    ) -> Result<String, TollgateError> {
+        let choice =
+            tollgate_swap::Choice { exchange: Some(parse(&exchange)?), ..Default::default() };
+        let customer = self.running()?.customer()?;
+        to_json(self.runtime.block_on(customer.buy(
+            &id,
+            Amount(amount),
+            parse(&refund_to)?,
+            choice,
+        )))
+    }
+
+    /// The JSON of the program's `/v1/swaps`.
+    pub fn swaps(&self) -> Result<String, TollgateError> {
+        to_json(self.running()?.customer()?.swaps())
+    }
+
     /// The 24 words that are the whole wallet.
     pub fn seed_phrase(&self) -> Result<String, TollgateError> {
         Ok(self.running()?.seed_phrase()?)
@@ -200,6 +229,13 @@ fn as_hook(protector: Arc<dyn SocketProtector>) -> Protector {
         let refusal = || std::io::Error::other("the app could not protect a socket");
         protector.protect(socket.as_raw_fd()).then_some(()).ok_or_else(refusal)
     })
+}
+
+fn to_json(
+    result: Result<impl serde::Serialize, tollgate_swap::SwapError>,
+) -> Result<String, TollgateError> {
+    let json = || anyhow::Ok(serde_json::to_string(&result?)?);
+    Ok(json()?)
 }
 
 fn parse<T: FromStr<Err: ToString>>(text: &str) -> Result<T, TollgateError> {

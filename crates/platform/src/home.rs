@@ -86,9 +86,14 @@ impl Home {
         &self.key
     }
 
+    /// The [file](Ownership::file) with this extension, for one that has a lock of its own.
+    pub fn file(&self, extension: &str) -> Result<PathBuf, FileError> {
+        Ok(self.writable_name()?.unwrap_or(&self.key).with_extension(extension))
+    }
+
     /// Becomes the owner, or fails with [`Problem::InUse`]. Where nothing can be written, the owner can still read.
     pub fn take(&self) -> Result<Ownership, FileError> {
-        let name = self.ranked_names()?.into_iter().find(|name| is_writable(files::parent(name)));
+        let name = self.writable_name()?;
         // Two folders that share a read-only key have nothing else in common.
         let mut locks = Vec::from_iter(os::open_key_to_lock(&self.key));
         if locks.iter().any(|key| matches!(key.try_lock(), Err(TryLockError::WouldBlock))) {
@@ -133,6 +138,10 @@ impl Home {
             }
         }
         None
+    }
+
+    fn writable_name(&self) -> Result<Option<&PathBuf>, FileError> {
+        Ok(self.ranked_names()?.into_iter().find(|name| is_writable(files::parent(name))))
     }
 
     /// A name that has had an owner comes first. A link may not last, so it comes before the key's own name only

@@ -1,6 +1,7 @@
 //! What Tollgate's tests and its seeded simulation run on.
 //!
 //! - [`Chain`] stands in for the validators. It runs the real ledger and directory, with no consensus.
+//! - [`evm`] runs a real chain for swaps.
 //! - [`net`] and [`machine`] stand in for the network and the operating system.
 //! - `#[simulated]` runs an async test on one such machine, on virtual time. Its nodes,
 //!   proxies and sites meet on that machine's [`loopback`].
@@ -9,6 +10,7 @@
 
 mod apart;
 mod chain;
+pub mod evm;
 pub mod libc_overrides;
 pub mod loopback;
 pub mod machine;

@@ -2,6 +2,7 @@
 
 #[cfg(feature = "validator")]
 mod devnet;
+mod exchange;
 #[cfg(feature = "validator")]
 mod found;
 mod mirror;
@@ -59,6 +60,7 @@ enum Command {
     #[cfg(feature = "validator")]
     Validator(validator::Arguments),
     Witness(witness::Arguments),
+    Exchange(exchange::Arguments),
     Mirror(mirror::Arguments),
     #[cfg(feature = "validator")]
     Found(found::Arguments),
@@ -91,6 +93,7 @@ fn run(command: Command, output: Output) -> anyhow::Result<()> {
         #[cfg(feature = "validator")]
         Command::Found(arguments) => found::run(arguments, output),
         Command::Witness(arguments) => witness::run(arguments, output),
+        Command::Exchange(arguments) => exchange::run(arguments, output),
         Command::Mirror(arguments) => mirror::run(arguments),
         Command::Verify(arguments) => runtime()?.block_on(verify::run(arguments, output)),
         #[cfg(feature = "validator")]

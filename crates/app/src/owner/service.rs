@@ -1,7 +1,7 @@
 //! What an owner does for each request, whether it comes from a command or from the page.
 
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
@@ -13,6 +13,7 @@ use tollgate_platform::files::{self, FileError};
 use tollgate_platform::home::Ownership;
 use tollgate_protocol::rpc::{self, Response, RpcError};
 use tollgate_protocol::{Amount, NetworkId, SecretKey, codec};
+use tollgate_swap::Customer;
 use tollgate_uplink::{CallError, Uplink};
 use tollgate_wallet::{
     Balance, CampaignError, Event, Link, Origin, Paid, PaymentError, RequestId, Transfer, Wallet,
@@ -44,6 +45,8 @@ pub(crate) struct Service {
     is_command: bool,
     pub stopped: CancellationToken,
     holdings: SetOnce<Holdings>,
+    /// Sees a running client's swaps through.
+    customer: OnceLock<Arc<Customer>>,
     /// Held while a list is paid, so that a line which two lists share is seen to have been paid.
     listing: Mutex<()>,
     /// Held while a campaign is changed, so that one which is under way is not taken for one that was cut short.
@@ -59,6 +62,7 @@ impl Service {
             holdings: SetOnce::new(),
             listing: Mutex::new(()),
             giving: Mutex::new(()),
+            customer: OnceLock::new(),
         }
     }
 
@@ -71,6 +75,24 @@ impl Service {
             wallet: client.wallet().clone(),
             relays: Relays::Client(client.clone()),
         });
+        self.customer.get_or_init(|| {
+            let wallet = client.wallet();
+            let folder = self.ownership.file(Customer::FOLDER);
+            let customer = Arc::new(Customer::new(
+                wallet.key().clone(),
+                wallet.account_uplink().clone(),
+                folder,
+            ));
+            let running = customer.clone();
+            tokio::spawn(
+                self.stopped.clone().run_until_cancelled_owned(async move { running.run().await }),
+            );
+            customer
+        });
+    }
+
+    pub fn customer(&self) -> anyhow::Result<Arc<Customer>> {
+        self.customer.get().cloned().context("the client has not joined a network yet")
     }
 
     /// What a caller must have. Until there is a wallet, the file may still appear or be replaced.

@@ -1,6 +1,8 @@
 //! Says why an action failed and what to do about it, in the visitor's language.
 
 use tollgate_client::{ConnectError, StartError};
+use tollgate_protocol::BadChainAddress;
+use tollgate_swap::SwapError;
 use tollgate_wallet::{BadLink, BadPhrase, CampaignError, WalletError};
 use tollgate_web::page::{self, Markup, Tone};
 
@@ -53,6 +55,9 @@ fn message(error: &anyhow::Error) -> &'static str {
         }
         _ if matches!(error.downcast_ref(), Some(ConnectError::Restarted)) => "restarted-advice",
         _ if error.is::<tollgate_client::BadDetour>() => "error-detour",
+        _ if matches!(error.downcast_ref(), Some(SwapError::NoOffer(_))) => "error-no-offer",
+        _ if matches!(error.downcast_ref(), Some(SwapError::NotYourAddress(_))) => "error-address",
+        _ if error.is::<BadChainAddress>() => "error-address",
         _ if error.is::<BadPhrase>() => "error-phrase",
         _ if error.is::<OtherWallet>() => "error-other-wallet",
         _ => "error-other",

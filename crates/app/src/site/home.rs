@@ -151,6 +151,7 @@ fn actions(visitor: &Visitor) -> Markup {
     }
     let actions = [
         ("/redeem", "redeem-title"),
+        ("/buy", "buy-title"),
         ("/invite", "invite-title"),
         ("/gifts", "gifts-title"),
         ("/backup", "backup-title"),

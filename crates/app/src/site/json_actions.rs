@@ -7,12 +7,13 @@ use axum::extract::{Request, State};
 use axum::http::StatusCode;
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
-use axum::routing::post;
+use axum::routing::{get, post};
 use axum::{Json, Router};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tollgate_client::Client;
-use tollgate_protocol::Amount;
+use tollgate_protocol::{AccountId, Amount, ChainAddress};
+use tollgate_swap::{Choice, Decimal};
 use tollgate_wallet::{CampaignError, RequestId};
 
 use super::actions::{finish, try_to_join};
@@ -54,6 +55,16 @@ struct Gift {
     amount: std::num::NonZeroU64,
 }
 
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Buy {
+    id: String,
+    amount: Amount,
+    refund_to: ChainAddress,
+    exchange: Option<AccountId>,
+    max_price: Option<Decimal>,
+}
+
 pub fn routes(site: Arc<Site>) -> Router {
     Router::new()
         .route("/v1/join", post(join))
@@ -62,6 +73,9 @@ pub fn routes(site: Arc<Site>) -> Router {
         .route("/v1/detour", post(detour))
         .route("/v1/backup", post(backup))
         .merge(super::gifts::json_routes())
+        .route("/v1/offers", get(offers))
+        .route("/v1/buy", post(buy))
+        .route("/v1/swaps", get(swaps))
         .route_layer(from_fn_with_state(site.clone(), require_key))
         .with_state(site)
 }
@@ -103,6 +117,27 @@ async fn detour(State(site): State<Arc<Site>>, body: Body<super::detour::Fields>
 async fn backup(State(site): State<Arc<Site>>) -> Outcome {
     running(&site)?;
     Ok(Json(json!({ "phrase": actions::seed_phrase(&site.wallet_key)? })))
+}
+
+async fn offers(State(site): State<Arc<Site>>) -> Outcome {
+    running(&site)?;
+    let offers = site.service.customer()?.offers().await;
+    Ok(Json(json!(offers.map_err(anyhow::Error::from)?)))
+}
+
+async fn buy(State(site): State<Arc<Site>>, body: Body<Buy>) -> Outcome {
+    let Json(Buy { id, amount, refund_to, exchange, max_price }) = body?;
+    running(&site)?;
+    let customer = site.service.customer()?;
+    let choice = Choice { exchange, token: None, limit: max_price };
+    Ok(Json(json!(
+        finish(async move { Ok(customer.buy(&id, amount, refund_to, choice).await?) }).await?
+    )))
+}
+
+async fn swaps(State(site): State<Arc<Site>>) -> Outcome {
+    running(&site)?;
+    Ok(Json(json!(site.service.customer()?.swaps().map_err(anyhow::Error::from)?)))
 }
 
 pub fn running(site: &Site) -> Result<Arc<Client>, Failure> {

@@ -4,6 +4,7 @@
 
 mod actions;
 mod api;
+mod buy;
 mod detour;
 mod failure;
 mod gifts;
@@ -114,6 +115,8 @@ fn routes(site: &Arc<Site>) -> Router {
     Router::new()
         .route("/", get(home).post(actions::join))
         .route("/redeem", get(actions::redeem_form).post(actions::redeem))
+        .route("/buy", get(buy::form).post(buy::order))
+        .route("/purchases", get(buy::purchases))
         .route("/invite", get(actions::invite_form).post(actions::invite))
         .route("/detour", get(detour::form).post(detour::submit))
         .route("/backup", get(actions::backup_form).post(actions::backup))

@@ -12,6 +12,7 @@ use tollgate_platform::{files, text};
 use tollgate_protocol::{
     AccountId, AccountState, Action, Amount, Endpoint, Rate, Role, SecretKey, ValidatorId, codec,
 };
+use tollgate_swap::Customer;
 use tollgate_uplink::Uplink;
 use tollgate_wallet::{
     Balance, Invitation, Kind, Origin, RequestId, Transfer, Wallet, WalletError, key_of, retry,
@@ -176,6 +177,12 @@ impl Session {
     pub async fn redeem(&self, link: String) -> anyhow::Result<()> {
         ensure!(self.pay(Request::Redeem { link }).await?, WalletError::SpentGift);
         Ok(())
+    }
+
+    pub async fn trade(&self, command: super::trade::Command) -> anyhow::Result<()> {
+        let folder = self.files.home().file(Customer::FOLDER)?;
+        let customer = Customer::new(self.key.clone(), self.uplink.clone(), folder);
+        super::trade::run(command, &customer, (&self.key, &self.uplink), self.output).await
     }
 
     pub async fn stake(&self, role: Stake) -> anyhow::Result<()> {

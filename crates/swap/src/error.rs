@@ -1,0 +1,44 @@
+//! What can go wrong in a trade.
+
+use tollgate_platform::files::FileError;
+use tollgate_protocol::{AccountId, Amount, ChainAddress};
+use tollgate_uplink::CallError;
+
+use crate::chain::ChainError;
+use crate::{BadDecimal, Decimal};
+
+/// Why a trade was not begun, or is held up. Nothing is lost by any of these.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "each variant's message describes it")]
+pub enum SwapError {
+    #[error("no exchange trades {0} on those terms just now; look at the offers")]
+    NoOffer(Amount),
+    #[error("exchanges take more than one token, so name an exchange; look at the offers")]
+    SeveralTokens,
+    #[error("that takes {needed} with its fee, and the account has {available}")]
+    TooLittleCredit { needed: Amount, available: Amount },
+    #[error("send {missing} of the chain's own coin to {address}, for gas")]
+    NoGas { address: ChainAddress, missing: Decimal },
+    #[error("selling takes a node of the token's chain that you trust; give its JSON-RPC address")]
+    NoNode,
+    #[error("{0} is a contract that cannot pass tokens on; give your own address")]
+    NotYourAddress(ChainAddress),
+    #[error("fees would take too much; pass on at least {0} at a time")]
+    TooOften(Amount),
+    #[error("listing an offer costs a fee; send some credit to {}", .0.to_bech32m())]
+    Unlisted(AccountId),
+    #[error("that id has been used for another swap")]
+    ReusedId,
+    #[error("that secret opens the lock of none of this wallet's purchases")]
+    WrongPreimage,
+    #[error("bad configuration: {0}")]
+    Invalid(&'static str),
+    #[error(transparent)]
+    Price(#[from] BadDecimal),
+    #[error("the ledger: {0}")]
+    Ledger(#[from] CallError),
+    #[error(transparent)]
+    Chain(#[from] ChainError),
+    #[error(transparent)]
+    File(#[from] FileError),
+}

@@ -1,0 +1,72 @@
+//! What a trader asks of the ledger. Each call is cut short, since the chain's deadlines run through a halt.
+
+use std::time::Duration;
+
+use tokio::time::timeout;
+use tollgate_protocol::rpc::RpcError;
+use tollgate_protocol::{
+    AccountId, Action, Checkpoint, Letter, ListedOffer, LockId, LockState, Preimage, Query,
+    SecretKey, SwapQuery, SwapTx, Timestamp, Transaction, TxResult, codec,
+};
+use tollgate_uplink::{Answer, CallError, Uplink};
+
+use crate::Message;
+
+const TIMEOUT: Duration = Duration::from_secs(20);
+/// An exchange renews its offer this often, to show that it is there.
+pub const RENEWAL_MS: u64 = 300_000;
+
+pub async fn in_time<T>(call: impl Future<Output = Result<T, CallError>>) -> Result<T, CallError> {
+    timeout(TIMEOUT, Box::pin(call)).await.unwrap_or(Err(RpcError::Unreachable.into()))
+}
+
+/// The offers that have been renewed lately, and the ledger's time.
+pub async fn offers(uplink: &Uplink) -> Result<(Vec<ListedOffer>, Timestamp), CallError> {
+    let Answer { result, checkpoint, .. } = read(uplink, SwapQuery::Offers).await?;
+    let TxResult::Offers(mut offers) = result else { return Err(CallError::Forged) };
+    offers.retain(|listed| checkpoint.time.ms_since(listed.renewed) < 2 * RENEWAL_MS);
+    Ok((offers, checkpoint.time))
+}
+
+pub async fn locks(
+    uplink: &Uplink,
+    ids: &[LockId],
+) -> Result<Vec<(Option<LockState>, Checkpoint)>, CallError> {
+    let mut all = Vec::new();
+    for ids in ids.chunks(Transaction::MAX_ITEMS) {
+        let Answer { result, checkpoint, .. } = read(uplink, SwapQuery::Locks(ids.into())).await?;
+        let TxResult::Locks(locks) = result else { return Err(CallError::Forged) };
+        all.extend(locks.into_iter().map(|lock| (lock, checkpoint)));
+    }
+    Ok(all)
+}
+
+/// A page of an account's letters, and the number to read from next.
+pub async fn letters(
+    uplink: &Uplink,
+    to: AccountId,
+    first: u64,
+) -> Result<(Vec<Letter>, u64), CallError> {
+    match read(uplink, SwapQuery::Letters(to, first)).await?.result {
+        TxResult::Letters { letters, next } => Ok((letters, next)),
+        _ => Err(CallError::Forged),
+    }
+}
+
+pub async fn post(uplink: &Uplink, to: AccountId, message: Message) -> Result<(), CallError> {
+    let letter = Letter { nonce: tollgate_runtime::random(), body: codec::encode(&message) };
+    in_time(uplink.submit(Transaction::Swap(SwapTx::Post(to, letter)))).await.map(drop)
+}
+
+pub async fn unlock(uplink: &Uplink, id: LockId, preimage: Preimage) -> Result<(), CallError> {
+    in_time(uplink.submit(Transaction::Swap(SwapTx::Unlock(id, preimage)))).await.map(drop)
+}
+
+/// Only for an action that does no harm if it runs again under another nonce.
+pub async fn act(uplink: &Uplink, key: &SecretKey, action: Action) -> Result<(), CallError> {
+    in_time(async { uplink.submit(uplink.sign_order(key, action).await?).await }).await.map(drop)
+}
+
+async fn read(uplink: &Uplink, query: SwapQuery) -> Result<Answer, CallError> {
+    in_time(uplink.submit(Transaction::query(Query::Swap(query)))).await
+}

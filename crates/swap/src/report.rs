@@ -1,0 +1,110 @@
+//! Offers and swaps, as commands, pages and JSON show them.
+
+use serde::Serialize;
+use tollgate_protocol::{AccountId, Amount, ChainAddress, ListedOffer, LockId, Timestamp};
+
+use crate::chain::Call;
+use crate::{Decimal, Side, Stage, Swap};
+
+/// An exchange's offer. Only its account and its credit are certified.
+#[derive(Clone, Debug, Serialize)]
+#[allow(missing_docs, reason = "`Offer` describes the others")]
+pub struct Quote {
+    pub exchange: AccountId,
+    pub name: String,
+    pub chain: u64,
+    pub token: ChainAddress,
+    pub symbol: String,
+    /// What it asks for 1 GB, in whole tokens.
+    pub sells_at: Option<Decimal>,
+    /// What it pays for 1 GB.
+    pub buys_at: Option<Decimal>,
+    pub least: Amount,
+    pub most: Amount,
+    /// The credit that it has.
+    pub credit: Amount,
+    pub budget: Decimal,
+}
+
+/// One swap.
+#[derive(Clone, Debug, Serialize)]
+#[allow(missing_docs, reason = "`Order` describes the others")]
+pub struct Report {
+    pub id: LockId,
+    pub side: Side,
+    pub stage: Stage,
+    pub exchange: AccountId,
+    pub credit: Amount,
+    pub chain: u64,
+    pub token: ChainAddress,
+    pub symbol: String,
+    /// In whole tokens.
+    pub tokens: Decimal,
+    /// Where the buyer pays.
+    pub vault: ChainAddress,
+    pub pay_by_ms: Timestamp,
+    pub deadline_ms: Timestamp,
+    /// For a purchase that is off.
+    pub refund: Option<Refund>,
+}
+
+/// A transaction that returns a vault's tokens to the buyer. Any wallet can send it after the deadline.
+#[derive(Clone, Debug, Serialize)]
+pub struct Refund {
+    /// Its recipient.
+    pub to: ChainAddress,
+    /// Its data, in hexadecimal.
+    pub data: String,
+}
+
+record! {
+    /// How a token is shown.
+    #[derive(Default)]
+    pub struct Label {
+        pub symbol: String,
+        pub decimals: u8,
+    }
+}
+
+impl From<ListedOffer> for Quote {
+    fn from(ListedOffer { account, balance, offer, .. }: ListedOffer) -> Self {
+        let whole = |units| Decimal::from_units(units, offer.decimals);
+        Self {
+            exchange: account,
+            chain: offer.chain,
+            token: offer.token,
+            sells_at: offer.sells_at.map(whole),
+            buys_at: offer.buys_at.map(whole),
+            least: offer.least,
+            most: offer.most,
+            credit: balance,
+            budget: whole(offer.budget),
+            name: offer.name,
+            symbol: offer.symbol,
+        }
+    }
+}
+
+impl Report {
+    pub(crate) fn new(&Swap { order, stage, .. }: &Swap, label: Label) -> Self {
+        let terms = order.terms();
+        let (to, data) = Call::Refund(terms).encode();
+        let is_off =
+            order.side() == Side::Buy && matches!(stage, Stage::Returning | Stage::Cancelled);
+        Self {
+            id: terms.lock,
+            side: order.side(),
+            stage,
+            exchange: order.exchange,
+            credit: order.credit,
+            chain: order.chain,
+            token: order.token,
+            symbol: label.symbol,
+            tokens: Decimal::from_units(order.tokens, label.decimals),
+            vault: terms.vault(),
+            pay_by_ms: order.pay_by(),
+            deadline_ms: order.deadline(),
+            refund: is_off.then(|| Refund { to, data: format!("0x{}", hex::encode(data)) }),
+        }
+    }
+}

@@ -1,0 +1,9 @@
+//! Swaps from outside: the machines on simulated time, and then all of it on a real EVM.
+
+#![allow(clippy::unwrap_used, reason = "a helper that fails is a test that fails")]
+
+mod contract;
+mod faults;
+mod model;
+mod rig;
+mod trades;
