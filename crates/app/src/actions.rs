@@ -28,7 +28,7 @@ pub enum Cause {
     TooLittleCredit,
     /// The gift has been taken.
     SpentGift,
-    /// The folder has another wallet, or the id was used for another payment.
+    /// The folder has another wallet, the id was used for another payment, or no offer covers a trade.
     Conflict,
     /// No relay or validator answered. The action may still take effect, and is safe to repeat.
     Unreachable,
@@ -91,7 +91,10 @@ impl Cause {
         match error {
             SwapError::TooLittleCredit { .. } | SwapError::NoGas { .. } => Self::TooLittleCredit,
             SwapError::ReusedId | SwapError::NoOffer(_) => Self::Conflict,
-            SwapError::Ledger(_) | SwapError::Chain(ChainError::Unanswered(_)) => Self::Unreachable,
+            SwapError::Ledger(_)
+            | SwapError::Chain(ChainError::Unanswered(_) | ChainError::Stale(_)) => {
+                Self::Unreachable
+            }
             SwapError::File(_)
             | SwapError::Chain(ChainError::Refused(_) | ChainError::Unreadable(_)) => Self::Other,
             _ => Self::BadInput,

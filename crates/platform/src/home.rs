@@ -87,8 +87,8 @@ impl Home {
     }
 
     /// The [file](Ownership::file) with this extension, for one that has a lock of its own.
-    pub fn file(&self, extension: &str) -> Result<PathBuf, FileError> {
-        Ok(self.writable_name()?.unwrap_or(&self.key).with_extension(extension))
+    pub fn file(&self, extension: &str) -> PathBuf {
+        self.writable_name().ok().flatten().unwrap_or(&self.key).with_extension(extension)
     }
 
     /// Becomes the owner, or fails with [`Problem::InUse`]. Where nothing can be written, the owner can still read.

@@ -280,6 +280,11 @@ impl Relay {
         self.sources.uplink.network()
     }
 
+    /// Its way to the ledger.
+    pub fn uplink(&self) -> &Uplink {
+        &self.sources.uplink
+    }
+
     /// Sends users elsewhere, lets their streams finish, and submits the last receipts. What the
     /// ledger has not acknowledged by then stays on disk for the next start.
     pub async fn stop(self) -> Result<(), FileError> {

@@ -12,8 +12,8 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
 use tollgate_protocol::{
-    AccountId, Action, Amount, ChainAddress, Denomination, Digest, ListedOffer, LockId, Preimage,
-    Role, SecretKey,
+    AccountId, Action, Amount, ChainAddress, Denomination, Digest, ListedOffer, LockId, NetworkId,
+    Preimage, Role, SecretKey,
 };
 use tollgate_uplink::Uplink;
 
@@ -233,7 +233,13 @@ impl Customer {
                 entry.insert(node);
             }
             let node = urls.get(&chain).and_then(|url| nodes.get(url));
-            driver.advance(&disk, node.filter(|node| node.chain() == chain), swaps).await;
+            let node = node.filter(|node| node.chain() == chain);
+            driver.advance(&disk, node, swaps).await;
+            let needs_gas =
+                |swap: &Swap| swap.order.side() == Side::Sell && !swap.stage.is_decided();
+            if let Some(node) = node.filter(|_| swaps.iter().any(needs_gas)) {
+                driver.note(node.ensure_gas().await);
+            }
         }
         driver.end_round()
     }
@@ -335,6 +341,7 @@ impl Customer {
         let url = self.settings()?.nodes.remove(&chain).ok_or(SwapError::NoNode)?;
         let node = Node::connect(&url, ChainKey::of(&self.key)).await?;
         let decimals = node.decimals(sale.token).await?;
+        node.ensure_current(ledger::in_time(self.uplink.tip()).await?.time).await?;
         node.ensure_gas().await?;
         Ok(decimals)
     }
@@ -373,7 +380,7 @@ impl Customer {
             .ok_or(SwapError::NoOffer(trade.1))?;
         let swap = Swap::new(order, order.customer);
         let label = Label { symbol: listed.offer.symbol, decimals: listed.offer.decimals };
-        disk.save(label_name(&swap), label).await?;
+        disk.save(&label_name(&swap), label).await?;
         disk.save_swap(swap).await?;
         Ok(swap)
     }
@@ -422,16 +429,18 @@ impl Customer {
     }
 
     fn own_swaps(&self) -> Result<Vec<Swap>, SwapError> {
-        let mut swaps = self.store.swaps()?;
+        self.read_swaps(None)
+    }
+
+    fn read_swaps(&self, unless_ended_in: Option<NetworkId>) -> Result<Vec<Swap>, SwapError> {
+        let mut swaps = self.store.swaps(unless_ended_in)?;
         let own = (self.uplink.network().id(), self.key.id());
         swaps.retain(|swap| (swap.order.network, swap.order.customer) == own);
         Ok(swaps)
     }
 
     fn unfinished(&self) -> Result<Vec<Swap>, SwapError> {
-        let mut swaps = self.own_swaps()?;
-        swaps.retain(|swap| !swap.has_ended(self.uplink.network().log()));
-        Ok(swaps)
+        self.read_swaps(Some(self.uplink.network().log()))
     }
 
     fn report(&self, swap: &Swap) -> Result<Report, SwapError> {

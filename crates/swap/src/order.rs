@@ -69,6 +69,8 @@ impl Order {
     pub const CLAIM_MS: u64 = 3 * HOUR_MS;
     /// The time allowed for a payment to become final. Ethereum takes 13 minutes.
     pub const FINALITY_MS: u64 = HOUR_MS;
+    /// A chain whose newest block is older than this may have halted, and then no claim would get in.
+    pub const MAX_BLOCK_AGE_MS: u64 = HOUR_MS / 6;
     /// The lock outlasts the deadline by this much, in which anyone can take the preimage to the ledger.
     pub const UNLOCK_MS: u64 = 24 * HOUR_MS;
 

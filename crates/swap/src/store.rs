@@ -1,52 +1,67 @@
 //! A party's swaps on disk, one file each.
+//!
+//! Those that have ended are in a subfolder named after the ledger's log. So a round reads only those under way,
+//! until a restart begins another log.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_platform::files::{self, FileError, FolderLock, Problem};
+use tollgate_protocol::NetworkId;
 
 use crate::Swap;
 
 const FORMAT: u32 = 1;
-const EXTENSION: &str = "swap";
+const SWAP: &str = "swap";
+const ENDED: &str = "ended";
 
 /// The folder. Anyone may read it.
 #[derive(Clone)]
 pub struct Store(pub PathBuf);
 
 /// The sole right to write it, and so to send anything.
+#[derive(Clone)]
 pub struct Writer {
     folder: PathBuf,
-    lock: std::sync::Arc<FolderLock>,
+    _lock: Arc<FolderLock>,
 }
 
 impl Store {
     pub fn take(&self) -> Result<Writer, FileError> {
-        Ok(Writer { folder: self.0.clone(), lock: FolderLock::take(&self.0)?.into() })
+        Ok(Writer { folder: self.0.clone(), _lock: FolderLock::take(&self.0)?.into() })
     }
 
-    /// Every swap, oldest first. A damaged file must not hold up the others.
-    pub fn swaps(&self) -> Result<Vec<Swap>, FileError> {
-        let entries = match fs::read_dir(&self.0) {
-            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Vec::new()),
-            entries => entries.map_err(FileError::at(&self.0))?,
-        };
-        let mut swaps = Vec::<Swap>::new();
-        for entry in entries {
-            let path = entry.map_err(FileError::at(&self.0))?.path();
-            if path.extension().is_some_and(|extension| extension == EXTENSION) {
+    /// Its swaps, oldest first. A damaged file must not hold up the others.
+    pub fn swaps(&self, unless_ended_in: Option<NetworkId>) -> Result<Vec<Swap>, FileError> {
+        let mut swaps = BTreeMap::new();
+        let mut read = |folder: &Path| {
+            for path in list(folder, SWAP)? {
                 match files::load::<Swap>(&path, FORMAT) {
                     Err(error) if matches!(error.problem, Problem::Damaged) => {
                         tracing::warn!("{error}")
                     }
-                    swap => swaps.extend(swap?),
+                    Err(error) => return Err(error),
+                    Ok(swap) => {
+                        _ = swap.map(|swap| {
+                            swaps.entry((swap.order.deadline_s, swap.order.id())).or_insert(swap)
+                        })
+                    }
                 }
             }
+            Ok(())
+        };
+        read(&self.0)?;
+        let skipped = unless_ended_in.map(|log| ended_in(&self.0, log));
+        for folder in
+            list(&self.0, ENDED)?.iter().filter(|folder| Some(*folder) != skipped.as_ref())
+        {
+            read(folder)?;
         }
-        swaps.sort_by_key(|swap| swap.order.deadline_s);
-        Ok(swaps)
+        Ok(swaps.into_values().collect())
     }
 
     pub fn load<T: BorshDeserialize + Default>(&self, name: &str) -> Result<T, FileError> {
@@ -56,12 +71,21 @@ impl Store {
 
 impl Writer {
     pub async fn save_swap(&self, swap: Swap) -> Result<(), FileError> {
-        self.save(name_of(&swap), swap).await
+        self.write(move |folder| {
+            let name = name_of(&swap);
+            files::save(&folder.join(&name), FORMAT, &swap)?;
+            remove_ended(folder, &name);
+            let Some(ended) = swap.ended_in.map(|log| ended_in(folder, log)) else { return Ok(()) };
+            files::create_folder(&ended)?;
+            fs::rename(folder.join(&name), ended.join(&name)).map_err(FileError::at(&ended))
+        })
+        .await
     }
 
     /// Changes a swap in memory, once the change is on disk.
     pub async fn replace_swap(&self, swap: &mut Swap, next: Swap) -> Result<(), FileError> {
-        if next != *swap {
+        // A crash may have kept one that had ended from being moved.
+        if next != *swap || next.ended_in.is_some() {
             self.save_swap(next).await?;
             *swap = next;
         }
@@ -70,24 +94,52 @@ impl Writer {
 
     pub fn remove_swap(&self, swap: &Swap) {
         fs::remove_file(self.folder.join(name_of(swap))).ok();
+        remove_ended(&self.folder, &name_of(swap));
     }
 
     pub async fn save(
         &self,
-        name: impl AsRef<Path>,
+        name: &str,
         value: impl BorshSerialize + Send + 'static,
     ) -> Result<(), FileError> {
         let path = self.folder.join(name);
-        // The write goes on if this call is dropped, and nobody else may begin one meanwhile.
-        let lock = self.lock.clone();
-        let write = tollgate_runtime::spawn_blocking(move || {
-            let _lock = lock;
-            files::save(&path, FORMAT, &value)
+        self.write(move |_| files::save(&path, FORMAT, &value)).await
+    }
+
+    /// The write goes on if this call is dropped, so it keeps the lock.
+    async fn write(
+        &self,
+        write: impl FnOnce(&Path) -> Result<(), FileError> + Send + 'static,
+    ) -> Result<(), FileError> {
+        let writer = self.clone();
+        let written = tollgate_runtime::spawn_blocking(move || {
+            let Self { folder, _lock } = writer;
+            write(&folder)
         });
-        write.await.map_err(|error| FileError::at(&self.folder)(std::io::Error::other(error)))?
+        written.await.map_err(std::io::Error::other).map_err(FileError::at(&self.folder))?
     }
 }
 
+fn list(folder: &Path, extension: &str) -> Result<Vec<PathBuf>, FileError> {
+    let entries = match fs::read_dir(folder) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Vec::new()),
+        entries => entries.and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect()),
+    };
+    let mut paths: Vec<PathBuf> = entries.map_err(FileError::at(folder))?;
+    paths.retain(|path| path.extension().is_some_and(|own| own == extension));
+    Ok(paths)
+}
+
+fn remove_ended(folder: &Path, name: &str) {
+    for ended in list(folder, ENDED).unwrap_or_default() {
+        fs::remove_file(ended.join(name)).ok();
+    }
+}
+
+fn ended_in(folder: &Path, log: NetworkId) -> PathBuf {
+    folder.join(format!("{log:.16}.{ENDED}"))
+}
+
 fn name_of(swap: &Swap) -> String {
-    format!("{}.{EXTENSION}", swap.order.id())
+    format!("{}.{SWAP}", swap.order.id())
 }

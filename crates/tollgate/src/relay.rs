@@ -1,6 +1,7 @@
 //! `tollgate relay`: for volunteers.
 
 mod cover;
+mod earnings;
 mod entrance;
 mod init;
 mod invite;
@@ -16,12 +17,14 @@ use std::sync::Arc;
 use anyhow::Context;
 use clap::{Args, Subcommand};
 use futures::FutureExt;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 use tollgate_app::output::Output;
 use tollgate_app::restarts::{self, Ended};
-use tollgate_platform::process;
+use tollgate_platform::home::Home;
+use tollgate_platform::{files, process};
 use tollgate_protocol::Amount;
 use tollgate_relay::{Config, Relay};
+use tollgate_swap::Customer;
 use tollgate_wallet::RequestId;
 
 /// Carry users' traffic, and be paid for it.
@@ -102,13 +105,23 @@ pub fn run(Arguments { command, config: path }: Arguments, output: Output) -> an
     if let Command::Run(overrides) = command {
         let restart = Arc::new(Notify::new());
         let mut unserved = Some(path.clone());
+        let mut current = None;
         return restarts::run_across(runtime, async || {
             let config = config()?;
             let stop = process::stop_signal()?;
             let relay = start(config.clone(), overrides)?;
+            let folder = Home::of(&config.key, Some(&config.data)).file(Customer::FOLDER);
+            let customer = Arc::new(Customer::new(
+                files::read_key(&config.key)?,
+                relay.uplink().clone(),
+                folder,
+            ));
+            let current = current.get_or_insert_with(|| watch::Sender::new(customer.clone()));
+            current.send_replace(customer.clone());
+            tokio::spawn(async move { customer.run().await });
             if let Some(path) = unserved.take_if(|_| config.api.is_some()) {
                 let network = relay.network().genesis().name.clone();
-                match site::start(path, &config, network, restart.clone()) {
+                match site::start(path, &config, network, restart.clone(), current.subscribe()) {
                     // A log must not have the key.
                     Ok(link) if std::io::stdout().is_terminal() => output
                         .show(&serde_json::json!({ "page": link }), format!("Your page: {link}"))?,

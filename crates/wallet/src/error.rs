@@ -13,7 +13,7 @@ use tollgate_uplink::CallError;
 pub enum WalletError {
     #[error(
         "empty wallet: that takes {needed} of credit, and there is {available}; \
-         redeem a gift, or have credit sent to this wallet's account"
+         buy some, redeem a gift, or have credit sent to this wallet's account"
     )]
     Empty { needed: Amount, available: Amount },
     #[error("spent gift: its credit has already been taken, or has expired; ask for a new one")]

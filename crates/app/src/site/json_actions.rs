@@ -13,7 +13,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use tollgate_client::Client;
 use tollgate_protocol::{AccountId, Amount, ChainAddress};
-use tollgate_swap::{Choice, Decimal};
+use tollgate_swap::{Choice, Decimal, SwapError};
 use tollgate_wallet::{CampaignError, RequestId};
 
 use super::actions::{finish, try_to_join};
@@ -121,8 +121,7 @@ async fn backup(State(site): State<Arc<Site>>) -> Outcome {
 
 async fn offers(State(site): State<Arc<Site>>) -> Outcome {
     running(&site)?;
-    let offers = site.service.customer()?.offers().await;
-    Ok(Json(json!(offers.map_err(anyhow::Error::from)?)))
+    Ok(Json(json!(site.service.customer()?.offers().await?)))
 }
 
 async fn buy(State(site): State<Arc<Site>>, body: Body<Buy>) -> Outcome {
@@ -137,7 +136,7 @@ async fn buy(State(site): State<Arc<Site>>, body: Body<Buy>) -> Outcome {
 
 async fn swaps(State(site): State<Arc<Site>>) -> Outcome {
     running(&site)?;
-    Ok(Json(json!(site.service.customer()?.swaps().map_err(anyhow::Error::from)?)))
+    Ok(Json(json!(site.service.customer()?.swaps()?)))
 }
 
 pub fn running(site: &Site) -> Result<Arc<Client>, Failure> {
@@ -185,6 +184,12 @@ impl From<anyhow::Error> for Failure {
             Cause::Other => StatusCode::INTERNAL_SERVER_ERROR,
         };
         Self(status, json!(cause), format!("{error:#}"))
+    }
+}
+
+impl From<SwapError> for Failure {
+    fn from(error: SwapError) -> Self {
+        anyhow::Error::from(error).into()
     }
 }
 

@@ -180,7 +180,7 @@ impl Session {
     }
 
     pub async fn trade(&self, command: super::trade::Command) -> anyhow::Result<()> {
-        let folder = self.files.home().file(Customer::FOLDER)?;
+        let folder = self.files.home().file(Customer::FOLDER);
         let customer = Customer::new(self.key.clone(), self.uplink.clone(), folder);
         super::trade::run(command, &customer, (&self.key, &self.uplink), self.output).await
     }

@@ -13,7 +13,7 @@ use super::nonces::{MAX_PRICE_MULTIPLE, Nonces};
 use super::rpc::{Data, Quantity};
 use super::{CONTRACT, Call, ChainError, ChainKey, Rpc, Terms};
 use crate::machine::{ChainView, Vault};
-use crate::{Decimal, SwapError};
+use crate::{Decimal, Order, SwapError};
 
 /// About twice what a claim takes.
 const CLAIM_GAS: u128 = 500_000;
@@ -108,6 +108,13 @@ impl Node {
                 })
             }
         }
+    }
+
+    /// Fails unless its newest block is of about this time.
+    pub async fn ensure_current(&self, now: Timestamp) -> Result<(), ChainError> {
+        let newest = self.block("latest").await?.time();
+        let is_current = newest.0.abs_diff(now.0) <= Order::MAX_BLOCK_AGE_MS;
+        is_current.then_some(()).ok_or(ChainError::Stale(newest))
     }
 
     /// Whether the contract is in the block that has this tag.

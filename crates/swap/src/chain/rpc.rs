@@ -50,6 +50,8 @@ pub enum ChainError {
     Refused(String),
     #[error("the chain's node gave an answer that cannot be read: {0}")]
     Unreadable(String),
+    #[error("the chain has halted, or its node is behind: its newest block is of {}", .0.utc())]
+    Stale(tollgate_protocol::Timestamp),
     #[error("that chain has no such contract as {0}, or it is not final yet")]
     NoContract(tollgate_protocol::ChainAddress),
 }

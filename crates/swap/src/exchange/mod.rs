@@ -7,19 +7,20 @@ mod config;
 mod inbox;
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use serde::Serialize;
 use tollgate_platform::clock;
 use tollgate_protocol::{
     AccountId, Action, Amount, ChainAddress, Letter, ListedOffer, LockId, LockStatus, Offer,
-    SecretKey, SwapAction, codec,
+    SecretKey, SwapAction, Timestamp, codec,
 };
 use tollgate_uplink::Uplink;
 
 pub use self::config::Config;
 pub use self::inbox::{Inbox, Waiting};
-use crate::chain::{Call, ChainError, ChainKey, Node};
+use crate::chain::{CONTRACT, Call, ChainError, ChainKey, Node};
 use crate::driver::Driver;
 use crate::report::Label;
 use crate::store::{Store, Writer};
@@ -41,7 +42,7 @@ pub struct Exchange {
     /// The first block whose claims have not been carried to the ledger.
     next_block: Option<u64>,
     /// Its node and its terms, once that node has answered.
-    market: Option<std::sync::Arc<(Node, Offer)>>,
+    market: Option<Arc<(Node, Offer)>>,
     listed: Option<ListedOffer>,
     problem: Option<String>,
 }
@@ -74,8 +75,10 @@ impl Exchange {
         config.check()?;
         let store = Store(config.data.clone());
         let disk = store.take()?;
-        let own =
-            store.swaps()?.into_iter().filter(|swap| swap.order.network == uplink.network().id());
+        let own = store
+            .swaps(None)?
+            .into_iter()
+            .filter(|swap| swap.order.network == uplink.network().id());
         Ok(Self {
             swaps: own.map(|swap| (swap.order.id(), swap)).collect(),
             driver: Driver::new(key.clone(), uplink.clone()),
@@ -147,7 +150,7 @@ impl Exchange {
         self.publish(Offer { sells_at: None, buys_at: None, ..offer }).await
     }
 
-    async fn market(&mut self) -> Result<std::sync::Arc<(Node, Offer)>, SwapError> {
+    async fn market(&mut self) -> Result<Arc<(Node, Offer)>, SwapError> {
         if let Some(market) = &self.market {
             return Ok(market.clone());
         }
@@ -158,14 +161,14 @@ impl Exchange {
 
     /// Keeps its offer on the board, with prices only while it can honour them.
     async fn list(&mut self, node: &Node, offer: &Offer) -> Result<(), SwapError> {
-        let ready = prepare(node, offer).await;
+        let (offers, now) = ledger::offers(&self.uplink).await?;
+        self.listed = offers.into_iter().find(|listed| listed.account == self.key.id());
+        let ready = prepare(node, offer, now).await;
         let wanted = match ready {
             Ok(budget) => Offer { budget, ..offer.clone() },
             Err(_) => Offer { sells_at: None, buys_at: None, ..offer.clone() },
         };
         self.driver.note(ready);
-        let (offers, now) = ledger::offers(&self.uplink).await?;
-        self.listed = offers.into_iter().find(|listed| listed.account == self.key.id());
         match &self.listed {
             Some(listed)
                 if listed.offer == wanted && now.ms_since(listed.renewed) < ledger::RENEWAL_MS =>
@@ -190,6 +193,7 @@ impl Exchange {
         if self.listed.is_none() {
             return Ok(());
         }
+        let log = self.uplink.network().log();
         for _ in 0..Letter::MAX_KEPT / Letter::MAX_AT_ONCE {
             let (letters, next) =
                 ledger::letters(&self.uplink, self.key.id(), self.next_letter).await?;
@@ -199,13 +203,16 @@ impl Exchange {
                     Ok(Message::Order(order)) if order.network != self.uplink.network().id() => {}
                     Ok(Message::Order(order)) => {
                         // Tokens may have been sent to the vault of one that had ended.
-                        let log = self.uplink.network().log();
                         if self.swaps.get(&order.id()).is_none_or(|swap| swap.has_ended(log)) {
                             self.inbox.handle_order(order, self.key.id(), offer, now);
                         }
                     }
                     Ok(Message::Consent(id, consent)) => {
-                        let Some(swap) = self.swaps.get_mut(&id) else { continue };
+                        let Some(swap) =
+                            self.swaps.get_mut(&id).filter(|swap| !swap.has_ended(log))
+                        else {
+                            continue;
+                        };
                         let mut next = *swap;
                         next.handle_consent(&self.key, consent);
                         self.disk.replace_swap(swap, next).await?;
@@ -274,10 +281,11 @@ impl Exchange {
 }
 
 /// Deploys the contract and approves it if need be. Once all is ready, it returns the tokens that there are to buy with.
-async fn prepare(node: &Node, offer: &Offer) -> Result<u128, SwapError> {
+async fn prepare(node: &Node, offer: &Offer, now: Timestamp) -> Result<u128, SwapError> {
     if offer.sells_at.or(offer.buys_at).is_none() {
         return Ok(0);
     }
+    node.ensure_current(now).await?;
     node.ensure_gas().await?;
     if offer.buys_at.is_some() && node.allowance(offer.token).await? == 0 {
         node.send(Call::Approve(offer.token)).await?;
@@ -286,7 +294,7 @@ async fn prepare(node: &Node, offer: &Offer) -> Result<u128, SwapError> {
         if !node.has_contract("latest").await? {
             node.send(Call::Deploy).await?;
         }
-        return Err(ChainError::NoContract(*crate::chain::CONTRACT).into());
+        return Err(ChainError::NoContract(*CONTRACT).into());
     }
     if offer.buys_at.is_some() { Ok(node.tokens(offer.token).await?) } else { Ok(0) }
 }

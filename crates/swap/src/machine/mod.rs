@@ -26,7 +26,7 @@ record! {
         pub stage: Stage,
         role: Role,
         /// The log in which nothing was left to do. A restart begins another, and may have undone something.
-        ended_in: Option<NetworkId>,
+        pub(crate) ended_in: Option<NetworkId>,
     }
 
     #[derive(Copy)]

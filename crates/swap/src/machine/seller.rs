@@ -6,9 +6,6 @@ use super::{Action, ChainView, LedgerView, Stage, Step};
 use crate::chain::{Call, ChainSignature};
 use crate::{Message, Order};
 
-/// A chain whose newest block is older than this may have halted, and then no claim would get in.
-const MAX_BLOCK_AGE_MS: u64 = 600_000;
-
 record! {
     #[derive(Copy, Default)]
     pub struct Seller {
@@ -51,7 +48,7 @@ impl Seller {
         let is_safe = chain.finalized.is_claimable(order)
             && chain.has_gas
             && view.now.max(chain.latest.time) <= order.reveal_by()
-            && view.now.ms_since(chain.latest.time) <= MAX_BLOCK_AGE_MS
+            && view.now.ms_since(chain.latest.time) <= Order::MAX_BLOCK_AGE_MS
             && view.locked().is_some();
         // The second case is that of an old disk.
         self.has_revealed |= is_safe || matches!(view.status(), Some(LockStatus::Unlocked(_)));

@@ -230,3 +230,28 @@ async fn on_anvil_a_standing_order_spares_the_stake_and_then_sells_or_sends_what
         assert_eq!(rig.credit("charity"), Amount(passed_on));
     }
 }
+
+#[tokio::test]
+async fn on_anvil_a_finished_sale_whose_blocks_a_restart_has_lost_is_made_good_from_the_sellers_disk()
+ {
+    let rig = Rig::start();
+    let mut exchange = rig.exchange("exchange").await;
+    let backup = rig.ledger.backup();
+    let volunteer = rig.customer("volunteer");
+    volunteer.use_node(&rig.evm.url()).await.unwrap();
+    volunteer.sell("first", Amount(10 * GB), rig.sale()).await.unwrap();
+    rig.advance("volunteer").await;
+    rig.ledger.begin_era();
+    finish(&rig, &mut exchange, "volunteer").await;
+    let logged = rig.ledger.log().len();
+    rig.advance("volunteer").await;
+    assert_eq!(rig.ledger.log().len(), logged);
+
+    rig.ledger.restart_from(&backup);
+    assert_eq!(rig.credit("volunteer"), STOCK);
+    for _ in 0..3 {
+        assert_eq!(rig.advance("volunteer").await, Stage::Done);
+    }
+    assert!(rig.credit("exchange") > STOCK + Amount(9 * GB));
+    assert_eq!((volunteer.swaps().unwrap().len(), rig.evm.tokens(SAVINGS)), (1, 200_000));
+}

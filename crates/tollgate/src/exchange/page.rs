@@ -37,8 +37,8 @@ fn home(network: &Network, status: &Status) -> Html<String> {
             Stage::Cancelled => (Tone::Warning, "called off"),
             Stage::Forfeited => (Tone::Bad, "forfeited"),
         };
-        let verb = if swap.side == Side::Buy { "Sold" } else { "Bought" };
-        let verb = if swap.exchange == status.account { verb } else { "Helped with" };
+        let verb = if swap.side == Side::Buy { "Sale of" } else { "Purchase of" };
+        let verb = if swap.exchange == status.account { verb } else { "Another exchange's" };
         [
             page::id(swap.id),
             text(format_args!("{verb} {}", swap.credit)),

@@ -23,8 +23,8 @@ use tollgate_relay::Config;
 use tollgate_wallet::{Invitation, RequestId};
 use tollgate_web::page::{self, Frame, Markup, Tone, html, section};
 
-use super::invite;
 use super::limits::{BadSetting, Limits};
+use super::{earnings, invite};
 
 /// In the data folder. It has the page's address, with its key.
 pub const LINK: &str = "page.link";
@@ -59,6 +59,7 @@ pub fn start(
     config: &Config,
     network: String,
     restart: Arc<Notify>,
+    customer: earnings::Current,
 ) -> anyhow::Result<String> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let handle = runtime.handle().clone();
@@ -75,8 +76,9 @@ pub fn start(
         .route("/limits", post(limit_by_form))
         .route("/v1/invite", post(invite_by_json))
         .route("/v1/limits", get(limits_as_json).post(limit_by_json))
-        .route_layer(from_fn_with_state(site.clone(), require_key))
-        .with_state(site)
+        .with_state(site.clone())
+        .merge(earnings::routes(customer, site.network.clone()))
+        .route_layer(from_fn_with_state(site, require_key))
         .merge(tollgate_web::assets());
     tokio::spawn(tollgate_web::serve(listener, routes, Default::default()));
     Ok(link)
@@ -219,7 +221,10 @@ impl Site {
         html! {
             (section("Invite your family", "The link leads to this relay. A newcomer needs credit, which comes from your earnings.", invite))
             (section("Limits", "Leave the quota or the hours empty for no limit.", limits))
-            @if let Some(api) = config.api { nav { a.button href={ "http://" (api) } { "Traffic and earnings" } } }
+            nav {
+                a.button href={ "/earnings?" (self.query) } { "Sell or pass on earnings" }
+                @if let Some(api) = config.api { a.button href={ "http://" (api) } { "Traffic and earnings" } }
+            }
         }
     }
 }

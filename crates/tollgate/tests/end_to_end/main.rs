@@ -19,6 +19,7 @@ mod main_job;
 mod pages;
 mod pruned;
 mod restart;
+mod swaps;
 mod upgrade;
 mod upgraded_wallets;
 mod user;

@@ -1035,11 +1035,11 @@ fn a_gift_of_a_whole_account_is_redeemed_less_the_fee() {
 }
 
 /// The flags that name one person's files.
-type Home = [String; 2];
+pub type Home = [String; 2];
 
 /// A running client, which is killed when this is dropped.
-struct User {
-    node: Node,
+pub struct User {
+    pub node: Node,
     process: Child,
     lines: Lines<BufReader<ChildStdout>>,
 }
@@ -1051,7 +1051,7 @@ impl User {
         user
     }
 
-    fn launch(net: &Devnet, home: &Home, flags: &[&str]) -> Self {
+    pub fn launch(net: &Devnet, home: &Home, flags: &[&str]) -> Self {
         let log = Path::new(&home[1]).with_extension("log");
         let mut client = program(&[&["client"], flags, &ANY_PORTS].concat(), home);
         client.env("TOLLGATE_LOG", "tollgate=trace").stderr(File::create(&log).unwrap());
@@ -1060,14 +1060,14 @@ impl User {
         Self { process, lines, node: Node { log, ..net.client() } }
     }
 
-    fn await_connection(&mut self) {
+    pub fn await_connection(&mut self) {
         let addresses = self.next_line();
         self.node.api = format!("http://{}", text(&addresses["api"]));
         self.node.socks = Some(text(&addresses["socks"]));
         self.node.http = Some(text(&addresses["http"]));
     }
 
-    fn next_line(&mut self) -> Value {
+    pub fn next_line(&mut self) -> Value {
         let line = self.lines.next();
         let line = line.unwrap_or_else(|| panic!("{:?}", fs::read_to_string(&self.node.log)));
         serde_json::from_str(&line.unwrap()).unwrap()
@@ -1090,7 +1090,7 @@ impl Drop for Killed {
 }
 
 /// The devnet's own client, once it has saved some relays.
-fn friend(net: &Devnet) -> Home {
+pub fn friend(net: &Devnet) -> Home {
     let command = net.client().command;
     let home = command[command.iter().position(|word| word == "--config").unwrap()..]
         .first_chunk::<2>()
@@ -1101,7 +1101,7 @@ fn friend(net: &Devnet) -> Home {
     home.clone()
 }
 
-fn home(net: &Devnet, name: &str) -> Home {
+pub fn home(net: &Devnet, name: &str) -> Home {
     ["--dir".into(), net.path(name).to_str().unwrap().into()]
 }
 
@@ -1111,7 +1111,7 @@ fn program(arguments: &[&str], home: &Home) -> Command {
     command
 }
 
-fn wallet(home: &Home, arguments: &[&str]) -> Value {
+pub fn wallet(home: &Home, arguments: &[&str]) -> Value {
     let done = program(&[&["wallet"], arguments].concat(), home).output().unwrap();
     assert!(done.status.success(), "{arguments:?}: {}", String::from_utf8_lossy(&done.stderr));
     serde_json::from_slice(&done.stdout).unwrap()
@@ -1123,6 +1123,6 @@ fn failure(arguments: &[&str]) -> String {
     String::from_utf8(done.stderr).unwrap()
 }
 
-fn text(value: &Value) -> String {
+pub fn text(value: &Value) -> String {
     value.as_str().unwrap().to_owned()
 }

@@ -1,0 +1,217 @@
+//! `docs/guides/trading.md`, followed by an exchange's operator, a user with no credit and a volunteer.
+
+use std::fs;
+use std::process::Command;
+
+use rustix::process::Signal;
+use serde_json::{Value, json};
+use tollgate_platform::testing::spare_address;
+use tollgate_protocol::{AccountId, ChainAddress};
+use tollgate_testkit::evm::Evm;
+
+use crate::browser::Browser;
+use crate::devnet::{Devnet, Node, tollgate, wait};
+use crate::origin::{Origin, Proxy};
+use crate::user::{Home, User, friend, home, text, wallet};
+
+const GB: u64 = 1_000_000_000;
+const SAVINGS: ChainAddress = ChainAddress([0x22; 20]);
+
+fn chain() -> Evm {
+    let evm = Evm::start();
+    evm.rpc("evm_setIntervalMining", json!([1]));
+    evm
+}
+
+/// It sells at 0.03 a GB, and buys at 0.02.
+fn open_exchange(net: &mut Devnet, evm: &Evm, founder: &Home) -> Node {
+    fs::create_dir(net.path("exchange")).unwrap();
+    let [config, network] =
+        ["exchange/exchange.toml", "network.toml"].map(|name| net.path(name).display().to_string());
+    let init = format!(
+        "--json exchange init --config {config} --network {network} --rpc {} --token {} --sells-at 0.03 --buys-at",
+        evm.url(),
+        evm.token
+    );
+    let init = |buys_at| tollgate(&Vec::from_iter(init.split(' ').chain([buys_at])));
+    assert!(String::from_utf8_lossy(&init("0.04").stderr).contains("anyone could empty"));
+    let made: Value = serde_json::from_slice(&init("0.02").stdout).unwrap();
+    let api = spare_address().to_string();
+    let command =
+        [env!("CARGO_BIN_EXE_tollgate"), "exchange", "run", "--config", &config, "--api", &api];
+    let node = Node {
+        name: "exchange".into(),
+        command: command.map(String::from).into(),
+        data: net.path("exchange/data"),
+        log: net.path("exchange/log"),
+        api: format!("http://{api}"),
+        ..Node::default()
+    };
+    net.add(node.clone());
+    wait("it to ask for gas", || {
+        node.get("/v1/status").filter(|status| status["problem"].to_string().contains("for gas"))
+    });
+    let address = text(&made["address"]).parse().unwrap();
+    evm.give_gas(address);
+    evm.mint(address, Evm::FUNDS);
+    wallet(founder, &["send", &text(&made["account"]), "20GB"]);
+    wait("its offer", || (wallet(founder, &["offers"])[0]["sells_at"] == "0.03").then_some(()));
+    node
+}
+
+/// Calls the JSON behind a page's link, and returns the status and the answer.
+fn call(link: &str, action: &str, body: Option<Value>) -> (u16, Value) {
+    let mut curl = Command::new("curl");
+    curl.args([
+        "-s",
+        "--noproxy",
+        "*",
+        "-w",
+        "%{http_code}",
+        &link.replace("/?", &format!("/v1/{action}?")),
+    ]);
+    curl.args(body.into_iter().flat_map(|body| ["--json".into(), body.to_string()]));
+    let mut answer = String::from_utf8(curl.output().unwrap().stdout).unwrap();
+    (answer.split_off(answer.len() - 3).parse().unwrap(), serde_json::from_str(&answer).unwrap())
+}
+
+/// She is given no address but relays', and none of the chain's or the exchange's.
+#[test]
+fn on_anvil_a_user_with_no_credit_buys_some_through_the_page_and_gets_online() {
+    let evm = chain();
+    let mut net = Devnet::start(&["--probers", "0", "--relays", "3"]);
+    let founder = friend(&net);
+    let exchange = open_exchange(&mut net, &evm, &founder);
+    let invitation = text(&wallet(&founder, &["invite"])["link"]);
+    let [(mut user, page), (mut other, others_page)] = ["phone", "laptop"].map(|name| {
+        let mut user = User::launch(&net, &home(&net, name), &[]);
+        let page = text(&user.next_line()["page"]);
+        assert_eq!(call(&page, "join", Some(json!({ "link": invitation }))).0, 200);
+        (user, page)
+    });
+
+    let browser = Browser::start();
+    browser.open(&page);
+    browser.follow("a[href^='/buy']");
+    for (amount, address, refusal) in
+        [("5", "0x11".into(), "Copy your own"), ("50", SAVINGS.to_string(), "does not sell")]
+    {
+        browser.fill("[name=amount]", amount);
+        browser.fill("[name=refund_to]", &address);
+        browser.follow("form button");
+        assert!(browser.text(".notice").contains(refusal));
+    }
+    browser.assert_fits("buy");
+    browser.fill("[name=amount]", "5");
+    browser.follow("form button");
+    assert!(browser.text("h2").contains("0.15\u{a0}TEST"));
+    browser.assert_fits("purchases");
+    evm.pay(browser.text("[id^=vault]").parse().unwrap(), 150_000);
+    wait("the exchange to see it", || {
+        exchange.get("/v1/status").filter(|status| status["swaps"] != json!([]))
+    });
+    net.stop(&exchange, Signal::KILL);
+    net.restart(&exchange);
+    assert_eq!(browser.text("h2 .good"), "credit received");
+    user.await_connection();
+    Origin::start().download(&user.node, Proxy::Socks, 1_000_000);
+    browser.open(&exchange.api);
+    browser.assert_fits("exchange");
+
+    let order = |amount: u64| {
+        call(
+            &others_page,
+            "buy",
+            Some(json!({ "id": "a", "amount": amount, "refund_to": SAVINGS })),
+        )
+    };
+    assert_eq!(order(GB), order(GB));
+    assert_eq!([order(GB).0, order(2 * GB).0], [200, 409]);
+    let by_command = ["buy", "1GB", "--refund-to", &SAVINGS.to_string(), "--id", "a", "--no-wait"];
+    assert_eq!(
+        call(&others_page, "swaps", None).1,
+        json!([wallet(&home(&net, "laptop"), &by_command)])
+    );
+    assert_eq!(call(&others_page.replace("key=", "key=0"), "swaps", None).0, 403);
+    let gift = wallet(&founder, &["gift", "1GB"]);
+    assert_eq!(call(&others_page, "redeem", Some(json!({ "link": gift["link"] }))).0, 200);
+    other.await_connection();
+
+    net.stop(&exchange, Signal::TERM);
+    assert_eq!(call(&page, "offers", None), (200, json!([])));
+    assert!(
+        tollgate(&["verify", "--network", net.path("network.toml").to_str().unwrap()])
+            .status
+            .success()
+    );
+}
+
+#[test]
+fn on_anvil_a_volunteer_sells_by_command_and_through_the_page_and_has_earnings_passed_on() {
+    let evm = chain();
+    let mut net = Devnet::start(&["--probers", "0", "--relays", "1"]);
+    let founder = friend(&net);
+    open_exchange(&mut net, &evm, &founder);
+    let relay = net.all("relay").remove(0);
+    let run = |line: &str| {
+        let mut command = Command::new("timeout");
+        command.args(["170", env!("CARGO_BIN_EXE_tollgate")]);
+        let done = command
+            .args(line.split(' '))
+            .current_dir(net.path(&relay.name))
+            .env("HOME", net.path(""))
+            .output();
+        done.map(|done| String::from_utf8([done.stdout, done.stderr].concat()).unwrap()).unwrap()
+    };
+    wallet(&founder, &["send", &relay.id, "8GB"]);
+    let sell = format!(
+        "wallet sell 2GB --rpc {} --token {} --min-price 0.02 --to {SAVINGS}",
+        evm.url(),
+        evm.token
+    );
+    let refusal = run(&sell);
+    evm.give_gas(refusal[refusal.find("0x").expect(&refusal)..][..42].parse().unwrap());
+    let sold = run(&sell);
+    assert_eq!(evm.tokens(SAVINGS), 40_000, "{sold}");
+
+    let page = fs::read_to_string(relay.data.join("page.link")).unwrap();
+    let page = page.trim();
+    let browser = Browser::start();
+    browser.open(page);
+    browser.follow("a[href^='/earnings']");
+    for (field, typed) in [
+        ("amount", "1"),
+        ("min_price", "0.02"),
+        ("token", &evm.token.to_string()),
+        ("to", &SAVINGS.to_string()),
+    ] {
+        browser.fill(&format!("#sell [name={field}]"), typed);
+    }
+    browser.follow("[value=sell]");
+    let sale = json!({ "token": evm.token, "min_price": "0.02", "to": SAVINGS });
+    assert_eq!(
+        call(page, "sell", Some(json!({ "id": "a", "amount": 90 * GB, "sale": sale }))).0,
+        402
+    );
+    assert_eq!(
+        call(
+            &page.replace("key=", "key=0"),
+            "sell",
+            Some(json!({ "id": "a", "amount": GB, "sale": sale }))
+        )
+        .0,
+        403
+    );
+    wait("the second sale", || (evm.tokens(SAVINGS) == 60_000).then_some(()));
+    browser.follow("[value=sell-always]");
+    browser.assert_fits("earnings");
+    wait("the rest to be sold", || (evm.tokens(SAVINGS) > 159_000).then_some(()));
+
+    let charity = AccountId([9; 32]);
+    assert!(run(&format!("wallet pass-on {}", charity.to_bech32m())).contains("sends them to"));
+    assert_eq!(call(page, "pass-on", None).1["standing_order"]["to"]["account"], json!(charity));
+    wallet(&founder, &["send", &relay.id, "2GB"]);
+    wait("the earnings to be sent on", || {
+        fs::read_to_string(&relay.log).ok().filter(|log| log.contains("of earnings on to"))
+    });
+}
