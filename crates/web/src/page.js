@@ -52,8 +52,8 @@ document.addEventListener("click", async ({ target: button }) => {
   }
 });
 
-// A second click must not give a second gift.
-document.addEventListener("submit", ({ submitter }) => submitter?.setAttribute("disabled", ""));
+// A second click must not give a second gift. A button that is disabled at once would be left out of its form.
+document.addEventListener("submit", ({ submitter }) => setTimeout(() => submitter?.setAttribute("disabled", "")));
 
 localise(document);
 if (document.getElementById("status")) schedule();

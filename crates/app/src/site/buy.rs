@@ -121,7 +121,7 @@ fn choice(visitor: &Visitor, quote: &Quote, is_chosen: bool) -> Markup {
         label.choice {
             input type="radio" name="exchange" value=(quote.exchange) checked[is_chosen];
             span {
-                strong { bdi { (quote.name) } } " " (page::id(quote.exchange)) " "
+                strong { bdi { (quote.name) } } " " (page::id(quote.exchange)) br;
                 (visitor.format("buy-offer", &values))
             }
         }
