@@ -18,6 +18,8 @@ class Browser:
     def __init__(self, world, number, socks_port=None):
         profile = world.users.folder / f"chromium{number}"
         proxy = f"--proxy-server=socks5://127.0.0.1:{socks_port}" if socks_port else "--no-proxy-server"
+        if world.has_http3 and not socks_port:
+            proxy += " '--origin-to-force-quic-on=*'"
         world.users.start(
             f"chromium {THRIFT} {proxy} --no-sandbox --enable-benchmarking --enable-net-benchmarking --user-data-dir={profile}"
             f" --remote-debugging-port=0 --ignore-certificate-errors-spki-list={world.site_pin} about:blank"

@@ -6,6 +6,7 @@ Flows of under 30 packets, such as Chromium's unused spare connections, are left
 """
 import argparse
 import collections
+import itertools
 import json
 
 import numpy
@@ -59,6 +60,16 @@ def whole_flow(flow):
         found |= {f"{side}'s share of records from {least} bytes": share for least, share in zip(SIZE_CLASSES, shares)}
         found |= {f"{side}'s {statistic.__name__} of record sizes": statistic(sizes) for statistic in [len, sum, min, max, numpy.median]}
     return found
+
+
+def quic_handshake_sizes(flow: dict) -> dict[str, float]:
+    """The datagrams before the user's first with a short header."""
+    is_early = lambda packet: packet[1] == -1 or packet[4] >= "8"
+    return sequence("datagram", [direction * size for _, direction, size, _, _ in itertools.takewhile(is_early, flow["packets"])], 8)
+
+
+def quic_whole_flow(flow: dict) -> dict[str, float]:
+    return whole_flow({"records": [(at, direction, 0, size) for at, direction, size, _, _ in flow["packets"]]})
 
 
 def caught(is_relay, scores):
@@ -149,13 +160,17 @@ def try_rules(flows, is_relay):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("flows", type=open, help="a file that record.py wrote")
-    flows = [flow for flow in map(json.loads, parser.parse_args().flows) if flow["protocol"] == "tcp"]
-    flows = [flow for flow in flows if len(flow["packets"]) >= FIRST_PACKETS and len(flow["records"]) > 10]
+    parser.add_argument("--udp", action="store_true", help="judge the UDP flows of a recording made with --http3")
+    options = parser.parse_args()
+    flows = [flow for flow in map(json.loads, options.flows) if (flow["protocol"] == "udp") == options.udp]
+    flows = [flow for flow in flows if len(flow["packets"]) >= FIRST_PACKETS and (options.udp or len(flow["records"]) > 10)]
     is_relay = numpy.array([flow["server"] != SITE for flow in flows])
     print(f"{is_relay.sum()} flows of Tollgate's, and {(~is_relay).sum()} of Chromium's")
-    for view in [handshake_sizes, handshake_times, first_packets, whole_flow]:
+    for view in [quic_handshake_sizes, first_packets, quic_whole_flow] if options.udp else [handshake_sizes, handshake_times, first_packets, whole_flow]:
         train(view, flows, is_relay)
     search_rules(flows, is_relay)
+    if options.udp:
+        return
     print("the best ranges of sizes:")
     search_ranges(flows, is_relay, records_that_begin_packets, "begins a packet with a record")
     search_ranges(flows, is_relay, all_records, "sends a record")

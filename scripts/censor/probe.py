@@ -3,6 +3,7 @@
 import concurrent.futures
 import ctypes
 import os
+import pathlib
 import re
 import socket
 import ssl
@@ -10,6 +11,7 @@ import statistics
 import struct
 import time
 import warnings
+from collections.abc import Callable
 
 from tamper import Middlebox, record
 from world import COVER, SITE, Client, World, arguments, isolate, wait
@@ -149,12 +151,43 @@ def downloading(pause=0, megabytes=1, times=1):
     return probe
 
 
-def udp(address):
-    with socket.socket(type=socket.SOCK_DGRAM) as peer:
-        peer.settimeout(2)
-        peer.connect((address, 443))
-        peer.send(os.urandom(1200))
-        return len(peer.recv(2048))
+def datagrams(*sent: bytes) -> Callable[[str], list[tuple[str, int]]]:
+    """The form and size of each datagram that answers them before the first pause."""
+
+    def probe(address: str) -> list[tuple[str, int]]:
+        with socket.socket(type=socket.SOCK_DGRAM) as peer:
+            peer.settimeout(2)
+            peer.connect((address, 443))
+            for datagram in sent:
+                peer.send(datagram)
+            answers = []
+            try:
+                while answer := peer.recv(2048):
+                    answers.append(("long" if answer[0] & 0x80 else "short", round(len(answer), -1)))
+                    peer.settimeout(0.1)
+            except TimeoutError:
+                pass
+            return answers
+
+    return probe
+
+
+def udp_probes() -> dict[str, Callable[[str], list[tuple[str, int]]]]:
+    recorded = (pathlib.Path(__file__).parents[2] / "crates/transport/tests/hellos/chromium-156-quic.bin").read_bytes()
+    first, second = recorded[:1250], recorded[1250:]
+
+    def replay(address: str) -> list[tuple[str, int]]:
+        # The site would take a second copy for part of the first, until it has forgotten that.
+        time.sleep(0 if address == SITE else 20)
+        return datagrams(first, second)(address)
+
+    return {
+        "a QUIC hello": replay,
+        "an unknown version of QUIC": datagrams(first[:1] + b"\x1a\x2a\x3a\x4a" + first[5:6] + os.urandom(8) + first[14:]),
+        "a QUIC hello that does not open": datagrams(first[:6] + os.urandom(8) + first[14:]),
+        "a short header": datagrams(b"\x40" + os.urandom(1199)),
+        "a byte of UDP": datagrams(b"\0"),
+    }
 
 
 def answer_time(address):
@@ -212,7 +245,7 @@ def probes(hello):
         "writing after the end": writing_after_the_end,
         "never acknowledging": never_acknowledging,
         "not reading for 25 s": downloading(pause=25),
-        "UDP to the same port": udp,
+        **udp_probes(),
     }
 
 
@@ -234,7 +267,7 @@ def main():
     options = arguments(__doc__).parse_args()
     isolate()
     warnings.simplefilter("ignore", DeprecationWarning)
-    world = World(options.program)
+    world = World(options.program, options.http3)
     relay = world.add_relay()
     [invitation] = world.invitations(1)
     with Middlebox(world) as middlebox:

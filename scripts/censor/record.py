@@ -62,7 +62,7 @@ def main():
     parser.add_argument("--behind-nat", action="store_true", help="two of the three relays are reached by punched paths")
     options = parser.parse_args()
     isolate()
-    world = World(options.program)
+    world = World(options.program, options.http3)
     for number in range(3):
         world.add_relay(is_behind_nat=options.behind_nat and number > 0)
     invitations = world.invitations(options.clients) if options.clients else []

@@ -114,7 +114,7 @@ class Middlebox:
 def main():
     options = arguments(__doc__).parse_args()
     isolate()
-    world = World(options.program)
+    world = World(options.program, options.http3)
     world.add_relay()
     browser = Browser(world, 0)
     for number, ((name, change), invitation) in enumerate(zip(CHANGES.items(), world.invitations(len(CHANGES)))):

@@ -33,6 +33,9 @@ DOWNLOAD_BYTES = [300_000, 1_000_000, 3_000_000, 8_000_000]
 def arguments(description):
     parser = argparse.ArgumentParser(description=description, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--program", default="target/release/tollgate", type=os.path.abspath)
+    # Off by default, since it needs `caddy`. With it relays offer their UDP lanes, and Chromium uses only
+    # HTTP/3. Use it after changing that lane. See journal/udp-lanes.md.
+    parser.add_argument("--http3", action="store_true", help="the sites have HTTP/3 too")
     return parser
 
 
@@ -94,8 +97,8 @@ class Host:
 
 
 class World:
-    def __init__(self, program):
-        self.program, self.relays = program, []
+    def __init__(self, program, has_http3=False):
+        self.program, self.relays, self.has_http3 = program, [], has_http3
         self.temporary = tempfile.TemporaryDirectory(prefix="censor-", ignore_cleanup_errors=True)
         self.folder = pathlib.Path(self.temporary.name)
         self.network = self.folder / "validators/network.toml"
@@ -105,6 +108,8 @@ class World:
         self.internet = Host(self.folder / "internet")
         self.lay_wire()
         self.serve_sites()
+        if has_http3:
+            self.serve_http3()
         self.found_network()
 
     def lay_wire(self):
@@ -139,6 +144,14 @@ class World:
         site.run("nft -f -", "table ip nat {\nchain in { type nat hook prerouting priority 0; tcp dport 1024-65535 redirect to 443; }\n}")
         site.start("nginx -p . -c nginx.conf -e log")
         wait(10, "nginx", lambda: is_listening(SITE, 443))
+
+    def serve_http3(self) -> None:
+        """Caddy, with the same certificate and pages. Every UDP port from 443 up leads to it."""
+        settings = ["{", "admin off", "auto_https off", "}", ":444 {", "tls site.pem site.key", "root * www", "encode gzip", "file_server", "}"]
+        (self.site.folder / "Caddyfile").write_text("\n".join(settings))
+        self.site.run("nft add rule ip nat in udp dport 443-65535 redirect to 444")
+        self.site.start("env HOME=. caddy run")
+        wait(10, "Caddy", lambda: is_listening(SITE, 444))
 
     def found_network(self):
         host = self.validators = self.internet.attach(self.folder / "validators", VALIDATORS)
