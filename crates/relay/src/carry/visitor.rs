@@ -18,6 +18,8 @@ use super::Cover;
 const AMPLIFICATION: usize = 3;
 /// Twice the idle timeout that browsers ask for.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+/// Caddy drops the second datagram of a client's hello unless this is left before it.
+const FIRST_GAP: Duration = Duration::from_millis(1);
 /// No longer datagram crosses the internet whole.
 pub(super) const LONGEST_DATAGRAM: usize = 1500;
 
@@ -52,6 +54,7 @@ impl Visitor {
         let socket = bind_towards(site, source.filter(|_| !site.ip().is_loopback())).await.ok()?;
         socket.connect(site).await.ok()?;
         let mut seen = Seen::default();
+        let mut needs_gap = link.is_some();
         // Strangers cannot use up what a client's handshake needs.
         let mut free = if link.is_some() { PendingLane::HANDSHAKE_BYTES } else { 0 };
         let mut may_pass = |bytes: usize| {
@@ -73,6 +76,9 @@ impl Visitor {
                         link.set_udp(lane.open(&port, finished, seen.longest));
                     }
                     let _ = socket.send(&datagram).await;
+                    if std::mem::take(&mut needs_gap) {
+                        sleep(FIRST_GAP).await;
+                    }
                 }
                 size = socket.recv(&mut space) => {
                     // From here on the site only repeats what nobody will acknowledge.
