@@ -21,4 +21,6 @@ pub struct TcpInfo {
     pub rtt: Duration,
     /// The shortest recent round-trip time.
     pub min_rtt: Duration,
+    /// BBR's estimate of the path in bytes a second, once it has left its startup, and while its window allows that.
+    pub settled_rate: Option<u64>,
 }

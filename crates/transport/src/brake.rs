@@ -2,6 +2,9 @@
 //!
 //! That queue is usually at the user's own link, where it would delay her calls and requests on
 //! the session's other connections. A link that is overrun is left to the relay's estimator.
+//!
+//! It also says when to restart BBR. On a long and lossy path BBR often leaves its startup at a third
+//! of the link's rate, and a page's bursts are too short for its probing to find the rest.
 
 use std::time::Duration;
 
@@ -19,6 +22,12 @@ const FAST_GROWTH: f64 = 1.5;
 const FUTILE: f64 = 0.5;
 /// and the socket is then left alone for this long.
 const REST: Duration = Duration::from_secs(20);
+/// On a shorter round trip, BBR's own probing is quick enough.
+const LONG_RTT: Duration = Duration::from_millis(80);
+/// BBR is restarted if it meets no queue at under this part of the rate at which it last did.
+const SLACK: f64 = 0.7;
+/// So many round trips pass between restarts, and twice as many after each that found no more.
+const RESTART_RTTS: u32 = 6;
 
 #[derive(Debug, Default)]
 pub(crate) struct Brake {
@@ -29,6 +38,11 @@ pub(crate) struct Brake {
     round_began: (Duration, u64),
     /// How many of the round's samples found the socket backlogged, less how many did not.
     backlog_votes: i32,
+    /// BBR's estimate when a queue last stood.
+    ceiling: Option<f64>,
+    /// When BBR was last restarted, its estimate then, and how many restarts in a row have found no more.
+    restarted: (Duration, f64, u32),
+    wants_restart: bool,
 }
 
 impl Brake {
@@ -46,6 +60,26 @@ impl Brake {
         self.cap.map(|cap| cap as u32)
     }
 
+    /// Whether BBR should search for the link's rate again.
+    pub fn take_restart(&mut self) -> bool {
+        std::mem::take(&mut self.wants_restart)
+    }
+
+    /// The socket is backlogged, and meets no queue at BBR's `estimate`.
+    fn consider_restart(&mut self, estimate: f64, min_rtt: Duration, now: Duration) {
+        let (at, before, futile) = self.restarted;
+        let futile = if estimate > 1.25 * before { 0 } else { (futile + 1).min(8) };
+        if min_rtt >= LONG_RTT
+            && self.ceiling.is_none_or(|ceiling| estimate < SLACK * ceiling)
+            && now >= at + (RESTART_RTTS << futile) * min_rtt
+        {
+            self.restarted = (now, estimate, futile);
+            self.wants_restart = true;
+            // It would begin at 2.9 times its window in a round trip, which is 6 times the estimate.
+            self.cap = Some(2.0 * estimate.max(LEAST_RATE));
+        }
+    }
+
     fn judge(
         &mut self,
         totals: SocketTotals,
@@ -61,7 +95,14 @@ impl Brake {
             let growth = if queue < target / 3.0 { FAST_GROWTH } else { SLOW_GROWTH };
             self.cap = self.cap.map(|cap| cap * growth).filter(|&cap| cap < 4.0 * rate);
             self.rate_before = None;
+            if let Some(estimate) = totals.settled_rate
+                && is_backlogged
+                && queue < target / 3.0
+            {
+                self.consider_restart(estimate as f64, totals.min_rtt, now);
+            }
         } else if is_backlogged && now >= self.rests_until {
+            self.ceiling = Some(rate.max(totals.settled_rate.unwrap_or(0) as f64));
             let gain = (1.0 - (queue - target) / (4.0 * span + min_rtt)).max(DEEPEST_CUT);
             let cap = (gain * rate).max(DEEPEST_CUT * self.cap.unwrap_or(0.0));
             let is_futile = cap < FUTILE * *self.rate_before.get_or_insert(rate);
@@ -107,6 +148,31 @@ mod tests {
     fn a_standing_queue_is_cut_to_a_third_at_no_cost_in_speed() {
         let (share, queue) = run(0.0);
         assert!(share > 0.98 && queue < 0.033, "{share} {queue}");
+    }
+
+    /// How often a backlogged socket whose rate never changes is restarted in a minute.
+    fn restarts(rtt_ms: u64, queue_ms: impl Fn(u64) -> u64) -> usize {
+        let mut brake = Brake::default();
+        let mut is_restarted = |step: u64| {
+            let totals = SocketTotals {
+                min_rtt: Duration::from_millis(rtt_ms),
+                queueing_delay: Duration::from_millis(queue_ms(step)),
+                delivered: 40_000 * step,
+                settled_rate: Some(400_000),
+                is_backlogged: true,
+                ..SocketTotals::default()
+            };
+            brake.handle_totals(totals, Duration::from_millis(100 * step));
+            brake.take_restart()
+        };
+        (1..=600).filter(|&step| is_restarted(step)).count()
+    }
+
+    #[test]
+    fn bbr_is_restarted_ever_less_often_and_only_on_a_long_path_that_it_has_not_filled() {
+        assert_eq!(restarts(300, |_| 0), 5);
+        assert_eq!(restarts(20, |_| 0), 0);
+        assert_eq!(restarts(300, |step| if step < 10 { 60 } else { 0 }), 0);
     }
 
     #[test]

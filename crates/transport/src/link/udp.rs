@@ -245,6 +245,7 @@ impl UdpLane {
             lost: counts.lost as u32,
             queueing_delay: queue,
             min_rtt: Duration::ZERO,
+            settled_rate: None,
             is_backlogged: state.mux.is_backlogged(),
         };
         drop(state);
