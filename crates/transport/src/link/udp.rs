@@ -26,9 +26,9 @@ pub(super) const UDP_LANE: LaneId = LaneId::MAX;
 const RETRY_AFTER: Duration = Duration::from_millis(20);
 /// One write holds no more, with room for another packet under UDP's 64 KiB.
 const BATCH_BYTES: usize = 62 << 10;
-/// Datagrams of these sizes, such as receipts and inner handshakes, get up to so much padding.
-/// Shorter ones are acknowledgements, and have the sizes of QUIC's own.
-const PADDED: RangeInclusive<usize> = 72..=900;
+/// Datagrams from this size on, such as receipts and the ends of ledger requests, get up to so much
+/// padding. Shorter ones are acknowledgements, which have few sizes in QUIC too.
+const SHORTEST_PADDED: usize = 72;
 const MOST_PADDING: usize = 256;
 /// A client's first ping is as long as a browser's first request.
 const REQUEST: RangeInclusive<usize> = 380..=560;
@@ -212,7 +212,7 @@ impl UdpLane {
         let size = batch.len() - start + PacketKeys::TAG_BYTES;
         let mut padded = match size {
             _ if size + PARITY_OVERHEAD >= self.datagram_bytes => self.datagram_bytes,
-            _ if PADDED.contains(&size) => size + random_range(0..=MOST_PADDING),
+            SHORTEST_PADDED.. => self.datagram_bytes.min(size + random_range(0..=MOST_PADDING)),
             _ => size,
         };
         if let End::Client { opened, is_answered: false } = &mut self.end {
