@@ -10,12 +10,16 @@
 
 use tollgate_runtime::Instant;
 
+use super::reroute::TROUBLE_MEMORY;
 use super::{Action, Closing, Pool, SessionId};
 use crate::{Halt, Liveness};
 
 /// A link that falls to 1/n of its speed spaces what it had queued n times as widely, and lets no knock
 /// through meanwhile. A fall by up to this much is not taken for a death.
 const DEEPEST_FALL: u32 = 200;
+
+/// The least silence for a verdict. A session that has lately come back from one as long is not knocked for.
+pub(super) const SILENT_TIMEOUTS: u32 = 2;
 
 /// How to find out whether an exit is there.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -39,9 +43,13 @@ impl Pool {
     /// How to knock at a session's exit, if unanswered knocks would be reason enough to give it up.
     pub fn knocking(&self, id: SessionId, now: Instant) -> Option<Knocking> {
         let halt = self.sessions.get(&id)?.status.halt?;
-        let wait = (2 * self.timeout(id)).max(DEEPEST_FALL * halt.usual_gap);
-        let is_explained =
-            |hop| self.sessions[&hop].is_lossy(now) || hop != id && !self.is_open(hop);
+        let is_lossy = self.hops(id).any(|hop| self.sessions[&hop].is_lossy(now));
+        let wait = (SILENT_TIMEOUTS * self.timeout(id)).max(DEEPEST_FALL * halt.usual_gap);
+        let wait = if is_lossy { 2 * wait } else { wait };
+        let is_explained = |hop| {
+            let outage = self.sessions[&hop].last_outage;
+            outage.is_some_and(|at| now < at + TROUBLE_MEMORY) || hop != id && !self.is_open(hop)
+        };
         let ways: Vec<_> = self.ways(id).collect();
         let is_of_use = wait < Liveness::DIAL_TIMEOUT
             && self.has_traffic(id)

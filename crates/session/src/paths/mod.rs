@@ -339,6 +339,8 @@ struct Session {
     /// When it last came back from a silence, or its relay was overloaded, or any
     /// direct session was resumed.
     last_trouble: Option<Instant>,
+    /// When it last came back from a silence that could have been taken for a death.
+    last_outage: Option<Instant>,
     /// When it was lately resumed by the way that it already had.
     redials: Vec<Instant>,
     /// Its direct connections have gone silent one after another.
@@ -486,6 +488,9 @@ impl Pool {
         let was_silent = before.responsiveness.missed > 0 || before.is_broken;
         if status.is_overloaded || was_silent && !session.is_silent() {
             session.last_trouble = Some(now);
+        }
+        if !session.is_silent() {
+            session.handle_return(before.responsiveness.missed, now);
         }
         let has_gone_silent = !was_silent && session.is_silent();
         if has_gone_silent && self.has_traffic(id) {
@@ -660,6 +665,7 @@ impl Pool {
             has_timed_out: false,
             knocked_for: None,
             last_trouble: None,
+            last_outage: None,
             redials: Vec::new(),
             keeps_freezing: false,
             is_shortcut: false,

@@ -41,13 +41,13 @@ fn a_thinner_flow_must_be_silent_for_longer() {
 }
 
 #[test]
-fn an_exit_that_has_lately_been_overloaded_is_not_left_for_unanswered_knocks() {
+fn an_exit_that_has_lately_been_overloaded_gets_twice_as_long() {
     let mut world = downloading(RELAYS[0], 20.0);
     for is_overloaded in [true, false] {
         world.relays.iter_mut().for_each(|relay| relay.is_overloaded = is_overloaded);
         world.run(SECOND);
     }
-    assert!(seconds_until_it_begins_again(world) > 10.0);
+    assert!((4.0..5.0).contains(&seconds_until_it_begins_again(world)));
 }
 
 #[test]
