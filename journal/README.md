@@ -107,6 +107,8 @@ With an hour to spare, read [sustained scores](sustained-scores.md), [paths](pat
 | [spare-contacts](spare-contacts.md) | Can a light user pay 3 MB a day, passes included, and still find its way back after two days? |
 | [striping](striping.md) | Should one connection be striped over several first hops? |
 | [cheap-steps](cheap-steps.md) | How much do two constants give the old session? |
+| [failover](failover.md) | How is a dead exit told from a lossy path, and where does a first byte wait? |
+| [when-two-hops](when-two-hops.md) | When is a second hop worth its price, and what do first hops lose? |
 | [multipath](multipath.md) | Our own multiplexer or multipath QUIC, and what is left of putting it in? |
 | [udp-lanes](udp-lanes.md) | What does a lane on UDP gain, and why is it off? |
 | [plain-http](plain-http.md) | Can plain HTTP share the pipe that SOCKS uses, and which UDP flow gives way? |

@@ -129,11 +129,11 @@ In order. Items 1, 2 and 4 must be done before this replaces the old session.
 3. [Make the UDP lane pass for HTTP/3](udp-lanes.md#what-is-left), so that it can be on. Most of the remaining gain on lossy links is there.
 4. **Camouflage of spare lanes.** A busy session has 2 to 4 connections to one site, and a striped one has flows to several relays that rise and fall together. A slow lane's packets also make [records of one fixed size](udp-lanes.md), 2,826 bytes, which must be drawn at random.
 5. **A relay that can tell probes.** A probe of a first hop opens one stream there, where a busy user now opens two or more.
-6. **A dead exit** is still waited for until every way has failed. Dials to all ways at once, with a timeout from the round trip, might give 4 to 5 s without cutting lossy paths' connections.
-7. **A dead first hop** costs 1.5 s, against the prototype's 0.33. The exit's and the client's lanes probably stall one after the other.
+6. **A dead exit:** see [failover](failover.md).
+7. **A dead first hop:** likewise.
 8. **N4.** Closing a lane that crawls with cancelled bytes needs a spare, which light users lack. It could dial one.
 9. **Repeats are charged as overhead** at the exit, so after a first hop's death a small exit sends them at 1/16 of its limit.
-10. A third first hop comes only after 8 MB and a hold-down of 5 to 10 s. `Role::Standby` is no longer used by the client, and could go.
-11. **Not begun:** taking two hops only when they are needed or much faster, and closing [N45](bugs/bug-n45-credit-window-discount.md)'s discount.
+10. **Striping** [slows pages](failover.md#what-is-left) where the link of the user is the limit.
+11. **Not begun:** closing [N45](bugs/bug-n45-credit-window-discount.md)'s discount.
     For that, an exit would encrypt a stream's bytes beyond the earned credit, by offset, and send each range's key on the control stream once a receipt covers it. The multiplexer needs no change:
     it already counts what has arrived apart from what is taken, and the control stream overtakes bulk. The payer would have to sign for those bytes on arrival.
