@@ -12,6 +12,13 @@ use crate::Liveness;
 /// client that uses only one site still leaves a relay that crawls.
 pub(super) const MODEST_SPEED: f64 = 250_000.0;
 
+/// Rivals: the power of a shortfall, the share of its score under which a relay is remembered, and the bar.
+pub(super) static KNOBS: std::sync::LazyLock<[f64; 3]> = std::sync::LazyLock::new(|| {
+    let knob =
+        |(name, usual)| std::env::var(name).ok().and_then(|it| it.parse().ok()).unwrap_or(usual);
+    [("POWER", 1.0), ("REMEMBER", 0.0), ("BAR", 0.5)].map(knob)
+});
+
 /// Moving averages of a relay's speed and of its share of connections that went well. Its published
 /// score plays no part, since a relay can show probers more than it gives users.
 #[derive(Clone, Copy, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -42,13 +49,11 @@ impl ServiceRecord {
         self.updated = epoch;
     }
 
-    pub(super) fn forget_speed(&mut self) {
-        self.bytes = 0.0;
-        self.seconds = 0.0;
-    }
-
-    pub(super) fn expire(&mut self, epoch: Epoch) {
-        if epoch > self.updated.plus(Self::LIFE_EPOCHS) {
+    pub(super) fn expire(&mut self, epoch: Epoch, score: Option<tollgate_protocol::Rate>) {
+        let promised = score.unwrap_or_default().0 as f64 / 8.0;
+        let is_short = self.speed().is_some_and(|speed| speed < promised * KNOBS[1]);
+        let life = if is_short { 144 } else { Self::LIFE_EPOCHS };
+        if epoch > self.updated.plus(life) {
             *self = Self::default();
         }
     }
