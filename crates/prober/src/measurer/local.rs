@@ -85,7 +85,7 @@ impl Measurer for Local {
             download: None,
             claim: Some(claim),
             first_hop: first_hop.map(Hop::from),
-            options: TunnelOptions { source, observer: self.observer.clone(), uses_udp: false },
+            options: TunnelOptions { source, observer: self.observer.clone(), uses_udp: true },
             origin: if exit { &self.through_exits } else { &self.through_others }.clone(),
         }))
     }
@@ -141,7 +141,9 @@ impl Hop {
             (none, None) => none.insert((Tunnel::connect(&self.contact, options).await?, 0)),
             (none, Some(first)) => {
                 let stream = first.open(&Target::Relay(self.contact.clone())).await?;
-                none.insert((Tunnel::over(stream, &self.contact, options).await?, 0))
+                let tunnel = Tunnel::over(stream, &self.contact, options).await?;
+                tunnel.set_first_hops(vec![first.clone()]);
+                none.insert((tunnel, 0))
             }
         };
         for funding in &self.channels[*attached..] {
