@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tollgate_protocol::{ByteCount, Epoch};
+use tollgate_protocol::{ByteCount, Epoch, Rate};
 use tollgate_runtime::Instant;
 
 use crate::Liveness;
@@ -12,15 +12,8 @@ use crate::Liveness;
 /// client that uses only one site still leaves a relay that crawls.
 pub(super) const MODEST_SPEED: f64 = 250_000.0;
 
-/// Rivals: the power of a shortfall, the share of its score under which a relay is remembered, and the bar.
-pub(super) static KNOBS: std::sync::LazyLock<[f64; 3]> = std::sync::LazyLock::new(|| {
-    let knob =
-        |(name, usual)| std::env::var(name).ok().and_then(|it| it.parse().ok()).unwrap_or(usual);
-    [("POWER", 1.0), ("REMEMBER", 0.0), ("BAR", 0.5)].map(knob)
-});
-
 /// Moving averages of a relay's speed and of its share of connections that went well. Its published
-/// score plays no part, since a relay can show probers more than it gives users.
+/// score adds nothing to them, since a relay can show probers more than it gives users.
 #[derive(Clone, Copy, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct ServiceRecord {
     bytes: f64,
@@ -35,6 +28,8 @@ impl ServiceRecord {
     pub(super) const DECAY: f64 = 0.79;
     /// Evidence this old is dropped, which gives a relay that was slow another try.
     const LIFE_EPOCHS: u64 = 3;
+    /// The same for a relay that gave under half of its score. A false score earns mostly by such tries.
+    const FALSE_SCORE_LIFE_EPOCHS: u64 = 36;
     /// Less than this, in short transfers, measures round trips rather than a link.
     const CONCLUSIVE_BYTES: f64 = 1e6;
 
@@ -49,11 +44,14 @@ impl ServiceRecord {
         self.updated = epoch;
     }
 
-    pub(super) fn expire(&mut self, epoch: Epoch, score: Option<tollgate_protocol::Rate>) {
+    pub(super) fn expire(&mut self, epoch: Epoch, score: Option<Rate>) {
+        if epoch <= self.updated.plus(Self::LIFE_EPOCHS) {
+            return;
+        }
+        self.failures = 0.0;
         let promised = score.unwrap_or_default().0 as f64 / 8.0;
-        let is_short = self.speed().is_some_and(|speed| speed < promised * KNOBS[1]);
-        let life = if is_short { 144 } else { Self::LIFE_EPOCHS };
-        if epoch > self.updated.plus(life) {
+        let fell_short = self.speed().is_some_and(|speed| speed < promised / 2.0);
+        if !fell_short || epoch > self.updated.plus(Self::FALSE_SCORE_LIFE_EPOCHS) {
             *self = Self::default();
         }
     }
@@ -224,6 +222,24 @@ mod tests {
             delivery.record_transfer(transfer, Epoch(0));
         }
         delivery.speed().map(|speed| (speed / 1000.0).round() as u64)
+    }
+
+    #[test]
+    fn only_a_speed_far_under_the_score_is_remembered_for_hours() {
+        let is_remembered = |score_mbps: Option<u64>, epoch| {
+            let mut record = ServiceRecord::default();
+            let bytes = Rate::mbps(3).over_ms(4_000);
+            let duration = Duration::from_secs(4);
+            record.record_transfer(Transfer { bytes, duration, download: bytes }, Epoch(0));
+            record.record_outcome(false, Epoch(0));
+            record.expire(Epoch(epoch), score_mbps.map(Rate::mbps));
+            assert!(record.reliability() >= 1.0);
+            record.speed().is_some()
+        };
+        assert!(is_remembered(Some(10), 36));
+        assert!(!is_remembered(Some(10), 37));
+        assert!(!is_remembered(Some(4), 4));
+        assert!(!is_remembered(None, 4));
     }
 
     #[test]

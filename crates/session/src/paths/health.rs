@@ -261,11 +261,8 @@ impl Pool {
         let Some(speed) = speed else { return 1.0 };
         let speeds =
             self.working_paths().map(|path| self.speed(path, read).unwrap_or(self.modest_speed));
-        let best = speeds.fold(speed, f64::max);
-        let wanted = self.demand.sufficient_speed(score, best);
-        let [power, _, bar] = *super::delivery::KNOBS;
-        let promised = (score.unwrap_or_default().0 as f64 / 8.0).min(best);
-        (speed / wanted).min(1.0).min((speed / (bar * promised)).powf(power))
+        let wanted = self.demand.sufficient_speed(score, speeds.fold(speed, f64::max));
+        (speed / wanted).min(1.0)
     }
 
     fn working_paths(&self) -> impl Iterator<Item = SessionId> {
