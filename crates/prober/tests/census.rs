@@ -97,7 +97,8 @@ fn a_lying_tenth_of_the_stake_gains_its_friends_little_and_cuts_nobody() {
                 places += *held;
                 places - *held < census::ENOUGH_PLACES
             });
-            plan.link = Rate((LINK_MBPS * 0.5e6) as u64);
+            // Half of what the link carries after headers. With more, the ring would overrun it and gain less.
+            plan.link = Rate((LINK_MBPS * 0.46e6) as u64);
         };
         let hooks = RelayHooks { census: Some(Arc::new(skip_some)), ..RelayHooks::default() };
         let ring = world.link(&RING[..2], &hooks);
@@ -255,7 +256,9 @@ fn assert_whole(rows: &[Measurement], relays: &[RelayId]) {
 /// The sum of a rate over these relays, in links.
 fn links(rows: &[Measurement], relays: &[RelayId], rate: fn(&Measurement) -> Option<Rate>) -> f64 {
     let sum: Rate = rows.iter().filter(|row| relays.contains(&row.relay)).filter_map(rate).sum();
-    println!("together {sum}");
+    for row in rows.iter().filter(|row| relays.contains(&row.relay)) {
+        println!("scored {:?}, and sent {:?}", row.capacity_bps, row.census.places_bps);
+    }
     sum.0 as f64 / 1e6 / LINK_MBPS
 }
 
