@@ -6,6 +6,7 @@ several IP prefixes, and picks the claim that serves it best. All rates are in u
 """
 import random
 from collections.abc import Callable
+from math import exp
 from statistics import NormalDist, fmean
 
 # What a ring with a tenth of the stake shows of a link in one wave (docs/threat-model.md).
@@ -14,7 +15,7 @@ CENSUSES_A_DAY = 9
 DAYS = 200
 KNEE_MBPS = 150.0
 HONEST_MBPS = [
-    min(1000.0, max(20.0, 70 * 2.718281828 ** (0.9 * NormalDist().inv_cdf((n + 0.5) / 1000))))
+    min(1000.0, max(20.0, 70 * exp(0.9 * NormalDist().inv_cdf((n + 0.5) / 1000))))
     for n in range(1000)
 ]
 
