@@ -44,6 +44,11 @@ impl ServiceRecord {
         self.updated = epoch;
     }
 
+    pub(super) fn forget_speed(&mut self) {
+        self.bytes = 0.0;
+        self.seconds = 0.0;
+    }
+
     pub(super) fn expire(&mut self, epoch: Epoch, score: Option<Rate>) {
         if epoch <= self.updated.plus(Self::LIFE_EPOCHS) {
             return;
