@@ -107,7 +107,14 @@ fn a_lying_tenth_of_the_stake_gains_its_friends_little_and_cuts_nobody() {
         let rows = world.valid_census();
         assert_whole(&rows, &honest);
         let dealt = links(&rows, &ring, Measurement::dealt_bps);
-        assert!((1.1..1.35).contains(&dealt), "{dealt}");
+        assert!(dealt < 1.35, "{dealt}");
+        // How much of its link the ring fills varies with its losses, so the lie is judged against what it sent.
+        let sent = links(&rows, &ring, |row| {
+            let true_places = row.census.places_bps.iter().filter(|&&bps| bps < u32::MAX);
+            Some(true_places.map(|&bps| Rate(bps.into())).sum())
+        });
+        let gain = dealt / (sent * 7.0 / 6.0);
+        assert!(sent > 0.5 && gain > 1.0 && gain < 34.01 / 29.0, "{sent}, {gain}");
         let is_appeal = |sent: &&Transaction| {
             let Transaction::Census(report) = sent else { return false };
             let report = report.unverified();
