@@ -490,6 +490,8 @@ impl Machine {
         proof: Box<Proof>,
     ) -> Option<Reply> {
         let Some(ChannelState { terms, saved, .. }) = state.filter(|state| !state.closed) else {
+            // Its price has been counted, and its change has not.
+            self.record.may_lack_credit = true;
             self.pass_over(id, ticket);
             return None;
         };
@@ -507,6 +509,7 @@ impl Machine {
             channel.stage = Stage::Open(proof);
         }
         if terms.deposit != expected {
+            self.record.may_lack_credit = true;
             self.doubt_purse(id);
         }
         Some(Reply::Channel(self.funding(terms.id)?.into()))
