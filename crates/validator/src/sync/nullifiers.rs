@@ -17,7 +17,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -81,6 +81,8 @@ struct Missing {
     index: OnceCell<Arc<Index>>,
     /// Downloads that failed although this validator had caught up, and the segment is not hot.
     failures: AtomicU32,
+    /// A read of it has failed, which may have been just before it arrived. That is logged once it is confirmed.
+    is_suspect: AtomicBool,
 }
 
 /// Where one segment at a time is put together, and how fast.
@@ -332,11 +334,9 @@ impl NullifierStore {
             return None;
         }
         let damaged = || {
-            tracing::warn!(
-                file = segment.span.file(),
-                "a file of nullifiers or idle channels is damaged"
-            );
-            Missing::new(segment)
+            let missing = Missing::new(segment);
+            missing.is_suspect.store(true, Relaxed);
+            missing
         };
         Some(
             self.update_missing(|missing| {
@@ -446,6 +446,10 @@ impl NullifierStore {
         let lock = Arc::new(download.lock.clone().lock_owned().await);
         let mut lost = 0;
         if !self.on_disk(move |disk| segment.is_whole(disk)).await {
+            if missing.is_suspect.swap(false, Relaxed) {
+                let file = segment.span.file();
+                tracing::warn!(file, "a file of nullifiers or idle channels is damaged");
+            }
             let file = download.file;
             let mut unsynced = Vec::new();
             if !self.while_holding(&lock, move |disk| segment.repair_into(disk, file)).await {
@@ -561,7 +565,12 @@ impl NullifierStore {
 
 impl Missing {
     fn new(segment: Segment) -> Arc<Self> {
-        Arc::new(Self { segment, index: OnceCell::new(), failures: AtomicU32::new(0) })
+        Arc::new(Self {
+            segment,
+            index: OnceCell::new(),
+            failures: AtomicU32::new(0),
+            is_suspect: AtomicBool::new(false),
+        })
     }
 
     fn is_hopeless(&self) -> bool {
