@@ -46,6 +46,7 @@ With an hour to spare, read [sustained scores](sustained-scores.md), [paths](pat
 | [channel-state](channel-state.md) | Where are millions of channels kept? |
 | [bounded-state](bounded-state.md) | How does a validator's memory stay flat? **Partly superseded:** its files and figures by [years-of-notes](years-of-notes.md). |
 | [purses](purses.md) | How does a channel cost a tenth, and what does that reveal? ([The model](linkage_model.py)) |
+| [crowds](crowds.md) | Where do a newcomer's five seconds go, and why did a crowd multiply its own requests? |
 | [years-of-notes](years-of-notes.md) | Why is a validator's disk not under 300 GB, and how does a wiped one come back? |
 
 ## Validators

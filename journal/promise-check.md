@@ -559,5 +559,7 @@ These ran on devnets of real processes, first at f418ff6a.
 - The test of a client that was off no longer outlasts its passes. The test of a stopped prober no longer needs `returning` credit, though a new wallet test collects late change.
 - The test of colliding lookups of nullifiers has no successor, since their ranges are gone.
 
+Since [refunds](refunds.md), the first is strict again at 512 MiB, and the last has a successor. The wiped validator is sent the double spend itself, and its account is checked. The other three stand.
+
 The other deleted tests were of generations, parking, markers, deposits, renewed passes, proposers' words and kept-alive proxy connections. Their scenarios have tests on the new design, or cannot arise in it.
 That was judged by names and by the changed assertions, and no test was run. No test newly expects a failure, and those of N34, N168 and N185 no longer do.

@@ -23,13 +23,14 @@ A light user now holds one spare note, where she had two. When change comes back
 
 ## What the random histories found
 
-They now collect and release too, and open channels of 1 GiB. The first 120 gave five wrong balances.
+They now collect and release too, and open channels of 1 GiB. They found four causes of wrong balances.
 
 | Fault | Fix |
 | --- | --- |
 | A check read a purse's channels, another device renewed one, and the check then read the purse. The renewal was in neither, so the balance was 64 MiB short. | The channels must cover the purse's escrow |
 | A prober that collected paid all its purses into the account openly, and a second device counted them twice | Only probes' purses go openly. The rest make refunds. |
 | The same for its notes, which it reclaimed within their era | They are deposited |
+| A repeated renewal was answered after its channel had closed. The file then had its price and not its change, and `wallet balance` showed that. | Such a file gives no balance until the purse has been checked |
 
 ## A second device's spending
 
