@@ -21,9 +21,14 @@
 - **A chain is always current.** A test whose two clocks were a week apart waited for hours with its credit locked. A sale now refuses to begin on a stale chain, and an exchange withdraws its prices.
 - **A form sends the button that was pressed.** The pages' script disabled it first.
 
+## One run behind a firewall
+
+A devnet of 4 validators and `anvil`, with 1 s blocks, ran unoptimised on 4 busy cores. `nft` let a user with no credit reach only the relays' ports. She paid for 20 purchases of 1 GB at once.
+After 15 claims the exchange was killed and started again, and two validators were frozen for 20 s. All 20 were done 55 s after the payments, the exchange had exactly their price, and `verify` passed. A claim took 199,000 gas.
+
 ## What is left
 
-- No real chain, HTTPS node or outside audit. An exchange has not been run under load, or with a flooded mailbox.
+- No real chain, HTTPS node or outside audit. An exchange has not been run with more than 20 swaps at once, or with a flooded mailbox.
 - A recipient cannot release a lock early, so a declined sale waits for 30 hours.
 - Swaps and passed-on earnings are not in `wallet history`.
 - A halt of the chain for over 3 hours, just after a claim is sent, lets a dishonest buyer keep both halves. A deadline in blocks as well as time would stretch that to about a day.
