@@ -23,7 +23,7 @@ A light user now holds one spare note, where she had two. When change comes back
 
 ## What the random histories found
 
-They now collect and release too, and open channels of 1 GiB. They found four causes of wrong balances.
+They now collect and release too, and open channels of 1 GiB. They found five causes of wrong balances.
 
 | Fault | Fix |
 | --- | --- |
@@ -31,6 +31,7 @@ They now collect and release too, and open channels of 1 GiB. They found four ca
 | A prober that collected paid all its purses into the account openly, and a second device counted them twice | Only probes' purses go openly. The rest make refunds. |
 | The same for its notes, which it reclaimed within their era | They are deposited |
 | A repeated renewal was answered after its channel had closed. The file then had its price and not its change, and `wallet balance` showed that. | Such a file gives no balance until the purse has been checked |
+| The ledger had forgotten a channel, and another device had refunded its change. That looked as if the channel had been used up. | Less change than the signed total leaves has the account read |
 
 ## A second device's spending
 

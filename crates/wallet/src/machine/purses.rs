@@ -250,6 +250,7 @@ impl Machine {
         let was_searched = found.is_some();
         let mut is_foreign = purse.doubt > Some(0);
         let mut unseen_change = Amount::ZERO;
+        let mut least = purse.balance;
         let read =
             known.iter().flat_map(|(_, it)| it).chain(found.iter().flatten().map(|(_, it)| it));
         let left =
@@ -263,12 +264,18 @@ impl Machine {
                 Some(state) => is_foreign |= self.update_channel(source, state),
                 None => {
                     unseen_change += known.terms.deposit.price();
+                    least += known.left().saturating_sub(Denomination::SMALLEST.value());
                     known.stage = Stage::Closed;
                 }
             }
         }
         for (ticket, state) in found.into_iter().flatten() {
             is_foreign |= self.update_channel(Source::Purse(id, ticket), state);
+        }
+        if unseen_change > Amount::ZERO && state.balance < least {
+            // Another run has either used that change, or refunded it.
+            self.record.may_lack_credit = true;
+            self.doubt_account();
         }
         let count = self.record.live_channels(id).count();
         let Some(purse) = self.record.purses.get_mut(&id) else { return true };

@@ -1,9 +1,12 @@
 //! Credit that the wallet does not need goes back to the account, and all of it can be sent.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use tokio::time::sleep;
 use tollgate_protocol::*;
+use tollgate_testkit::Fate;
 use tollgate_wallet::{ChannelSize, Origin, PaymentError, RequestId, Wallet};
 
 use crate::accounting::{CLIENT, EPOCH, FUNDS, SIZE, World};
@@ -141,4 +144,22 @@ async fn a_payment_takes_notes_back_by_itself_and_after_collecting_every_unit_ca
     let received = world.chain.ledger(|ledger| ledger.account(friend)).balance;
     assert_eq!(received, FUNDS - world.fee(2) - Amount(6 * MIB));
     assert!(!are_linked(&world, channel, world.key.public()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn change_that_another_device_has_put_back_unseen_is_not_taken_for_spent() {
+    let world = World::new(FUNDS).await;
+    let is_cut = Arc::new(AtomicBool::new(false));
+    let cut = is_cut.clone();
+    let fate = move |_: &_| if cut.load(Relaxed) { Fate::LoseRequest } else { Fate::Answer };
+    let wallet = world.wallet_in(world.folder.path(), world.chain.uplink_with(fate)).await;
+    wallet.catch_up().await.unwrap();
+    wallet.open_channel(world.relay.id(), SIZE.grown()).await.unwrap();
+    is_cut.store(true, Relaxed);
+    sleep(20 * EPOCH).await;
+    let copy = world.copy_of_folder();
+    world.wallet_in(copy.path(), world.chain.uplink()).await.collect().await.unwrap();
+    is_cut.store(false, Relaxed);
+    sleep(10 * EPOCH).await;
+    assert_eq!(wallet.known_balance().unwrap().account, FUNDS - world.fee(1));
 }
