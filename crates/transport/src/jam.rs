@@ -20,11 +20,14 @@ const NOTICE_LIFE: Duration = Duration::from_millis(1500);
 pub(crate) struct Jams {
     /// A first hop's jams before this have been dealt with.
     cleared_at: Time,
+    /// A lane that has just begun or taken over has a window that fits its link. Until this time it is late
+    /// only because that link is slow, and another handshake would make it later.
+    settled_at: Time,
 }
 
 impl Jams {
     pub fn new(link: &Link) -> Self {
-        Self { cleared_at: link.now() }
+        Self { cleared_at: link.now(), settled_at: link.now() + Liveness::CRAWL_TIMEOUT }
     }
 
     /// Whether there is only one lane, and answers wait in its queue.
@@ -32,7 +35,8 @@ impl Jams {
         let [(.., only)] = link.lanes()[..] else { return false };
         let now = link.now();
         let is_late = only.owed_since.is_some_and(|since| now > since + LONG_QUEUE);
-        is_late && now < only.heard_at + LONG_QUEUE || self.has_hop_jammed(first_hops)
+        is_late && now > self.settled_at && now < only.heard_at + LONG_QUEUE
+            || self.has_hop_jammed(first_hops)
     }
 
     /// Closes a jammed lane, if there is another. A first hop's own jam is cleared first.
@@ -50,6 +54,7 @@ impl Jams {
             link.report_taken();
             link.close_lane(id);
             self.cleared_at = link.now();
+            self.settled_at = self.cleared_at + Liveness::HANDSHAKE_TIMEOUT;
         }
     }
 
