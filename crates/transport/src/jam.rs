@@ -13,6 +13,8 @@ use crate::tunnel::Tunnel;
 
 /// A lane that delivers, and has owed an acknowledgement for this long, has that much of a queue.
 const LONG_QUEUE: Duration = Duration::from_secs(5);
+/// It must have delivered this much meanwhile, or it was only silent.
+const QUEUE_BYTES: u64 = 6 << 10;
 /// A relay repeats that a lane is jammed once a second.
 const NOTICE_LIFE: Duration = Duration::from_millis(1500);
 
@@ -23,20 +25,31 @@ pub(crate) struct Jams {
     /// A lane that has just begun or taken over has a window that fits its link. Until this time it is late
     /// only because that link is slow, and another handshake would make it later.
     settled_at: Time,
+    /// Since when the only lane has owed an acknowledgement, and how many bytes had come by then.
+    owed_since: Option<Time>,
+    heard_before: u64,
 }
 
 impl Jams {
     pub fn new(link: &Link) -> Self {
-        Self { cleared_at: link.now(), settled_at: link.now() + Liveness::CRAWL_TIMEOUT }
+        Self {
+            cleared_at: link.now(),
+            settled_at: link.now() + Liveness::CRAWL_TIMEOUT,
+            owed_since: None,
+            heard_before: 0,
+        }
     }
 
     /// Whether there is only one lane, and answers wait in its queue.
-    pub fn is_blocked(&self, link: &Link, first_hops: &[Tunnel]) -> bool {
+    pub fn is_blocked(&mut self, link: &Link, first_hops: &[Tunnel]) -> bool {
         let [(.., only)] = link.lanes()[..] else { return false };
         let now = link.now();
+        if std::mem::replace(&mut self.owed_since, only.owed_since) != only.owed_since {
+            self.heard_before = link.heard();
+        }
         let is_late = only.owed_since.is_some_and(|since| now > since + LONG_QUEUE);
-        is_late && now > self.settled_at && now < only.heard_at + LONG_QUEUE
-            || self.has_hop_jammed(first_hops)
+        let has_delivered = link.heard() > self.heard_before + QUEUE_BYTES;
+        is_late && has_delivered && now > self.settled_at || self.has_hop_jammed(first_hops)
     }
 
     /// Closes a jammed lane, if there is another. A first hop's own jam is cleared first.
