@@ -19,7 +19,8 @@ const SHORT_WRITE_BYTES: u64 = 1024;
 const OPENING_BYTES: u64 = 2 * THIN_BYTES - 1;
 
 /// A longer run of lost bytes is a *replay* of what a lane held, which could keep other streams waiting for minutes.
-const LONGEST_REPAIR: u64 = 8 << 10;
+const LONGEST_REPAIR: u64 = 48 << 10;
+const LONGEST_FRUGAL_REPAIR: u64 = 8 << 10;
 
 /// A packet that is being filled.
 struct Packet<'a> {
@@ -62,8 +63,9 @@ impl Streams {
             }
             return;
         }
+        let longest = if self.is_frugal { LONGEST_FRUGAL_REPAIR } else { LONGEST_REPAIR };
         let is_replay =
-            stream.send.first_lost().is_some_and(|lost| lost.end - lost.start > LONGEST_REPAIR);
+            stream.send.first_lost().is_some_and(|lost| lost.end - lost.start > longest);
         if is_replay {
             self.repairs.remove(&id);
             self.replays.insert(id);
