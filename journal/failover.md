@@ -45,7 +45,7 @@ A striped download paused for 0.53, 0.53, 0.97, 1.67 and 1.81 s without UDP, and
 - That news went on the one spare lane, which ran through the dead hop half of the time. There are now two.
 - The exit waited a timeout that included the dead lane's queue. A stripe now stalls after 1.5 times its least round trip, or its longest recent repair, without an acknowledgement.
 
-Four runs each then gave 0.54 to 0.88 s without UDP, and 0.25 to 0.34 s with it. That build also no longer charged repeats as overhead, so the gain is not all theirs.
+Four runs each then gave 0.54 to 0.88 s without UDP, and 0.25 to 0.34 s with it. That build also no longer charged repeats as overhead, so the gain is not all theirs. On quieter cores the medians of three rounds were 0.34 and 0.32 s.
 
 ## Small relays
 

@@ -12,6 +12,7 @@ use crate::jam::JamWatch;
 use crate::ordered_window::{MIN_PACKET, OrderedWindow, PACKET_TIME};
 use crate::parity::{Protector, Rebuilder};
 use crate::path::Path;
+use crate::pause::PauseWatch;
 use crate::streams::{Item, Streams};
 use crate::{Time, Violation};
 
@@ -117,6 +118,9 @@ pub(crate) struct Lane {
     pub role: Role,
     pub inbound: Inbound,
     pub wants_ping: bool,
+    /// It is one of several ordered lanes that share the bulk.
+    pub is_stripe: bool,
+    pub pauses: PauseWatch,
     pub is_frugal: bool,
     /// The acknowledgements of packets below this number may have been put off.
     unhurried_end: u64,
@@ -169,6 +173,8 @@ impl Lane {
             role,
             inbound: Inbound::default(),
             wants_ping: true,
+            is_stripe: false,
+            pauses: PauseWatch::new(now),
             is_frugal: false,
             unhurried_end: 0,
             heard_at: now,
@@ -571,6 +577,12 @@ impl Lane {
         } else {
             self.rtt.smoothed + MAX_ACK_DELAY
         };
+        // A long queue lengthens the timeout, but acknowledgements come out of it without a pause.
+        if self.is_stripe && self.is_busy() && self.rtt.is_measured() {
+            let pause = self.rtt.min().max(self.ordered.longest_pause()) * 3 / 2 + MAX_ACK_DELAY;
+            let due_at = self.flight.front()?.stamp.sent_at + self.rtt.smoothed;
+            return Some((since + pause).max(due_at + self.rtt.min()).min(since + timeout));
+        }
         let is_dead = self.stalled_since.is_some_and(|stalled| since > stalled + DEAD_AFTER);
         let longest = if is_dead { 8 * DEAD_AFTER } else { MAX_BACKOFF };
         Some(since + (timeout * (1 << self.timeouts.min(16))).min(longest).max(timeout))

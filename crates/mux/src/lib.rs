@@ -23,6 +23,7 @@ mod limits;
 mod ordered_window;
 mod parity;
 mod path;
+mod pause;
 mod ranges;
 mod recv;
 mod seal;

@@ -69,6 +69,11 @@ impl OrderedWindow {
         MIN_PACKET.max((self.rate() * (rtt.min() + PACKET_TIME).as_secs_f64() / 8.0) as u64)
     }
 
+    /// The longest recent wait for a repair.
+    pub fn longest_pause(&self) -> Duration {
+        self.pauses[0].max(self.pauses[1])
+    }
+
     /// In bytes a second.
     pub fn rate(&self) -> f64 {
         self.rates[0].max(self.rates[1])
@@ -77,7 +82,7 @@ impl OrderedWindow {
     /// It triples in each round trip until a queue forms, and then holds two round trips and the repairs.
     pub fn get(&self, rtt: &Rtt, is_frugal: bool) -> u64 {
         let rtts = if rtt.queue() < rtt.min() / 2 { 3 } else { 2 };
-        let repairs = (4 * self.pauses[0].max(self.pauses[1])).min(REPAIR_RTTS * rtt.min());
+        let repairs = (4 * self.longest_pause()).min(REPAIR_RTTS * rtt.min());
         let window = self.rate() * (rtts * rtt.min() + repairs + 2 * PACKET_TIME).as_secs_f64();
         let is_crawling = rtt.queue() > MEMORY.max(REPAIR_RTTS * rtt.min());
         let least = if is_frugal || is_crawling {

@@ -13,6 +13,7 @@ use crate::frugal::{FRUGAL_ACK_DELAY, Frugality};
 use crate::header::{Header, PADDING};
 use crate::inbound::MAX_ACK_DELAY;
 use crate::lane::{Carrier, Lane, LaneStats, MAX_ORDERED_PACKET, Role};
+use crate::pause::PauseWatch;
 use crate::streams::{Item, Streams};
 use crate::{CONTROL, LaneId, Time, Violation};
 
@@ -24,9 +25,6 @@ const ECHO_REPAIR_LOSS: f64 = 0.02;
 const SECOND_ECHO_LOSS: f64 = 0.012;
 /// On a shorter round trip, a repair is soon enough.
 const PARITY_RTT: Duration = Duration::from_millis(60);
-/// A client whose download pauses for longer than its usual gaps pings within these bounds.
-const MIN_NUDGE: Duration = Duration::from_millis(100);
-const MAX_NUDGE: Duration = Duration::from_secs(2);
 /// A stream's turn lasts about this many seconds.
 const TURN: f64 = 0.05;
 const FIRST_RTT: Duration = Duration::from_millis(333);
@@ -55,9 +53,7 @@ pub struct Session {
     frugality: Frugality,
     heard_at: Time,
     unanswered_since: Option<Time>,
-    payload_at: Time,
-    payload_gap: Duration,
-    nudge_at: Option<Time>,
+    pauses: PauseWatch,
     is_nudging: bool,
     /// The lane that was last found jammed, until the peer has been told.
     jammed: Option<LaneId>,
@@ -76,9 +72,7 @@ impl Session {
             frugality: Frugality::default(),
             heard_at: now,
             unanswered_since: None,
-            payload_at: now,
-            payload_gap: Duration::ZERO,
-            nudge_at: None,
+            pauses: PauseWatch::new(now),
             is_nudging: false,
             jammed: None,
             jammed_at: None,
@@ -262,10 +256,11 @@ impl Session {
             self.jammed_at = Some(now);
         }
         if has_payload && self.side == Side::Client {
-            let gap = (now - self.payload_at).min(MAX_NUDGE);
-            self.payload_gap = (7 * self.payload_gap + gap) / 8;
-            self.payload_at = now;
-            self.nudge_at = Some(now + (4 * self.payload_gap).clamp(MIN_NUDGE, MAX_NUDGE));
+            self.pauses.handle_payload(now);
+            // While the other stripes flow, the session as a whole shows no pause.
+            if let Some(stripe) = self.lanes.get_mut(&id).filter(|lane| lane.is_stripe) {
+                stripe.pauses.handle_payload(now);
+            }
         }
         Ok(true)
     }
@@ -515,7 +510,8 @@ impl Session {
             sends.into_iter().flatten().filter(|&at| at > now).chain(lane.next_timer())
         });
         of_lanes
-            .chain(self.nudge_at)
+            .chain(self.pauses.due_at)
+            .chain(self.lanes.values().filter_map(|lane| lane.pauses.due_at))
             .chain(self.echoes.next_timer(now))
             .chain(self.frugality.next_timer(now))
             .min()
@@ -540,11 +536,16 @@ impl Session {
         }
         self.fallback.update(&mut self.lanes, now);
         self.echoes.handle_timeout(now);
-        if self.nudge_at.take_if(|at| *at <= now).is_some()
-            && self.streams.count() > 0
-            && !self.is_congested()
-            && !self.is_frugal(now)
-        {
+        let can_stripe = |lane: &Lane| {
+            lane.carrier == Carrier::Ordered && lane.role == Role::Main && !lane.is_stalled()
+        };
+        let stripes = self.lanes.values().filter(|lane| can_stripe(lane)).count();
+        let mut has_paused = self.pauses.poll_pause(now);
+        for lane in self.lanes.values_mut() {
+            lane.is_stripe = stripes > 1 && can_stripe(lane);
+            has_paused |= lane.pauses.poll_pause(now);
+        }
+        if has_paused && self.streams.count() > 0 && !self.is_congested() && !self.is_frugal(now) {
             // The lane in use may have died with its last acknowledgements, so another repeats this.
             self.streams.report_taken();
             self.is_nudging = true;

@@ -141,6 +141,8 @@ impl LanePlan {
                 let is_bulk = self.peak >= Self::FORWARDED_BYTES;
                 let hops = hops.iter().take(Self::MOST_FIRST_HOPS).map(|&hop| Some(hop));
                 let mains = hops.clone().skip(1).map(|via| ExtraLane { via, is_main: true });
+                // The news that a first hop has died must have a spare lane through another.
+                let spares = spares.max(hops.len().min(2));
                 mains.chain(hops.cycle().take(spares).map(spare)).filter(|_| is_bulk).collect()
             }
             _ => Vec::new(),

@@ -30,6 +30,24 @@ fn a_download_goes_on_by_tls_when_udp_is_cut() {
 }
 
 #[test]
+fn a_striped_download_pauses_only_briefly_when_one_first_hop_dies() {
+    for dead in 0..2 {
+        let mut world = World::new(0, &[Conditions::new(10.0, 100, 0.0); 2]);
+        let lanes =
+            [Role::Main, Role::Spare].map(|role| [0, 1].map(|link| (Carrier::Ordered, role, link)));
+        world.add_user(lanes.as_flattened());
+        world.run(1.0);
+        let id = world.open(0, 0, ENDLESS);
+        world.run(3.0);
+        world.change(dead, |link| link.longest_packet = Some(0));
+        world.run(2.0);
+        let gap = world.download(0, id).longest_gap;
+        assert!(gap < Duration::from_millis(400), "{gap:?}");
+        assert!(world.mbps(Side::Client, 1.0)[0] > 9.0);
+    }
+}
+
+#[test]
 fn udp_that_is_throttled_does_not_slow_a_download() {
     let open = Conditions::new(10.0, 100, 0.0);
     let policed = Conditions { mbps: 0.5, is_policed: true, ..open };
