@@ -225,15 +225,14 @@ impl<'a> ProbeTarget<'a> {
     }
 
     /// Makes a long pull. It gives no figure if the prober lost a measurer or had no money.
-    ///
-    /// It claims priority at once. A relay could have had that claim anyway, by slowing the short probe.
     pub async fn pull(&mut self, round: &ProbeRound) -> Option<Rate> {
         let params = round.params();
         if self.lacks_money {
             return None;
         }
         let size = self.relay.pull_bytes(params).min(self.affordable());
-        let fetched = self.fetch(round, size, pull_window(params), ClaimWhen::Now).await;
+        let fetched =
+            self.fetch(round, size, pull_window(params), self.claim_if_slow(params)).await;
         match fetched.status {
             ProbeStatus::ProberLimited => None,
             ProbeStatus::Measured => Some(fetched.trace.sustained_rate(params, size)),
