@@ -183,7 +183,8 @@ async fn take(contact: &Contact, hello: FromSink) -> Result<usize, TunnelError> 
 #[test]
 fn where_probers_lack_the_rate_the_census_is_void_and_says_so() {
     simulate(|world| {
-        let relays = world.honest_relays(8);
+        // These fill the probers even if they score only 0.6 of their links.
+        let relays = world.honest_relays(11);
         world.probers(0..5, 7.0);
         let rows = world.census();
         assert_eq!(rows[0].census.status.void.map(|void| void.cause), Some(VoidCause::ProbersFull));
