@@ -112,7 +112,7 @@ With an hour to spare, read [sustained scores](sustained-scores.md), [paths](pat
 | [failover](failover.md) | How is a dead exit told from a lossy path, and where does a first byte wait? |
 | [when-two-hops](when-two-hops.md) | When is a second hop worth its price, and what do first hops lose? |
 | [multipath](multipath.md) | Our own multiplexer or multipath QUIC, and what is left of putting it in? |
-| [udp-lanes](udp-lanes.md) | What does a lane on UDP gain, and why is it off? |
+| [udp-lanes](udp-lanes.md) | What does a lane on UDP gain, and how does it pass for HTTP/3? |
 | [plain-http](plain-http.md) | Can plain HTTP share the pipe that SOCKS uses, and which UDP flow gives way? |
 | [whole-device](whole-device.md) | How is every program on a machine covered, with no leak? |
 | [blocking](blocking.md) | Who notices that a relay is blocked, and what are mirrors trusted for? |

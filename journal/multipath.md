@@ -95,7 +95,7 @@ The old session's figures are medians of five rounds on another machine. Misses 
 | At a new address | 2.2; 1.7 | 0.46; 0.63 | 1 |
 
 Two hops were paid 2.06 to 2.07 times a page, and about 2.0 times a download. So first hops get 6 to 7% extra on pages, for handshakes, framing and copies together. It is 6% with no loss too.
-The other 42 targets are stricter, and assume UDP. With [the UDP lane](udp-lanes.md) off, as it is by default, the product met 13 of them, and with it on, 29.
+The other 42 targets are stricter, and assume UDP. With [the UDP lane](udp-lanes.md) off, the product met 13 of them, and with it on, 29.
 
 The next commit lengthened the window's memory, gave direct lanes a larger floor, and paid for a third first hop. In one shorter run, with a floor of 1 MiB that was then cut to 64 KiB, pages took 2.4; 2.6 s on *far* and 5.9; 6.8 s on *hostile*.
 One download got 2.1 times TCP's speed, and four got 2.8. But with one hop on *hostile* a download got only 3.1 Mbps, against the old session's 7.6, and 67% of a call was bad. Other runs got 5.4 and 7.7 Mbps. That is not traced.
@@ -126,8 +126,8 @@ In order. Items 1, 2 and 4 must be done before this replaces the old session.
    Try closing spare lanes, and returning the window's memory to 5 round trips, while the first hop says `Overloaded`. `cancels-behind-hop` may then need its expected failure looked at.
 2. **Run what has not been:** the whole suite, 5,000 seeds, three rounds of the links with uploads, jitter and bursts of loss, the checks of shaped links and of the promises, and `long-split`, `stampede` and `behind-walls`. Trace the slow downloads on *hostile*.
    [A relay's CPU](udp-lanes.md#a-relays-cpu) for one stream is 1.5 to 1.6 times shadowsocks's, against a target of 1.15, and has not been measured with 200 users.
-3. [Make the UDP lane pass for HTTP/3](udp-lanes.md#what-is-left), so that it can be on. Most of the remaining gain on lossy links is there.
-4. **Camouflage of spare lanes.** A busy session has 2 to 4 connections to one site, and a striped one has flows to several relays that rise and fall together. A slow lane's packets also make [records of one fixed size](udp-lanes.md), 2,826 bytes, which must be drawn at random.
+3. The UDP lane now passes for HTTP/3, and is on. [Some of its disguise is left](udp-lanes.md#what-is-left).
+4. **Camouflage of spare lanes.** A busy session has 2 to 4 connections to one site, and a striped one has flows to several relays that rise and fall together.
 5. **A relay that can tell probes.** A probe of a first hop opens one stream there, where a busy user now opens two or more.
 6. **A dead exit:** see [failover](failover.md).
 7. **A dead first hop:** likewise.

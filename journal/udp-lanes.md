@@ -6,10 +6,22 @@ On TLS, one lost packet holds up everything behind it for a round trip. [Spare l
 
 ## The choice
 
-A session that dials its relay may add one lane on UDP (in that commit), with the same frames. It is asked for inside TLS once a channel is attached, so the port answers no stranger, and it needs no handshake of its own.
+A session that dials its relay may add [one lane on UDP](../docs/wire.md#the-udp-lane), with the same frames. It is asked for inside TLS once a channel is attached.
 
-**It is off by default, at both ends.** Its datagrams look random, and go to the port of a connection that claims to be a browser's visit. A scan learns nothing from that, but a passive censor picks out the user and the relay with one rule.
-We first had it on. The outside check of camouflage then failed, since it found hardly any TLS records to judge.
+At first its datagrams looked random, beside a connection that claims to be a browser's, so it was off. It now passes for HTTP/3, and is on. We weighed three ways, and built only the last:
+
+| Way | Against it |
+| --- | --- |
+| A QUIC library at both ends | Anyone can open its Initial packets, and they are no browser's |
+| Imitate the site's measured flight, as on TCP | Its ids, acknowledgements, retries and repeats would all need imitating |
+| A real handshake with the site, passed through as a stranger's is. The lane then takes over its ids. | One more round trip, and the site sees a visit for each session |
+
+The client lays out its own Initial packets, from recordings of Chromium and Firefox, and protects them with AWS-LC's ciphers for QUIC. It checks the site's signature, or a censor could find it by answering in the site's place.
+
+- **A site with no HTTP/3, or no site, means no lane.** QUIC to such a name, or with no name, would be a new signature.
+- **On a test network** a relay with no site starts a QUIC server of its own. So the emulated links show a relay whose site has HTTP/3, with datagrams of 1,200 bytes. The figures without UDP are those of any other relay.
+- **Probers use the lane. The census does not:** a relay is told that it is one, so its carrier hides nothing.
+- **A punched path keeps its QUIC stream.** The lane gets its keys from a TLS session, and there that stream is what carries it.
 
 The controller is BBR's measured bandwidth, steered to a short queue. A slow lane aims at a longer one, as in FAST TCP, so lanes that share a link converge on equal rates.
 
@@ -94,11 +106,58 @@ With the UDP lane off, we repeated [the censor's attacks](censor-attacks.md), bu
 The times differ in the wait for the relay's hello, which may be only the busy machine. **One tell is new:** a fifth of the flows have a record of exactly 2,826 bytes, which is a slow lane's packet, and none of Chromium's has.
 A visit makes about 6 connections to three relays. Of 54 probes, 51 got the site's answer. The others are the silent UDP port, the time to answer, and the limit after 8 MB, as before.
 
+## As HTTP/3
+
+This is one round at "tests: ask after an account that is no founder's", with 18 runs at a time on 4 cores, none flagged late. It met 21 of the 26 targets on steady links with UDP, and 1 of 8 on *hostile* without.
+
+| | *good* | *far* | *hostile* | *hostile* without UDP |
+| --- | --- | --- | --- | --- |
+| A page's time over plain TCP's | 0.78; **0.86** | 0.57; 0.60 | 0.48; 0.46 | **0.96**; **1.04** |
+| A download's speed over TCP's | 1.00; 0.98 | 1.20; 1.16 | 1.21; 1.22 | **0.94**; **0.96** |
+| A call's bad packets, % | 0; 0 | 0; 0.1 | 0.1; **4.3** | **47**; **81** |
+| A request beside it, over one alone | **1.82**; **1.64** | 1.21; 1.29 | 1.11; 1.27 | 1.74; **2.86** |
+| A cold start, s | | 2.3; **3.04** | | |
+
+On a link of 10 Mbps down and 1 up, with 200 ms, 30 ms of jitter and 3% loss in bursts of 6, pages took 3.8; 3.7 s with UDP and 5.1; 5.4 without, against TCP's 4.7 and 5.0. Calls were 1; 14% bad, and 27; 51%.
+
+On loopback a relay took 1.56 times shadowsocks's CPU at 0.64 of its speed with UDP blocked, and 1.68 at 0.68 with it open, where bulk goes back to TLS after 2 s. That is one run each.
+
+Smaller packets tipped two seeded tests over their limits. Three pings after a timeout raised the least share of 16 bursty seeds from 0.56 to 0.73. We first blamed an early end of startup, wrongly.
+
+The classifier had two recordings of 4 minutes, with Caddy as the site's HTTP/3. They are too small to resolve 0.1% false positives, so these shares are rough.
+
+| It sees | Flows: ours, Chromium's | The handshake's sizes | Those and its times | The first 30 packets | The rest |
+| --- | --- | ---: | ---: | ---: | ---: |
+| TCP | 404, 234 | 0% | 3% | 99.8% | 100% |
+| UDP | 273, 209 | 5%, with an AUC of 0.98 | Not tried | 100% | 100% |
+
+- The record of 2,826 bytes is gone, since each packet's size is drawn. That costs a slow link about 2%.
+- On UDP two fifths of flows had datagrams of 954 and 922 bytes, probably a ledger request's and its answer's. Those are now padded, but we did not record again.
+- **Our acknowledgements have 41 to 52 bytes where Chromium's have about 28.** One such size catches two fifths of flows.
+- Caddy dropped the second of two datagrams that came with no gap, so every client repeated its hello. The relay now leaves 1 ms.
+- With HTTP/3, 55 of 58 probes got the site's answer. The others are the time to answer, the limit after 8 MB, and a QUIC hello that gained from that gap. Strangers no longer get the gap, and we did not probe again.
+
+## TLS on a lossy link
+
+`ss` showed why some downloads on *hostile* got 1.7 to 3.1 Mbps: the kernel's BBR had settled at a third of the link, and pages' bursts never raised it. Plain TCP stuck too, at 0.9 and 1.5 Mbps in two runs of three.
+So the brake now restarts BBR where it meets no queue. Our first version once did so during BBR's probe of the round trip, with a window of 4 packets, which made things worse.
+
+Two more changes help calls, and are **not in the product**. Each alone made a draw of `cancels-behind-hop` stall for 30 s, and we have not found why.
+
+- "session: keep a fast session's spare lanes when its relay says it is overloaded". A relay with one user seems to say so of her own link.
+- "mux: copy a call on ordered lanes, but not again behind a first hop".
+
+| On *hostile* without UDP | Runs | Download, Mbps | A call's bad packets, % | Page, s |
+| --- | --- | --- | --- | --- |
+| Before | 6; 6 | 1.7 to 6.6; 5.7 to 8.2 | 45 to 80; 82 to 96 | 5.6 to 7.0; 5.9 to 10.5 |
+| With the restart, both changes, and a brake on sockets that are not backlogged | 2; 2 | 8.0, 8.1; 7.1, 7.4 | 27, 42; 43, 49 | 6.0, 7.2; 5.8, 9.8 |
+
+The restart was not measured by itself. The wider brake showed no clear gain, and was dropped.
+
 ## What is left
 
-1. **Make the lane pass for HTTP/3**, to the cover site's name and only where that site has it. Until then it stays off.
-2. A port mapping asks only for TCP, so a relay behind a router has no UDP lane. A punched path is still one QUIC stream, where this lane could take QUIC's place.
-3. Probers, the simulation and the second client do not use the lane. Once it is on by default, probers must, or a relay could favour TLS.
-4. A crawling lane could hold its acknowledgements for its next packet of payload.
-5. Vary the size of a slow ordered lane's packets, and repeat the classifier in full on quiet cores.
-6. The brake on TCP does not restart BBR after a collapse, as the QUIC prototype's did.
+1. Trace that stall, and take in the two changes. Pages without UDP still miss 0.8 of TCP's time.
+2. Shorten acknowledgements, and try longer datagrams as Caddy does. Then record in full, on quiet cores.
+3. Only Caddy and quinn have been tried as sites. The answer to a site that takes ALPS is untested.
+4. A relay that has just started offers no lane until it has tried its site, and a session that is refused does not ask again.
+5. The simulation and the second client do not use the lane.
