@@ -161,3 +161,4 @@ The restart was not measured by itself. The wider brake showed no clear gain, an
 3. Only Caddy and quinn have been tried as sites. The answer to a site that takes ALPS is untested.
 4. A relay that has just started offers no lane until it has tried its site, and a session that is refused does not ask again.
 5. The simulation and the second client do not use the lane.
+6. An outside check policed UDP to 20 kB/s under two hops. An upload stayed at 0.3 of 8 Mbps, with a gap of 12 s, so the fallback failed there. That is not traced.
