@@ -167,17 +167,25 @@ impl Caller {
 
     async fn open(&self, ownership: &Ownership) -> anyhow::Result<Owner> {
         let owner = Owner::start_as(ownership, true);
-        let (uplink, relays) = match &self.access {
+        let (uplink, relays) = self.find_ledger(ownership).await?;
+        let wallet =
+            Wallet::open_account(ownership, self.key.clone(), self.data.as_deref(), uplink)?;
+        owner.service().serve(Holdings { wallet, relays });
+        Ok(owner)
+    }
+
+    /// Its own way to the ledger, for when it is the owner.
+    pub(crate) async fn find_ledger(
+        &self,
+        ownership: &Ownership,
+    ) -> anyhow::Result<(Uplink, Relays)> {
+        Ok(match &self.access {
             LedgerAccess::Client(config) => {
                 let access = Access::find(ownership, config, None, None).await?;
                 (access.uplink().clone(), Relays::Saved(access.into()))
             }
             LedgerAccess::Given(uplink) => (uplink.clone(), Relays::None),
-        };
-        let wallet =
-            Wallet::open_account(ownership, self.key.clone(), self.data.as_deref(), uplink)?;
-        owner.service().serve(Holdings { wallet, relays });
-        Ok(owner)
+        })
     }
 
     fn silence(&self) -> String {

@@ -273,8 +273,9 @@ impl Session {
             Err(error) if error.is_in_use() => return Ok(None),
             ownership => ownership?,
         };
-        let (wallet, _owner) =
-            Owner::with_wallet(&ownership, self.key.clone(), data, &self.uplink)?;
+        // The session's uplink may lead through the owner, which is now this wallet.
+        let (uplink, _relays) = self.owner.find_ledger(&ownership).await?;
+        let (wallet, _owner) = Owner::with_wallet(&ownership, self.key.clone(), data, &uplink)?;
         let _progress = spinner(COLLECTING);
         let collected = owner::collect(&wallet).await;
         wallet.stop().await?;

@@ -299,6 +299,21 @@ fn a_relay_that_is_restored_from_its_key_takes_back_no_secret_that_it_has_given_
 }
 
 #[test]
+fn a_user_collects_her_notes_and_purses_after_her_client_has_stopped() {
+    let net = Devnet::start(&["--probers", "0", "--relays", "1"]);
+    let link = &text(&wallet(&friend(&net), &["gift", "2GB", "--invite"])["link"]);
+    let phone = home(&net, "phone");
+    let mut user = User::launch(&net, &phone, &["--invite", link]);
+    user.await_connection();
+    kill_process(Pid::from_child(&user.process), Signal::TERM).unwrap();
+    assert!(user.process.wait().unwrap().success());
+    wallet(&phone, &["collect"]);
+    let after = wallet(&phone, &["balance"]);
+    assert_eq!(after["where"]["notes"], 0, "{after}");
+    assert!(after["where"]["account"].as_u64().unwrap() > 2_000_000_000 - (256 << 20), "{after}");
+}
+
+#[test]
 fn a_stopped_probers_notes_and_channels_are_counted_and_its_notes_come_back_to_its_account() {
     let net = Devnet::without_validators(1);
     // A prober's stock comes and goes, so the wallet is a client's, which always has one.
