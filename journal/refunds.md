@@ -39,3 +39,5 @@ The outside check's `STALE` fails if a balance is too high for 1.4 s, also while
 It now reads the shared purses too, and twice a second once that device has been seen to spend.
 
 The rest is a limit. Until a device has shown itself, only polling could find it. Two million wallets that read their purses each second would be 500 times the ledger's load, and would show validators which purses go with which account.
+
+A short run of that check (seed 7201, 3 minutes of clients' faults, by the change's author) gave neither `STOCK` nor `STALE`. The light user ended with 451 MB in notes and purses. It failed on `P2`, which was not traced: a one-hop user paid for 12 kB more than the 49 MB that passed.
