@@ -30,4 +30,6 @@ A mirror that answers the first question and drops the sealed ones cannot be tol
 The first version took no detour while any relay was connected. One relay of the censor's, which takes requests and forwards none, would then have kept a user from every mirror.
 It now goes by answers. The price is that in a halt of the ledger, a user with no prepaid path visits a mirror for nothing.
 
+With the real programs and 12 relays, 2 of 4 users who were blocked a second time stayed offline. Two passes in a row had shown nothing new, which was taken to mean that every relay was known, and the next was 6 hours away. A client that has needed a detour now draws no such conclusion.
+
 On the simulated network, in one run each, a user was online 29 s after her relays were blocked in use, with one mirror silent and one lying. A newcomer took 13 s, and a restarted client 11 s, by a mirror or a proxy. Of each, 10 s is the wait for relays.

@@ -191,7 +191,8 @@ impl Client {
         let watched = Arc::downgrade(&paths);
         let has_path = move || watched.upgrade().is_some_and(|paths| paths.is_ready());
         access.detours.has_path.get_or_init(|| Box::new(has_path));
-        let directory = Arc::new(Directory::new(treasury.clone(), paths.clone()));
+        let directory =
+            Arc::new(Directory::new(treasury.clone(), paths.clone(), access.detours.clone()));
         let supervisor = Supervisor {
             paths: paths.clone(),
             access: access.clone(),

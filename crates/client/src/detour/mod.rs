@@ -179,6 +179,12 @@ impl Detours {
         mirrors > 0 || proxy.is_some() || self.dialer.proxy.is_some()
     }
 
+    /// Whether the client has had to take one in this run, and has no path now.
+    pub fn is_blocked(&self) -> bool {
+        let has_taken = self.last_used.lock().is_some();
+        has_taken && !self.has_path()
+    }
+
     fn has_path(&self) -> bool {
         self.has_path.get().is_some_and(|has_path| has_path())
     }

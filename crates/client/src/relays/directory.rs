@@ -13,6 +13,7 @@ use tollgate_session::paths::{Discovery, PassPolicy};
 use tollgate_uplink::CallError;
 use tollgate_wallet::{Lane, Pass, Wallet};
 
+use crate::detour::Detours;
 use crate::error::ConnectError;
 use crate::path::Paths;
 use crate::timers;
@@ -23,6 +24,7 @@ pub(crate) struct Directory {
     treasury: Arc<Treasury>,
     wallet: Wallet,
     paths: Arc<Paths>,
+    detours: Arc<Detours>,
     /// Its lock makes callers that both need a relay buy one pass.
     policy: tokio::sync::Mutex<PassPolicy>,
     /// When the passes were last asked again for new descriptors.
@@ -36,7 +38,7 @@ impl Directory {
     const SURVEYED_PASSES: usize = 3;
     const SURVEY_ROUTES: usize = 3;
 
-    pub fn new(treasury: Arc<Treasury>, paths: Arc<Paths>) -> Self {
+    pub fn new(treasury: Arc<Treasury>, paths: Arc<Paths>, detours: Arc<Detours>) -> Self {
         let wallet = treasury.wallet.clone();
         let fruitless = paths.roster.lock().known.fruitless_passes;
         let policy = PassPolicy::new(wallet.network().params().clone(), fruitless).into();
@@ -44,6 +46,7 @@ impl Directory {
             treasury,
             wallet,
             paths,
+            detours,
             policy,
             refreshed: Default::default(),
             confirmed: Default::default(),
@@ -65,6 +68,7 @@ impl Directory {
     pub async fn discover(&self, need: Discovery) -> Result<(), ConnectError> {
         let mut policy = self.policy().await;
         policy.handle_funded(self.wallet.channels().iter().map(|channel| channel.relay));
+        policy.set_blocked(self.detours.is_blocked());
         if !policy.may_ask(need, Instant::now()) {
             return Ok(());
         }

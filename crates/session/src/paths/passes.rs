@@ -27,6 +27,7 @@ pub struct PassPolicy {
     /// The relays that the newest pass showed for the first time.
     revealed: Vec<RelayId>,
     fruitless: u32,
+    is_blocked: bool,
 }
 
 impl PassPolicy {
@@ -42,7 +43,15 @@ impl PassPolicy {
 
     /// `fruitless` is what [`Self::fruitless`] gave when the client last ran.
     pub fn new(params: Params, fruitless: u32) -> Self {
-        Self { params, asked: None, bought: None, doublings: 0, revealed: Vec::new(), fruitless }
+        Self {
+            params,
+            asked: None,
+            bought: None,
+            doublings: 0,
+            revealed: Vec::new(),
+            fruitless,
+            is_blocked: false,
+        }
     }
 
     /// How many passes in a row were answered, and showed no relay that was not known.
@@ -52,7 +61,7 @@ impl PassPolicy {
 
     /// Whether the network seems to have no relays but those that are known.
     fn knows_every_relay(&self) -> bool {
-        self.fruitless >= Self::CONCLUSIVE
+        self.fruitless >= Self::CONCLUSIVE && !self.is_blocked
     }
 
     /// Whether to ask the newest pass again, which is free.
@@ -88,6 +97,14 @@ impl PassPolicy {
         ages.filter(|age| *age < Self::SPARE_INTERVAL).count() as u64 <= earned
     }
 
+    /// Says whether only a detour reaches the ledger. Nothing but a new relay helps then, whatever earlier passes showed.
+    pub fn set_blocked(&mut self, is_blocked: bool) {
+        if is_blocked && !self.is_blocked {
+            self.doublings = 0;
+        }
+        self.is_blocked = is_blocked;
+    }
+
     /// The newest pass has been asked again.
     pub fn handle_asked(&mut self, now: Instant) {
         self.asked = Some(now);
@@ -100,7 +117,7 @@ impl PassPolicy {
             self.fruitless = if revealed.is_empty() { self.fruitless + 1 } else { 0 };
         }
         self.revealed = revealed.unwrap_or_default();
-        self.doublings += if self.revealed.is_empty() { 2 } else { 1 };
+        self.doublings += if self.revealed.is_empty() && !self.is_blocked { 2 } else { 1 };
         self.asked = Some(now);
         self.bought = Some(now);
     }
@@ -156,6 +173,14 @@ mod tests {
             }
         }
         bought
+    }
+
+    #[test]
+    fn a_blocked_client_goes_on_buying_though_it_seemed_to_know_every_relay() {
+        let mut policy = policy(2);
+        policy.set_blocked(true);
+        let bought = purchases(&mut policy, Discovery::Urgent, &[], DAY);
+        assert!(bought[5] < 60 && bought.len() < 24, "{bought:?}");
     }
 
     #[test]
