@@ -292,7 +292,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [N31](bugs/bug-n31-receipt-shown-twice.md) | A statement counts a receipt twice while its acknowledgement is lost or late | Fixed |
 | [N32](bugs/bug-n32-survivors-never-agree.md) | A validator that missed an epoch cannot get its certificate without a quorum | Fixed |
 | [N33](bugs/bug-n33-channel-shown-before-saved.md) | A client lists a channel that its file does not have yet | Fixed |
-| [N34](bugs/bug-n34-starved-validators.md) | Six validators on a twelfth of a core pay over 30 s late | **Open** |
+| [N34](bugs/bug-n34-starved-validators.md) | Six validators on a twelfth of a core pay over 30 s late | Fixed |
 | [N35](bugs/bug-n35-balance-between-readings.md) | A balance leaves out credit that is moving between the account and notes | Fixed |
 | [N36](bugs/bug-n36-silent-beside-busy-streams.md) | One connection hangs behind an overloaded first hop while its user's others move | Fixed |
 | [N37](bugs/bug-n37-border-loss-holds-fast-sockets.md) | Sudden loss at a border holds fast sockets to a crawl | Fixed |

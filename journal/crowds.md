@@ -54,6 +54,14 @@ With all 31 validators and the generator on one such machine:
 | 1,250 | Void | Void: the machine is too small |
 | 1,400 regular channels a second: a validator's CPU for one; requests | 0.65 ms; 5.1 (void) | 0.50 ms; 2.5 |
 
+With [a machine of 8 cores with IFMA](thirty-one-machines.md) for each of 31 validators, and 14 for the load, beside 1,400 regular channels a second. None was void.
+
+| Newcomers a second | Served a second | First byte: median; 95% | A regular's opening, 95% | A validator's cores |
+| ---: | ---: | --- | --- | ---: |
+| 0 | | | 1.2 s, for **0.40 ms** of a validator | 0.55 |
+| 5,000 | 5,130 | **5.2 s; 5.6 s** | 1.5 s | 3.7 |
+| 12,000 | 6,070 | 11.6 s; 8% were still waiting 20 s after the last arrival | 2.6 s, and all were served | 5.1 |
+
 ## What a channel costs
 
 This profile is of one validator of the 31, before the changes. That run bought 0.4 notes a channel, where steady use buys 0.13.
@@ -71,7 +79,7 @@ The last column is from earlier timings of each operation, and comes to 0.24 ms.
 
 ## What is left
 
-- **5,000 a second and 0.3 ms have not been measured on 31 machines since these changes.** Four validators take 1.7 ms each for a newcomer, and 31 share the requests more widely.
+- **On 31 machines, 5,000 a second miss 5 s by 0.6, and a channel takes 0.40 ms and not 0.3.**
 - The first byte has no slack. Witnesses or a longer queue put it over 5 s.
 - Validators share out the checking of batches only when the log is busy with receipts. Doing so always would save up to a third of the first and third rows.
 - X25519 runs on portable code. aws-lc's should be several times faster, but `ohttp` cannot use it.

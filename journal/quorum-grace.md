@@ -63,7 +63,7 @@ That is 31 validators up to 200 ms apart, 4 witnesses and 800 relays, sharing 32
 
 - With ten cut off, the margin is only a third of a second.
 - The lab predicts the next leader to within a turn. The first run's kill cost nothing, so it may have missed.
-- `honest_pay_share` was only 0.68 to 0.69, against 0.37 to 0.53 before, and 0 at the 1st percentile in both. The last two epochs scored at most 247 of the 800 relays, so the rest is probably held for want of a score. We did not confirm that.
+- `honest_pay_share` was only 0.68 to 0.69, against 0.37 to 0.53 before, and 0 at the 1st percentile in both. The last two epochs scored at most 247 of the 800 relays, so the rest is probably held for want of a score. [It was](thirty-one-machines.md#the-pay-of-068).
 
 ### With 10
 
