@@ -131,31 +131,31 @@ impl Attacker {
         let count = (price.0 / size.value().0 + 1).min(Note::MAX_AT_ONCE as u64);
         let deposit = (Amount(count * size.value().0) - self.network.params().open_fee).buys();
         let uplink = self.uplink();
-        let pay = self.payment(&uplink, &[], Purchase::Channel { relay, deposit }).await?;
-        Ok(self.buy(&uplink, pay).await?)
+        let pay =
+            self.payment(&uplink, &self.key, &[], Purchase::Channel { relay, deposit }).await?;
+        Ok(self.buy(&uplink, &self.key, pay).await?)
     }
 
     /// A payment from its own account, since it has nothing to hide.
     pub(super) async fn payment(
         &self,
         uplink: &Uplink,
+        purse: &SecretKey,
         notes: &[(Note, SecretKey)],
         purchase: Purchase,
     ) -> Result<Pay, CallError> {
         let valid_through =
             submit_retrying(|| uplink.tip()).await?.epoch.plus(AccountTx::LIFE_EPOCHS);
-        Ok(Pay::new(
-            self.network.id(),
-            self.key.id(),
-            valid_through,
-            rand::random(),
-            notes,
-            purchase,
-        ))
+        Ok(Pay::new(self.network.id(), purse.id(), valid_through, rand::random(), notes, purchase))
     }
 
-    pub(super) async fn buy(&self, uplink: &Uplink, pay: Pay) -> Result<Channel, CallError> {
-        let (payment, key) = pay.sign(self.network.id(), &self.key);
+    pub(super) async fn buy(
+        &self,
+        uplink: &Uplink,
+        purse: &SecretKey,
+        pay: Pay,
+    ) -> Result<Channel, CallError> {
+        let (payment, key) = pay.sign(self.network.id(), purse);
         let answer = submit_retrying(|| uplink.submit(payment.clone())).await?;
         let terms = answer.result.channel(key.id()).ok_or(CallError::Forged)?.terms;
         self.recorder.record(Entry::NoUser(terms.id));

@@ -27,10 +27,12 @@ pub(super) async fn round(
 
     let alone = |route: &_| Uplink::new(attacker.network.clone(), vec![Clone::clone(route)]);
     let uplinks: Vec<_> = attacker.routes.iter().map(alone).collect();
-    let spends = victims.iter().zip(uplinks.iter().cycle());
-    let spend = async |(victim, uplink): (&&Victim, _)| {
+    // The purses have nothing else, so the note must count twice for two to succeed, in one purse or in both.
+    let purses = [SecretKey::generate(), SecretKey::generate()];
+    let spends = victims.iter().zip(uplinks.iter().cycle()).zip(purses.iter().cycle());
+    let spend = async |((victim, uplink), purse): ((&&Victim, _), _)| {
         let purchase = Purchase::Channel { relay: victim.id, deposit: fee.buys() };
-        attacker.buy(uplink, attacker.payment(uplink, &note, purchase).await?).await
+        attacker.buy(uplink, purse, attacker.payment(uplink, purse, &note, purchase).await?).await
     };
     let spends = join_all(spends.map(spend)).await;
     let opened: Vec<_> = spends.into_iter().flatten().collect();

@@ -42,11 +42,12 @@ pub(super) async fn round(
     while left > 0 && began.elapsed() < attacker.epoch_length() {
         let count = left.min(Transaction::MAX_ITEMS / 8);
         left -= count;
-        let pay = attacker.payment(&uplink, &[], purchase).await?;
+        let pay = attacker.payment(&uplink, &attacker.key, &[], purchase).await?;
         let purse = attacker.key.id();
         let grind = move || Vec::from_iter((0..count).map(|_| clustered(purse, pay.clone())));
         let payments = tokio::task::spawn_blocking(grind).await?;
-        let opens: Vec<_> = payments.into_iter().map(|pay| attacker.buy(&uplink, pay)).collect();
+        let opens: Vec<_> =
+            payments.into_iter().map(|pay| attacker.buy(&uplink, &attacker.key, pay)).collect();
         let opened: Vec<_> = futures::stream::iter(opens).buffer_unordered(AT_ONCE).collect().await;
         let mut receipts = Vec::new();
         for channel in opened.iter().flatten() {
