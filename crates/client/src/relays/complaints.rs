@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout};
 use tollgate_protocol::Contact;
 use tollgate_transport::wire::Request;
@@ -28,12 +29,16 @@ pub(crate) async fn run(access: Arc<Access>) {
     loop {
         sleep(PAUSE).await;
         checked.retain(|_, at: &mut Instant| at.elapsed() < AGAIN_AFTER);
+        let mut due = Vec::new();
         for contact in suspects(&access) {
             if !checked.contains_key(&contact.relay) && access.first_hop().is_some() {
                 checked.insert(contact.relay, Instant::now());
-                timeout(timers::CONNECT, complain_if_blocked(&access, &contact)).await.ok();
+                due.push(contact);
             }
         }
+        // All at once, since each that is dead takes the whole timeout.
+        let checks = due.iter().map(|contact| complain_if_blocked(&access, contact));
+        timeout(timers::CONNECT, join_all(checks)).await.ok();
     }
 }
 

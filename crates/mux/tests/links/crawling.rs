@@ -96,3 +96,17 @@ fn a_reader_that_has_stopped_is_sent_little_more() {
     }
     assert!((200_000..400_000).contains(&client.streams.buffered()));
 }
+
+#[test]
+fn a_peer_that_never_acknowledges_has_little_kept_for_it() {
+    let [_, mut relay] = pair();
+    let mut written = 0;
+    for now in (0..600).map(Time::from_secs) {
+        relay.handle_timeout(now);
+        let room = relay.streams.room(1);
+        relay.streams.write(1, vec![0; room].into());
+        written += room;
+        while relay.poll_packet(0, &mut Vec::new(), now).is_some() {}
+    }
+    assert!((16_000..100_000).contains(&written), "{written}");
+}

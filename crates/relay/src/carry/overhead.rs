@@ -362,6 +362,23 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    async fn repeats_pass_the_limit_with_quanta_but_only_once_for_each_byte_carried() {
+        let overhead = overhead(None);
+        let account = overhead.open(IpPrefix::of([192, 0, 2, 0].into()));
+        account.handle_carried(Direction::Down(1), 1_000_000);
+        account.handle_written(10_000_000);
+        let mut repeated = 0;
+        for _ in 0..1000 {
+            assert_eq!(account.room(10_000), 0);
+            account.handle_repeated(account.held_up());
+            let room = account.room(10_000);
+            account.handle_written(room);
+            repeated += room;
+        }
+        assert_eq!(repeated, 1_000_000);
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn a_flood_does_not_hold_up_a_newcomers_first_answers_on_a_slow_relay() {
         let status = watch::channel(Status::default()).1;
         let overhead = Arc::new(Overhead::new(Rate(1_000_000), status, Arc::default()));
