@@ -28,6 +28,8 @@ const TOTAL_RATE: f64 = 400.0;
 /// Requests and replies take this part of a link that crawls. They ask for no quanta, and come in bursts: while
 /// validators have no quorum, wallets' retries took a quarter of it, and overran its queue.
 const CRAWLING_SHARE: f64 = 1.0 / 8.0;
+/// A younger session does not wait, since its user may have no channel yet.
+const NEWCOMER: Duration = Duration::from_secs(30);
 /// However long a request or a reply is, it holds up the next for no longer than this.
 const LONGEST_TURN: Duration = Duration::from_secs(2);
 
@@ -80,7 +82,7 @@ impl LedgerProxy {
 
     /// Waits only if the link crawls. Each session has one place in the queue.
     async fn wait_for_turn(&self, peer: &Peer, bytes: usize) {
-        if self.scheduler.crawling_rate().is_some() {
+        if peer.age() > NEWCOMER && self.scheduler.crawling_rate().is_some() {
             let _place = peer.queued_request.acquire().await;
             let _first = self.queue.lock().await;
             let turn = *self.next_turn.lock();
