@@ -39,6 +39,8 @@ impl Packet<'_> {
 impl Stream {
     fn is_thin(&self, id: StreamId, is_frugal: bool) -> bool {
         let trickle = TRICKLE_BYTES.min(SHORT_WRITE_BYTES * self.send.outstanding_writes());
+        // On a link that crawls all quanta are short, so a download would pass for a trickle.
+        let trickle = if is_frugal && !self.send.is_unordered { 0 } else { trickle };
         id == CONTROL
             || self.send.outstanding() <= THIN_BYTES.max(trickle)
             || is_frugal && self.send.written <= OPENING_BYTES

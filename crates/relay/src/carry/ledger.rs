@@ -27,7 +27,7 @@ const PREFIX_RATE: f64 = 200.0;
 const TOTAL_RATE: f64 = 400.0;
 /// Requests and replies take this part of a link that crawls. They ask for no quanta, and come in bursts: while
 /// validators have no quorum, wallets' retries took a quarter of it, and overran its queue.
-const CRAWLING_SHARE: f64 = 1.0 / 8.0;
+const CRAWLING_SHARE: f64 = 1.0 / 16.0;
 /// A younger session does not wait, since its user may have no channel yet.
 const NEWCOMER: Duration = Duration::from_secs(30);
 /// However long a request or a reply is, it holds up the next for no longer than this.
