@@ -137,7 +137,11 @@ impl Meter {
             return self.wakers.streams.add(cx.waker());
         };
         if self.poll_quantum(scheduled, cx).is_pending() {
-            let may_overdraw = is_short && scheduled.quantum > -OVERDRAFT;
+            // On a link that crawls, a download's overdraft takes 10 s to repay. A second hop's requests and
+            // receipts gather into long chunks meanwhile, so there uploads have an overdraft of their own.
+            let has_own = || direction == Direction::Up && scheduled.flow.is_crawling();
+            let may_overdraw = is_short && scheduled.quantum > -OVERDRAFT
+                || scheduled.quantum > -2 * OVERDRAFT && has_own();
             let room = credit.0.min(SHORT_CHUNK as u64) as usize;
             return if may_overdraw { Poll::Ready(room) } else { Poll::Pending };
         }
