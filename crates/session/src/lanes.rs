@@ -104,8 +104,8 @@ impl LanePlan {
         self.handle_overload(now);
     }
 
-    fn was_blocked(&self, within: Duration) -> bool {
-        self.blocked_at.is_some_and(|at| self.updated < at + within)
+    fn was_blocked(&self) -> bool {
+        self.blocked_at.is_some_and(|at| self.updated < at + Liveness::IDLE_TIMEOUT)
     }
 
     fn was_overloaded(&self, now: Instant) -> bool {
@@ -120,7 +120,7 @@ impl LanePlan {
     /// The lanes to have. One that is listed twice is wanted twice.
     pub fn wanted(&self, ways: Ways) -> Vec<ExtraLane> {
         let mut wanted = self.earned(ways);
-        if wanted.is_empty() && self.was_blocked(Liveness::IDLE_TIMEOUT) {
+        if wanted.is_empty() && self.was_blocked() {
             let via = match ways {
                 Ways::None | Ways::Through([]) => return wanted,
                 Ways::Direct => None,
@@ -151,8 +151,7 @@ impl LanePlan {
 
     /// Whether a lane may be dialled now.
     pub fn may_dial(&self, now: Instant) -> bool {
-        now >= self.retry_at
-            && (!self.was_overloaded(now) || self.was_blocked(Liveness::MIN_TIMEOUT))
+        now >= self.retry_at && (!self.was_overloaded(now) || self.blocked_at == Some(now))
     }
 
     /// A lane could not be made, or has ended by itself after lasting this long.

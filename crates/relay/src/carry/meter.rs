@@ -4,6 +4,7 @@ use std::net::IpAddr;
 use std::ops::Range;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker, ready};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -19,6 +20,8 @@ use crate::sessions::{SessionTable, SessionWakers};
 pub(super) const SHORT_CHUNK: usize = 2048;
 /// Short chunks may take this much of the next quanta in advance.
 const OVERDRAFT: isize = 8 << 10;
+/// An overdraft is forgiven at most this often, so that cancelling streams gains next to nothing.
+const FORGIVEN_EVERY: Duration = Duration::from_secs(60);
 
 /// A connection that has attached a payment channel.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -52,6 +55,7 @@ struct Scheduled {
     flow: Flow,
     /// What is left of the flow's last quantum. Short chunks and whole datagrams may overdraw it.
     quantum: isize,
+    forgiven_at: Option<Instant>,
 }
 
 impl Meter {
@@ -90,7 +94,12 @@ impl Meter {
     /// Gives the connection a flow in the scheduler, unless it has one.
     pub fn schedule(&self, client: PayingClient, join: impl FnOnce() -> Flow) {
         self.overhead.handle_attached(client.channel);
-        self.scheduled.lock().get_or_insert_with(|| Scheduled { client, flow: join(), quantum: 0 });
+        self.scheduled.lock().get_or_insert_with(|| Scheduled {
+            client,
+            flow: join(),
+            quantum: 0,
+            forgiven_at: None,
+        });
     }
 
     /// Who is paying, once a channel has been attached.
@@ -187,6 +196,19 @@ impl Meter {
             }
         }
         self.with(|sessions, id| sessions.handle_carried(id, direction, ByteCount(bytes as u64)));
+    }
+
+    /// A second hop's lane has closed. On a link that crawls it was probably jammed, so its last quanta were never
+    /// sent, and the lane that replaces it should not wait to repay them.
+    pub fn handle_lane_closed(&self) {
+        if let Some(scheduled) = &mut *self.scheduled.lock()
+            && scheduled.forgiven_at.is_none_or(|at| at.elapsed() > FORGIVEN_EVERY)
+            && scheduled.flow.is_crawling()
+        {
+            scheduled.forgiven_at = Some(Instant::now());
+            scheduled.quantum = scheduled.quantum.max(0);
+            self.streams_waker.wake_by_ref();
+        }
     }
 
     /// A stream has been opened or closed.

@@ -65,7 +65,8 @@ impl Pipes {
 
     pub(super) async fn serve(&self, peer: &Peer, target: Target, stream: RawStream) {
         let is_udp = matches!(target, Target::Datagrams { .. });
-        if matches!(target, Target::Relay(_)) {
+        let is_lane = matches!(target, Target::Relay(_));
+        if is_lane {
             peer.meter.with(|sessions, id| sessions.handle_next_hop(id));
         }
         let dialled = tokio::select! {
@@ -115,6 +116,9 @@ impl Pipes {
         tracing::debug!(outcome = ?outcome.as_ref().map_err(io::Error::kind), "closed");
         if outcome.is_err() {
             pipe.stream.fail();
+        }
+        if is_lane && !pipe.is_download_short {
+            peer.meter.handle_lane_closed();
         }
         match unproven {
             Some(attempt) if pipe.is_answered => attempt.succeed(),
