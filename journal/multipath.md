@@ -100,7 +100,7 @@ The other 42 targets are stricter, and assume UDP. With [the UDP lane](udp-lanes
 The next commit lengthened the window's memory, gave direct lanes a larger floor, and paid for a third first hop. In one shorter run, with a floor of 1 MiB that was then cut to 64 KiB, pages took 2.4; 2.6 s on *far* and 5.9; 6.8 s on *hostile*.
 One download got 2.1 times TCP's speed, and four got 2.8. But with one hop on *hostile* a download got only 3.1 Mbps, against the old session's 7.6, and 67% of a call was bad. Other runs got 5.4 and 7.7 Mbps. That is not traced.
 
-## Crowds in the simulation
+## Crowds on a fallen link
 
 The first version stalled three worlds that the old session passed. These are 3 draws of `slowed-hop`, where the old session's longest stall was 20 s, with 2 transfers failed.
 
