@@ -23,6 +23,9 @@ pub type LaneId = u32;
 pub const MAX_ORDERED_PACKET: usize = 254 << 10;
 /// TLS cuts a packet into records of this size, so a size that varies by as much leaves any remainder.
 const TLS_RECORD: usize = 16 << 10;
+/// For a lane that passes under a packet a second, since part of one is of no use. A first hop passes this
+/// on as one short chunk.
+const SLOW_PACKET: usize = 2000;
 /// A lane that has had nothing to send for less than this was only waiting for its host.
 const REFILL_TIME: Duration = Duration::from_millis(2);
 /// A TCP connection that has had this much in flight has left its first window well behind.
@@ -307,6 +310,8 @@ impl Lane {
             Carrier::Ordered => {
                 let most = (self.ordered.rate() * PACKET_TIME.as_secs_f64()) as usize;
                 let most = most.clamp(MIN_PACKET as usize, MAX_ORDERED_PACKET);
+                let is_slow = self.is_frugal && self.ordered.rate() < MIN_PACKET as f64;
+                let most = if is_slow { SLOW_PACKET } else { most };
                 most - ((TLS_RECORD.min(most / 2) * usize::from(self.draw)) >> u16::BITS)
             }
         }

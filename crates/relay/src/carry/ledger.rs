@@ -30,6 +30,8 @@ const TOTAL_RATE: f64 = 400.0;
 const CRAWLING_SHARE: f64 = 1.0 / 16.0;
 /// A younger session does not wait, since its user may have no channel yet.
 const NEWCOMER: Duration = Duration::from_secs(30);
+/// When a link begins to crawl, its users first need all of it for this long, to replace their jammed lanes.
+const FIRST_TURN: Duration = Duration::from_secs(25);
 /// However long a request or a reply is, it holds up the next for no longer than this.
 const LONGEST_TURN: Duration = Duration::from_secs(2);
 
@@ -85,7 +87,13 @@ impl LedgerProxy {
         if peer.age() > NEWCOMER && self.scheduler.crawling_rate().is_some() {
             let _place = peer.queued_request.acquire().await;
             let _first = self.queue.lock().await;
-            let turn = *self.next_turn.lock();
+            let turn = {
+                let mut next_turn = self.next_turn.lock();
+                if next_turn.elapsed() > FIRST_TURN {
+                    *next_turn = Instant::now() + FIRST_TURN;
+                }
+                *next_turn
+            };
             sleep_until(turn).await;
             self.put_off_next_turn(bytes);
         }
@@ -96,7 +104,7 @@ impl LedgerProxy {
         let time = Duration::from_secs_f64(8.0 * bytes as f64 / (CRAWLING_SHARE * link.0 as f64));
         let now = Instant::now();
         let mut next_turn = self.next_turn.lock();
-        *next_turn = (now.max(*next_turn) + time).min(now + LONGEST_TURN);
+        *next_turn = (now.max(*next_turn) + time).min(now + LONGEST_TURN).max(*next_turn);
     }
 
     /// Charges for one request, if the connection's rate limit and its IP prefix's allow it.
