@@ -101,6 +101,8 @@ struct Trial {
     /// Transactions that have taken effect, and so must never again.
     done: BTreeSet<Digest>,
     spent: BTreeSet<PublicKey>,
+    /// Each purse, and a note that it has taken.
+    taken: BTreeSet<(PublicKey, PublicKey)>,
 }
 
 impl Trial {
@@ -115,6 +117,7 @@ impl Trial {
             sent: Default::default(),
             done: Default::default(),
             spent: Default::default(),
+            taken: Default::default(),
         };
         trial.take(Step::Open { relay: 0, power: 5 });
         trial
@@ -229,22 +232,26 @@ impl Trial {
             assert_eq!(self.world.ledger.supply(), supply, "money moved for {result:?}");
         }
         if !refused && !repeat {
-            self.follow(&transaction, &result);
+            self.follow(&transaction, &result, supply.notes);
         }
         self.sent.push(transaction);
     }
 
     /// Does in the model what the transaction should have done.
-    fn follow(&mut self, transaction: &Transaction, result: &TxResult) {
+    fn follow(&mut self, transaction: &Transaction, result: &TxResult, mut in_notes: Amount) {
         let params = self.world.params();
         let model = &mut self.model;
         match transaction {
             Transaction::Pay(signed) => {
                 let pay = signed.unverified();
                 for (note, _) in &pay.notes {
-                    assert!(self.spent.insert(note.key), "a note was spent twice");
-                    assert_eq!(note.era, self.world.ledger.era());
+                    if self.taken.insert((signed.signer(), note.key)) {
+                        assert!(self.spent.insert(note.key), "a note was spent twice");
+                        assert_eq!(note.era, self.world.ledger.era());
+                        in_notes -= note.denomination.value();
+                    }
                 }
+                assert_eq!(self.world.ledger.supply().notes, in_notes, "a note counted twice");
                 let purse =
                     (0..RELAYS).map(purse).find(|key| key.public() == signed.signer()).unwrap();
                 let key = pay.secret_key(&purse);
