@@ -7,7 +7,7 @@ use clap::builder::NonEmptyStringValueParser;
 use clap::{Args, Subcommand};
 use serde_json::json;
 use tokio::time::sleep;
-use tollgate_platform::process;
+use tollgate_platform::{clock, process};
 use tollgate_protocol::{AccountId, Amount, ChainAddress, Preimage, SecretKey};
 use tollgate_swap::chain::ChainKey;
 use tollgate_swap::{
@@ -130,6 +130,14 @@ pub async fn run(
             let sale = Sale { token, min_price, to, exchange };
             let id = run.prepare(customer).await?;
             if let Some(amount) = amount {
+                if run.id.is_none()
+                    && let Some(begun) = equal_sale(customer, amount)?
+                {
+                    error_line(format_args!(
+                        "Going on with the sale of {amount} that was begun earlier. To make another, add --id."
+                    ));
+                    return run.follow(customer, begun, output).await;
+                }
                 return run.follow(customer, customer.sell(&id, amount, sale).await?, output).await;
             }
             customer
@@ -223,6 +231,21 @@ impl Run {
         }
         Ok(())
     }
+}
+
+/// A command with no id may be one that was cut short, run again.
+fn equal_sale(customer: &Customer, amount: Amount) -> anyhow::Result<Option<Report>> {
+    let mut equal = customer.swaps()?;
+    equal.retain(|swap| swap.side == Side::Sell && swap.credit == amount);
+    let is_just_made =
+        equal.iter().any(|it| it.stage == Stage::Done && it.deadline_ms > clock::now());
+    let begun = equal.into_iter().find(|swap| !swap.stage.is_decided());
+    if begun.is_none() && is_just_made {
+        bail!(
+            "this wallet has lately sold {amount} already; to sell as much again, add --id and a new name"
+        );
+    }
+    Ok(begun)
 }
 
 fn show_standing_order(customer: &Customer, output: Output) -> anyhow::Result<()> {
