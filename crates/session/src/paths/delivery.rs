@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tollgate_protocol::{ByteCount, Epoch, Rate};
+use tollgate_protocol::{ByteCount, Epoch};
 use tollgate_runtime::Instant;
 
 use crate::Liveness;
@@ -13,7 +13,7 @@ use crate::Liveness;
 pub(super) const MODEST_SPEED: f64 = 250_000.0;
 
 /// Moving averages of a relay's speed and of its share of connections that went well. Its published
-/// score adds nothing to them, since a relay can show probers more than it gives users.
+/// score plays no part, since a relay can show probers more than it gives users.
 #[derive(Clone, Copy, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct ServiceRecord {
     bytes: f64,
@@ -28,8 +28,6 @@ impl ServiceRecord {
     pub(super) const DECAY: f64 = 0.79;
     /// Evidence this old is dropped, which gives a relay that was slow another try.
     const LIFE_EPOCHS: u64 = 3;
-    /// The same for a relay that gave under half of its score. A false score earns mostly by such tries.
-    const FALSE_SCORE_LIFE_EPOCHS: u64 = 36;
     /// Less than this, in short transfers, measures round trips rather than a link.
     const CONCLUSIVE_BYTES: f64 = 1e6;
 
@@ -49,14 +47,8 @@ impl ServiceRecord {
         self.seconds = 0.0;
     }
 
-    pub(super) fn expire(&mut self, epoch: Epoch, score: Option<Rate>) {
-        if epoch <= self.updated.plus(Self::LIFE_EPOCHS) {
-            return;
-        }
-        self.failures = 0.0;
-        let promised = score.unwrap_or_default().0 as f64 / 8.0;
-        let fell_short = self.speed().is_some_and(|speed| speed < promised / 2.0);
-        if !fell_short || epoch > self.updated.plus(Self::FALSE_SCORE_LIFE_EPOCHS) {
+    pub(super) fn expire(&mut self, epoch: Epoch) {
+        if epoch > self.updated.plus(Self::LIFE_EPOCHS) {
             *self = Self::default();
         }
     }
@@ -227,24 +219,6 @@ mod tests {
             delivery.record_transfer(transfer, Epoch(0));
         }
         delivery.speed().map(|speed| (speed / 1000.0).round() as u64)
-    }
-
-    #[test]
-    fn only_a_speed_far_under_the_score_is_remembered_for_hours() {
-        let is_remembered = |score_mbps: Option<u64>, epoch| {
-            let mut record = ServiceRecord::default();
-            let bytes = Rate::mbps(3).over_ms(4_000);
-            let duration = Duration::from_secs(4);
-            record.record_transfer(Transfer { bytes, duration, download: bytes }, Epoch(0));
-            record.record_outcome(false, Epoch(0));
-            record.expire(Epoch(epoch), score_mbps.map(Rate::mbps));
-            assert!(record.reliability() >= 1.0);
-            record.speed().is_some()
-        };
-        assert!(is_remembered(Some(10), 36));
-        assert!(!is_remembered(Some(10), 37));
-        assert!(!is_remembered(Some(4), 4));
-        assert!(!is_remembered(None, 4));
     }
 
     #[test]

@@ -443,7 +443,7 @@ impl Pool {
     /// The wallet has changed.
     pub fn set_funds(&mut self, funds: Funds) {
         for relay in self.relays.values_mut() {
-            relay.history.delivery.expire(funds.epoch, relay.candidate.score);
+            relay.history.delivery.expire(funds.epoch);
         }
         self.funds = funds;
     }
