@@ -62,4 +62,47 @@ probes took 12 to 13 link-seconds, against 13 to 15 before, since its one judged
 Three idle relays now lost about 7% for failed probes in earlier epochs, when the host was 90% busy. We have not traced that.
 
 What is left is mostly slow, busy links with queues of 400 ms, and distant ones with queues of 25 ms over TCP. In the first run's traces, several distant pulls ran flat at about 0.7 of the link for seconds. That looks like the relay's own
-5 s hold on a burst that has overrun the link, at a rate from an estimate that is still too low. We have not confirmed it.
+5 s hold on a burst that has overrun the link, at a rate from an estimate that is still too low.
+
+## On the multiplexer
+
+**The 5th percentile still misses 0.9.** We traced the 85 pulls of one run of `honest-tail.toml` at "transport: carry each session on a multiplexer with several lanes". It scored 0.841 and 0.895 at the 5th percentile and the median,
+on a host that was 98% busy. Nearly every low score was the sustained rate, and not the short probes.
+
+| Cause | What it took from a pull | Done |
+| --- | --- | --- |
+| The hold on a burst. The losses that ended the short probe's slow start began it, and it then paced the pull by a low estimate. It was on in 4 of the 5 slowest. | Up to half | It now takes 1.5 s of overrun |
+| Users of a busy link under 12 Mbps, with their headers and acknowledgements | About 5.5% | Nothing. Quanta of 1,300 bytes saved none of it, in two void runs. |
+| Up to 0.5 s to the first byte, and repairs behind a queue of 40 ms | 10 to 20% of 5 s | Nothing |
+| Some links behind NAT ran at half speed for 2 s | Up to a fifth | Not traced |
+
+Without the early hold, an older burst took a third of the link from the winner in the scheduler's model. So older bursts now have no priority on an overrun link.
+
+These four runs were made at once, on 7 cores each, with `--epochs 3 --set warmup_epochs=2`. Each judges one epoch of 24 relays, so its 5th percentile is the second worst relay. The first row's rules gave 0.757 and 0.878 on another, busier host.
+
+| | 5th percentile | Median | Link-seconds | Users' transfers at the 95th percentile, s |
+| --- | ---: | ---: | ---: | ---: |
+| Probes on TLS, and the early hold | 0.784 | 0.896 | 7.3 | 17.5 |
+| The later hold, and pulls claim priority at once | 0.742 | 0.887 | 7.9 | 11.3 |
+| And probes on UDP | 0.702 | 0.884 | 8.5 | 10.5 |
+| And second tries of 0.4 s | 0.754 | 0.877 | 9.7 | 12.4 |
+
+**No change showed a gain**, and we do not know what the later hold gains by itself. It stays for what the traces showed. Probes stay on UDP, or a relay could favour TLS.
+"prober: claim priority as a pull begins" was removed, and the shorter tries were not kept.
+
+What was kept then ran once in each of these. None was void.
+
+| | 5th percentile | Median | Pay | Link-seconds |
+| --- | ---: | ---: | ---: | ---: |
+| `busy-honest --scale 0.4` | 0.850 | 0.886 | 0.998 | 3.0 |
+| `far-and-slow --scale 0.4 --epochs 7` | 0.863 | 0.904 | 0.995 | **6.4** |
+
+The busy median is 0.035 under that of the session before the multiplexer. Plain links that were shaped by hand read 0.97 of a TCP transfer with probes on UDP, and 0.98 to 1.01 on TLS.
+
+### What is left
+
+- **The UDP lane's 0.97.** Its headers, or its drain of the queue every 5 s, cost every open relay about what the tail lacks.
+- **A low first score lasts.** Three pulls within 1/5 of each other end the doubt, and two routine pulls are then needed to move their median.
+- On simulated TCP paths with 0.5% loss on each leg, a link of 5 Mbps scores 0.69 to 0.80 (`prober/tests/census.rs`). That is not traced.
+- After a loss, 1 second try in 8 read over 1.1 of its link, and some over 3 times. That raises no score, but can order needless pulls.
+- **Give each run of the lab its own cores.** Two runs on 4 cores, and six on 24, all scored medians of 0.26 to 0.44, and the lab called only the two void. We first took that for a regression. It was on older commits, and is not traced.

@@ -68,3 +68,22 @@ identities never did. In the model of Driftway, with K = 150, one seed, and a ri
 
 **It never let go.** A client kept a relay for as long as that was fast enough, whatever the directory came to say. So a ring that was listed before the first census kept those users, and one that gave its link to
 other identities in each census would have collected more each time. A relay that the client's passes have stopped showing now counts as a poor path.
+
+## Holding a relay to its score more harshly
+
+A throttler earns much of its gain by being tried again every 3 epochs. "client: try harsher ways of holding a relay to its score" has two cures. One remembers a relay that gave under half of its score, and the other also squares that shortfall.
+Each cell has the gain over the truthful twin, and in brackets the ring's bytes over its share of the relays. The lab's world has 3 seeds, and Driftway 1.
+
+| | **Neither** | The memory | Both |
+| --- | ---: | ---: | ---: |
+| Lab: throttles to 0.3 | **1.52 (0.33)** | 1.17 (0.23) | 1.06 (0.21) |
+| Lab: five prefixes that together show 1.5 times their link | **1.90 (1.04)** | 2.13 (1.09) | 2.22 (1.12) |
+| Driftway: throttles to 0.3 | **2.03 (0.79)** | 2.01 (0.77) | 2.06 (0.77) |
+| Driftway: per cent of all bytes for 70 prefixes to a link | **19.2** | 19.1 | 19.5 |
+
+In one seed the memory also took a throttle to 0.1 from 7.0 to 1.5, and the long pause from 32 to 5.7. None of the 15 throttlers then had over 0.83 of an honest share.
+
+We shipped it, and took it out again in "client: forget every slow relay after 3 epochs again". A shared link never falls short of its small scores, so it wins what honest relays lose by one slow download.
+That was already the worst gain, and with no census its bytes rose to 1.35 times its share, past its test's 1.3. At Driftway neither cure does anything, since few users are fast enough to feel a throttle.
+
+**So a gain of 1.25 is missed.** Only flat dealing comes near it, and that gives a splitter half of all bytes. Under the balanced knee a throttler beats only its twin, and earns less than its own link would honestly.

@@ -128,7 +128,7 @@ In order. Items 1, 2 and 4 must be done before this replaces the old session.
    [A relay's CPU](udp-lanes.md#a-relays-cpu) for one stream is 1.5 to 1.6 times shadowsocks's, against a target of 1.15, and has not been measured with 200 users.
 3. The UDP lane now passes for HTTP/3, and is on. [Some of its disguise is left](udp-lanes.md#what-is-left).
 4. **Camouflage of spare lanes.** A busy session has 2 to 4 connections to one site, and a striped one has flows to several relays that rise and fall together.
-5. **A relay that can tell probes.** A probe of a first hop opens one stream there, where a busy user now opens two or more.
+5. **A relay that can tell probes.** A probe of a first hop opens one stream there, where a busy user now opens two or more, after 1 MB. Her uploads of receipts already told her from a probe before that, and a second stream would end the probe's burst, so it was left.
 6. **A dead exit:** see [failover](failover.md).
 7. **A dead first hop:** likewise.
 8. **N4.** Closing a lane that crawls with cancelled bytes needs a spare, which light users lack. It could dial one.
