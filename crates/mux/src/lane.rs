@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
+use crate::black_hole::BlackHoleWatch;
 use crate::congestion::Congestion;
 use crate::delivery::{Bandwidth, Rtt, Stamp};
 use crate::frugal::FRUGAL_ACK_DELAY;
@@ -106,6 +107,16 @@ pub struct Counts {
     pub delivered: u64,
 }
 
+impl Counts {
+    pub(crate) fn since(self, earlier: Self) -> Self {
+        Self {
+            sent: self.sent.saturating_sub(earlier.sent),
+            lost: self.lost.saturating_sub(earlier.lost),
+            delivered: self.delivered.saturating_sub(earlier.delivered),
+        }
+    }
+}
+
 #[derive(Debug)]
 struct Sent {
     number: u64,
@@ -134,6 +145,7 @@ pub(crate) struct Lane {
     /// Where an ordered lane's next packet falls in its range of sizes.
     pub draw: u16,
     pub path: Path,
+    pub black_hole: BlackHoleWatch,
     pub protector: Protector,
     pub rebuilder: Rebuilder,
     /// When the newest packet that has been acknowledged was sent.
@@ -186,6 +198,7 @@ impl Lane {
             began: now,
             draw: 1 << 15,
             path: Path::default(),
+            black_hole: BlackHoleWatch::default(),
             protector: Protector::default(),
             rebuilder: Rebuilder::default(),
             newest_acked_at: Time::ZERO,
@@ -447,6 +460,7 @@ impl Lane {
                     bytes += sent.bytes;
                     packets += 1;
                     self.path.handle_acked();
+                    self.black_hole.handle_acked(sent.bytes);
                     if is_in_flight {
                         self.in_flight -= sent.bytes;
                     } else {
@@ -534,6 +548,7 @@ impl Lane {
         while self.loss_at().is_some_and(|at| at <= now) {
             self.count_loss(true);
             self.handle_probe_lost();
+            self.watch_lengths(1, now);
             self.give_up_oldest(streams);
         }
         self.congestion.handle_run(self.counts.lost - before, &self.rtt);
@@ -544,6 +559,17 @@ impl Lane {
             && self.flight.back().is_some_and(|last| !last.items.is_empty() && !last.is_express);
         let memory = 4 * self.rtt.timeout() + MAX_BACKOFF;
         while self.lost.pop_front_if(|sent| now > sent.stamp.sent_at + memory).is_some() {}
+    }
+
+    /// The oldest `count` packets are about to be given up.
+    fn watch_lengths(&mut self, count: usize, now: Time) {
+        for sent in self.flight.iter().take(count) {
+            if !sent.items.is_empty() {
+                self.black_hole.handle_lost(sent.bytes, sent.stamp.sent_at, now);
+            } else if self.timeouts > 1 {
+                self.black_hole.handle_probe_lost(sent.bytes);
+            }
+        }
     }
 
     fn handle_probe_lost(&mut self) {
@@ -620,6 +646,7 @@ impl Lane {
                 self.congestion.handle_collapse();
             }
             self.handle_probe_lost();
+            self.watch_lengths(self.flight.len(), now);
             self.give_up_all(streams);
             self.wants_ping = true;
             self.probes_left = if self.path.is_proven() { PROBES } else { 1 };

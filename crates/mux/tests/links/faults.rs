@@ -62,6 +62,83 @@ fn udp_that_is_throttled_does_not_slow_a_download() {
     }
 }
 
+/// Changes only UDP's way, under a transfer in each direction. Returns the lower rate once they have had so
+/// many seconds, and the longer gap.
+fn both_ways_after(seed: u64, seconds: f64, change: impl Fn(&mut Conditions)) -> (f64, Duration) {
+    let mut world = World::new(seed, &[Conditions::new(5.0, 80, 0.0); 2]);
+    world.add_user(&TLS_AND_UDP);
+    world.run(1.0);
+    let id = world.open(0, ENDLESS, ENDLESS);
+    world.run(4.0 + 0.7 * seed as f64);
+    world.users[0].ends[1].transfers.get_mut(&id).unwrap().longest_gap = Duration::ZERO;
+    world.change(1, change);
+    world.run(seconds);
+    let rate = world.mbps(Side::Relay, 3.0)[0].min(world.mbps(Side::Client, 3.0)[0]);
+    let [down, up] = world.users[0].ends.each_ref().map(|end| end.transfers[&id].longest_gap);
+    (rate, down.max(up))
+}
+
+#[test]
+fn transfers_go_on_by_tls_when_only_long_datagrams_are_dropped() {
+    for (seed, longest) in (0..).zip([300, 900, 1200]) {
+        let (rate, gap) = both_ways_after(seed, 3.0, |link| link.longest_packet = Some(longest));
+        assert!(rate > 4.0 && gap < Duration::from_millis(1500), "{longest}: {rate} {gap:?}");
+    }
+}
+
+#[test]
+fn a_lone_request_that_is_too_long_for_udp_goes_by_tls() {
+    let mut world = World::new(0, &[Conditions::new(5.0, 80, 0.0); 2]);
+    world.add_user(&TLS_AND_UDP);
+    world.run(1.0);
+    world.change(1, |link| link.longest_packet = Some(300));
+    let id = world.open(0, 500, 500);
+    world.run(3.0);
+    assert_eq!(world.download(0, id).read, 500);
+    assert_eq!(world.users[0].ends[1].transfers[&id].read, 500);
+}
+
+#[test]
+fn an_outage_is_not_taken_for_a_path_that_drops_long_datagrams() {
+    for outage in [2.5, 6.0] {
+        let mut world = World::new(0, &[Conditions::new(5.0, 80, 0.0); 2]);
+        world.add_user(&TLS_AND_UDP);
+        world.open(0, 0, ENDLESS);
+        world.run(3.0);
+        world.change(1, |link| link.loss = 1.0);
+        world.users[0].ends[0].paused_until = world.now + Duration::from_secs_f64(outage);
+        world.run(outage);
+        world.change(1, |link| link.loss = 0.0);
+        world.run(if outage < 4.0 { 2.0 } else { 35.0 });
+        assert!(world.users[0].ends[1].session.prefers(1, world.now), "{outage}");
+    }
+}
+
+#[test]
+fn transfers_go_on_by_tls_when_udp_is_policed_in_mid_flow() {
+    for seed in 0..4 {
+        let (rate, gap) = both_ways_after(seed, 8.0, |link| {
+            *link = Conditions { mbps: 0.16, is_policed: true, spares_short: seed > 0, ..*link };
+        });
+        assert!(rate > 4.0 && gap < Duration::from_secs(3), "seed {seed}: {rate} {gap:?}");
+    }
+}
+
+#[test]
+fn an_upload_leaves_udp_that_is_cut_though_a_download_delays_the_answers_on_tls() {
+    let mut world = World::new(0, &[Conditions::new(5.0, 80, 0.0); 2]);
+    world.add_user(&TLS_AND_UDP);
+    world.run(0.5);
+    let id = world.open(0, ENDLESS, 0);
+    world.run(3.0);
+    world.links[0][1].conditions.rtt_ms += 200;
+    world.change(1, |link| link.loss = 1.0);
+    world.run(5.0);
+    let gap = world.users[0].ends[1].transfers[&id].longest_gap;
+    assert!(gap < Duration::from_secs(1), "{gap:?}");
+    assert!(world.mbps(Side::Relay, 2.0)[0] > 2.0);
+}
+
 #[test]
 fn bulk_goes_by_tls_only_while_the_link_is_fast_and_clean() {
     let mut world = World::new(0, &[Conditions::new(300.0, 10, 0.0)]);

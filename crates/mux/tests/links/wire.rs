@@ -26,6 +26,8 @@ pub struct Conditions {
     pub duplicated: f64,
     /// A token bucket drops what exceeds `mbps`, and nothing queues.
     pub is_policed: bool,
+    /// The bucket lets a packet pass only if it has tokens for all of it, so short ones mostly do.
+    pub spares_short: bool,
     /// The path's MTU, if it is short.
     pub longest_packet: Option<usize>,
 }
@@ -67,7 +69,8 @@ impl Wire {
         self.offered_bytes += bytes as u64;
         let is_too_long =
             self.conditions.longest_packet.is_some_and(|most| bytes + HEADER_BYTES > most);
-        if is_too_long || wait > queue_ms as f64 / 1000.0 && wait * rate > LEAST_QUEUE_BYTES {
+        let held = wait * rate + if self.conditions.spares_short { bytes as f64 } else { 0.0 };
+        if is_too_long || wait > queue_ms as f64 / 1000.0 && held > LEAST_QUEUE_BYTES {
             return None;
         }
         self.free_at = now + Duration::from_secs_f64(wait + (bytes + HEADER_BYTES) as f64 / rate);
