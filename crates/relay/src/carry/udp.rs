@@ -50,8 +50,8 @@ pub(crate) struct UdpService {
     offers_lanes: bool,
     source: Option<IpAddr>,
     cover: Arc<Cover>,
-    /// The site's keys, or none while it has no HTTP/3.
-    site_keys: Mutex<Vec<SiteKey>>,
+    /// The site's keys, once it has been tried. There are none while it has no HTTP/3.
+    site_keys: Mutex<Option<Vec<SiteKey>>>,
     /// On a test network, a relay with no site starts one when a client first asks for a lane.
     stand_in: Option<OnceCell<StandInSite>>,
     offers: Mutex<HashMap<FirstId, (Link, PendingLane)>>,
@@ -84,7 +84,7 @@ impl UdpService {
             offers_lanes: config.udp,
             source: config.source,
             cover,
-            site_keys: Mutex::default(),
+            site_keys: Mutex::new(config.cover.is_none().then(Vec::new)),
             stand_in: (config.cover.is_none() && config.exit.allow_private).then(OnceCell::new),
             offers: Mutex::default(),
             visitors: Mutex::default(),
@@ -125,7 +125,7 @@ impl UdpService {
             Some(site) => Vec::from_iter(
                 site.get_or_try_init(StandInSite::start).await.map(|site| site.key.clone()),
             ),
-            None => self.site_keys.lock().clone(),
+            None => self.site_keys.lock().clone().ok_or(Denial::Busy)?,
         };
         if site_keys.is_empty() {
             return Err(Denial::Forbidden);
@@ -160,7 +160,7 @@ impl UdpService {
                 if !has_http3 {
                     tracing::info!("the cover site has no HTTP/3, so users get only TCP");
                 }
-                *self.site_keys.lock() = if has_http3 { keys } else { Vec::new() };
+                *self.site_keys.lock() = Some(if has_http3 { keys } else { Vec::new() });
                 sleep(CHECK_PAUSE).await;
             }
             let _ = measured.changed().await;

@@ -231,8 +231,6 @@ async fn a_lane_begins_as_a_visit_to_the_site_and_strangers_and_replays_get_the_
     let (site, mut handshakes) = site(true).await;
     let relay = relay_before(&world, site).await;
     let _relays_own = handshakes.recv().await.unwrap().unwrap();
-    let (_, scout) = user_behind_nat(&world, &relay, TunnelOptions::default()).await;
-    while ask_for_lane(&scout).await.is_err() {}
     let (nat, tunnel) = user_on_udp(&world, &relay).await;
     let hello = handshakes.recv().await.unwrap().unwrap().handshake_data().unwrap();
     let hello = hello.downcast::<quinn::crypto::rustls::HandshakeData>().unwrap();
@@ -278,7 +276,12 @@ async fn no_lane_is_offered_that_could_not_pass_for_a_sites_http3() {
     let bare = world.relay_with(1, |config| config.exit.allow_private = false).await;
     for relay in [covered, bare] {
         let (nat, tunnel) = user_behind_nat(&world, &relay, with_udp()).await;
-        assert_eq!(ask_for_lane(&tunnel).await, Err(Denial::Forbidden.into()));
+        let mut answer = ask_for_lane(&tunnel).await;
+        while answer == Err(Denial::Busy.into()) {
+            sleep(Duration::from_millis(50)).await;
+            answer = ask_for_lane(&tunnel).await;
+        }
+        assert_eq!(answer, Err(Denial::Forbidden.into()));
         assert_eq!(nat.0.lock().datagrams, 0);
     }
 }
