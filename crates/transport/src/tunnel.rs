@@ -559,3 +559,30 @@ impl Driver {
         self.changes.send_replace(());
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::tls::TlsIdentity;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_session_speaks_the_older_ends_version() {
+        let (first, newest) = (Version::FIRST, Version::NEWEST);
+        for (relays, common) in
+            [(Version(0), first), (first, first), (newest, newest), (Version(255), newest)]
+        {
+            let key = SecretKey::generate();
+            let identity = TlsIdentity::of(&key);
+            let contact = identity.info.contact(key.id(), ([192, 0, 2, 1], 443).into());
+            let (near, far) = tokio::io::duplex(1 << 16);
+            tokio::spawn(async move {
+                let connection = identity.accept_uncovered(far).await.unwrap();
+                let mut held = Vec::new();
+                Link::serve(connection, |stream, _| held.push_mut(stream).answer(Ok(relays))).await;
+            });
+            let tunnel = Tunnel::over(near, &contact, &TunnelOptions::default()).await.unwrap();
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            assert_eq!((tunnel.status().version, tunnel.status().ended), (common, None));
+        }
+    }
+}

@@ -2,6 +2,7 @@
 
 mod crawling;
 mod faults;
+mod guards;
 mod speed;
 mod wire;
 mod world;

@@ -329,6 +329,35 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    async fn a_client_has_its_bytes_repeated_once_and_after_that_gets_no_more_than_a_stranger() {
+        const CARRIED: usize = 1_000_000;
+        let strangers = flood(&overhead(None), 1).await as usize;
+        let overhead = overhead(None);
+        let account = overhead.open(IpPrefix::of([192, 0, 2, 0].into()));
+        account.handle_attached(SecretKey::generate().id());
+        account.handle_carried(Direction::Down(1), CARRIED);
+        let (mut drawn, mut released) = (0, 0);
+        let new_lanes = async {
+            loop {
+                Charged::new(sink(), account.clone()).write_all(&[0; 16 << 10]).await.unwrap();
+                drawn += 16 << 10;
+                assert!(drawn < strangers + 2 * CARRIED + 2 * MOST_SAVED_BYTES);
+            }
+        };
+        let scheduler = async {
+            loop {
+                released += account.held_up();
+                account.handle_repeated(account.held_up());
+                sleep(Duration::from_millis(5)).await;
+            }
+        };
+        let _ = timeout(MINUTE, futures::future::join(new_lanes, scheduler)).await;
+        assert_eq!(released, CARRIED);
+        let counted = overhead.sent.load(Relaxed) as usize;
+        assert!(counted + CARRIED + MOST_SAVED_BYTES >= drawn, "the quota counted {counted}");
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn payload_makes_room_for_a_flood_so_that_both_together_keep_to_the_limit() {
         let overhead = overhead(None);
         let account = overhead.open(IpPrefix::of([192, 0, 2, 99].into()));

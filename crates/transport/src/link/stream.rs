@@ -299,11 +299,35 @@ impl Drop for Handle {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use futures::FutureExt;
+    use tokio::time::sleep;
     use tollgate_session::wire::Request;
 
     use super::*;
     use crate::link::Side;
+
+    #[tokio::test(start_paused = true)]
+    async fn the_time_that_an_upload_took_is_not_silence() {
+        let (near, far) = tokio::io::duplex(1 << 16);
+        let (link, driver) = Link::on(near);
+        let (accepted, mut streams) = tokio::sync::mpsc::unbounded_channel();
+        tokio::spawn(driver);
+        tokio::spawn(Link::serve(far, move |stream, _| drop(accepted.send(stream))));
+        let upload = poll_fn(|cx| link.poll_open(&Request::Ledger, cx)).await.unwrap();
+        let far_end = streams.recv().await.unwrap();
+        assert!(upload.data().now_or_never().is_none());
+        sleep(Duration::from_secs(65)).await;
+        assert_eq!(link.half_closed(), []);
+
+        let ended_at = Instant::now();
+        upload.finish();
+        assert_eq!(far_end.data().await, Ok(None));
+        far_end.take_end();
+        sleep(Duration::from_secs(1)).await;
+        assert_eq!(link.half_closed(), [(ended_at, upload.id())]);
+    }
 
     #[tokio::test]
     async fn writers_that_all_saw_the_same_room_leave_some_for_a_request() {
