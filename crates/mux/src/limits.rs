@@ -12,7 +12,10 @@ const FIRST_STREAM_WINDOW: u64 = FIRST_BUFFER / 2;
 /// A stream may always hold this much, which is room for a request.
 const LEAST_SHARE: u64 = 2048;
 /// About what one piece or hole costs in memory, besides its bytes.
-const FRAGMENT_BYTES: u64 = 128;
+pub(crate) const FRAGMENT_BYTES: u64 = 128;
+/// The most memory that an end keeps for repeats, whatever its peer allows. All that follows a byte which is
+/// never acknowledged is kept. No credit window is wider, so this does not slow an honest peer.
+pub(crate) const MOST_KEPT: u64 = 32 << 20;
 
 /// How much of a stream may have arrived and not be taken, once its reader has `taken` so much. That is
 /// wasted if the stream is cancelled, though a first hop has been paid for it. Bytes in flight do not count,

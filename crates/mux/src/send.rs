@@ -6,6 +6,7 @@ use std::ops::Range;
 use bytes::Bytes;
 
 use crate::Violation;
+use crate::limits::FRAGMENT_BYTES;
 use crate::ranges::Ranges;
 use crate::streams::Outgoing;
 
@@ -71,6 +72,11 @@ impl Send {
 
     pub fn outstanding_writes(&self) -> u64 {
         self.chunks.len() as u64
+    }
+
+    /// About how much memory its unacknowledged writes take.
+    pub fn memory(&self) -> u64 {
+        self.outstanding() + FRAGMENT_BYTES * self.outstanding_writes()
     }
 
     fn acked_prefix(&self) -> u64 {

@@ -8,7 +8,7 @@ use std::ops::Range;
 use bytes::Bytes;
 
 use crate::frame::{Limit, StreamFrame};
-use crate::limits::{Allowed, Buffer, most_unread};
+use crate::limits::{Allowed, Buffer, MOST_KEPT, most_unread};
 use crate::ranges::Ranges;
 use crate::recv::{Read, Recv};
 use crate::send::{Send, SendState};
@@ -109,6 +109,8 @@ pub struct Streams {
     pub(crate) is_frugal: bool,
     allowed: Allowed,
     buffer: Buffer,
+    /// The memory of all the sending halves.
+    kept: u64,
     discarded: u64,
 }
 
@@ -134,6 +136,7 @@ impl Streams {
             is_frugal: false,
             allowed: Allowed::new(),
             buffer: Buffer::new(),
+            kept: 0,
             discarded: 0,
         }
     }
@@ -202,6 +205,8 @@ impl Streams {
         let room = 2 * least - send.unsent();
         if id == CONTROL {
             room
+        } else if self.kept >= MOST_KEPT {
+            0
         } else {
             room.min(self.allowed.to_write(send.written - send.taken))
         }
@@ -224,10 +229,10 @@ impl Streams {
             && !bytes.is_empty()
         {
             self.allowed.written += if id == CONTROL { 0 } else { bytes.len() as u64 };
-            stream.send.write(bytes);
             if id == CONTROL {
-                self.urgent_control_end = stream.send.written;
+                self.urgent_control_end = stream.send.written + bytes.len() as u64;
             }
+            self.change_send(id, |send| send.write(bytes));
             self.schedule(id);
         }
     }
@@ -267,7 +272,7 @@ impl Streams {
             && matches!(stream.send.state, SendState::Open | SendState::Finished(_))
         {
             self.allowed.written -= if id == CONTROL { 0 } else { stream.send.unsent() };
-            stream.send.reset(code);
+            self.change_send(id, |send| send.reset(code));
             self.woken.insert(id);
             self.note(id, Note::Reset);
             self.offer_room_to_all();
@@ -400,6 +405,18 @@ impl Streams {
         Some(outcome)
     }
 
+    /// Changes a sending half, and keeps the sum of their memory in step.
+    fn change_send<T>(&mut self, id: StreamId, change: impl FnOnce(&mut Send) -> T) -> Option<T> {
+        let send = &mut self.all.get_mut(&id)?.send;
+        let (was_full, others) = (self.kept >= MOST_KEPT, self.kept - send.memory());
+        let outcome = change(send);
+        self.kept = others + send.memory();
+        if was_full && self.kept < MOST_KEPT {
+            self.offer_room_to_all();
+        }
+        Some(outcome)
+    }
+
     fn offer_room_to_all(&mut self) {
         for id in self.full.clone() {
             self.offer_room(id);
@@ -462,7 +479,7 @@ impl Streams {
                 self.change_recv(id, reset).transpose()?;
             }
             StreamFrame::Taken { offset, is_end } => {
-                stream.send.handle_taken(offset, is_end)?;
+                self.change_send(id, |send| send.handle_taken(offset, is_end)).transpose()?;
                 self.schedule(id);
                 self.offer_room(id);
             }
@@ -480,9 +497,7 @@ impl Streams {
     pub(crate) fn handle_ack(&mut self, item: &Item) {
         match item {
             Item::Data(id, range) => {
-                if let Some(stream) = self.all.get_mut(id) {
-                    stream.send.handle_ack(range.clone());
-                }
+                self.change_send(*id, |send| send.handle_ack(range.clone()));
             }
             Item::Note(id, note) => {
                 if let Some(stream) = self.all.get_mut(id) {

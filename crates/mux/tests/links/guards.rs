@@ -91,6 +91,43 @@ fn a_peer_that_never_acknowledges_fills_little_whatever_it_allows_and_however_ma
 }
 
 #[test]
+fn a_peer_that_acknowledges_all_but_each_streams_start_fills_no_more_than_the_sessions_buffer() {
+    const START: [u8; 8] = [0xab; 8];
+    for carrier in [Carrier::Ordered, Carrier::Datagram] {
+        let Pair { mut relay, streams, mut now, .. } = Pair::new(carrier);
+        forge(&mut relay, LIMIT, &[99, 1 << 50, 1 << 50], now).unwrap();
+        streams.into_iter().for_each(|id| relay.streams.write(id, START.to_vec().into()));
+        let held =
+            |relay: &Session| relay.streams.all_outgoing().map(|it| it.outstanding).sum::<u64>();
+        for _ in 0..200 {
+            let mut sent = Vec::new();
+            while let more @ [_, ..] = &packets(&mut relay, 0, now)[..] {
+                sent.extend_from_slice(more);
+                for id in streams {
+                    let room = relay.streams.room(id);
+                    relay.streams.write(id, vec![0; room].into());
+                }
+            }
+            now += Duration::from_millis(20);
+            for (number, packet) in sent {
+                if !packet.windows(START.len()).take(50).any(|bytes| bytes == START) {
+                    forge(&mut relay, ACK, &[0, number + 1, 1, 0, 1], now).unwrap();
+                }
+            }
+            assert!(held(&relay) < 33 << 20, "{carrier:?}");
+        }
+        assert!(held(&relay) > 30 << 20, "{carrier:?}");
+
+        let [taken, other] = streams;
+        while relay.streams.poll_woken().is_some() {}
+        assert_eq!(relay.streams.room(other), 0);
+        forge(&mut relay, TAKEN, &[taken.into(), 4 << 20, 0], now).unwrap();
+        assert!(std::iter::from_fn(|| relay.streams.poll_woken()).any(|id| id == other));
+        assert!(relay.streams.room(other) > 0);
+    }
+}
+
+#[test]
 fn a_peer_cannot_claim_bytes_or_packets_that_were_never_sent() {
     let mut pair = Pair::new(Carrier::Ordered);
     let [id, _] = pair.streams;
