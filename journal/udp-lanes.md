@@ -154,11 +154,27 @@ Two more changes help calls, and are **not in the product**. Each alone made a d
 
 The restart was not measured by itself. The wider brake showed no clear gain, and was dropped.
 
+## Three ways in which the fallback failed
+
+An outside check changed a user's firewall under a download, uploads and small requests, on 20 Mbps and 80 ms.
+
+| UDP is | Before | The cause | After |
+| --- | --- | --- | --- |
+| Dropped over 900 bytes | Nothing for 42 s, and then resets | Pings were answered, so the lane never stalled | Gaps of 1.0 s at most |
+| Policed to 20 kB/s, with two hops | Uploads at 0.3 of 8 Mbps, with a gap of 12 s | On a seeded link, UDP won its trial with a bandwidth from before the policer | 5.9 Mbps, and 0.7 s |
+| Cut | Uploads waited 4 s | The download had moved to TLS, and its queue there excused UDP's silence | 1.0 s |
+
+Each figure after is one run of an unoptimised build. Four lost tries in a row now set UDP aside for a minute, if shorter packets arrive. A trial also compares the bytes that each lane delivered, and heavy loss reopens one that UDP has won.
+
+## A peer that withholds one acknowledgement
+
+A stream frees only its acknowledged prefix. So a peer that allowed everything, and acknowledged all packets but one, made its sender keep 300 MB in under a second of simulated time.
+A session now keeps 32 MiB at most, which is the widest credit window. Freeing each acknowledged write would not do, since a peer could leave one packet of each. Nothing bounds the sum over a relay's sessions but their number and their payments.
+
 ## What is left
 
 1. Trace that stall, and take in the two changes. Pages without UDP still miss 0.8 of TCP's time.
 2. Shorten acknowledgements, and try longer datagrams as Caddy does. Then record in full, on quiet cores.
 3. Only Caddy and quinn have been tried as sites. The answer to a site that takes ALPS is untested.
-4. A relay that has just started offers no lane until it has tried its site, and a session that is refused does not ask again.
-5. The simulation and the second client do not use the lane.
-6. An outside check policed UDP to 20 kB/s under two hops. An upload stayed at 0.3 of 8 Mbps, with a gap of 12 s, so the fallback failed there. That is not traced.
+4. The simulation and the second client do not use the lane.
+5. A policer takes 4 to 6 s to notice, and UDP then stays aside for a minute even if the policer has gone.
