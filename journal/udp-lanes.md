@@ -165,6 +165,7 @@ An outside check changed a user's firewall under a download, uploads and small r
 | Cut | Uploads waited 4 s | The download had moved to TLS, and its queue there excused UDP's silence | 1.0 s |
 
 Each figure after is one run of an unoptimised build. Four lost tries in a row now set UDP aside for a minute, if shorter packets arrive. A trial also compares the bytes that each lane delivered, and heavy loss reopens one that UDP has won.
+At first we judged every slow lane by its last 2 s of loss. Three exits that overflowed one link then held needless trials, and their page took 3.39 s against one exit's 2.79. Now only a lane under 64 kB/s is judged so.
 
 ## A peer that withholds one acknowledgement
 

@@ -28,6 +28,8 @@ const LEAST_TRIAL_BYTES: u64 = 64 << 10;
 const SUSPECT_LOSS: f64 = 0.08;
 /// Fewer losses between two looks say nothing.
 const SUSPECT_LOSSES: u64 = 4;
+/// A lane that delivers more between two looks is judged by its mean loss, which one overflow hardly moves.
+const TRICKLE_BYTES: u64 = 128 << 10;
 /// A queue that TLS meets explains a stall of UDP for no more than so many of TLS's round trips.
 const EXPLAINED_RTTS: u32 = 3;
 const SUSPECT_QUEUE: Duration = Duration::from_millis(30);
@@ -135,7 +137,7 @@ impl Fallback {
         let loses_over = |share: f64| {
             by_udp.lost >= SUSPECT_LOSSES
                 && by_udp.lost as f64 > share * by_udp.sent as f64
-                && (by_udp.delivered as f64) < SUSPECT_RATE * LOOK.as_secs_f64()
+                && by_udp.delivered < TRICKLE_BYTES
         };
         let is_losing = loses_over(SUSPECT_LOSS);
         let is_shaped = udp.rtt.queue() > SUSPECT_QUEUE && udp.stats().bandwidth < SUSPECT_RATE;
