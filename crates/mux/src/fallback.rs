@@ -133,11 +133,12 @@ impl Fallback {
         let totals = [udp.stats().counts, tls.stats().counts];
         let before = std::mem::replace(&mut self.counts, totals);
         let [by_udp, by_tls] = [0, 1].map(|lane| totals[lane].since(before[lane]));
-        // A policed lane sends so little that its mean loss would take a minute to rise.
+        // A policed lane sends so little that its mean loss would take a minute to rise. One that
+        // delivers nothing has stalled, and may come back at any moment.
         let loses_over = |share: f64| {
             by_udp.lost >= SUSPECT_LOSSES
                 && by_udp.lost as f64 > share * by_udp.sent as f64
-                && by_udp.delivered < TRICKLE_BYTES
+                && (1..TRICKLE_BYTES).contains(&by_udp.delivered)
         };
         let is_losing = loses_over(SUSPECT_LOSS);
         let is_shaped = udp.rtt.queue() > SUSPECT_QUEUE && udp.stats().bandwidth < SUSPECT_RATE;

@@ -70,7 +70,7 @@ fn both_ways_after(seed: u64, seconds: f64, change: impl Fn(&mut Conditions)) ->
     world.run(1.0);
     let id = world.open(0, ENDLESS, ENDLESS);
     world.run(4.0 + 0.7 * seed as f64);
-    world.users[0].ends[1].transfers.get_mut(&id).unwrap().longest_gap = Duration::ZERO;
+    world.users[0].ends[1].transfers.get_mut(&id).expect("it is open").longest_gap = Duration::ZERO;
     world.change(1, change);
     world.run(seconds);
     let rate = world.mbps(Side::Relay, 3.0)[0].min(world.mbps(Side::Client, 3.0)[0]);

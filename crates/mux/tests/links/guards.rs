@@ -32,7 +32,7 @@ impl Pair {
             session.add_lane(0, carrier, Role::Main, Time::ZERO);
             session
         });
-        let streams = [(); 2].map(|()| client.streams.open(Bytes::new()).unwrap());
+        let streams = [(); 2].map(|()| client.streams.open(Bytes::new()).expect("ids are left"));
         let mut pair = Self { client, relay, streams, now: Time::ZERO };
         pair.talk(5);
         pair
@@ -45,7 +45,7 @@ impl Pair {
             let sent = packets(from, 0, *now);
             *now += Duration::from_millis(20);
             for (number, packet) in sent {
-                to.handle_packet(0, number, packet, *now).unwrap();
+                to.handle_packet(0, number, packet, *now).expect("the peer is honest");
             }
             std::mem::swap(&mut from, &mut to);
         }
