@@ -72,6 +72,7 @@ Systematic sampling has a price. All of a ring's links are lucky together, so si
 | `many-prefixes.toml`, live, at half scale on a host that was 96% busy (a void run) | Score 6.75, dealt 0.84, probe traffic 5.8 link-seconds. **But half of the honest relays were cut to nearly nothing**: see below. |
 | `honest-tail.toml` again, on a host that was 91% busy (a void run) | Two of three censuses were void. In the other, 23 of 24 were dealt their whole scores. With a census in 3 of its 5 judged epochs, probe traffic was 10.5 link-seconds; in the first run it was 6.9. |
 | `many-prefixes.toml` with 25 relays, one shared link and 7 epochs, on a host that was 79% busy | Score 4.06 with 6 identities scored, dealt 1.21, and 9% of the bytes. Honest 5th percentile 0.867, for both. Probe traffic 6.1 link-seconds. |
+| `many-prefixes.toml` at full size, at "tests: ask after an account that is no founder's", on 8 cores that were 74% busy | Score 6.97, dealt 0.62, and 10% of the bytes. Probe traffic 6.2 link-seconds. Honest 5th percentile 0.901 for the score, but **0.693 for `dealt_bps`**, against 0.85. The census of epoch 5 ran on a host that was 92% busy, and stood for half of the judged epochs. We suspect that, and have not traced it. |
 | A devnet with 60 s epochs, and a user who fills the link | 9.83 Mbps in other epochs, and 9.37 in the census's: 0.953. The same loss for 16 s in 600 would be 0.975. |
 
 The ledger, with 200,000 relays and 2,000 probers on 4 shared cores (`examples/census.rs`, 3 runs, no signatures checked):
