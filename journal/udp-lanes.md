@@ -161,10 +161,10 @@ An outside check changed a user's firewall under a download, uploads and small r
 | UDP is | Before | The cause | After |
 | --- | --- | --- | --- |
 | Dropped over 900 bytes | Nothing for 42 s, and then resets | Pings were answered, so the lane never stalled | Gaps of 1.0 s at most |
-| Policed to 20 kB/s, with two hops | Uploads at 0.3 of 8 Mbps, with a gap of 12 s | On a seeded link, UDP won its trial with a bandwidth from before the policer | 5.9 Mbps, and 0.7 s |
-| Cut | Uploads waited 4 s | The download had moved to TLS, and its queue there excused UDP's silence | 1.0 s |
+| Policed to 20 kB/s, with two hops | Uploads at 0.3 of 8 Mbps, with a gap of 12 s | On a seeded link, UDP won its trial with a bandwidth from before the policer | 5.9 and 6.5 Mbps, and 0.7 s at most |
+| Cut | Uploads waited 4 s | The download had moved to TLS, and its queue there excused UDP's silence | 0.6 to 1.4 s in five runs, and **4.6 s** in one |
 
-Each figure after is one run of an unoptimised build. Four lost tries in a row now set UDP aside for a minute, if shorter packets arrive. A trial also compares the bytes that each lane delivered, and heavy loss reopens one that UDP has won.
+The figures after are from unoptimised builds, with two runs unless more are named. Four lost tries in a row now set UDP aside for a minute, if shorter packets arrive. A trial also compares the bytes that each lane delivered, and heavy loss reopens one that UDP has won.
 At first we judged every slow lane by its last 2 s of loss. Three exits that overflowed one link then held needless trials, and their page took 3.39 s against one exit's 2.79. Now only a lane under 64 kB/s is judged so.
 
 ## A peer that withholds one acknowledgement
@@ -179,3 +179,4 @@ A session now keeps 32 MiB at most, which is the widest credit window. Freeing e
 3. Only Caddy and quinn have been tried as sites. The answer to a site that takes ALPS is untested.
 4. The simulation and the second client do not use the lane.
 5. A policer takes 4 to 6 s to notice, and UDP then stays aside for a minute even if the policer has gone.
+6. One cut of UDP in six still stalled uploads for 4.6 s, and the download for 3.6. That is not traced.
