@@ -271,7 +271,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [N1](bugs/bug-n1-rejoin-measure.md) | The lab times a node's recovery while churn still holds it down | Fixed |
 | [N2](bugs/bug-n2-offers-amplified.md) | One validator's offers are passed on to everyone, at any rate | Fixed |
 | [N3](bugs/bug-n3-late-claim-on-a-large-roster.md) | On a large roster, a lone late claim is not waited for in congestion | Fixed |
-| [N4](bugs/bug-n4-cancelled-queue.md) | A cancelled download's queue silences a two-hop session behind a crawling first hop | **Partly fixed** |
+| [N4](bugs/bug-n4-cancelled-queue.md) | A cancelled download's queue silences a two-hop session behind a crawling first hop | Fixed |
 | [N5](bugs/bug-n5-blames-a-relay-too-soon.md) | A client says that no relay could be reached while its first dial is under way | Fixed |
 | [N6](bugs/bug-n6-marker-charged-away.md) | A poor wallet's marker is charged away, or never placed | Fixed |
 | [N7](bugs/bug-n7-lost-order-hides-a-copy.md) | A wallet takes another copy's order for its own lost one | Fixed |
@@ -360,7 +360,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [N113](bugs/bug-n113-another-networks-channels.md) | `wallet history` lists another network's channels | Fixed |
 | [N114](bugs/bug-n114-restore-beside-a-client.md) | After `wallet restore` beside a running client, `wallet balance` fails until a restart | Fixed |
 | [N117](bugs/bug-n117-request-behind-many-uploads.md) | A request waits for a whole frame of each of many uploads | Fixed |
-| [N120](bugs/bug-n120-crawling-exit.md) | A one-hop user gets nothing for a minute when a fast, crowded relay falls to a crawl | **Partly fixed** |
+| [N120](bugs/bug-n120-crawling-exit.md) | A one-hop user gets nothing for a minute when a fast, crowded relay falls to a crawl | Fixed |
 | [N121](bugs/bug-n121-slow-reader-taken-for-deadlocked.md) | An application that reads slowly is reset as if it were deadlocked | Fixed |
 | [N122](bugs/bug-n122-stray-byte-cuts-an-upload.md) | A stray byte after an early answer cuts the upload | Fixed |
 | [N123](bugs/bug-n123-tiny-writes-during-a-dial.md) | Very small writes end the whole session while the exit is dialling | Fixed |

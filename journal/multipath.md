@@ -114,25 +114,81 @@ The first version stalled three worlds that the old session passed. These are 3 
 | And no lanes are added to an overloaded link | 0 | 26 | 133 |
 | And urgent packets overdraw a window by at most its own size | 0 | 28 | 169 |
 
-With 8 draws at "mux: let a direct lane start with a page's document", `slowed-exit`, `crowded-hop`, `crawling-exit`, `cancels-behind-slow-hop` and, for the first time, `cancels-at-crawling-exit` are clean.
-**`slowed-hop` stalls in 2 draws, for up to 35 s**, so its test fails. `cancels-behind-hop` still stalled in all 3 draws that were last run, and once also cut a connection.
-At "docs: mend links to the requests", `slowed-hop` stalls in 1 draw of 8, for 31.5 s, and 12 random seeds are clean.
+After that `slowed-hop` still stalled in 1 draw of 8, about 50 connections a draw failed to open, and `cancels-behind-hop` stalled in all 8.
+
+### The cause
+
+A replay showed an exit's lane with 530 kB in flight, which was three round trips at its rate. After the fall it passed 2.8 kB/s, so every answer waited 3 minutes in the first hop.
+That user had no spare lane, since none is dialled on an overloaded link. No rule for the window can prevent this. But those bytes have not crossed the slow link, so closing the lane takes them back for nothing.
+
+- A relay finds a lane *jammed*, and says so on another. A client with only one dials a second, closes the first, and what is still wanted is sent again in turns with new streams.
+- A session on a crawling link is *frugal*: acknowledgements, pongs and receipts wait for company, and nothing is copied.
+- Linux counts a shut window as no answer, so an exit gives a first hop 75 s and not 15.
+
+That replaced `StaleQueue`, the gentle start of a lane's heir, and held sockets' extra shares.
+
+Each row includes those above it, and the tree moved between some, so the draws differ. Under 20 draws cannot tell 5% from 15%.
+
+| Change | `slowed-hop`: draws that stall; failed transfers a draw | `cancels-behind-hop` | `crowded-hop` |
+| --- | --- | --- | --- |
+| None | 1 of 8; 52 | 8 of 8 | |
+| Frugal sessions | 0 of 4; 49 | 4 of 4 | |
+| Jammed lanes are closed | 1 of 4; 1 | 2 of 4 | |
+| Ledger requests get 1/8 of the link, and sockets equal shares | 2 of 8; 3 | 3 of 8 | 0 of 8 |
+| Held sockets are let go by degrees, and a newcomer's is not held | 1 of 10; 8 | 3 of 10 | |
+| A first hop's jam closes the exit's lane too, and short packets can jam | 0 of 8; 4 | 0 of 8 | 2 of 8 |
+| Fewer needless handshakes, and room for uploads beside held sockets | 1 of 14; 6 | 4 of 14 | 3 of 14 |
+| A download's short quanta no longer count as urgent, and uploads have their own overdraft | 0 of 10; 4 | 4 of 30 | 1 of 30 |
+| No third lane, and the closed lane's overdraft is forgiven | 0 of 10; 4 | 1 of 10 | 0 of 10 |
+| Ledger requests pause for the first 25 s, and slow packets fit one short chunk | 0 of 15; 2 | 0 of 15 | 0 of 15 |
+
+The last row's longest stalls were 27.5, 24.5 and 29.4 s, against a bound of 30. Its draws include those whose failures led to the fixes, so **other draws will probably still stall now and then**.
+
+Wrong guesses:
+
+- That overhead was the cause. Frugal sessions cut the hop's short packets from about 6 kB/s to 1, and no stall went.
+- That constants would finish it. Halving the target queue, a lower floor for sockets, a larger direct window and later redials each left 3 to 8 stalls in 40 draws. Logging each packet's streams found the faults in minutes.
+- That all ledger requests could queue. Users who arrived on a crawling link then bought no channels in time, and 200 transfers a draw failed. Young sessions are exempt.
+
+### On emulated links
+
+Ten users download through a relay that falls from 30 Mbps to 400 kbps. These are single rounds on a busy machine, and pairs are one hop; two hops.
+
+| | Longest stall, s | Requests answered, % | Link used |
+| --- | --- | --- | --- |
+| Without UDP: before | 8.0; 13.3 | 98; 70 | 0.57; 0.51 |
+| Frugal sessions, and the 75 s | 6.8; 10.4 | 100; 75 | 0.66; 0.59 |
+| And jammed lanes | 10.7; 12.5 | 98; 95 | 0.62; 0.72 |
+| And equal shares | 5.7; 11.2 | 100; 98 | 0.51; 0.73 |
+| And letting sockets go by degrees | 6.2; 19.3 | 98; 90 | 0.76; 0.61 |
+| All but the last two rows above | 7.9; 16.0 | 100; 83 | 0.78; 0.62 |
+| All | 7.5; 8.0 | 100; 97 | 0.76; 0.62 |
+| Target | 7 | 85 | 0.8 |
+| With UDP: as far as equal shares | 3.9; 7.5 | 100; 100 | 0.84; 0.76 |
+| All but the last two rows above | 2.1; 4.9 | 100; 100 | 0.82; 0.78 |
+| All | 3.9; 7.5 | 100; 100 | 0.88; 0.80 |
+| Target | 3 | 99 | 0.85 |
+
+Two hops without UDP used the most of the link halfway. The later steps, which the simulation needed, may have cost them, and that is not traced.
+
+## Other faults
+
+- Writers on several threads each took all the room that they had been shown, and so the session's reserve too. That fits one failure of a test, in which a request waited 75 s behind uploads, but it was not reproduced.
+- Repeats were charged as overhead, at 1/16 of a relay's limit. They may now use quanta, once for each byte carried.
+- A cancelled download cost its user the 4 MB in her application's socket. The proxies now let 128 KiB wait there, on Linux, and a sender pauses a stream whose reader is 256 KiB behind. Sixty cancelled downloads over one hop then cost 0.44 MB each.
 
 ## What is left
 
-In order. Items 1, 2 and 4 must be done before this replaces the old session.
-
-1. **`slowed-hop`.** Its stalls were of users who restart on the fallen link, and one spare lane each already costs them 7 s. About 60 connections a draw also fail to open in 40 s, which hardly any did before.
-   Try closing spare lanes, and returning the window's memory to 5 round trips, while the first hop says `Overloaded`. `cancels-behind-hop` may then need its expected failure looked at.
-2. **Run what has not been:** the whole suite, 5,000 seeds, three rounds of the links with uploads, jitter and bursts of loss, the checks of shaped links and of the promises, and `long-split`, `stampede` and `behind-walls`. Trace the slow downloads on *hostile*.
+1. **Margin on a fallen link.** For 10 s it loses 40% of its packets, partly to redials, and TCP's backoff then silences some connections for 15 s. Repeats still bypass the quanta there.
+2. **Run what has not been:** 5,000 fresh seeds, three rounds of the links with uploads, jitter and bursts of loss, and `long-split`, `stampede` and `behind-walls`.
    [A relay's CPU](udp-lanes.md#a-relays-cpu) for one stream is 1.5 to 1.6 times shadowsocks's, against a target of 1.15, and has not been measured with 200 users.
 3. The UDP lane now passes for HTTP/3, and is on. [Some of its disguise is left](udp-lanes.md#what-is-left).
 4. **Camouflage of spare lanes.** A busy session has 2 to 4 connections to one site, and a striped one has flows to several relays that rise and fall together.
 5. **A relay that can tell probes.** A probe of a first hop opens one stream there, where a busy user now opens two or more, after 1 MB. Her uploads of receipts already told her from a probe before that, and a second stream would end the probe's burst, so it was left.
 6. **A dead exit:** see [failover](failover.md).
 7. **A dead first hop:** likewise.
-8. **N4.** Closing a lane that crawls with cancelled bytes needs a spare, which light users lack. It could dial one.
-9. **Repeats are charged as overhead** at the exit, so after a first hop's death a small exit sends them at 1/16 of its limit.
+8. **A session is given up too soon** when it is short of credit, can add no channel, and carries nothing for one timeout (`ChannelFunder::carry_on_or`). Its streams may only have paused. That seems to be what cut two in seed 99, at "relay: let held sockets go once a crawling link's queue is empty".
+9. **First hops' extra pay on pages** was 6 to 7%, against a target of 5, and has not been traced.
 10. **Striping** [slows pages](failover.md#what-is-left) where the link of the user is the limit.
 11. **Not begun:** closing [N45](bugs/bug-n45-credit-window-discount.md)'s discount.
     For that, an exit would encrypt a stream's bytes beyond the earned credit, by offset, and send each range's key on the control stream once a receipt covers it. The multiplexer needs no change:

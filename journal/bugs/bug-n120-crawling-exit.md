@@ -1,6 +1,8 @@
 # N120: A one-hop user gets nothing for a minute when a fast, crowded relay falls to a crawl
 
-**Partly fixed.** When a crowded relay suddenly falls from 30 Mbps to a few hundred kbps, a one-hop user who was downloading fast can still get nothing for about a minute, though about a tenth as often as before, and new connections often wait over 30 s. A session can also stay at that crawl for a minute after the link is mended.
+**Fixed** by the new session, and by [closing jammed lanes](../multipath.md#crowds-on-a-fallen-link). Its expected failure is now an ordinary test, which is clean in 8 draws of 8, with stalls of about 15 s. The rest of this page is about the old session.
+
+When a crowded relay suddenly falls from 30 Mbps to a few hundred kbps, a one-hop user who was downloading fast can still get nothing for about a minute, though about a tenth as often as before, and new connections often wait over 30 s. A session can also stay at that crawl for a minute after the link is mended.
 
 - **Found by** the check of the promises, seed 29201, in its trial `congested`.
 - **How it showed.** A funded one-hop user got no byte for 68 s, from 8 s after the link shrank until under a second after it was mended. It had been in the middle of a download. Its other relays were blocked.

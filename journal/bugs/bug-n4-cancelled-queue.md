@@ -1,6 +1,8 @@
 # N4: A cancelled download's queue silences a two-hop session behind a crawling first hop
 
-**Partly fixed.** When a crowded first hop suddenly falls to 600 kbps or less, a two-hop user who keeps cancelling downloads can get nothing for a minute, until that session is replaced.
+**Fixed** by the new session, and by [closing jammed lanes](../multipath.md#crowds-on-a-fallen-link). Its expected failure is now an ordinary test, which is clean in 15 draws of 15, with stalls of up to 25 s. The rest of this page is about the old session.
+
+When a crowded first hop suddenly falls to 600 kbps or less, a two-hop user who keeps cancelling downloads can get nothing for a minute, until that session is replaced.
 
 - **How it showed.** In 1 of 11 runs of the outside check on a kernel link of 300 kbps, while [S5](bug-s5-shrinking-link.md) was being fixed: 59 s with no byte, after an application had given up on its download.
 - **Cause.** The exit has sent up to a credit window, which waits in the first hop. Those bytes are part of the session's one byte stream, so they stand before every answer, and a resumption replays them.

@@ -1,6 +1,8 @@
 # S5: When a crowded link shrinks, users get nothing for up to 75 s
 
-**Partly fixed.** When a first hop with 14 busy two-hop users falls to 300 kbps, one of them can still wait over 30 s [after cancelling a download](bug-n4-cancelled-queue.md), and rarely without.
+**Partly fixed.** With [closing jammed lanes](../multipath.md#crowds-on-a-fallen-link), its worlds are clean in 15 draws of 15, but the longest stalls are just under the bound. The rest of this page is about the old session.
+
+When a first hop with 14 busy two-hop users falls to 300 kbps, one of them can still wait over 30 s [after cancelling a download](bug-n4-cancelled-queue.md), and rarely without.
 
 - **How it showed.** Seeds 3525, 9088 and 700242, three directed worlds, and the outside check: 11 users of a kernel link that falls to 300 kbps, where the queue dropped half of all packets for 75 s. Also K7 and P7.
 - **Cause.** The scheduler paced only new payload, and much else reached the link. `ss -ti` on the real link showed the first three:
