@@ -174,6 +174,7 @@ Two hops without UDP used the most of the link halfway. The later steps, which t
 ## Other faults
 
 - Writers on several threads each took all the room that they had been shown, and so the session's reserve too. That fits one failure of a test, in which a request waited 75 s behind uploads, but it was not reproduced.
+- Beside a long probe, 1 draw in 8 of `pull` stalled for 32 s. With its users frugal too, 12 draws are clean, with stalls of up to 23 s.
 - Repeats were charged as overhead, at 1/16 of a relay's limit. They may now use quanta, once for each byte carried.
 - A cancelled download cost its user the 4 MB in her application's socket. The proxies now let 128 KiB wait there, on Linux, and a sender pauses a stream whose reader is 256 KiB behind. Sixty cancelled downloads over one hop then cost 0.44 MB each.
 
