@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep_until, timeout};
 use tollgate_protocol::Contact;
 use tollgate_transport::wire::Request;
 use tollgate_transport::{RelayConnection, Target};
@@ -26,8 +26,10 @@ const AGAIN_AFTER: Duration = Duration::from_secs(3600);
 /// Looks into each relay that has stopped answering, while another works.
 pub(crate) async fn run(access: Arc<Access>) {
     let mut checked = BTreeMap::new();
+    let mut looked_at = Instant::now();
     loop {
-        sleep(PAUSE).await;
+        sleep_until(looked_at + PAUSE).await;
+        looked_at = Instant::now();
         checked.retain(|_, at: &mut Instant| at.elapsed() < AGAIN_AFTER);
         let mut due = Vec::new();
         for contact in suspects(&access) {
