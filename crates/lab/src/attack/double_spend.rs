@@ -24,6 +24,7 @@ pub(super) async fn round(
     let fee = attacker.network.params().open_fee;
     let size = Denomination::all().find(|size| size.value() > fee).into_iter();
     let note = attacker.notes(size.map(|size| (SecretKey::generate(), size)).collect()).await?;
+    let deposit = (note[0].0.denomination.value() - fee).buys();
 
     let alone = |route: &_| Uplink::new(attacker.network.clone(), vec![Clone::clone(route)]);
     let uplinks: Vec<_> = attacker.routes.iter().map(alone).collect();
@@ -31,7 +32,7 @@ pub(super) async fn round(
     let purses = [SecretKey::generate(), SecretKey::generate()];
     let spends = victims.iter().zip(uplinks.iter().cycle()).zip(purses.iter().cycle());
     let spend = async |((victim, uplink), purse): ((&&Victim, _), _)| {
-        let purchase = Purchase::Channel { relay: victim.id, deposit: fee.buys() };
+        let purchase = Purchase::Channel { relay: victim.id, deposit };
         attacker.buy(uplink, purse, attacker.payment(uplink, purse, &note, purchase).await?).await
     };
     let spends = join_all(spends.map(spend)).await;
