@@ -19,6 +19,7 @@ enum Bug {
     LosesRenewalsAnswer,
     KeepsChange,
     RefundsTwice,
+    CountsNoteTwice,
     RenewsTwice,
     ChargesAndDoesNotRenew,
     TakesReclaimedNote,
@@ -101,7 +102,7 @@ fn breaches(bug: Bug) -> Vec<Breach> {
     };
     world.send(opening.clone(), with_deposit(10));
     let (renewal, _) =
-        world.pay(&[], Purchase::Renewal { channel: key.id(), amount: ByteCount(4 * MIB) });
+        world.pay(&first, Purchase::Renewal { channel: key.id(), amount: ByteCount(4 * MIB) });
     match bug {
         Bug::LosesRenewalsAnswer => world.send(renewal, None),
         Bug::RenewsTwice => world.send(renewal, with_deposit(18)),
@@ -115,7 +116,8 @@ fn breaches(bug: Bug) -> Vec<Breach> {
     let claims = Signed::new(id, &relay, Claims { receipts: vec![receipt], close: vec![key.id()] });
     let saved = TxResult::Saved { epoch: Epoch(0), refused: Vec::new(), total: receipt.total };
     world.send(Transaction::Claims(claims), Some(saved));
-    let unspent = Amount(242 * MIB) - params.open_fee - params.renewal_fee();
+    let again = if bug == Bug::CountsNoteTwice { 256 } else { 0 };
+    let unspent = Amount((242 + again) * MIB) - params.open_fee - params.renewal_fee();
     let refunds = match bug {
         Bug::KeepsChange => 0,
         Bug::RefundsTwice => 2,
@@ -154,9 +156,14 @@ fn a_correct_purse_breaks_nothing_even_if_an_answer_is_lost() {
 #[test]
 fn credit_that_a_purse_gains_or_loses_and_a_dead_note_that_is_taken_are_unconserved() {
     use Bug::*;
-    for bug in
-        [KeepsChange, RefundsTwice, ChargesAndDoesNotRenew, TakesReclaimedNote, TakesRetiredNote]
-    {
+    for bug in [
+        KeepsChange,
+        RefundsTwice,
+        CountsNoteTwice,
+        ChargesAndDoesNotRenew,
+        TakesReclaimedNote,
+        TakesRetiredNote,
+    ] {
         assert_eq!(breaches(bug), [Breach::Unconserved], "{bug:?}");
     }
 }
