@@ -127,8 +127,8 @@ class Link:
         packet = io.BytesIO(self.lane.read(int.from_bytes(header[1:], "big")))
         self.received += 1
         flags = packet.read(1)[0]
-        check(flags < 2, "the flags on an ordered lane")
-        wants_ack = bool(flags)
+        check(not flags & ~0b110_0001, "the flags on an ordered lane")
+        wants_ack = bool(flags & 1)
         while (kind := packet.read(1)) and kind[0] != PADDING:
             self.handle_frame(kind[0], packet)
             wants_ack |= kind[0] != ACK

@@ -10,6 +10,8 @@ pub(crate) enum Rank {
     Udp,
     /// It has missed an acknowledgement. Whether TLS does better is for the fallback to find.
     StalledUdp,
+    /// A frugal session's main lane with no bulk. What the peer sends on it carries its acknowledgements.
+    Shared,
     Ordered,
     /// It has left bulk to TLS only to save CPU.
     IdleUdp,
@@ -46,6 +48,7 @@ impl Rank {
             _ if is_dead => Self::DeadOrdered,
             (_, Role::Main) if is_stalled && is_express => Self::StalledBorrowed,
             _ if is_stalled => Self::StalledOrdered,
+            (_, Role::Main) if is_express && lane.is_frugal && !lane.is_busy() => Self::Shared,
             (_, Role::Spare) => Self::Ordered,
             (_, Role::Main) if !is_express => Self::Ordered,
             _ if is_express && lane.is_wide_and_empty() => Self::Ordered,

@@ -12,11 +12,17 @@ const CLOCK: u8 = 2;
 const CHALLENGE: u8 = 4;
 const RESPONSE: u8 = 8;
 const SHARD: u8 = 16;
+const BE_FRUGAL: u8 = 32;
+const UNHURRIED: u8 = 64;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Header {
     /// The sender wants an acknowledgement at once.
     pub is_ping: bool,
+    /// The sender asks the receiver to be [frugal](crate::frugal).
+    pub asks_frugality: bool,
+    /// The sender is frugal, so the acknowledgement may wait.
+    pub is_unhurried: bool,
     /// The sender's clock in microseconds, which wraps. It goes with a UDP lane's acknowledgements.
     pub clock: Option<u32>,
     /// A token for the peer to send back, which shows that it receives at its address.
@@ -40,6 +46,7 @@ impl Header {
         let flag = |flag: u8, is_set: bool| flag * u8::from(is_set);
         out.push(
             flag(PING, self.is_ping)
+ | flag(BE_FRUGAL, self.asks_frugality) | flag(UNHURRIED, self.is_unhurried)
                 | flag(CLOCK, self.clock.is_some())
                 | flag(CHALLENGE, self.challenge.is_some())
                 | flag(RESPONSE, self.response.is_some())
@@ -71,6 +78,7 @@ impl Header {
         };
         Ok(Self {
             is_ping: flags & PING != 0,
+ asks_frugality: flags & BE_FRUGAL != 0, is_unhurried: flags & UNHURRIED != 0,
             clock: field(CLOCK, 4)?.map(|clock| clock as u32),
             challenge: field(CHALLENGE, 8)?,
             response: field(RESPONSE, 8)?,

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use crate::congestion::Congestion;
 use crate::delivery::{Bandwidth, Rtt, Stamp};
+use crate::frugal::FRUGAL_ACK_DELAY;
 use crate::inbound::{Inbound, MAX_ACK_DELAY};
 use crate::ordered_window::{MIN_PACKET, OrderedWindow, PACKET_TIME};
 use crate::parity::{Protector, Rebuilder};
@@ -113,6 +114,9 @@ pub(crate) struct Lane {
     pub role: Role,
     pub inbound: Inbound,
     pub wants_ping: bool,
+    pub is_frugal: bool,
+    /// The acknowledgements of packets below this number may have been put off.
+    unhurried_end: u64,
     pub heard_at: Time,
     pub rtt: Rtt,
     /// Its packets show the time since then, since a host's own clock could identify it.
@@ -160,6 +164,7 @@ impl Lane {
             role,
             inbound: Inbound::default(),
             wants_ping: true,
+ is_frugal: false, unhurried_end: 0,
             heard_at: now,
             congestion: Congestion::new(&rtt, now),
             rtt,
@@ -301,24 +306,26 @@ impl Lane {
         }
     }
 
-    /// Whether a packet of this size should ask to be acknowledged at once: 8 times in a round trip.
-    pub fn should_ping(&self, bytes: u64) -> bool {
+    /// Whether a packet of this size should ask to be acknowledged at once: 8 times in a round trip, or
+    /// twice in a window if it `is_unhurried`.
+    pub fn should_ping(&self, bytes: u64, is_unhurried: bool) -> bool {
         let between = match self.carrier {
+            _ if is_unhurried => self.window() / 2,
             Carrier::Datagram => self.window() / 16,
             Carrier::Ordered => self.ordered.ping_bytes(&self.rtt),
         };
-        self.wants_ping || self.bytes_since_ping + bytes >= between
+        let unasked = if is_unhurried { self.bytes_since_ping.min(self.in_flight) } else { self.bytes_since_ping };
+        self.wants_ping || unasked + bytes >= between
     }
 
-    /// How long an acknowledgement may wait for a packet to go with. On an ordered lane that is a quarter
-    /// of its queue, since one sent by itself costs a crawling link as much as a receipt does.
-    pub fn ack_delay(&self) -> Duration {
-        let queue = self.rtt.smoothed.saturating_sub(self.rtt.min());
-        if self.carrier == Carrier::Ordered {
-            (queue / 4).clamp(MAX_ACK_DELAY, MAX_BACKOFF)
-        } else {
-            MAX_ACK_DELAY
-        }
+    /// The packet with this number has let the peer put off its acknowledgement.
+    pub fn handle_unhurried(&mut self, number: u64) {
+        self.unhurried_end = number + 1;
+    }
+
+    /// How much longer than usual the peer may take to acknowledge this packet.
+    fn extra_ack_delay(&self, number: u64) -> Duration {
+        if number < self.unhurried_end { FRUGAL_ACK_DELAY } else { Duration::ZERO }
     }
 
     /// Appends a packet of parity, if one is due.
@@ -417,8 +424,10 @@ impl Lane {
             self.protector.handle_acked(self.acked_end);
             self.newest_acked_at = stamp.sent_at;
             let elapsed = now - stamp.sent_at;
+            let put_off = self.extra_ack_delay(number).min(elapsed.saturating_sub(self.rtt.min()));
+            let longest_delay = (2 * MAX_ACK_DELAY).min(elapsed * 7 / 8).max(put_off);
             self.rtt.add(
-                elapsed - delay.min(2 * MAX_ACK_DELAY).min(elapsed * 7 / 8),
+                elapsed - delay.min(longest_delay),
                 clock,
                 self.carrier == Carrier::Datagram,
                 now,
@@ -517,7 +526,8 @@ impl Lane {
         if self.carrier == Carrier::Ordered && self.is_stalled() {
             return None;
         }
-        let since = self.flight.front()?.stamp.sent_at.max(self.progress_at);
+        let oldest = self.flight.front()?;
+        let since = oldest.stamp.sent_at.max(self.progress_at) + self.extra_ack_delay(oldest.number);
         // A lane that has never been answered has only a guess, whose variation says nothing.
         let timeout = if self.rtt.is_measured() || self.carrier == Carrier::Ordered {
             self.rtt.timeout()

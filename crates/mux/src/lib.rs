@@ -14,6 +14,7 @@ mod duty;
 mod echo;
 mod fallback;
 mod frame;
+mod frugal;
 mod header;
 mod inbound;
 mod lane;
@@ -28,6 +29,7 @@ mod send;
 mod session;
 mod streams;
 
+pub use frugal::{FRUGAL_ACK_DELAY, FRUGAL_FRAME_DELAY};
 pub use header::PADDING;
 pub use lane::{Carrier, Counts, LaneId, LaneStats, MAX_ORDERED_PACKET, Role};
 pub use parity::PARITY_OVERHEAD;

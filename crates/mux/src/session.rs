@@ -9,7 +9,9 @@ use crate::duty::Rank;
 use crate::echo::Echoes;
 use crate::fallback::Fallback;
 use crate::frame::{Frame, StreamFrame};
+use crate::frugal::{FRUGAL_ACK_DELAY, Frugality};
 use crate::header::{Header, PADDING};
+use crate::inbound::MAX_ACK_DELAY;
 use crate::lane::{Carrier, Lane, LaneStats, MAX_ORDERED_PACKET, Role};
 use crate::streams::{Item, Streams};
 use crate::{CONTROL, LaneId, Time, Violation};
@@ -52,6 +54,7 @@ pub struct Session {
     lanes: BTreeMap<LaneId, Lane>,
     echoes: Echoes,
     fallback: Fallback,
+    frugality: Frugality,
     heard_at: Time,
     unanswered_since: Option<Time>,
     payload_at: Time,
@@ -70,6 +73,7 @@ impl Session {
             lanes: BTreeMap::new(),
             echoes: Echoes::default(),
             fallback: Fallback::default(),
+ frugality: Frugality::default(),
             heard_at: now,
             unanswered_since: None,
             payload_at: now,
@@ -173,6 +177,16 @@ impl Session {
         self.unanswered_since
     }
 
+    /// Has both ends send as few packets as they can for some seconds, because the way between them crawls.
+    pub fn ask_frugality(&mut self, now: Time) {
+        self.frugality.ask(now);
+    }
+
+    /// Whether either end has lately asked for that.
+    pub fn is_frugal(&self, now: Time) -> bool {
+        self.frugality.is_on(now)
+    }
+
     /// Asks for a sign of life on every lane.
     pub fn ping(&mut self) {
         self.lanes.values_mut().for_each(|lane| lane.wants_ping = true);
@@ -197,6 +211,9 @@ impl Session {
         self.unanswered_since = None;
         let whole = packet.clone();
         let header = Header::decode(&mut packet)?;
+        if header.asks_frugality {
+            self.frugality.handle_asked(now);
+        }
         let mut rebuilt = Vec::new();
         if lane.carrier == Carrier::Datagram {
             lane.wants_ping |= lane.path.handle_packet(header.challenge, header.response);
@@ -230,7 +247,11 @@ impl Session {
         }
         if wants_ack {
             let is_urgent = header.is_ping || number != expected;
-            let delay = if is_urgent { Duration::ZERO } else { lane.ack_delay() };
+            let delay = match (is_urgent, header.is_unhurried) {
+                (true, _) => Duration::ZERO,
+                (false, true) => FRUGAL_ACK_DELAY,
+                (false, false) => MAX_ACK_DELAY,
+            };
             lane.inbound.owe_ack(number >= expected, delay, now);
         }
         if has_payload && self.side == Side::Client {
@@ -279,7 +300,7 @@ impl Session {
         let start = out.len();
         let number = self.build_packet(id, out, now)?;
         let lane = self.lanes.get_mut(&id)?;
-        let is_worth_parity = lane.loss > ECHO_LOSS && lane.rtt.min() > PARITY_RTT;
+        let is_worth_parity = lane.loss > ECHO_LOSS && lane.rtt.min() > PARITY_RTT && !lane.is_frugal;
         if self.side == Side::Relay
             && lane.carrier == Carrier::Datagram
             && lane.path.is_proven()
@@ -299,17 +320,16 @@ impl Session {
         let clock =
             (is_udp && has_ack).then_some(now.saturating_sub(lane.began).as_micros() as u32);
         let (challenge, response) = (lane.path.challenge, lane.path.response);
-        Header { is_ping: false, clock, challenge, response, shard: None }.encode(out);
+        let asks_frugality = self.frugality.is_asking(now);
+        // A relay steers a UDP lane by prompt acknowledgements, and those cost its uplink nothing.
+        let is_unhurried = lane.is_frugal && !(is_udp && self.side == Side::Relay);
+        Header { asks_frugality, is_unhurried, clock, challenge, response, ..Header::default() }.encode(out);
         if has_ack {
             lane.inbound.ack(now).encode(out);
         }
         let frames = out.len();
         let mut items = Vec::new();
-        self.fill_express(id, out, end, &mut items, now);
-        let is_express = out.len() > frames;
-        if !is_express {
-            self.fill_bulk(id, out, end, &mut items, now);
-        }
+        let is_express = self.fill(id, out, end, &mut items, now);
         let has_frames = out.len() > frames;
         let is_dry = !self.streams.has_bulk();
         let lane = self.lanes.get_mut(&id)?;
@@ -325,16 +345,46 @@ impl Session {
             return Some(lane.take_number());
         }
         let bytes = (out.len() - start) as u64;
-        let is_ping = lane.should_ping(bytes);
+        let is_ping = lane.should_ping(bytes, is_unhurried);
         if is_ping {
             Header::mark_ping(&mut out[start..]);
         }
         self.unanswered_since.get_or_insert(now);
         let number = lane.handle_sent(bytes, items, is_express, is_ping, now);
+        if is_unhurried {
+            lane.handle_unhurried(number);
+        }
         // A ping behind a burst shows a loss at its end in one round trip, without a timeout.
         let is_last = is_dry && lane.loss > ECHO_LOSS || lane.is_stalled();
         lane.wants_ping |= has_frames && !is_express && is_udp && is_last;
         Some(number)
+    }
+
+    /// Appends a packet's frames, and returns whether they are all express.
+    fn fill(&mut self, id: LaneId, out: &mut Vec<u8>, end: usize, items: &mut Vec<Item>, now: Time) -> bool {
+        let start = out.len();
+        let is_holding = self.streams.has_express() && !self.streams.has_urgent() && self.frugality.holds(now);
+        if !is_holding {
+            self.fill_express(id, out, end, items, now);
+        } else if self.is_leaving(&self.lanes[&id], now) {
+            self.streams.fill_express(out, end, items);
+        }
+        if !self.streams.has_express() {
+            self.frugality.handle_none_held();
+        }
+        let express_end = out.len();
+        if is_holding || express_end == start {
+            self.fill_bulk(id, out, end, items, now);
+        }
+        express_end > start && out.len() == express_end
+    }
+
+    /// Whether a lane that keeps up is about to send a packet in any case.
+    fn is_leaving(&self, lane: &Lane, now: Time) -> bool {
+        let is_due = |at: Time| at <= now;
+        let has_bulk = self.streams.has_bulk() && self.has_duty(lane, false, now) && lane.ready_at(false).is_some_and(is_due);
+        let has_ack = lane.inbound.ack_at.is_some_and(is_due) && self.has_duty(lane, true, now) && lane.ready_at(true).is_some();
+        has_bulk || has_ack
     }
 
     fn fill_express(
@@ -387,6 +437,7 @@ impl Session {
         if out.len() > frames
             && (std::mem::take(&mut self.is_nudging) || loss > ECHO_LOSS)
             && !self.is_congested()
+            && !self.is_frugal(now)
         {
             let copies = 1 + u32::from(!is_udp && loss > SECOND_ECHO_LOSS);
             self.echoes.offer(&out[frames..], items, id, copies, self.rate(), now);
@@ -438,12 +489,13 @@ impl Session {
             // A send that is already due waits for its carrier, and not for a timer.
             sends.into_iter().flatten().filter(|&at| at > now).chain(lane.next_timer())
         });
-        of_lanes.chain(self.nudge_at).chain(self.echoes.next_timer(now)).min()
+        of_lanes.chain(self.nudge_at).chain(self.echoes.next_timer(now)).chain(self.frugality.next_timer(now)).min()
     }
 
     /// Does whatever is due.
     pub fn handle_timeout(&mut self, now: Time) {
         for lane in self.lanes.values_mut() {
+            lane.is_frugal = self.frugality.is_on(now);
             lane.handle_timeout(&mut self.streams, now);
         }
         self.fallback.update(&mut self.lanes, now);
@@ -451,6 +503,7 @@ impl Session {
         if self.nudge_at.take_if(|at| *at <= now).is_some()
             && self.streams.count() > 0
             && !self.is_congested()
+            && !self.is_frugal(now)
         {
             // The lane in use may have died with its last acknowledgements, so another repeats this.
             self.streams.report_taken();

@@ -95,6 +95,8 @@ pub struct Streams {
     full: BTreeSet<StreamId>,
     notes: BTreeSet<(StreamId, Note)>,
     thin: BTreeSet<StreamId>,
+    /// The bytes of [`CONTROL`] from this offset on need not hurry.
+    urgent_control_end: u64,
     repairs: BTreeSet<StreamId>,
     /// The round-robin of streams with fresh bulk, and what the first has sent in its turn.
     turns: VecDeque<StreamId>,
@@ -120,6 +122,7 @@ impl Streams {
             full: BTreeSet::new(),
             notes: BTreeSet::new(),
             thin: BTreeSet::new(),
+ urgent_control_end: 0,
             repairs: BTreeSet::new(),
             turns: VecDeque::new(),
             turn_bytes: 0,
@@ -216,8 +219,18 @@ impl Streams {
         {
             self.allowed.written += if id == CONTROL { 0 } else { bytes.len() as u64 };
             stream.send.write(bytes);
+            if id == CONTROL {
+                self.urgent_control_end = stream.send.written;
+            }
             self.schedule(id);
         }
+    }
+
+    /// The same for bytes of [`CONTROL`] that a frugal session may hold until something else leaves.
+    pub fn write_unhurried(&mut self, bytes: Bytes) {
+        let urgent_end = self.urgent_control_end;
+        self.write(CONTROL, bytes);
+        self.urgent_control_end = urgent_end;
     }
 
     /// Queues a datagram, which is read whole and as soon as it arrives, even before earlier ones. It is

@@ -106,6 +106,12 @@ impl ClientSession {
         self
     }
 
+    /// While the way to the relay crawls, a session is *frugal*: it pays and pings only every few seconds.
+    pub fn set_frugal(&mut self, is_frugal: bool) {
+        self.payer.is_frugal = is_frugal;
+        self.liveness.is_frugal = is_frugal;
+    }
+
     /// Offers a channel. The answer is an [`Output::Attached`].
     pub fn offer(&mut self, offer: Offer, credentials: Attach, now: Instant) {
         self.offers.push_back(offer);
@@ -246,7 +252,7 @@ impl ClientSession {
             None => {}
             Some(Due::Ping) => {
                 // A receipt that would soon be due shares the ping's record.
-                self.payer.handle_end();
+                self.payer.hurry();
                 self.pay(now);
                 self.send_ping(now, heard, false);
             }

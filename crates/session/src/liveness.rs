@@ -31,6 +31,7 @@ pub struct Liveness {
     /// The session has been used since the last ping was sent.
     is_used: bool,
     pub(crate) jitter: Jitter,
+    pub(crate) is_frugal: bool,
     /// The transport's count of bytes received, at the last tick.
     heard: u64,
     silent_ticks: u32,
@@ -88,6 +89,9 @@ impl Liveness {
     /// By then an exit has given up a site that takes nothing, and has said so.
     pub const LONGEST_UPLOAD_PAUSE: Duration =
         Self::GIVE_UP_AFTER.saturating_add(Self::MAX_TIMEOUT);
+    /// A frugal session's least timeout, and its time between pings. Its relay may hold a pong for 1 s, and an
+    /// acknowledgement for 2.
+    const FRUGAL_TIMEOUT: Duration = Duration::from_millis(2500);
     const TICKS_PER_TIMEOUT: u32 = 2;
 
     /// The first ping is due at once, so that there is a sample before the session is needed.
@@ -99,6 +103,7 @@ impl Liveness {
             deadline: now,
             is_used: false,
             jitter: Jitter::default(),
+ is_frugal: false,
             heard: 0,
             silent_ticks: 0,
             fruitless: Duration::ZERO,
@@ -200,14 +205,18 @@ impl Liveness {
 
     /// From use to the ping that follows it.
     fn busy_interval(&self) -> Duration {
-        Self::MIN_TIMEOUT.mul_f64(self.jitter.factor())
+        self.least_timeout().mul_f64(self.jitter.factor())
+    }
+
+    fn least_timeout(&self) -> Duration {
+        if self.is_frugal { Self::FRUGAL_TIMEOUT } else { Self::MIN_TIMEOUT }
     }
 
     fn timeout(&self) -> Duration {
         let Some(RoundTrip { smoothed, variation }) = self.round_trip else {
             return Self::MAX_TIMEOUT;
         };
-        (smoothed + 4 * variation).clamp(Self::MIN_TIMEOUT, Self::MAX_TIMEOUT)
+        (smoothed + 4 * variation).clamp(self.least_timeout(), Self::MAX_TIMEOUT)
     }
 
     fn tick(&self) -> Duration {

@@ -6,7 +6,8 @@
 //!
 //! Most sessions are short and end without a goodbye, so the payer does not wait for a round sum.
 //! It signs when a step of the credit window has built up, when a stream ends, when traffic pauses,
-//! and in any case within a quarter of a second.
+//! and in any case within a quarter of a second. On a link that crawls, so many receipts would take a tenth of it, so a
+//! frugal session waits for its next ping.
 //!
 //! Copies of one wallet take turns with a channel. Each adds only its own bytes, to a total that it
 //! has been shown proof of, so whatever the relay says no byte is signed for twice.
@@ -56,6 +57,7 @@ pub struct Payer {
     /// When the oldest and the newest of the unsigned bytes were counted.
     counted: Option<(Instant, Instant)>,
     urgent: bool,
+    pub(crate) is_frugal: bool,
     pub(crate) jitter: Jitter,
     /// When the payments made in a hurry would have been over, had they come one to a pause.
     urgent_until: Option<Instant>,
@@ -86,6 +88,8 @@ impl Payer {
     const PAUSE: Duration = Duration::from_millis(40);
     /// The most time's worth of traffic that a relay loses when a client vanishes.
     const LONGEST_WAIT: Duration = Duration::from_millis(250);
+    /// The same in a frugal session. It is longer than the time between that session's pings.
+    pub(crate) const LONGEST_FRUGAL_WAIT: Duration = Duration::from_secs(4);
     /// A sixteenth of the first credit window, so that paying is not what holds the relay back.
     const FIRST_STEP: u64 = 64 << 10;
     /// At this size, checking signatures is about a hundredth of a relay's work.
@@ -154,7 +158,7 @@ impl Payer {
     /// These bytes arrived on cancelled streams, and are to be paid for at once.
     pub(crate) fn handle_cancelled(&mut self, bytes: ByteCount, now: Instant) {
         self.count(bytes, now);
-        self.handle_end();
+        self.hurry();
     }
 
     /// The application wrote these bytes to a stream.
@@ -175,11 +179,18 @@ impl Payer {
     /// Makes whatever is owed due at once, because the session or a channel is ending.
     pub fn flush(&mut self) {
         self.urgent_until = None;
-        self.handle_end();
+        self.hurry();
     }
 
     /// A transfer has ended, so what is owed is due, unless many have ended lately.
     pub fn handle_end(&mut self) {
+        if !self.is_frugal {
+            self.hurry();
+        }
+    }
+
+    /// The same, even in a frugal session.
+    pub(crate) fn hurry(&mut self) {
         self.urgent = self.unsigned.0 > 0;
     }
 
@@ -195,6 +206,9 @@ impl Payer {
                 .urgent_until
                 .and_then(|until| until.checked_sub(Self::URGENT_BURST * Self::PAUSE));
             return Some(allowed.map_or(oldest, |allowed| allowed.max(oldest)));
+        }
+        if self.is_frugal {
+            return Some(oldest + Self::LONGEST_FRUGAL_WAIT);
         }
         let pause = Self::PAUSE.mul_f64(self.jitter.factor());
         Some((oldest + self.jitter.shorten(Self::LONGEST_WAIT)).min(newest + pause))

@@ -54,6 +54,10 @@ impl Way {
     fn has_overloaded_hop(&self) -> bool {
         matches!(self, Self::Through(hops) if hops.first().is_some_and(Tunnel::is_overloaded))
     }
+
+    fn has_frugal_hop(&self) -> bool {
+        matches!(self, Self::Through(hops) if hops.first().is_some_and(|hop| hop.link().is_frugal()))
+    }
 }
 
 /// An extra lane, which has a number once it has shaken hands.
@@ -120,6 +124,9 @@ impl LaneKeeper {
             }
             let loss = lanes.iter().map(|(.., stats)| stats.loss).fold(0.0, f64::max);
             let way = self.way.lock().clone();
+            if way.has_frugal_hop() {
+                connection.link().ask_frugality();
+            }
             let is_overloaded = is_overloaded || way.has_overloaded_hop();
             plan.handle_traffic(total, loss, now);
             if is_overloaded {

@@ -464,6 +464,7 @@ impl Driver {
             return Err(error.clone());
         }
         state.session.handle_discarded(self.connection.link().take_discarded());
+        state.session.set_frugal(self.connection.link().is_frugal());
         let outcome = event(state, Instant::now());
         while let Some(output) = state.session.poll_output() {
             if let Err(error) = self.perform(state, output) {

@@ -65,6 +65,15 @@ impl Streams {
         self.buffer.is_limit_due() || !self.notes.is_empty() || !self.thin.is_empty()
     }
 
+    /// Whether any of the express frames should leave even if it takes a packet of its own.
+    pub(crate) fn has_urgent(&self) -> bool {
+        let control = &self.all[&CONTROL].send;
+        let can_wait = |note| matches!(note, Note::Taken | Note::EndTaken | Note::Reset);
+        control.sent < self.urgent_control_end
+            || self.thin.last().is_some_and(|&id| id != CONTROL)
+            || !self.notes.iter().all(|&(_, note)| can_wait(note))
+    }
+
     pub(crate) fn has_repairs(&self) -> bool {
         !self.repairs.is_empty()
     }

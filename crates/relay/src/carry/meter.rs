@@ -98,6 +98,11 @@ impl Meter {
         self.scheduled.lock().as_ref().map(|scheduled| scheduled.client)
     }
 
+    /// Whether its share of the link is so small that every packet counts.
+    pub fn is_crawling(&self) -> bool {
+        self.scheduled.lock().as_ref().is_some_and(|scheduled| scheduled.flow.is_crawling())
+    }
+
     /// The connection has proved that it is a probe, and has priority for this window.
     pub fn handle_claim(&self, window: Range<Instant>) {
         if let Some(scheduled) = &*self.scheduled.lock() {

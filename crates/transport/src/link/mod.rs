@@ -294,6 +294,16 @@ impl Link {
         self.0.state.lock().mux.streams.buffered()
     }
 
+    /// Has both ends send as few packets as they can for some seconds, because the way between them crawls.
+    pub fn ask_frugality(&self) {
+        self.0.state.lock().mux.ask_frugality(self.now());
+    }
+
+    /// Whether either end has lately asked for that.
+    pub fn is_frugal(&self) -> bool {
+        self.0.state.lock().mux.is_frugal(self.now())
+    }
+
     /// Tells the peer's writers how much has been taken of each stream.
     pub fn report_taken(&self) {
         self.with(|state| state.mux.streams.report_taken());

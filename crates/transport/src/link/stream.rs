@@ -139,6 +139,12 @@ impl RawStream {
         });
     }
 
+    /// The same for the control stream, and bytes that may wait while the link [is frugal](Link::is_frugal).
+    pub fn write_unhurried(&self, bytes: Bytes) {
+        debug_assert_eq!(self.id(), Self::CONTROL);
+        self.change(|streams, _| streams.write_unhurried(bytes));
+    }
+
     /// How many of the bytes written have not arrived yet.
     pub fn outstanding(&self) -> u64 {
         let outgoing = self.0.link.0.state.lock().mux.streams.outgoing(self.id());
