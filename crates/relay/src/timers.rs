@@ -18,6 +18,8 @@ pub const UNAUTHENTICATED: Duration = Duration::from_secs(75);
 /// Most users leave without a word, and TCP would send to each of them for over a minute more. So a
 /// connection that acknowledges nothing for this long is dropped. Its session can still be resumed.
 pub const UNACKNOWLEDGED: Duration = Liveness::CRAWL_TIMEOUT;
+/// Linux counts a shut window too, and a first hop that has slowed keeps one shut while it passes on what it holds.
+pub const UNACKNOWLEDGED_BY_FIRST_HOP: Duration = Liveness::GIVE_UP_AFTER;
 /// A reply that its client has not taken by now is thrown away.
 pub const REPLY: Duration = Liveness::GIVE_UP_AFTER;
 /// Time for a connection's last frames to be written.

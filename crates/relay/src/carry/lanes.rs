@@ -55,16 +55,16 @@ impl Tickets {
         Self { sessions: Arc::default(), joined: Arc::new(ConnectionCap::new(budget.lanes)) }
     }
 
-    /// Reads what a new connection is for. It returns a new session, and nothing if the connection
+    /// Makes a lane of a new connection. It returns a new session, and nothing if the connection
     /// belongs to an older one.
     pub(super) async fn receive<T: Transport + AsyncBufRead + RecordWrite>(
         &self,
-        mut stream: Padded<T>,
+        stream: Padded<T>,
+        (join, role): (Join, Role),
         binding: Binding,
         carried: CarriedLane,
         overhead: Arc<OverheadAccount>,
     ) -> Option<(Link, Driver, Ticket)> {
-        let (join, role) = Join::read(&mut stream).await?;
         if join.lane == 0 {
             let (link, driver) = Link::new(Side::Relay);
             let session = Session { link: link.clone(), overhead };

@@ -19,7 +19,7 @@ use tollgate_limit::cpu::{CpuAccount, CpuLimit};
 use tollgate_limit::rate::Bucket;
 use tollgate_protocol::IpPrefix;
 use tollgate_runtime::net::TcpListener;
-use tollgate_transport::link::Driver;
+use tollgate_transport::link::{Driver, Join};
 use tollgate_transport::monitor::{Monitored, Socket};
 use tollgate_transport::padding::Padding;
 use tollgate_transport::punch::WindowPool;
@@ -175,7 +175,13 @@ impl Server {
             timeout(self.cover.handshake_timeout(), handshake).await.ok()?.ok()?;
         let queue_bytes = queue_bytes(self.scheduler.limit()) as usize;
         stream.get_mut().get_mut().1.set_buffer_limit(Some(queue_bytes));
-        let joined = Box::pin(self.tickets.receive(stream, binding, carried, overhead.clone()));
+        let joined = Box::pin(async {
+            let join = Join::read(&mut stream).await?;
+            if !stream.has_peer_padded() {
+                stream.get_mut().get_ref().0.get_ref().tune(timers::UNACKNOWLEDGED_BY_FIRST_HOP);
+            }
+            self.tickets.receive(stream, join, binding, carried, overhead.clone()).await
+        });
         let (link, driver, _ticket) = timeout(timers::HANDSHAKE, joined).await.ok()??;
         let peer = Peer {
             meter: Meter::open(&self.sessions, overhead.clone()),

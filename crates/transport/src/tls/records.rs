@@ -164,6 +164,11 @@ impl<T> Records<T> {
         }
     }
 
+    /// The connection beneath.
+    pub fn get_ref(&self) -> &T {
+        &self.transport
+    }
+
     fn spoil_wrong_headers(&mut self, mut bytes: &mut [u8]) {
         loop {
             let payload = self.unread_payload.min(bytes.len());
