@@ -136,17 +136,38 @@ impl Meter {
         let Some(scheduled) = scheduled.as_mut() else {
             return self.wakers.streams.add(cx.waker());
         };
+        if self.poll_quantum(scheduled, cx).is_pending() {
+            let may_overdraw = is_short && scheduled.quantum > -OVERDRAFT;
+            let room = credit.0.min(SHORT_CHUNK as u64) as usize;
+            return if may_overdraw { Poll::Ready(room) } else { Poll::Pending };
+        }
+        Poll::Ready(credit.0.min(scheduled.quantum as u64) as usize)
+    }
+
+    /// Spends quanta on repeats that the limit on overhead has held up. Returns whether any may now go.
+    pub fn release_repeats(&self, cx: &Context<'_>) -> bool {
+        let mut has_released = false;
+        while let held_up @ 1.. = self.overhead.held_up()
+            && let Some(scheduled) = &mut *self.scheduled.lock()
+            && self.poll_quantum(scheduled, cx).is_ready()
+        {
+            let bytes = held_up.min(scheduled.quantum.cast_unsigned());
+            scheduled.quantum -= bytes.cast_signed();
+            self.overhead.handle_repeated(bytes);
+            has_released = true;
+        }
+        has_released
+    }
+
+    /// Waits until part of a quantum is left.
+    fn poll_quantum(&self, scheduled: &mut Scheduled, cx: &Context<'_>) -> Poll<()> {
         while scheduled.quantum <= 0 {
             // Listed first, since the quantum may be granted from another thread at any moment.
             let _: Poll<()> = self.wakers.streams.add(cx.waker());
-            let Poll::Ready(quantum) = scheduled.flow.poll_quantum(&self.streams_waker) else {
-                let may_overdraw = is_short && scheduled.quantum > -OVERDRAFT;
-                let room = credit.0.min(SHORT_CHUNK as u64) as usize;
-                return if may_overdraw { Poll::Ready(room) } else { Poll::Pending };
-            };
+            let quantum = ready!(scheduled.flow.poll_quantum(&self.streams_waker));
             scheduled.quantum += self.overhead.trim(quantum).cast_signed();
         }
-        Poll::Ready(credit.0.min(scheduled.quantum as u64) as usize)
+        Poll::Ready(())
     }
 
     /// Counts a chunk, and sends its stream to the back of the queue. Left where it was listed on

@@ -3,6 +3,9 @@
 //! The scheduler paces only payload, and a peer can ask for the rest without a channel. So that is charged
 //! to the peer's channel, or else to its IP prefix, and a connection whose source is overdrawn waits.
 //! All but a trickle of it is then taken out of the payload's quanta, so that the two share the operator's limit.
+//!
+//! When a lane dies, its session repeats what was on it. That is unpaid too, but its user is waiting. So a
+//! session that is held up here may go on with quanta, for as many bytes as it has carried.
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
@@ -40,6 +43,8 @@ const PIECE_BYTES: usize = 1024;
 const OVER_QUOTA_PRICE: usize = 100;
 /// The part of the limit that is not taken from payload, so that a probe's own handshake does not slow it.
 const TRICKLE_DIVISOR: u64 = 64;
+/// No credit window is wider, so no more can be on its way.
+const MOST_REPEATED_BYTES: usize = 32 << 20;
 const RETRY_AFTER: Duration = Duration::from_millis(20);
 
 /// The rate limit that all connections share.
@@ -73,6 +78,9 @@ struct State {
     /// Payload that has been scheduled and not yet written.
     payload: usize,
     framing: usize,
+    /// How much more it may send again with quanta, and how much of that is waiting for them.
+    repeatable: usize,
+    held_up: usize,
 }
 
 /// A connection whose writes are charged to an account.
@@ -100,7 +108,8 @@ impl Overhead {
     }
 
     pub(super) fn open(self: &Arc<Self>, prefix: IpPrefix) -> Arc<OverheadAccount> {
-        let state = State { source: Source::Prefix(prefix), payload: 0, framing: 0 };
+        let source = Source::Prefix(prefix);
+        let state = State { source, payload: 0, framing: 0, repeatable: 0, held_up: 0 };
         Arc::new(OverheadAccount { overhead: self.clone(), state: Mutex::new(state) })
     }
 
@@ -162,6 +171,24 @@ impl OverheadAccount {
     /// The scheduler has let so much payload through.
     pub fn handle_carried(&self, direction: Direction, bytes: usize) {
         self.cover(bytes, direction != Direction::Up);
+        if direction != Direction::Up {
+            let repeatable = &mut self.state.lock().repeatable;
+            *repeatable = MOST_REPEATED_BYTES.min(*repeatable + bytes);
+        }
+    }
+
+    /// How many bytes are held up that quanta could let through.
+    pub fn held_up(&self) -> usize {
+        self.state.lock().held_up
+    }
+
+    /// The scheduler has let so many of those through.
+    pub fn handle_repeated(&self, bytes: usize) {
+        self.overhead.sent.fetch_add(bytes as u64, Relaxed);
+        let mut state = self.state.lock();
+        state.held_up = state.held_up.saturating_sub(bytes);
+        state.repeatable = state.repeatable.saturating_sub(bytes);
+        state.payload += bytes;
     }
 
     /// The scheduler has let so many bytes of a census through.
@@ -181,9 +208,11 @@ impl OverheadAccount {
 
     /// How much of a write may go now.
     pub fn room(&self, wanted: usize) -> usize {
-        let State { source, payload, framing } = *self.state.lock();
-        let covered = payload + framing;
-        if wanted <= covered || !self.overhead.is_open(source) {
+        let mut state = self.state.lock();
+        let covered = state.payload + state.framing;
+        state.held_up = 0;
+        if wanted <= covered || !self.overhead.is_open(state.source) {
+            state.held_up = wanted.saturating_sub(covered).min(state.repeatable);
             wanted.min(covered)
         } else if self.overhead.is_saturated() || self.overhead.is_over_quota() {
             wanted.min(covered + PIECE_BYTES)
@@ -194,7 +223,7 @@ impl OverheadAccount {
 
     /// So many bytes have been written at once.
     pub fn handle_written(&self, bytes: usize) {
-        let State { source, payload, framing } = &mut *self.state.lock();
+        let State { source, payload, framing, .. } = &mut *self.state.lock();
         let mut owed = bytes;
         for (cover, extra) in [(payload, 0), (framing, BYTES_PER_WRITE)] {
             owed += extra;

@@ -234,7 +234,11 @@ impl Server {
             if std::mem::replace(&mut heard, peer.link.heard()) != heard {
                 peer.handle_arrivals();
             }
-            driver.poll_send(cx).map(|error| tracing::debug!(%error, "the link is over"))
+            let sent = driver.poll_send(cx);
+            if peer.meter.release_repeats(cx) {
+                cx.waker().wake_by_ref();
+            }
+            sent.map(|error| tracing::debug!(%error, "the link is over"))
         })
         .await;
         // A client that hangs up right after paying leaves its last receipts unread.
