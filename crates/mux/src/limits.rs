@@ -14,6 +14,13 @@ const LEAST_SHARE: u64 = 2048;
 /// About what one piece or hole costs in memory, besides its bytes.
 const FRAGMENT_BYTES: u64 = 128;
 
+/// How much of a stream may have arrived and not be taken, once its reader has `taken` so much. That is
+/// wasted if the stream is cancelled, though a first hop has been paid for it. Bytes in flight do not count,
+/// so this never slows a reader that keeps up.
+pub(crate) fn most_unread(taken: u64) -> u64 {
+    FIRST_BUFFER + taken / 16
+}
+
 /// What the peer allows.
 #[derive(Debug)]
 pub(crate) struct Allowed {

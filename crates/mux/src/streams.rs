@@ -8,7 +8,7 @@ use std::ops::Range;
 use bytes::Bytes;
 
 use crate::frame::{Limit, StreamFrame};
-use crate::limits::{Allowed, Buffer};
+use crate::limits::{Allowed, Buffer, most_unread};
 use crate::ranges::Ranges;
 use crate::recv::{Read, Recv};
 use crate::send::{Send, SendState};
@@ -190,7 +190,8 @@ impl Streams {
     fn room_of(&self, id: StreamId, Stream { send, .. }: &Stream) -> u64 {
         // Many streams together have about as much waiting as 4 would.
         let least = (self.quantum / (1 + self.turns.len() as u64 / 4)).max(THIN_BYTES);
-        if send.unsent() > least {
+        let unread = (send.written - send.outstanding()).saturating_sub(send.taken);
+        if send.unsent() > least || unread > most_unread(send.taken) {
             return 0;
         }
         let room = 2 * least - send.unsent();
@@ -298,7 +299,9 @@ impl Streams {
     pub fn take(&mut self, id: StreamId, bytes: u64) {
         self.change_recv(id, |recv| recv.taken = (recv.taken + bytes).min(recv.read));
         let window = if id == CONTROL { CONTROL_WINDOW } else { self.buffer.stream_window };
-        if self.all.get(&id).is_some_and(|it| it.recv.taken - it.reported_taken > window / 8) {
+        if let Some(Stream { recv, reported_taken, .. }) = self.all.get(&id)
+            && recv.taken - reported_taken > (window / 8).min(most_unread(*reported_taken) / 2)
+        {
             self.note(id, Note::Taken);
         }
     }

@@ -32,6 +32,8 @@ use crate::timers;
 const MAX_CONNECTIONS: usize = 4096;
 /// Both proxies' connections, and as much again for UDP, relays and the disk.
 const WANTED_FILES: u64 = 4 * MAX_CONNECTIONS as u64;
+/// A download is paid for once it is in its application's socket, where Linux would let 4 MB wait.
+const UNSENT_BYTES: u32 = 128 << 10;
 
 pub(crate) async fn serve<F>(
     listener: TcpListener,
@@ -52,6 +54,7 @@ pub(crate) async fn serve<F>(
                     None => return,
                     Some(Err(error)) => is_out_of_files(&error),
                     Some(Ok((application, _))) => {
+                        application.limit_unsent(UNSENT_BYTES);
                         watch_if_remote(&application);
                         let connection = handle(application, dialer.clone());
                         dialer.tasks.serve(async move { drop((connection.await, permit)) });
