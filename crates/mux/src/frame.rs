@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes};
 
-use crate::{MAX_HEAD_BYTES, StreamId, Violation};
+use crate::{LaneId, MAX_HEAD_BYTES, StreamId, Violation};
 
 /// The most that any frame takes besides its payload.
 pub(crate) const MAX_HEADER: usize = 32;
@@ -19,6 +19,8 @@ pub(crate) enum Frame {
         ranges: Vec<Range<u64>>,
     },
     Limit(Limit),
+    /// What the sender has put on this other lane is [jammed](crate::jam).
+    Jammed(LaneId),
     Stream(StreamId, StreamFrame),
 }
 
@@ -57,6 +59,7 @@ const END: u8 = 5;
 const RESET: u8 = 6;
 const TAKEN: u8 = 7;
 const STOP: u8 = 8;
+const JAMMED: u8 = 9;
 
 impl Frame {
     pub fn encode(&self, out: &mut Vec<u8>) {
@@ -73,6 +76,7 @@ impl Frame {
             Self::Limit(limit) => {
                 put(out, LIMIT, &[limit.serial, limit.total, limit.stream_window])
             }
+            Self::Jammed(lane) => put(out, JAMMED, &[u64::from(*lane)]),
             Self::Stream(id, frame) => frame.encode(*id, out),
         }
     }
@@ -87,6 +91,7 @@ impl Frame {
                     Limit { serial: first, total: varint(packet)?, stream_window: varint(packet)? };
                 return Ok(Self::Limit(limit));
             }
+            JAMMED => return first.try_into().map(Self::Jammed).map_err(|_| Violation::Malformed),
             DATA => StreamFrame::Data {
                 offset: varint(packet)?,
                 bytes: payload(packet)?,

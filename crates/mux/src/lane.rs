@@ -8,6 +8,7 @@ use crate::congestion::Congestion;
 use crate::delivery::{Bandwidth, Rtt, Stamp};
 use crate::frugal::FRUGAL_ACK_DELAY;
 use crate::inbound::{Inbound, MAX_ACK_DELAY};
+use crate::jam::JamWatch;
 use crate::ordered_window::{MIN_PACKET, OrderedWindow, PACKET_TIME};
 use crate::parity::{Protector, Rebuilder};
 use crate::path::Path;
@@ -25,8 +26,6 @@ const TLS_RECORD: usize = 16 << 10;
 const REFILL_TIME: Duration = Duration::from_millis(2);
 /// A TCP connection that has had this much in flight has left its first window well behind.
 const WIDE_BYTES: f64 = 48_000.0;
-/// A lane whose oldest packet has waited this long crawls, and such a window would hold up its heir too.
-const CRAWL: Duration = Duration::from_secs(8);
 /// A round trip that is longer by this than twice the least is more than the repair of random losses.
 const CONGESTED: Duration = Duration::from_millis(250);
 /// The loss rate is a mean over about this many packets.
@@ -76,6 +75,10 @@ pub struct LaneStats {
     pub loss: f64,
     /// Since when an acknowledgement has been owed, if it is overdue.
     pub stalled_since: Option<Time>,
+    /// Since when the acknowledgement of its oldest packet has been owed, even if others have come since.
+    pub owed_since: Option<Time>,
+    /// When the peer last said that it holds far more than it passes.
+    pub jammed_at: Option<Time>,
     /// When a packet last arrived on it.
     pub heard_at: Time,
     /// Its round trip shows a full queue.
@@ -153,6 +156,8 @@ pub(crate) struct Lane {
     bytes_since_ping: u64,
     bandwidth: Bandwidth,
     ordered: OrderedWindow,
+    jam: JamWatch,
+    pub jammed_at: Option<Time>,
     congestion: Congestion,
 }
 
@@ -194,6 +199,7 @@ impl Lane {
             bytes_since_ping: 0,
             bandwidth: Bandwidth::default(),
             ordered: OrderedWindow::new(now),
+ jam: JamWatch::default(), jammed_at: None,
         }
     }
 
@@ -206,6 +212,8 @@ impl Lane {
             window: self.window(),
             loss: self.loss,
             stalled_since: self.stalled_since,
+            owed_since: self.flight.front().map(|oldest| oldest.stamp.sent_at + self.extra_ack_delay(oldest.number)),
+            jammed_at: self.jammed_at,
             heard_at: self.heard_at,
             is_congested: self.is_congested(),
             queue: self.rtt.queue(),
@@ -216,6 +224,11 @@ impl Lane {
 
     pub fn is_stalled(&self) -> bool {
         self.stalled_since.is_some()
+    }
+
+    /// Whether it is an ordered lane that could take over from a jammed one.
+    pub fn is_clear(&self) -> bool {
+        self.carrier == Carrier::Ordered && !self.is_stalled() && self.ready_at(true).is_some()
     }
 
     pub fn dead_at(&self) -> Option<Time> {
@@ -231,8 +244,17 @@ impl Lane {
         self.bulk_end > self.acked_end
     }
 
-    pub fn is_crawling(&self, now: Time) -> bool {
-        self.is_busy() && self.flight.front().is_some_and(|it| now > it.stamp.sent_at + CRAWL)
+    /// When the oldest packet in flight was sent, if it is an ordered lane with bulk.
+    fn busy_since(&self) -> Option<Time> {
+        let is_busy = self.carrier == Carrier::Ordered && self.is_busy();
+        self.flight.front().filter(|_| is_busy).map(|oldest| oldest.stamp.sent_at)
+    }
+
+    /// Whether it has just been found [jammed](crate::jam).
+    pub fn poll_jammed(&mut self, now: Time) -> bool {
+        self.busy_since().is_some_and(|oldest| {
+            self.jam.judge(self.counts.delivered, self.in_flight, oldest, self.rtt.min(), now)
+        })
     }
 
     pub fn is_congested(&self) -> bool {
@@ -241,11 +263,6 @@ impl Lane {
 
     pub fn handle_direct(&mut self) {
         self.ordered.handle_direct();
-    }
-
-    /// It is to take over from an ordered lane that crawled.
-    pub fn start_gently(&mut self) {
-        self.ordered.start_gently();
     }
 
     /// Whether it has no bulk in flight, and TCP's window has grown past its first.
@@ -277,7 +294,7 @@ impl Lane {
     fn window(&self) -> u64 {
         match self.carrier {
             Carrier::Datagram => self.congestion.window,
-            Carrier::Ordered => self.ordered.get(&self.rtt),
+            Carrier::Ordered => self.ordered.get(&self.rtt, self.is_frugal),
         }
     }
 
@@ -540,7 +557,8 @@ impl Lane {
     }
 
     pub fn next_timer(&self) -> Option<Time> {
-        [self.loss_at(), self.stall_at(), self.protector.next_timer()].into_iter().flatten().min()
+        let judged_at = self.busy_since().map(|oldest| self.jam.next_timer(oldest));
+        [self.loss_at(), self.stall_at(), self.protector.next_timer(), judged_at].into_iter().flatten().min()
     }
 
     pub fn handle_timeout(&mut self, streams: &mut Streams, now: Time) {

@@ -17,6 +17,7 @@ mod frame;
 mod frugal;
 mod header;
 mod inbound;
+mod jam;
 mod lane;
 mod limits;
 mod ordered_window;

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use crate::Time;
 use crate::delivery::Rtt;
+use crate::frugal::FRUGAL_ACK_DELAY;
 
 /// With TLS's framing, this fills two TCP segments.
 pub(crate) const MIN_PACKET: u64 = 2800;
@@ -29,7 +30,6 @@ pub(crate) struct OrderedWindow {
     /// The longest waits for a repair in them.
     pauses: [Duration; 2],
     period_began: Time,
-    least: u64,
     is_direct: bool,
 }
 
@@ -39,7 +39,6 @@ impl OrderedWindow {
             rates: [0.0; 2],
             pauses: [Duration::ZERO; 2],
             period_began: now,
-            least: LEAST,
             is_direct: false,
         }
     }
@@ -47,11 +46,6 @@ impl OrderedWindow {
     /// Its lane has no first hop, so its own socket pushes back when the way slows.
     pub fn handle_direct(&mut self) {
         self.is_direct = true;
-    }
-
-    /// Its lane is to take over from one that crawled.
-    pub fn start_gently(&mut self) {
-        self.least = 2 * MIN_PACKET;
     }
 
     /// Forgets what is too old.
@@ -86,14 +80,19 @@ impl OrderedWindow {
     }
 
     /// It triples in each round trip until a queue forms, and then holds two round trips and the repairs.
-    pub fn get(&self, rtt: &Rtt) -> u64 {
+    pub fn get(&self, rtt: &Rtt, is_frugal: bool) -> u64 {
         let rtts = if rtt.queue() < rtt.min() / 2 { 3 } else { 2 };
         let repairs = (4 * self.pauses[0].max(self.pauses[1])).min(REPAIR_RTTS * rtt.min());
         let window = self.rate() * (rtts * rtt.min() + repairs + 2 * PACKET_TIME).as_secs_f64();
         let is_crawling = rtt.queue() > MEMORY.max(REPAIR_RTTS * rtt.min());
-        let is_free = self.is_direct && self.least == LEAST && rtt.queue() < 3 * rtt.min();
-        let least = if is_free { DIRECT_LEAST } else { self.least };
-        (window as u64).max(if is_crawling { MIN_PACKET } else { least })
+        let least = if is_frugal || is_crawling {
+            ((self.rate() * FRUGAL_ACK_DELAY.as_secs_f64()) as u64).clamp(2 * MIN_PACKET, LEAST)
+        } else if self.is_direct && rtt.queue() < 3 * rtt.min() {
+            DIRECT_LEAST
+        } else {
+            LEAST
+        };
+        (window as u64).max(least)
     }
 }
 
@@ -108,8 +107,8 @@ mod tests {
         let mut window = OrderedWindow::new(Time::ZERO);
         window.handle_ack(1e6, Duration::ZERO, &rtt, Duration::from_millis(1400));
         window.advance(&rtt, Duration::from_millis(2400));
-        assert_eq!(window.get(&rtt), 320_000);
+        assert_eq!(window.get(&rtt, false), 320_000);
         window.advance(&rtt, Duration::from_millis(4400));
-        assert_eq!(window.get(&rtt), LEAST);
+        assert_eq!(window.get(&rtt, false), LEAST);
     }
 }

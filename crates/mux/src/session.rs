@@ -29,8 +29,6 @@ const MIN_NUDGE: Duration = Duration::from_millis(100);
 const MAX_NUDGE: Duration = Duration::from_secs(2);
 /// A stream's turn lasts about this many seconds.
 const TURN: f64 = 0.05;
-/// A lane that is added so soon after a crawling one has gone takes its place.
-const SUCCESSION: Duration = Duration::from_secs(10);
 const FIRST_RTT: Duration = Duration::from_millis(333);
 
 /// Which end of a session this is.
@@ -61,7 +59,8 @@ pub struct Session {
     payload_gap: Duration,
     nudge_at: Option<Time>,
     is_nudging: bool,
-    crawled_at: Option<Time>,
+    /// The lane that was last found jammed, until the peer has been told.
+    jammed: Option<LaneId>,
 }
 
 impl Session {
@@ -80,17 +79,14 @@ impl Session {
             payload_gap: Duration::ZERO,
             nudge_at: None,
             is_nudging: false,
-            crawled_at: None,
+            jammed: None,
         }
     }
 
     /// Adds a lane. A UDP lane carries only pings until one has been answered.
     pub fn add_lane(&mut self, id: LaneId, carrier: Carrier, role: Role, now: Time) {
         let rtt = self.min_rtt().unwrap_or(FIRST_RTT);
-        let lane = self.lanes.entry(id).or_insert_with(|| Lane::new(carrier, role, rtt, now));
-        if self.crawled_at.is_some_and(|at| now < at + SUCCESSION) {
-            lane.start_gently();
-        }
+        self.lanes.entry(id).or_insert_with(|| Lane::new(carrier, role, rtt, now));
         // Only a direct session has a UDP lane.
         if carrier == Carrier::Datagram {
             self.lanes.values_mut().for_each(Lane::handle_direct);
@@ -126,10 +122,6 @@ impl Session {
     /// Removes a lane. Others send what it held.
     pub fn remove_lane(&mut self, id: LaneId) {
         if let Some(mut lane) = self.lanes.remove(&id) {
-            if lane.is_crawling(self.heard_at) {
-                self.crawled_at = Some(self.heard_at);
-                self.lanes.values_mut().for_each(Lane::start_gently);
-            }
             lane.give_up_all(&mut self.streams);
         }
     }
@@ -229,11 +221,15 @@ impl Session {
         }
         let mut wants_ack = header.is_ping || header.shard.is_some();
         let mut has_payload = false;
+        let mut jammed = None;
         let size = packet.len();
         while let Some(frame) = next_frame(&mut packet)? {
             if let Frame::Ack { delay, ranges } = frame {
                 lane.handle_ack(delay, header.clock, &ranges, &mut self.streams, now)?;
             } else {
+                if let Frame::Jammed(other) = frame {
+                    jammed = Some(other);
+                }
                 has_payload |= deliver(frame, size, &mut self.streams)?;
                 wants_ack = true;
             }
@@ -253,6 +249,9 @@ impl Session {
                 (false, false) => MAX_ACK_DELAY,
             };
             lane.inbound.owe_ack(number >= expected, delay, now);
+        }
+        if let Some(other) = jammed.and_then(|other| self.lanes.get_mut(&other)) {
+            other.jammed_at = Some(now);
         }
         if has_payload && self.side == Side::Client {
             let gap = (now - self.payload_at).min(MAX_NUDGE);
@@ -363,6 +362,10 @@ impl Session {
     /// Appends a packet's frames, and returns whether they are all express.
     fn fill(&mut self, id: LaneId, out: &mut Vec<u8>, end: usize, items: &mut Vec<Item>, now: Time) -> bool {
         let start = out.len();
+        let lane = &self.lanes[&id];
+        if let Some(other) = self.jammed.take_if(|other| *other != id && lane.is_clear()) {
+            Frame::Jammed(other).encode(out);
+        }
         let is_holding = self.streams.has_express() && !self.streams.has_urgent() && self.frugality.holds(now);
         if !is_holding {
             self.fill_express(id, out, end, items, now);
@@ -498,6 +501,16 @@ impl Session {
             lane.is_frugal = self.frugality.is_on(now);
             lane.handle_timeout(&mut self.streams, now);
         }
+        let mut jammed = None;
+        for (&id, lane) in &mut self.lanes {
+            if lane.poll_jammed(now) {
+                jammed = Some(id);
+            }
+        }
+        let has_heir = |id| self.lanes.iter().any(|(&other, lane)| other != id && lane.is_clear());
+        if self.side == Side::Relay && jammed.is_some_and(has_heir) {
+            self.jammed = jammed;
+        }
         self.fallback.update(&mut self.lanes, now);
         self.echoes.handle_timeout(now);
         if self.nudge_at.take_if(|at| *at <= now).is_some()
@@ -525,7 +538,7 @@ fn next_frame(packet: &mut Bytes) -> Result<Option<Frame>, Violation> {
 /// Hands the streams a frame from a packet of this size, and says whether it was payload.
 fn deliver(frame: Frame, size: usize, streams: &mut Streams) -> Result<bool, Violation> {
     match frame {
-        Frame::Ack { .. } => {}
+        Frame::Ack { .. } | Frame::Jammed(_) => {}
         Frame::Limit(limit) => streams.handle_limit(limit),
         Frame::Stream(stream, frame) => {
             let is_payload = stream != CONTROL && matches!(frame, StreamFrame::Data { .. });

@@ -98,7 +98,9 @@ pub struct Streams {
     /// The bytes of [`CONTROL`] from this offset on need not hurry.
     urgent_control_end: u64,
     repairs: BTreeSet<StreamId>,
-    /// The round-robin of streams with fresh bulk, and what the first has sent in its turn.
+    /// Streams with so much to repair that they take turns.
+    replays: BTreeSet<StreamId>,
+    /// The round-robin of those and of streams with fresh bulk, and what the first has sent in its turn.
     turns: VecDeque<StreamId>,
     turn_bytes: u64,
     /// How much a stream sends in a turn, and half of what it may have unsent.
@@ -106,7 +108,6 @@ pub struct Streams {
     allowed: Allowed,
     buffer: Buffer,
     discarded: u64,
-    unwanted: u64,
 }
 
 impl Streams {
@@ -124,13 +125,13 @@ impl Streams {
             thin: BTreeSet::new(),
  urgent_control_end: 0,
             repairs: BTreeSet::new(),
+ replays: BTreeSet::new(),
             turns: VecDeque::new(),
             turn_bytes: 0,
             quantum: 2 * THIN_BYTES,
             allowed: Allowed::new(),
             buffer: Buffer::new(),
             discarded: 0,
-            unwanted: 0,
         }
     }
 
@@ -351,11 +352,6 @@ impl Streams {
         std::mem::take(&mut self.discarded)
     }
 
-    /// All the bytes that have arrived for streams which had been abandoned.
-    pub fn unwanted(&self) -> u64 {
-        self.unwanted
-    }
-
     /// Gives a stream up. What was finished is still delivered, and the rest is abandoned.
     pub fn release(&mut self, id: StreamId, code: u64) {
         if self.outgoing(id).is_some_and(|outgoing| outgoing.state == SendState::Open) {
@@ -435,9 +431,6 @@ impl Streams {
             }
             self.opened.insert(number..number + 1);
             self.all.insert(id, Stream::default());
-        }
-        if self.all.get(&id).is_none_or(|stream| stream.recv.abandoned.is_some()) {
-            self.unwanted += frame.payload().len() as u64;
         }
         let Some(stream) = self.all.get_mut(&id) else { return Ok(()) };
         match frame {

@@ -43,6 +43,8 @@ pub struct LanePlan {
     peak: f64,
     is_lossy: bool,
     overloaded_at: Option<Instant>,
+    /// When answers last waited behind a download, on the only lane.
+    blocked_at: Option<Instant>,
     /// After lanes have failed, no other is tried until then.
     retry_at: Instant,
     failures: u32,
@@ -72,6 +74,7 @@ impl LanePlan {
             peak: 0.0,
             is_lossy: false,
             overloaded_at: None,
+ blocked_at: None,
             retry_at: now,
             failures: 0,
         }
@@ -94,6 +97,16 @@ impl LanePlan {
         self.overloaded_at = Some(now);
     }
 
+    /// The session's only lane still delivers, but its answers wait behind a download. Another lane is then
+    /// worth a handshake, however little there is of the link: it overtakes that queue, or takes its place.
+    pub fn handle_blocked(&mut self, now: Instant) {
+        self.blocked_at = Some(now);
+    }
+
+    fn was_blocked(&self, within: Duration) -> bool {
+        self.blocked_at.is_some_and(|at| self.updated < at + within)
+    }
+
     fn was_overloaded(&self, now: Instant) -> bool {
         self.overloaded_at.is_some_and(|at| now < at + Self::MEMORY)
     }
@@ -105,6 +118,20 @@ impl LanePlan {
 
     /// The lanes to have. One that is listed twice is wanted twice.
     pub fn wanted(&self, ways: Ways) -> Vec<ExtraLane> {
+        let mut wanted = self.earned(ways);
+        if wanted.is_empty() && self.was_blocked(Liveness::IDLE_TIMEOUT) {
+            let via = match ways {
+                Ways::None | Ways::Through([]) => return wanted,
+                Ways::Direct => None,
+                Ways::Through([first, ..]) => Some(*first),
+            };
+            wanted.push(ExtraLane { via, is_main: false });
+        }
+        wanted
+    }
+
+    /// The lanes that the session's traffic is worth.
+    fn earned(&self, ways: Ways) -> Vec<ExtraLane> {
         let spare = |via| ExtraLane { via, is_main: false };
         let spares = if self.is_lossy { Self::LOSSY_SPARES } else { 1 };
         match ways {
@@ -121,59 +148,13 @@ impl LanePlan {
 
     /// Whether a lane may be dialled now.
     pub fn may_dial(&self, now: Instant) -> bool {
-        now >= self.retry_at && !self.was_overloaded(now)
+        now >= self.retry_at && (!self.was_overloaded(now) || self.was_blocked(Liveness::MIN_TIMEOUT))
     }
 
     /// A lane could not be made, or has ended by itself after lasting this long.
     pub fn handle_lost(&mut self, lasted: Duration, now: Instant) {
         self.failures = if lasted >= Liveness::KEEPALIVE { 0 } else { (self.failures + 1).min(6) };
         self.retry_at = now + Liveness::MIN_TIMEOUT * (1 << self.failures);
-    }
-}
-
-/// Notices main lanes that are slowly delivering what nobody wants any more.
-///
-/// When a link falls to a crawl, sockets and first hops hold half a minute of downloads, and cancelling
-/// those takes nothing back. Closing their lanes does.
-#[derive(Debug, Default)]
-pub struct StaleQueue {
-    unwanted: ByteCount,
-    run: Option<Run>,
-}
-
-/// Unwanted bytes that keep arriving.
-#[derive(Clone, Copy, Debug)]
-struct Run {
-    began: Instant,
-    latest: Instant,
-    /// The totals when it began.
-    unwanted: ByteCount,
-    payload: ByteCount,
-}
-
-impl StaleQueue {
-    /// Longer than what was on a sound path takes to arrive.
-    const SHORTEST_RUN: Duration = Liveness::MIN_TIMEOUT.saturating_mul(2);
-    /// One packet can take this long on a crawling link.
-    const LONGEST_GAP: Duration = Liveness::MAX_TIMEOUT.saturating_mul(2);
-    /// In bytes a second. Anything faster clears a queue in about the time of a handshake.
-    const CRAWL: f64 = 32_000.0;
-
-    /// Takes the totals of `unwanted` bytes and of `payload`, and says whether to close the main lanes.
-    pub fn is_blocking(&mut self, unwanted: ByteCount, payload: ByteCount, now: Instant) -> bool {
-        let before = std::mem::replace(&mut self.unwanted, unwanted);
-        if unwanted == before {
-            return false;
-        }
-        let goes_on = |run: &Run| {
-            now < run.latest + Self::LONGEST_GAP && payload - run.payload < unwanted - run.unwanted
-        };
-        let new = Run { began: now, latest: now, unwanted: before, payload };
-        let run = Run { latest: now, ..self.run.filter(goes_on).unwrap_or(new) };
-        let lasted = now - run.began;
-        self.run = Some(run).filter(|_| lasted < Self::SHORTEST_RUN);
-        self.run.is_none()
-            && ((unwanted - run.unwanted).0 as f64) < Self::CRAWL * lasted.as_secs_f64()
     }
 }
 
@@ -207,23 +188,6 @@ mod tests {
         assert_eq!(counts(&plan, Ways::Through(&HOPS)), (1, 3));
         plan.handle_traffic(ByteCount(2_000_000), 0.0, now + Duration::from_secs(60));
         assert_eq!(counts(&plan, Ways::Direct), (0, 0));
-    }
-
-    #[test]
-    fn only_a_slow_run_of_mostly_unwanted_bytes_closes_lanes() {
-        let closes = |unwanted_a_second: u64, payload_a_second: u64, seconds: u64| {
-            let start = Instant::now();
-            let mut queue = StaleQueue::default();
-            (1..=seconds).any(|second| {
-                let [unwanted, payload] =
-                    [unwanted_a_second, payload_a_second].map(|rate| ByteCount(rate * second));
-                queue.is_blocking(unwanted, payload, start + Duration::from_secs(second))
-            })
-        };
-        assert!(closes(2000, 100, 3));
-        assert!(!closes(2000, 100, 2));
-        assert!(!closes(2000, 10_000, 60));
-        assert!(!closes(500_000, 0, 60));
     }
 
     #[test]

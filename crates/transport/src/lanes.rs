@@ -14,11 +14,12 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 use tollgate_protocol::{ByteCount, Contact};
 use tollgate_runtime::net;
-use tollgate_session::lanes::{ExtraLane, LanePlan, StaleQueue, Ways};
+use tollgate_session::lanes::{ExtraLane, LanePlan, Ways};
 use tollgate_session::{FlowWatch, Halt, Liveness, Target};
 
 use crate::connection::{Leg, RelayConnection};
 use crate::error::TunnelError;
+use crate::jam;
 use crate::link::{LaneId, Role};
 use crate::tunnel::Tunnel;
 
@@ -51,12 +52,16 @@ enum Way {
 }
 
 impl Way {
+    fn first_hops(&self) -> &[Tunnel] {
+        if let Self::Through(hops) = self { hops } else { &[] }
+    }
+
     fn has_overloaded_hop(&self) -> bool {
-        matches!(self, Self::Through(hops) if hops.first().is_some_and(Tunnel::is_overloaded))
+        self.first_hops().first().is_some_and(Tunnel::is_overloaded)
     }
 
     fn has_frugal_hop(&self) -> bool {
-        matches!(self, Self::Through(hops) if hops.first().is_some_and(|hop| hop.link().is_frugal()))
+        self.first_hops().first().is_some_and(|hop| hop.link().is_frugal())
     }
 }
 
@@ -102,7 +107,6 @@ impl LaneKeeper {
         changed: impl Fn() -> Changed,
     ) {
         let mut plan = LanePlan::new(Instant::now());
-        let mut stale = StaleQueue::default();
         let mut flow = FlowWatch::new(Instant::now());
         let mut kept = Vec::<Kept>::new();
         let mut dials = Dials::new();
@@ -112,18 +116,10 @@ impl LaneKeeper {
             let link = connection.link();
             let halt = flow.update(link.arrivals(), link.unanswered_since(), round_trip, now);
             self.halt.send_if_modified(|old| std::mem::replace(old, halt) != halt);
-            let mut lanes = connection.link().lanes();
-            if stale.is_blocking(connection.link().unwanted(), total, now)
-                && lanes
-                    .iter()
-                    .any(|&(_, role, stats)| role == Role::Spare && stats.stalled_since.is_none())
-            {
-                for (id, ..) in lanes.extract_if(.., |&mut (_, role, _)| role == Role::Main) {
-                    connection.link().close_lane(id);
-                }
-            }
-            let loss = lanes.iter().map(|(.., stats)| stats.loss).fold(0.0, f64::max);
             let way = self.way.lock().clone();
+            jam::close_jammed_lane(connection.link(), way.first_hops());
+            let lanes = connection.link().lanes();
+            let loss = lanes.iter().map(|(.., stats)| stats.loss).fold(0.0, f64::max);
             if way.has_frugal_hop() {
                 connection.link().ask_frugality();
             }
@@ -131,6 +127,9 @@ impl LaneKeeper {
             plan.handle_traffic(total, loss, now);
             if is_overloaded {
                 plan.handle_overload(now);
+            }
+            if jam::is_blocked(&lanes, connection.link().now()) {
+                plan.handle_blocked(now);
             }
             // A handshake would only add to a queue that every lane meets.
             let is_troubled =

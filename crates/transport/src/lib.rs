@@ -14,6 +14,7 @@ mod connection;
 mod error;
 pub mod http3;
 mod io;
+mod jam;
 mod lanes;
 pub mod link;
 mod mask;

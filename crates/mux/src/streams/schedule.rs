@@ -1,7 +1,7 @@
 //! The order in which streams' frames leave.
 //!
 //! *Express* frames are notes, the control stream, and the bytes of thin streams. *Bulk* is the rest:
-//! repairs first, and then fresh bytes by round-robin.
+//! short repairs first, and then long ones and fresh bytes by round-robin.
 
 use std::ops::Range;
 
@@ -13,6 +13,9 @@ use crate::send::SendState;
 /// may carry datagrams, keystrokes, or another session's spare lane.
 const TRICKLE_BYTES: u64 = 32 << 10;
 const SHORT_WRITE_BYTES: u64 = 1024;
+
+/// A longer run of lost bytes is a *replay* of what a lane held, which could keep other streams waiting for minutes.
+const LONGEST_REPAIR: u64 = 8 << 10;
 
 /// A packet that is being filled.
 struct Packet<'a> {
@@ -53,10 +56,14 @@ impl Streams {
             }
             return;
         }
-        if has_lost {
+        let is_replay = stream.send.first_lost().is_some_and(|lost| lost.end - lost.start > LONGEST_REPAIR);
+        if is_replay {
+            self.repairs.remove(&id);
+            self.replays.insert(id);
+        } else if has_lost {
             self.repairs.insert(id);
         }
-        if has_fresh && !std::mem::replace(&mut stream.is_in_turns, true) {
+        if (has_fresh || is_replay) && !std::mem::replace(&mut stream.is_in_turns, true) {
             self.turns.push_back(id);
         }
     }
@@ -75,7 +82,7 @@ impl Streams {
     }
 
     pub(crate) fn has_repairs(&self) -> bool {
-        !self.repairs.is_empty()
+        !self.repairs.is_empty() || !self.replays.is_empty()
     }
 
     pub(crate) fn has_bulk(&self) -> bool {
@@ -97,7 +104,7 @@ impl Streams {
             && packet.has_room()
         {
             let is_thin = self.all.get(&id).is_some_and(|stream| stream.is_thin(id));
-            if is_thin && (self.emit_lost(id, packet) || self.emit_fresh(id, packet) > 0) {
+            if is_thin && (self.emit_lost(id, packet) > 0 || self.emit_fresh(id, packet) > 0) {
                 continue;
             }
             self.thin.remove(&id);
@@ -158,7 +165,7 @@ impl Streams {
         while let Some(&id) = self.repairs.first()
             && packet.has_room()
         {
-            let is_repaired = self.emit_lost(id, packet);
+            let is_repaired = self.emit_lost(id, packet) > 0;
             let send = self.all.get(&id).map(|stream| &stream.send);
             is_last_repair |= is_repaired && send.is_some_and(|send| send.unsent() == 0);
             if send.is_none_or(|send| send.first_lost().is_none()) {
@@ -167,12 +174,20 @@ impl Streams {
         }
         while let Some(&id) = self.turns.front()
             && packet.has_room()
-            && self.allowed.to_send() > 0
+            && (self.allowed.to_send() > 0 || !self.replays.is_empty())
         {
-            self.turn_bytes += self.emit_fresh(id, packet);
+            let bytes = match self.emit_lost(id, packet) {
+                0 => self.emit_fresh(id, packet),
+                repaired => repaired,
+            };
+            self.turn_bytes += bytes;
             let stream = self.all.get_mut(&id);
-            let has_more = stream.as_ref().is_some_and(|stream| !stream.fresh(id).is_empty());
-            if !has_more || self.turn_bytes >= self.quantum {
+            let has_lost = stream.as_ref().is_some_and(|stream| stream.send.first_lost().is_some());
+            if !has_lost {
+                self.replays.remove(&id);
+            }
+            let has_more = has_lost || stream.as_ref().is_some_and(|stream| !stream.fresh(id).is_empty());
+            if !has_more || bytes == 0 || self.turn_bytes >= self.quantum {
                 self.turns.pop_front();
                 self.turn_bytes = 0;
                 if let Some(stream) = stream {
@@ -184,9 +199,9 @@ impl Streams {
         is_last_repair
     }
 
-    fn emit_lost(&mut self, id: StreamId, packet: &mut Packet) -> bool {
+    fn emit_lost(&mut self, id: StreamId, packet: &mut Packet) -> u64 {
         let lost = self.all.get(&id).and_then(|stream| stream.send.first_lost());
-        lost.is_some_and(|lost| self.emit(id, lost, packet) > 0)
+        lost.map_or(0, |lost| self.emit(id, lost, packet))
     }
 
     fn emit_fresh(&mut self, id: StreamId, packet: &mut Packet) -> u64 {

@@ -21,8 +21,8 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
-use tollgate_mux::{CONTROL, Carrier, LaneStats, SendState, Session, StreamId, Time, Violation};
-pub use tollgate_mux::{LaneId, Role, Side, USUAL_DATAGRAM_PACKET};
+use tollgate_mux::{CONTROL, Carrier, SendState, Session, StreamId, Time, Violation};
+pub use tollgate_mux::{LaneId, LaneStats, Role, Side, USUAL_DATAGRAM_PACKET};
 use tollgate_protocol::{ByteCount, codec};
 use tollgate_session::wire::{self, Request};
 
@@ -371,11 +371,6 @@ impl Link {
     pub fn is_flushed(&self) -> bool {
         let streams = &self.0.state.lock().mux.streams;
         streams.all_outgoing().chain(streams.outgoing(CONTROL)).all(|it| it.outstanding == 0)
-    }
-
-    /// All the bytes that have arrived for streams which had been abandoned.
-    pub fn unwanted(&self) -> ByteCount {
-        ByteCount(self.0.state.lock().mux.streams.unwanted())
     }
 
     /// See [`RawStream::count_discarded`].
