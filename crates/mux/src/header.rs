@@ -46,7 +46,8 @@ impl Header {
         let flag = |flag: u8, is_set: bool| flag * u8::from(is_set);
         out.push(
             flag(PING, self.is_ping)
- | flag(BE_FRUGAL, self.asks_frugality) | flag(UNHURRIED, self.is_unhurried)
+                | flag(BE_FRUGAL, self.asks_frugality)
+                | flag(UNHURRIED, self.is_unhurried)
                 | flag(CLOCK, self.clock.is_some())
                 | flag(CHALLENGE, self.challenge.is_some())
                 | flag(RESPONSE, self.response.is_some())
@@ -78,7 +79,8 @@ impl Header {
         };
         Ok(Self {
             is_ping: flags & PING != 0,
- asks_frugality: flags & BE_FRUGAL != 0, is_unhurried: flags & UNHURRIED != 0,
+            asks_frugality: flags & BE_FRUGAL != 0,
+            is_unhurried: flags & UNHURRIED != 0,
             clock: field(CLOCK, 4)?.map(|clock| clock as u32),
             challenge: field(CHALLENGE, 8)?,
             response: field(RESPONSE, 8)?,

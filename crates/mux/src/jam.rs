@@ -26,7 +26,14 @@ pub(crate) struct JamWatch {
 
 impl JamWatch {
     /// Takes what the lane has `delivered` and has `in_flight`, and says whether it has just been found jammed.
-    pub fn judge(&mut self, delivered: u64, in_flight: u64, oldest: Time, min_rtt: Duration, now: Time) -> bool {
+    pub fn judge(
+        &mut self,
+        delivered: u64,
+        in_flight: u64,
+        oldest: Time,
+        min_rtt: Duration,
+        now: Time,
+    ) -> bool {
         if now < self.next_timer(oldest) {
             return false;
         }

@@ -169,7 +169,8 @@ impl Lane {
             role,
             inbound: Inbound::default(),
             wants_ping: true,
- is_frugal: false, unhurried_end: 0,
+            is_frugal: false,
+            unhurried_end: 0,
             heard_at: now,
             congestion: Congestion::new(&rtt, now),
             rtt,
@@ -199,7 +200,8 @@ impl Lane {
             bytes_since_ping: 0,
             bandwidth: Bandwidth::default(),
             ordered: OrderedWindow::new(now),
- jam: JamWatch::default(), jammed_at: None,
+            jam: JamWatch::default(),
+            jammed_at: None,
         }
     }
 
@@ -212,7 +214,10 @@ impl Lane {
             window: self.window(),
             loss: self.loss,
             stalled_since: self.stalled_since,
-            owed_since: self.flight.front().map(|oldest| oldest.stamp.sent_at + self.extra_ack_delay(oldest.number)),
+            owed_since: self
+                .flight
+                .front()
+                .map(|oldest| oldest.stamp.sent_at + self.extra_ack_delay(oldest.number)),
             jammed_at: self.jammed_at,
             heard_at: self.heard_at,
             is_congested: self.is_congested(),
@@ -331,7 +336,11 @@ impl Lane {
             Carrier::Datagram => self.window() / 16,
             Carrier::Ordered => self.ordered.ping_bytes(&self.rtt),
         };
-        let unasked = if is_unhurried { self.bytes_since_ping.min(self.in_flight) } else { self.bytes_since_ping };
+        let unasked = if is_unhurried {
+            self.bytes_since_ping.min(self.in_flight)
+        } else {
+            self.bytes_since_ping
+        };
         self.wants_ping || unasked + bytes >= between
     }
 
@@ -544,7 +553,8 @@ impl Lane {
             return None;
         }
         let oldest = self.flight.front()?;
-        let since = oldest.stamp.sent_at.max(self.progress_at) + self.extra_ack_delay(oldest.number);
+        let since =
+            oldest.stamp.sent_at.max(self.progress_at) + self.extra_ack_delay(oldest.number);
         // A lane that has never been answered has only a guess, whose variation says nothing.
         let timeout = if self.rtt.is_measured() || self.carrier == Carrier::Ordered {
             self.rtt.timeout()
@@ -558,7 +568,10 @@ impl Lane {
 
     pub fn next_timer(&self) -> Option<Time> {
         let judged_at = self.busy_since().map(|oldest| self.jam.next_timer(oldest));
-        [self.loss_at(), self.stall_at(), self.protector.next_timer(), judged_at].into_iter().flatten().min()
+        [self.loss_at(), self.stall_at(), self.protector.next_timer(), judged_at]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     pub fn handle_timeout(&mut self, streams: &mut Streams, now: Time) {

@@ -35,12 +35,7 @@ pub(crate) struct OrderedWindow {
 
 impl OrderedWindow {
     pub fn new(now: Time) -> Self {
-        Self {
-            rates: [0.0; 2],
-            pauses: [Duration::ZERO; 2],
-            period_began: now,
-            is_direct: false,
-        }
+        Self { rates: [0.0; 2], pauses: [Duration::ZERO; 2], period_began: now, is_direct: false }
     }
 
     /// Its lane has no first hop, so its own socket pushes back when the way slows.

@@ -72,7 +72,7 @@ impl Session {
             lanes: BTreeMap::new(),
             echoes: Echoes::default(),
             fallback: Fallback::default(),
- frugality: Frugality::default(),
+            frugality: Frugality::default(),
             heard_at: now,
             unanswered_since: None,
             payload_at: now,
@@ -299,7 +299,8 @@ impl Session {
         let start = out.len();
         let number = self.build_packet(id, out, now)?;
         let lane = self.lanes.get_mut(&id)?;
-        let is_worth_parity = lane.loss > ECHO_LOSS && lane.rtt.min() > PARITY_RTT && !lane.is_frugal;
+        let is_worth_parity =
+            lane.loss > ECHO_LOSS && lane.rtt.min() > PARITY_RTT && !lane.is_frugal;
         if self.side == Side::Relay
             && lane.carrier == Carrier::Datagram
             && lane.path.is_proven()
@@ -322,7 +323,8 @@ impl Session {
         let asks_frugality = self.frugality.is_asking(now);
         // A relay steers a UDP lane by prompt acknowledgements, and those cost its uplink nothing.
         let is_unhurried = lane.is_frugal && !(is_udp && self.side == Side::Relay);
-        Header { asks_frugality, is_unhurried, clock, challenge, response, ..Header::default() }.encode(out);
+        Header { asks_frugality, is_unhurried, clock, challenge, response, ..Header::default() }
+            .encode(out);
         if has_ack {
             lane.inbound.ack(now).encode(out);
         }
@@ -360,13 +362,21 @@ impl Session {
     }
 
     /// Appends a packet's frames, and returns whether they are all express.
-    fn fill(&mut self, id: LaneId, out: &mut Vec<u8>, end: usize, items: &mut Vec<Item>, now: Time) -> bool {
+    fn fill(
+        &mut self,
+        id: LaneId,
+        out: &mut Vec<u8>,
+        end: usize,
+        items: &mut Vec<Item>,
+        now: Time,
+    ) -> bool {
         let start = out.len();
         let lane = &self.lanes[&id];
         if let Some(other) = self.jammed.take_if(|other| *other != id && lane.is_clear()) {
             Frame::Jammed(other).encode(out);
         }
-        let is_holding = self.streams.has_express() && !self.streams.has_urgent() && self.frugality.holds(now);
+        let is_holding =
+            self.streams.has_express() && !self.streams.has_urgent() && self.frugality.holds(now);
         if !is_holding {
             self.fill_express(id, out, end, items, now);
         } else if self.is_leaving(&self.lanes[&id], now) {
@@ -385,8 +395,12 @@ impl Session {
     /// Whether a lane that keeps up is about to send a packet in any case.
     fn is_leaving(&self, lane: &Lane, now: Time) -> bool {
         let is_due = |at: Time| at <= now;
-        let has_bulk = self.streams.has_bulk() && self.has_duty(lane, false, now) && lane.ready_at(false).is_some_and(is_due);
-        let has_ack = lane.inbound.ack_at.is_some_and(is_due) && self.has_duty(lane, true, now) && lane.ready_at(true).is_some();
+        let has_bulk = self.streams.has_bulk()
+            && self.has_duty(lane, false, now)
+            && lane.ready_at(false).is_some_and(is_due);
+        let has_ack = lane.inbound.ack_at.is_some_and(is_due)
+            && self.has_duty(lane, true, now)
+            && lane.ready_at(true).is_some();
         has_bulk || has_ack
     }
 
@@ -492,7 +506,11 @@ impl Session {
             // A send that is already due waits for its carrier, and not for a timer.
             sends.into_iter().flatten().filter(|&at| at > now).chain(lane.next_timer())
         });
-        of_lanes.chain(self.nudge_at).chain(self.echoes.next_timer(now)).chain(self.frugality.next_timer(now)).min()
+        of_lanes
+            .chain(self.nudge_at)
+            .chain(self.echoes.next_timer(now))
+            .chain(self.frugality.next_timer(now))
+            .min()
     }
 
     /// Does whatever is due.

@@ -352,7 +352,7 @@ fn assemble_server(
         is_congested: hooks.is_congested.clone(),
     };
     let dial = hooks.dial.clone().unwrap_or_else(|| Arc::new(Internet::new(config, uplink)));
-    let ledger = Arc::new(LedgerProxy::new(uplink.clone()));
+    let ledger = Arc::new(LedgerProxy::new(uplink.clone(), scheduler.clone()));
     let guard = Arc::new(AddressGuard::new(config));
     let admission = Arc::new(Admission::new(&budget));
     let cover = Arc::new(Cover::new(config));

@@ -74,7 +74,7 @@ impl LanePlan {
             peak: 0.0,
             is_lossy: false,
             overloaded_at: None,
- blocked_at: None,
+            blocked_at: None,
             retry_at: now,
             failures: 0,
         }
@@ -148,7 +148,8 @@ impl LanePlan {
 
     /// Whether a lane may be dialled now.
     pub fn may_dial(&self, now: Instant) -> bool {
-        now >= self.retry_at && (!self.was_overloaded(now) || self.was_blocked(Liveness::MIN_TIMEOUT))
+        now >= self.retry_at
+            && (!self.was_overloaded(now) || self.was_blocked(Liveness::MIN_TIMEOUT))
     }
 
     /// A lane could not be made, or has ended by itself after lasting this long.

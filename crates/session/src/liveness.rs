@@ -103,7 +103,7 @@ impl Liveness {
             deadline: now,
             is_used: false,
             jitter: Jitter::default(),
- is_frugal: false,
+            is_frugal: false,
             heard: 0,
             silent_ticks: 0,
             fruitless: Duration::ZERO,

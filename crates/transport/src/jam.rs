@@ -18,7 +18,8 @@ const NOTICE_LIFE: Duration = Duration::from_millis(1500);
 /// Whether there is only one lane, and answers wait in its queue.
 pub(crate) fn is_blocked(lanes: &[(LaneId, Role, LaneStats)], now: Time) -> bool {
     let [(.., only)] = lanes else { return false };
-    only.owed_since.is_some_and(|since| now > since + LONG_QUEUE) && now < only.heard_at + LONG_QUEUE
+    only.owed_since.is_some_and(|since| now > since + LONG_QUEUE)
+        && now < only.heard_at + LONG_QUEUE
 }
 
 /// Closes a lane that the relay says is jammed, if there is another. A first hop's own jam is cleared
@@ -35,6 +36,7 @@ pub(crate) fn close_jammed_lane(link: &Link, first_hops: &[Tunnel]) {
 
 fn jammed_lane(link: &Link) -> Option<LaneId> {
     let lanes = link.lanes();
-    let is_jammed = |stats: &LaneStats| stats.jammed_at.is_some_and(|at| link.now() < at + NOTICE_LIFE);
+    let is_jammed =
+        |stats: &LaneStats| stats.jammed_at.is_some_and(|at| link.now() < at + NOTICE_LIFE);
     lanes.iter().find(|(.., stats)| lanes.len() > 1 && is_jammed(stats)).map(|&(id, ..)| id)
 }

@@ -56,7 +56,8 @@ impl Streams {
             }
             return;
         }
-        let is_replay = stream.send.first_lost().is_some_and(|lost| lost.end - lost.start > LONGEST_REPAIR);
+        let is_replay =
+            stream.send.first_lost().is_some_and(|lost| lost.end - lost.start > LONGEST_REPAIR);
         if is_replay {
             self.repairs.remove(&id);
             self.replays.insert(id);
@@ -186,7 +187,8 @@ impl Streams {
             if !has_lost {
                 self.replays.remove(&id);
             }
-            let has_more = has_lost || stream.as_ref().is_some_and(|stream| !stream.fresh(id).is_empty());
+            let has_more =
+                has_lost || stream.as_ref().is_some_and(|stream| !stream.fresh(id).is_empty());
             if !has_more || bytes == 0 || self.turn_bytes >= self.quantum {
                 self.turns.pop_front();
                 self.turn_bytes = 0;

@@ -3,13 +3,13 @@
 //! A session that has paid outlives its connections, and waits for its client for as long as a silent one would.
 
 use std::collections::HashMap;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::io::AsyncBufRead;
 use tollgate_limit::connections::ConnectionCap;
-use tollgate_protocol::{ByteCount, Digest};
+use tollgate_protocol::Digest;
 use tollgate_transport::link::{Driver, Join, LaneId, NewLane, Role, Side};
 use tollgate_transport::padding::{Padded, RecordWrite};
 use tollgate_transport::wire::Binding;
@@ -38,18 +38,6 @@ pub(super) struct Ticket {
     name: Digest,
 }
 
-/// The lane that a connection is, once its client has said which. Clones share it.
-#[derive(Clone, Debug, Default)]
-pub(super) struct CarriedLane(Arc<OnceLock<(Link, LaneId)>>);
-
-impl CarriedLane {
-    /// How much of what it was given the client has yet to acknowledge.
-    pub fn unacknowledged(&self) -> ByteCount {
-        let stats = self.0.get().and_then(|(link, id)| link.lane(*id));
-        ByteCount(stats.map_or(0, |stats| stats.in_flight))
-    }
-}
-
 impl Tickets {
     pub fn new(budget: &Budget) -> Self {
         Self { sessions: Arc::default(), joined: Arc::new(ConnectionCap::new(budget.lanes)) }
@@ -62,13 +50,12 @@ impl Tickets {
         stream: Padded<T>,
         (join, role): (Join, Role),
         binding: Binding,
-        carried: CarriedLane,
         overhead: Arc<OverheadAccount>,
     ) -> Option<(Link, Driver, Ticket)> {
         if join.lane == 0 {
             let (link, driver) = Link::new(Side::Relay);
             let session = Session { link: link.clone(), overhead };
-            link.add_lane(session.lane(stream, 0, role, &carried));
+            link.add_lane(session.lane(stream, 0, role));
             let name = Join::ticket(binding);
             self.sessions.lock().insert(name, session);
             return Some((link, driver, Ticket { tickets: self.clone(), name }));
@@ -84,7 +71,7 @@ impl Tickets {
             }
             .boxed(),
         );
-        session.link.add_lane(NewLane { until, ..session.lane(stream, join.lane, role, &carried) });
+        session.link.add_lane(NewLane { until, ..session.lane(stream, join.lane, role) });
         session.link.retire_lanes(join.retires.min(join.lane));
         None
     }
@@ -96,10 +83,8 @@ impl Session {
         mut stream: Padded<T>,
         id: LaneId,
         role: Role,
-        carried: &CarriedLane,
     ) -> NewLane {
         stream.follow(self.link.openings());
-        carried.0.get_or_init(|| (self.link.clone(), id));
         let is_direct = stream.has_peer_padded();
         let connection = Box::new(Charged::new(stream, self.overhead.clone()));
         NewLane { id, role, is_direct, connection, join: None, until: None }

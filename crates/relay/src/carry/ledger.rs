@@ -5,7 +5,11 @@
 //! public facts, are sealed: the relay sees only their padded size. Validators decide what may be
 //! asked that way, and a demand for proof of work goes back to the user.
 
-use tokio::time::Instant;
+use std::future::poll_fn;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep_until};
 use tollgate_limit::rate::Limit;
 use tollgate_protocol::rpc::{self, Reply, Request, Response, RpcError};
 use tollgate_protocol::{IpPrefix, NetworkFile};
@@ -14,12 +18,18 @@ use tollgate_transport::{Denial, RawStream};
 use tollgate_uplink::{CallError, Uplink};
 
 use super::server::{Peer, read_body};
+use crate::schedule::Scheduler;
 
 /// This many bytes cost as much of a rate limit as one more request.
 const BYTES_A_REQUEST: f64 = 4096.0;
 /// Requests a second.
 const PREFIX_RATE: f64 = 200.0;
 const TOTAL_RATE: f64 = 400.0;
+/// Requests and replies take this part of a link that crawls. They ask for no quanta, and come in bursts: while
+/// validators have no quorum, wallets' retries took a quarter of it, and overran its queue.
+const CRAWLING_SHARE: f64 = 1.0 / 8.0;
+/// However long a request or a reply is, it holds up the next for no longer than this.
+const LONGEST_TURN: Duration = Duration::from_secs(2);
 
 /// Forwards ledger requests. Unpaid connections and clients have separate rate limits, so that the
 /// former cannot keep clients from topping up.
@@ -28,13 +38,26 @@ pub(crate) struct LedgerProxy {
     unpaid: Limit<IpPrefix>,
     clients: Limit<IpPrefix>,
     started: Instant,
+    scheduler: Scheduler,
+    /// The queue of requests on a link that crawls, and when the next may go.
+    queue: tokio::sync::Mutex<()>,
+    next_turn: Mutex<Instant>,
 }
 
 impl LedgerProxy {
-    pub fn new(uplink: Uplink) -> Self {
+    pub fn new(uplink: Uplink, scheduler: Scheduler) -> Self {
         let bytes = |requests: f64| (requests * BYTES_A_REQUEST) as u32;
         let limit = || Limit::new(bytes(PREFIX_RATE), bytes(TOTAL_RATE));
-        Self { uplink, unpaid: limit(), clients: limit(), started: Instant::now() }
+        let started = Instant::now();
+        Self {
+            uplink,
+            unpaid: limit(),
+            clients: limit(),
+            started,
+            scheduler,
+            queue: tokio::sync::Mutex::default(),
+            next_turn: Mutex::new(started),
+        }
     }
 
     pub(super) async fn forward(&self, peer: &Peer, body: RawStream) -> Result<Vec<u8>, Denial> {
@@ -42,11 +65,36 @@ impl LedgerProxy {
         if !self.admit(peer) {
             return Err(Denial::Busy);
         }
-        let request = read_body(body, MAX_LEDGER_REQUEST_BYTES).await?;
+        let request = read_body(body.clone(), MAX_LEDGER_REQUEST_BYTES).await?;
         self.charge(peer, request.len() as f64 / BYTES_A_REQUEST);
+        tokio::select! {
+            biased;
+            () = self.wait_for_turn(peer, request.len()) => {}
+            () = poll_fn(|cx| body.poll_cancelled(cx)) => return Err(Denial::Busy),
+        }
         let reply = rpc::encode(&forward_request(&self.uplink, &request).await);
+        self.put_off_next_turn(reply.len());
         self.charge(peer, reply.len() as f64 / BYTES_A_REQUEST);
         if reply.len() > MAX_LEDGER_REPLY_BYTES { Err(Denial::Oversized) } else { Ok(reply) }
+    }
+
+    /// Waits only if the link crawls. Each session has one place in the queue.
+    async fn wait_for_turn(&self, peer: &Peer, bytes: usize) {
+        if self.scheduler.crawling_rate().is_some() {
+            let _place = peer.queued_request.acquire().await;
+            let _first = self.queue.lock().await;
+            let turn = *self.next_turn.lock();
+            sleep_until(turn).await;
+            self.put_off_next_turn(bytes);
+        }
+    }
+
+    fn put_off_next_turn(&self, bytes: usize) {
+        let Some(link) = self.scheduler.crawling_rate() else { return };
+        let time = Duration::from_secs_f64(8.0 * bytes as f64 / (CRAWLING_SHARE * link.0 as f64));
+        let now = Instant::now();
+        let mut next_turn = self.next_turn.lock();
+        *next_turn = (now.max(*next_turn) + time).min(now + LONGEST_TURN);
     }
 
     /// Charges for one request, if the connection's rate limit and its IP prefix's allow it.

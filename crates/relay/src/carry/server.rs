@@ -29,7 +29,6 @@ use tracing::{Instrument, debug_span};
 
 use super::admission::Slot;
 use super::dial_limits::DialLimits;
-use super::lanes::CarriedLane;
 use super::meter::Meter;
 use super::overhead::OverheadAccount;
 use super::{
@@ -91,6 +90,8 @@ pub(super) struct Peer {
     /// The rate limit on ledger requests. It runs on [`Self::age`].
     pub requests: Mutex<Bucket>,
     pub open_requests: Semaphore,
+    /// Its one place among the requests that wait for a link that crawls.
+    pub queued_request: Semaphore,
     pub link: Link,
     pub overhead: Arc<OverheadAccount>,
     connected: Instant,
@@ -141,13 +142,10 @@ impl Server {
         // A connection that has joined a session gives its slot up.
         let weak_slot = Arc::downgrade(&slot);
         let is_paying = move || weak_slot.upgrade().is_none_or(|slot| !slot.is_unpaid());
-        let carried = CarriedLane::default();
-        let watched = carried.clone();
-        let transport = self.scheduler.monitor(socket, is_paying, move || watched.unacknowledged());
+        let transport = self.scheduler.monitor(socket, is_paying);
         let server = self.clone();
         self.tasks.spawn(async move {
-            let served =
-                Box::pin(server.serve(transport, carried, address, slot.clone(), cpu.clone()));
+            let served = Box::pin(server.serve(transport, address, slot.clone(), cpu.clone()));
             slot.evicted.run_until_cancelled(cpu.run_while(|| slot.is_unpaid(), served)).await
         });
     }
@@ -155,7 +153,6 @@ impl Server {
     async fn serve(
         &self,
         mut transport: Monitored<impl Socket>,
-        carried: CarriedLane,
         address: IpAddr,
         slot: Arc<Slot>,
         cpu: CpuAccount,
@@ -180,7 +177,7 @@ impl Server {
             if !stream.has_peer_padded() {
                 stream.get_mut().get_ref().0.get_ref().tune(timers::UNACKNOWLEDGED_BY_FIRST_HOP);
             }
-            self.tickets.receive(stream, join, binding, carried, overhead.clone()).await
+            self.tickets.receive(stream, join, binding, overhead.clone()).await
         });
         let (link, driver, _ticket) = timeout(timers::HANDSHAKE, joined).await.ok()??;
         let peer = Peer {
@@ -195,6 +192,7 @@ impl Server {
             dials: DialLimits::new(),
             requests: Mutex::new(Bucket::full(20.0, 200.0, Duration::ZERO)),
             open_requests: Semaphore::new(32),
+            queued_request: Semaphore::new(1),
             has_control: AtomicBool::new(false),
         };
         let span = debug_span!("session", id = ?peer.meter.id());

@@ -519,7 +519,7 @@ async fn only_paying_connections_can_make_the_link_look_congested() {
         let mut connections = [(); 4].map(|()| {
             let (near, far) = tokio::io::duplex(100);
             let socket = LossySocket(near, Instant::now());
-            (scheduler.monitor(socket, move || is_paying, || ByteCount::ZERO), far)
+            (scheduler.monitor(socket, move || is_paying), far)
         });
         for _ in 0..30 {
             for (connection, _) in &mut connections {
@@ -531,8 +531,8 @@ async fn only_paying_connections_can_make_the_link_look_congested() {
     }
 }
 
-/// The rates to which the sockets of an overrun link are held, if their sessions are this far behind.
-async fn held_rates(behind: [u64; 4]) -> [f64; 4] {
+#[tokio::test(start_paused = true)]
+async fn the_sockets_of_an_overrun_link_are_held_to_equal_parts_of_it() {
     /// A lossy connection that always has bytes on their way. It tells the rate that it is held to.
     struct HeldSocket(LossySocket, Arc<AtomicU32>);
 
@@ -555,11 +555,11 @@ async fn held_rates(behind: [u64; 4]) -> [f64; 4] {
     }
 
     let scheduler = Scheduler::new(Rate::mbps(10));
-    let mut connections = behind.map(|behind| {
+    let mut connections = [(); 4].map(|()| {
         let (near, far) = tokio::io::duplex(1 << 20);
         let rate = Arc::new(AtomicU32::new(0));
         let socket = HeldSocket(LossySocket(near, Instant::now()), rate.clone());
-        (scheduler.monitor(socket, || true, move || ByteCount(behind)), rate, far)
+        (scheduler.monitor(socket, || true), rate, far)
     });
     for _ in 0..40 {
         for (connection, ..) in &mut connections {
@@ -567,22 +567,9 @@ async fn held_rates(behind: [u64; 4]) -> [f64; 4] {
         }
         sleep(Duration::from_millis(100)).await;
     }
-    connections.map(|(_, rate, _)| f64::from(rate.load(Relaxed)))
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_held_socket_gets_more_of_the_link_while_its_session_is_behind() {
-    let rates = held_rates([0, 8192, 3 * 8192, u64::MAX]).await;
-    // The first two have the least that any socket gets.
-    assert_eq!(rates[..2], [1000.0; 2]);
-    assert!(rates[2] > 2000.0 && (rates[3] - 2.0 * rates[2]).abs() <= 1.0, "{rates:?}");
-}
-
-#[tokio::test(start_paused = true)]
-async fn sessions_that_are_behind_do_not_raise_what_held_sockets_send_in_all() {
-    let usual: f64 = held_rates([0; 4]).await.iter().sum();
-    for behind in [[200_000; 4], [0, 0, 0, 200_000]] {
-        let total: f64 = held_rates(behind).await.iter().sum();
-        assert!((0.9..1.1).contains(&(total / usual)), "{total} against {usual}");
+    let rates = connections.map(|(_, rate, _)| u64::from(rate.load(Relaxed)));
+    let link = scheduler.crawling_rate().unwrap().0 / 8;
+    for rate in rates {
+        assert!(rate == rates[0] && (2000..=link / 4).contains(&rate), "{rates:?} of {link}");
     }
 }

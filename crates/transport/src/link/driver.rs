@@ -69,7 +69,6 @@ impl Driver {
         }
         self.wake_streams();
         let state = &mut *self.link.0.state.lock();
-        if std::env::var_os("LANES").is_some() { for id in state.lanes.keys() { let s = state.mux.lane(*id).unwrap(); println!("LANE {:.2} {:p} {id} f={} min={:?} rtt={:.1?} q={:.1?} bw={:.0} fl={} w={} st={} del={}", now.as_secs_f64() % 10000.0, &*self.link.0, state.mux.is_frugal(now), s.min_rtt, s.rtt, s.queue, s.bandwidth, s.in_flight, s.window, s.stalled_since.is_some(), s.counts.delivered); } } // TEMP
         if state.lanes.is_empty() && (state.is_ending || !state.waits_for_lanes) {
             state.end(LinkError::HungUp);
         }
