@@ -137,10 +137,21 @@ impl AsyncWrite for Stream {
             Err(error) => return Poll::Ready(Err(self.tunnel.explain(error).into())),
         };
         let bytes = &bytes[..room.min(bytes.len())];
-        // Counted first, or the relay's acknowledgement could overtake the count.
-        self.tunnel.report(|session, now| session.handle_write(ByteCount(bytes.len() as u64), now));
-        self.raw.write(Bytes::copy_from_slice(bytes));
-        Poll::Ready(Ok(bytes.len()))
+        let chunk = Bytes::copy_from_slice(bytes);
+        let mut written = None;
+        // Counted under the session's lock, or the relay's acknowledgement could overtake the count.
+        self.tunnel.report(|session, now| {
+            let taken = *written.insert(self.raw.write_some(chunk));
+            session.handle_write(ByteCount(taken as u64), now);
+        });
+        match written {
+            None => Poll::Ready(Err(self.tunnel.explain(TunnelError::Closed).into())),
+            Some(0) if !bytes.is_empty() => {
+                cx.waker().wake_by_ref();
+                Poll::Pending
+            }
+            Some(written) => Poll::Ready(Ok(written)),
+        }
     }
 
     fn poll_flush(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {

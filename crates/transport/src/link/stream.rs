@@ -124,25 +124,37 @@ impl RawStream {
 
     /// Queues bytes, whether or not there is room.
     pub fn write(&self, bytes: Bytes) {
-        self.change(|streams, entry| {
-            let Some(partial) = &mut entry.partial_datagram else {
-                return streams.write(self.id(), bytes);
-            };
-            partial.extend_from_slice(&bytes);
-            let mut rest = &partial[..];
-            while let Some((_, after)) = wire::split_datagram(rest) {
-                let datagram = &rest[..rest.len() - after.len()];
-                streams.write_datagram(self.id(), Bytes::copy_from_slice(datagram));
-                rest = after;
-            }
-            *partial = rest.to_vec();
-        });
+        self.change(|streams, entry| self.queue(bytes, streams, entry));
     }
 
     /// The same for the control stream, and bytes that may wait while the link [is frugal](Link::is_frugal).
     pub fn write_unhurried(&self, bytes: Bytes) {
         debug_assert_eq!(self.id(), Self::CONTROL);
         self.change(|streams, _| streams.write_unhurried(bytes));
+    }
+
+    /// Queues as many of the bytes as there is room for, and returns how many. Writers on other threads may
+    /// have taken the room that [`Self::poll_room`] showed, and all together must leave the session's reserve.
+    pub fn write_some(&self, mut bytes: Bytes) -> usize {
+        self.change(|streams, entry| {
+            bytes.truncate(streams.room(self.id()));
+            self.queue(bytes.clone(), streams, entry);
+        });
+        bytes.len()
+    }
+
+    fn queue(&self, bytes: Bytes, streams: &mut Streams, entry: &mut Entry) {
+        let Some(partial) = &mut entry.partial_datagram else {
+            return streams.write(self.id(), bytes);
+        };
+        partial.extend_from_slice(&bytes);
+        let mut rest = &partial[..];
+        while let Some((_, after)) = wire::split_datagram(rest) {
+            let datagram = &rest[..rest.len() - after.len()];
+            streams.write_datagram(self.id(), Bytes::copy_from_slice(datagram));
+            rest = after;
+        }
+        *partial = rest.to_vec();
     }
 
     /// How many of the bytes written have not arrived yet.
@@ -282,5 +294,29 @@ impl Drop for Handle {
             state.entries.remove(&self.id).inspect(|entry| entry.gone.cancel());
             state.mux.streams.release(self.id, CANCELLED);
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+    use tollgate_session::wire::Request;
+
+    use super::*;
+    use crate::link::Side;
+
+    #[tokio::test]
+    async fn writers_that_all_saw_the_same_room_leave_some_for_a_request() {
+        let (link, _driver) = Link::new(Side::Client);
+        let open =
+            || poll_fn(|cx| link.poll_open(&Request::Ledger, cx)).now_or_never().unwrap().unwrap();
+        let room = |stream: &RawStream| poll_fn(|cx| stream.poll_room(cx)).now_or_never();
+        let uploads = [(); 30].map(|()| open());
+        for _ in 0..2 {
+            for upload in &uploads {
+                upload.write_some(vec![0; 16 << 10].into());
+            }
+        }
+        assert!(room(&open()).is_some());
     }
 }
