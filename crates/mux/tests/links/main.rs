@@ -1,5 +1,6 @@
 //! Whole sessions on simulated links.
 
+mod crawling;
 mod faults;
 mod speed;
 mod wire;

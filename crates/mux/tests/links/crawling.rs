@@ -1,0 +1,98 @@
+//! Links that fall to a crawl, and readers that stop.
+
+use tollgate_mux::{Carrier, Role, Session, Side, Time};
+
+use crate::wire::Conditions;
+use crate::world::{ENDLESS, World};
+
+/// Each lane has a link of its own, as its stream in a first hop has a queue of its own.
+fn downloading(link: Conditions) -> World {
+    let mut world = World::new(0, &[link; 2]);
+    world.add_user(&[(Carrier::Ordered, Role::Main, 0), (Carrier::Ordered, Role::Spare, 1)]);
+    world.run(1.0);
+    world.open(0, 0, ENDLESS);
+    world
+}
+
+fn is_jammed(world: &mut World) -> bool {
+    world.client(0).session.lane(0).is_some_and(|stats| stats.jammed_at.is_some())
+}
+
+/// Passes all that one end has for a lane to the other.
+fn pass(from: &mut Session, to: &mut Session, lane: u32, now: Time) {
+    let mut packet = Vec::new();
+    while let Some(number) = from.poll_packet(lane, &mut packet, now) {
+        to.handle_packet(lane, number, std::mem::take(&mut packet).into(), now)
+            .expect("the peer is honest");
+    }
+}
+
+/// A client and its relay, with one lane and two streams.
+fn pair() -> [Session; 2] {
+    let [mut client, mut relay] = [Side::Client, Side::Relay].map(|side| {
+        let mut session = Session::new(side, Time::ZERO);
+        session.add_lane(0, Carrier::Ordered, Role::Main, Time::ZERO);
+        session
+    });
+    client.streams.set_buffer(128 << 20, 32 << 20);
+    for _ in 0..2 {
+        client.streams.open(Vec::new().into());
+    }
+    pass(&mut client, &mut relay, 0, Time::ZERO);
+    [client, relay]
+}
+
+#[test]
+fn a_lane_is_jammed_when_its_way_holds_a_window_for_long_and_not_when_it_only_loses_packets() {
+    let mut world = downloading(Conditions::new(10.0, 300, 0.05));
+    world.run(60.0);
+    assert!(!is_jammed(&mut world));
+    world.change(0, |link| *link = Conditions::new(10.0, 120_000, 0.0));
+    world.run(6.0);
+    assert!(is_jammed(&mut world));
+}
+
+#[test]
+fn what_a_closed_lane_held_takes_turns_with_other_streams() {
+    let [mut client, mut relay] = pair();
+    relay.handle_direct(0);
+    relay.streams.write(1, vec![0; 60_000].into());
+    while relay.poll_packet(0, &mut Vec::new(), Time::ZERO).is_some() {}
+    for end in [&mut client, &mut relay] {
+        end.remove_lane(0);
+        end.add_lane(1, Carrier::Ordered, Role::Main, Time::ZERO);
+    }
+    relay.streams.write(2, vec![0; 8000].into());
+    pass(&mut relay, &mut client, 1, Time::ZERO);
+    assert!(client.streams.has_arrivals(1) && client.streams.has_arrivals(2));
+}
+
+#[test]
+fn a_frugal_session_acknowledges_a_slow_download_seldom_and_loses_no_speed() {
+    let run = |is_frugal: bool| {
+        let mut world = downloading(Conditions::new(0.08, 100, 0.0));
+        let mut mbps = 0.0;
+        for _ in 0..60 {
+            if is_frugal {
+                world.users[0].ends[1].session.ask_frugality(world.now);
+            }
+            mbps += world.mbps(Side::Client, 1.0)[0] / 60.0;
+        }
+        let relay = &world.users[0].ends[1].session;
+        (relay.expected(0) + relay.expected(1), mbps)
+    };
+    let [(usual, _), (frugal, mbps)] = [false, true].map(run);
+    assert!(2 * frugal < usual && mbps > 0.07, "{frugal} packets against {usual}, at {mbps}");
+}
+
+#[test]
+fn a_reader_that_has_stopped_is_sent_little_more() {
+    let [mut client, mut relay] = pair();
+    for now in (0..1000).map(Time::from_millis) {
+        let room = relay.streams.room(1);
+        relay.streams.write(1, vec![0; room.min(16 << 10)].into());
+        pass(&mut relay, &mut client, 0, now);
+        pass(&mut client, &mut relay, 0, now);
+    }
+    assert!((200_000..400_000).contains(&client.streams.buffered()));
+}
