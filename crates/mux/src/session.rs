@@ -61,6 +61,7 @@ pub struct Session {
     is_nudging: bool,
     /// The lane that was last found jammed, until the peer has been told.
     jammed: Option<LaneId>,
+    jammed_at: Option<Time>,
 }
 
 impl Session {
@@ -80,6 +81,7 @@ impl Session {
             nudge_at: None,
             is_nudging: false,
             jammed: None,
+            jammed_at: None,
         }
     }
 
@@ -179,6 +181,11 @@ impl Session {
         self.frugality.is_on(now)
     }
 
+    /// When the peer last said that a lane is jammed, even if that has been closed since.
+    pub fn jammed_at(&self) -> Option<Time> {
+        self.jammed_at
+    }
+
     /// Asks for a sign of life on every lane.
     pub fn ping(&mut self) {
         self.lanes.values_mut().for_each(|lane| lane.wants_ping = true);
@@ -252,6 +259,7 @@ impl Session {
         }
         if let Some(other) = jammed.and_then(|other| self.lanes.get_mut(&other)) {
             other.jammed_at = Some(now);
+            self.jammed_at = Some(now);
         }
         if has_payload && self.side == Side::Client {
             let gap = (now - self.payload_at).min(MAX_NUDGE);
@@ -519,6 +527,7 @@ impl Session {
             lane.is_frugal = self.frugality.is_on(now);
             lane.handle_timeout(&mut self.streams, now);
         }
+        self.streams.is_frugal = self.is_frugal(now);
         let mut jammed = None;
         for (&id, lane) in &mut self.lanes {
             if lane.poll_jammed(now) {

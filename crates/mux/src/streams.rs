@@ -105,6 +105,8 @@ pub struct Streams {
     turn_bytes: u64,
     /// How much a stream sends in a turn, and half of what it may have unsent.
     pub(crate) quantum: u64,
+    /// The session is frugal, so a few kB are seconds of its link.
+    pub(crate) is_frugal: bool,
     allowed: Allowed,
     buffer: Buffer,
     discarded: u64,
@@ -129,6 +131,7 @@ impl Streams {
             turns: VecDeque::new(),
             turn_bytes: 0,
             quantum: 2 * THIN_BYTES,
+            is_frugal: false,
             allowed: Allowed::new(),
             buffer: Buffer::new(),
             discarded: 0,
@@ -191,8 +194,9 @@ impl Streams {
     fn room_of(&self, id: StreamId, Stream { send, .. }: &Stream) -> u64 {
         // Many streams together have about as much waiting as 4 would.
         let least = (self.quantum / (1 + self.turns.len() as u64 / 4)).max(THIN_BYTES);
+        let least = if self.is_frugal { THIN_BYTES } else { least };
         let unread = (send.written - send.outstanding()).saturating_sub(send.taken);
-        if send.unsent() > least || unread > most_unread(send.taken) {
+        if send.unsent() > least || unread > most_unread(send.taken) || self.replays.contains(&id) {
             return 0;
         }
         let room = 2 * least - send.unsent();

@@ -5,9 +5,7 @@
 
 use std::time::Duration;
 
-use tollgate_mux::Time;
-
-use crate::link::{LaneId, LaneStats, Link, Role};
+use crate::link::{LaneId, LaneStats, Link};
 use crate::tunnel::Tunnel;
 
 /// A lane that delivers, and has owed an acknowledgement for this long, has that much of a queue.
@@ -15,11 +13,14 @@ const LONG_QUEUE: Duration = Duration::from_secs(5);
 /// A relay repeats that a lane is jammed once a second.
 const NOTICE_LIFE: Duration = Duration::from_millis(1500);
 
-/// Whether there is only one lane, and answers wait in its queue.
-pub(crate) fn is_blocked(lanes: &[(LaneId, Role, LaneStats)], now: Time) -> bool {
-    let [(.., only)] = lanes else { return false };
+/// Whether there is only one lane, and answers wait in its queue, or will since its first hop has had a jam.
+pub(crate) fn is_blocked(link: &Link, first_hops: &[Tunnel]) -> bool {
+    let [(.., only)] = link.lanes()[..] else { return false };
+    let now = link.now();
+    let has_jammed = |hop: &Link| hop.jammed_at().is_some_and(|at| hop.now() < at + LONG_QUEUE);
     only.owed_since.is_some_and(|since| now > since + LONG_QUEUE)
         && now < only.heard_at + LONG_QUEUE
+        || first_hops.first().is_some_and(|hop| has_jammed(hop.link()))
 }
 
 /// Closes a lane that the relay says is jammed, if there is another. A first hop's own jam is cleared

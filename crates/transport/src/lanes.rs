@@ -128,12 +128,14 @@ impl LaneKeeper {
             if is_overloaded {
                 plan.handle_overload(now);
             }
-            if jam::is_blocked(&lanes, connection.link().now()) {
+            let is_blocked = jam::is_blocked(connection.link(), way.first_hops());
+            if is_blocked {
                 plan.handle_blocked(now);
             }
             // A handshake would only add to a queue that every lane meets.
-            let is_troubled =
-                is_silent || lanes.len() > 1 && lanes.iter().all(|(.., stats)| stats.is_congested);
+            let is_troubled = is_silent
+                || lanes.iter().any(|(.., stats)| stats.stalled_since.is_some())
+                || lanes.len() > 1 && lanes.iter().all(|(.., stats)| stats.is_congested);
             if let Way::Direct(Some(local)) = way
                 && lanes.iter().any(|(.., stats)| stats.stalled_since.is_some())
                 && net::has_lost_address(local)
@@ -154,6 +156,13 @@ impl LaneKeeper {
                 }
                 !is_lost && (extra.id.is_none() || extra.id != first.map(|(id, ..)| id))
             });
+            // If some are too many, those that have stalled go.
+            kept.sort_by_key(|extra| {
+                extra
+                    .id
+                    .and_then(|id| connection.link().lane(id))
+                    .is_none_or(|stats| stats.stalled_since.is_some())
+            });
             let mut wanted = self.wanted(&plan, &way, connection);
             kept.retain(|extra| {
                 match (wanted.iter().position(|&lane| lane == extra.lane), extra.id) {
@@ -168,7 +177,7 @@ impl LaneKeeper {
                     (None, None) => true,
                 }
             });
-            if plan.may_dial(now) && !is_troubled && first.is_some() {
+            if plan.may_dial(now) && (is_blocked || !is_troubled) && first.is_some() {
                 for lane in wanted {
                     kept.push(Kept { lane, id: None, since: now });
                     dials.push(

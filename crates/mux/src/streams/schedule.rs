@@ -14,6 +14,10 @@ use crate::send::SendState;
 const TRICKLE_BYTES: u64 = 32 << 10;
 const SHORT_WRITE_BYTES: u64 = 1024;
 
+/// In a frugal session, a stream is also thin until it has been given this much, which is a TLS handshake. That
+/// may be the lane which is to replace the bulk that it would wait for. A download's first write is longer.
+const OPENING_BYTES: u64 = 2 * THIN_BYTES - 1;
+
 /// A longer run of lost bytes is a *replay* of what a lane held, which could keep other streams waiting for minutes.
 const LONGEST_REPAIR: u64 = 8 << 10;
 
@@ -32,9 +36,11 @@ impl Packet<'_> {
 }
 
 impl Stream {
-    fn is_thin(&self, id: StreamId) -> bool {
+    fn is_thin(&self, id: StreamId, is_frugal: bool) -> bool {
         let trickle = TRICKLE_BYTES.min(SHORT_WRITE_BYTES * self.send.outstanding_writes());
-        id == CONTROL || self.send.outstanding() <= THIN_BYTES.max(trickle)
+        id == CONTROL
+            || self.send.outstanding() <= THIN_BYTES.max(trickle)
+            || is_frugal && self.send.written <= OPENING_BYTES
     }
 
     /// The bytes that have never been sent, and may be.
@@ -50,7 +56,7 @@ impl Streams {
         let Some(stream) = self.all.get_mut(&id) else { return };
         let has_lost = stream.send.first_lost().is_some();
         let has_fresh = !stream.fresh(id).is_empty();
-        if stream.is_thin(id) {
+        if stream.is_thin(id, self.is_frugal) {
             if has_lost || has_fresh {
                 self.thin.insert(id);
             }
@@ -104,7 +110,8 @@ impl Streams {
         while let Some(&id) = next.and_then(|next| self.thin.range(next..).next())
             && packet.has_room()
         {
-            let is_thin = self.all.get(&id).is_some_and(|stream| stream.is_thin(id));
+            let is_thin =
+                self.all.get(&id).is_some_and(|stream| stream.is_thin(id, self.is_frugal));
             if is_thin && (self.emit_lost(id, packet) > 0 || self.emit_fresh(id, packet) > 0) {
                 continue;
             }
@@ -184,18 +191,19 @@ impl Streams {
             self.turn_bytes += bytes;
             let stream = self.all.get_mut(&id);
             let has_lost = stream.as_ref().is_some_and(|stream| stream.send.first_lost().is_some());
-            if !has_lost {
-                self.replays.remove(&id);
-            }
+            let has_replayed = !has_lost && self.replays.remove(&id);
             let has_more =
                 has_lost || stream.as_ref().is_some_and(|stream| !stream.fresh(id).is_empty());
-            if !has_more || bytes == 0 || self.turn_bytes >= self.quantum {
+            if !has_more || bytes == 0 || self.is_frugal || self.turn_bytes >= self.quantum {
                 self.turns.pop_front();
                 self.turn_bytes = 0;
                 if let Some(stream) = stream {
                     stream.is_in_turns = has_more;
                 }
                 self.turns.extend(has_more.then_some(id));
+            }
+            if has_replayed {
+                self.offer_room(id);
             }
         }
         is_last_repair

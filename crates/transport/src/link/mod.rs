@@ -304,6 +304,11 @@ impl Link {
         self.0.state.lock().mux.is_frugal(self.now())
     }
 
+    /// When the peer last said that a lane is jammed, even if that has been closed since.
+    pub fn jammed_at(&self) -> Option<Time> {
+        self.0.state.lock().mux.jammed_at()
+    }
+
     /// Tells the peer's writers how much has been taken of each stream.
     pub fn report_taken(&self) {
         self.with(|state| state.mux.streams.report_taken());
