@@ -81,7 +81,10 @@ impl OrderedWindow {
         let window = self.rate() * (rtts * rtt.min() + repairs + 2 * PACKET_TIME).as_secs_f64();
         let is_crawling = rtt.queue() > MEMORY.max(REPAIR_RTTS * rtt.min());
         let least = if is_frugal || is_crawling {
-            ((self.rate() * FRUGAL_ACK_DELAY.as_secs_f64()) as u64).clamp(2 * MIN_PACKET, LEAST)
+            // Each acknowledgement of a forwarded lane crosses its first hop's link, so that has fewer.
+            let forwarded = ((self.rate() * FRUGAL_ACK_DELAY.as_secs_f64()) as u64)
+                .clamp(2 * MIN_PACKET, LEAST);
+            if self.is_direct { forwarded / 2 } else { forwarded }
         } else if self.is_direct && rtt.queue() < 3 * rtt.min() {
             DIRECT_LEAST
         } else {

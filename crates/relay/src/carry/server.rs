@@ -142,7 +142,9 @@ impl Server {
         // A connection that has joined a session gives its slot up.
         let weak_slot = Arc::downgrade(&slot);
         let is_paying = move || weak_slot.upgrade().is_none_or(|slot| !slot.is_unpaid());
-        let transport = self.scheduler.monitor(socket, is_paying);
+        let weak_slot = Arc::downgrade(&slot);
+        let is_first = move || weak_slot.strong_count() > 0;
+        let transport = self.scheduler.monitor(socket, is_paying, is_first);
         let server = self.clone();
         self.tasks.spawn(async move {
             let served = Box::pin(server.serve(transport, address, slot.clone(), cpu.clone()));
