@@ -5,6 +5,9 @@
 
 use std::time::Duration;
 
+use tollgate_mux::Time;
+use tollgate_session::Liveness;
+
 use crate::link::{LaneId, LaneStats, Link};
 use crate::tunnel::Tunnel;
 
@@ -13,25 +16,50 @@ const LONG_QUEUE: Duration = Duration::from_secs(5);
 /// A relay repeats that a lane is jammed once a second.
 const NOTICE_LIFE: Duration = Duration::from_millis(1500);
 
-/// Whether there is only one lane, and answers wait in its queue, or will since its first hop has had a jam.
-pub(crate) fn is_blocked(link: &Link, first_hops: &[Tunnel]) -> bool {
-    let [(.., only)] = link.lanes()[..] else { return false };
-    let now = link.now();
-    let has_jammed = |hop: &Link| hop.jammed_at().is_some_and(|at| hop.now() < at + LONG_QUEUE);
-    only.owed_since.is_some_and(|since| now > since + LONG_QUEUE)
-        && now < only.heard_at + LONG_QUEUE
-        || first_hops.first().is_some_and(|hop| has_jammed(hop.link()))
+/// Clears one session's jams.
+pub(crate) struct Jams {
+    /// A first hop's jams before this have been dealt with.
+    cleared_at: Time,
 }
 
-/// Closes a lane that the relay says is jammed, if there is another. A first hop's own jam is cleared
-/// first, or what that hop has already sent would be thrown away after crossing the slow link.
-pub(crate) fn close_jammed_lane(link: &Link, first_hops: &[Tunnel]) {
-    if let Some(id) = jammed_lane(link)
-        && first_hops.iter().all(|hop| jammed_lane(hop.link()).is_none())
-    {
-        // Its last acknowledgements may be lost with it.
-        link.report_taken();
-        link.close_lane(id);
+impl Jams {
+    pub fn new(link: &Link) -> Self {
+        Self { cleared_at: link.now() }
+    }
+
+    /// Whether there is only one lane, and answers wait in its queue.
+    pub fn is_blocked(&self, link: &Link, first_hops: &[Tunnel]) -> bool {
+        let [(.., only)] = link.lanes()[..] else { return false };
+        let now = link.now();
+        let is_late = only.owed_since.is_some_and(|since| now > since + LONG_QUEUE);
+        is_late && now < only.heard_at + LONG_QUEUE || self.has_hop_jammed(first_hops)
+    }
+
+    /// Closes a jammed lane, if there is another. A first hop's own jam is cleared first.
+    pub fn clear(&mut self, link: &Link, first_hops: &[Tunnel]) {
+        let behind_hop = || match link.lanes()[..] {
+            [(first, ..), _, ..] => Some(first),
+            _ => None,
+        };
+        let jammed =
+            jammed_lane(link).or_else(|| self.has_hop_jammed(first_hops).then(behind_hop)?);
+        if let Some(id) = jammed
+            && first_hops.iter().all(|hop| jammed_lane(hop.link()).is_none())
+        {
+            // Its last acknowledgements may be lost with it.
+            link.report_taken();
+            link.close_lane(id);
+            self.cleared_at = link.now();
+        }
+    }
+
+    /// What jammed a crawling first hop was this session's first lane, which the hop is now sending again. The
+    /// exit's word of that would have to wait its turn.
+    fn has_hop_jammed(&self, first_hops: &[Tunnel]) -> bool {
+        first_hops.first().map(Tunnel::link).is_some_and(|hop| {
+            let is_new = |at| at > self.cleared_at && hop.now() < at + Liveness::HANDSHAKE_TIMEOUT;
+            hop.jammed_at().is_some_and(is_new) && hop.is_frugal()
+        })
     }
 }
 

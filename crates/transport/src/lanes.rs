@@ -19,7 +19,7 @@ use tollgate_session::{FlowWatch, Halt, Liveness, Target};
 
 use crate::connection::{Leg, RelayConnection};
 use crate::error::TunnelError;
-use crate::jam;
+use crate::jam::Jams;
 use crate::link::{LaneId, Role};
 use crate::tunnel::Tunnel;
 
@@ -108,6 +108,7 @@ impl LaneKeeper {
     ) {
         let mut plan = LanePlan::new(Instant::now());
         let mut flow = FlowWatch::new(Instant::now());
+        let mut jams = Jams::new(connection.link());
         let mut kept = Vec::<Kept>::new();
         let mut dials = Dials::new();
         loop {
@@ -117,7 +118,7 @@ impl LaneKeeper {
             let halt = flow.update(link.arrivals(), link.unanswered_since(), round_trip, now);
             self.halt.send_if_modified(|old| std::mem::replace(old, halt) != halt);
             let way = self.way.lock().clone();
-            jam::close_jammed_lane(connection.link(), way.first_hops());
+            jams.clear(link, way.first_hops());
             let lanes = connection.link().lanes();
             let loss = lanes.iter().map(|(.., stats)| stats.loss).fold(0.0, f64::max);
             if way.has_frugal_hop() {
@@ -128,7 +129,7 @@ impl LaneKeeper {
             if is_overloaded {
                 plan.handle_overload(now);
             }
-            let is_blocked = jam::is_blocked(connection.link(), way.first_hops());
+            let is_blocked = jams.is_blocked(link, way.first_hops());
             if is_blocked {
                 plan.handle_blocked(now);
             }
