@@ -7,12 +7,13 @@
 use std::time::Duration;
 
 use crate::Time;
+use crate::ordered_window::MIN_PACKET;
 
 /// How often a lane is judged, and so how often its peer is told.
 const PERIOD: Duration = Duration::from_secs(1);
 /// A lane is jammed if it would take longer than this to empty.
 const DRAIN_TIME: Duration = Duration::from_secs(6);
-/// Closing a lane wastes a packet or two, so it must hold many more.
+/// Closing a lane wastes a packet or two, so it must hold this much, or more than it could now be given.
 const LEAST_BYTES: u64 = 24 << 10;
 /// Its oldest packet must also have waited for this and [`REPAIR_RTTS`], which no repair of TCP's explains.
 const LEAST_WAIT: Duration = Duration::from_millis(1500);
@@ -30,6 +31,7 @@ impl JamWatch {
         &mut self,
         delivered: u64,
         in_flight: u64,
+        window: u64,
         oldest: Time,
         min_rtt: Duration,
         now: Time,
@@ -39,9 +41,11 @@ impl JamWatch {
         }
         let (since, before) = std::mem::replace(&mut self.judged, (now, delivered));
         let rate = (delivered - before) as f64 / (now - since).as_secs_f64();
+        // Express packets may overdraw a window by as much again, and one packet.
+        let least = LEAST_BYTES.min(2 * window + MIN_PACKET);
         since >= oldest
             && now >= oldest + LEAST_WAIT + REPAIR_RTTS * min_rtt
-            && in_flight > LEAST_BYTES.max((rate * DRAIN_TIME.as_secs_f64()) as u64)
+            && in_flight > least.max((rate * DRAIN_TIME.as_secs_f64()) as u64)
     }
 
     /// When to judge a lane whose oldest packet was sent at this time.

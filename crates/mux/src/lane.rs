@@ -249,16 +249,26 @@ impl Lane {
         self.bulk_end > self.acked_end
     }
 
-    /// When the oldest packet in flight was sent, if it is an ordered lane with bulk.
+    /// When the oldest packet in flight was sent, if it is an ordered main lane with more than a packet.
     fn busy_since(&self) -> Option<Time> {
-        let is_busy = self.carrier == Carrier::Ordered && self.is_busy();
+        let is_busy = self.carrier == Carrier::Ordered
+            && self.role == Role::Main
+            && self.in_flight > MIN_PACKET;
         self.flight.front().filter(|_| is_busy).map(|oldest| oldest.stamp.sent_at)
     }
 
     /// Whether it has just been found [jammed](crate::jam).
     pub fn poll_jammed(&mut self, now: Time) -> bool {
+        let window = self.window();
         self.busy_since().is_some_and(|oldest| {
-            self.jam.judge(self.counts.delivered, self.in_flight, oldest, self.rtt.min(), now)
+            self.jam.judge(
+                self.counts.delivered,
+                self.in_flight,
+                window,
+                oldest,
+                self.rtt.min(),
+                now,
+            )
         })
     }
 

@@ -101,6 +101,7 @@ impl LanePlan {
     /// worth a handshake, however little there is of the link: it overtakes that queue, or takes its place.
     pub fn handle_blocked(&mut self, now: Instant) {
         self.blocked_at = Some(now);
+        self.handle_overload(now);
     }
 
     fn was_blocked(&self, within: Duration) -> bool {

@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use tokio::io::{AsyncWriteExt, DuplexStream};
 use tokio::time::{Instant, sleep};
-use tollgate_protocol::{ByteCount, Rate};
+use tollgate_protocol::Rate;
 use tollgate_transport::Transport;
 use tollgate_transport::monitor::{Socket, SocketTotals};
 
