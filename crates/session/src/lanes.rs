@@ -37,6 +37,8 @@ pub enum Ways<'a> {
 pub struct LanePlan {
     /// Payload, as a sum that fades over [`Self::MEMORY`].
     recent: f64,
+    /// The same over a second, which is its rate.
+    rate: f64,
     total: ByteCount,
     updated: Instant,
     /// The most that `recent` has been since the session was last quiet.
@@ -62,6 +64,8 @@ impl LanePlan {
     const LOSSY: f64 = 0.005;
     /// One may be repairing a loss while the other two carry a packet and its copy.
     const LOSSY_SPARES: usize = 3;
+    /// A session that gets so many bytes a second can afford its lanes, whatever its relay says.
+    const AMPLE_RATE: f64 = 64_000.0;
     const MOST_FIRST_HOPS: usize = 4;
 
     /// A plan for a session that has carried nothing.
@@ -69,6 +73,7 @@ impl LanePlan {
         let total = ByteCount::ZERO;
         Self {
             recent: 0.0,
+            rate: 0.0,
             total,
             updated: now,
             peak: 0.0,
@@ -85,16 +90,19 @@ impl LanePlan {
         let elapsed = now.saturating_duration_since(std::mem::replace(&mut self.updated, now));
         let more = total.saturating_sub(std::mem::replace(&mut self.total, total));
         self.recent = self.recent * (-elapsed.div_duration_f64(Self::MEMORY)).exp() + more.0 as f64;
+        self.rate = self.rate * (-elapsed.as_secs_f64()).exp() + more.0 as f64;
         self.peak = if self.recent < Self::QUIET_BYTES { 0.0 } else { self.peak.max(self.recent) };
         self.is_lossy =
             self.is_busy() && (self.is_lossy || loss > Self::LOSSY) && !self.was_overloaded(now);
     }
 
     /// Its relay or first hop is overloaded. That explains any loss, and each connection and handshake
-    /// takes a share of the little that there is.
+    /// takes a share of the little that there is. But a relay with one user also says so of that user's own link.
     pub fn handle_overload(&mut self, now: Instant) {
-        self.is_lossy = false;
-        self.overloaded_at = Some(now);
+        if self.rate < Self::AMPLE_RATE {
+            self.is_lossy = false;
+            self.overloaded_at = Some(now);
+        }
     }
 
     /// The session's only lane still delivers, but its answers wait behind a download. Another lane is then
@@ -190,6 +198,18 @@ mod tests {
         assert_eq!(counts(&plan, Ways::Through(&HOPS)), (1, 3));
         plan.handle_traffic(ByteCount(2_000_000), 0.0, now + Duration::from_secs(60));
         assert_eq!(counts(&plan, Ways::Direct), (0, 0));
+    }
+
+    #[test]
+    fn an_overload_takes_spare_lanes_only_from_a_session_that_gets_little() {
+        let start = Instant::now();
+        let mut plan = LanePlan::new(start);
+        for (seconds, spares) in [(0, 3), (1, 3), (3, 1)] {
+            let now = start + Duration::from_secs(seconds);
+            plan.handle_traffic(ByteCount(500_000), 0.05, now);
+            plan.handle_overload(now);
+            assert_eq!(counts(&plan, Ways::Direct), (0, spares));
+        }
     }
 
     #[test]
