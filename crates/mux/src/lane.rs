@@ -276,6 +276,10 @@ impl Lane {
         self.rtt.smoothed > 2 * self.rtt.min() + CONGESTED
     }
 
+    pub fn is_direct(&self) -> bool {
+        self.ordered.is_direct
+    }
+
     pub fn handle_direct(&mut self) {
         self.ordered.handle_direct();
     }

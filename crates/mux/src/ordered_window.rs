@@ -18,6 +18,9 @@ pub(crate) const PACKET_TIME: Duration = Duration::from_millis(10);
 const LEAST: u64 = 16 << 10;
 /// A direct lane with no long queue may send a page's document at once. With 1 MiB, a crowd on a fallen link stalled.
 const DIRECT_LEAST: u64 = 64 << 10;
+/// A direct lane that waits for repairs gets this many times the window. They delay the acknowledgements
+/// that would grow it, and a socket that runs dry does not grow its own.
+const LOSSY_GAIN: f64 = 2.0;
 /// A rate is remembered for one to two of these, or of 8 round trips, which outlasts a page's pauses.
 const MEMORY: Duration = Duration::from_millis(1500);
 /// The most round trips that are allowed for TCP's repairs, during which nothing is acknowledged.
@@ -30,7 +33,7 @@ pub(crate) struct OrderedWindow {
     /// The longest waits for a repair in them.
     pauses: [Duration; 2],
     period_began: Time,
-    is_direct: bool,
+    pub is_direct: bool,
 }
 
 impl OrderedWindow {
@@ -78,7 +81,9 @@ impl OrderedWindow {
     pub fn get(&self, rtt: &Rtt, is_frugal: bool) -> u64 {
         let rtts = if rtt.queue() < rtt.min() / 2 { 3 } else { 2 };
         let repairs = (4 * self.pauses[0].max(self.pauses[1])).min(REPAIR_RTTS * rtt.min());
-        let window = self.rate() * (rtts * rtt.min() + repairs + 2 * PACKET_TIME).as_secs_f64();
+        let is_lossy = self.is_direct && !repairs.is_zero() && rtt.queue() < 3 * rtt.min();
+        let rate = if is_lossy && !is_frugal { LOSSY_GAIN * self.rate() } else { self.rate() };
+        let window = rate * (rtts * rtt.min() + repairs + 2 * PACKET_TIME).as_secs_f64();
         let is_crawling = rtt.queue() > MEMORY.max(REPAIR_RTTS * rtt.min());
         let least = if is_frugal || is_crawling {
             // Each acknowledgement of a forwarded lane crosses its first hop's link, so that has fewer.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use crate::duty::Rank;
-use crate::echo::Echoes;
+use crate::echo::{CALL_RATE, Echoes};
 use crate::fallback::Fallback;
 use crate::frame::{Frame, StreamFrame};
 use crate::frugal::{FRUGAL_ACK_DELAY, Frugality};
@@ -456,7 +456,9 @@ impl Session {
             .lanes
             .values()
             .filter(|other| other.carrier == lane.carrier && other.rtt.is_measured());
-        let loss = alike.map(|other| other.loss).fold(0.0, f64::max);
+        // A first hop copies urgent packets on the lossy part of the way, and would copy these copies.
+        let lossy = alike.filter(|other| other.is_direct() || is_udp);
+        let loss = lossy.map(|other| other.loss).fold(0.0, f64::max);
         while self.rescue(id, true) {}
         self.streams.fill_express(out, end, items);
         if out.len() > frames
@@ -465,7 +467,9 @@ impl Session {
             && !self.is_frugal(now)
         {
             let copies = 1 + u32::from(!is_udp && loss > SECOND_ECHO_LOSS);
-            self.echoes.offer(&out[frames..], items, id, copies, self.rate(), now);
+            // Ordered lanes that carry only a call have never shown their rate.
+            let rate = if is_udp { self.rate() } else { self.rate().max(CALL_RATE) };
+            self.echoes.offer(&out[frames..], items, id, copies, rate, now);
         }
     }
 
