@@ -473,9 +473,11 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [N231](bugs/bug-n231-outbox-after-a-declared-loss.md) | After a declared loss, a wallet takes undone payments for done | **Partly fixed** |
 | [N232](bugs/bug-n232-a-lost-renewal.md) | A declared loss that undoes a renewal leaves the channel's relay unpaid | **Open** |
 | [N233](bugs/bug-n233-no-private-exit-after-a-recovery.md) | A two-hop user loses her last exit after her data is garbled | Fixed |
+| [N234](bugs/bug-n234-a-session-short-of-credit-is-closed.md) | A client closes a session that still carries connections | **Open** |
 | [N231](bugs/bug-n231-outbox-after-a-declared-loss.md) | After a declared loss, a wallet takes undone payments for done | Fixed |
 | [N232](bugs/bug-n232-a-lost-renewal.md) | A declared loss that undoes a renewal leaves the channel's relay unpaid | Fixed |
 | [N233](bugs/bug-n233-no-private-exit-after-a-recovery.md) | A two-hop user loses her last exit after her data is garbled | **Open** |
+| [N234](bugs/bug-n234-a-session-short-of-credit-is-closed.md) | A client closes a session that still carries connections | **Open** |
 
 ## Old words
 
