@@ -563,3 +563,67 @@ Since [refunds](refunds.md), the first is strict again at 512 MiB, and the last 
 
 The other deleted tests were of generations, parking, markers, deposits, renewed passes, proposers' words and kept-alive proxy connections. Their scenarios have tests on the new design, or cannot arise in it.
 That was judged by names and by the changed assertions, and no test was run. No test newly expects a failure, and those of N34, N168 and N185 no longer do.
+
+## Lanes, refunds, campaigns and swaps
+
+The outside check ran unchanged, once for each of three seeds that were chosen beforehand, by someone who wrote none of the code. Each run had 3 to 5 cores of a busy machine, and shared them for a time with the trials below.
+It tries no mirror, campaign, swap or restart of the network.
+
+| Commit | Seed | Faults | Longest silence on a funded path | Verdict |
+| --- | --- | ---: | ---: | --- |
+| 57b0a1de | 7301 | 115 | 25 s | Held |
+| 8398476d | 7302 | 129 | 21 s | Held |
+| 8398476d | 7303 | 125 | 54 s | **Failed:** `STALL`, four times |
+
+All three found every unit, and caught all 44 planted faults. No seed has run on the changes after 8398476d.
+
+- **Three stalls are the product's, and are open.** Nine users were left with one relay, whose link fell to 300 kbps with 5% loss, under a second after it had started. Three got nothing for 36, 47 and 54 s.
+  That is the case of [N120](bugs/bug-n120-crawling-exit.md), though its simulated worlds now pass. The link was full for all 75 s with packets of 95 bytes on average, and dropped 21,921 beside the 29,714 that it passed.
+  So it carried little payload. One of those users had a session throughout, and another waited 39 s for one. What the small packets were was not traced.
+- **The fourth is partly the check's.** In a halt, a download used up its channel and waited until its application gave up, after 20 s. That application then asked for nothing for 12 s, and its next request was served at once.
+
+### By hand
+
+These ran on real processes in network namespaces, once for each build that they were tried on, from 57b0a1de to 8398476d.
+
+| Tried | Result |
+| --- | --- |
+| Four wallets collected through kills, a lost folder, a second device and two new eras | No note was left. Beyond their bytes, they lacked the ledger's fees to the unit. |
+| `send --id`, a campaign, a reclaim and a renewed channel, across a declared loss | Each undone payment was made once. The relay saved the whole restored deposit. |
+| Campaigns of 3,000 to 20,000 that were killed, lost their file, expired, or ran on two machines; 270 gifts redeemed during a reclaim or an expiry | Each was paid for once, and went to one taker or back |
+| Four sponsored stakes, with `relay init` killed | Spending one was refused, and the sponsor lost only the fees |
+| A user's relays and all validators blocked, with a listed mirror, a pinned one, SOCKS5 or an HTTP proxy | Back in 1 to 19 s, with no detour before. Blocked relays said so, and validators listed them. |
+| UDP cut each way, flapping, lossy, reordered, repeated and garbled; a dead link; a dead first hop | No wrong byte in over 4 GB. With one hop and no reset, what was signed was within 4 bytes a megabyte of what the trial counted, which leaves out its own 8-byte answers. |
+| Swaps on `anvil`: paid too much, too little, twice or in parts; either side killed; a halt at the claim; a lost disk | Every token was paid or refunded. The 30 hours after which credit returns were not waited for. |
+
+| Fault | At 8398476d |
+| --- | --- |
+| `wallet collect` never worked while the client was stopped | Fixed, and tried again |
+| When only datagrams of over 900 bytes were dropped, a one-hop user got nothing for 42 s, and then lost every connection | The same: the pause is 0.7 s |
+| With UDP policed to 20 kB/s, a two-hop upload stayed at 0.3 Mbps, with a gap of 12 s | The same: 5.5 Mbps |
+| `wallet sell` with no `--id`, killed and run again, sold again: four sales for one | The same: 11 kills made one sale |
+| Two users of four were still offline after 120 s with a working detour, when 9 or 10 of 12 relays were blocked. By the code, two fruitless passes stopped purchases for 36 epochs. | Fixed. Four of four were back in 14 s, though we did not see whether any drew two such passes. |
+| If the way to one relay is down for 4 s in mid-transfer, its connections are reset at 2.7 s. The old session lost none. | Kept, as [the price](failover.md#a-dead-exit) of leaving a dead exit in 3 s |
+| After a declared loss, a statement calls what was signed beyond the restored deposit "In flight or cancelled" | Open |
+| Once, after a policer had been lifted, a dead first hop stalled transfers for 11.6 s. In six other tries the longest gap was 3.9 s. | Not traced |
+
+The machine's firewall could not send resets, so forged ones were not tried.
+
+### Changed tests
+
+These were judged by reading them, and none was run.
+
+| Test | Verdict |
+| --- | --- |
+| `a_lying_tenth_of_the_stake_gains_its_friends_little_and_cuts_nobody` | **Changed workload.** The ring claims 0.46 of its link, not 0.5, and the floor of 1.1 became one against what it sent. The cap of 1.35 stays, with a new one on the gain. |
+| `where_probers_lack_the_rate_the_census_is_void_and_says_so` | **Weaker.** It has 11 relays, not 8, so a narrow shortfall is untested. |
+| `a_download_begins_with_small_packets` | **Weaker.** It allows 2,800 bytes, not 2,048, and reads behind a slow hop. |
+| `bursts_are_held_only_if_the_busiest_connection_shares_in_the_loss` | **Weaker, with its rule.** A hold takes three periods of loss, not one. |
+| The client's resumption tests; `a_deal_takes_one_request_and_two_validators_that_agree_even_in_a_halt` | **Slightly weaker.** The first wait 10 s for a move to show, and the second for a deal before the halt. |
+| The checker's `TakesNoteTwice` | It moved to a second purse, which left a double count in one purse unplanted. `CountsNoteTwice` was added after this review. |
+| The lab's double spend | Its first rewrite let one purse afford two channels honestly. Each spend now takes the whole note, which is as strict. |
+| The ledger's tests and model of notes | As strict, under the new rule that a purse may carry a note again |
+| Seven guards of the old session, and two floods of a relay | Deleted or weakened with HTTP/2, and brought back after this review |
+| Tests of replays, frame sizes, the flight window and unequal shares | Gone with their code. By their names, the multiplexer's tests have the scenarios. |
+| `a_path_that_drops_full_packets_carries_shorter_ones`; the swaps' model; the outbox after a loss; the other ports to the new session | As strict |
+| Two simulated worlds that were known to stall; four months' stock; the payout's wait; an epoch's last receipts; the wiped validator's double spend | Stricter |
