@@ -360,7 +360,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [N113](bugs/bug-n113-another-networks-channels.md) | `wallet history` lists another network's channels | Fixed |
 | [N114](bugs/bug-n114-restore-beside-a-client.md) | After `wallet restore` beside a running client, `wallet balance` fails until a restart | Fixed |
 | [N117](bugs/bug-n117-request-behind-many-uploads.md) | A request waits for a whole frame of each of many uploads | Fixed |
-| [N120](bugs/bug-n120-crawling-exit.md) | A one-hop user gets nothing for a minute when a fast, crowded relay falls to a crawl | Fixed |
+| [N120](bugs/bug-n120-crawling-exit.md) | A one-hop user gets nothing for a minute when a fast, crowded relay falls to a crawl | **Partly fixed** |
 | [N121](bugs/bug-n121-slow-reader-taken-for-deadlocked.md) | An application that reads slowly is reset as if it were deadlocked | Fixed |
 | [N122](bugs/bug-n122-stray-byte-cuts-an-upload.md) | A stray byte after an early answer cuts the upload | Fixed |
 | [N123](bugs/bug-n123-tiny-writes-during-a-dial.md) | Very small writes end the whole session while the exit is dialling | Fixed |
