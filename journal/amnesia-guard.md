@@ -98,6 +98,19 @@ The 8 views now also count from the last finalization, which proves as much as a
 and could not show the others why. They needed its vote in the old term, and it needed theirs in the new. Aimed at that moment, 1 of 120 random power cuts did this.
 It now stays in the term until it has the finalization, from its journal, a peer or a new vote. It does not acknowledge that block meanwhile, or the marshal would close the term. `torn_writes.rs` deals the case.
 
+## The engine's limits
+
+- **Beyond `f` faults, confirmation by peers can be wrong.** A rolled-back validator can contradict itself if `f` others who pledged with it also lie or have lost that pledge, and the rest who did are away.
+  It cannot tell that from a power cut in which those members died.
+- **The engine alone cannot tell a restored quorum from a power cut.** That takes witnesses, relays or probers.
+- **Old identity keys keep some value.** A quorum of a past committee's identity keys, with the public dealings of that time, yields that era's keys, which can mislead a node that has been off since. A validator that leaves should move its money and destroy its key.
+- With 4 validators, one dead and another's disk lost, the log waits for the dead one.
+- A member that missed a dealing has public shares until the next era. With `f` liars that is still one short of a quorum.
+- If a quorum's clocks are all ahead, the log's time goes with them, and then runs a tenth slow until the true time has caught up: 10 hours for each hour. If they were over a day ahead, it ticks on from there for good. A restarted network's log goes on from the old one's time in the same way.
+- Equivocation is detected, and its author is banned for 10 s, but never slashed. So no old disk can cost an honest validator its stake.
+- Unauthenticated callers can keep one of the engine's 3 threads busy. A flood that fills the link is a matter for a firewall.
+- A new or wiped validator needs the address of one current validator in its network file.
+
 ## What remains
 
 While liars and lost disks are together at most `f`, no honest validator contradicts a vote. Past that, one can: the other pledgers

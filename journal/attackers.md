@@ -174,6 +174,26 @@ assumes what the live form found, and fails it too.
 which are never reported and never paid. Without them it is exactly zero, and the bytes that seats signed for match those that the
 ledger gave back.
 
+## All attacks on the money and the log, in one run
+
+`scenarios/thieves.toml` runs all of these at once, under the promise checker. The figures were measured before the [bug fixes](README.md#bugs).
+
+| Attack | What it does | Defence | Result | Undefended |
+| --- | --- | --- | --- | --- |
+| `self_deal` | Signs for bytes that were never sent | Pay comes only from the payer, less a fee | Loses the fee | Scores 8 times its link, if volume counted |
+| Being probed | | Probes' bytes go back to the prober | Gains nothing | The ring gains 57 MB |
+| `take_and_run` | Pays until the credit window opens, drains it, and leaves | The opening fee covers the first window, and debt is remembered | **Up to 21% off** at a fast relay, and 11% at 15 Mbps. The relay bears it. | 92% off |
+| `double_spend` | Uses one note, channel or nonce several times | One log; a channel names its relay | 0 of 155 succeed | 116 of 155 |
+| `early_refund` | Closes its own channel | Only the relay can close early | 0 of 76 | 78 of 78 |
+| `odd_receipts` | 10 kinds of bad receipt, such as small-order points | ZIP-215 gives each one verdict | 0 of 246 | Forgeries are paid |
+| `replay` | Submits old receipts | The ledger keeps the maximum | Paid once | Paid 3.9 times |
+| `hoard` | Submits 3 epochs' receipts at once | The same | Paid once | Paid 3.1 times |
+| `poison_submissions` | 100,000 receipts at an epoch's end, half forged | Forgers go to a slow queue | Others wait 3 s | 28 s |
+| `dust_channels` | 2,100 tiny channels with similar ids | Each costs a fee; tables are hashed under a secret | Others wait 3 s | 10,000 channels for nothing |
+| `lying_settlement_node` | A validator fakes answers, ignores relays, stalls and equivocates | Only certificates are believed; relays ask another | Others wait 3 s | 40 s |
+| The same, with `forge_batches` | Disseminates forged notes | Only a valid batch is ordered | Others wait 2 s | The ledger stops |
+| The same, with `vouch_falsely` | Vouches for batches that hold forged receipts | Only a quorum's word is taken | None is saved | The ledger stops |
+
 ## One link in ten prefixes
 
 The lab's identities on one link used to do nothing if their addresses were apart. In short epochs their probes met by accident, and one void run showed only 1.9 times the link. These runs are of `many-prefixes.toml` with one link of

@@ -18,6 +18,13 @@ These were reasoned about, and only the last was built.
 The verdict is a request of its own, and not a field of the descriptor, since descriptors are handed to users and saved by validators.
 It steers nothing. If it did, one pass would let a censor or a rival take 4 relays out of the directory.
 
+## Limits of a detour
+
+- A mirror sees its users' addresses and when they ask. It can drop requests, so a client changes mirrors every 10 s. It cannot read or forge them, and learns of no relay.
+- Listed mirrors are public. A censor can block them, and notice who tries them. The client's handshake with one does not imitate a browser's.
+- New relays cost a pass, so a wallet needs 1 MiB of credit that is not prepaid.
+- With `--tun`, a mirror's or proxy's name is looked up and reached outside the tunnel. So is any application's connection to the same name and port at that moment.
+
 ## Mirrors
 
 A mirror could hand out relays, as Tor's Moat does. It would then be trusted, and be the cheapest way to list them. Ours calls the function with which relays forward sealed requests, so everything that holds against a lying relay holds against it.

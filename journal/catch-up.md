@@ -21,7 +21,7 @@ Median and worst catch-up in the sweep, in epochs of 20 s, with no time for vali
 | The same, and then the grace waits 5 s | 0.48, 0.48 | 0.57, 0.73 | 0.60, 1.00 | 0.71, 1.19 |
 | **In proportion to what was lost, up to a half; then the next epoch takes over** | 0.43, 0.58 | 0.56, 0.95 | 0.61, 1.21 | 0.61, 1.02 |
 
-With ten-minute epochs the first row is 0.51, 1.01, 1.37 and 1.45 at its worst, and the last 0.38, 0.73, 0.80 and 0.76. [The ledger's page](../docs/ledger.md#epochs) has the rule.
+With ten-minute epochs the first row is 0.51, 1.01, 1.37 and 1.45 at its worst, and the last 0.38, 0.73, 0.80 and 0.76. [The ledger's page](../docs/spec/ledger.md#epochs) has the rule.
 
 The fifth row is better on paper, and the lab turned it down twice.
 

@@ -118,6 +118,25 @@ Someone who had not written those fixes read them against BoringSSL's source, an
 
 Two readers in one day each found such differences, so expect more. Also left: a hello that comes a byte at a time is parsed again for each byte, which only the limit on a prefix's CPU time bounds.
 
+## Every sign that we know of
+
+- **The name does not lead to the address.** A censor who resolves the cover site's name sees that a home address is serving it, often on an odd port, and that the user looked no name up. Only an operator's own site is free of this.
+- **The traffic is not a browser's.** After the handshake, sizes are padded at random and imitate nothing. A user sends a short record for every 64 KiB to 4 MiB that it receives, pings about once a second while busy, and stays for hours.
+  Ledger requests are cut into short records, but 99.8% of connections have a user's record of 187 to 447 bytes, which Chromium never sent to a site with no cookies or uploads. None carries a browser's 26-byte acknowledgement of `SETTINGS`, or resumes a TLS session.
+- **TLS inside TLS.** Inner handshakes are blurred by some hundreds of bytes, and their round trips still show. With two hops, only short writes are padded when a stream opens.
+- **The relay is a proxy.** Its TCP options are its own system's, and the site's answers come a round trip later than TCP's acknowledgements. The site turns slow after 8 MB.
+  The UDP port of the same number is silent where a web server's is closed, unless a firewall silences them all. A user's connection retransmits at least every 1.5 s. Whoever watches the relay's link sees it measure the site.
+- **A replayed hello** is answered by the relay itself if it has restarted since, or has seen 100,000 others.
+- **Tampering** that a browser survives, a client survives too, as far as we have tried. Other tampering ends a handshake with no alert. A client that gets a `HelloRetryRequest`, or is diverted to the real site, hangs up where a browser would go on.
+- **The hellos age.** They are Chromium 156's and Firefox 153's, and need a release to change. Against a site that negotiates ALPS, Chromium's second flight is longer than ours.
+- **The UDP lane is HTTP/3 only in its handshake and headers.** It never resumes a session, changes its connection id, marks packets for ECN or tries longer datagrams, and a TLS connection stays open beside it. Its acknowledgements are longer than a browser's.
+  A site that sends an unproven address over 3 times what came from it sends less through its relay.
+- **A busy session without UDP has several connections** to one relay, where a browser has one to a site.
+- **A punched path looks like random UDP**, which a censor may block wholesale. It follows a short TLS connection to a rendezvous relay, and its first large datagrams have 1,219 to 1,251 bytes. A recorded STUN request can be replayed for an answer.
+- **A relay with no cover site** names none, and refuses every browser. So do probers' hosts.
+- Whoever sits between a relay and its cover site can delay a record that the site sends before the client's `Finished`, and the relay then sends it afterwards. They cannot add, hide or resize one.
+- Whoever has a relay's contact can recognise every connection to it. Under an allowlist of addresses, nothing here helps.
+
 ## Cutting up ledger requests
 
 The rule on 2,140 to 2,720 bytes is gone. **The censor is no worse off against these visitors: another rule on size catches 99.8%.**

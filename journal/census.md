@@ -85,6 +85,19 @@ The ledger, with 200,000 relays and 2,000 probers on 4 shared cores (`examples/c
 | The census's part of settling its epoch, which takes 1.5 s in all | 69 to 82 ms, and up to 35 ms for the Merkle tree | 43 MB more of rows |
 | The same in an epoch with none, and no figures | 10 to 13 ms | |
 
+## The attacks that are left, with their prices
+
+Prices assume $0.09 a GB for a cloud's outbound bytes.
+
+| Attack | What it gains | What it costs |
+| --- | --- | --- |
+| **A fast link on call** | It is dealt by the fast link, and then keeps only the users whom its slow link satisfies. It is paid only for bytes that they sign for. | The link must be ready for every secret probe too. A false 1 Gbps takes 18 GB a day in censuses and about 100 GB in probes: about $11. One that is fast only for whole epochs scores at most 2.2 times its mean link. |
+| **Rented machines in front of a slow link** | Each makes its own census bytes, so the census does not see the link behind them | A machine with the rate in each IP prefix, and the 18 GB a day. Tunnels and spare addresses no longer do. |
+| **Favouring probes and sinks** | It is scored and dealt by its real link, and no more, while it gives users less | The bytes that it does not deliver are not paid, and clients leave it |
+| **A token bucket** `b` seconds deep | Up to `1 + b/16` times the figure | Such a link. Each identity is still held to its score. |
+| **New identities** after each census | A share of the newcomers' weight, and a second census in each block | A bond for each |
+| **Voiding every census**, by silence or by filling probers' links | Dealing by scores, after 48 epochs | Over 1/4 of the probers' stake, or a flood on that many at each window. A tenth of the stake and of the relays' capacity suffices, unless probers have twice their share of all scores. |
+
 ## Wrong guesses
 
 - **That the roster's expected rate was enough to pace by.** A figure lasts 16 epochs, and a young score rises. In the simulation a relay on 5 Mbps showed 3.7. So a relay now sends up to half as much again, if it has seen its link carry that.

@@ -74,5 +74,5 @@ secret, so ids cannot be ground to collide, and is rebuilt on restart.
 ## What is not solved
 
 Notes, not channels, set the memory of a network that has run for long: about 60 bytes for each channel opened, for up
-to two generations. See the end of `docs/ledger.md`. Fingerprints of notes are written once and read about once, and
+to two generations. See [idle-channels](idle-channels.md). Fingerprints of notes are written once and read about once, and
 would suit a store on disk far better than channels do.

@@ -75,6 +75,36 @@ One mistake reached the main branch. Like any other role, a validator could call
 to leave could so change the nominees in every block, and restart every dealing before it finished. Unbonding now gives up the
 approval, which also made the rule shorter.
 
+## What it costs to stop or capture the network
+
+These are for Driftway, founded as the guide suggests: 4 validators, 10 PB of credit, and 50 GB/s of traffic at peak. The validator set is permissioned, so its safety rests on founders who are independent, and who admit only those whom they know to be.
+
+| Aim | Way | Cost | Remedy |
+| --- | --- | --- | --- |
+| Become a validator, and learn every relay's address | Pass for an honest operator. Stake alone is never enough. | 1 TB, refundable, and the approval of 3 of 4 | Eviction, but what it has learnt stays known |
+| Halt the ledger | Be admitted twice, and then stop | 2 TB, and a quorum's approval twice | A restart |
+| | Coerce or break into validators | 2 of 4, or 3 of 7 | A restart, if the others keep their disks |
+| | Flood validators' links | The bandwidth of 2 of 4, for as long as it is to last | None in Tollgate. Nothing is lost meanwhile. |
+| Keep newcomers out, or a liar in | Refuse to vote for the change | 2 of 4 | A restart |
+| Fork the ledger | Equivocate, and split the honest validators | 2 of 4, and control of the network between the others | None. A restart must pick one side. |
+| Forge certificates and notes | Hold a quorum | 3 of 4 | A restart replaces the keys, but keeps whatever was forged |
+| | Collect old keys | The identity keys of a quorum of **any past committee** since the last restart | They forge no note, and certificates only to a node that has been off since. Leavers should destroy their keys. |
+| Hold half of the probers' draw | Stake credit | As much as all other probers hold: 40 TB at first, refundable | None. That a ring holds at most 10% is an assumption. |
+| | Restake probers' pay | No effect among 400 probers. In a week, 10% of the stake grows to 13.5% of the places among 30, and to 30% among 10 (a model, from before [places followed stake](bugs/bug-l1-committee-places.md)). | More probers |
+| Fill 1 GB of validators' memory | Transfers to new accounts | 4 TB of fees, and again every 70 minutes unless 64 KiB stays in each account | A higher `open_fee` |
+| | Deposits of 64 KiB into new accounts | **850 GB of credit, refundable**, and an hour or two of a GPU. After the first 20 MB, each account lasts 70 minutes, and its credit is then burned unless it is moved. | A lower `all_work_us_per_s`. None against proof of work. |
+| Keep 8 of a validator's cores busy | Receipts that pay for themselves | 8 GB of fees a second | Relays are still served in turn |
+| | Worthless receipts under bonds | 80 TB of stake, refundable | The same |
+| Use up the free allowance | Reads, and payments that fail | 13 IP prefixes | Claims have their own queue. Users do 2 ms of work for a read. |
+| Move users to a false ledger | Give them a false network file | Their trust | A node follows a restart by itself only if over a third of the last validators and a quorum of their witnesses approved it, and never on an invitation's word. Whoever wrote the file can take that wallet's credit. An invitation can lead a newcomer only to another network, where nothing that she signs is valid on this one. |
+
+These gain nothing:
+
+- Being admitted and never starting. Such a nominee does not join the committee.
+- Waiting for honest validators to leave. Leaving cannot lower `f` unless a quorum consents.
+- Tapping a validator's link, or forwarding users' requests. Both are encrypted.
+- Giving a node false validators. The list is certified, though a node that has never seen one can be shown an old one until it reaches an active validator.
+
 ## What a nominee could learn
 
 Listing only the engine's committee to relays closed the leak that the review found. Reading the signer showed two more:

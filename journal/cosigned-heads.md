@@ -1,6 +1,6 @@
 # Cosigned heads: no restore forks the ledger
 
-[docs/witnesses.md](../docs/witnesses.md) has the design. These witnesses are not [the users' reviews](witnesses.md) that once had that name.
+[The manual](../docs/design/validators.md#witnesses) has the design. These witnesses are not [the users' reviews](witnesses.md) that once had that name.
 
 ## The problem
 
@@ -52,6 +52,13 @@ The devnets had two relays, five probers and 8 s epochs, on five cores of a busy
 
 The floor of this design is three one-way trips, or 210 ms: one to certify the head, and two to cosign it. A witness keeps four requests waiting at each validator, so that a head does not wait for the answer to the last.
 The CPU cost is for each block, and not for each receipt. Nothing was measured with 31 validators, or under a flood.
+
+## Smaller limits
+
+- If over `g` witnesses lose their disks together with a quorum of validators, only relays and probers are left to object.
+- A past quorum's keys can lead away a witness that has been off since their time, if no sitting validator answers it.
+- A witness cannot check the copies, so a lying validator that reaches it first can spoil them. That costs only the chance to heal without a disk.
+- A client shows its last head to a validator about every six epochs, which tells that validator when it last asked.
 
 ## The checks
 

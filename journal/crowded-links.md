@@ -42,7 +42,7 @@ were a result: they fell by a third with no change to the client. The scheduler'
 
 | Change | Why |
 | --- | --- |
-| Signals are pooled, and the pace follows them continuously | Two packets from each of 200 connections are as good as 400 from one. [The reference](../docs/relay.md#sharing-the-link) has the formula. |
+| Signals are pooled, and the pace follows them continuously | Two packets from each of 200 connections are as good as 400 from one. [The reference](../crates/relay/src/schedule/estimator.rs) has the formula. |
 | The better half counts, chosen by *earlier* loss | A lossy minority still has no say. Chosen by the present period's loss, that half would never have any. |
 | A signal that outlasts a deep cut becomes the baseline | Users behind one border may all lose a fifth. The target can then be 4% above that, where it was a flat 10%. |
 | Overhead is counted where it is written | Replays, handshakes and ledger replies displace payload within two seconds. They are still not paced themselves. |

@@ -4,7 +4,7 @@
 
 Promise 5 was the one promise still broken, and its fixes read "likely, and not shown" ([stalls](stalls.md)). Client and
 relay read clocks in 114 places and opened their own sockets, so a stall could be seen only in a live run, once.
-[The reference page](../docs/simulation.md) says what was built. This says why, and what it found.
+[The reference page](../docs/lab.md#the-simulation) says what was built. This says why, and what it found.
 
 ## Turmoil, or a network of our own
 
@@ -135,6 +135,61 @@ service, since any change to the data plane draws them anew.
 In 122 of the 10,000 a user with two hops exited through a relay that it had dialled: the client forgot a call that failed,
 though the relay saw it. The simulation counts these, and does not yet fail them. The client has since learnt to remember
 greetings that fail; that was not run at scale.
+
+## What a seed makes
+
+| | |
+| --- | --- |
+| Relays | 3 to 5, at least 2 of them exits. Uplinks of 1.5 to 12 Mbps with queues of 30 to 350 ms. A third claim 3 times their link. |
+| Users | 3 to 5, and up to 12 more for each `Stampede` fault. Each starts from an invitation, with `hops` of `auto`, `one` or `two`, and first channels of 4 to 64 MiB. Round trips to relays are 30 to 720 ms, and a third of the users lose 1.5% of their packets. |
+| Traffic | A small request every 1 to 3 s, with pauses of up to 30 s; and besides that pages (2 users in 5), long downloads (1 in 5) or long uploads (1 in 5). Half of the users also have one of four harder habits: 25 to 60 connections at once, a download that is cancelled every few seconds, long transfers that are given up, or uploads to several sites that stop reading for 10 to 60 s. A long upload ends with a shutdown, which its site waits for. |
+| Ledger | Epochs of 60 s, or 10 minutes in a quarter of the seeds. Another quarter have 3 probers, and so do 2 in 5 of the former. Those begin with the second epoch, and so have pulls of the real length. |
+| Clocks | Each machine's wall clock is up to 2 minutes wrong. |
+
+Four seeds in five have a partition of 40 to 120 s, in which the validators have no quorum or relays
+cannot reach them. In one of 8 such partitions a relay moves within its IP prefix. In one of 8 without a quorum, users switch off and 1 to 4 days pass before it goes on. Every seed has 3 to 8 further faults, which overlap freely:
+
+| Fault | What happens |
+| --- | --- |
+| `NoQuorum` | The validators answer what one of them can, and make no blocks. |
+| `Separate` | A firewall drops or resets the packets between two groups: a censor, a split of the whole network, or one machine's outage. |
+| `Congest` | A machine keeps as little as 5% of its uplink, and loses up to 15% of its packets each way. |
+| `Stampede` | Every user runs 4 downloads at once, and newcomers arrive. |
+| `Restart` | A relay or a client is stopped, killed or rebooted, and starts again from its files. |
+| `ChangeAddress` | A relay or a client moves to another IP prefix, and nobody is told. |
+
+## The properties in full
+
+The simulation knows which machines can really reach each other, and what is left in each channel. So it
+knows when a user could be served, whatever the client believes. Loss and congestion excuse nothing.
+
+| Property | A violation is |
+| --- | --- |
+| `Stall` (promise 5) | An active user gets no byte for 30 s, though all that time it has a reachable path with funds at every hop. A client that has just restarted counts, and the ledger may be away. |
+| `CutOff` (promise 5) | A connection ends in an error after less than 30 s of silence, though its relays were up, reachable and funded throughout. |
+| `Interruption` | A connection ends in an error, though some funded path to its exit was reachable throughout: another first hop, or the same one from the user's new address. |
+| `Lockout` | An active user gets no byte for 60 s, though all that time it could buy channels to a reachable path of relays that it knows. |
+| `Hang` | A connection stays open and silent for 90 s, and is not waiting for funds. |
+| `Exposure` | With `hops = "two"`, a user exits through a relay to which it has sent a SYN, pays one relay on one channel both before and after that, dials its last exit, or dials an exit that it has prepaid, unless it has got nothing for 30 minutes and has another. |
+| `Integrity` | A byte differs at either end, or a download or an upload goes on past its end, or was cut short and ends without an error. |
+| `Receipts` (promise 1) | A channel's saved total falls, or is under one that was acknowledged; or a relay's payouts do not add up to what was saved. |
+| `Overpayment` (promise 2) | More is saved or paid than was signed or deposited. |
+| `Conservation` | After some block, the supply is not what was issued. |
+| `Claims` | A receipt that a relay accepted never reaches the ledger. A relay that is killed may lose its last 5 s. |
+| `Metering` | A user signs to an exit for one byte more than its applications moved there, and up to 128 KiB for each stream that they hung up on, if the site had sent that, and the first 32 KiB of one that a proxy sent ahead and no exit answered. Or to a first hop for more than its sockets exchanged with it. Or in all for over 1.1 times what they moved on each hop, or under 0.9 times what they downloaded, give or take 1 MiB; each cancelled download allows 128 KiB more, and 1 MiB at a first hop, if that much came. |
+| `Crash` | Anything panics, or a run takes 120 s of CPU. |
+
+Three things limit what a user is owed:
+
+- **Funds** are at least 256 KiB unsigned at a relay.
+- **A relay that has moved** is out of a user's reach until the user pays it again, 30 s or more after the move, or both have had the directory for 60 s and a quarter of an epoch. A new IP prefix also takes a quorum.
+- **With `hops = "two"`**, a channel at an exit that the user has never dialled serves only as an exit, and any
+  other only as a first hop. Otherwise one relay would learn both the user's address and its destinations. A SYN that was lost
+  counts as a dial, since its sender cannot tell it from one that was ignored. A path whose first hop is a prepaid exit is owed after 32 minutes, not 60 s ([why](bugs/bug-n26-locked-out-beside-prepaid-exits.md)).
+  A user who has dialled every exit that it knew is owed a path to any other.
+
+The tests plant nine bugs (`src/bugs.rs`), and each must be found. They are built from the parts that any
+embedding program may replace, so the nodes have no switch for them.
 
 ## A seed that did not replay
 

@@ -7,7 +7,7 @@ directory dealt relays in proportion to their scores, so a false score bought us
 identities, ten to a 1 Gbps link, carried 67% of all bytes.
 
 No probe can close that gap, so we removed the prize. Driftway runs at a tenth of its capacity, and nothing that users do tests the rest
-of a score. [The protocol](../docs/directory.md#how-relays-are-dealt) has the rule: a prefix weighs `min(score, K)`, where the knee K is
+of a score. [The protocol](../docs/spec/scores.md#how-relays-are-dealt) has the rule: a prefix weighs `min(score, K)`, where the knee K is
 just high enough to keep the network half empty.
 
 **Gain** below is a cheat's share of bytes over its share when it tells the truth. Flat dealing makes that 1.00 by construction, so it is

@@ -36,6 +36,30 @@ address is reversed by trying all 2^32. The tag is instead a hash of the validat
 address, which they give only to someone who asks from there, and which seats check against the address
 that they connect to.
 
+## What a censor learns under the present rules
+
+`tollgate-lab censor` runs against the real directory and the real draw, with 40,000 relays and 400 probers.
+
+| 1,000 clients, each spending | Relays known, at 10% load | Relays known, at 70% load | Their share of the capacity, at 70% load |
+| --- | ---: | ---: | ---: |
+| 1 MB, which is one pass | 10% | 9% | 17% |
+| 4 MB | 32% | 28% | 46% |
+| 17 MB | 77% | 63% | 82% |
+| 34 MB | 94% | 80% | 92% |
+| 67 MB | 99.5% | 92% | 98% |
+
+| Running one prober for | 1 hour | 6 hours | 12 hours | A day |
+| --- | ---: | ---: | ---: | ---: |
+| Relays known, with 5% replaced each hour | 13% | 50% | 66% | 73% |
+
+So **a censor with money lists the network.** 34 GB of credit, under a second of Driftway's traffic, buys 8 or 9 relays in 10, and over 9/10 of the capacity of a busy network. Passes stop only a censor who will not pay, or cannot get credit.
+A network under such attack should be founded with a far higher `pass_fee`, which its users pay too.
+
+- A relay's bridge secret changes with its address, so a censor cannot find a moved relay by scanning. But **a pass keeps working**: asking again is free, shows its relays' new addresses, and replaces those that have left.
+  A pass's proof is good for 3 days, so a censor must buy again that often.
+- Every pass shows a relay on port 443. If a share `s` of relays are on it, they fill `s + (1 − s)^4 / 4` of the places. At 10% they are listed, and get new users, 2.6 times as fast as others.
+- A seized device gives away at most 32 contacts, its 8 passes, and the ids of the relays that it has dialled, which are beside its key as well as in its data folder. Its history of payments is beside its key too.
+
 ## What this does not do
 
 Every validator knows every address, so one lying validator can leak the list. Passes make listing

@@ -167,7 +167,7 @@ The last four epochs added 5.0% with jemalloc, which is just the scenario's limi
 for an account that lost 275 units; we take that for the ledger's burning of dust, and have not confirmed it.
 
 Memory rises for seven epochs, until closed channels and emptied accounts begin to be forgotten. After that it rises by under 1% an epoch, which abandoned channels
-explain in part, until they expire a day later. At full size the ledger alone [levels off](../docs/ledger.md#memory-and-snapshots) at 5.7 GiB, after two days.
+explain in part, until they expire a day later. At full size the ledger alone [levels off](../docs/design/validators.md#storage) at 5.7 GiB, after two days.
 
 ## Years of running, and crowds
 

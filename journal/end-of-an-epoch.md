@@ -4,7 +4,7 @@
 
 In `surge` a twentieth of the relays flood each epoch's end while a validator lies. Honest relays waited 15 s at the 99th percentile and 135 s at worst.
 And the end of an epoch was decided by special cases in two places: [the ledger's](catch-up.md) and [the validator's](admission.md).
-[The ledger's page](../docs/ledger.md#epochs) and [the validator's](../docs/validator.md#the-end-of-an-epoch) have the rules as they are now.
+[The ledger's page](../docs/spec/ledger.md#epochs) and [the validator's](../docs/spec/ledger.md#when-validators-end-the-grace) have the rules as they are now.
 
 ## Outages
 

@@ -1,7 +1,7 @@
 # Eras: new keys for each committee
 
 **The problem.** Resharing kept one secret for ever, so any past quorum could forge ([K13](bugs/bug-k13-past-keys.md)). A restart did change the keys, but nothing vouched for them: every user was stranded behind "the sealed request does not open" until someone sent her a file.
-Both need the same thing, a chain of keys that nodes follow. [The manual](../docs/eras.md) says how it works.
+Both need the same thing, a chain of keys that nodes follow. [The manual](../docs/design/validators.md#eras) says how it works.
 
 ## When the new keys take over
 
@@ -37,8 +37,18 @@ An invitation names its writer's newest era, but that only decides between rival
 - Notes are signed only by the era in which they were paid for. Otherwise one purchase could be signed by the next era's mint, which cannot see what it signs.
 - If the first appointment of witnesses ended era 0, every new network would change its keys in its first seconds. It waits a day.
 
+## What retired keys can still do
+
+- **A node that has been off since a committee sat, and hears only from that committee's keys, can be led onto a false chain.** It takes a quorum of their identity keys, or over a third of them and a quorum of that era's witnesses.
+  One honest route makes it stop and say so. This is the long-range attack on proof of stake, and a newer invitation or network file ends it.
+- A quorum of any past committee can compute tags and the directory's secret. On a network founded in format 1 the lasting key is era 0's, so it can also pose as the founders to a node that knows only the genesis.
+- Era 0 names no witnesses, so until era 1 over a third of the founders can declare a restart to nodes that hear nobody else.
+- A restart with too few approvals is followed only by those who are given its network file.
+- A retired quorum can forge a channel to a relay that is cut off from the ledger, for one channel's life after the change.
+- The last leader of an era can choose between two beacons for one epoch, since either key might sign it.
+
 ## What is left
 
-[The limits](../docs/eras.md#limits). The first is inherent: the founders' keys and files can always run a second history for a reader who has only the genesis.
+[The limits](../docs/threat-model.md#attacks-on-the-validators). The first is inherent: the founders' keys and files can always run a second history for a reader who has only the genesis.
 Tags and the directory's secret were first signed with era 0's own key, so every later committee could pose as the founders too. A founding now makes a ninth key for them.
 It goes at the end of the genesis's `mint`, since a new field would change the hash of every genesis in format 1. Those networks keep the old key: another would change every tag, and with it every relay's score.

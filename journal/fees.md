@@ -1,6 +1,6 @@
 # Fees first, and work last
 
-This replaces [the toll](toll.md) and [the fare](floods.md#the-public-port). [The validator](../docs/validator.md#who-pays) says how it is now.
+This replaces [the toll](toll.md) and [the fare](floods.md#the-public-port). [The validator](../docs/protocol.md#prices) says how it is now.
 
 ## The problem
 
@@ -69,6 +69,20 @@ Before, the first three rows were bounded only by the machine. Now they are the 
 whole total; so an IP prefix now has a limit of its own. And the transfers, now refused, were still logged, at a price of 67 µs each; so a
 transfer is now priced at all that its fee pays back. Reading the code again also found that the mint searched its files, and signed old notes again,
 for nothing. We first limited that with `Busy`, and then saw that a flooder behind a relay could stop its other users restoring their wallets. It is now work like the rest.
+
+## What admission still allows
+
+- Fairness is by address (an IPv4 address or an IPv6 /56). Whoever has thousands can take most of the open and read queues, and of the connections. The staked queue, and so payouts, is shared by key.
+- People behind one address, or one forwarding relay, share its allowance and its penalties.
+- Proof of work is priced for CPUs. A GPU does it a thousand times faster, and is then held back only by the queues.
+- Withdrawals and reclaims have no fee, so an attacker can pass credit through notes and back. 13 IP prefixes get all of the free allowance: about 560 notes a second at each validator.
+- Within its allowance, a flooder costs a validator more than it costs itself ([the figures](floods.md)).
+- The explorer, the JSON API and `/metrics` are closed to an address for as long as someone floods from it. Behind a proxy that all visitors share, raise `port_us_per_s`.
+- Readers of old epochs share one thread, and can keep each other waiting for almost nothing.
+- A lying validator can make the others verify replays and forged receipts, with up to half of their threads, and read a page for each idle channel that its batches name. It is not slashed for it.
+- Replays of a relay's claims use up its credit. It then pays like anyone else, and is still waited for.
+- Colluding relays can add 5 s to an epoch's grace. A late crowd of under 2% of the roster a second is not waited for, and is paid in the next epoch.
+- A wiped validator does not fetch the directory. That fills within 2 minutes, from relays' heartbeats.
 
 ## What it does not do
 

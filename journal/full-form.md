@@ -21,7 +21,7 @@ other hosts to kill a validator. Now every host works out the same genesis and t
 ## What it found
 
 - Channels are opened twice as fast as we had reckoned: a million an epoch, with successors and probes. That doubled the
-  estimate for notes' memory in `docs/ledger.md`.
+  estimate for notes' memory in the documents.
 - Validators' memory was not flat, and too much was left for an epoch's end. See `bounded-state.md` and `peak.md`.
 
 ## What went wrong in the lab itself

@@ -8,7 +8,7 @@ and `stampede` carried payload on 0.66 of its links, against a target of 0.8. We
 The test has a burst of 10 Mbit/s on a busy link of 50. Its bound had been lowered from 0.93 to 0.75, and its first 2 s left out. The scheduler kept a fixed headroom for any burst: the whole link for 2 s,
 and then an eighth of the link and a seventh of the burst. So anyone who paid one fee could waste much of a relay's link.
 
-Now the headroom is what the burst can use. [The reference](../docs/relay.md#who-sends-next) has the rule.
+Now the headroom is what the burst can use. [The reference](../docs/wire.md#priority) has the rule.
 
 | Headroom for a steady burst with a share `r` of the link | Link in use, in the original test |
 | --- | ---: |

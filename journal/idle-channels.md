@@ -15,7 +15,7 @@ Only the chosen design was built. The others' figures are computed for 245 milli
 | A key-value store from a library | Its cache | 1 read | About 10 times | No. Its files differ between validators, so no page could be certified, or read from a peer. |
 | **A run each hour, in order of deadline, with an index in memory** | 1.1 GB | 48 probes, and 1 read in 60 | Once | Chosen |
 
-The runs are segments of [the nullifiers' store](../docs/validator.md#the-nullifier-store), with other pages. So checksums, parity, proofs of pages, backfill, scrubbing and the handover at a restart are the same code.
+The runs are segments of [the nullifiers' store](../docs/design/validators.md#storage), with other pages. So checksums, parity, proofs of pages, backfill, scrubbing and the handover at a restart are the same code.
 
 Three choices keep outcomes independent of when a validator flushes:
 
@@ -53,6 +53,16 @@ Every channel is abandoned. Each run had 16 cores of an EPYC machine and was sto
 | Channels in memory: 20 million in use, and 13 million not yet swept or flushed | 21 GiB | 2.5 GiB |
 | The index and the bits | | 1.1 GiB |
 | Snapshots and runs written in an epoch, without accounts | 255 GB | 4 GB |
+
+## The ledger's memory at Driftway's peak
+
+| Record | Bytes, with its index | Kept | Count at that load |
+| --- | --- | --- | --- |
+| A channel that its user abandoned (1 in 5) | 82 to 93 for 1 to 2 hours; then 5, and 75 on disk | Until it expires, or a day more if its relay has left | 44 million |
+| Any other channel | 82 to 93 | While in use, and 7 epochs more | 9 million |
+| A purse, or an account with a memo | 120 to 160 | While it has credit or a channel; a memo for ever | One or two for each user |
+| A payment's key | 38 to 49 | Until it expires | 4 million |
+| A nullifier | 26 to 37 | Up to 1.5 epochs, and then on disk | 600,000 |
 
 ## What is left
 

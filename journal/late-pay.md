@@ -51,7 +51,7 @@ The new epoch's bytes then kept the old epoch's date, and so the payout did not 
 In one run with that change, none read late in 18 of 19 busy epochs. In the other the load generator stalled for about 2 s, and 38 did. Those that we traced had given up on their claims after 6 s, and sent them again.
 A relay cannot tell whether such a claim was logged in time, so it still counts as late.
 
-We did not repeat live `stampede`, where one relay of 5 Mbps waited 82 s. Its answers are slow, so it may have been this fault. Or its claim really missed the grace, which [a full link allows](../docs/relay.md#from-receipts-to-pay).
+We did not repeat live `stampede`, where one relay of 5 Mbps waited 82 s. Its answers are slow, so it may have been this fault. Or its claim really missed the grace, which [a full link allows](relay-sessions.md#from-receipts-to-pay).
 
 ## The checker's lost receipts
 
@@ -84,7 +84,7 @@ We have not repeated the `surge` runs with it.
 In the experiment with no quorum, it was not the wiped disks: clients show their newest receipt when they connect, and that restored all of it. We repeated it and read the channels after each fault.
 The relays were killed just as the two-hop client's download ended, within the second before its first hop would have synced. The client then used another first hop. When we made it go back, the missing 0.6 MB was saved.
 
-That is [the stated limit](../docs/relay.md#from-receipts-to-pay): a crash leaves 1 s of receipts to their clients' return. The cure would be a sync before each grant of credit, and we left it.
+That is [the stated limit](relay-sessions.md#from-receipts-to-pay): a crash leaves 1 s of receipts to their clients' return. The cure would be a sync before each grant of credit, and we left it.
 
 ## Relays that stall every pull
 

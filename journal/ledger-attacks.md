@@ -98,6 +98,30 @@ little; what counts is that validators did not list it.
 
 The restart procedure and eviction were not attacked on a running network, and the engine's voting rules were not reviewed.
 
+## Smaller attacks that are not defended
+
+**Money**
+
+- Self-dealing cannot be seen. It only loses money, but any reward for volume would change that.
+- A gift is an ordinary account. Whoever gets it can transfer or stake all of it.
+- A client pays for junk with valid TLS framing until the application hangs up, and for an upload that a relay acknowledges and drops. A relay that also says `CreditBlocked` can get 128 KiB more for each such connection, if it sent that much, and is the last choice for new ones while it says so. [No client can refuse that](bugs/bug-s1-cancelled-downloads.md#why-junk-cannot-earn-nothing-more) and keep promise 5.
+- A relay can keep a channel's change locked until its claim window ends: 2 days.
+- A relay that is cut off for longer than the claim window loses what it has not submitted. One that has also lost its disk can be made to serve a spent channel again.
+- A probe whose prober stays away until the ledger has forgotten its channel is paid like a user's traffic. A relay that closes the channel [makes that an hour](bugs/bug-n9-closed-probe-forgotten.md).
+- The ledger knows a paid-for note by a 120-bit fingerprint. A collision costs about 2^60 hashes, and gets one more note of at most 256 MiB signed for nothing.
+
+**The log**
+
+- Nothing tells a quorum whether two applicants are one party.
+- One lying validator can [slow blocks](bugs/bug-v1-private-batches.md) to nearly a timeout each, and make the others [keep 8 snapshots](bugs/bug-k17-snapshot-overtaken.md).
+- Validators are never slashed. One that is restored from an old disk counts as faulty until it has caught up.
+- With no witnesses, or with a third of them restored too, a whole quorum that comes back with old disks can begin a second log if no relay or prober objects in time.
+- A quorum of any past committee's identity keys yields prefix tags and the directory's secret. It can also mislead a node that has been off since its time and hears nobody else.
+- One validator's key and data folder together give the directory's secret and the last two gateway keys.
+- The record of notes [grows for ever](bugs/bug-n168-notes-are-kept-for-ever.md). Withdrawing notes and reclaiming them costs no fee, so anyone can add to it as fast as the free allowance or proof of work lets them.
+- Whoever has thousands of IP prefixes and a GPU can crowd out users' requests, though not relays' claims.
+- A relay cannot ask for proof of work, since it must look like a web server. So a flooder shuts out newcomers who share its address.
+
 ## What remains
 
 All **read**.

@@ -82,6 +82,26 @@ process of a PID namespace, and its network namespaces have no names. There is n
 - **A validator whose clock stepped back went mute** for the length of the step, so that one more fault halted the ledger (8eb697b).
 - **Relays that were not exits were never scored**: only 20 of 51 relays were.
 
+## How a run is shared among hosts
+
+Each host works out its own share from the scenario. With at least twice as many hosts as validators,
+the first only watches, and the next get one validator each, so make those the big ones. Hosts need TCP and UDP ports 7400 to 7403 (`--port`) open among them and to nobody else. They exchange
+packets and data, never commands. The first host founds the network and writes the report.
+
+Each host measures its clock against the first's as the run starts and every 20 s, and keeps every node of its own within about 2 ms of it.
+A packet for another host waits out its delay beside others, in one datagram, so members on different hosts are at least 8 ms apart each way.
+The founding relays start at 300 a second, or faster if that would take over 0.75 of an epoch. Only the first 2,000 relays show the lab their flows,
+for `probe_detection_auc`. Hosts with no validator end before the first host's last checks, and can be given back.
+
+Soon after each epoch the first host says how busy the hosts were, and how long relays waited for their payouts, so a run that is already void can be stopped. `--one-quiet-epoch` saves the second quiet epoch, and counts
+pay that is still held as not paid. If a host is lost, its relays are left out of scores and waits, the checker runs only the checks that do not need the whole record, and the report says so. Hosts send each other a keepalive every 10 s.
+
+A run on more than 16 hosts spares its slowest ones. Hosts are timed as it starts, and get members in proportion to their cores and to the square root of each core's speed. TCP puts up to 6 segments in a packet even on slow links, packets are moved every 3 ms rather than every 1, by a real-time thread, and relays and users
+start as slowly as the warm-up allows.
+
+A host that has only a validator may really crash or lose power. Start the same command there again,
+and it takes the run up with whatever its disk has kept.
+
 ## Real power loss
 
 `bad-night` ran three times on 14 virtual machines, with each of the 7 validators alone on one. The lab's own power cut and full disk for

@@ -8,7 +8,7 @@ And each failed run had been answered with one more rule ([overload](overload.md
 
 ## What we built
 
-One state machine, the `Pool`, with no sockets or clocks. [The reference](../docs/client.md#paths) has its rules. Four choices carry the design.
+One state machine, the `Pool`, with no sockets or clocks. [The reference](../docs/design/traffic.md#paths) has its rules. Four choices carry the design.
 
 **Sessions, not lanes.** Each lane used to own its relays while it built a path, so two lanes could each hold what the other needed
 ([prepaid-paths](prepaid-paths.md)). The pool keeps only a set of sessions, each direct or through another, and plans afresh after every event.
@@ -79,6 +79,17 @@ Live runs, on hosts of 8 cores whose speeds differ, one run to a figure unless t
 | `bad-night`, with no control | No breach, and every target that needs no control met. |
 | `stampede`, on three hosts | Void. 10 or more cut-offs. |
 | `stampede`, on seven | **Fails.** 62 cut-offs; links 0.69 full; a newcomer's first byte 10.7 s; pay 0.979, and 0.52 at the first percentile; scores 0.14 at the fifth. Recovery from a block, 6.3 s, met its target. |
+
+## Limits of the present rules
+
+- The client cannot tell a slow relay from a slow site, so a user of only one site can be slowed to 1 Mbps unnoticed. Nor can it tell a relay that freezes a download from a destination that has paused. Uploads are not timed.
+- Short downloads use any path that is fast enough. On a network of slow relays they take 20 to 33% longer than the fastest path would.
+- One connection has one exit, so it is no faster than that. With `hops = "auto"`, a direct path of over 1 Mbps is never compared with two hops while enough exits answer.
+- Behind a first hop that is [badly overloaded](slow-first-hops.md#what-is-left), a two-hop user can get nothing for over a minute. So can one whose first hops all answer, and reach neither the validators nor its exits.
+- A client whose fee allowance is spent has a spare first hop only once it has downloaded 4 MiB. Without one, losing its own stalls it until a channel has been opened.
+- A relay that has moved is found again only if one of the client's last 8 passes shows it, and that pass is in force. Otherwise the channel's change comes back when it expires.
+- A download is paid for once it is in its application's socket. On Linux the proxies let 128 KiB wait there, besides the application's own receive buffer. Other systems choose for themselves.
+- Cancelled downloads use up a channel's credit window. If no new channel comes within 0.5 s of the relay saying so, the client pays for up to 128 KiB of what reached it on each cancelled stream. The channel is then slower until it has carried a few megabytes more.
 
 ## What is left
 

@@ -22,6 +22,17 @@ A wrong guess: the first version left it to the site to close the application's 
   Three tests of pipelined answers became two, which check that the first answer is whole and that nothing behind a request reaches its site.
 - The code did not shrink: about 700 lines without tests, for 460. The estimate of 200 left out refusals, chunks and upgrades. But plain requests no longer have their own copy, deadlock timer and ending.
 
+## How the proxies end a connection
+
+- The HTTP proxy takes one plain request on each connection, and says `Connection: close` both ways. It rewrites only heads, of up to 256 KiB, so interim answers and upgrades are the site's own.
+  Content goes on to a site that has answered early, and a half-close is passed on. Nothing behind the request reaches the site.
+- After a TLS hello, the client checks the headers of the records that come back, until either end leaves TLS.
+- Once its site has gone, a connection is reset if for 80 s its application has taken none of the download, and none of its upload could be passed on. While the site is there, the two may wait for each other, as over TCP.
+- An idle connection from another device is probed every 15 s, so the device may be away for 2 minutes. After 150 s without an answer it ends, with its UDP flows. One with unacknowledged data ends when the system gives up, after about 15 minutes on Linux.
+- A stop first waits for the uploads that the proxies have taken, since an application that has closed hears no reset. That includes bytes still in their sockets, and connections still being opened. After 0.2 s it refuses new connections and requests.
+  It gives an upload up after 5 minutes, after 80 s without progress, or once its application has sent 16 MiB more. A second signal ends the wait.
+  It then resets every connection, and any site that has yet to take the end of an upload. A site's half-close says nothing of how much it has received.
+
 ## UDP flows
 
 A client has 128 flows. A program that sent one datagram to each of 150 peers took them all for 2 minutes, and every other program lost DNS.

@@ -151,7 +151,7 @@ A power cut dropped every write that had not been synced. There were 13 faults i
 | 4. Scores | None is above a majority's reports. About half were withheld, since probers were stopped to drain the escrow. |
 | 5. Partitions | None of 253 transfers failed while only the ledger was hurt. Transfers did fail when their own client or relay lost power. |
 | Money | Keys and phrases find every unit. Each wallet's loss is its receipts, fees, dust and whole passes, so rounding change up lost nothing. Of 16 payments and 13 gifts that two people raced for, each arrived once. |
-| A wallet's total | None of 3,384 readings was above its credit less what the ledger had saved. In the rehearsal one was, by 7 MB, just after a power cut, which [is a stated limit](../docs/client.md#limits). An excess smaller than the wallet's fees would not show. |
+| A wallet's total | None of 3,384 readings was above its credit less what the ledger had saved. In the rehearsal one was, by 7 MB, just after a power cut, which [is a stated limit](wallet-machine.md#the-wallets-smaller-limits). An excess smaller than the wallet's fees would not show. |
 
 The slowest recovery took 8.5 s. The probers' machine was lost after the last fault, and its logs with it.
 
@@ -225,7 +225,7 @@ A reviewer listed the tests that asked less at 45186bb than they once had. A sec
 | Test | Verdict |
 | --- | --- |
 | At 40,000 relays a prober may leave out 1 in 20, where it was 1 in 50 (d45da69) | **Restored.** The test's eight probers now leave out none. |
-| An erratic relay's pulls, from 9 to 15, and a neighbour's, from 9 to 12 (027c014, cc23ca3) | The old bounds are wrong for the present rule. Each commit deepened the budget on purpose, so that a score can rise again after a bad spell, and [the page](../docs/measurement.md#who-pulls) gives 9 and 6 more. No bound is above that, and the rate of 2 in 24 epochs has not moved. |
+| An erratic relay's pulls, from 9 to 15, and a neighbour's, from 9 to 12 (027c014, cc23ca3) | The old bounds are wrong for the present rule. Each commit deepened the budget on purpose, so that a score can rise again after a bad spell, and [the page](../docs/spec/scores.md#who-pulls) gives 9 and 6 more. No bound is above that, and the rate of 2 in 24 epochs has not moved. |
 | `in_congestion_claims_that_came_late_count_too` (a8ae552) | The old test was right. It is back, as [an open bug's](bugs/bug-n3-late-claim-on-a-large-roster.md). |
 | The checker's `LostReceipt` rule | [Mended](bugs/bug-t3-lost-receipt-rule.md), with its [two false alarms](bugs/bug-t5-false-alarm-at-a-windows-end.md). |
 
@@ -249,7 +249,7 @@ A reviewer who wrote none of the code ran the outside check, unchanged, on 9db95
 | 27203 | 116 | 11,526, 2,008 | `SHOWN`: receipts shown twice ([N31](bugs/bug-n31-receipt-shown-twice.md)). `WAIT`: 105 s on starved validators ([N34](bugs/bug-n34-starved-validators.md)). | `DIED` |
 
 - **`MONEY`** is the alarm of the section above, which we judged again. The 119,918 and 118,900 units are exactly the two-hop wallets' change under 64 KiB, as they were in both earlier records. In 27203 those channels were still open, and there was no alarm.
-- **`DIED`.** A relay with a full disk drained, and exited with status 1 and that error, [as it should](../docs/relay.md#from-receipts-to-pay). The check stops excusing that 1.5 s after it frees the disk, and the drain alone may take 2 s.
+- **`DIED`.** A relay with a full disk drained, and exited with status 1 and that error, [as it should](relay-sessions.md#from-receipts-to-pay). The check stops excusing that 1.5 s after it frees the disk, and the drain alone may take 2 s.
   One of the two could not reach the ledger either. It advised starting again to claim its receipts, though it could not write the newest.
 - **`P5`** joins two events. A download in the long halt used its exit's channel to the last byte. 45 s before it began, the client had given back a channel at another relay, which had a successor and was two certified epochs from its expiry.
   The check counts from the last settled epoch, which is one earlier. Still, that download began on a path with 0.6 MB left, beside two with 66 MB each, and it timed out. The next was served.
@@ -307,7 +307,7 @@ Someone who wrote none of the code ran the outside check unchanged, once for eac
 | Seed | Faults | Transfers, and those judged with the ledger hurt | Bugs | False alarms |
 | --- | ---: | ---: | --- | --- |
 | 33101 | 108 | 10,936, 2,665 | `STALL`: 36 s behind an exit at 400 kbps with 5% loss, beside an idle funded path ([N120](bugs/bug-n120-crawling-exit.md)) | `MONEY` |
-| 33102 | 107 | 10,810, 2,038 | `STALE`: a second copy showed 1.2 MB too much, [a stated limit](../docs/client.md#limits) | `MONEY`, `DIED` |
+| 33102 | 107 | 10,810, 2,038 | `STALE`: a second copy showed 1.2 MB too much, [a stated limit](wallet-machine.md#the-wallets-smaller-limits) | `MONEY`, `DIED` |
 
 - **`MONEY`** is again the two-hop wallets' change, which went to the fees between the two readings: 60,061 and 60,030 in the first, and 59,903 and 59,893 in the second. Each pair is the alarm's sum, and the rise in the fees, to the unit.
 - **`DIED`** is again a relay that drained after its disk had filled, and exited with status 1 and that error within 3 s of the fault's start.
@@ -319,7 +319,7 @@ Every statement's earnings were a sum of consecutive rows, and no upload was del
 
 - One stream was reset with no fault near. The check's site takes a short first read for a bad request, which is the likely cause: beside large uploads 2,286 of 8,387 first reads were short, and a site that allows for that saw no reset.
 - One download in the long halt used up its exit's channel, and timed out. A client with an old disk was served 24 s after the ledger had returned.
-- One small parked account was charged 1 MiB, [as the rules say](../docs/ledger.md#accounts). A relay's statement covers only the life of its data folder.
+- One small parked account was charged 1 MiB, [as the rules say](../docs/spec/ledger.md#accounts). A relay's statement covers only the life of its data folder.
 
 ## The other checks, at e72831c
 
@@ -462,7 +462,7 @@ Someone who wrote none of the code ran the outside check unchanged, once for eac
 | 34304 | 113 | 10,406, 1,790 | 21 s | None | None |
 | 34305 | 107 | 11,159, 1,509 | 18 s | None | None |
 
-- **`STALE`** breaks row 26 of [the list](bugs/promise-list.md). A killed client forgot its last 2.5 MB of receipts on one channel, [a stated limit](../docs/client.md#limits). But it still counted them as its own for over a minute after the ledger had them, until that channel closed. The ledger was halted for 36 s of that.
+- **`STALE`** breaks row 26 of [the list](bugs/promise-list.md). A killed client forgot its last 2.5 MB of receipts on one channel, [a stated limit](wallet-machine.md#the-wallets-smaller-limits). But it still counted them as its own for over a minute after the ledger had them, until that channel closed. The ledger was halted for 36 s of that.
 - **`P5`** is the stream that is reset at once, and its cause is now shown. In 34303 a passive tap saw 8 bytes of the 12-byte request arrive, and the check's site reset the connection 0.6 ms later. That was the only short first segment of over 3,500. The one in 34301 looks the same, but came before the tap.
 - **`STUCK`** is a validator that left, as it had been told to, just as the check began to wait for every member's health. It followed the log, and rightly answered that it was no longer a validator. That wait cost the seed two minutes of random faults.
 - **`MONEY`** is again a two-hop wallet's change. Its 59,841 units are the alarm's sum, and the rise in the fees.
@@ -520,7 +520,7 @@ The outside check ran unchanged, once for each of three seeds that were chosen b
 7201 and 7203 found every unit, and caught all 44 planted faults. No seed has run on the fixes after 2ad22c66.
 
 - **`STOCK`** is the product's fault, [N229](bugs/bug-n229-credit-that-cannot-be-sent.md). A user of 45 MB held 1.2 GB that she could not send. The stock of notes ignores what purses hold, and nothing goes back.
-- **`STALE`** is 2.4 MB too much, while a second copy spent on channels of its own. That is [a stated limit](../docs/client.md#limits), which the check does not allow for.
+- **`STALE`** is 2.4 MB too much, while a second copy spent on channels of its own. That is [a stated limit](wallet-machine.md#the-wallets-smaller-limits), which the check does not allow for.
 - **In 7202** the two-hop user had `no private exit` from 397 s on, through every restart. She had dialled two of the four relays at the start, and a third when those were down. Then her wallet and one copy of her log of dials were garbled.
   The fourth stopped being an exit at the next start, 110 s before she first dialled it. A recovery does that to a channel that the log does not know as an exit's, but the copy beside the key was not garbled, so this may be a bug. It was not traced further.
 

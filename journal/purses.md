@@ -3,7 +3,7 @@
 **Problem.** Every channel was paid for with notes, and its change came back as notes. That was 3.2 ms of each validator's CPU for a channel, mostly blind signatures, and 6 TB of nullifiers and issued notes for a year at Driftway's peak.
 The targets are 0.3 ms, 300 GB, 5,000 newcomers a second with 31 validators, and a mint that does 90% of its best at twice its load.
 
-**Decision.** Both of two designs. Notes fill a *purse*, which buys many channels and takes their change back. A purse can also *renew* a channel in place. [The ledger's manual](../docs/ledger.md#purses) has the rules.
+**Decision.** Both of two designs. Notes fill a *purse*, which buys many channels and takes their change back. A purse can also *renew* a channel in place. [The ledger's manual](../docs/spec/ledger.md#purses) has the rules.
 
 ## The options
 

@@ -1,6 +1,6 @@
 # A payout wait that does not grow with the committee
 
-This replaces the grace of [end-of-an-epoch](end-of-an-epoch.md), and the timeouts of [graces-and-views](graces-and-views.md). [The validator's page](../docs/validator.md#the-end-of-an-epoch) has the rule as it is.
+This replaces the grace of [end-of-an-epoch](end-of-an-epoch.md), and the timeouts of [graces-and-views](graces-and-views.md). [The validator's page](../docs/spec/ledger.md#when-validators-end-the-grace) has the rule as it is.
 
 ## The problem
 

@@ -3,7 +3,7 @@
 **Problem.** With [purses](purses.md), credit went one way. A user of 45 MB had 1.2 GB that she could not give to a friend ([N229](bugs/bug-n229-credit-that-cannot-be-sent.md)), where the first release had promised 540 MB, and the rest back in six hours.
 A purse can pay any account, but that names its owner.
 
-**Decision.** An account can deposit notes. Spare notes go back that way, and a purse withdraws its surplus as blind notes first. [The client](../docs/client.md#keeping-purchases-unlinkable) has the rules.
+**Decision.** An account can deposit notes. Spare notes go back that way, and a purse withdraws its surplus as blind notes first. [The client](wallet-machine.md#the-rules-that-keep-purchases-unlinked) has the rules.
 
 ## The options
 

@@ -54,6 +54,27 @@ The hot path now copies each byte once more. Against the first release, which di
 
 We take the copy to cost the relay about a tenth, though these runs do not isolate it.
 
+## The client's timeouts, with lanes
+
+A session is pinged 1 s after any use. Its deadlines are multiples of one timeout, as in RFC 6298. Time for which the client itself was suspended counts as half a timeout.
+
+```text
+timeout = clamp(srtt + 4 × rttvar, 1 s, 5 s)
+```
+
+| After | The client |
+| --- | --- |
+| 1 timeout of a dial (2 behind NAT or through a first hop; half that if a user is waiting) | Dials another relay beside it, as in Happy Eyeballs (RFC 8305) |
+| 1 timeout with a ping unanswered and no byte received (3 if the relay is overloaded) | Tries to resume the session, and gives the path no new connections. A direct redial starts a TCP connection each second, until one is answered. Each redial in the last 40 s doubles this wait, twice at most. |
+| 10 s with no byte from an exit whose first hop is overloaded, or has been silent in the last 10 s | Tries that same first hop again. Until then it tries only other ways. |
+| 11 s of a direct attempt, or one to resume a session, that has not shaken hands | May try the same way again beside it |
+| 15 s with a ping unanswered behind a first hop, though bytes still come | Tries to resume the session by another way |
+| 2 timeouts in which pings are answered and no connection is (8 during an upload or overload) | Counts one connection as having gone badly |
+| Every way to the relay has failed and another path works; or 20 timeouts of silence | Closes the session, so that applications reconnect. If the session carries connections and its link was lossy in the last 80 s, only refusals count as failures. |
+| 40 s with neither a pong nor payload (up to 80 s if it was resumed meanwhile) | Closes the session |
+
+Retries back off as 0.5, 2, 8, 32 s and so on, with jitter, up to 3 epochs. While a user waits and no path works, the backoff is at most 2 s for relays that hold a channel, and 25 s for the rest.
+
 ## What overload showed
 
 In `stampede`, on a relay whose link had collapsed, sessions went silent again and again, and each silence brought a handshake and a replay. Three sessions ended with "the relay no longer has this

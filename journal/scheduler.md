@@ -21,7 +21,7 @@ derived from those. A few plain fractions, and the least sizes of two buffers, a
 - **A link estimator** paces the relay at its link's true rate. With the queue in the relay, priority needs no room made for it.
 - **Round-robin**, with one exception that a probe can earn and a user rarely does.
 
-`docs/relay.md` has the rules.
+`crates/relay/src/schedule/` has the rules.
 
 ## Who goes first
 

@@ -1,6 +1,6 @@
 # Attacks on the sustained score
 
-Someone who wrote none of [the measurement](../docs/measurement.md) attacked it as it stood at c5ce81c, and again after each round of fixes.
+Someone who wrote none of [the measurement](../docs/spec/scores.md) attacked it as it stood at c5ce81c, and again after each round of fixes.
 Every figure is from one run, of one of two kinds.
 
 - **Live.** The unmodified program in network namespaces, with 4 validators and 9 probers, on links shaped by `tc` and `nft`. There was no added delay.

@@ -55,4 +55,4 @@ These are 200 weeks of `light_users_fees` in the pool's tests. Rows below the se
 
 Only a client with no standby meets the target in every week. The standby is what carries a user whose relay is blocked while the ledger is away, so we kept it. **The mean week meets the target, and 1 week in 8 does not.**
 
-Those figures leave out passes after the first. A client that keeps [spare contacts](../docs/client.md#finding-relays) under this churn buys about 5 a day, at 1 MiB each. Counting those, it pays about 8 MB a day (by addition, not measured).
+Those figures leave out passes after the first. A client that keeps [spare contacts](../docs/design/traffic.md#finding-relays) under this churn buys about 5 a day, at 1 MiB each. Counting those, it pays about 8 MB a day (by addition, not measured).

@@ -110,6 +110,36 @@ A flood of 100,000 receipts from 10,000 relays, with validators 200 ms apart, wa
 
 `settlement:next` was predicted 1 s ahead 30 times, among 10 validators in a log under a minute old. It was exact 14 times, and within one turn 28 times. Most misses were a turn early, so a killed victim's timeout would still span the epoch's end.
 
+## Running it on many hosts
+
+List the hosts that generate the load, and then one host for each validator. Start the same command on all of them within 10 minutes, and give each its place:
+
+    tollgate-lab run scenarios/driftway-31.toml --form full --out /var/tmp/run \
+        --hosts "$(paste -sd, hosts.txt)" --host-index "$PLACE" > /var/tmp/run.log 2>&1 &
+
+Every host founds the same network by itself, so only the program and the scenario have to be copied. The first host prints each epoch as it settles and writes the report, and then all of them end.
+TCP ports 7400 to 7409 (`--port`) must be open among the hosts and to nobody else. They exchange data, never commands, and keep to the first host's clock.
+
+To try it on one machine, give each process a loopback address:
+
+    for place in 0 1 2 3 4 5 6; do
+        tollgate-lab run scenarios/small-spread.toml --form full --out /tmp/run-$place \
+            --hosts "$(seq -s, -f 127.0.0.%g 7)" --host-index $place &
+    done; wait
+
+Each generator has a share of the relays, the users who pay those, and some probers, and runs the promise checker on its own relays. Losing a generator ends the run with an error. Losing a validator's host voids it.
+
+These are for hosts of 8 cores with IFMA, from [one run each](thirty-one-machines.md), of which the last two were shortened.
+
+| Scenario | The load's cores: mean; in its crowd | Generator hosts to allow | Founding, on each host |
+| --- | --- | --- | --- |
+| `surge` | 5; under 17 | 4 | Seconds |
+| `driftway-31` | 21; under 46 | 10 | 30 s |
+| `fivefold` | 135 with no crowd, on hosts that were full | 30 or more | 150 s |
+
+Validators can also be placed by hand, with the load on one machine. Run the same command everywhere with `--validators-at HOST,... --secret PHRASE`, and add `--serve PLACE` on each validator. Ports 7000 to 7005 must be open among them, and their clocks must agree.
+Stop the servers when the report is written. The seed then picks the victim of `settlement:busiest` and `settlement:next`.
+
 ## What real wallets show
 
 - **A newcomer misses a 5 s target on an idle network,** in `crowd`. It reads the gift, moves it, reads its account, withdraws, fetches its notes and opens, one after another.

@@ -65,6 +65,24 @@ Now a batch is *sound* only if an honest validator could have made it: bounded i
 would have been refused. Nobody says that it holds a batch, names it or votes for it before finding it sound, and an unsound one
 gets its origin ignored for a minute (`25c8802`). The same attack then left a payout wait of 2.1 s, at 16% of the cores.
 
+## What one validator can ask of the others
+
+| It can have them | Up to |
+| --- | --- |
+| Check and execute a block | 1,024 different batches that weigh 16 MiB. A batch weighs its length, or that of as many receipts as are the same work. At most 1 MiB may have been executed before. |
+| Fetch a block's batches | 16 requests, sent at once. A batch that is not what the block says is never written. |
+| Keep batches in memory | 48 MiB, in 1,536 batches |
+| Write batches that are never executed | 128 MiB, and then 256 KiB a second |
+| Tell everyone that they hold its batches | 2,048 digests a second |
+| Write batches while they are catching up | 256 MiB that are not yet executed, and 256 KiB for each second of log that they execute |
+| Read their disks for it | 48 requests at a time, of about 3 MiB at most, and 32 MiB a second. That is for batches, and as much again for files. An answer counts for at least 16 KiB. |
+| Send it old blocks | 16 MiB a second |
+| Look up and sign notes or statements | 3 requests of each kind at a time |
+| Check its offers of key shares | 2 a second, and a member's share of one core |
+| Put off pruning | 6 more snapshots, and the log since |
+| Wait for rows that it alone says it has | 2 s an epoch, or 72 s for 4 epochs at once and then no more in that round |
+| Leave a transaction to its batch, and not seal their own | Once, for `n + 8` blocks, or for twice as long as their own batches have lately waited |
+
 ## What is left
 
 - At 200 ms the windows bind (2 MiB unspread and 8 MiB unexecuted for each validator; both were later doubled, see `peak.md`), and the flood runs at 149,000-188,000 a

@@ -13,7 +13,7 @@ One probe was doing two jobs. To be cheap it had to be short, and to be right fr
 
 ## The design
 
-Split the jobs. [The reference](../docs/measurement.md) has the rules.
+Split the jobs. [The reference](../docs/spec/scores.md) has the rules.
 
 - A **long pull** of 34 s sets the rate, and is strict: bytes over time, counted from the request.
 - Nine **short probes** an epoch can only keep the score there or lower it. So they may be generous, and stop as soon as they confirm the rate. From

@@ -1,6 +1,6 @@
 # Swaps
 
-**The problem.** Credit flowed only from users to relays. At 400 Gbps the guide's whole supply gets there in 2.3 days. [The design](../docs/swaps.md) is a hash-locked swap. The options that lost were reasoned through, and not built.
+**The problem.** Credit flowed only from users to relays. At 400 Gbps the guide's whole supply gets there in 2.3 days. [The design](../docs/design/payments.md#buying-and-selling-credit) is a hash-locked swap. The options that lost were reasoned through, and not built.
 
 | Question | Chosen | Lost, and why |
 | --- | --- | --- |

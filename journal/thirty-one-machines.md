@@ -46,7 +46,7 @@ The scenario's 99% is over all epochs, so the epoch with ten gone must meet 2.5 
 | It is final; and executed | 2,070; 2,190 | 1,390; 1,470 |
 
 - **Relays left the end 3.3 s of receipts.** They now make four last calls and leave 0.9 s. That is the second row, or 0.35 s.
-- **Two rounds of words followed the slowest validator's execution.** A signature now names the proposed block that completes its signer's claims, and the members that it waits for, and the settling block is [checked against both](../docs/validator.md#the-end-of-an-epoch).
+- **Two rounds of words followed the slowest validator's execution.** A signature now names the proposed block that completes its signer's claims, and the members that it waits for, and the settling block is [checked against both](../docs/spec/ledger.md#when-validators-end-the-grace).
   From the second row to the third fell from 0.51 s to 0.18. Validators signed before execution 2 times of 31 in calm, 24 of 30 with the leader killed, and 21 of 21 with ten gone.
 
 | Other ways to sign sooner | Why they were not built |

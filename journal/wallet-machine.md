@@ -1,6 +1,6 @@
 # The wallet as one state machine
 
-This replaces [the first wallet](wallet.md) and [its rounding of change](fewer-notes.md). [The client](../docs/client.md#the-wallet) says how it is now.
+This replaces [the first wallet](wallet.md) and [its rounding of change](fewer-notes.md). [The client](../docs/design/payments.md#the-wallet) says how it is now.
 
 ## The problem
 
@@ -51,6 +51,39 @@ All are from tests, with a real ledger on simulated time.
   from an emptied purse to the account, and from a changed purse to the memo when no note was left. Only about 160 seeds have been tried, so run thousands, with `SEEDS=`.
 - **That the code would shrink by 2,000 lines.** The crate's `src` grew from about 5,970 lines to 6,725. The machine is 2,195, and 615 in all read and sweep format 1.
 - **That a spent purse's relay would be left once its channel ran out.** When all channels expired together, the last session was the only path, and was paid. The pool now first tries a relay that links nothing.
+
+## The rules that keep purchases unlinked
+
+Validators see each purse as one pseudonym, with its relays, times and bytes. The wallet keeps that from leading to the account, or to the next purse.
+
+- **Stock.** Notes are bought ahead, of 256 MiB or at most a third of the wallet. Notes and purses together hold at most 2 notes' worth (3 with two lanes), or what was spent in the last 2 hours, up to 16. When half the notes are gone and there is room, it buys more: at a random moment in the next 3 hours, or the next 1/4 epoch if it is busy or nearly out.
+- **Surplus.** What is over that limit goes back to the account. A purse first withdraws it as whole blind notes. Each step waits up to an hour.
+- **A purse's life.** It takes notes for a day, or until it has had 256 MiB, and is then spent to its end. Its last channel takes all that is left. One whose remainder can buy nothing takes notes for a second term.
+- **Its relays.** A purse pays only the relays that its own passes have shown, and those of an invitation that no other has paid. The next purse buys its first pass when the last has under 64 MiB. The client then leaves the old one's relays as their channels run out.
+  Another purse pays such a relay only if nothing else works, or to keep an open connection alive.
+- **Lanes.** With `hops = "two"`, first hops and exits have separate purses and passes. Each probe's purse buys at most 4 channels, and is emptied into the account after its epoch.
+- **Refusals.** A note that was shown in a refused payment goes into no other purse, and is reclaimed only into that one.
+- The account is read only when somebody looks at the balance, or credit is running out. Requests that name it go last through the relays that hold its channels.
+
+## The wallet's smaller limits
+
+Money:
+
+- Payments come from the account. A running client adds its notes as needed. Purses, or a stopped client's notes, take a `wallet collect` first.
+- What others pay into the account, or another machine pays from it, shows within 10 s while the page or `/v1/status` is being read, and otherwise when credit runs low. This machine's commands show at once.
+- The balance is an upper bound. It can lack the last 20 s of traffic before a kill, and what another device of the same key has spent. That device is noticed when it signs on one of this one's channels, writes the memo, or has a payment of this one's refused. While the balance is being read, their shared purses are then read every 10 s, and twice a second for a minute after it spends.
+- Junk with valid TLS framing is paid for until the application hangs up. Junk in other protocols is paid for unless a library caller rejects it. So is an upload that a relay acknowledges and drops.
+
+Privacy:
+
+- A newcomer's first withdrawal comes just before its first channels, so timing links them. Later, a relay that compares addresses with a validator or another relay can link an account to a channel.
+- The first look at the balance in a run asks about the account, each purse and the next note within 4 s, so timing can link them. A start prints the balance, unless it has `--json`.
+- A recovery shows a lane's live purses together, and one unspent note. A copy that is running [may put that note](bugs/bug-n130-restore-shows-live-notes.md) into a new purse. The sweep of format 1 shows all of the old notes and channels.
+- `wallet collect` neither waits nor rounds, so times and amounts can link the purses to the account. A surplus shows only its number of notes, unless its deposit is on its way just as an era ends.
+- With two hops, a client that is offline or blocked while a user waits dials all but one of its exits, and needs a new pass for more. If [both copies of its log of dials](bugs/bug-p8-forgotten-dials.md) are lost or old, it knows only of the relays at which it still has channels.
+- A new relay is taken only from a deal that `f + 1` validators have signed. So a client whose only routes are relays that lie can be shown nothing, until it has another route, but not their friends.
+- A client that has been off tells a halted ledger from a replay of old checkpoints only by the word of `f + 1` validators. So that many who have left since then, and run its only relay, can [read its passes](bugs/bug-k16-old-keys-and-lists.md), though no other request.
+- Only the handshake imitates a browser (what is still visible).
 
 ## What is left
 

@@ -18,5 +18,5 @@
   and the randomised `however_neighbours_come_and_go_a_steady_relay_keeps_its_score_and_they_get_only_their_link`. Expected to fail: `one_false_pull_lets_neighbours_that_take_turns_take_nothing_from_a_steady_relay`, in which 20 Mbps scores 13.
 - **Cost.** Up to 44 more bytes in each row. A relay that missed its prefix's pulls comes after its neighbours until it has been pulled with them.
 - **Tries at breaking it.** A reviewer broke the first fix, as above. A second fixer read this one, and checked the argument. On shaped links, from outside, four neighbours with links of their own scored 1.01 of them, and four identities on one link 0.98 to 0.99.
-  By reading, a prober whose own link is full gives no figure for a slow relay, which does not count as a miss. So neighbours as fast as the probers can still crowd a relay, as [the limits](../../docs/measurement.md#limits) say.
+  By reading, a prober whose own link is full gives no figure for a slow relay, which does not count as a miss. So neighbours as fast as the probers can still crowd a relay, as [the limits](../../docs/spec/scores.md#limits) say.
   A tester read the change, and saw no flaw. Two runs with neighbours taking turns were inconclusive, on starved cores.

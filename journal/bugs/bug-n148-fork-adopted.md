@@ -1,6 +1,6 @@
 # N148: The one validator with the real log takes a longer fork's snapshot
 
-**Fixed.** [Witnesses](../cosigned-heads.md) prevent the fork. Where there are none, a validator that has met a fork no longer shows its peers their votes from later terms, so they take up the real log once they are emptied. A tester found that they still wait if relays or probers have followed the fork, since those show its head. That fork has certified payments of its own, so dropping it is [a declared loss](../../docs/operations.md#after-a-restore).
+**Fixed.** [Witnesses](../cosigned-heads.md) prevent the fork. Where there are none, a validator that has met a fork no longer shows its peers their votes from later terms, so they take up the real log once they are emptied. A tester found that they still wait if relays or probers have followed the fork, since those show its head. That fork has certified payments of its own, so dropping it is [a declared loss](../../docs/recovery.md#after-a-restore).
 
 - **Found by** a tester of the fix for [N129](bug-n129-height-of-the-saved-list.md).
 - **How it showed.** Three of four validators forked, as in what is left of [N81](bug-n81-founders-begin-a-second-log.md), and ran 400 blocks past the fourth. It then followed them, and gave 96 GB as 0. Emptying the three brought the fork back from it.

@@ -1,6 +1,6 @@
 # N81: A past committee that comes back with old or empty disks begins a second log
 
-**Fixed** by [cosigned heads](../cosigned-heads.md). What a network with no witnesses still risks is [a limit](../../docs/witnesses.md#what-each-fault-comes-to). The rest of this entry is about the earlier fixes.
+**Fixed** by [cosigned heads](../cosigned-heads.md). What a network with no witnesses still risks is [a limit](../../docs/design/validators.md#witnesses). The rest of this entry is about the earlier fixes.
 
 - **Found by** a tester of the operator's tools.
 - **How it showed.** The committee had grown to seven, and three of the four founders started again from their keys. After 4 s they ran a new log from the genesis, with valid certificates. A balance of 96 GB was given as 0, and 36 GB was "Sent" that the real ledger never saw.

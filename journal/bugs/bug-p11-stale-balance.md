@@ -13,7 +13,7 @@
 - **Cost.** `/v1/status` answers 503 for up to 4 s after a start, and throughout an outage that a client starts in. A start after a kill exchanges all of its notes, and its first opening waits for that, as after a clean stop.
   With no client running, `wallet balance` takes about 4 s, and its timing can link the account to the open channels, as a start's can. With one running it may wait 30 s, and asks about none.
   On a network that is over a year old, a key with no record needs a start or `wallet restore` before `wallet balance` answers.
-  No wallet can know of traffic that the ledger has not heard of, and a running one learns of a copy's spending only later ([limits](../../docs/client.md#limits)).
+  No wallet can know of traffic that the ledger has not heard of, and a running one learns of a copy's spending only later ([limits](../wallet-machine.md#the-wallets-smaller-limits)).
 - **Tries at breaking it.** The random histories broke two cheaper fixes. Exchanging only the oldest note of each size misses a copy that lost that exchange and spent the next note. And finding a clean stop's parked notes untouched does not show that its channels are.
   A tester ran 93 random steps of kills, old and wiped folders, pauses and sends. None of about 12,300 balances jumped by over 12 MB, and restores matched. That tester found the changed tests stricter.
   A tester broke it with a copy of a running client's folder, whose notes it showed to validators ([N111](bug-n111-copy-shows-live-notes.md)), and with a restore beside a running client ([N114](bug-n114-restore-beside-a-client.md)).

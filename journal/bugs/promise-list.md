@@ -5,7 +5,7 @@ This page lists each promise about behaviour that the documents make, and says w
 **The verdicts are of commit bb4cfca2,** on which the outside check ran with seeds 7101 and 7102, with no witnesses. Both failed, on three cores that they shared with other networks.
 "Starved" marks a deadline that they missed there. [Five seeds at 9b62a83c](../promise-check.md#five-seeds-at-9b62a83c) are the last full check. Rows 97 and up were tried on devnets of bb4cfca2 and d9721887.
 
-- **Promise.** Each is at full strength. An exception that the documents admit is named, and is still a breach. A source such as "relay" is `docs/relay.md`.
+- **Promise.** Each is at full strength. An exception that the documents admit is named, and is still a breach. A source such as "relay" is the page of `docs/` that had that name when the row was written.
   The *standing rules* are these: killing, pausing, cutting off or restarting a node may cost time, but never a right answer; a node that comes back with an old or empty disk
   catches up before it votes or answers; and data that was confirmed as saved, or that cannot be replaced, is never lost.
 - **Checked by.** Words in capitals are rules of [the outside check](../promise-check.md), and `long-halt` and the like are its trials. A reviewer keeps that check apart from this repository.

@@ -6,7 +6,7 @@
 //! [`Violation`].
 //!
 //! The checker knows the promises and the wire protocol, and nothing of the ledger's code, so it
-//! cannot share the ledger's mistakes. `docs/promises.md` says what it checks.
+//! cannot share the ledger's mistakes. `docs/promises.md` lists the promises, and each file in `promises/` checks one.
 
 mod entry;
 mod exchange;

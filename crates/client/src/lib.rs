@@ -5,7 +5,7 @@
 //!   applications as SOCKS5 and HTTP proxies, or as [`Client::connect`].
 //!
 //! It believes nothing that is not certified, pays only for bytes that its application has taken or
-//! its relay has passed on, and logs no destination. `docs/client.md` tells how it behaves.
+//! its relay has passed on, and logs no destination. `docs/design/traffic.md` has the design.
 //!
 //! ```no_run
 //! use tokio::io::AsyncWriteExt;

@@ -1,7 +1,7 @@
 //! Carries a whole device's TCP, UDP and DNS through a Tollgate client.
 //!
 //! [`carry`] takes IP packets from any TUN descriptor, such as one that Android's `VpnService` gives. On Linux,
-//! [`Interface`] also makes one, and routes the machine's traffic into it. `docs/device.md` tells how it behaves.
+//! [`Interface`] also makes one, and routes the machine's traffic into it. `docs/reference/device.md` tells how it behaves.
 
 #![cfg(any(target_os = "linux", target_os = "android"))]
 

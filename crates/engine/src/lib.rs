@@ -12,7 +12,7 @@
 //! can reach each other. Any validator's folder may be lost, garbled or rolled back: it holds no
 //! secret, and nothing in it is believed until the peers have been asked.
 //!
-//! `docs/engine.md` describes the whole.
+//! `docs/design/validators.md` has the design.
 
 mod application;
 mod block;

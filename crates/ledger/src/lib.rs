@@ -14,7 +14,7 @@
 //!     └───────────────────────────────────────────────────────▶ burned
 //! ```
 //!
-//! `docs/ledger.md` gives the rules in full.
+//! `docs/spec/ledger.md` gives the rules in full.
 
 #![deny(clippy::float_arithmetic, clippy::disallowed_types, clippy::disallowed_methods)]
 

@@ -11,7 +11,7 @@
 //!
 //! In an epoch with a census, the measurers are also *sinks*: they take bytes from many relays at once.
 //!
-//! `docs/measurement.md` has the whole scheme.
+//! `docs/spec/scores.md` has the whole scheme.
 
 #![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
 

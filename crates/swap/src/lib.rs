@@ -11,7 +11,7 @@
 //!
 //! A [`Swap`] makes every decision, with no I/O and no clock. It looks at both sides as they are now, and says what
 //! to send. It is on disk before any of that is sent, and everything is safe to send again.
-//! `docs/swaps.md` has the rules.
+//! `docs/spec/swaps.md` has the rules.
 
 /// Marks what is saved or sent.
 macro_rules! record {

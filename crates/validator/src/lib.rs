@@ -20,7 +20,7 @@
 //! fetched from the others and checked, before it answers again.
 //!
 //! [`start`] runs one on real sockets and files. [`Validator::start`] runs the same on any clock
-//! and disk, such as a seeded simulation's. `docs/validator.md` describes the whole.
+//! and disk, such as a seeded simulation's. `docs/design/validators.md` has the design.
 
 mod admission;
 mod api;

@@ -4,7 +4,7 @@
 //! until a quorum of witnesses has. It holds no secret of the network's, and only dials out.
 //!
 //! [`Record`] is the rule, with no clock or sockets. [`start`] runs it on a real machine.
-//! `docs/witnesses.md` describes the whole.
+//! `docs/design/validators.md` has the design.
 
 mod config;
 mod journal;

@@ -5,7 +5,7 @@
 //! and every answer is verified by the real uplink and put on the checker's record.
 //!
 //! What is modelled is the bytes. No socket carries any, so a probe finds what the link model says, and
-//! this form proves nothing about the accuracy of probes. `docs/lab.md` lists what else is left out.
+//! this form proves nothing about the accuracy of probes. `docs/spec/scenarios.md` lists what else is left out.
 //!
 //! The load can be shared among hosts. Each has some of the relays, the users who pay those, and some probers.
 //!

@@ -24,7 +24,7 @@ use crate::plan::{Node, Plan};
 
 pub type SharedRecord = Arc<Mutex<Record>>;
 
-/// What a run is held to. `docs/simulation.md` gives each in full.
+/// What a run is held to. `journal/data-plane-simulation.md` gives each in full.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, clap::ValueEnum,
 )]

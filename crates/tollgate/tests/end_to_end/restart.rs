@@ -1,4 +1,4 @@
-//! Half of the validators are lost for good, and the rest follow `docs/operations.md`.
+//! Half of the validators are lost for good, and the rest follow `docs/recovery.md`.
 
 use std::fs;
 use std::path::{Path, PathBuf};

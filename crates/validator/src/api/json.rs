@@ -1,4 +1,4 @@
-//! The JSON API, for people and their scripts. `docs/validator.md` lists its paths.
+//! The JSON API, for people and their scripts. `docs/reference/api.md` lists its paths.
 //!
 //! An answer is [never older than the question](crate::api::linearizable). A validator that cannot reach a
 //! quorum says 503 instead.

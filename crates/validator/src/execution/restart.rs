@@ -6,7 +6,7 @@
 //! [`Handover`]. The new founders hold a ceremony for an era that names its digest, and the survivors approve that era.
 //!
 //! It has new keys and a new log, so nothing that the old committee signs afterwards counts in it.
-//! `docs/operations.md` has the procedure.
+//! `docs/recovery.md` has the procedure.
 
 use std::fs::File;
 use std::io::{self, BufReader, Read, Write};

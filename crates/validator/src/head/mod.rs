@@ -1,4 +1,4 @@
-//! The head of the log, and those who remember it outside the validators' disks. See `docs/witnesses.md`.
+//! The head of the log, and those who remember it outside the validators' disks. See `docs/design/validators.md`.
 
 pub mod appointment;
 pub mod chain;
