@@ -12,7 +12,7 @@ from codec import DEFINITIONS, Struct, Variant, decode, encode, shape
 from protocol import RPC_VERSION, BlindedNote, H, Network, SecretKey, gift_key, purchase_key, read_link, solve, transaction_digest
 
 # What is only ever signed, hashed or wrapped, and so is part of no vector.
-UNSENT = {"Total", "Consent", "Serial", "ProbeDisclosure", "Binding", "Lane", "Outline", "Slot", "Chain", "TlsKey", "Flight", "Acceptance"}
+UNSENT = {"Total", "Consent", "Serial", "ProbeDisclosure", "Binding", "Lane", "Outline", "Refund", "Slot", "Chain", "TlsKey", "Flight", "Acceptance"}
 
 
 def expect(name, ours, theirs):
