@@ -158,7 +158,7 @@ class Ledger:
     def ask(self, request, kind, work=b""):
         plaintext = encode("Vec<u8>", encode("(u8, Request)", [RPC_VERSION, request]) + work)
         ciphertext, open_response = seal(self.gateway.config, plaintext + bytes(-len(plaintext) % 2048))
-        sealed = self.post(Variant("Sealed", Struct(era=self.gateway.era, key=getattr(self.gateway, "from"), skip=0, ciphertext=ciphertext)))
+        sealed = self.post(Variant("Sealed", Struct(era=self.gateway.era, key=getattr(self.gateway, "from"), skip=0, setter=Variant("None"), ciphertext=ciphertext)))
         reply = read("Vec<u8>", io.BytesIO(open_response(self.response(sealed, "Sealed"))))
         match decode("(u8, Reply)", reply)[1]:
             case Variant("Err", Variant("WorkRequired", challenge)) if not work:

@@ -161,7 +161,9 @@ class Network:
         """Of what a retired key may still sign, a client needs only summaries and prefixes."""
         origin = max((number for number, era in enumerate(self.eras) if era.restart and era.restart.name == "Some"), default=0)
         if seal.era == (origin if text == "RoutedPrefix" else len(self.eras) - 1):
-            check(is_bls_signature(self.eras[seal.era].key, self.signed_bytes(text, statement), seal.signature), text)
+            era = self.eras[seal.era]
+            key = era.mint[7] if text == "RoutedPrefix" and len(era.mint) > 7 else era.key
+            check(is_bls_signature(key, self.signed_bytes(text, statement), seal.signature), text)
             return
         inclusion = seal.inclusion.value
         check(text == "EpochSummary" and inclusion and inclusion.era >= origin, f"the era of a {text}")
