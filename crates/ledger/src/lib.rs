@@ -47,6 +47,7 @@ mod locks;
 mod measurement;
 mod notes;
 mod nullifiers;
+mod page;
 mod payments;
 mod prefetch;
 mod preload;

@@ -3,18 +3,16 @@
 //! A purse's balance is its account's. While it has open channels it also has a numbered record here, so that a
 //! channel can name it in 4 bytes, and a receipt can reach it with no hashing.
 
-use std::sync::Arc;
-
 use tollgate_protocol::{AccountId, Amount, Digest, Epoch, Note, Pay, PublicKey, Refusal};
 
+use crate::page::{PAGE, Page};
 use crate::table::{Record, Table};
 
 state! {
     /// Every purse that has an open channel.
     #[derive(Default)]
     pub struct Purses {
-        /// A snapshot shares these pages, as it does a table's.
-        pages: Vec<Arc<Vec<Purse>>>,
+        pages: Vec<Page<Purse>>,
         vacant: Vec<Payer>,
         /// Payments that ran and have not expired.
         payments: Table<Payment>,
@@ -38,8 +36,6 @@ state! {
         content: [u8; 12],
     }
 }
-
-const PAGE: usize = 1024;
 
 impl Payer {
     /// No purse. The channel is from format 1, and its change goes to the account of its own key.
@@ -74,7 +70,7 @@ impl Purses {
     /// The same, to change.
     pub fn get_mut(&mut self, payer: Payer) -> Option<&mut Purse> {
         let (page, offset) = payer.place()?;
-        Arc::make_mut(self.pages.get_mut(page)?).get_mut(offset)
+        self.pages.get_mut(page)?.get_mut(offset)
     }
 
     /// Numbers a purse that is about to open its first channel.
@@ -85,8 +81,8 @@ impl Purses {
             return payer;
         }
         match self.pages.last_mut().filter(|page| page.len() < PAGE) {
-            Some(page) => Arc::make_mut(page).push(purse),
-            None => self.pages.push(Arc::new(vec![purse])),
+            Some(page) => page.push(purse),
+            None => self.pages.push(Page::new(purse)),
         }
         let count = (self.pages.len() - 1) * PAGE + self.pages[self.pages.len() - 1].len();
         Payer(u32::try_from(count).expect("memory runs out before there are 2^32 purses"))
@@ -99,7 +95,7 @@ impl Purses {
 
     /// What all purses have in channels, counted afresh.
     pub fn recount(&self) -> u128 {
-        self.pages.iter().flat_map(|page| page.iter()).map(|purse| u128::from(purse.escrow.0)).sum()
+        self.pages.iter().flat_map(Page::iter).map(|purse| u128::from(purse.escrow.0)).sum()
     }
 
     /// Whether this payment has run. Another one with its key is refused.

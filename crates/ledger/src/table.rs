@@ -5,7 +5,7 @@
 //! - expiry takes a bucket away whole, and looks at no other record;
 //! - there are no holes, since the last record of a bucket fills any that opens;
 //! - their order follows from the log alone, and a snapshot is just the pages;
-//! - a clone shares the pages, and each is copied only when it is next written.
+//! - a clone shares the [pages](crate::page).
 //!
 //! The index from key to position is not state. It is hashed under a secret of this process, so chosen
 //! keys cannot pile up in it, and it is never iterated, so that secret cannot reach an outcome.
@@ -13,11 +13,13 @@
 use std::collections::BTreeMap;
 use std::fmt;
 use std::hash::{BuildHasher, Hash};
-use std::sync::{Arc, OnceLock};
+use std::sync::OnceLock;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use hashbrown::HashTable;
 use tollgate_protocol::Epoch;
+
+use crate::page::{PAGE, Page};
 
 /// Something that a [`Table`] can hold.
 pub trait Record: Clone {
@@ -109,7 +111,7 @@ impl<R: Record> Table<R> {
         self.buckets.at(position)
     }
 
-    /// The record at a position, to change. Its page is copied first if a clone shares it.
+    /// The record at a position, to change.
     pub fn at_mut(&mut self, position: Position) -> &mut R {
         self.buckets.0.get_mut(&position.deadline).expect(STALE).at_mut(position.offset)
     }
@@ -214,11 +216,8 @@ impl<R: Clone> Buckets<R> {
 /// Every page but the last is full, and none is empty.
 #[derive(Clone, BorshSerialize)]
 struct Bucket<R> {
-    pages: Vec<Arc<Vec<R>>>,
+    pages: Vec<Page<R>>,
 }
-
-/// 64 KiB of channels: ten microseconds to copy, and 20,000 pages for a clone of 20 million.
-const PAGE: usize = 1024;
 
 impl<R: Clone> Bucket<R> {
     fn len(&self) -> usize {
@@ -230,33 +229,29 @@ impl<R: Clone> Bucket<R> {
     }
 
     fn at(&self, offset: u32) -> &R {
-        &self.pages[offset as usize / PAGE][offset as usize % PAGE]
+        self.pages[offset as usize / PAGE].get(offset as usize % PAGE).expect(STALE)
     }
 
     fn at_mut(&mut self, offset: u32) -> &mut R {
-        &mut Arc::make_mut(&mut self.pages[offset as usize / PAGE])[offset as usize % PAGE]
+        self.pages[offset as usize / PAGE].get_mut(offset as usize % PAGE).expect(STALE)
     }
 
     fn push(&mut self, record: R) -> u32 {
-        match self.pages.last_mut().filter(|page| page.len() < PAGE).map(Arc::make_mut) {
-            Some(page) => {
-                // A copied page has no room to spare, and doubling it would overshoot.
-                page.reserve_exact((page.len() + 1).next_power_of_two() - page.len());
-                page.push(record);
-            }
-            None => self.pages.push(Arc::new(vec![record])),
+        match self.pages.last_mut().filter(|page| page.len() < PAGE) {
+            Some(page) => page.push(record),
+            None => self.pages.push(Page::new(record)),
         }
         self.last()
     }
 
     fn pop(&mut self) -> R {
-        let record = self.pages.last_mut().and_then(|page| Arc::make_mut(page).pop());
-        self.pages.pop_if(|page| page.is_empty());
+        let record = self.pages.last_mut().and_then(Page::pop);
+        self.pages.pop_if(|page| page.len() == 0);
         record.expect("an empty bucket is removed at once")
     }
 
     fn iter(&self) -> impl Iterator<Item = &R> {
-        self.pages.iter().flat_map(|page| page.iter())
+        self.pages.iter().flat_map(Page::iter)
     }
 }
 
@@ -268,8 +263,7 @@ impl<R> Default for Bucket<R> {
 
 impl<R: BorshDeserialize> BorshDeserialize for Bucket<R> {
     fn deserialize_reader<From: std::io::Read>(from: &mut From) -> std::io::Result<Self> {
-        let pages = Vec::<Vec<R>>::deserialize_reader(from)?;
-        let pages: Vec<_> = pages.into_iter().map(Arc::new).collect();
+        let pages = Vec::<Page<R>>::deserialize_reader(from)?;
         let tidy = pages.split_last().is_some_and(|(last, others)| {
             (1..=PAGE).contains(&last.len()) && others.iter().all(|page| page.len() == PAGE)
         });
