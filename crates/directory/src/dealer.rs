@@ -44,6 +44,12 @@ struct Weighted {
     exit_weight: f64,
 }
 
+impl Weighted {
+    fn candidate(&self) -> Candidate {
+        Candidate { weight: self.weight, exit_weight: self.is_exit.then_some(self.exit_weight) }
+    }
+}
+
 impl RelayLoad {
     fn of(prefix: RoutedPrefix, scored: Option<&Figures>) -> Self {
         Self {
@@ -93,8 +99,10 @@ impl Dealer {
         let kept = old.filter(|old| old.scored_in.is_some() || old.prefix == prefix);
         let (scored_in, weight, exit_weight) =
             kept.map_or((None, 0.0, 0.0), |old| (old.scored_in, old.weight, old.exit_weight));
-        self.relays.insert(relay, Weighted { prefix, is_exit, scored_in, weight, exit_weight });
-        self.ring.insert(relay);
+        let weighted = Weighted { prefix, is_exit, scored_in, weight, exit_weight };
+        self.relays.insert(relay, weighted);
+        self.ring.insert(relay, weighted.candidate());
+        self.set_on_https_port(relay, self.https_ring.contains(relay));
         self.unweighed += 1;
         if self.unweighed * Self::REWEIGH_ONE_IN >= self.relays.len() {
             self.reweigh();
@@ -129,10 +137,10 @@ impl Dealer {
         }
     }
 
-    /// Says whether a relay takes connections on port 443.
+    /// Says whether a relay that has been added takes connections on port 443.
     pub fn set_on_https_port(&mut self, relay: RelayId, is_on_https_port: bool) {
-        if is_on_https_port {
-            self.https_ring.insert(relay);
+        if is_on_https_port && let Some(weighted) = self.relays.get(&relay) {
+            self.https_ring.insert(relay, weighted.candidate());
         } else {
             self.https_ring.remove(relay);
         }
@@ -181,17 +189,14 @@ impl Dealer {
         is_eligible: impl Fn(RelayId) -> bool,
         is_fresh: impl Fn(RelayId) -> bool,
     ) -> Vec<RelayId> {
-        let describe = |relay| {
-            let Weighted { is_exit, weight, exit_weight, .. } =
-                *self.relays.get(&relay).filter(|_| is_eligible(relay))?;
-            let exit_weight = is_exit.then_some(exit_weight);
-            Some(Candidate { weight, exit_weight })
-        };
+        let describe = |relay, candidate| is_eligible(relay).then_some(candidate);
         let mut dealt = self.ring.pick(pass, describe, &is_fresh);
         if !dealt.iter().any(|relay| self.https_ring.contains(*relay)) {
-            let fresh = |relay| describe(relay).filter(|_| is_fresh(relay));
-            let by_weight = |relay| Some(Candidate { exit_weight: None, ..fresh(relay)? });
-            if let Some(&relay) = self.https_ring.pick(pass, by_weight, |_| true).first() {
+            let by_weight =
+                |relay, candidate| describe(relay, Candidate { exit_weight: None, ..candidate });
+            if let Some(&relay) = self.https_ring.pick(pass, by_weight, &is_fresh).first()
+                && is_fresh(relay)
+            {
                 dealt.truncate(Discover::RELAYS - 1);
                 dealt.push(relay);
             }
@@ -205,7 +210,7 @@ impl Dealer {
         asker: PublicKey,
         describe: impl Fn(RelayId) -> Option<bool>,
     ) -> Vec<RelayId> {
-        let weigh = |relay| {
+        let weigh = |relay, _| {
             // A score shows that probers can reach it, and speed does not matter here.
             let weight = if self.scored.contains_key(&relay) { 16.0 } else { 1.0 };
             describe(relay).map(|_| Candidate { weight, exit_weight: None })
@@ -240,6 +245,9 @@ impl Dealer {
             self.relays.values_mut().filter(|weighted| weighted.is_exit).zip(weights)
         {
             weighted.exit_weight = weight;
+        }
+        for ring in [&mut self.ring, &mut self.https_ring] {
+            ring.reweigh(|relay| self.relays[&relay].candidate());
         }
         self.unweighed = 0;
     }

@@ -46,7 +46,7 @@ pub struct Directory {
 }
 
 /// All that a directory has heard, for the same validator to read back after a restart.
-#[derive(Debug, borsh::BorshSerialize, borsh::BorshDeserialize)]
+#[derive(Debug, borsh::BorshDeserialize)]
 pub struct SavedAnnouncements {
     entries: BTreeMap<RelayId, Announcement>,
     lapsed: BTreeMap<RelayId, Signed<Descriptor>>,
@@ -134,9 +134,9 @@ impl Directory {
         directory
     }
 
-    /// A copy of the addresses, to be saved.
-    pub fn save(&self) -> SavedAnnouncements {
-        SavedAnnouncements { entries: self.entries.clone(), lapsed: self.lapsed.clone() }
+    /// The addresses, which decode as [`SavedAnnouncements`].
+    pub fn save(&self) -> impl borsh::BorshSerialize {
+        (&self.entries, &self.lapsed)
     }
 
     /// Supplies the validators' shared secret.

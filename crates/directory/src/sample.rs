@@ -19,7 +19,7 @@ const WINDOW: usize = 256;
 /// Every path ends in an exit, and one might be blocked.
 const LEAST_EXITS: usize = 2;
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Candidate {
     pub weight: f64,
     /// For the places that are kept for exits, if it is one.
@@ -29,7 +29,8 @@ pub(crate) struct Candidate {
 #[derive(Debug)]
 pub(crate) struct HashRing {
     secret: Digest,
-    relays: BTreeMap<u64, RelayId>,
+    /// The weights lie beside the relays, since looking each up would be most of a deal's time.
+    relays: BTreeMap<u64, (RelayId, Candidate)>,
 }
 
 impl HashRing {
@@ -37,8 +38,8 @@ impl HashRing {
         Self { secret, relays: BTreeMap::new() }
     }
 
-    pub fn insert(&mut self, relay: RelayId) {
-        self.relays.insert(self.hash("place", &relay), relay);
+    pub fn insert(&mut self, relay: RelayId, candidate: Candidate) {
+        self.relays.insert(self.hash("place", &relay), (relay, candidate));
     }
 
     pub fn remove(&mut self, relay: RelayId) {
@@ -51,27 +52,33 @@ impl HashRing {
 
     /// Puts the same relays in another secret's order.
     pub fn set_secret(&mut self, secret: Digest) {
-        for relay in std::mem::replace(self, Self::new(secret)).relays.into_values() {
-            self.insert(relay);
+        for (relay, candidate) in std::mem::replace(self, Self::new(secret)).relays.into_values() {
+            self.insert(relay, candidate);
         }
     }
 
     pub fn retain(&mut self, keep: impl Fn(RelayId) -> bool) {
-        self.relays.retain(|_, relay| keep(*relay));
+        self.relays.retain(|_, (relay, _)| keep(*relay));
+    }
+
+    pub fn reweigh(&mut self, weigh: impl Fn(RelayId) -> Candidate) {
+        for (relay, candidate) in self.relays.values_mut() {
+            *candidate = weigh(*relay);
+        }
     }
 
     /// A stale relay is picked only when there are no others, as just after a partition.
     pub fn pick(
         &self,
         pass: PublicKey,
-        describe: impl Fn(RelayId) -> Option<Candidate>,
+        describe: impl Fn(RelayId, Candidate) -> Option<Candidate>,
         is_fresh: impl Fn(RelayId) -> bool,
     ) -> Vec<RelayId> {
         let start = self.hash("start", &pass);
         let window = self.relays.range(start..).chain(self.relays.range(..start)).take(WINDOW);
         let queue: Vec<_> = window
-            .filter_map(|(place, &relay)| {
-                let candidate = describe(relay)?;
+            .filter_map(|(place, &(relay, candidate))| {
+                let candidate = describe(relay, candidate)?;
                 let uniform = (self.hash("wait", &(start, place)) as f64 + 1.0) / 2f64.powi(64);
                 Some((relay, candidate, uniform.ln().abs()))
             })
@@ -122,7 +129,7 @@ mod tests {
     fn ring(relays: u32) -> HashRing {
         let mut ring = HashRing::new(Digest::ZERO);
         for number in 0..relays {
-            ring.insert(RelayId(name(number)));
+            ring.insert(RelayId(name(number)), Candidate::default());
         }
         ring
     }
@@ -135,7 +142,7 @@ mod tests {
     fn a_relay_is_revealed_in_proportion_to_its_weight() {
         let ring = ring(2_000);
         let is_fast = |relay: RelayId| relay.0[0] == 0;
-        let describe = |relay| plain(if is_fast(relay) { 9 } else { 1 });
+        let describe = |relay, _| plain(if is_fast(relay) { 9 } else { 1 });
         let picks =
             (0..2_000).flat_map(|pass| ring.pick(PublicKey(name(pass)), describe, |_| true));
         // A tenth of the relays have half of the weight.
@@ -150,7 +157,7 @@ mod tests {
         for pass in 0..20 {
             let wobble = |epoch: u32| {
                 let weight = move |relay| 900 + u64::from(Digest::of("", &(epoch, relay)).0[0]);
-                ring.pick(PublicKey(name(pass)), move |relay| plain(weight(relay)), |_| true)
+                ring.pick(PublicKey(name(pass)), move |relay, _| plain(weight(relay)), |_| true)
             };
             revealed += (0..144).flat_map(wobble).collect::<BTreeSet<_>>().len();
         }
@@ -160,7 +167,7 @@ mod tests {
     #[test]
     fn rare_exits_are_always_included_and_stale_relays_come_last() {
         let ring = ring(100);
-        let describe = |relay: RelayId| {
+        let describe = |relay: RelayId, _| {
             let exit_weight = (relay.0[0] == 0).then_some(1.0);
             Some(Candidate { weight: 1.0, exit_weight })
         };
