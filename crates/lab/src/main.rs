@@ -18,9 +18,9 @@ use tollgate_lab::swarm::{Batch, Swarm};
 use tollgate_lab::{full, live};
 use tracing_subscriber::EnvFilter;
 
-/// The same as the `tollgate` program's, since the nodes that are measured run in this one.
-#[global_allocator]
-static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
+// The same as the `tollgate` program's, since the nodes that are measured run in this one.
+#[path = "../../tollgate/src/allocator.rs"]
+mod allocator;
 
 /// Load, faults and attackers for Tollgate.
 #[derive(Parser)]

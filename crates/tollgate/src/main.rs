@@ -22,10 +22,8 @@ use clap::{CommandFactory, Parser, Subcommand};
 use tollgate_app::output::Output;
 use tollgate_app::{client, output, wallet};
 
-/// Under a validator's load the system's allocator is slower, and keeps what was freed.
 #[cfg(target_os = "linux")]
-#[global_allocator]
-static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
+mod allocator;
 
 /// Volunteer relays, paid for the bytes that they really carry.
 #[derive(Parser)]
