@@ -1,6 +1,7 @@
 //! What a stall leaves behind must not outlast it.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -9,10 +10,12 @@ use parking_lot::Mutex;
 use tollgate_engine::Host;
 use tollgate_engine::simulation::{NetworkFaults, Simulation};
 use tollgate_engine::wire::{Interceptor, Topic, Transport};
-use tollgate_protocol::rpc::Request;
+use tollgate_protocol::rpc::{Request, RpcError};
 use tollgate_protocol::{
-    AccountTx, Action, Amount, Epoch, Query, Signed, Transaction, TxResult, ValidatorId,
+    AccountTx, Action, Amount, Epoch, Params, Query, Signed, Transaction, TxResult, ValidatorId,
+    codec,
 };
+use tollgate_validator::wire::{Batch, PeerMessage};
 
 use crate::IN_CALM;
 use crate::clients::Clients;
@@ -89,6 +92,66 @@ fn a_transaction_whose_sender_hung_up_while_it_queued_is_not_logged_until_it_is_
         assert_eq!(nonce().await, 0);
         assert!(cluster.hosts[0].ask(Request::Submit(transfer)).await.is_some());
         assert_eq!(nonce().await, 1);
+    });
+}
+
+/// Keeps its peers' batches from one validator, which then hears of blocks that it cannot execute.
+struct Withheld {
+    from: ValidatorId,
+    is_on: AtomicBool,
+}
+
+impl Interceptor for Withheld {
+    fn outgoing(&self, topic: Topic, to: &[ValidatorId], body: Bytes, wire: &Arc<dyn Transport>) {
+        let mut to = to.to_vec();
+        if let (
+            Topic::Application,
+            Ok(PeerMessage::Batch { eager: true, .. } | PeerMessage::Answer(..)),
+        ) = (topic, PeerMessage::decode(&body))
+            && self.is_on.load(Relaxed)
+        {
+            to.retain(|peer| *peer != self.from);
+        }
+        wire.send(topic, &to, body);
+    }
+}
+
+#[test]
+fn a_validator_that_a_busy_log_has_outrun_sends_its_callers_elsewhere_until_it_has_caught_up() {
+    Simulation::run(1, async |simulation| {
+        let mut cluster = Cluster::with(&simulation, 4, Params::for_epoch_ms(600_000), 1024);
+        let withheld = Arc::new(Withheld { from: key(3).id(), is_on: false.into() });
+        cluster.interceptor = Some(withheld.clone());
+        for number in 0..4 {
+            cluster.add(number, false);
+        }
+        let [peer, .., laggard] = &cluster.hosts[..] else { unreachable!() };
+        let well = || cluster.hosts.iter().all(|site| site.machine.is_well());
+        simulation.expect("a start", IN_CALM, well).await;
+        let refusal =
+            async |request| laggard.ask_together(vec![request]).await.unwrap().remove(0).err();
+        let lag = || peer.status().height.saturating_sub(laggard.status().height);
+
+        withheld.is_on.store(true, Relaxed);
+        while lag() < tollgate_engine::MAX_BACKLOG + 10 {
+            assert!(peer.freshen().await);
+        }
+        assert_eq!(refusal(Request::Clock).await, None, "the log is not busy yet");
+
+        // Only the laggard gets these, so they stay in its mempool.
+        let status = peer.status();
+        for epoch in 0..40 {
+            let costly = codec::encode(&Transaction::query(Query::Roots(Epoch(epoch))));
+            let bytes = Batch::new(status.id, laggard.status().height, &[costly]).bytes.into();
+            peer.send(&[withheld.from], &PeerMessage::Batch { eager: false, bytes });
+        }
+        simulation.wait(Duration::from_millis(500)).await;
+        assert_eq!(refusal(Request::Clock).await, Some(RpcError::CatchingUp));
+        assert_eq!(refusal(Request::Network).await, None);
+
+        withheld.is_on.store(false, Relaxed);
+        simulation.expect("it catches up", IN_CALM, || lag() <= 1).await;
+        assert_eq!(refusal(Request::Clock).await, None);
     });
 }
 
