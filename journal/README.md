@@ -39,6 +39,7 @@ With an hour to spare, read [sustained scores](sustained-scores.md), [paths](pat
 | [quorum-grace](quorum-grace.md) | How can 31 validators pay as soon as 4, and 200,000 relays be scored beside the log? |
 | [thirty-one-machines](thirty-one-machines.md) | What binds at Driftway, and at five times that, with a machine for each of 31 validators? |
 | [whole-runs](whole-runs.md) | Does Driftway pass when it runs whole, and how many times Driftway do 31 validators carry? |
+| [against-the-release](against-the-release.md) | What did the flood and the crowd gain since e217baac? |
 | [late-pay](late-pay.md) | Why had a fast relay no score, and were payouts really late when a validator was paused? |
 | [certified-outcomes](certified-outcomes.md) | How does anyone outside learn what the ledger did? **Partly superseded:** a channel's name by [channel-ids](channel-ids.md). |
 | [homes](homes.md) | How do 200,000 relays stay listed, and a pass get an honest deal, without calling every validator? |
