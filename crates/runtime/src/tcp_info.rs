@@ -13,6 +13,8 @@ pub struct TcpInfo {
     pub bytes_acked: u64,
     /// Bytes written and not yet sent.
     pub unsent_bytes: u32,
+    /// It has bytes to send or to repeat, and none is on its way.
+    pub is_held_back: bool,
     /// Bytes that have come in order, read or not. The peer's end counts as one.
     pub bytes_received: u64,
     /// How long ago the peer last acknowledged anything, if only a probe.

@@ -7,11 +7,11 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::future::join_all;
-use tokio::io::{AsyncWriteExt, DuplexStream};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream};
 use tokio::time::{Instant, sleep};
 use tollgate_protocol::Rate;
 use tollgate_transport::Transport;
-use tollgate_transport::monitor::{Socket, SocketTotals};
+use tollgate_transport::monitor::{CongestionSignal, Sample, Socket, SocketTotals};
 
 use super::model::{Outcome, USER, User, World};
 use super::{Flow, Limits, Scheduler};
@@ -572,4 +572,65 @@ async fn the_sockets_of_an_overrun_link_are_held_to_equal_parts_of_it() {
     for rate in rates {
         assert!(rate == rates[0] && (2000..=link / 4).contains(&rate), "{rates:?} of {link}");
     }
+}
+
+/// A connection that loses a packet twice a second, and delivers none.
+struct StuckSocket {
+    stream: DuplexStream,
+    began: Instant,
+    /// Its packets never leave the machine.
+    is_held_back: bool,
+}
+
+impl Socket for StuckSocket {
+    fn stream(&mut self) -> Pin<&mut impl Transport> {
+        Pin::new(&mut self.stream)
+    }
+
+    fn totals(&self) -> Option<SocketTotals> {
+        let sent = self.began.elapsed().as_millis() as u32 / 500;
+        Some(SocketTotals {
+            sent,
+            lost: sent,
+            is_held_back: self.is_held_back,
+            ..Default::default()
+        })
+    }
+
+    fn limit_unsent(&self, _: u32) {}
+}
+
+/// The seconds in which a UDP user of a 30 Mbps relay gets under 3, while a handshake is stuck.
+async fn slowed_seconds(is_held_back: bool, udp_loss: f64) -> Vec<usize> {
+    let scheduler = Scheduler::new(Rate::mbps(30));
+    tokio::spawn(scheduler.clone().run());
+    let (stream, _far) = tokio::io::duplex(5000);
+    let began = Instant::now();
+    let mut newcomer =
+        scheduler.monitor(StuckSocket { stream, began, is_held_back }, || false, || true);
+    newcomer.write_all(&[0; 4000]).await.unwrap();
+    tokio::spawn(async move { newcomer.read_u8().await });
+
+    let mut flow = scheduler.join(false);
+    let mut bits = [0; 21];
+    while began.elapsed() < Duration::from_secs(20) {
+        let bytes = poll_fn(|cx| flow.poll_quantum(cx.waker())).await as u64;
+        bits[began.elapsed().as_secs() as usize] += 8 * bytes;
+        let signal =
+            CongestionSignal { packets: bytes as u32 / 1200, loss: udp_loss, ..Default::default() };
+        let sample = Sample { written: bytes, delivered: bytes, ..Sample::default() };
+        scheduler.handle_sample(Sample { signal: Some(signal), ..sample });
+    }
+    (0..20).filter(|&second| bits[second] < 3_000_000).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn udp_makes_room_for_a_while_when_the_machines_own_queue_starves_a_handshake() {
+    assert_eq!(slowed_seconds(true, 0.0).await, Vec::from_iter(1..15));
+}
+
+#[tokio::test(start_paused = true)]
+async fn neither_a_silent_peer_nor_a_queue_that_udp_shares_slows_udp_so() {
+    assert_eq!(slowed_seconds(false, 0.0).await, [0; 0]);
+    assert_eq!(slowed_seconds(true, 0.05).await, [0; 0]);
 }

@@ -244,9 +244,8 @@ impl UdpLane {
             sent: counts.sent as u32,
             lost: counts.lost as u32,
             queueing_delay: queue,
-            min_rtt: Duration::ZERO,
-            settled_rate: None,
             is_backlogged: state.mux.is_backlogged(),
+            ..SocketTotals::default()
         };
         drop(state);
         // The lane obeys its own controller, so it is no socket to be held.
