@@ -11,6 +11,7 @@ use tokio::time::Instant;
 use tollgate_protocol::{ByteCount, ChannelId, Timestamp};
 use tollgate_session::relay::{Direction, SessionId, Sessions};
 
+use super::allowance::Allowance;
 use super::overhead::OverheadAccount;
 use crate::schedule::Flow;
 use crate::sessions::{SessionTable, SessionWakers};
@@ -19,7 +20,7 @@ use crate::sessions::{SessionTable, SessionWakers};
 /// beside it may have put off for half a second.
 pub(super) const SHORT_CHUNK: usize = 2048;
 /// Short chunks may take this much of the next quanta in advance.
-const OVERDRAFT: isize = 8 << 10;
+const OVERDRAFT: usize = 8 << 10;
 /// An overdraft is forgiven at most this often, so that cancelling streams gains next to nothing.
 const FORGIVEN_EVERY: Duration = Duration::from_secs(60);
 
@@ -53,8 +54,7 @@ pub(super) struct Meter {
 struct Scheduled {
     client: PayingClient,
     flow: Flow,
-    /// What is left of the flow's last quantum. Short chunks and whole datagrams may overdraw it.
-    quantum: isize,
+    allowance: Allowance,
     forgiven_at: Option<Instant>,
 }
 
@@ -97,7 +97,7 @@ impl Meter {
         self.scheduled.lock().get_or_insert_with(|| Scheduled {
             client,
             flow: join(),
-            quantum: 0,
+            allowance: Allowance::default(),
             forgiven_at: None,
         });
     }
@@ -149,12 +149,13 @@ impl Meter {
             // On a link that crawls, a download's overdraft takes 10 s to repay. A second hop's requests and
             // receipts gather into long chunks meanwhile, so there uploads have an overdraft of their own.
             let has_own = || direction == Direction::Up && scheduled.flow.is_crawling();
-            let may_overdraw = is_short && scheduled.quantum > -OVERDRAFT
-                || scheduled.quantum > -2 * OVERDRAFT && has_own();
+            let overdraft = scheduled.allowance.overdraft();
+            let may_overdraw =
+                is_short && overdraft < OVERDRAFT || overdraft < 2 * OVERDRAFT && has_own();
             let room = credit.0.min(SHORT_CHUNK as u64) as usize;
             return if may_overdraw { Poll::Ready(room) } else { Poll::Pending };
         }
-        Poll::Ready(credit.0.min(scheduled.quantum as u64) as usize)
+        Poll::Ready(credit.0.min(scheduled.allowance.left() as u64) as usize)
     }
 
     /// Spends quanta on repeats that the limit on overhead has held up. Returns whether any may now go.
@@ -164,8 +165,8 @@ impl Meter {
             && let Some(scheduled) = &mut *self.scheduled.lock()
             && self.poll_quantum(scheduled, cx).is_ready()
         {
-            let bytes = held_up.min(scheduled.quantum.cast_unsigned());
-            scheduled.quantum -= bytes.cast_signed();
+            let bytes = held_up.min(scheduled.allowance.left());
+            scheduled.allowance.spend(bytes);
             self.overhead.handle_repeated(bytes);
             has_released = true;
         }
@@ -174,11 +175,11 @@ impl Meter {
 
     /// Waits until part of a quantum is left.
     fn poll_quantum(&self, scheduled: &mut Scheduled, cx: &Context<'_>) -> Poll<()> {
-        while scheduled.quantum <= 0 {
+        while scheduled.allowance.left() == 0 {
             // Listed first, since the quantum may be granted from another thread at any moment.
             let _: Poll<()> = self.wakers.streams.add(cx.waker());
             let quantum = ready!(scheduled.flow.poll_quantum(&self.streams_waker));
-            scheduled.quantum += self.overhead.trim(quantum).cast_signed();
+            scheduled.allowance.handle_quantum(self.overhead.trim(quantum));
         }
         Poll::Ready(())
     }
@@ -190,7 +191,7 @@ impl Meter {
         cx.waker().wake_by_ref();
         self.overhead.handle_carried(direction, bytes);
         if let Some(scheduled) = &mut *self.scheduled.lock() {
-            scheduled.quantum -= bytes.cast_signed();
+            scheduled.allowance.spend(bytes);
             if direction == Direction::Up {
                 scheduled.flow.handle_uploaded(bytes);
             }
@@ -206,7 +207,7 @@ impl Meter {
             && scheduled.flow.is_crawling()
         {
             scheduled.forgiven_at = Some(Instant::now());
-            scheduled.quantum = scheduled.quantum.max(0);
+            scheduled.allowance.forgive_overdraft();
             self.streams_waker.wake_by_ref();
         }
     }

@@ -3,6 +3,7 @@
 //! One task serves a session, with all its connections and streams, so a byte never crosses between threads.
 
 mod admission;
+mod allowance;
 mod backlog;
 mod control;
 mod cover;
