@@ -27,6 +27,9 @@ const SECOND_ECHO_LOSS: f64 = 0.012;
 const PARITY_RTT: Duration = Duration::from_millis(60);
 /// A stream's turn lasts about this many seconds.
 const TURN: f64 = 0.05;
+/// Express packets may take all of a lane for this long. Then one of bulk goes, or on a link that short
+/// requests keep full, a download would hang.
+const LONGEST_BULK_WAIT: Duration = Duration::from_secs(3);
 const FIRST_RTT: Duration = Duration::from_millis(333);
 
 /// Which end of a session this is.
@@ -53,6 +56,8 @@ pub struct Session {
     frugality: Frugality,
     heard_at: Time,
     unanswered_since: Option<Time>,
+    /// Since when there has been bulk, and none has left.
+    bulk_waits_since: Option<Time>,
     pauses: PauseWatch,
     is_nudging: bool,
     /// The lane that was last found jammed, until the peer has been told.
@@ -72,6 +77,7 @@ impl Session {
             frugality: Frugality::default(),
             heard_at: now,
             unanswered_since: None,
+            bulk_waits_since: None,
             pauses: PauseWatch::new(now),
             is_nudging: false,
             jammed: None,
@@ -378,6 +384,15 @@ impl Session {
         if let Some(other) = self.jammed.take_if(|other| *other != id && lane.is_clear()) {
             Frame::Jammed(other).encode(out);
         }
+        self.bulk_waits_since =
+            self.streams.has_bulk().then(|| self.bulk_waits_since.unwrap_or(now));
+        if self.is_bulk_starved(lane, now) {
+            self.bulk_waits_since = None;
+            self.streams.fill_bulk(out, end, items);
+            if !items.is_empty() {
+                return false;
+            }
+        }
         let is_holding =
             self.streams.has_express() && !self.streams.has_urgent() && self.frugality.holds(now);
         if !is_holding {
@@ -393,6 +408,14 @@ impl Session {
             self.fill_bulk(id, out, end, items, now);
         }
         express_end > start && out.len() == express_end
+    }
+
+    /// Whether express packets alone have long kept bulk off this lane, and another could go now.
+    fn is_bulk_starved(&self, lane: &Lane, now: Time) -> bool {
+        self.bulk_waits_since.is_some_and(|since| now > since + LONGEST_BULK_WAIT)
+            && !lane.is_busy()
+            && self.has_duty(lane, false, now)
+            && lane.ready_at(true).is_some()
     }
 
     /// Whether a lane that keeps up is about to send a packet in any case.
@@ -478,6 +501,7 @@ impl Session {
             let is_lossy = lane.carrier == Carrier::Datagram && lane.loss > ECHO_REPAIR_LOSS;
             let rate = lane.rate();
             self.streams.quantum = ((rate * TURN) as u64).clamp(8 << 10, MAX_ORDERED_PACKET as u64);
+            self.bulk_waits_since = None;
             let frames = out.len();
             while !self.streams.has_repairs() && self.rescue(id, false) {}
             if self.streams.fill_bulk(out, end, items) && is_lossy {

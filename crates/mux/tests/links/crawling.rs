@@ -1,6 +1,6 @@
 //! Links that fall to a crawl, and readers that stop.
 
-use tollgate_mux::{Carrier, Role, Session, Side, Time};
+use tollgate_mux::{Carrier, Read, Role, Session, Side, Time};
 
 use crate::wire::Conditions;
 use crate::world::{ENDLESS, World};
@@ -83,6 +83,28 @@ fn a_frugal_session_acknowledges_a_slow_download_seldom_and_loses_no_speed() {
     };
     let [(usual, _), (frugal, mbps)] = [false, true].map(run);
     assert!(2 * frugal < usual && mbps > 0.07, "{frugal} packets against {usual}, at {mbps}");
+}
+
+#[test]
+fn a_download_moves_while_short_answers_keep_its_only_lane_full() {
+    let [mut client, mut relay] = pair();
+    relay.streams.write(1, vec![0; 100_000].into());
+    let mut moves = 0;
+    for now in (0..40).map(Time::from_secs) {
+        let requests = [(); 10].map(|()| client.streams.open(Vec::new().into()).unwrap());
+        pass(&mut client, &mut relay, 0, now);
+        relay.ask_frugality(now);
+        relay.handle_timeout(now);
+        for request in requests {
+            relay.streams.write(request, vec![0; 4000].into());
+        }
+        let mut packet = Vec::new();
+        if let Some(number) = relay.poll_packet(0, &mut packet, now) {
+            client.handle_packet(0, number, packet.into(), now).unwrap();
+        }
+        moves += u32::from(matches!(client.streams.read(1), Read::Data(_)));
+    }
+    assert!((7..=13).contains(&moves), "{moves}");
 }
 
 #[test]
