@@ -66,6 +66,8 @@ pub(super) struct ChannelFunder<'a> {
     /// The tunnel's channels at the last look.
     seen: Vec<ChannelUse>,
     seen_at: Instant,
+    /// The last look that found more signed.
+    carried_at: Instant,
     /// Bytes have been carried since a channel was last found to need renewal.
     has_traffic: bool,
     /// Channels added only because the relay said that its credit window was shut.
@@ -97,6 +99,7 @@ impl<'a> ChannelFunder<'a> {
             budget: TopUpPolicy::new(treasury.first_size(), epoch),
             seen: Vec::new(),
             seen_at: Instant::now(),
+            carried_at: Instant::now(),
             has_traffic: false,
             credit_top_ups: 0,
         }
@@ -128,7 +131,10 @@ impl<'a> ChannelFunder<'a> {
         self.budget.record(carried, self.seen_at.elapsed());
         self.seen.clone_from(&status.channels);
         self.seen_at = Instant::now();
-        self.has_traffic |= carried.0 > 0;
+        if carried.0 > 0 {
+            self.has_traffic = true;
+            self.carried_at = self.seen_at;
+        }
         if !status.credit_blocked {
             self.credit_top_ups =
                 self.credit_top_ups.saturating_sub(u32::from(carried.0 >= 1 << 20));
@@ -309,11 +315,20 @@ impl<'a> ChannelFunder<'a> {
         // The last bytes that were paid for are still on their way to applications, and a window that
         // is only worn grows back as it is used.
         sleep(before.responsiveness.timeout).await;
-        let is_stuck = before.remaining.0 == 0 || before.credit_blocked;
+        let is_stuck =
+            before.remaining.0 == 0 || before.credit_blocked && !self.has_live_connections();
         if is_stuck && self.session.tunnel().status().remaining == before.remaining {
             return Err(departure);
         }
         Ok(())
+    }
+
+    /// Whether its connections may only have paused, at their sites or their applications. Those of an exit
+    /// behind it do not count, since they outlive it.
+    fn has_live_connections(&self) -> bool {
+        let has_unread = self.session.tunnel().link().buffered() > 0;
+        self.paths.state.lock().pool.has_connections(self.id)
+            && (has_unread || self.carried_at.elapsed() < Liveness::GIVE_UP_AFTER)
     }
 }
 

@@ -603,6 +603,11 @@ impl Pool {
         self.funds.prepaid.contains(&relay)
     }
 
+    /// Whether any connection leaves by this session's relay.
+    pub fn has_connections(&self, id: SessionId) -> bool {
+        self.sessions.get(&id).is_some_and(|session| !session.connections.is_empty())
+    }
+
     /// Whether there is a session with a relay, or an attempt at one.
     pub fn is_in_use(&self, relay: RelayId) -> bool {
         self.sessions.values().any(|session| session.relay == relay)
