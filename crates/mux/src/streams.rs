@@ -111,6 +111,7 @@ pub struct Streams {
     buffer: Buffer,
     /// The memory of all the sending halves.
     kept: u64,
+    freed: u64,
     discarded: u64,
 }
 
@@ -137,6 +138,7 @@ impl Streams {
             allowed: Allowed::new(),
             buffer: Buffer::new(),
             kept: 0,
+            freed: 0,
             discarded: 0,
         }
     }
@@ -183,6 +185,16 @@ impl Streams {
     /// About how much memory is taken by what readers have yet to take.
     pub fn buffered(&self) -> u64 {
         self.buffer.memory()
+    }
+
+    /// About how much memory is taken by what the peer has yet to acknowledge.
+    pub fn kept(&self) -> u64 {
+        self.kept
+    }
+
+    /// How much of such memory has been freed so far.
+    pub fn freed(&self) -> u64 {
+        self.freed
     }
 
     /// How much should be written now. After 0, the stream is woken when there is room.
@@ -410,6 +422,7 @@ impl Streams {
         let send = &mut self.all.get_mut(&id)?.send;
         let (was_full, others) = (self.kept >= MOST_KEPT, self.kept - send.memory());
         let outcome = change(send);
+        self.freed += self.kept.saturating_sub(others + send.memory());
         self.kept = others + send.memory();
         if was_full && self.kept < MOST_KEPT {
             self.offer_room_to_all();

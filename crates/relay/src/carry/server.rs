@@ -203,7 +203,7 @@ impl Server {
     }
 
     async fn run(&self, peer: &Peer, mut driver: Driver) {
-        let _counted = self.backlog.count(peer);
+        let _counted = self.backlog.count(&peer.link, &peer.slot.evicted);
         // Each task yields whether the session is over.
         let mut tasks = FuturesUnordered::<BoxFuture<'_, bool>>::new();
         tasks

@@ -294,6 +294,16 @@ impl Link {
         self.0.state.lock().mux.streams.buffered()
     }
 
+    /// About how much memory is taken by what the peer has yet to acknowledge.
+    pub fn kept(&self) -> u64 {
+        self.0.state.lock().mux.streams.kept()
+    }
+
+    /// How much of such memory has been freed so far.
+    pub fn freed(&self) -> u64 {
+        self.0.state.lock().mux.streams.freed()
+    }
+
     /// Has both ends send as few packets as they can for some seconds, because the way between them crawls.
     pub fn ask_frugality(&self) {
         self.0.state.lock().mux.ask_frugality(self.now());
