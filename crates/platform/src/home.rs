@@ -241,6 +241,8 @@ impl Ownership {
     pub fn listen(&self) -> Result<Listener, FileError> {
         let path = socket_of(&self.0.name);
         let socket = os::Listener::bind(&path).map_err(FileError::at(&path))?;
+        #[cfg(target_os = "linux")]
+        os::give_socket_to_owner_of(&self.0.home.key, &path).ok();
         Ok(Listener { socket, _ownership: self.clone() })
     }
 }
@@ -295,6 +297,19 @@ mod tests {
         drop((listener, owner));
         assert!(home.connect().await.is_none());
         home.take().unwrap();
+    }
+
+    #[cfg(target_os = "linux")]
+    #[tokio::test]
+    async fn what_root_writes_for_a_user_includes_the_socket_that_her_commands_call() {
+        use std::os::unix::fs::{MetadataExt, chown};
+        const USER: u32 = 4321;
+        let folder = tempfile::tempdir().unwrap();
+        chown(folder.path(), Some(USER), Some(USER)).expect("this test needs root");
+        let key = folder.path().join("wallet.key");
+        let _listener = Home::of(&key, None).take().unwrap().listen().unwrap();
+        let socket = fs::metadata(socket_of(&key)).unwrap();
+        assert_eq!((socket.uid(), socket.mode() & 0o777), (USER, 0o600));
     }
 
     #[cfg(unix)]

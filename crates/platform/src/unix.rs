@@ -42,6 +42,25 @@ pub fn inherit_owner(file: &File, path: &Path, model: &Path) -> io::Result<()> {
     Ok(())
 }
 
+/// Lets a key's owner call a client that runs under `sudo`. Until there is a key, that is the folder's owner.
+#[cfg(target_os = "linux")]
+pub fn give_socket_to_owner_of(key: &Path, path: &Path) -> io::Result<()> {
+    use std::os::unix::fs::{FileTypeExt, chown};
+
+    use rustix::fs::{Mode, OFlags};
+
+    let model = fs::metadata(key).or_else(|_| fs::metadata(path.with_file_name(".")))?;
+    // The folder's owner could swap the name for a link to one of root's files, so it is looked up only once.
+    let flags = OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+    let socket = File::from(rustix::fs::open(path, flags, Mode::empty())?);
+    let opened = socket.metadata()?;
+    if opened.uid() == 0 && opened.file_type().is_socket() && opened.nlink() == 1 {
+        let same = format!("/proc/self/fd/{}", socket.as_raw_fd());
+        chown(same, Some(model.uid()), Some(model.gid()))?;
+    }
+    Ok(())
+}
+
 pub fn is_private(path: &Path) -> io::Result<bool> {
     Ok(fs::metadata(path)?.permissions().mode() & 0o077 == 0)
 }
