@@ -117,7 +117,9 @@ impl Dialer {
         target: &Target,
         early_data: &mut EarlyData<R>,
     ) -> Result<Connection, ConnectError> {
-        let span = debug_span!("connection", id = self.paths.count_connection());
+        // A span's fields are evaluated only if its level is logged.
+        let id = self.paths.count_connection();
+        let span = debug_span!("connection", id);
         let tries = self.try_paths(target, early_data).instrument(span.clone());
         let outcome = waking_timeout(timers::CONNECT, tries).await;
         outcome.unwrap_or(Err(TunnelError::Silent.into())).inspect_err(|error| {
