@@ -96,8 +96,7 @@ impl HostRule {
         let domain = text.trim_start_matches("*.").trim_matches('.').to_ascii_lowercase();
         let fits = |letter: char| letter.is_ascii_alphanumeric() || "-_.".contains(letter);
         if domain.is_empty() || !domain.chars().all(fits) {
-            let advice =
-                "write one in ASCII, with no scheme or port, like example.org or 203.0.113.0/24";
+            let advice = "write one with no scheme or port, like example.org or 203.0.113.0/24";
             return Err(BadHostRule { text: text.into(), advice });
         }
         Ok(Self::Domain(domain))
@@ -152,7 +151,11 @@ impl FromStr for HostRule {
 
     /// Refuses a rule that could match nothing, since in a list of denials nobody would notice.
     fn from_str(text: &str) -> Result<Self, BadHostRule> {
-        let rule = Self::spelled(text)?;
+        // Applications ask for an international name in its Punycode form.
+        let rule = match url::Host::parse(text) {
+            Ok(url::Host::Domain(punycode)) if !text.is_ascii() => Self::spelled(&punycode)?,
+            _ => Self::spelled(text)?,
+        };
         match rule.mistake() {
             Some(advice) => Err(BadHostRule { text: text.into(), advice }),
             None => Ok(rule),
@@ -235,7 +238,7 @@ mod tests {
             "example.org:443",
             "https://example.org",
             "a.example, b.example",
-            "bücher.example",
+            "bücher.example:443",
             "25",
             "",
         ] {
@@ -244,6 +247,11 @@ mod tests {
         for sound in ["163.com", "xn--p1ai", "*.cn", "1.0.0.10.in-addr.arpa", "::/0"] {
             assert!(sound.parse::<HostRule>().is_ok(), "{sound}");
         }
+    }
+
+    #[test]
+    fn an_international_name_matches_its_punycode_form() {
+        assert!("Bücher.example".parse::<HostRule>().unwrap().names("www.xn--bcher-kva.example"));
     }
 
     #[test]
