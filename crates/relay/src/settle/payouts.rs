@@ -136,6 +136,9 @@ impl Payouts {
             let mut accounts = self.earnings.accounts.lock();
             let Some(settled) = later(&accounts) else { return false };
             let in_rows = settled.last().map(|last| sessions.waiting_in_rows(last));
+            if self.uplink.possible_losses() > 0 {
+                accounts.handle_possible_loss();
+            }
             accounts.handle_settled(settled, in_rows.unwrap_or_default());
             sessions.handle_unplaced(accounts.unplaced());
             true

@@ -17,10 +17,12 @@ pub struct Statement {
     pub carried_bytes: ByteCount,
     /// Signed for, and missing from that count because the relay crashed or lost its disk.
     pub unrecorded_bytes: ByteCount,
-    /// Carried and in no sum below: in flight, cancelled on the way, taken by a cheat, or unknown.
+    /// Carried and in no sum below: in flight, cancelled on the way, taken by a cheat, lost, or unknown.
     pub unsigned_bytes: ByteCount,
     /// The part of that whose receipts the ledger may or may not have saved.
     pub unknown_bytes: ByteCount,
+    /// The part whose receipts were acknowledged, and whose deposits were in blocks that the ledger lost.
+    pub lost_bytes: ByteCount,
     /// Covered by receipts.
     pub signed_bytes: ByteCount,
     /// In receipts that the ledger's own figures do not show yet.
@@ -74,12 +76,13 @@ impl Statement {
     pub fn lines(&self) -> Vec<StatementLine> {
         let always = true;
         let rare = false;
-        let in_flight = self.unsigned_bytes.saturating_sub(self.unknown_bytes);
+        let in_flight = self.unsigned_bytes.saturating_sub(self.unknown_bytes + self.lost_bytes);
         let lines = [
             ('+', "carried_bytes", "Carried", self.carried_bytes.0, always),
             ('+', "unrecorded_bytes", "Count lost in a crash", self.unrecorded_bytes.0, rare),
             ('-', "unsigned_bytes", "In flight or cancelled", in_flight.0, always),
             ('-', "unknown_bytes", "Unknown whether saved", self.unknown_bytes.0, rare),
+            ('-', "lost_bytes", "Lost by the ledger", self.lost_bytes.0, rare),
             ('=', "signed_bytes", "Signed for", self.signed_bytes.0, always),
             ('-', "unsaved_bytes", "Not yet acknowledged", self.unsaved_bytes.0, always),
             ('-', "refused_bytes", "Claimed too late", self.refused_bytes.0, rare),
