@@ -27,6 +27,10 @@ pub enum SwapError {
     TooOften(Amount),
     #[error("listing an offer costs a fee; send some credit to {}", .0.to_bech32m())]
     Unlisted(AccountId),
+    #[error(
+        "the swap contract is being deployed; trading starts once the chain has made that final"
+    )]
+    Deploying,
     #[error("that id has been used for another swap")]
     ReusedId,
     #[error("that secret opens the lock of none of this wallet's purchases")]

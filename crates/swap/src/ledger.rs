@@ -22,9 +22,19 @@ pub async fn in_time<T>(call: impl Future<Output = Result<T, CallError>>) -> Res
 
 /// The offers that have been renewed lately, and the ledger's time.
 pub async fn offers(uplink: &Uplink) -> Result<(Vec<ListedOffer>, Timestamp), CallError> {
+    let (mut offers, now) = board(uplink).await?;
+    offers.retain(|listed| is_current(listed, now));
+    Ok((offers, now))
+}
+
+pub fn is_current(listed: &ListedOffer, now: Timestamp) -> bool {
+    now.ms_since(listed.renewed) < 2 * RENEWAL_MS
+}
+
+/// Every offer that still has a mailbox, and the ledger's time.
+pub async fn board(uplink: &Uplink) -> Result<(Vec<ListedOffer>, Timestamp), CallError> {
     let Answer { result, checkpoint, .. } = read(uplink, SwapQuery::Offers).await?;
-    let TxResult::Offers(mut offers) = result else { return Err(CallError::Forged) };
-    offers.retain(|listed| checkpoint.time.ms_since(listed.renewed) < 2 * RENEWAL_MS);
+    let TxResult::Offers(offers) = result else { return Err(CallError::Forged) };
     Ok((offers, checkpoint.time))
 }
 

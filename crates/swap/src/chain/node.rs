@@ -215,7 +215,14 @@ impl Node {
         function: &str,
         arguments: &[Word],
     ) -> Result<u128, ChainError> {
-        match self.read(token, &encode(function, arguments), "latest").await?[..] {
+        let words = match self.read(token, &encode(function, arguments), "latest").await {
+            Err(ChainError::Refused(why)) => {
+                let call = format!("the ERC-20 function {function} of {token}");
+                return Err(ChainError::Refused(format!("{why}, to a call of {call}")));
+            }
+            words => words?,
+        };
+        match words[..] {
             [answer] => Ok(number_in(answer)),
             _ => Err(ChainError::NoContract(token)),
         }

@@ -11,7 +11,7 @@ use crate::machine::View;
 use crate::{Order, Side, Swap, price};
 
 const MAX_WAITING: usize = 1024;
-const LOOKS_A_ROUND: usize = 16;
+pub(super) const LOOKS_A_ROUND: usize = 16;
 /// A refund for a stranger costs gas and earns nothing, so there are at most this many in [`Order::UNLOCK_MS`].
 const MAX_FAVOURS: usize = 100;
 
@@ -35,6 +35,12 @@ pub struct Waiting {
     is_covered: bool,
 }
 
+/// Whether an exchange with this offer can see the order's vault, and would not wait too long for its deadline.
+pub(super) fn is_in_reach(order: &Order, offer: &Offer, now: Timestamp) -> bool {
+    (order.chain, order.token) == (offer.chain, offer.token)
+        && order.deadline() <= now.plus_ms(Order::LIFE_MS)
+}
+
 impl Inbox {
     /// How many orders it has.
     pub fn count(&self) -> usize {
@@ -43,9 +49,9 @@ impl Inbox {
 
     /// Takes in an order for the exchange that has this account and this offer.
     pub fn handle_order(&mut self, order: Order, own: AccountId, offer: &Offer, now: Timestamp) {
-        let is_in_reach = (order.chain, order.token) == (offer.chain, offer.token)
-            && order.deadline() <= now.plus_ms(Order::LIFE_MS);
-        if !is_in_reach || self.waiting.iter().any(|waiting| waiting.order == order) {
+        if !is_in_reach(&order, offer, now)
+            || self.waiting.iter().any(|waiting| waiting.order == order)
+        {
             return;
         }
         let is_own = (order.exchange, order.exchanges_address) == (own, offer.address)

@@ -5,6 +5,7 @@
 
 mod config;
 mod inbox;
+mod watchtower;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -20,7 +21,8 @@ use tollgate_uplink::Uplink;
 
 pub use self::config::Config;
 pub use self::inbox::{Inbox, Waiting};
-use crate::chain::{CONTRACT, Call, ChainError, ChainKey, Node};
+use self::watchtower::Watchtower;
+use crate::chain::{Call, ChainKey, Node};
 use crate::driver::Driver;
 use crate::report::Label;
 use crate::store::{Store, Writer};
@@ -39,6 +41,7 @@ pub struct Exchange {
     swaps: BTreeMap<LockId, Swap>,
     inbox: Inbox,
     next_letter: u64,
+    watchtower: Watchtower,
     /// The first block whose claims have not been carried to the ledger.
     next_block: Option<u64>,
     /// Its node and its terms, once that node has answered.
@@ -84,6 +87,7 @@ impl Exchange {
             driver: Driver::new(key.clone(), uplink.clone()),
             inbox: Inbox::default(),
             next_letter: 0,
+            watchtower: Watchtower::default(),
             next_block: None,
             market: None,
             listed: None,
@@ -137,6 +141,8 @@ impl Exchange {
             self.swaps.extend(swaps.into_iter().map(|swap| (swap.order.id(), swap)));
             let carried = self.carry_claims(node).await;
             self.driver.note(carried);
+            let watched = self.watch_others(offer).await;
+            self.driver.note(watched);
         }
         self.prune();
         let result = self.driver.end_round();
@@ -161,8 +167,10 @@ impl Exchange {
 
     /// Keeps its offer on the board, with prices only while it can honour them.
     async fn list(&mut self, node: &Node, offer: &Offer) -> Result<(), SwapError> {
-        let (offers, now) = ledger::offers(&self.uplink).await?;
-        self.listed = offers.into_iter().find(|listed| listed.account == self.key.id());
+        let (offers, now) = ledger::board(&self.uplink).await?;
+        self.watchtower.handle_board(&offers, self.key.id(), offer);
+        let own = offers.into_iter().find(|listed| listed.account == self.key.id());
+        self.listed = own.filter(|listed| ledger::is_current(listed, now));
         let ready = prepare(node, offer, now).await;
         let wanted = match ready {
             Ok(budget) => Offer { budget, ..offer.clone() },
@@ -223,6 +231,30 @@ impl Exchange {
             self.next_letter = next;
             if letters.len() < Letter::MAX_AT_ONCE {
                 break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Reads a page of another exchange's mailbox, and queues overdue orders for a look at their vaults.
+    async fn watch_others(&mut self, offer: &Offer) -> Result<(), SwapError> {
+        let Some(now) = self.uplink.latest().map(|block| block.time) else { return Ok(()) };
+        let network = self.uplink.network();
+        if let Some((other, first)) = self.watchtower.next_mailbox() {
+            let (letters, next) = ledger::letters(&self.uplink, other, first).await?;
+            self.watchtower.handle_page(other, next);
+            for letter in letters {
+                if let Ok(Message::Order(order)) = codec::decode(&letter.body, Letter::MAX_BYTES)
+                    && order.network == network.id()
+                    && inbox::is_in_reach(&order, offer, now)
+                {
+                    self.watchtower.handle_order(order);
+                }
+            }
+        }
+        for order in self.watchtower.take_overdue(now) {
+            if self.swaps.get(&order.id()).is_none_or(|swap| swap.has_ended(network.log())) {
+                self.inbox.handle_order(order, self.key.id(), offer, now);
             }
         }
         Ok(())
@@ -294,7 +326,7 @@ async fn prepare(node: &Node, offer: &Offer, now: Timestamp) -> Result<u128, Swa
         if !node.has_contract("latest").await? {
             node.send(Call::Deploy).await?;
         }
-        return Err(ChainError::NoContract(*CONTRACT).into());
+        return Err(SwapError::Deploying);
     }
     if offer.buys_at.is_some() { Ok(node.tokens(offer.token).await?) } else { Ok(0) }
 }

@@ -160,6 +160,23 @@ async fn on_anvil_a_short_payment_or_one_to_a_vanished_exchange_is_refunded_by_a
 }
 
 #[tokio::test]
+async fn on_anvil_a_buyer_who_lost_her_folder_is_refunded_though_her_exchange_never_saw_her_pay() {
+    let rig = Rig::start();
+    drop(rig.exchange("exchange").await);
+    rig.evm.pay(rig.order().await.vault, PRICE);
+    std::fs::remove_dir_all(rig.folder.path().join("user")).unwrap();
+    // By now customers are no longer shown its offer.
+    rig.skip(HOUR_MS / 2);
+    let mut rival = rig.exchange("rival").await;
+    rig.skip(Order::LIFE_MS + HOUR_MS);
+    assert_eq!(rig.evm.tokens(Evm::WALLET), Evm::FUNDS - PRICE);
+    rig.until("the refund", async || {
+        rival.advance().await.is_ok() && rig.evm.tokens(Evm::WALLET) == Evm::FUNDS
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn on_anvil_both_get_their_own_back_when_a_volunteer_vanishes_after_the_exchange_has_paid() {
     let rig = Rig::start();
     let mut exchange = rig.exchange("exchange").await;
