@@ -6,19 +6,17 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Context;
 use clap::{Args, ValueEnum};
 use serde_json::json;
 use tokio::time::sleep;
 use tollgate_client::{Access, Addresses, Client, Config, Hops, StartError};
 use tollgate_platform::home::Ownership;
 use tollgate_platform::{files, process};
-use tollgate_protocol::HostRule;
 use tollgate_uplink::Backoff;
 use tollgate_wallet::Invitation;
 
 use crate::actions;
-use crate::device::Cover;
+use crate::device::{BypassList, Device, Switch};
 use crate::folder::{FILE, Home};
 use crate::output::Output;
 use crate::owner::{self, Owner};
@@ -58,9 +56,9 @@ pub struct Arguments {
     /// Send all of this machine's traffic through Tollgate. It needs Linux, and root.
     #[arg(long)]
     tun: bool,
-    /// With --tun, a domain or a range of addresses to reach directly. It may be repeated.
-    #[arg(long, value_name = "DOMAIN|RANGE", value_delimiter = ',')]
-    bypass: Vec<HostRule>,
+    /// With --tun, domains and ranges of addresses to reach directly, parted by commas.
+    #[arg(long, value_name = "DOMAIN|RANGE")]
+    bypass: Vec<BypassList>,
     /// A mirror (https://…) or another tool's proxy (socks5://…, http://…), for when no relay answers. It is kept.
     #[arg(long, value_name = "ADDRESS")]
     detour: Vec<tollgate_client::Detour>,
@@ -87,16 +85,15 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
     let runtime = || tokio::runtime::Builder::new_current_thread().enable_all().build();
     let mut next = arguments.clone();
     let again = Arguments { no_browser: true, ..arguments };
-    // It outlives each run, so that nothing leaks between them.
-    let mut cover = None;
+    let mut device = None;
     restarts::run_across(runtime, async || {
-        serve(replace(&mut next, again.clone()), &mut cover, output).await
+        serve(replace(&mut next, again.clone()), &mut device, output).await
     })
 }
 
 async fn serve(
     arguments: Arguments,
-    cover: &mut Option<Cover>,
+    device: &mut Option<Device>,
     output: Output,
 ) -> anyhow::Result<Ended> {
     let Arguments { link, home, invite, socks, http, api, hops, tun, bypass, detour, no_browser } =
@@ -120,7 +117,7 @@ async fn serve(
     config.api = api.or(config.api);
     config.tun |= tun;
     anyhow::ensure!(config.tun || bypass.is_empty(), "--bypass needs --tun");
-    config.bypass.extend(bypass);
+    config.bypass.extend(bypass.into_iter().flat_map(|list| list.0));
     config.hops = match hops {
         Some(HopsFlag::Auto) => Hops::Auto,
         Some(HopsFlag::One) => Hops::One,
@@ -133,15 +130,22 @@ async fn serve(
             "whoever can reach a proxy spends your credit; set proxy_password in {FILE}"
         );
     }
-    if config.tun && cover.is_none() {
-        *cover = Some(Cover::prepare(&config)?);
-    }
-    let ownership = &owner::take_over(&config.home()).await?;
+    let device = match device {
+        Some(device) => device,
+        None => device.insert(Device::prepare(&config)?),
+    };
+    let switch = device.switch();
+    let ownership = &match owner::take_over(&config.home()).await {
+        Err(error) if error.is_in_use() => {
+            anyhow::bail!("{error}; stop that client first, or make the change on its page")
+        }
+        taken => taken?,
+    };
     for detour in detour {
         detour.save_in(&config.data)?;
     }
     let owner = Owner::start(ownership);
-    let listen = |address| Server::listen(address, &config, owner.service());
+    let listen = |address| Server::listen(address, &config, owner.service(), switch.clone());
     let mut server = config.api.map(listen).transpose()?;
 
     let needs_invitation = config.invite.is_none()
@@ -199,13 +203,11 @@ async fn serve(
         tollgate_config::save_changes(&folder.join(FILE), &kept, "")?;
     }
     let Some(client) = client else { return Ok(Ended::ForGood) };
-    let mut carrying = cover.as_mut().map(|cover| cover.carry(client.clone())).transpose()?;
-    let announced = announce(&client, server.as_ref(), config.tun, output);
+    device.carry(&client)?;
+    let announced = announce(&client, server.as_ref(), &switch, output);
     let ended = tokio::select! {
         _ = async { tokio::join!(announced, watch(&client)) } => Ok(Ended::ForGood),
-        Some(lost) = async { carrying.as_mut()?.await.ok() } => {
-            lost.map(|()| Ended::ForGood).context("the device is no longer covered, since its interface failed")
-        }
+        lost = device.run(&client, &config) => lost.map(|()| Ended::ForGood),
         ended = restarts::until_ended(stop, client.wallet().network(), client.log()) => Ok(ended),
     };
     drop((server, owner));
@@ -323,7 +325,7 @@ fn open_in_browser(link: &str, data: &Path) {
 }
 
 /// Says how to use the client, once it can be used, and before that where its page is.
-async fn announce(client: &Client, server: Option<&Server>, is_covering: bool, output: Output) {
+async fn announce(client: &Client, server: Option<&Server>, tun: &Switch, output: Output) {
     let page = server.map(Server::link);
     // The log says what is wrong meanwhile. The cure may be a gift, which the page takes only by this link.
     let mut untold = page.as_ref().filter(|_| !output.json);
@@ -341,6 +343,7 @@ async fn announce(client: &Client, server: Option<&Server>, is_covering: bool, o
     } else {
         client.wallet().known_balance_within(Duration::from_secs(6)).await
     };
+    let is_covering = tun.setting().enabled;
     let mut lines = vec![match credit {
         Some(balance) => format!("Connected, with {} of credit.", balance.total()),
         None => format!("Connected. Your credit is {UNKNOWN_CREDIT}."),
@@ -371,7 +374,9 @@ async fn watch(client: &Client) {
         let is_low = client.wallet().is_running_low();
         if is_low && !was_low {
             let left = client.wallet().balance().total();
-            tracing::warn!("only {left} of credit is left; ask for a gift before it runs out");
+            tracing::warn!(
+                "only {left} of credit is left; buy more or ask for a gift before it runs out"
+            );
         }
         was_low = is_low;
     }

@@ -40,6 +40,8 @@ pub(crate) const UNKNOWN_CREDIT: &str = "not known until the ledger has answered
 struct ClientStatus {
     account: AccountId,
     ready: bool,
+    #[serde(default)]
+    tun: bool,
     trouble: Option<String>,
     upgrade: Option<UpgradeNotice>,
     went_back: Option<WentBack>,
@@ -85,6 +87,9 @@ pub async fn of_client(arguments: Arguments, output: Output) -> anyhow::Result<(
         status.account.to_bech32m(),
         status.paths.len(),
     );
+    if status.tun {
+        text.push_str("\ntun          on: every program goes through Tollgate");
+    }
     if let Some(trouble) = status.trouble {
         write!(text, "\ntrouble      {trouble}")?;
     }

@@ -4,6 +4,7 @@ use std::fmt;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
+use axum::extract::State;
 use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::routing::get;
@@ -17,6 +18,14 @@ use tollgate_protocol::Urgency;
 
 use super::state::{Running, Site};
 use super::visitor::Visitor;
+
+/// The answer to `/v1/status`.
+#[derive(serde::Serialize)]
+struct FullStatus {
+    #[serde(flatten)]
+    client: Status,
+    tun: bool,
+}
 
 pub fn routes(site: Arc<Site>) -> Router {
     let mut registry = Registry::with_prefix("tollgate_client");
@@ -35,10 +44,11 @@ pub fn routes(site: Arc<Site>) -> Router {
         let script = proxy_script(client.addresses(), &visitor);
         ([(CONTENT_TYPE, "application/x-ns-proxy-autoconfig")], script)
     };
-    let status = async |Running(client)| {
+    let status = async |State(site): State<Arc<Site>>, Running(client)| {
         client.wallet().refresh_later();
         let status = client.status();
         let is_whole = status.balance.is_some();
+        let status = FullStatus { client: status, tun: site.tun.setting().enabled };
         (if is_whole { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE }, Json(status))
     };
     Router::new()

@@ -1,12 +1,13 @@
 //! Says why an action failed and what to do about it, in the visitor's language.
 
 use tollgate_client::{ConnectError, StartError};
-use tollgate_protocol::BadChainAddress;
+use tollgate_protocol::{BadChainAddress, BadHostRule};
 use tollgate_swap::SwapError;
 use tollgate_wallet::{BadLink, BadPhrase, CampaignError, WalletError};
 use tollgate_web::page::{self, Markup, Tone};
 
 use super::visitor::Visitor;
+use crate::device::SwitchError;
 use crate::wallet::OtherWallet;
 
 /// An amount that was typed into the page and cannot be given.
@@ -38,6 +39,11 @@ fn message(error: &anyhow::Error) -> &'static str {
         _ => {}
     }
     match error.downcast_ref() {
+        Some(SwitchError::NotRoot(_)) => return "error-tun-root",
+        Some(SwitchError::Unsupported) => return "error-tun-unsupported",
+        _ => {}
+    }
+    match error.downcast_ref() {
         Some(BadAmount::Unreadable) => return "error-amount",
         Some(BadAmount::TooMuch) => return "error-too-much",
         None => {}
@@ -58,6 +64,7 @@ fn message(error: &anyhow::Error) -> &'static str {
         _ if matches!(error.downcast_ref(), Some(SwapError::NoOffer(_))) => "error-no-offer",
         _ if matches!(error.downcast_ref(), Some(SwapError::NotYourAddress(_))) => "error-address",
         _ if error.is::<BadChainAddress>() => "error-address",
+        _ if error.is::<BadHostRule>() => "error-form",
         _ if error.is::<BadPhrase>() => "error-phrase",
         _ if error.is::<OtherWallet>() => "error-other-wallet",
         _ => "error-other",

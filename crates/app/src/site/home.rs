@@ -16,7 +16,7 @@ const EPOCHS_SHOWN: u64 = 24;
 const CHANNELS_SHOWN: usize = 20;
 const GIGABYTE: u64 = 1_000_000_000;
 
-pub fn render(visitor: &Visitor, client: &Client) -> Html<String> {
+pub fn render(visitor: &Visitor, client: &Client, has_tun: bool) -> Html<String> {
     let wallet = client.wallet();
     wallet.refresh_later();
     let status = client.status();
@@ -77,7 +77,10 @@ pub fn render(visitor: &Visitor, client: &Client) -> Html<String> {
         (warning(visitor, client, &status))
         (page::tiles(tiles.map(|(label, value, remark)| (visitor.text(label), value, text(remark)))))
         (actions(visitor))
-        (titled("use-title", "use-hint", proxies(visitor, client)))
+        (titled("use-title", "use-hint", html! {
+            (proxies(visitor, client))
+            p #tun { strong { (super::tun::describe(visitor, has_tun)) } }
+        }))
         (section(&visitor.text("spending-title"), &visitor.format("spending-hint", &prices),
             chart(&labels, &[Series::bars(&visitor.text("spending-series"), spent)], |bytes| ByteCount(bytes).to_string())))
         (titled("paths-title", "paths-hint", paths(visitor, &status.paths)))
@@ -155,6 +158,7 @@ fn actions(visitor: &Visitor) -> Markup {
         ("/invite", "invite-title"),
         ("/gifts", "gifts-title"),
         ("/backup", "backup-title"),
+        ("/tun", "tun-title"),
         ("/detour", "detour-title"),
     ];
     html! {

@@ -20,6 +20,7 @@ use super::actions::{finish, try_to_join};
 use super::state::Site;
 use super::visitor::Visitor;
 use crate::actions::{self, Cause};
+use crate::device::SwitchError;
 
 pub type Outcome = Result<Json<Value>, Failure>;
 
@@ -71,6 +72,7 @@ pub fn routes(site: Arc<Site>) -> Router {
         .route("/v1/redeem", post(redeem))
         .route("/v1/invite", post(invite))
         .route("/v1/detour", post(detour))
+        .route("/v1/tun", get(super::tun::read).post(super::tun::change))
         .route("/v1/backup", post(backup))
         .merge(super::gifts::json_routes())
         .route("/v1/offers", get(offers))
@@ -171,6 +173,16 @@ impl Failure {
 
 impl From<anyhow::Error> for Failure {
     fn from(error: anyhow::Error) -> Self {
+        if let Some(refusal) = error.downcast_ref() {
+            let (status, cause) = match refusal {
+                SwitchError::Unsupported => (StatusCode::NOT_IMPLEMENTED, json!("unsupported")),
+                SwitchError::NotRoot(_) => (StatusCode::FORBIDDEN, json!("not_root")),
+                SwitchError::InUse(_) | SwitchError::OtherBypass => {
+                    (StatusCode::CONFLICT, json!(Cause::Conflict))
+                }
+            };
+            return Self(status, cause, error.to_string());
+        }
         let cause = Cause::of(&error);
         let status = match cause {
             _ if matches!(error.downcast_ref(), Some(CampaignError::Unknown(_))) => {

@@ -12,6 +12,7 @@ mod home;
 mod json_actions;
 mod language;
 mod state;
+mod tun;
 mod visitor;
 
 use std::net::{Ipv4Addr, SocketAddr};
@@ -31,6 +32,7 @@ pub use self::json_actions::{Failure, Invite};
 pub(crate) use self::state::Join;
 use self::state::Site;
 use self::visitor::Visitor;
+use crate::device::Switch;
 use crate::owner::Service;
 
 /// The server, until it is dropped.
@@ -47,6 +49,7 @@ impl Server {
         address: SocketAddr,
         config: &Config,
         service: Arc<Service>,
+        tun: Switch,
     ) -> anyhow::Result<Self> {
         let listener = tollgate_web::listen(address)?;
         let owners_listener = listen_at_new_origin()?;
@@ -60,6 +63,7 @@ impl Server {
             data: config.data.clone(),
             network_file: config.network.clone(),
             service,
+            tun,
             client: OnceLock::new(),
             joins: sender,
             invitation: Default::default(),
@@ -109,7 +113,7 @@ impl Drop for Server {
 
 fn routes(site: &Arc<Site>) -> Router {
     let home = async |State(site): State<Arc<Site>>, visitor: Visitor| match site.client.get() {
-        Some(client) => home::render(&visitor, client),
+        Some(client) => home::render(&visitor, client, site.tun.setting().enabled),
         None => actions::join_page(&visitor, "", None),
     };
     Router::new()
@@ -119,6 +123,7 @@ fn routes(site: &Arc<Site>) -> Router {
         .route("/purchases", get(buy::purchases))
         .route("/invite", get(actions::invite_form).post(actions::invite))
         .route("/detour", get(detour::form).post(detour::submit))
+        .route("/tun", get(tun::form).post(tun::submit))
         .route("/backup", get(actions::backup_form).post(actions::backup))
         .merge(gifts::pages())
         .with_state(site.clone())
@@ -159,7 +164,8 @@ mod tests {
         // An earlier one's listener ends here.
         tokio::task::yield_now().await;
         let owner = Owner::start(&take_over(&config.home()).await?);
-        Server::listen(([127, 0, 0, 1], 0).into(), config, owner.service())
+        let tun = crate::device::Device::prepare(config)?.switch();
+        Server::listen(([127, 0, 0, 1], 0).into(), config, owner.service(), tun)
     }
 
     #[tokio::test]

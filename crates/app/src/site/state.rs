@@ -14,6 +14,7 @@ use tollgate_client::Client;
 use tollgate_protocol::SecretKey;
 use tollgate_wallet::Invitation;
 
+use crate::device::Switch;
 use crate::owner::Service;
 
 pub struct Site {
@@ -31,6 +32,8 @@ pub struct Site {
     pub network_file: Option<PathBuf>,
     /// Takes the same requests from the page as from commands.
     pub service: Arc<Service>,
+    /// Turns the TUN on and off.
+    pub(crate) tun: Switch,
     /// Set once the client has started.
     pub client: OnceLock<Arc<Client>>,
     pub joins: mpsc::Sender<Join>,

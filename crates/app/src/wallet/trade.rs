@@ -117,7 +117,7 @@ pub async fn run(
             let offers = customer.offers().await?;
             output.show(
                 &offers,
-                paragraphs(offers.iter().map(describe_offer), "No exchange is running."),
+                paragraphs(offers.iter().map(describe_offer), "No exchange is trading just now."),
             )
         }
         Command::Buy { amount, refund_to, exchange, max_price, run } => {

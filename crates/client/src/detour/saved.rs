@@ -26,7 +26,7 @@ pub enum BadDetour {
     #[error(transparent)]
     Mirror(#[from] BadMirror),
     #[error(
-        "not a proxy's address: write it like socks5://127.0.0.1:9050 or http://127.0.0.1:8118"
+        "not a proxy's address: write it like socks5://127.0.0.1:9050 or http://127.0.0.1:8118; a mirror's begins with https://"
     )]
     Proxy,
 }

@@ -115,6 +115,48 @@ kill -9 $client
 is_as_before() { [ "$before" = "$(routes)" ]; }
 eventually is_as_before
 
+echo "The page's switch" >&2
+start_plain() {
+  "${as_user[@]}" "$@" "$tollgate" client --dir user --api 127.0.0.1:1082 >plain.log 2>&1 &
+  client=$!
+  eventually grep Connected plain.log
+}
+stop_plain() {
+  kill $client
+  wait $client
+  rm plain.log
+}
+# Prints the status, and leaves the body in `answer`.
+page() {
+  user curl -s --noproxy '*' -o answer -w '%{http_code}' "127.0.0.1:1082$1?key=$(cat user/data/page.key)" "${@:2}"
+}
+switch() { page /v1/tun -H 'content-type: application/json' -d "$1"; }
+start_plain setpriv --bounding-set -net_admin
+[ "$(switch '{"enabled": true}')" = 403 ]
+grep -q not_root answer
+is_as_before
+stop_plain
+start_plain
+[ "$(switch '{"enabled": true, "bypass": ["1.2.3.4/33"]}')" = 422 ]
+[ "$(page /tun -d enabled=true --data-urlencode "bypass=domestic.example, $listed")" = 303 ]
+eventually ask address blocked.example
+[ "$(ask address www.domestic.example)" = 203.0.113.3 ]
+ask escape $foreign 192.168.3.2
+[ "$(page /)" = 200 ]
+grep -q 'Every program on this device' answer
+user "$tollgate" status --api 127.0.0.1:1082 >status.log
+grep -q '^tun  *on' status.log
+grep -q '^connections  *[1-9]' status.log
+[ "$(switch '{"enabled": true}')" = 200 ]
+[ "$(switch '{"enabled": true, "bypass": []}')" = 409 ]
+[ "$(switch '{"enabled": false}')" = 200 ]
+eventually is_as_before
+[ "$(switch '{"enabled": true, "bypass": []}')" = 200 ]
+eventually ask address blocked.example
+[ "$(ask address $listed)" = $world ]
+stop_plain
+is_as_before
+
 echo "A lost interface" >&2
 start
 ip -n user link delete tollgate0
