@@ -107,7 +107,7 @@ async fn init(arguments: Init, path: &Path, output: Output) -> anyhow::Result<()
     tollgate_config::load_network(&network)?;
     let config = Config {
         network: std::path::absolute(network)?,
-        api: Some(([127, 0, 0, 1], 8084).into()),
+        api: Some(([127, 0, 0, 1], 8085).into()),
         token: Some(token),
         name,
         rpc,

@@ -111,7 +111,10 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
     let Some(plan) = plan else {
         if !output.json {
             // Standard output has the id alone, for scripts.
-            error_line(format_args!("This key's account: {}", me.account().to_bech32m()));
+            error_line(format_args!(
+                "This key's account: {}\nIts id, for a validator's line in the plan:",
+                me.account().to_bech32m()
+            ));
         }
         return output.show(&serde_json::json!({ "id": me }), me);
     };

@@ -10,7 +10,8 @@ use serde_json::Value;
 use tollgate_app::output::Output;
 use tollgate_app::status::{self, Arguments};
 use tollgate_protocol::{
-    AccountId, AccountState, Epoch, Rivals, Role, UpgradeNotice, ValidatorId, Version, WitnessId,
+    AccountId, AccountState, ChainAddress, Epoch, Rivals, Role, UpgradeNotice, ValidatorId,
+    Version, WitnessId,
 };
 use tollgate_uplink::WentBack;
 
@@ -54,6 +55,16 @@ struct WitnessStatus {
     validators: usize,
 }
 
+/// What is shown of an exchange's.
+#[derive(Deserialize)]
+struct ExchangeStatus {
+    account: AccountId,
+    address: ChainAddress,
+    problem: Option<String>,
+    unpaid_orders: usize,
+    open_swaps: usize,
+}
+
 /// More than are on their way to a witness and back at once.
 const LAG_BLOCKS: u64 = 8;
 
@@ -67,6 +78,8 @@ pub async fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
         show("validator", describe_validator, output).await
     } else if is_here("witness.toml") {
         show("witness", describe_witness, output).await
+    } else if is_here("exchange.toml") {
+        show("exchange", describe_exchange, output).await
     } else {
         status::of_client(arguments, output).await
     }
@@ -87,7 +100,8 @@ async fn show<Status: for<'de> Deserialize<'de>>(
         api.with_context(|| format!("this {role} serves no API; set `api` in {role}.toml"))?;
     let absent = || format!("no {role} answers at {api}; start it with `tollgate {role} run`");
     let value: Value = status::ask(api, "/v1/status").await.with_context(absent)?;
-    let id = AccountId::deserialize(&value["id"]).with_context(absent)?;
+    let id = value.get("id").unwrap_or(&value["account"]);
+    let id = AccountId::deserialize(id).with_context(absent)?;
     status::ensure_own(id.key(), &key.unwrap_or_else(|| format!("{role}.key").into()), api)?;
     let mut text = describe(Status::deserialize(&value).with_context(absent)?);
     if let Ok(notice) = UpgradeNotice::deserialize(&value["upgrade"]) {
@@ -121,6 +135,18 @@ fn describe_witness(WitnessStatus { id, problem, height, validators }: WitnessSt
         "witness     {id}\nstate       {}\nhead        block {}\nvalidators  {validators} in touch",
         problem.as_deref().unwrap_or("cosigning"),
         height.unwrap_or_default(),
+    )
+}
+
+fn describe_exchange(status: ExchangeStatus) -> String {
+    let ExchangeStatus { account, address, problem, unpaid_orders, open_swaps } = status;
+    format!(
+        "state    {}\n\
+         credit   at {}\n\
+         tokens   at {address}, with its gas\n\
+         swaps    {open_swaps} under way (unpaid orders: {unpaid_orders})",
+        problem.as_deref().unwrap_or("open"),
+        account.to_bech32m(),
     )
 }
 
