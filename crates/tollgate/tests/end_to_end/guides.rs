@@ -107,7 +107,7 @@ fn address() -> String {
     spare_address().to_string()
 }
 
-fn found_network(reader: &mut Reader, mut plan: String, validator: &str) {
+fn found_network(reader: &mut Reader, mut plan: String, validator: &str, mirrors: &str) {
     plan = plan.replace("tollgate1ns0…", &reader.run(".", "found --key treasury.key"));
     let mut apis = Vec::new();
     let mut ceremonies = Vec::new();
@@ -142,6 +142,8 @@ fn found_network(reader: &mut Reader, mut plan: String, validator: &str) {
     });
     fs::copy(reader.path("v1/network.toml"), reader.path("network.toml")).unwrap();
     for founder in founders {
+        let file = reader.path(founder).join("network.toml");
+        fs::write(&file, mirrors.to_owned() + &fs::read_to_string(&file).unwrap()).unwrap();
         reader.start(founder, "validator run");
     }
     for witness in ["w1", "w2", "w3", "w4"] {
@@ -164,7 +166,8 @@ fn every_snippet_in_the_guides_runs() {
     let mut snippets = snippets();
     let mut take = |file: &str| snippets.remove(file).expect(file);
     let mut reader = Reader { folder: tempfile::tempdir().unwrap(), nodes: Vec::new() };
-    found_network(&mut reader, take("plan.toml"), &take("validator.toml"));
+    let mirrors = take("network.toml").replace("ITS.NAME", "localhost");
+    found_network(&mut reader, take("plan.toml"), &take("validator.toml"), &mirrors);
     let fund = |reader: &Reader, key: &str, amount: &str| {
         let account = reader.run(".", &format!("found --key {key}"));
         let send =
