@@ -9,7 +9,7 @@ use tollgate_protocol::merkle::Tree;
 use tollgate_protocol::{
     Amount, Beacon, Body, ByteCount, Certified, ChannelId, Checked, Checkpoint, Outcome, Params,
     ProberId, PublicKey, Query, Receipt, Refusal, RelayId, Reports, Timestamp, Transaction,
-    TxResult, Verified,
+    TxResult, Verified, parallel,
 };
 
 use crate::accounts::Now;
@@ -67,7 +67,8 @@ impl Ledger {
             paid.push(std::mem::take(&mut run.paid));
         }
         if may_settle && let Some(span) = run.state.clock.conclude(params) {
-            run.settle(span);
+            let relays = run.state.scorer.committees().map_or(0, |draw| draw.roster().relays.len());
+            parallel::with_threads(relays, || run.settle(span));
             // This comes last, so that a program which knows only the old rules can run all of the block.
             run.state.upgrades.count(params, span.epoch, &run.state.validators);
         } else if last.is_none() {

@@ -21,7 +21,9 @@ impl Tree {
 
     /// The same tree, hashed on several threads if it is large. For when everyone waits for it.
     pub fn new_parallel<T: BorshSerialize + Sync>(items: &[T]) -> Self {
-        Self::over(parallel::map(items, leaf), |pairs| parallel::map(pairs, join))
+        parallel::with_threads(items.len(), || {
+            Self::over(parallel::map(items, leaf), |pairs| parallel::map(pairs, join))
+        })
     }
 
     /// Makes it the tree over `items`, which differ from those that it was over only at these places.

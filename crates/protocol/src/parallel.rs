@@ -1,4 +1,8 @@
 //! Spreads work on every relay over several threads, for the moments when everyone waits for it.
+//!
+//! Each caller gets threads of its own. In a shared pool, a block would wait behind work that runs beside the log.
+
+use rayon::prelude::*;
 
 const THREADS: usize = 8;
 /// With fewer items than this, starting a thread costs about as much as it saves.
@@ -6,54 +10,39 @@ const LEAST_EACH: usize = 2048;
 
 /// What `items.iter().map(each).collect()` gives, in the same order whatever the threads do.
 pub fn map<T: Sync, U: Send>(items: &[T], each: impl Fn(&T) -> U + Sync) -> Vec<U> {
-    let parts = items.chunks(part_length(items.len()));
-    in_parts(parts, |part| part.iter().map(&each).collect())
+    if items.len() <= LEAST_EACH {
+        return items.iter().map(each).collect();
+    }
+    with_threads(items.len(), || items.par_iter().with_max_len(LEAST_EACH).map(&each).collect())
 }
 
 /// The same for items that change.
 pub fn map_mut<T: Send, U: Send>(items: &mut [T], each: impl Fn(&mut T) -> U + Sync) -> Vec<U> {
-    let parts = items.chunks_mut(part_length(items.len()));
-    in_parts(parts, |part| part.iter_mut().map(&each).collect())
+    if items.len() <= LEAST_EACH {
+        return items.iter_mut().map(each).collect();
+    }
+    with_threads(items.len(), || items.par_iter_mut().with_max_len(LEAST_EACH).map(&each).collect())
 }
 
 /// The results of two pieces of work on so many items, which run side by side if those are many.
-pub fn join<A: Send, B>(
+pub fn join<A: Send, B: Send>(
     items: usize,
     first: impl FnOnce() -> A + Send,
-    second: impl FnOnce() -> B,
+    second: impl FnOnce() -> B + Send,
 ) -> (A, B) {
-    if items < LEAST_EACH {
+    if items <= LEAST_EACH {
         return (first(), second());
     }
-    std::thread::scope(|scope| {
-        let first = scope.spawn(first);
-        let second = second();
-        (result_of(first), second)
-    })
+    with_threads(items, || rayon::join(first, second))
 }
 
-fn result_of<T>(thread: std::thread::ScopedJoinHandle<T>) -> T {
-    thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
-}
-
-fn part_length(items: usize) -> usize {
-    items.div_ceil(THREADS).max(LEAST_EACH)
-}
-
-fn in_parts<P: Send, U: Send>(
-    parts: impl ExactSizeIterator<Item = P>,
-    map_part: impl Fn(P) -> Vec<U> + Sync,
-) -> Vec<U> {
-    if parts.len() <= 1 {
-        return parts.map(map_part).next().unwrap_or_default();
+/// Starts threads for so many items, which all the calls above share while `work` runs.
+pub fn with_threads<T: Send>(items: usize, work: impl FnOnce() -> T + Send) -> T {
+    if items <= LEAST_EACH || rayon::current_thread_index().is_some() {
+        return work();
     }
-    std::thread::scope(|scope| {
-        let threads: Vec<_> = parts.map(|part| scope.spawn(|| map_part(part))).collect();
-        let parts = Vec::from_iter(threads.into_iter().map(result_of));
-        let mut results = Vec::with_capacity(parts.iter().map(Vec::len).sum());
-        parts.into_iter().for_each(|part| results.extend(part));
-        results
-    })
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(THREADS.min(items.div_ceil(LEAST_EACH)));
+    pool.build().expect("threads can be started").install(work)
 }
 
 #[cfg(test)]
