@@ -167,6 +167,8 @@ backup-button = Show the words
 ## Why an action failed
 
 failed = That did not work.
+unconfirmed = The network has not answered.
+unconfirmed-advice = What you asked for may still happen. It is safe to paste the same link again. Look at your credit before you give or pay again. ({ $reason })
 error-link-kind = No Tollgate link was found in that text. Copy the message again.
 error-link-damaged = Part of the link is missing or was changed. Copy all of it again.
 error-link-several = That has more than one link. Paste them one at a time.

@@ -159,6 +159,8 @@ backup-hint = 这 24 个单词可以在另一台设备上恢复你的额度。�
 backup-button = 显示单词
 
 failed = 操作未成功。
+unconfirmed = 网络没有回应。
+unconfirmed-advice = 你的请求仍有可能生效。再次粘贴同一个链接是安全的。再次赠送或付款之前，请先查看你的额度。（{ $reason }）
 error-link-kind = 这段文字中没有 Tollgate 链接。请重新复制消息。
 error-link-damaged = 链接有缺失或被改动。请重新完整复制。
 error-link-several = 其中有多个链接。请逐个粘贴。

@@ -191,7 +191,7 @@ async fn serve(
         }
     };
     let client = tokio::select! {
-        client = start => Some(client?),
+        client = start => Some(client.map_err(explain_silence)?),
         () = &mut stop => None,
     };
     // A newcomer gets its key once the invitation's relays have answered, and may then wait long for the ledger.
@@ -224,6 +224,16 @@ async fn serve(
     }
     client.stop().await?;
     ended
+}
+
+/// Validators keep an invitation's payment through a halt, so a join with no answer may still bring its credit.
+fn explain_silence(error: anyhow::Error) -> anyhow::Error {
+    match error.downcast_ref() {
+        Some(StartError::Wallet(cause)) if cause.is_unanswered() => {
+            error.context("the ledger has not answered; run the same command again")
+        }
+        _ => error,
+    }
 }
 
 /// A newcomer is told at once that its invitation leads nowhere. A client that has joined before, and

@@ -7,8 +7,12 @@ use tollgate_wallet::{BadLink, BadPhrase, CampaignError, WalletError};
 use tollgate_web::page::{self, Markup, Tone};
 
 use super::visitor::Visitor;
+use crate::Cause;
 use crate::device::SwitchError;
 use crate::wallet::OtherWallet;
+
+/// Validators keep a payment through a halt, so no answer is no failure.
+const UNCONFIRMED: &str = "unconfirmed-advice";
 
 /// An amount that was typed into the page and cannot be given.
 #[derive(Debug, thiserror::Error)]
@@ -20,7 +24,11 @@ pub enum BadAmount {
 }
 
 pub fn notice(visitor: &Visitor, error: &anyhow::Error) -> Markup {
-    let advice = visitor.format(message(error), &[("reason", &format_args!("{error:#}"))]);
+    let id = message(error);
+    let advice = visitor.format(id, &[("reason", &format_args!("{error:#}"))]);
+    if id == UNCONFIRMED {
+        return page::notice(Tone::Warning, visitor.text("unconfirmed"), advice);
+    }
     page::notice(Tone::Bad, visitor.text("failed"), advice)
 }
 
@@ -67,6 +75,21 @@ fn message(error: &anyhow::Error) -> &'static str {
         _ if error.is::<BadHostRule>() => "error-form",
         _ if error.is::<BadPhrase>() => "error-phrase",
         _ if error.is::<OtherWallet>() => "error-other-wallet",
+        _ if Cause::of(error) == Cause::Unreachable && !error.is::<ConnectError>() => UNCONFIRMED,
         _ => "error-other",
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tollgate_protocol::rpc::RpcError;
+
+    use super::*;
+
+    #[test]
+    fn a_payment_that_the_ledger_has_not_answered_is_not_said_to_have_failed() {
+        let unanswered = || WalletError::Ledger(RpcError::NotYet.into());
+        assert_eq!(message(&unanswered().into()), UNCONFIRMED);
+        assert_eq!(message(&StartError::Wallet(unanswered()).into()), UNCONFIRMED);
     }
 }
