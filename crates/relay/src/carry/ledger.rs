@@ -8,7 +8,7 @@
 use std::future::poll_fn;
 use std::time::Duration;
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use tokio::time::{Instant, sleep_until};
 use tollgate_limit::rate::Limit;
 use tollgate_protocol::rpc::{self, Reply, Request, Response, RpcError};
@@ -87,23 +87,26 @@ impl LedgerProxy {
         if peer.age() > NEWCOMER && self.scheduler.crawling_rate().is_some() {
             let _place = peer.queued_request.acquire().await;
             let _first = self.queue.lock().await;
-            let turn = {
-                let mut next_turn = self.next_turn.lock();
-                if next_turn.elapsed() > FIRST_TURN {
-                    *next_turn = Instant::now() + FIRST_TURN;
-                }
-                *next_turn
-            };
+            let turn = *self.next_turn();
             sleep_until(turn).await;
             self.put_off_next_turn(bytes);
         }
+    }
+
+    /// When the next request may go. The first request or reply of a crawl begins the pause.
+    fn next_turn(&self) -> MutexGuard<'_, Instant> {
+        let mut next_turn = self.next_turn.lock();
+        if next_turn.elapsed() > FIRST_TURN {
+            *next_turn = Instant::now() + FIRST_TURN;
+        }
+        next_turn
     }
 
     fn put_off_next_turn(&self, bytes: usize) {
         let Some(link) = self.scheduler.crawling_rate() else { return };
         let time = Duration::from_secs_f64(8.0 * bytes as f64 / (CRAWLING_SHARE * link.0 as f64));
         let now = Instant::now();
-        let mut next_turn = self.next_turn.lock();
+        let mut next_turn = self.next_turn();
         *next_turn = (now.max(*next_turn) + time).min(now + LONGEST_TURN).max(*next_turn);
     }
 
