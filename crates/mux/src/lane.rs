@@ -345,7 +345,13 @@ impl Lane {
             (true, Carrier::Datagram) => (self.window() / 2).min(EXPRESS_OVERDRAFT),
             (true, Carrier::Ordered) => self.window().min(EXPRESS_OVERDRAFT),
         };
-        if self.in_flight >= self.window() + overdraft {
+        let window = self.window();
+        // A packet then takes a second or two, and a handshake would wait behind each. So bulk has one at a time.
+        let is_trickling =
+            self.is_frugal && self.carrier == Carrier::Ordered && window <= MIN_PACKET;
+        let most =
+            if is_trickling && !is_express { SLOW_PACKET as u64 / 2 } else { window + overdraft };
+        if self.in_flight >= most {
             return None;
         }
         let is_paced = self.carrier == Carrier::Datagram && !is_express && !self.is_stalled();

@@ -108,6 +108,21 @@ fn a_download_moves_while_short_answers_keep_its_only_lane_full() {
 }
 
 #[test]
+fn a_lane_that_trickles_has_one_packet_of_bulk_ahead_of_an_answer() {
+    let [_, mut relay] = pair();
+    relay.handle_direct(0);
+    relay.ask_frugality(Time::ZERO);
+    relay.handle_timeout(Time::ZERO);
+    let packets = |relay: &mut Session| {
+        std::iter::from_fn(|| relay.poll_packet(0, &mut Vec::new(), Time::ZERO)).count()
+    };
+    relay.streams.write(1, vec![0; 60_000].into());
+    assert_eq!(packets(&mut relay), 1);
+    relay.streams.write(2, vec![0; 2000].into());
+    assert_eq!(packets(&mut relay), 2);
+}
+
+#[test]
 fn a_reader_that_has_stopped_is_sent_little_more() {
     let [mut client, mut relay] = pair();
     for now in (0..1000).map(Time::from_millis) {
