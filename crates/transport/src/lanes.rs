@@ -135,6 +135,7 @@ impl LaneKeeper {
             }
             // A handshake would only add to a queue that every lane meets.
             let is_troubled = is_silent
+                || link.is_frugal()
                 || lanes.iter().any(|(.., stats)| stats.stalled_since.is_some())
                 || lanes.len() > 1 && lanes.iter().all(|(.., stats)| stats.is_congested);
             if let Way::Direct(Some(local)) = way
