@@ -115,6 +115,7 @@ With an hour to spare, read [sustained scores](sustained-scores.md), [paths](pat
 | [when-two-hops](when-two-hops.md) | When is a second hop worth its price, and what do first hops lose? |
 | [multipath](multipath.md) | Our own multiplexer or multipath QUIC, and what is left of putting it in? |
 | [udp-lanes](udp-lanes.md) | What does a lane on UDP gain, and how does it pass for HTTP/3? |
+| [tcp-beside-udp](tcp-beside-udp.md) | Why did a slow link fill with tiny packets, and what makes room on it? |
 | [plain-http](plain-http.md) | Can plain HTTP share the pipe that SOCKS uses, and which UDP flow gives way? |
 | [whole-device](whole-device.md) | How is every program on a machine covered, with no leak? |
 | [blocking](blocking.md) | Who notices that a relay is blocked, and what are mirrors trusted for? |
@@ -362,7 +363,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [N113](bugs/bug-n113-another-networks-channels.md) | `wallet history` lists another network's channels | Fixed |
 | [N114](bugs/bug-n114-restore-beside-a-client.md) | After `wallet restore` beside a running client, `wallet balance` fails until a restart | Fixed |
 | [N117](bugs/bug-n117-request-behind-many-uploads.md) | A request waits for a whole frame of each of many uploads | Fixed |
-| [N120](bugs/bug-n120-crawling-exit.md) | A one-hop user gets nothing for a minute when a fast, crowded relay falls to a crawl | **Partly fixed** |
+| [N120](bugs/bug-n120-crawling-exit.md) | A one-hop user gets nothing for a minute when a fast, crowded relay falls to a crawl | Fixed |
 | [N121](bugs/bug-n121-slow-reader-taken-for-deadlocked.md) | An application that reads slowly is reset as if it were deadlocked | Fixed |
 | [N122](bugs/bug-n122-stray-byte-cuts-an-upload.md) | A stray byte after an early answer cuts the upload | Fixed |
 | [N123](bugs/bug-n123-tiny-writes-during-a-dial.md) | Very small writes end the whole session while the exit is dialling | Fixed |
@@ -475,11 +476,11 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [N231](bugs/bug-n231-outbox-after-a-declared-loss.md) | After a declared loss, a wallet takes undone payments for done | **Partly fixed** |
 | [N232](bugs/bug-n232-a-lost-renewal.md) | A declared loss that undoes a renewal leaves the channel's relay unpaid | **Open** |
 | [N233](bugs/bug-n233-no-private-exit-after-a-recovery.md) | A two-hop user loses her last exit after her data is garbled | Fixed |
-| [N234](bugs/bug-n234-a-session-short-of-credit-is-closed.md) | A client closes a session that still carries connections | **Open** |
+| [N234](bugs/bug-n234-a-session-short-of-credit-is-closed.md) | A client closes a session that still carries connections | Fixed |
+| [N250](bugs/bug-n250-short-chunks-starve-downloads.md) | On a crawling link, a user's uploads and requests stop her downloads for good | Fixed |
 | [N231](bugs/bug-n231-outbox-after-a-declared-loss.md) | After a declared loss, a wallet takes undone payments for done | Fixed |
 | [N232](bugs/bug-n232-a-lost-renewal.md) | A declared loss that undoes a renewal leaves the channel's relay unpaid | Fixed |
 | [N233](bugs/bug-n233-no-private-exit-after-a-recovery.md) | A two-hop user loses her last exit after her data is garbled | **Open** |
-| [N234](bugs/bug-n234-a-session-short-of-credit-is-closed.md) | A client closes a session that still carries connections | **Open** |
 
 ## Old words
 

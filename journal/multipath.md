@@ -150,6 +150,26 @@ Wrong guesses:
 - That constants would finish it. Halving the target queue, a lower floor for sockets, a larger direct window and later redials each left 3 to 8 stalls in 40 draws. Logging each packet's streams found the faults in minutes.
 - That all ledger requests could queue. Users who arrived on a crawling link then bought no channels in time, and 200 transfers a draw failed. Young sessions are exempt.
 
+### More margin
+
+Over 24 new draws the longest stall of `cancels-behind-hop` was 22 s on average, and reached 29.96. In a traced draw, 9.6 of the 14 kB that reached a user before her new lane's handshake had ended were a doomed lane's, and 2 kB were a ledger reply.
+
+| Change, alone unless it says so | Draws | Mean of the longest stalls, s | The longest |
+| --- | ---: | ---: | ---: |
+| None | 24 | 21.8 | 30.0 |
+| A. One packet of bulk in flight, on a frugal lane with the least window | 14 | 21.0 | 28.9 |
+| B. A reply to an earlier ledger request no longer cancels the pause of 25 s | 14 | 22.5 | 26.8 |
+| C. No spare lanes for a frugal session, or beside a congested one | 14 | 22.3 | 29.9 |
+| A and B | 28 | 19.4 | 28.9 |
+| **A, B and C** (kept, with only the first half of C) | 28 | 18.6 | 23.9 |
+| Don't take repeats out of the pace while sockets are held | 20 | 22.1 | 30.0 |
+| Close a doomed lane before its heir has shaken hands | 14 | 22.5 | 28.8 |
+| A, B, C and that pace | 28 | 19.4 | 28.1 |
+| Those, and holding a replay back for 12 s | 28 | 18.6 | 28.1 |
+
+No change helped much alone, since whatever one frees, the other waste takes. The last two rows each stalled a draw of `crowded-hop`, for 48 and 32 s, and so did A and B, for 31 s.
+Doubling a lossy lane's window raised the mean from 18.4 to 21.0 s, and stalled 2 draws of 28. On direct lanes alone it gave 18.8 s.
+
 ### On emulated links
 
 Ten users download through a relay that falls from 30 Mbps to 400 kbps. These are single rounds on a busy machine, and pairs are one hop; two hops.
@@ -188,7 +208,7 @@ Two hops without UDP used the most of the link halfway. The later steps, which t
 5. **A relay that can tell probes.** A probe of a first hop opens one stream there, where a busy user now opens two or more, after 1 MB. Her uploads of receipts already told her from a probe before that, and a second stream would end the probe's burst, so it was left.
 6. **A dead exit:** see [failover](failover.md).
 7. **A dead first hop:** likewise.
-8. **A session is given up too soon** when it is short of credit, can add no channel, and carries nothing for one timeout (`ChannelFunder::carry_on_or`). Its streams may only have paused. That seems to be what cut two in seed 99, at "relay: let held sockets go once a crawling link's queue is empty".
+8. **A session that was given up too soon** was [N234](bugs/bug-n234-a-session-short-of-credit-is-closed.md), and is fixed.
 9. **First hops' extra pay on pages** was 6 to 7%, against a target of 5, and has not been traced.
 10. **Striping** [slows pages](failover.md#what-is-left) where the link of the user is the limit.
 11. **Not begun:** closing [N45](bugs/bug-n45-credit-window-discount.md)'s discount.

@@ -170,7 +170,9 @@ At first we judged every slow lane by its last 2 s of loss. Three exits that ove
 ## A peer that withholds one acknowledgement
 
 A stream frees only its acknowledged prefix. So a peer that allowed everything, and acknowledged all packets but one, made its sender keep 300 MB in under a second of simulated time.
-A session now keeps 32 MiB at most, which is the widest credit window. Freeing each acknowledged write would not do, since a peer could leave one packet of each. Nothing bounds the sum over a relay's sessions but their number and their payments.
+A session now keeps 32 MiB at most, which is the widest credit window. Freeing each acknowledged write would not do, since a peer could leave one packet of each.
+
+All of a relay's sessions together keep at most 4 s of its limit, or 128 MiB if that is more. It checks once a second, and drops those with the most that is not leaving. Dropping the largest would hit the fastest honest download first, and refusing writes would let such peers stop everyone.
 
 ## What is left
 

@@ -1,6 +1,6 @@
 # S5: When a crowded link shrinks, users get nothing for up to 75 s
 
-**Partly fixed.** With [closing jammed lanes](../multipath.md#crowds-on-a-fallen-link), its worlds are clean in 15 draws of 15, but the longest stalls are just under the bound. The rest of this page is about the old session.
+**Partly fixed.** With [closing jammed lanes](../multipath.md#crowds-on-a-fallen-link) and [three later changes](../multipath.md#more-margin), the longest stall in its worlds is about 18 s on average. But it still passes 30 s now and then, as it did once [on real programs](../tcp-beside-udp.md#what-is-left). The rest of this page is about the old session.
 
 When a first hop with 14 busy two-hop users falls to 300 kbps, one of them can still wait over 30 s [after cancelling a download](bug-n4-cancelled-queue.md), and rarely without.
 

@@ -1,0 +1,10 @@
+# N250: On a crawling link, a user's uploads and requests stop her downloads for good
+
+**Fixed.** Two rules let short or urgent bytes go first, and neither had a bound. When those bytes alone filled a session's share, its other streams got nothing.
+
+- **Found by** the first fresh seeds on the new session: 3 of 698 broke `Hang`. On real programs, three users of two relays of 600 kbps [got no byte for 40 to 48 s](../tcp-beside-udp.md#results), while they went on signing for uploads.
+- **First cause.** Short chunks, and on a crawling link all uploads, may overdraw the session's next quanta. Each quantum repaid that first, and an upload drew on it again at once.
+- **Second cause.** Express packets always went before bulk. A user with dozens of small requests and one slow lane always had one waiting.
+- **Fix.** The overdraft never takes two whole quanta in a row. Bulk that has waited for 3 s sends one packet. The first alone mended two of the three seeds.
+- **Tests.** `endless_short_chunks_leave_half_to_a_download_and_gain_only_the_overdraft` and `a_download_moves_while_short_answers_keep_its_only_lane_full`.
+- **What is left.** Downloads take turns at that one packet, so each of 30 in such a session could wait for 90 s.
