@@ -21,7 +21,7 @@ pub enum TunnelError {
     Broken(String),
     #[error("the tunnel was closed at this end")]
     Closed,
-    #[error("the connection was half closed and silent, and another needed its stream")]
+    #[error("the connection was silent, and was given up for another")]
     Evicted,
     #[error("the relay ended the session: {0}")]
     Ended(#[from] Ending),

@@ -193,6 +193,9 @@ impl Supervisor {
                 drop(hops.get(&id)?.session.as_ref()?.tunnel().ping().now_or_never())
             }
             Action::Knock(id) => self.knock(id, pool.knocking(id, Instant::now())?, hops)?,
+            Action::ResetConnections { session, younger_than } => {
+                hops.get(&session)?.session.as_ref()?.tunnel().link().evict_young(younger_than);
+            }
             Action::AbandonChannels(relay) => {
                 let channels = self.treasury.wallet.channels();
                 self.give_up(channels.iter().filter(|it| it.relay == relay).map(|it| it.id));

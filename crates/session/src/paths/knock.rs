@@ -6,10 +6,14 @@
 //! follows a pong from a *witness*, another relay, which shows that the user's own link has just worked.
 //! The exit is given up only if no knock is answered and the halt lasts throughout.
 //!
-//! Anything less leaves the session to the slower rules of `reroute.rs`.
+//! Anything less leaves the session to the slower rules of `reroute.rs`. So does a connection that has much to
+//! lose, since the exit's own link may be down for only a few seconds. Then just the newer ones are reset.
+
+use std::time::Duration;
 
 use tollgate_runtime::Instant;
 
+use super::assign::Connection;
 use super::reroute::TROUBLE_MEMORY;
 use super::{Action, Closing, Pool, SessionId};
 use crate::{Halt, Liveness};
@@ -20,6 +24,10 @@ const DEEPEST_FALL: u32 = 200;
 
 /// The least silence for a verdict. A session that has lately come back from one as long is not knocked for.
 pub(super) const SILENT_TIMEOUTS: u32 = 2;
+
+/// A reset spares an application a dial's timeout if the exit is dead, and otherwise may have it repeat all that
+/// it has done. We guess that deaths are twice as common, so an older connection does better to wait.
+const ESTABLISHED_AFTER: Duration = Liveness::DIAL_TIMEOUT.saturating_mul(2);
 
 /// How to find out whether an exit is there.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -70,7 +78,16 @@ impl Pool {
         let is_same = |current: Knocking| {
             current.halt == tried.halt && current.ways.iter().all(|way| tried.ways.contains(way))
         };
-        if self.knocking(id, now).is_some_and(is_same) {
+        if !self.knocking(id, now).is_some_and(is_same) {
+            return;
+        }
+        let session = &self.sessions[&id];
+        let younger_than = ESTABLISHED_AFTER + now.saturating_duration_since(tried.halt.since);
+        let is_established = |connection: &Connection| now >= connection.opened + younger_than;
+        // An application that has ended its upload may have left, and would not send it again.
+        if session.status.has_unconfirmed_end || session.connections.values().any(is_established) {
+            self.actions.push_back(Action::ResetConnections { session: id, younger_than });
+        } else {
             self.close(id, Closing::Silent, now);
         }
     }

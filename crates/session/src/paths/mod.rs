@@ -256,6 +256,13 @@ pub enum Action {
     Ping(SessionId),
     /// Do what [`Pool::knocking`] says, and report [`Pool::handle_unanswered`] if nothing answers.
     Knock(SessionId),
+    /// Reset a silent session's UDP flows and newer connections, so that applications make them again elsewhere.
+    ResetConnections {
+        /// It stays, for the rest.
+        session: SessionId,
+        /// The age under which a connection is reset.
+        younger_than: Duration,
+    },
     /// Use none of a relay's channels again. It is changing between exit and first hop, and they
     /// would let it join the client's address to its destinations.
     AbandonChannels(RelayId),

@@ -99,6 +99,7 @@ struct Entry {
     /// Each [`wire::datagram`] is sent by itself, and this is the start of the next.
     partial_datagram: Option<Vec<u8>>,
     gone: CancellationToken,
+    opened_at: Option<Instant>,
     /// Since when the reader has been waiting, and since when the upload has been delivered.
     waiting_since: Option<Instant>,
     delivered_at: Option<Instant>,
@@ -402,10 +403,18 @@ impl Link {
 
     /// Has a stream's reader fail, so that its owner gives it up.
     pub fn evict(&self, id: StreamId) {
-        if let Some(entry) = self.0.state.lock().entries.get_mut(&id) {
-            entry.is_evicted = true;
-            entry.waiting_since = None;
-            entry.wake();
+        self.0.state.lock().entries.get_mut(&id).map(Entry::evict);
+    }
+
+    /// The same for every stream under this age, and every flow of datagrams, unless it is about to end by itself.
+    pub fn evict_young(&self, age: std::time::Duration) {
+        let State { mux, entries, finishing, .. } = &mut *self.0.state.lock();
+        for (id, entry) in entries {
+            let is_young = entry.opened_at.is_some_and(|at| at.elapsed() < age);
+            let is_ending = finishing.contains(id) || mux.streams.end_code(*id).is_some();
+            if *id != CONTROL && !is_ending && (is_young || entry.partial_datagram.is_some()) {
+                entry.evict();
+            }
         }
     }
 
@@ -487,6 +496,12 @@ impl State {
 }
 
 impl Entry {
+    fn evict(&mut self) {
+        self.is_evicted = true;
+        self.waiting_since = None;
+        self.wake();
+    }
+
     fn wake(&mut self) {
         [self.reader.take(), self.writer.take()].into_iter().flatten().for_each(Waker::wake);
     }

@@ -43,7 +43,7 @@ impl RawStream {
     pub const CONTROL: StreamId = tollgate_mux::CONTROL;
 
     pub(super) fn new(link: Link, id: StreamId, state: &mut State) -> Self {
-        state.entries.insert(id, Entry::default());
+        state.entries.insert(id, Entry { opened_at: Some(Instant::now()), ..Entry::default() });
         Self(Arc::new(Handle { link, id }))
     }
 

@@ -35,6 +35,39 @@ fn an_exit_that_dies_in_mid_flow_is_left_within_three_seconds() {
 }
 
 #[test]
+fn a_long_download_outlasts_its_exits_outage_while_a_new_one_begins_again_elsewhere() {
+    for relays in RELAYS {
+        for seconds in [4, 8] {
+            let mut world = downloading(relays, 20.0);
+            world.download("video.example", 200 * MB);
+            world.run(25 * SECOND);
+            let relay = world.last_exit();
+            world.routes.clear();
+            world.download("video.example", 50 * MB);
+            world.run(3 * SECOND);
+            assert_eq!(world.last_exit(), relay);
+            world.relays[relay].state = State::Dead;
+            world.run(3 * SECOND);
+            assert_ne!(world.last_exit(), relay, "{relays:?}");
+            world.run((seconds - 3) * SECOND);
+            world.relays[relay].state = State::Up;
+            assert!(world.finish(HOUR).is_some());
+            assert_eq!(world.routes.len(), 2, "{relays:?}, {seconds} s");
+        }
+    }
+}
+
+#[test]
+fn a_long_download_leaves_a_dead_exit_once_a_dial_has_timed_out() {
+    for relays in RELAYS {
+        let mut world = downloading(relays, 10.0);
+        world.run(20 * SECOND);
+        let seconds = seconds_until_it_begins_again(world);
+        assert!((10.0..15.0).contains(&seconds), "{relays:?}: {seconds} s");
+    }
+}
+
+#[test]
 fn a_thinner_flow_must_be_silent_for_longer() {
     let seconds = seconds_until_it_begins_again(downloading(RELAYS[0], 0.3));
     assert!((4.0..8.0).contains(&seconds), "{seconds} s");

@@ -107,6 +107,7 @@ struct Download {
     is_deferred: Option<bool>,
     waiter: Option<WaiterId>,
     place: Option<(Assignment, Stopwatch)>,
+    placed_at: Instant,
 }
 
 pub struct World {
@@ -224,7 +225,7 @@ impl World {
             is_answered: false,
             is_deferred: None,
             waiter: None,
-            place: None,
+            place: None, placed_at: self.now,
         });
     }
 
@@ -407,6 +408,15 @@ impl World {
                 }
             }
             Action::Ping(_) => {}
+            Action::ResetConnections { session, younger_than } => {
+                for download in &mut self.downloads {
+                    if self.now < download.placed_at + younger_than
+                        && let Some((at, _)) = download.place.take_if(|(at, _)| at.path == session)
+                    {
+                        self.pool.handle_connection(at, ConnectionEvent::Closed, self.now);
+                    }
+                }
+            }
             Action::Knock(session) => {
                 let knocking = self.pool.knocking(session, self.now).map(|knocking| (knocking, 0));
                 self.links.entry(session).and_modify(|link| link.knocking = knocking);
@@ -599,6 +609,7 @@ impl World {
         let mut stopwatch = Stopwatch::default();
         stopwatch.handle_write(self.now, ByteCount(link.received));
         download.place = Some((at, stopwatch));
+        download.placed_at = self.now;
     }
 
     fn carry(&mut self, at: Assignment, stopwatch: &mut Stopwatch, bytes: u64, is_last: bool) {
