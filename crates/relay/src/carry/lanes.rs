@@ -3,7 +3,7 @@
 //! A session that has paid outlives its connections, and waits for its client for as long as a silent one would.
 
 use std::collections::HashMap;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use futures::FutureExt;
 use parking_lot::Mutex;
@@ -38,6 +38,17 @@ pub(super) struct Ticket {
     name: Digest,
 }
 
+/// Which lane of an older session a connection has become, if any. Clones share it.
+#[derive(Clone, Default)]
+pub(super) struct Joined(Arc<OnceLock<(Link, LaneId)>>);
+
+impl Joined {
+    /// Whether its session has an older lane.
+    pub fn is_extra(&self) -> bool {
+        self.0.get().is_some_and(|(link, id)| link.lanes().iter().any(|(other, ..)| other < id))
+    }
+}
+
 impl Tickets {
     pub fn new(budget: &Budget) -> Self {
         Self { sessions: Arc::default(), joined: Arc::new(ConnectionCap::new(budget.lanes)) }
@@ -51,6 +62,7 @@ impl Tickets {
         (join, role): (Join, Role),
         binding: Binding,
         overhead: Arc<OverheadAccount>,
+        joined: Joined,
     ) -> Option<(Link, Driver, Ticket)> {
         if join.lane == 0 {
             let (link, driver) = Link::new(Side::Relay);
@@ -71,6 +83,7 @@ impl Tickets {
             }
             .boxed(),
         );
+        joined.0.get_or_init(|| (session.link.clone(), join.lane));
         session.link.add_lane(NewLane { until, ..session.lane(stream, join.lane, role) });
         session.link.retire_lanes(join.retires.min(join.lane));
         None

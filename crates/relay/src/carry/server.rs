@@ -29,6 +29,7 @@ use tracing::{Instrument, debug_span};
 
 use super::admission::Slot;
 use super::dial_limits::DialLimits;
+use super::lanes::Joined;
 use super::meter::Meter;
 use super::overhead::OverheadAccount;
 use super::{
@@ -144,10 +145,14 @@ impl Server {
         let is_paying = move || weak_slot.upgrade().is_none_or(|slot| !slot.is_unpaid());
         let weak_slot = Arc::downgrade(&slot);
         let is_first = move || weak_slot.strong_count() > 0;
-        let transport = self.scheduler.monitor(socket, is_paying, is_first);
+        let joined = Joined::default();
+        let lane = joined.clone();
+        let transport =
+            self.scheduler.monitor(socket, is_paying, is_first, move || lane.is_extra());
         let server = self.clone();
         self.tasks.spawn(async move {
-            let served = Box::pin(server.serve(transport, address, slot.clone(), cpu.clone()));
+            let served =
+                Box::pin(server.serve(transport, address, slot.clone(), cpu.clone(), joined));
             slot.evicted.run_until_cancelled(cpu.run_while(|| slot.is_unpaid(), served)).await
         });
     }
@@ -158,6 +163,7 @@ impl Server {
         address: IpAddr,
         slot: Arc<Slot>,
         cpu: CpuAccount,
+        joined: Joined,
     ) -> Option<()> {
         let identity = self.identity.current();
         let hello = Box::pin(self.cover.screen(&mut transport, &identity)).await?;
@@ -174,14 +180,14 @@ impl Server {
             timeout(self.cover.handshake_timeout(), handshake).await.ok()?.ok()?;
         let queue_bytes = queue_bytes(self.scheduler.limit()) as usize;
         stream.get_mut().get_mut().1.set_buffer_limit(Some(queue_bytes));
-        let joined = Box::pin(async {
+        let received = Box::pin(async {
             let join = Join::read(&mut stream).await?;
             if !stream.has_peer_padded() {
                 stream.get_mut().get_ref().0.get_ref().tune(timers::UNACKNOWLEDGED_BY_FIRST_HOP);
             }
-            self.tickets.receive(stream, join, binding, overhead.clone()).await
+            self.tickets.receive(stream, join, binding, overhead.clone(), joined).await
         });
-        let (link, driver, _ticket) = timeout(timers::HANDSHAKE, joined).await.ok()??;
+        let (link, driver, _ticket) = timeout(timers::HANDSHAKE, received).await.ok()??;
         let peer = Peer {
             meter: Meter::open(&self.sessions, overhead.clone()),
             overhead,

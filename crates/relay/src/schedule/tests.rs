@@ -519,7 +519,7 @@ async fn only_paying_connections_can_make_the_link_look_congested() {
         let mut connections = [(); 4].map(|()| {
             let (near, far) = tokio::io::duplex(100);
             let socket = LossySocket(near, Instant::now());
-            (scheduler.monitor(socket, move || is_paying, || false), far)
+            (scheduler.monitor(socket, move || is_paying, || false, || false), far)
         });
         for _ in 0..30 {
             for (connection, _) in &mut connections {
@@ -559,7 +559,7 @@ async fn the_sockets_of_an_overrun_link_are_held_to_equal_parts_of_it() {
         let (near, far) = tokio::io::duplex(1 << 20);
         let rate = Arc::new(AtomicU32::new(0));
         let socket = HeldSocket(LossySocket(near, Instant::now()), rate.clone());
-        (scheduler.monitor(socket, || true, || false), rate, far)
+        (scheduler.monitor(socket, || true, || false, || false), rate, far)
     });
     for _ in 0..40 {
         for (connection, ..) in &mut connections {

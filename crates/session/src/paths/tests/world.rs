@@ -225,7 +225,8 @@ impl World {
             is_answered: false,
             is_deferred: None,
             waiter: None,
-            place: None, placed_at: self.now,
+            place: None,
+            placed_at: self.now,
         });
     }
 
