@@ -39,6 +39,8 @@ impl RecentMin {
 pub(crate) struct Rtt {
     pub latest: Duration,
     pub smoothed: Duration,
+    /// The smoothed delay that acknowledgements meet on their way back, if they show the peer's clock.
+    pub return_queue: Duration,
     variation: Duration,
     base: RecentMin,
     /// The way out alone, plus an unknown constant: its least, and its least of late.
@@ -53,6 +55,7 @@ impl Rtt {
         Self {
             latest: guess,
             smoothed: guess,
+            return_queue: Duration::ZERO,
             variation: guess / 2,
             base: RecentMin::default(),
             outward_base: RecentMin::default(),
@@ -84,6 +87,9 @@ impl Rtt {
             .map_or(outward, |least| least.min(outward));
         self.outward_base.add(least, MIN_RTT_PERIOD, now);
         self.standing.add(outward, self.smoothed / 6, now);
+        let way_out = outward.saturating_sub(self.outward_base.get().unwrap_or(outward));
+        let way_back = sample.saturating_sub(self.min() + way_out);
+        self.return_queue = (7 * self.return_queue + way_back) / 8;
     }
 
     pub fn is_measured(&self) -> bool {

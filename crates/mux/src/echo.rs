@@ -14,6 +14,8 @@ const LIFETIME: Duration = Duration::from_millis(100);
 const SHARE: f64 = 1.0 / 16.0;
 /// and save up for this many seconds.
 const SAVING: f64 = 2.0;
+/// The rate whose share is two copies of a voice call, in bytes a second.
+pub(crate) const CALL_RATE: f64 = 24_000.0 / SHARE;
 
 #[derive(Debug)]
 struct Echo {

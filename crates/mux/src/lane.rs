@@ -298,6 +298,11 @@ impl Lane {
         self.rtt.smoothed > 2 * self.rtt.min() + CONGESTED
     }
 
+    /// Whether it runs through no first hop.
+    pub fn is_direct(&self) -> bool {
+        self.ordered.is_direct
+    }
+
     pub fn handle_direct(&mut self) {
         self.ordered.handle_direct();
     }

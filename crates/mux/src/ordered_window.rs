@@ -30,7 +30,7 @@ pub(crate) struct OrderedWindow {
     /// The longest waits for a repair in them.
     pauses: [Duration; 2],
     period_began: Time,
-    is_direct: bool,
+    pub is_direct: bool,
 }
 
 impl OrderedWindow {
@@ -45,7 +45,8 @@ impl OrderedWindow {
 
     /// Forgets what is too old.
     pub fn advance(&mut self, rtt: &Rtt, now: Time) {
-        let period = MEMORY.max(8 * rtt.min());
+        let period = MEMORY
+            .max(if crate::x('m') && !self.longest_pause().is_zero() { 20 } else { 8 } * rtt.min());
         for periods in 1..=2 {
             if now >= self.period_began + periods * period {
                 self.rates = [0.0, self.rates[0]];
@@ -83,14 +84,19 @@ impl OrderedWindow {
     pub fn get(&self, rtt: &Rtt, is_frugal: bool) -> u64 {
         let rtts = if rtt.queue() < rtt.min() / 2 { 3 } else { 2 };
         let repairs = (4 * self.longest_pause()).min(REPAIR_RTTS * rtt.min());
-        let window = self.rate() * (rtts * rtt.min() + repairs + 2 * PACKET_TIME).as_secs_f64();
+        let is_lossy =
+            crate::x('g') && !repairs.is_zero() && rtt.queue() < 3 * rtt.min() && !is_frugal;
+        let rate = if is_lossy { 2.0 * self.rate() } else { self.rate() };
+        // Acknowledgements wait behind the peer's bulk on the same lane, and a smaller window would not help that.
+        let unqueued = rtt.min() + if is_frugal { Duration::ZERO } else { rtt.return_queue };
+        let window = rate * (rtts * unqueued + repairs + 2 * PACKET_TIME).as_secs_f64();
         let is_crawling = rtt.queue() > MEMORY.max(REPAIR_RTTS * rtt.min());
         let least = if is_frugal || is_crawling {
             // Each acknowledgement of a forwarded lane crosses its first hop's link, so that has fewer.
             let forwarded = ((self.rate() * FRUGAL_ACK_DELAY.as_secs_f64()) as u64)
                 .clamp(2 * MIN_PACKET, LEAST);
             if self.is_direct { forwarded / 2 } else { forwarded }
-        } else if self.is_direct && rtt.queue() < 3 * rtt.min() {
+        } else if (self.is_direct || crate::x('l')) && rtt.queue() < 3 * rtt.min() {
             DIRECT_LEAST
         } else {
             LEAST

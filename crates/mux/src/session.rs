@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use crate::duty::Rank;
-use crate::echo::Echoes;
+use crate::echo::{CALL_RATE, Echoes};
 use crate::fallback::Fallback;
 use crate::frame::{Frame, StreamFrame};
 use crate::frugal::{FRUGAL_ACK_DELAY, Frugality};
@@ -326,8 +326,8 @@ impl Session {
         let start = out.len();
         let end = start + lane.packet_size();
         let has_ack = lane.inbound.ack_at.is_some();
-        let clock =
-            (is_udp && has_ack).then_some(now.saturating_sub(lane.began).as_micros() as u32);
+        let clock = ((is_udp || crate::x('k')) && has_ack)
+            .then_some(now.saturating_sub(lane.began).as_micros() as u32);
         let (challenge, response) = (lane.path.challenge, lane.path.response);
         let asks_frugality = self.frugality.is_asking(now);
         // A relay steers a UDP lane by prompt acknowledgements, and those cost its uplink nothing.
@@ -474,7 +474,11 @@ impl Session {
             .lanes
             .values()
             .filter(|other| other.carrier == lane.carrier && other.rtt.is_measured());
-        let loss = alike.map(|other| other.loss).fold(0.0, f64::max);
+        // A first hop copies urgent packets on the lossy part of the way, and would copy these copies.
+        let loss = alike
+            .filter(|other| other.is_direct() || !crate::x('c'))
+            .map(|other| other.loss)
+            .fold(0.0, f64::max);
         while self.rescue(id, true) {}
         self.streams.fill_express(out, end, items);
         if out.len() > frames
@@ -483,7 +487,10 @@ impl Session {
             && !self.is_frugal(now)
         {
             let copies = 1 + u32::from(!is_udp && loss > SECOND_ECHO_LOSS);
-            self.echoes.offer(&out[frames..], items, id, copies, self.rate(), now);
+            // Ordered lanes that carry only a call have never shown their rate.
+            let rate =
+                if is_udp || !crate::x('c') { self.rate() } else { self.rate().max(CALL_RATE) };
+            self.echoes.offer(&out[frames..], items, id, copies, rate, now);
         }
     }
 

@@ -42,6 +42,7 @@ pub struct LanePlan {
     /// The most that `recent` has been since the session was last quiet.
     peak: f64,
     is_lossy: bool,
+    has_call: bool,
     overloaded_at: Option<Instant>,
     /// When answers last waited behind a download, on the only lane.
     blocked_at: Option<Instant>,
@@ -73,11 +74,17 @@ impl LanePlan {
             updated: now,
             peak: 0.0,
             is_lossy: false,
+            has_call: false,
             overloaded_at: None,
             blocked_at: None,
             retry_at: now,
             failures: 0,
         }
+    }
+
+    /// Says whether the session carries a call, which should not wait until its bytes have earned lanes.
+    pub fn set_call(&mut self, has_call: bool) {
+        self.has_call = has_call;
     }
 
     /// Takes the session's payload so far, and the share of packets that its lanes lose.
@@ -114,7 +121,7 @@ impl LanePlan {
 
     /// Whether the session may want other lanes, now or until it has been quiet for a while.
     pub fn is_busy(&self) -> bool {
-        self.peak >= Self::DIRECT_BYTES
+        self.peak >= Self::DIRECT_BYTES || self.has_call
     }
 
     /// The lanes to have. One that is listed twice is wanted twice.
@@ -134,7 +141,16 @@ impl LanePlan {
     /// The lanes that the session's traffic is worth.
     fn earned(&self, ways: Ways) -> Vec<ExtraLane> {
         let spare = |via| ExtraLane { via, is_main: false };
-        let spares = if self.is_lossy { Self::LOSSY_SPARES } else { 1 };
+        let spares = if self.is_lossy {
+            Self::LOSSY_SPARES
+                + 2 * usize::from(
+                    self.has_call
+                        && matches!(ways, Ways::Direct)
+                        && std::env::var("X").is_ok_and(|x| x.contains('s')),
+                )
+        } else {
+            1
+        };
         match ways {
             Ways::Direct if self.is_busy() => vec![spare(None); spares],
             Ways::Through(hops) if self.is_busy() => {
@@ -142,7 +158,11 @@ impl LanePlan {
                 let hops = hops.iter().take(Self::MOST_FIRST_HOPS).map(|&hop| Some(hop));
                 let mains = hops.clone().skip(1).map(|via| ExtraLane { via, is_main: true });
                 // The news that a first hop has died must have a spare lane through another.
-                let spares = spares.max(hops.len().min(2));
+                let spares = if std::env::var("X").is_ok_and(|x| x.contains('t')) {
+                    hops.len().min(2)
+                } else {
+                    spares.max(hops.len().min(2))
+                };
                 mains.chain(hops.cycle().take(spares).map(spare)).filter(|_| is_bulk).collect()
             }
             _ => Vec::new(),

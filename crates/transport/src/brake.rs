@@ -22,12 +22,22 @@ const FAST_GROWTH: f64 = 1.5;
 const FUTILE: f64 = 0.5;
 /// and the socket is then left alone for this long.
 const REST: Duration = Duration::from_secs(20);
+/// Such a queue dips now and then. Each round of that keeps this part of the rate to compare with.
+const DIP_KEPT: f64 = 0.9;
+/// A peer that sends more than this, in bytes a second and as a part of the socket's rate, is uploading.
+/// The queue may then be on the acknowledgements' way, where no cap would shorten it.
+const UPLOAD_RATE: f64 = 24_000.0;
+const UPLOAD_SHARE: f64 = 1.0 / 32.0;
 /// On a shorter round trip, BBR's own probing is quick enough.
 const LONG_RTT: Duration = Duration::from_millis(80);
 /// BBR is restarted if it meets no queue at under this part of the rate at which it last did.
 const SLACK: f64 = 0.7;
 /// So many round trips pass between restarts, and twice as many after each that found no more.
 const RESTART_RTTS: u32 = 6;
+/// An estimate under this part of the best rate has *collapsed*, and BBR is restarted without waiting for a backlog.
+const COLLAPSE: f64 = 0.5;
+/// Each such restart keeps this part of the best rate, since a policer also slows a link with no queue.
+const BEST_KEPT: f64 = 0.8;
 
 #[derive(Debug, Default)]
 pub(crate) struct Brake {
@@ -35,11 +45,18 @@ pub(crate) struct Brake {
     /// The rate when the queue last began to stand.
     rate_before: Option<f64>,
     rests_until: Duration,
-    round_began: (Duration, u64),
+    round_began: (Duration, SocketTotals),
     /// How many of the round's samples found the socket backlogged, less how many did not.
     backlog_votes: i32,
     /// BBR's estimate when a queue last stood.
     ceiling: Option<f64>,
+    /// The most that a round has delivered since then.
+    best: f64,
+    met_queue_at: Option<Duration>,
+    /// Whether the last round was backlogged. A burst's first round is partly idle, so its rate is not the link's.
+    was_backlogged: bool,
+    /// What the last round delivered.
+    rate: f64,
     /// When BBR was last restarted, its estimate then, and how many restarts in a row have found no more.
     restarted: (Duration, f64, u32),
     wants_restart: bool,
@@ -49,15 +66,55 @@ impl Brake {
     /// Takes the totals at `now`, and returns the cap in bytes a second.
     pub fn handle_totals(&mut self, totals: SocketTotals, now: Duration) -> Option<u32> {
         self.backlog_votes += if totals.is_backlogged { 1 } else { -2 };
-        let (began, delivered) = self.round_began;
+        let (began, before) = self.round_began;
         if now > began + totals.min_rtt {
             let span = (now - began).as_secs_f64();
-            let rate = totals.delivered.saturating_sub(delivered) as f64 / span;
+            let rate = totals.delivered.saturating_sub(before.delivered) as f64 / span;
             let is_backlogged = std::mem::take(&mut self.backlog_votes) > 0;
-            self.round_began = (now, totals.delivered);
+            self.round_began = (now, totals);
+            if (totals.read - before.read) as f64 / span > UPLOAD_RATE.max(UPLOAD_SHARE * rate) {
+                self.rests_until = self.rests_until.max(now + REST / 10);
+                self.cap = None;
+            }
+            self.rate = rate;
+            self.best = self.best.max(rate);
             self.judge(totals, rate, is_backlogged, span, now);
+            self.was_backlogged = is_backlogged;
+            if totals.queueing_delay.as_secs_f64() > target(totals.min_rtt)
+                && rate > 0.5 * self.best
+            {
+                self.met_queue_at = Some(now);
+            }
+        }
+        if let Some(estimate) = totals.settled_rate
+            && tollgate_mux::x('b')
+            && ((estimate as f64) < COLLAPSE * self.best
+                || tollgate_mux::x('p')
+                    && self.rate < COLLAPSE * self.best
+                    && !totals.is_backlogged)
+            && self.best > 2.0 * LEAST_RATE
+            && totals.min_rtt >= LONG_RTT
+            && totals.queueing_delay.as_secs_f64() < target(totals.min_rtt)
+            && now >= self.restarted.0 + RESTART_RTTS / 2 * totals.min_rtt
+        {
+            self.restarted = (now, estimate as f64, 0);
+            self.wants_restart = true;
+            self.cap = Some(1.25 * self.best);
+            self.best *= BEST_KEPT;
+        }
+        if tollgate_mux::x('q')
+            && self.cap.is_none()
+            && self.best > 4.0 * LEAST_RATE
+            && self.met_queue_at.is_some_and(|at| now < at + REST)
+        {
+            return Some((1.5 * self.best) as u32);
         }
         self.cap.map(|cap| cap as u32)
+    }
+
+    /// Whether the last round came near the best, so that BBR's estimate is of the link and not of a pause.
+    pub fn is_at_speed(&self) -> bool {
+        self.rate >= COLLAPSE * self.best
     }
 
     /// Whether BBR should search for the link's rate again.
@@ -90,19 +147,23 @@ impl Brake {
     ) {
         let min_rtt = totals.min_rtt.as_secs_f64();
         let queue = totals.queueing_delay.as_secs_f64();
-        let target = (min_rtt / 5.0).clamp(*TARGET.start(), *TARGET.end());
+        let target = target(totals.min_rtt);
         if queue <= target {
             let growth = if queue < target / 3.0 { FAST_GROWTH } else { SLOW_GROWTH };
-            self.cap = self.cap.map(|cap| cap * growth).filter(|&cap| cap < 4.0 * rate);
-            self.rate_before = None;
+            if !(tollgate_mux::x('p') && !is_backlogged && now < self.restarted.0 + REST) {
+                self.cap = self.cap.map(|cap| cap * growth).filter(|&cap| cap < 4.0 * rate);
+            }
+            self.rate_before =
+                self.rate_before.map(|before| DIP_KEPT * before).filter(|&before| before > rate);
             if let Some(estimate) = totals.settled_rate
                 && is_backlogged
                 && queue < target / 3.0
             {
                 self.consider_restart(estimate as f64, totals.min_rtt, now);
             }
-        } else if is_backlogged && now >= self.rests_until {
+        } else if is_backlogged && self.was_backlogged && now >= self.rests_until {
             self.ceiling = Some(rate.max(totals.settled_rate.unwrap_or(0) as f64));
+            self.best = rate;
             let gain = (1.0 - (queue - target) / (4.0 * span + min_rtt)).max(DEEPEST_CUT);
             let cap = (gain * rate).max(DEEPEST_CUT * self.cap.unwrap_or(0.0));
             let is_futile = cap < FUTILE * *self.rate_before.get_or_insert(rate);
@@ -113,6 +174,10 @@ impl Brake {
             }
         }
     }
+}
+
+fn target(min_rtt: Duration) -> f64 {
+    (min_rtt.as_secs_f64() / 5.0).clamp(*TARGET.start(), *TARGET.end())
 }
 
 #[cfg(test)]

@@ -125,6 +125,7 @@ impl LaneKeeper {
                 connection.link().ask_frugality();
             }
             let is_overloaded = is_overloaded || way.has_overloaded_hop();
+            plan.set_call(link.has_call());
             plan.handle_traffic(total, loss, now);
             if is_overloaded {
                 plan.handle_overload(now);

@@ -365,6 +365,14 @@ impl Link {
         Some((RawStream::new(self.clone(), id, state), request))
     }
 
+    /// Whether some flow of datagrams has sent more than a lookup would: half a second of a voice call.
+    pub fn has_call(&self) -> bool {
+        const CALL_BYTES: u64 = 4000;
+        let State { mux, entries, .. } = &*self.0.state.lock();
+        let mut flows = entries.iter().filter(|(_, entry)| entry.partial_datagram.is_some());
+        flows.any(|(&id, _)| mux.streams.outgoing(id).is_some_and(|sent| sent.written > CALL_BYTES))
+    }
+
     /// Whether the end of some stream has yet to be confirmed.
     pub fn has_unconfirmed_end(&self) -> bool {
         !self.0.state.lock().finishing.is_empty()

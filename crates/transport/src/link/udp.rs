@@ -239,6 +239,7 @@ impl UdpLane {
             return;
         };
         let totals = SocketTotals {
+            read: 0,
             written: (counts.delivered + in_flight).max(sampler.written()),
             delivered: counts.delivered,
             sent: counts.sent as u32,
