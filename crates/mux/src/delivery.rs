@@ -39,8 +39,6 @@ impl RecentMin {
 pub(crate) struct Rtt {
     pub latest: Duration,
     pub smoothed: Duration,
-    /// The smoothed delay that acknowledgements meet on their way back, if they show the peer's clock.
-    pub return_queue: Duration,
     variation: Duration,
     base: RecentMin,
     /// The way out alone, plus an unknown constant: its least, and its least of late.
@@ -48,6 +46,27 @@ pub(crate) struct Rtt {
     standing: RecentMin,
     /// This end's clock less the peer's, at the first acknowledgement.
     clock_offset: Option<u32>,
+    pub way_back: WayBack,
+}
+
+/// The part of an ordered lane's delay that its acknowledgements meet. It follows the changes of the peer's
+/// clock against this one, and stays within the whole delay, which corrects any drift.
+#[derive(Debug, Default)]
+pub(crate) struct WayBack {
+    clock_offset: Option<u32>,
+    latest: Duration,
+    pub smoothed: Duration,
+}
+
+impl WayBack {
+    fn add(&mut self, whole: Duration, clock_offset: u32) -> Duration {
+        let before = self.clock_offset.replace(clock_offset).unwrap_or(clock_offset);
+        let change = clock_offset.wrapping_sub(before).cast_signed();
+        let micros = (self.latest.as_micros() as u64).saturating_add_signed(change.into());
+        self.latest = Duration::from_micros(micros).min(whole);
+        self.smoothed = (7 * self.smoothed + self.latest) / 8;
+        self.latest
+    }
 }
 
 impl Rtt {
@@ -55,12 +74,12 @@ impl Rtt {
         Self {
             latest: guess,
             smoothed: guess,
-            return_queue: Duration::ZERO,
             variation: guess / 2,
             base: RecentMin::default(),
             outward_base: RecentMin::default(),
             standing: RecentMin::default(),
             clock_offset: None,
+            way_back: WayBack::default(),
         }
     }
 
@@ -77,6 +96,9 @@ impl Rtt {
         self.base.add(least, MIN_RTT_PERIOD, now);
         let outward = clock.map_or(sample, |clock| {
             let offset = (now.as_micros() as u32).wrapping_sub(clock);
+            if !may_reroute {
+                return sample - self.way_back.add(sample - least, offset);
+            }
             let first = *self.clock_offset.get_or_insert(offset);
             sample + Duration::from_micros(first.wrapping_sub(offset).wrapping_add(1 << 31).into())
         });
@@ -87,9 +109,6 @@ impl Rtt {
             .map_or(outward, |least| least.min(outward));
         self.outward_base.add(least, MIN_RTT_PERIOD, now);
         self.standing.add(outward, self.smoothed / 6, now);
-        let way_out = outward.saturating_sub(self.outward_base.get().unwrap_or(outward));
-        let way_back = sample.saturating_sub(self.min() + way_out);
-        self.return_queue = (7 * self.return_queue + way_back) / 8;
     }
 
     pub fn is_measured(&self) -> bool {

@@ -23,7 +23,7 @@ pub(crate) struct Header {
     pub asks_frugality: bool,
     /// The sender is frugal, so the acknowledgement may wait.
     pub is_unhurried: bool,
-    /// The sender's clock in microseconds, which wraps. It goes with a UDP lane's acknowledgements.
+    /// The sender's clock in microseconds, which wraps. It goes with acknowledgements.
     pub clock: Option<u32>,
     /// A token for the peer to send back, which shows that it receives at its address.
     pub challenge: Option<u64>,

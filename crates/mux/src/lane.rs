@@ -45,6 +45,11 @@ const MAX_BACKOFF: Duration = Duration::from_millis(500);
 /// So many pings follow a timeout, since the burst of loss that caused it may take one or two more.
 const PROBES: u8 = 3;
 
+/// A stripe's stall has all that it holds sent again, and paid for twice if it was only repairing a loss. So it
+/// waits a round trip longer for each stall but one that it has come back from, up to so many, and for so long.
+const MOST_FALSE_STALLS: u32 = 4;
+const FALSE_STALL_MEMORY: Duration = Duration::from_secs(60);
+
 /// What carries a lane's packets.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Carrier {
@@ -165,6 +170,8 @@ pub(crate) struct Lane {
     timeouts: u32,
     probes_left: u8,
     stalled_since: Option<Time>,
+    /// How many stalls it has come back from, and when it last did.
+    false_stalls: (u32, Time),
     /// The stall is more than the loss of a burst's last packets.
     has_collapsed: bool,
     /// Bulk and express packets below these numbers have been handed to other lanes.
@@ -216,6 +223,7 @@ impl Lane {
             timeouts: 0,
             probes_left: 0,
             stalled_since: None,
+            false_stalls: (0, now),
             rescued: [0; 2],
             bulk_end: 0,
             dry_since: None,
@@ -507,7 +515,9 @@ impl Lane {
         }
         self.progress_at = now;
         self.timeouts = 0;
-        self.stalled_since = None;
+        if self.stalled_since.take().is_some() {
+            self.false_stalls = ((self.false_stalls(now) + 1).min(MOST_FALSE_STALLS), now);
+        }
         self.has_collapsed = false;
         self.counts.delivered += bytes;
         self.wants_ping |=
@@ -606,6 +616,11 @@ impl Lane {
         }
     }
 
+    fn false_stalls(&self, now: Time) -> u32 {
+        let (count, at) = self.false_stalls;
+        if now < at + FALSE_STALL_MEMORY { count } else { 0 }
+    }
+
     fn stall_at(&self) -> Option<Time> {
         if self.carrier == Carrier::Ordered && self.is_stalled() {
             return None;
@@ -623,7 +638,8 @@ impl Lane {
         if self.is_stripe && self.is_busy() && self.rtt.is_measured() {
             let pause = self.rtt.min().max(self.ordered.longest_pause()) * 3 / 2 + MAX_ACK_DELAY;
             let due_at = self.flight.front()?.stamp.sent_at + self.rtt.smoothed;
-            return Some((since + pause).max(due_at + self.rtt.min()).min(since + timeout));
+            let at = (since + pause).max(due_at + self.rtt.min()).min(since + timeout);
+            return Some(at + self.false_stalls(since).saturating_sub(1) * self.rtt.min());
         }
         let is_dead = self.stalled_since.is_some_and(|stalled| since > stalled + DEAD_AFTER);
         let longest = if is_dead { 8 * DEAD_AFTER } else { MAX_BACKOFF };

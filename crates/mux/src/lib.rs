@@ -62,9 +62,3 @@ pub enum Violation {
     #[error("the peer opened too many streams")]
     TooManyStreams,
 }
-
-/// XXX
-pub fn x(c: char) -> bool {
-    static X: std::sync::OnceLock<String> = std::sync::OnceLock::new();
-    X.get_or_init(|| std::env::var("X").unwrap_or_default()).contains(c)
-}

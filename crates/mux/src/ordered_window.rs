@@ -18,6 +18,9 @@ pub(crate) const PACKET_TIME: Duration = Duration::from_millis(10);
 const LEAST: u64 = 16 << 10;
 /// A direct lane with no long queue may send a page's document at once. With 1 MiB, a crowd on a fallen link stalled.
 const DIRECT_LEAST: u64 = 64 << 10;
+/// A lane that waits for repairs gets this many times the window. They delay the acknowledgements
+/// that would grow it, and a socket that runs dry does not grow its own.
+const LOSSY_GAIN: f64 = 2.0;
 /// A rate is remembered for one to two of these, or of 8 round trips, which outlasts a page's pauses.
 const MEMORY: Duration = Duration::from_millis(1500);
 /// The most round trips that are allowed for TCP's repairs, during which nothing is acknowledged.
@@ -45,8 +48,7 @@ impl OrderedWindow {
 
     /// Forgets what is too old.
     pub fn advance(&mut self, rtt: &Rtt, now: Time) {
-        let period = MEMORY
-            .max(if crate::x('m') && !self.longest_pause().is_zero() { 20 } else { 8 } * rtt.min());
+        let period = MEMORY.max(8 * rtt.min());
         for periods in 1..=2 {
             if now >= self.period_began + periods * period {
                 self.rates = [0.0, self.rates[0]];
@@ -84,19 +86,18 @@ impl OrderedWindow {
     pub fn get(&self, rtt: &Rtt, is_frugal: bool) -> u64 {
         let rtts = if rtt.queue() < rtt.min() / 2 { 3 } else { 2 };
         let repairs = (4 * self.longest_pause()).min(REPAIR_RTTS * rtt.min());
-        let is_lossy =
-            crate::x('g') && !repairs.is_zero() && rtt.queue() < 3 * rtt.min() && !is_frugal;
-        let rate = if is_lossy { 2.0 * self.rate() } else { self.rate() };
-        // Acknowledgements wait behind the peer's bulk on the same lane, and a smaller window would not help that.
-        let unqueued = rtt.min() + if is_frugal { Duration::ZERO } else { rtt.return_queue };
-        let window = rate * (rtts * unqueued + repairs + 2 * PACKET_TIME).as_secs_f64();
+        let is_lossy = !repairs.is_zero() && rtt.queue() < 3 * rtt.min() && !is_frugal;
+        let rate = if is_lossy { LOSSY_GAIN * self.rate() } else { self.rate() };
+        // Acknowledgements wait behind the peer's bulk on the same lane, whatever this window is.
+        let round_trip = if is_frugal { rtt.min() } else { rtt.min() + rtt.way_back.smoothed };
+        let window = rate * (rtts * round_trip + repairs + 2 * PACKET_TIME).as_secs_f64();
         let is_crawling = rtt.queue() > MEMORY.max(REPAIR_RTTS * rtt.min());
         let least = if is_frugal || is_crawling {
             // Each acknowledgement of a forwarded lane crosses its first hop's link, so that has fewer.
             let forwarded = ((self.rate() * FRUGAL_ACK_DELAY.as_secs_f64()) as u64)
                 .clamp(2 * MIN_PACKET, LEAST);
             if self.is_direct { forwarded / 2 } else { forwarded }
-        } else if (self.is_direct || crate::x('l')) && rtt.queue() < 3 * rtt.min() {
+        } else if self.is_direct && rtt.queue() < 3 * rtt.min() {
             DIRECT_LEAST
         } else {
             LEAST

@@ -326,8 +326,7 @@ impl Session {
         let start = out.len();
         let end = start + lane.packet_size();
         let has_ack = lane.inbound.ack_at.is_some();
-        let clock = ((is_udp || crate::x('k')) && has_ack)
-            .then_some(now.saturating_sub(lane.began).as_micros() as u32);
+        let clock = has_ack.then_some(now.saturating_sub(lane.began).as_micros() as u32);
         let (challenge, response) = (lane.path.challenge, lane.path.response);
         let asks_frugality = self.frugality.is_asking(now);
         // A relay steers a UDP lane by prompt acknowledgements, and those cost its uplink nothing.
@@ -475,10 +474,8 @@ impl Session {
             .values()
             .filter(|other| other.carrier == lane.carrier && other.rtt.is_measured());
         // A first hop copies urgent packets on the lossy part of the way, and would copy these copies.
-        let loss = alike
-            .filter(|other| other.is_direct() || !crate::x('c'))
-            .map(|other| other.loss)
-            .fold(0.0, f64::max);
+        let loss =
+            alike.filter(|other| other.is_direct()).map(|other| other.loss).fold(0.0, f64::max);
         while self.rescue(id, true) {}
         self.streams.fill_express(out, end, items);
         if out.len() > frames
@@ -488,8 +485,8 @@ impl Session {
         {
             let copies = 1 + u32::from(!is_udp && loss > SECOND_ECHO_LOSS);
             // Ordered lanes that carry only a call have never shown their rate.
-            let rate =
-                if is_udp || !crate::x('c') { self.rate() } else { self.rate().max(CALL_RATE) };
+            let is_call = !is_udp && items.iter().any(|item| self.streams.is_datagram(item));
+            let rate = if is_call { self.rate().max(CALL_RATE) } else { self.rate() };
             self.echoes.offer(&out[frames..], items, id, copies, rate, now);
         }
     }

@@ -43,6 +43,7 @@ pub struct LanePlan {
     peak: f64,
     is_lossy: bool,
     has_call: bool,
+    is_call_lossy: bool,
     overloaded_at: Option<Instant>,
     /// When answers last waited behind a download, on the only lane.
     blocked_at: Option<Instant>,
@@ -63,6 +64,10 @@ impl LanePlan {
     const LOSSY: f64 = 0.005;
     /// One may be repairing a loss while the other two carry a packet and its copy.
     const LOSSY_SPARES: usize = 3;
+    /// With more loss, a lane that carries every packet of a call is repairing one for half of the time.
+    const LOSSY_CALL: f64 = 0.025;
+    /// That makes six connections, the most that a browser opens to a site.
+    const CALL_SPARES: usize = 5;
     const MOST_FIRST_HOPS: usize = 4;
 
     /// A plan for a session that has carried nothing.
@@ -75,6 +80,7 @@ impl LanePlan {
             peak: 0.0,
             is_lossy: false,
             has_call: false,
+            is_call_lossy: false,
             overloaded_at: None,
             blocked_at: None,
             retry_at: now,
@@ -95,6 +101,7 @@ impl LanePlan {
         self.peak = if self.recent < Self::QUIET_BYTES { 0.0 } else { self.peak.max(self.recent) };
         self.is_lossy =
             self.is_busy() && (self.is_lossy || loss > Self::LOSSY) && !self.was_overloaded(now);
+        self.is_call_lossy = self.has_call && (self.is_call_lossy || loss > Self::LOSSY_CALL);
     }
 
     /// Its relay or first hop is overloaded. That explains any loss, and each connection and handshake
@@ -141,28 +148,18 @@ impl LanePlan {
     /// The lanes that the session's traffic is worth.
     fn earned(&self, ways: Ways) -> Vec<ExtraLane> {
         let spare = |via| ExtraLane { via, is_main: false };
-        let spares = if self.is_lossy {
-            Self::LOSSY_SPARES
-                + 2 * usize::from(
-                    self.has_call
-                        && matches!(ways, Ways::Direct)
-                        && std::env::var("X").is_ok_and(|x| x.contains('s')),
-                )
-        } else {
-            1
-        };
+        let spares = if self.is_lossy { Self::LOSSY_SPARES } else { 1 };
         match ways {
+            Ways::Direct if self.is_lossy && self.is_call_lossy => {
+                vec![spare(None); Self::CALL_SPARES]
+            }
             Ways::Direct if self.is_busy() => vec![spare(None); spares],
             Ways::Through(hops) if self.is_busy() => {
                 let is_bulk = self.peak >= Self::FORWARDED_BYTES;
                 let hops = hops.iter().take(Self::MOST_FIRST_HOPS).map(|&hop| Some(hop));
                 let mains = hops.clone().skip(1).map(|via| ExtraLane { via, is_main: true });
                 // The news that a first hop has died must have a spare lane through another.
-                let spares = if std::env::var("X").is_ok_and(|x| x.contains('t')) {
-                    hops.len().min(2)
-                } else {
-                    spares.max(hops.len().min(2))
-                };
+                let spares = spares.max(hops.len().min(2));
                 mains.chain(hops.cycle().take(spares).map(spare)).filter(|_| is_bulk).collect()
             }
             _ => Vec::new(),
@@ -211,6 +208,20 @@ mod tests {
         assert_eq!(counts(&plan, Ways::Through(&HOPS)), (1, 3));
         plan.handle_traffic(ByteCount(2_000_000), 0.0, now + Duration::from_secs(60));
         assert_eq!(counts(&plan, Ways::Direct), (0, 0));
+    }
+
+    #[test]
+    fn a_call_gets_lanes_at_once_and_more_of_them_under_heavy_loss() {
+        let now = Instant::now();
+        let mut plan = LanePlan::new(now);
+        for (has_call, loss, spares) in
+            [(true, 0.0, 1), (true, 0.01, 3), (true, 0.04, 5), (true, 0.01, 5), (false, 0.04, 0)]
+        {
+            plan.set_call(has_call);
+            plan.handle_traffic(ByteCount(8000), loss, now);
+            assert_eq!(counts(&plan, Ways::Direct), (0, spares));
+            assert_eq!(counts(&plan, Ways::Through(&HOPS)), (0, 0));
+        }
     }
 
     #[test]

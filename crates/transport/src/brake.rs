@@ -52,7 +52,6 @@ pub(crate) struct Brake {
     ceiling: Option<f64>,
     /// The most that a round has delivered since then.
     best: f64,
-    met_queue_at: Option<Duration>,
     /// Whether the last round was backlogged. A burst's first round is partly idle, so its rate is not the link's.
     was_backlogged: bool,
     /// What the last round delivered.
@@ -80,35 +79,8 @@ impl Brake {
             self.best = self.best.max(rate);
             self.judge(totals, rate, is_backlogged, span, now);
             self.was_backlogged = is_backlogged;
-            if totals.queueing_delay.as_secs_f64() > target(totals.min_rtt)
-                && rate > 0.5 * self.best
-            {
-                self.met_queue_at = Some(now);
-            }
         }
-        if let Some(estimate) = totals.settled_rate
-            && tollgate_mux::x('b')
-            && ((estimate as f64) < COLLAPSE * self.best
-                || tollgate_mux::x('p')
-                    && self.rate < COLLAPSE * self.best
-                    && !totals.is_backlogged)
-            && self.best > 2.0 * LEAST_RATE
-            && totals.min_rtt >= LONG_RTT
-            && totals.queueing_delay.as_secs_f64() < target(totals.min_rtt)
-            && now >= self.restarted.0 + RESTART_RTTS / 2 * totals.min_rtt
-        {
-            self.restarted = (now, estimate as f64, 0);
-            self.wants_restart = true;
-            self.cap = Some(1.25 * self.best);
-            self.best *= BEST_KEPT;
-        }
-        if tollgate_mux::x('q')
-            && self.cap.is_none()
-            && self.best > 4.0 * LEAST_RATE
-            && self.met_queue_at.is_some_and(|at| now < at + REST)
-        {
-            return Some((1.5 * self.best) as u32);
-        }
+        self.restart_if_collapsed(totals, now);
         self.cap.map(|cap| cap as u32)
     }
 
@@ -120,6 +92,21 @@ impl Brake {
     /// Whether BBR should search for the link's rate again.
     pub fn take_restart(&mut self) -> bool {
         std::mem::take(&mut self.wants_restart)
+    }
+
+    /// BBR takes one overflow for a policer, and a burst's last repairs for the link's rate.
+    fn restart_if_collapsed(&mut self, totals: SocketTotals, now: Duration) {
+        if let Some(estimate) = totals.settled_rate.map(|estimate| estimate as f64)
+            && estimate.max(LEAST_RATE) < COLLAPSE * self.best
+            && totals.min_rtt >= LONG_RTT
+            && totals.queueing_delay.as_secs_f64() < target(totals.min_rtt)
+            && now >= self.restarted.0 + RESTART_RTTS / 2 * totals.min_rtt
+        {
+            self.restarted = (now, estimate, 0);
+            self.wants_restart = true;
+            self.cap = Some(self.best / BEST_KEPT);
+            self.best *= BEST_KEPT;
+        }
     }
 
     /// The socket is backlogged, and meets no queue at BBR's `estimate`.
@@ -150,9 +137,7 @@ impl Brake {
         let target = target(totals.min_rtt);
         if queue <= target {
             let growth = if queue < target / 3.0 { FAST_GROWTH } else { SLOW_GROWTH };
-            if !(tollgate_mux::x('p') && !is_backlogged && now < self.restarted.0 + REST) {
-                self.cap = self.cap.map(|cap| cap * growth).filter(|&cap| cap < 4.0 * rate);
-            }
+            self.cap = self.cap.map(|cap| cap * growth).filter(|&cap| cap < 4.0 * rate);
             self.rate_before =
                 self.rate_before.map(|before| DIP_KEPT * before).filter(|&before| before > rate);
             if let Some(estimate) = totals.settled_rate
@@ -186,9 +171,9 @@ mod tests {
 
     const LINK: f64 = 2_500_000.0;
 
-    /// A sender that keeps 100 ms queued unless it is capped, beside a queue of `foreign` seconds.
+    /// A sender that keeps 100 ms queued unless it is capped, beside a queue of `foreign` seconds at each step.
     /// Returns its mean share of the link and its mean queue.
-    fn run(foreign: f64) -> (f64, f64) {
+    fn run(foreign: impl Fn(u32) -> f64, upload_rate: f64) -> (f64, f64) {
         const STEP: f64 = 0.0625;
         let mut brake = Brake::default();
         let mut totals = SocketTotals {
@@ -203,7 +188,8 @@ mod tests {
             queued = (offered - delivered).min(0.1 * LINK);
             queue_sum += queued / LINK;
             totals.delivered += delivered as u64;
-            totals.queueing_delay = Duration::from_secs_f64(foreign + queued / LINK);
+            totals.queueing_delay = Duration::from_secs_f64(foreign(step) + queued / LINK);
+            totals.read += (upload_rate * STEP) as u64;
             cap = brake.handle_totals(totals, Duration::from_secs_f64(f64::from(step) * STEP));
         }
         (totals.delivered as f64 / (60.0 * LINK), queue_sum / 960.0)
@@ -211,7 +197,7 @@ mod tests {
 
     #[test]
     fn a_standing_queue_is_cut_to_a_third_at_no_cost_in_speed() {
-        let (share, queue) = run(0.0);
+        let (share, queue) = run(|_| 0.0, 0.0);
         assert!(share > 0.98 && queue < 0.033, "{share} {queue}");
     }
 
@@ -242,7 +228,31 @@ mod tests {
 
     #[test]
     fn another_senders_queue_does_not_starve_the_socket() {
-        let (share, _) = run(0.08);
+        let (share, _) = run(|_| 0.08, 0.0);
         assert!(share > 0.95, "{share}");
+    }
+
+    #[test]
+    fn nor_does_one_that_dips_and_an_uploads_costs_it_nothing() {
+        let dipping = |step| if step % 8 < 2 { 0.015 } else { 0.2 };
+        let (beside_another, _) = run(dipping, 0.0);
+        let (beside_upload, _) = run(dipping, 125_000.0);
+        assert!(beside_another > 0.8 && beside_upload > 0.999, "{beside_another} {beside_upload}");
+    }
+
+    #[test]
+    fn an_estimate_that_collapses_is_restarted_at_the_old_rate_but_a_policer_is_soon_believed() {
+        let mut brake = Brake::default();
+        let mut totals =
+            SocketTotals { min_rtt: Duration::from_millis(300), ..SocketTotals::default() };
+        let mut caps = Vec::new();
+        for step in 1..=600 {
+            let rate = if step <= 20 { 1_000_000 } else { 100_000 };
+            totals.delivered += rate / 10;
+            totals.settled_rate = Some(rate);
+            let cap = brake.handle_totals(totals, Duration::from_millis(100 * step));
+            caps.extend(cap.filter(|_| brake.take_restart()));
+        }
+        assert!(caps[0] > 1_000_000 && caps.len() < 10, "{caps:?}");
     }
 }

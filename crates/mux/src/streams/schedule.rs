@@ -92,6 +92,11 @@ impl Streams {
             || !self.notes.iter().all(|&(_, note)| can_wait(note))
     }
 
+    pub(crate) fn is_datagram(&self, item: &Item) -> bool {
+        let Item::Data(id, _) = item else { return false };
+        self.all.get(id).is_some_and(|stream| stream.send.is_unordered)
+    }
+
     pub(crate) fn has_repairs(&self) -> bool {
         !self.repairs.is_empty() || !self.replays.is_empty()
     }

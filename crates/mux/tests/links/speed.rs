@@ -243,3 +243,28 @@ fn three_exits_that_share_a_users_link_do_not_flood_it() {
         );
     }
 }
+
+#[test]
+fn a_download_by_tls_keeps_its_speed_while_its_acknowledgements_wait_behind_an_upload() {
+    let mut world = World::new(0, &[Conditions::new(5.0, 100, 0.0)]);
+    world.add_user(&[(Carrier::Ordered, Role::Main, 0)]);
+    world.open(0, 0, ENDLESS);
+    world.run(2.0);
+    world.links[0][0].conditions.rtt_ms += 2000;
+    world.run(20.0);
+    let rate = world.mbps(Side::Client, 5.0)[0];
+    assert!(rate > 4.0, "{rate}");
+}
+
+#[test]
+fn stripes_that_lose_packets_send_under_a_twentieth_twice() {
+    let mut world = World::new(0, &[Conditions::new(5.0, 200, 0.03); 2]);
+    world.add_user(&[0, 1].map(|link| (Carrier::Ordered, Role::Main, link)));
+    for _ in 0..15 {
+        world.open(0, 0, 1_000_000);
+        world.run(3.0);
+    }
+    let relay = &world.users[0].ends[1].session;
+    let sent: u64 = (0..2).filter_map(|id| relay.lane(id)).map(|lane| lane.counts.delivered).sum();
+    assert!((15_000_000..15_750_000).contains(&sent), "{sent}");
+}

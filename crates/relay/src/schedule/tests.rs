@@ -514,12 +514,13 @@ impl Socket for LossySocket {
 
 #[tokio::test(start_paused = true)]
 async fn only_paying_connections_can_make_the_link_look_congested() {
-    for is_paying in [false, true] {
+    for (is_paying, are_one_session) in [(false, false), (true, false), (true, true)] {
         let scheduler = Scheduler::new(Rate::mbps(10));
-        let mut connections = [(); 4].map(|()| {
+        let mut connections = [0, 1, 2, 3].map(|lane| {
             let (near, far) = tokio::io::duplex(100);
+            let is_extra = move || are_one_session && lane > 0;
             let socket = LossySocket(near, Instant::now());
-            (scheduler.monitor(socket, move || is_paying, || false, || false), far)
+            (scheduler.monitor(socket, move || is_paying, || false, is_extra), far)
         });
         for _ in 0..30 {
             for (connection, _) in &mut connections {
@@ -527,7 +528,7 @@ async fn only_paying_connections_can_make_the_link_look_congested() {
             }
             sleep(Duration::from_millis(100)).await;
         }
-        assert_eq!(scheduler.is_congested(), is_paying);
+        assert_eq!(scheduler.is_congested(), is_paying && !are_one_session);
     }
 }
 

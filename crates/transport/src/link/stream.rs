@@ -329,6 +329,28 @@ mod tests {
         assert_eq!(link.half_closed(), [(ended_at, upload.id())]);
     }
 
+    #[tokio::test(start_paused = true)]
+    async fn young_streams_and_calls_are_evicted_but_not_old_streams_or_ended_uploads() {
+        let (link, _driver) = Link::new(Side::Client);
+        let open =
+            || poll_fn(|cx| link.poll_open(&Request::Ledger, cx)).now_or_never().unwrap().unwrap();
+        let old = open();
+        let call = open();
+        call.carry_datagrams();
+        sleep(Duration::from_secs(30)).await;
+        let young = open();
+        let ended = open();
+        ended.finish();
+        let control = link.open_control(&Request::Session);
+        link.evict_young(Duration::from_secs(20));
+        let is_evicted =
+            |stream: RawStream| stream.data().now_or_never() == Some(Err(LinkError::Evicted));
+        assert_eq!(
+            [call, young, old, ended, control].map(is_evicted),
+            [true, true, false, false, false]
+        );
+    }
+
     #[tokio::test]
     async fn writers_that_all_saw_the_same_room_leave_some_for_a_request() {
         let (link, _driver) = Link::new(Side::Client);
