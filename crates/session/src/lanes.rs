@@ -168,7 +168,12 @@ impl LanePlan {
 
     /// Whether a lane may be dialled now.
     pub fn may_dial(&self, now: Instant) -> bool {
-        now >= self.retry_at && (!self.was_overloaded(now) || self.blocked_at == Some(now))
+        self.may_retry(now) && (!self.was_overloaded(now) || self.blocked_at == Some(now))
+    }
+
+    /// The same for a lane that is needed however overloaded the way is.
+    pub fn may_retry(&self, now: Instant) -> bool {
+        now >= self.retry_at
     }
 
     /// A lane could not be made, or has ended by itself after lasting this long.

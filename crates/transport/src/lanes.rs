@@ -12,7 +12,7 @@ use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
-use tollgate_protocol::{ByteCount, Contact};
+use tollgate_protocol::{ByteCount, Contact, RelayId};
 use tollgate_runtime::net;
 use tollgate_session::lanes::{ExtraLane, LanePlan, Ways};
 use tollgate_session::{FlowWatch, Halt, Liveness, Target};
@@ -58,6 +58,12 @@ impl Way {
 
     fn has_overloaded_hop(&self) -> bool {
         self.first_hops().first().is_some_and(Tunnel::is_overloaded)
+    }
+
+    /// Whether this is a silent first hop, and not the session's own.
+    fn is_other_hop_silent(&self, relay: Option<RelayId>) -> bool {
+        let mut others = self.first_hops().iter().skip(1);
+        others.any(|hop| Some(hop.relay()) == relay && hop.status().responsiveness.missed > 0)
     }
 
     fn has_frugal_hop(&self) -> bool {
@@ -111,6 +117,8 @@ impl LaneKeeper {
         let mut jams = Jams::new(connection.link());
         let mut kept = Vec::<Kept>::new();
         let mut dials = Dials::new();
+        // The extra lane that has become the first, if one has.
+        let mut heir = None::<Kept>;
         loop {
             let Traffic { total, round_trip, is_silent, is_overloaded } = traffic();
             let now = Instant::now();
@@ -152,12 +160,14 @@ impl LaneKeeper {
             // The oldest main lane is the first, whoever made it.
             let first =
                 connection.link().lanes().into_iter().find(|&(_, role, _)| role == Role::Main);
+            let is_first = |extra: &Kept| first.is_some_and(|(id, ..)| extra.id == Some(id));
+            heir = kept.extract_if(.., |extra| is_first(extra)).next().or(heir.filter(is_first));
             kept.retain(|extra| {
                 let is_lost = extra.id.is_some_and(|id| connection.link().lane(id).is_none());
                 if is_lost {
                     plan.handle_lost(now - extra.since, now);
                 }
-                !is_lost && (extra.id.is_none() || extra.id != first.map(|(id, ..)| id))
+                !is_lost
             });
             // If some are too many, those that have stalled go.
             kept.sort_by_key(|extra| {
@@ -166,7 +176,8 @@ impl LaneKeeper {
                     .and_then(|id| connection.link().lane(id))
                     .is_none_or(|stats| stats.stalled_since.is_some())
             });
-            let mut wanted = self.wanted(&plan, &way, connection);
+            let first_via = heir.as_ref().and_then(|heir| heir.lane.via);
+            let mut wanted = self.wanted(&plan, &way, first_via, connection);
             kept.retain(|extra| {
                 match (wanted.iter().position(|&lane| lane == extra.lane), extra.id) {
                     (Some(at), _) => {
@@ -180,8 +191,11 @@ impl LaneKeeper {
                     (None, None) => true,
                 }
             });
-            if plan.may_dial(now) && (is_blocked || !is_troubled) && first.is_some() {
-                for lane in wanted {
+            let may_dial = plan.may_dial(now) && (is_blocked || !is_troubled) && first.is_some();
+            // The spare lanes still answer, so nothing else would find the bulk another way.
+            let is_stranded = way.is_other_hop_silent(first_via) && plan.may_retry(now);
+            for lane in wanted {
+                if may_dial || is_stranded && lane.is_main {
                     kept.push(Kept { lane, id: None, since: now });
                     dials.push(
                         self.dial(connection, way.clone(), lane)
@@ -221,7 +235,13 @@ impl LaneKeeper {
         }
     }
 
-    fn wanted(&self, plan: &LanePlan, way: &Way, connection: &RelayConnection) -> Vec<ExtraLane> {
+    fn wanted(
+        &self,
+        plan: &LanePlan,
+        way: &Way,
+        first_via: Option<RelayId>,
+        connection: &RelayConnection,
+    ) -> Vec<ExtraLane> {
         match way {
             // Each connection to a relay behind NAT would need a hole of its own.
             Way::Direct(_) if self.contact.via.is_some() || connection.link().has_udp() => {
@@ -229,7 +249,9 @@ impl LaneKeeper {
             }
             Way::Direct(_) => plan.wanted(Ways::Direct),
             Way::Through(hops) => {
-                plan.wanted(Ways::Through(&Vec::from_iter(hops.iter().map(Tunnel::relay))))
+                let mut hops = Vec::from_iter(hops.iter().map(Tunnel::relay));
+                hops.sort_by_key(|&hop| Some(hop) != first_via);
+                plan.wanted(Ways::Through(&hops))
             }
         }
     }

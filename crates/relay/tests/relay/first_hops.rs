@@ -12,7 +12,7 @@ use tollgate_protocol::Contact;
 use tollgate_relay::Relay;
 use tollgate_testkit::loopback::{connect, listen};
 use tollgate_testkit::simulated;
-use tollgate_transport::{Stream, Tunnel, TunnelOptions};
+use tollgate_transport::{Stream, Target, Tunnel, TunnelOptions};
 
 use crate::world::*;
 
@@ -166,6 +166,41 @@ async fn a_request_does_not_wait_for_a_whole_frame_of_each_of_many_uploads() {
     }
     until("the uploads to begin", || (passed.load(Relaxed) > before + 70_000).then_some(())).await;
     assert_answered_soon(&world, &tunnel, &passed).await;
+}
+
+/// The session's own first hop is well and its spare lanes answer, so the client's pool sees nothing wrong.
+#[simulated]
+async fn a_download_outlives_the_first_hop_that_took_over_from_its_closed_lane() {
+    for seconds_between in [0, 3] {
+        let world = World::new().await;
+        let exit = world.relay().await;
+        let relays = [world.relay_with(1, |_| {}).await, world.relay_with(2, |_| {}).await];
+        let (own, _) = world.user(&relays[0], 100 * MB).await;
+        let (near, mut far) = tokio::io::duplex(1 << 16);
+        let mut onward = connect(relays[1].contact().address).await.unwrap();
+        let (silence, silenced) = tokio::sync::oneshot::channel();
+        tokio::spawn(async move {
+            tokio::select! {
+                biased;
+                _ = silenced => std::future::pending().await,
+                _ = tokio::io::copy_bidirectional(&mut far, &mut onward) => {}
+            }
+        });
+        let options = TunnelOptions::default();
+        let other = Tunnel::over(near, &relays[1].contact(), &options).await.unwrap();
+        other.attach(world.network(), world.channel(relays[1].id(), 100 * MB)).await.unwrap();
+        let way = own.open(&Target::Relay(exit.contact())).await.unwrap();
+        let tunnel = Tunnel::over(way, &exit.contact(), &options).await.unwrap();
+        tunnel.attach(world.network(), world.channel(exit.id(), 100 * MB)).await.unwrap();
+        tunnel.set_first_hops(vec![own, other]);
+        world.download(&tunnel, 2 * MB).await;
+        until("two stripes", || (tunnel.link().lanes().len() >= 4).then_some(())).await;
+
+        tunnel.link().close_lane(0);
+        sleep(Duration::from_secs(seconds_between)).await;
+        silence.send(()).unwrap();
+        timeout(Duration::from_secs(4), world.download(&tunnel, MB)).await.unwrap();
+    }
 }
 
 /// There is no first hop here: the client's own uplink slows, and its socket fills.
