@@ -608,7 +608,7 @@ async fn slowed_seconds(is_held_back: bool, udp_loss: f64) -> Vec<usize> {
     let (stream, _far) = tokio::io::duplex(5000);
     let began = Instant::now();
     let mut newcomer =
-        scheduler.monitor(StuckSocket { stream, began, is_held_back }, || false, || true);
+        scheduler.monitor(StuckSocket { stream, began, is_held_back }, || false, || true, || false);
     newcomer.write_all(&[0; 4000]).await.unwrap();
     tokio::spawn(async move { newcomer.read_u8().await });
 
