@@ -111,11 +111,12 @@ With an hour to spare, read [sustained scores](sustained-scores.md), [paths](pat
 | [spare-contacts](spare-contacts.md) | Can a light user pay 3 MB a day, passes included, and still find its way back after two days? |
 | [striping](striping.md) | Should one connection be striped over several first hops? |
 | [cheap-steps](cheap-steps.md) | How much do two constants give the old session? |
-| [failover](failover.md) | How is a dead exit told from a lossy path, and where does a first byte wait? |
+| [failover](failover.md) | How is a dead exit told from a lossy path, and where does a first byte wait? **Partly superseded:** which connections are reset, by [lossy-links](lossy-links.md). |
 | [when-two-hops](when-two-hops.md) | When is a second hop worth its price, and what do first hops lose? |
 | [multipath](multipath.md) | Our own multiplexer or multipath QUIC, and what is left of putting it in? |
 | [udp-lanes](udp-lanes.md) | What does a lane on UDP gain, and how does it pass for HTTP/3? |
 | [tcp-beside-udp](tcp-beside-udp.md) | Why did a slow link fill with tiny packets, and what makes room on it? |
+| [lossy-links](lossy-links.md) | Why were uploads, pages and calls slow without UDP, and which connections should outlast an exit's outage? |
 | [plain-http](plain-http.md) | Can plain HTTP share the pipe that SOCKS uses, and which UDP flow gives way? |
 | [whole-device](whole-device.md) | How is every program on a machine covered, with no leak? |
 | [blocking](blocking.md) | Who notices that a relay is blocked, and what are mirrors trusted for? |
