@@ -17,7 +17,8 @@ At 2.3 s the two look alike, so no one connection can have both. But connections
 | **Reset UDP flows and connections under 20 s old, and keep the session for the rest** | Chosen |
 
 An upload that has ended is kept too, since its application may have left. The 20 s rests on a guess that deaths are twice as common as outages.
-**The price is that an older download again waits 12 s for an exit that is really dead.** The targets' download is 10 s old when its exit dies, so they do not show this.
+With a download and an upload that were 30 s old, an outage of 4 s now cut neither, and paused them for 4.2 to 4.7 s. At 8 s old both were reset after 2.3 s.
+**The price is that an older download again waits 12.4 s for an exit that is really dead.** The targets' download is 10 s old when its exit dies, so they do not show this.
 
 ## A dead first hop stalled transfers for 12 s
 
@@ -58,7 +59,9 @@ And the brake cut from the mean rate of a burst's first round, which is mostly i
 | And a call gets its three spare lanes after 0.5 s, not 3 | | 44, 49, 57; 62, 67, 84 |
 | And five of them under heavy loss | | 21, 24, 29; unchanged |
 
-So the restart showed no gain in the median. We kept it for the pages of 12 s that the traces showed. Five spare lanes make six connections to one site, which HTTP/2 never has, so only a call under heavy loss gets them.
+Only direct lanes keep the doubled window. Behind a first hop it waits in that hop, and 2 of 28 draws of `cancels-behind-hop` stalled, against none without it. So two hops gain less than this table shows.
+
+The restart showed no gain in the median. We kept it for the pages of 12 s that the traces showed. Five spare lanes make six connections to one site, which HTTP/2 never has, so only a call under heavy loss gets them.
 
 These gained nothing on *far* beyond the noise, at 2.4 to 2.6; 2.7 to 3.1 s against 2.6; 2.8. They are in "transport, mux: try ten changes for lossy links without UDP, each behind a switch":
 

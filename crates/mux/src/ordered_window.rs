@@ -18,7 +18,7 @@ pub(crate) const PACKET_TIME: Duration = Duration::from_millis(10);
 const LEAST: u64 = 16 << 10;
 /// A direct lane with no long queue may send a page's document at once. With 1 MiB, a crowd on a fallen link stalled.
 const DIRECT_LEAST: u64 = 64 << 10;
-/// A lane that waits for repairs gets this many times the window. They delay the acknowledgements
+/// A direct lane that waits for repairs gets this many times the window. They delay the acknowledgements
 /// that would grow it, and a socket that runs dry does not grow its own.
 const LOSSY_GAIN: f64 = 2.0;
 /// A rate is remembered for one to two of these, or of 8 round trips, which outlasts a page's pauses.
@@ -87,7 +87,7 @@ impl OrderedWindow {
         let rtts = if rtt.queue() < rtt.min() / 2 { 3 } else { 2 };
         let repairs = (4 * self.longest_pause()).min(REPAIR_RTTS * rtt.min());
         let is_lossy = !repairs.is_zero() && rtt.queue() < 3 * rtt.min() && !is_frugal;
-        let rate = if is_lossy { LOSSY_GAIN * self.rate() } else { self.rate() };
+        let rate = if is_lossy && self.is_direct { LOSSY_GAIN * self.rate() } else { self.rate() };
         // Acknowledgements wait behind the peer's bulk on the same lane, whatever this window is.
         let round_trip = if is_frugal { rtt.min() } else { rtt.min() + rtt.way_back.smoothed };
         let window = rate * (rtts * round_trip + repairs + 2 * PACKET_TIME).as_secs_f64();
