@@ -127,7 +127,9 @@ class Link:
         packet = io.BytesIO(self.lane.read(int.from_bytes(header[1:], "big")))
         self.received += 1
         flags = packet.read(1)[0]
-        check(not flags & ~0b110_0001, "the flags on an ordered lane")
+        check(not flags & ~0b110_0011, "the flags on an ordered lane")
+        if flags & 2:
+            packet.read(4)  # The relay's clock, which only a sender with a window needs.
         wants_ack = bool(flags & 1)
         while (kind := packet.read(1)) and kind[0] != PADDING:
             self.handle_frame(kind[0], packet)
