@@ -10,6 +10,7 @@
 #![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
 
 mod brake;
+mod buffer;
 mod connection;
 mod error;
 pub mod http3;
@@ -28,6 +29,7 @@ pub mod tls;
 mod tunnel;
 mod udp_dialer;
 
+pub use buffer::Buffer;
 pub use connection::{Leg, RelayConnection};
 pub use error::TunnelError;
 pub use io::{MessageSender, Transport, next_message, poll_read_buffered};

@@ -15,7 +15,7 @@ use tokio_util::io::poll_read_buf;
 use tollgate_limit::connections::{ConnectionCap, Permit};
 use tollgate_protocol::ChannelId;
 use tollgate_session::relay::Direction;
-use tollgate_transport::{Denial, RawStream, Target, Transport, wire};
+use tollgate_transport::{Buffer, Denial, RawStream, Target, Transport, wire};
 
 use super::Dial;
 use super::dial_limits::Attempt;
@@ -291,18 +291,16 @@ impl Pipe<'_> {
         )));
         // Part of a datagram could not be sent, and so would never be paid for.
         let room = if self.is_udp { LARGEST_DATAGRAM } else { room.min(LARGEST_READ) };
-        // The buffer lives only while there is data in it, so an idle stream costs no memory.
-        let mut chunk = Vec::with_capacity(room);
+        let mut chunk = Buffer::wide();
         let onward = Pin::new(&mut self.onward);
-        let read = ready!(poll_read_buf(onward, cx, &mut (&mut chunk).limit(room)));
+        let read = ready!(poll_read_buf(onward, cx, &mut (&mut *chunk).limit(room)));
         let bytes = read.inspect_err(|error| self.failure = Some(error.kind())).unwrap_or(0);
         if bytes == 0 && self.failure.is_some() {
             return Poll::Ready(Ok(0));
         }
         self.is_download_short = bytes < room.min(SHORT_CHUNK);
-        chunk.shrink_to_fit();
         self.is_answered |= bytes > 0;
-        self.stream.write(chunk.into());
+        self.stream.write(chunk.freeze());
         if bytes == 0 {
             self.stream.finish();
         }

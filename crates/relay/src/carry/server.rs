@@ -344,26 +344,15 @@ pub(super) async fn read_body(stream: RawStream, limit: usize) -> Result<Vec<u8>
 #[cfg(test)]
 mod tests {
     use tollgate_transport::LinkError;
-    use tollgate_transport::link::{NewLane, Role, Side};
+    use tollgate_transport::link::Side;
 
     use super::*;
 
     #[tokio::test(start_paused = true)]
     async fn a_reply_that_is_never_taken_is_thrown_away() {
         let (near, far) = tokio::io::duplex(1 << 16);
-        let [client, relay] = [(Side::Client, near), (Side::Relay, far)].map(|(side, end)| {
-            let (link, driver) = Link::new(side);
-            link.add_lane(NewLane {
-                id: 0,
-                role: Role::Main,
-                is_direct: true,
-                connection: Box::new(end),
-                join: None,
-                until: None,
-            });
-            tokio::spawn(driver);
-            link
-        });
+        let client = Link::spawn(Side::Client, near);
+        let relay = Link::spawn(Side::Relay, far);
         let asked = poll_fn(|cx| client.poll_open(&Request::Ledger, cx)).await.unwrap();
         sleep(Duration::from_secs(1)).await;
         let (stream, _) = relay.accept().unwrap();

@@ -30,6 +30,13 @@ impl Link {
         .await;
     }
 
+    /// Runs one end in a task of its own, on a connection that has no [`Join`].
+    pub fn spawn(side: Side, connection: impl Transport) -> Self {
+        let (link, driver) = Self::alone(side, connection, None);
+        tokio::spawn(driver);
+        link
+    }
+
     fn alone(side: Side, connection: impl Transport, join: Option<Join>) -> (Self, Driver) {
         let (link, driver) = Self::new(side);
         let connection = Box::new(connection);

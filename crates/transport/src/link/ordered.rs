@@ -11,15 +11,16 @@ use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use bytes::{Buf, BufMut, BytesMut};
+use bytes::{BufMut, Bytes};
 use futures::future::BoxFuture;
-use tokio::io::{AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio_util::io::poll_read_buf;
 use tollgate_mux::{LaneId, MAX_ORDERED_PACKET, Role, Time, Violation};
 use tollgate_protocol::{Digest, codec};
 use tollgate_session::wire::Binding;
 
 use super::{Link, LinkError};
+use crate::buffer::Buffer;
 use crate::io::Transport;
 
 const HEADER_BYTES: usize = 4;
@@ -32,7 +33,7 @@ const FORGOTTEN: u8 = 2;
 /// This, plus the index of the lane's new role.
 const ROLE: u8 = 3;
 const ROLES: [Role; 2] = [Role::Main, Role::Spare];
-/// Short packets are read together, up to this much. An idle lane keeps no larger buffers.
+/// An idle lane keeps no larger buffer.
 const SMALL_BUFFER: usize = 4096;
 
 /// What a client says first on each connection.
@@ -121,7 +122,10 @@ pub(super) struct OrderedLane {
     pub id: LaneId,
     connection: Box<dyn Transport>,
     until: Option<BoxFuture<'static, ()>>,
-    input: BytesMut,
+    /// The next record, as far as it has come.
+    header: [u8; HEADER_BYTES],
+    header_bytes: usize,
+    body: Buffer,
     output: Vec<u8>,
     written: usize,
     is_flushed: bool,
@@ -130,7 +134,17 @@ pub(super) struct OrderedLane {
 impl OrderedLane {
     pub fn new(NewLane { id, connection, join, until, .. }: NewLane) -> Self {
         let output = join.map(|join| codec::encode(&join)).unwrap_or_default();
-        Self { id, connection, until, input: BytesMut::new(), output, written: 0, is_flushed: true }
+        Self {
+            id,
+            connection,
+            until,
+            header: [0; HEADER_BYTES],
+            header_bytes: 0,
+            body: Buffer::default(),
+            output,
+            written: 0,
+            is_flushed: true,
+        }
     }
 
     pub fn announce(&mut self, role: Role) {
@@ -145,50 +159,56 @@ impl OrderedLane {
         if self.until.as_mut().is_some_and(|until| until.as_mut().poll(cx).is_ready()) {
             return Err(LaneEnd::Broken);
         }
-        loop {
-            // Stopping at the next header keeps a long packet in an allocation of its own.
-            let missing = self.take_records(link)?;
-            let most = if missing > SMALL_BUFFER { missing + HEADER_BYTES } else { SMALL_BUFFER };
-            self.input.reserve(most);
-            let space = &mut (&mut self.input).limit(most);
-            match poll_read_buf(Pin::new(&mut self.connection), cx, space)? {
-                Poll::Ready(0) => return Err(LaneEnd::Broken),
-                Poll::Ready(bytes) => link.handle_read(bytes),
-                Poll::Pending => return Ok(()),
-            }
+        while self.poll_record(link, cx)?.is_ready() {
+            self.header_bytes = 0;
+            let body = std::mem::take(&mut self.body).freeze();
+            self.handle_record(self.header[0], body, link)?;
         }
+        Ok(())
     }
 
-    /// Handles the whole records, and returns how many bytes the next is known to lack.
-    fn take_records(&mut self, link: &Link) -> Result<usize, LaneEnd> {
-        while let Some(&[kind, high, middle, low]) = self.input.first_chunk() {
-            let length = u32::from_be_bytes([0, high, middle, low]) as usize;
-            if length > if kind == PACKET { MAX_ORDERED_PACKET } else { 0 } {
-                return Err(Violation::Malformed.into());
+    /// Reads until the next record is whole.
+    fn poll_record(&mut self, link: &Link, cx: &mut Context<'_>) -> Poll<Result<(), LaneEnd>> {
+        let count = |bytes| {
+            link.handle_read(bytes);
+            if bytes > 0 { Ok(bytes) } else { Err(LaneEnd::Broken) }
+        };
+        let mut connection = Pin::new(&mut self.connection);
+        while self.header_bytes < HEADER_BYTES {
+            let mut space = ReadBuf::new(&mut self.header[self.header_bytes..]);
+            ready!(connection.as_mut().poll_read(cx, &mut space))?;
+            self.header_bytes += count(space.filled().len())?;
+        }
+        let [kind, high, middle, low] = self.header;
+        let length = u32::from_be_bytes([0, high, middle, low]) as usize;
+        if length > if kind == PACKET { MAX_ORDERED_PACKET } else { 0 } {
+            return Poll::Ready(Err(Violation::Malformed.into()));
+        }
+        if self.body.capacity() < length {
+            self.body = Buffer::with_capacity(length);
+        }
+        while let missing @ 1.. = length - self.body.len() {
+            let space = &mut (&mut *self.body).limit(missing);
+            count(ready!(poll_read_buf(connection.as_mut(), cx, space))?)?;
+        }
+        Poll::Ready(Ok(()))
+    }
+
+    fn handle_record(&self, kind: u8, body: Bytes, link: &Link) -> Result<(), LaneEnd> {
+        let state = &mut *link.0.state.lock();
+        match kind {
+            PACKET => {
+                let number = state.mux.expected(self.id);
+                state.mux.handle_packet(self.id, number, body, link.now())?;
             }
-            if self.input.len() < HEADER_BYTES + length {
-                return Ok(HEADER_BYTES + length - self.input.len());
-            }
-            self.input.advance(HEADER_BYTES);
-            let body = self.input.split_to(length).freeze();
-            if length > SMALL_BUFFER {
-                self.input = BytesMut::from(&self.input[..]);
-            }
-            let state = &mut *link.0.state.lock();
-            match kind {
-                PACKET => {
-                    let number = state.mux.expected(self.id);
-                    state.mux.handle_packet(self.id, number, body, link.now())?;
-                }
-                LAST => state.is_ending = true,
-                FORGOTTEN => return Err(LaneEnd::Fatal(LinkError::Forgotten)),
-                _ => {
-                    let role = ROLES.get(usize::from(kind - ROLE)).ok_or(Violation::Malformed)?;
-                    state.set_role(self.id, *role);
-                }
+            LAST => state.is_ending = true,
+            FORGOTTEN => return Err(LaneEnd::Fatal(LinkError::Forgotten)),
+            _ => {
+                let role = ROLES.get(usize::from(kind - ROLE)).ok_or(Violation::Malformed)?;
+                state.set_role(self.id, *role);
             }
         }
-        Ok(0)
+        Ok(())
     }
 
     /// Sends one packet, if the connection has passed the last on. Returns whether there was one.
@@ -252,27 +272,12 @@ mod tests {
     use super::super::Side;
     use super::*;
 
-    fn link(side: Side, end: impl Transport) -> Link {
-        let (link, driver) = Link::new(side);
-        link.set_buffer(8 << 20, 4 << 20);
-        link.add_lane(NewLane {
-            id: 0,
-            role: Role::Main,
-            is_direct: true,
-            connection: Box::new(end),
-            join: None,
-            until: None,
-        });
-        tokio::spawn(driver);
-        link
-    }
-
     #[tokio::test(start_paused = true)]
     async fn no_size_of_packet_is_common_on_a_slow_lane() {
         let (near, tap_near) = tokio::io::duplex(1 << 16);
         let (tap_far, far) = tokio::io::duplex(1 << 16);
-        let client = link(Side::Client, near);
-        let _relay = link(Side::Relay, far);
+        let client = Link::spawn(Side::Client, near);
+        Link::spawn(Side::Relay, far).set_buffer(8 << 20, 4 << 20);
         let (mut from_client, mut to_client) = tokio::io::split(tap_near);
         let (mut from_relay, mut to_relay) = tokio::io::split(tap_far);
         tokio::spawn(async move { tokio::io::copy(&mut from_relay, &mut to_client).await });
