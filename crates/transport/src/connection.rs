@@ -60,7 +60,6 @@ impl RelayConnection {
     const STREAM_WINDOW: u64 = 32 << 20;
     const BUFFER: u64 = 128 << 20;
     const UNSENT_BYTES: u32 = 64 << 10;
-    const READ_BYTES: usize = 64 << 10;
 
     /// Reaches a relay.
     pub async fn connect(contact: &Contact, source: Option<IpAddr>) -> Result<Self, TunnelError> {
@@ -326,8 +325,6 @@ impl RelayConnection {
                 counter.handle_heard(bytes.len());
             }
         });
-        // TLS asks for a few kilobytes at a time, and each asking would be a system call.
-        let transport = tokio::io::BufReader::with_capacity(Self::READ_BYTES, transport);
         let handshake = waking_timeout(limit, tls::connect(transport, server));
         let (mut stream, binding) = handshake.await.map_err(|_| TunnelError::Silent)??;
         is_counted.store(true, Relaxed);

@@ -1,6 +1,7 @@
 //! Small helpers for byte streams and streams of messages.
 
-use std::io;
+use std::io::{self, IoSlice};
+use std::ops::{Deref, Range};
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
@@ -51,6 +52,23 @@ pub async fn next_message<T: BorshDeserialize>(
         }
         messages.push(&from.data().await?.ok_or(TunnelError::Closed)?);
     }
+}
+
+/// The length of a vectored write.
+pub fn total_length(slices: &[IoSlice<'_>]) -> usize {
+    slices.iter().map(|slice| slice.len()).sum()
+}
+
+/// The parts of a vectored write that lie in this range of its bytes. None is empty.
+pub fn subslices(
+    slices: &[impl Deref<Target = [u8]>],
+    mut range: Range<usize>,
+) -> impl Iterator<Item = IoSlice<'_>> {
+    slices.iter().filter_map(move |slice| {
+        let part = &slice[range.start.min(slice.len())..range.end.min(slice.len())];
+        range = range.start.saturating_sub(slice.len())..range.end.saturating_sub(slice.len());
+        (!part.is_empty()).then(|| IoSlice::new(part))
+    })
 }
 
 /// Reads by way of a buffer, so that whatever [`AsyncBufRead::consume`] counts is counted here too.

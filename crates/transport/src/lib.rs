@@ -32,7 +32,7 @@ mod udp_dialer;
 pub use buffer::Buffer;
 pub use connection::{Leg, RelayConnection};
 pub use error::TunnelError;
-pub use io::{MessageSender, Transport, next_message, poll_read_buffered};
+pub use io::{MessageSender, Transport, next_message, poll_read_buffered, subslices, total_length};
 pub use link::{Link, LinkError, RawStream};
 pub use stream::Stream;
 pub use timeout::waking_timeout;

@@ -12,7 +12,7 @@
 //! So a stream's opening frames are also cut into records of the sizes that short writes have. They
 //! leave in one write to the socket, so nothing is delayed, not even by TCP's initial window.
 
-use std::io::{self, IoSlice, Write};
+use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
@@ -21,7 +21,6 @@ use std::task::{Context, Poll, ready};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncBufRead, AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
-use tokio_rustls::{client, server};
 use tollgate_runtime::random_range;
 
 const HEADER_BYTES: usize = 5;
@@ -89,18 +88,6 @@ impl Padding {
 pub trait RecordWrite: AsyncWrite {
     /// Makes a record that will leave with the next write or flush. It takes no bytes if too many wait.
     fn queue_record(&mut self, slices: &[IoSlice<'_>]) -> io::Result<usize>;
-}
-
-impl<T: AsyncRead + AsyncWrite + Unpin> RecordWrite for client::TlsStream<T> {
-    fn queue_record(&mut self, slices: &[IoSlice<'_>]) -> io::Result<usize> {
-        self.get_mut().1.writer().write_vectored(slices)
-    }
-}
-
-impl<T: AsyncRead + AsyncWrite + Unpin> RecordWrite for server::TlsStream<T> {
-    fn queue_record(&mut self, slices: &[IoSlice<'_>]) -> io::Result<usize> {
-        self.get_mut().1.writer().write_vectored(slices)
-    }
 }
 
 /// Tells a session's [`Padded`] connections that a stream has opened. Clones share the count.
@@ -349,7 +336,7 @@ mod tests {
 
     impl RecordWrite for Vec<u8> {
         fn queue_record(&mut self, slices: &[IoSlice<'_>]) -> io::Result<usize> {
-            Write::write_vectored(self, slices)
+            io::Write::write_vectored(self, slices)
         }
     }
 

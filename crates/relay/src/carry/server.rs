@@ -38,7 +38,7 @@ use super::{
 };
 use crate::census::Census;
 use crate::identity::{AddressProofs, RotatingIdentity};
-use crate::schedule::{Scheduler, queue_bytes};
+use crate::schedule::Scheduler;
 use crate::sessions::SessionTable;
 use crate::tasks::Tasks;
 use crate::timers;
@@ -178,12 +178,10 @@ impl Server {
         let handshake = Box::pin(identity.accept(transport, hello, &shape, self.padding));
         let (mut stream, binding) =
             timeout(self.cover.handshake_timeout(), handshake).await.ok()?.ok()?;
-        let queue_bytes = queue_bytes(self.scheduler.limit()) as usize;
-        stream.get_mut().get_mut().1.set_buffer_limit(Some(queue_bytes));
         let received = Box::pin(async {
             let join = Join::read(&mut stream).await?;
             if !stream.has_peer_padded() {
-                stream.get_mut().get_ref().0.get_ref().tune(timers::UNACKNOWLEDGED_BY_FIRST_HOP);
+                stream.get_mut().get_ref().tune(timers::UNACKNOWLEDGED_BY_FIRST_HOP);
             }
             self.tickets.receive(stream, join, binding, overhead.clone(), joined).await
         });

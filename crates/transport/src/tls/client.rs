@@ -4,23 +4,24 @@ use std::io;
 use std::net::Ipv4Addr;
 use std::sync::Arc;
 
+use rustls::{ClientConnection, Connection};
 use tokio::io::AsyncWriteExt;
-use tokio_rustls::client::TlsStream;
-use tokio_rustls::{Connect, TlsConnector};
 use tollgate_protocol::codec;
 use tollgate_session::wire::Binding;
 
 use super::flight::FlightKey;
 use super::hello::{ClientHello, HANDSHAKE, SERVER_HELLO, ServerHello};
 use super::identity::ServerInfo;
-use super::records::{Records, read_hello};
+use super::keys::TrafficSecrets;
+use super::records::{feed, feed_and_answer, read_hello};
+use super::traffic::Traffic;
 use super::{binding, browser, inner};
 use crate::error::TunnelError;
 use crate::io::Transport;
 use crate::padding::Padded;
 
 /// The client's end of a connection.
-pub type ClientStream<T> = Padded<TlsStream<Records<T>>>;
+pub type ClientStream<T> = Padded<Traffic<T>>;
 
 /// Shakes hands with a server. It succeeds only with one that has both the pinned key and the bridge
 /// secret, so no ordinary web site passes for a relay, whatever key is pinned.
@@ -39,54 +40,53 @@ pub(crate) fn seed_keys() {
 }
 
 async fn handshake<T: Transport>(
-    transport: T,
+    mut transport: T,
     server: ServerInfo,
 ) -> io::Result<(ClientStream<T>, Binding)> {
-    let (mut connecting, hello) = begin(transport, server)?;
-    let Records { set_aside, transport, expects_hello, .. } =
-        connecting.get_mut().ok_or_else(unexpected)?;
+    let secrets = Arc::new(TrafficSecrets::default());
+    let (mut tls, hello) = begin(server, secrets.clone())?;
     let sent = hello.encode();
     transport.write_all(&sent).await?;
     transport.flush().await?;
 
-    let received = read_hello(transport, HANDSHAKE, SERVER_HELLO).await?;
+    let received = read_hello(&mut transport, HANDSHAKE, SERVER_HELLO).await?;
     let answer = ServerHello::decode(&received).ok_or_else(unexpected)?;
-    let flight = FlightKey::new(server.bridge_secret, &sent, &received).open(transport).await?;
-    *set_aside =
-        [inner::server_hello(answer, hello.random).encode(), flight.records].concat().into();
-    *expects_hello = true;
+    let flight =
+        FlightKey::new(server.bridge_secret, &sent, &received).open(&mut transport).await?;
+    let records = [inner::server_hello(answer, hello.random).encode(), flight.records].concat();
+    feed_and_answer(&mut tls, &records, &mut transport).await?;
+    if tls.is_handshaking() {
+        return Err(unexpected());
+    }
 
-    let stream = connecting.await?;
     // Whoever has the contact can rewrite the flight, but not the chain inside it.
-    let signed = stream.get_ref().1.peer_certificates().and_then(|chain| chain.get(1));
+    let signed = tls.peer_certificates().and_then(|chain| chain.get(1));
     if signed.is_none_or(|scheme| **scheme != codec::encode(&flight.padding)) {
         return Err(unexpected());
     }
-    let binding = binding::export(stream.get_ref().1)?;
-    Ok((Padded::client(stream, flight.padding), binding))
+    let binding = binding::export(&tls)?;
+    let keys = secrets.take_over(tls).ok_or_else(unexpected)?;
+    Ok((Padded::client(Traffic::new(transport, keys, &[]), flight.padding), binding))
 }
 
 /// Has rustls write its hello, keeps that off the wire, and returns the one to send in its place.
-fn begin<T: Transport>(
-    transport: T,
+fn begin(
     server: ServerInfo,
-) -> io::Result<(Connect<Records<T>>, ClientHello)> {
+    secrets: Arc<TrafficSecrets>,
+) -> io::Result<(Connection, ClientHello)> {
     let provider = inner::client_provider(browser::reuses_x25519_key(server.disguise.browser));
     let mut config = tollgate_tls::client_config(provider, server);
     config.cert_decompressors.clear();
-    let transport = Records::new(transport);
-    let mut written = Vec::new();
-    let connecting = inner::with_fresh_random(|| {
-        let connector = TlsConnector::from(Arc::new(config));
-        connector.connect_with(Ipv4Addr::UNSPECIFIED.into(), transport, |tls| {
-            tls.write_tls(&mut written).expect("a vector takes any bytes");
-        })
-    });
+    config.key_log = secrets;
+    config.enable_secret_extraction = true;
+    let connect = || ClientConnection::new(config.into(), Ipv4Addr::UNSPECIFIED.into());
+    let mut tls = Connection::from(inner::with_fresh_random(connect).map_err(io::Error::other)?);
+    let (_, written) = feed(&mut tls, &[]);
     let shares = ClientHello::decode(&written).and_then(|hello| hello.shares());
     let shares = shares.ok_or_else(|| io::Error::other("rustls wrote no hello"))?;
     let mut hello = browser::hello(server.disguise, &shares);
     hello.session_id = server.proof(&hello);
-    Ok((connecting, hello))
+    Ok((tls, hello))
 }
 
 fn unexpected() -> io::Error {

@@ -3,7 +3,7 @@
 //! The idea is REALITY's (<https://github.com/XTLS/REALITY>): the client proves in its hello's session
 //! id that it knows the server's secret, and the server hands anyone else to a real site. Here an
 //! unmodified rustls makes the handshake at both ends, and its first flights are translated on their
-//! way to the wire and back. That adds no round trip, and later records cross untouched.
+//! way to the wire and back. That adds no round trip, and later records are TLS's own.
 //!
 //! ```text
 //!  client's rustls            on the wire                             server's rustls
@@ -25,11 +25,13 @@ mod flight;
 mod hello;
 mod identity;
 mod inner;
+mod keys;
 pub(crate) mod quic;
 mod records;
 mod sample;
 mod server;
 mod shape;
+mod traffic;
 
 pub(crate) use client::seed_keys;
 pub use client::{ClientStream, connect};

@@ -6,10 +6,11 @@ use tollgate_protocol::Disguise;
 
 use super::browser::{self, APPLICATION_SETTINGS};
 use super::hello::{ServerHello, decode_list, encode_list};
+use super::keys::Suite;
 use super::records::counted;
 use super::sample::{
-    CERTIFICATE_VERIFY, FINISHED, MESSAGE_HEADER_BYTES, SiteKey, Suite, handshake_secret,
-    new_shares, take_message,
+    CERTIFICATE_VERIFY, FINISHED, MESSAGE_HEADER_BYTES, SiteKey, handshake_secret, new_shares,
+    take_message,
 };
 
 const ENCRYPTED_EXTENSIONS: u8 = 8;

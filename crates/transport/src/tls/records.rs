@@ -5,11 +5,9 @@
 //! did not, a censor could do that to everyone, and so block Tollgate alone.
 
 use std::io;
-use std::pin::Pin;
-use std::task::{Context, Poll, ready};
 
-use bytes::Bytes;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
+use rustls::Connection;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 
 use crate::io::Transport;
 
@@ -18,12 +16,12 @@ pub const APPLICATION_DATA: [u8; 3] = [23, 3, 3];
 pub const CHANGE_CIPHER_SPEC: [u8; 6] = [20, 3, 3, 0, 1, 1];
 /// Twice the longest hello of any browser that clients imitate.
 const LONGEST_HELLO: usize = 4096;
-const HANDSHAKE: u8 = 22;
+pub const HANDSHAKE: u8 = 22;
 const MAJOR_VERSION: u8 = 3;
 /// The longest payload of an encrypted record.
-const LONGEST_RECORD: usize = (16 << 10) + 256;
+pub const LONGEST_RECORD: usize = (16 << 10) + 256;
 /// How many records in a row may say nothing, and how many may be warnings, as in BoringSSL.
-const MOST_IGNORED: usize = 32;
+pub const MOST_IGNORED: usize = 32;
 const MOST_WARNINGS: usize = 4;
 /// What a hello may take with its records' headers. It holds one that is cut into single bytes.
 const LONGEST_FRAMED_HELLO: usize = 8 * LONGEST_HELLO;
@@ -138,93 +136,29 @@ fn not_tls() -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, "the peer does not speak TLS")
 }
 
-/// What rustls reads: first the records that the handshake has set aside for it, and then the wire's.
-///
-/// Rustls ignores an encrypted record's type and minor version, and a browser does not. So surviving
-/// a change to either would give a connection away. Such a record is given an impossible length, which
-/// rustls answers with a fatal alert.
-pub struct Records<T> {
-    pub(super) set_aside: Bytes,
-    pub(super) transport: T,
-    /// What has been read of the next header, and what is still to come of the record before it.
-    header: Vec<u8>,
-    unread_payload: usize,
-    /// The next record is the hello that a client has set aside, and so is not encrypted.
-    pub(super) expects_hello: bool,
+/// Gives rustls records of its peer's handshake, and returns what it answers, which may be an alert.
+pub fn feed(tls: &mut Connection, mut records: &[u8]) -> (io::Result<()>, Vec<u8>) {
+    let mut outcome = Ok(());
+    while outcome.is_ok() && !records.is_empty() {
+        outcome = match tls.read_tls(&mut records) {
+            Ok(1..) => tls.process_new_packets().map(drop).map_err(io::Error::other),
+            _ => Err(not_tls()),
+        };
+    }
+    let mut answer = Vec::new();
+    while tls.wants_write() {
+        tls.write_tls(&mut answer).expect("a vector takes any bytes");
+    }
+    (outcome, answer)
 }
 
-impl<T> Records<T> {
-    pub(super) fn new(transport: T) -> Self {
-        Self {
-            set_aside: Bytes::new(),
-            transport,
-            header: Vec::new(),
-            unread_payload: 0,
-            expects_hello: false,
-        }
-    }
-
-    /// The connection beneath.
-    pub fn get_ref(&self) -> &T {
-        &self.transport
-    }
-
-    fn spoil_wrong_headers(&mut self, mut bytes: &mut [u8]) {
-        loop {
-            let payload = self.unread_payload.min(bytes.len());
-            self.unread_payload -= payload;
-            let Some((byte, rest)) = bytes[payload..].split_first_mut() else { return };
-            bytes = rest;
-            if let Ok(start) = <[u8; 3]>::try_from(&self.header[..])
-                && !std::mem::take(&mut self.expects_hello)
-                && start != APPLICATION_DATA
-                && !CHANGE_CIPHER_SPEC.starts_with(&start)
-            {
-                *byte = u8::MAX;
-            }
-            self.header.push(*byte);
-            if let Some(length) = record_length(&self.header) {
-                self.header.clear();
-                self.unread_payload = length - HEADER_BYTES;
-            }
-        }
-    }
-}
-
-impl<T: Transport> AsyncRead for Records<T> {
-    fn poll_read(
-        mut self: Pin<&mut Self>,
-        cx: &mut Context<'_>,
-        buffer: &mut ReadBuf<'_>,
-    ) -> Poll<io::Result<()>> {
-        let start = buffer.filled().len();
-        if self.set_aside.is_empty() {
-            ready!(Pin::new(&mut self.transport).poll_read(cx, buffer))?;
-        } else {
-            let size = self.set_aside.len().min(buffer.remaining());
-            buffer.put_slice(&self.set_aside.split_to(size));
-        }
-        self.spoil_wrong_headers(&mut buffer.filled_mut()[start..]);
-        Poll::Ready(Ok(()))
-    }
-}
-
-impl<T: Transport> AsyncWrite for Records<T> {
-    crate::write_through_vectored!();
-
-    fn poll_write_vectored(
-        mut self: Pin<&mut Self>,
-        cx: &mut Context<'_>,
-        slices: &[io::IoSlice<'_>],
-    ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.transport).poll_write_vectored(cx, slices)
-    }
-
-    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.transport).poll_flush(cx)
-    }
-
-    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.transport).poll_shutdown(cx)
-    }
+/// Like [`feed`], but the answer is sent as it is.
+pub async fn feed_and_answer(
+    tls: &mut Connection,
+    records: &[u8],
+    transport: &mut impl Transport,
+) -> io::Result<()> {
+    let (outcome, answer) = feed(tls, records);
+    let sent = transport.write_all(&answer).await.and(transport.flush().await);
+    outcome.and(sent)
 }

@@ -3,25 +3,27 @@
 use std::io;
 use std::sync::Arc;
 
+use rustls::{Connection, ServerConnection};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio_rustls::TlsAcceptor;
-use tokio_rustls::server::TlsStream;
 use tollgate_session::wire::Binding;
 
 use super::flight::{Contents, FlightKey, SHORTEST_RECORD};
 use super::hello::{CLIENT_HELLO, ClientHello, FIRST_RECORD, ServerHello};
 use super::identity::TlsIdentity;
+use super::keys::TrafficSecrets;
 use super::records::{
-    CHANGE_CIPHER_SPEC, Joined, Records, join, read_encrypted, read_hello, record_length,
+    APPLICATION_DATA, CHANGE_CIPHER_SPEC, Joined, feed, feed_and_answer, join, read_encrypted,
+    read_hello, record_length,
 };
 use super::shape::Shape;
+use super::traffic::Traffic;
 use super::{binding, inner};
 use crate::io::Transport;
 use crate::mask::is_equal;
 use crate::padding::{Padded, Padding};
 
 /// The server's end of a connection.
-pub type ServerStream<T> = Padded<TlsStream<Records<T>>>;
+pub type ServerStream<T> = Padded<Traffic<T>>;
 
 /// Whose a connection is, by its first bytes.
 #[derive(Debug)]
@@ -68,7 +70,7 @@ impl TlsIdentity {
     /// Completes a handshake in this shape, and tells the client how to pad.
     pub async fn accept<T: Transport>(
         &self,
-        transport: T,
+        mut transport: T,
         ProvedHello { hello, following }: ProvedHello,
         shape: &Shape,
         padding: Padding,
@@ -76,10 +78,14 @@ impl TlsIdentity {
         let unfit = || io::Error::other("the hello's key shares are no good");
         let rebuilt = inner::client_hello(&hello.shares().ok_or_else(unfit)?).encode();
         let provider = inner::server_provider(shape.suite, shape.group).ok_or_else(unfit)?;
-        let mut written = Ok(Vec::new());
-        let mut accepting = TlsAcceptor::from(Arc::new(self.config(provider, Some(padding))))
-            .accept_with(Records::new(transport), |tls| written = first_flight(tls, &rebuilt));
-        let mut written = written?;
+        let secrets = Arc::new(TrafficSecrets::default());
+        let mut config = self.config(provider, Some(padding));
+        config.key_log = secrets.clone();
+        config.enable_secret_extraction = true;
+        let tls = ServerConnection::new(config.into()).map_err(io::Error::other)?;
+        let mut tls = Connection::from(tls);
+        let (outcome, mut written) = feed(&mut tls, &rebuilt);
+        outcome?;
         let records = written.split_off(record_length(&written).ok_or_else(unfit)?);
         let answer = ServerHello {
             session_id: hello.session_id,
@@ -91,16 +97,22 @@ impl TlsIdentity {
         let key = FlightKey::new(self.info.bridge_secret, &hello.encode(), &flight);
         flight.extend(CHANGE_CIPHER_SPEC);
         flight.extend(key.seal(&Contents { padding, records }, &shape.flight));
-        let Records { set_aside, transport, .. } = accepting.get_mut().ok_or_else(unfit)?;
         transport.write_all(&flight).await?;
         transport.flush().await?;
         let mut unread = following.as_slice();
-        let first = read_encrypted(&mut (&mut unread).chain(transport)).await?;
-        *set_aside = [&first, unread].concat().into();
+        while tls.is_handshaking() {
+            let mut record = read_encrypted(&mut (&mut unread).chain(&mut transport)).await?;
+            // Rustls ignores an encrypted record's type and minor version, and surviving a change to either would
+            // give the connection away. It answers an impossible length with a fatal alert.
+            if !record.starts_with(&APPLICATION_DATA) {
+                record[APPLICATION_DATA.len()] = u8::MAX;
+            }
+            feed_and_answer(&mut tls, &record, &mut transport).await?;
+        }
 
-        let stream = accepting.await?;
-        let binding = binding::export(stream.get_ref().1)?;
-        let mut stream = Padded::server(stream, padding);
+        let binding = binding::export(&tls)?;
+        let keys = secrets.take_over(tls).ok_or_else(unfit)?;
+        let mut stream = Padded::server(Traffic::new(transport, keys, unread), padding);
         for size in &shape.afterwards {
             stream.send_filler(usize::from(*size).saturating_sub(SHORTEST_RECORD)).await?;
         }
@@ -119,14 +131,4 @@ impl TlsIdentity {
         let shape = Shape::made_up(self.info.bridge_secret);
         Ok(self.accept(transport, hello, &shape, Padding::default()).await?.0)
     }
-}
-
-fn first_flight(tls: &mut rustls::ServerConnection, mut hello: &[u8]) -> io::Result<Vec<u8>> {
-    tls.read_tls(&mut hello)?;
-    tls.process_new_packets().map_err(io::Error::other)?;
-    let mut flight = Vec::new();
-    while tls.wants_write() {
-        tls.write_tls(&mut flight)?;
-    }
-    Ok(flight)
 }
