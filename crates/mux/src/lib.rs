@@ -30,6 +30,7 @@ mod recv;
 mod seal;
 mod send;
 mod session;
+mod splices;
 mod streams;
 
 pub use frugal::{FRUGAL_ACK_DELAY, FRUGAL_FRAME_DELAY};
@@ -41,6 +42,7 @@ pub use recv::Read;
 pub use seal::{PacketKeys, Seal};
 pub use send::SendState;
 pub use session::{Session, Side};
+pub use splices::Splices;
 pub use streams::{CONTROL, MAX_HEAD_BYTES, Outgoing, StreamId, Streams};
 
 /// The time since any fixed moment.

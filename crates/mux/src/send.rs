@@ -102,15 +102,14 @@ impl Send {
         self.lost.first()
     }
 
-    /// Appends `range` to a packet.
-    pub fn emit(&mut self, range: Range<u64>, out: &mut Vec<u8>) {
-        out.reserve((range.end - range.start) as usize);
+    /// Gives `append` each chunk that has some of `range`, and which part of it that is.
+    pub fn emit(&mut self, range: Range<u64>, mut append: impl FnMut(&Bytes, Range<usize>)) {
         for (offset, chunk) in self.chunks.range(self.chunk_at(range.start)..) {
             if *offset >= range.end {
                 break;
             }
             let start = range.start.saturating_sub(*offset) as usize;
-            out.extend_from_slice(&chunk[start..chunk.len().min((range.end - offset) as usize)]);
+            append(chunk, start..chunk.len().min((range.end - offset) as usize));
         }
         self.sent = self.sent.max(range.end);
         self.lost.remove(range);

@@ -14,6 +14,7 @@ use crate::header::{Header, PADDING};
 use crate::inbound::MAX_ACK_DELAY;
 use crate::lane::{Carrier, Lane, LaneStats, MAX_ORDERED_PACKET, Role};
 use crate::pause::PauseWatch;
+use crate::splices::Splices;
 use crate::streams::{Item, Streams};
 use crate::{CONTROL, LaneId, Time, Violation};
 
@@ -306,7 +307,7 @@ impl Session {
             return Some(number);
         }
         let start = out.len();
-        let number = self.build_packet(id, out, now)?;
+        let number = self.build_packet(id, out, None, now)?;
         let lane = self.lanes.get_mut(&id)?;
         let is_worth_parity =
             lane.loss > ECHO_LOSS && lane.rtt.min() > PARITY_RTT && !lane.is_frugal;
@@ -320,7 +321,25 @@ impl Session {
         Some(number)
     }
 
-    fn build_packet(&mut self, id: LaneId, out: &mut Vec<u8>, now: Time) -> Option<u64> {
+    /// The same for an ordered lane whose host can write several slices at once. `splices` must be empty.
+    pub fn poll_spliced(
+        &mut self,
+        id: LaneId,
+        out: &mut Vec<u8>,
+        splices: &mut Splices,
+        now: Time,
+    ) -> Option<u64> {
+        self.lanes.get(&id).filter(|lane| lane.carrier == Carrier::Ordered)?;
+        self.build_packet(id, out, Some(splices), now)
+    }
+
+    fn build_packet(
+        &mut self,
+        id: LaneId,
+        out: &mut Vec<u8>,
+        mut splices: Option<&mut Splices>,
+        now: Time,
+    ) -> Option<u64> {
         let lane = self.lanes.get(&id).filter(|lane| lane.path.may_send())?;
         let is_udp = lane.carrier == Carrier::Datagram;
         let start = out.len();
@@ -338,7 +357,7 @@ impl Session {
         }
         let frames = out.len();
         let mut items = Vec::new();
-        let is_express = self.fill(id, out, end, &mut items, now);
+        let is_express = self.fill(id, out, end, &mut items, splices.as_deref_mut(), now);
         let has_frames = out.len() > frames;
         let is_dry = !self.streams.has_bulk();
         let lane = self.lanes.get_mut(&id)?;
@@ -353,7 +372,7 @@ impl Session {
         if !has_frames && !lane.wants_ping {
             return Some(lane.take_number());
         }
-        let bytes = (out.len() - start) as u64;
+        let bytes = (out.len() - start + splices.map_or(0, |splices| splices.bytes())) as u64;
         let is_ping = lane.should_ping(bytes, is_unhurried);
         if is_ping {
             Header::mark_ping(&mut out[start..]);
@@ -376,6 +395,7 @@ impl Session {
         out: &mut Vec<u8>,
         end: usize,
         items: &mut Vec<Item>,
+        splices: Option<&mut Splices>,
         now: Time,
     ) -> bool {
         let start = out.len();
@@ -387,7 +407,7 @@ impl Session {
             self.streams.has_bulk().then(|| self.bulk_waits_since.unwrap_or(now));
         if self.is_bulk_starved(lane, now) {
             self.bulk_waits_since = None;
-            self.streams.fill_bulk(out, end, items);
+            self.streams.fill_bulk(out, end, items, None);
             if !items.is_empty() {
                 return false;
             }
@@ -404,7 +424,7 @@ impl Session {
         }
         let express_end = out.len();
         if is_holding || express_end == start {
-            self.fill_bulk(id, out, end, items, now);
+            self.fill_bulk(id, out, end, items, splices, now);
         }
         express_end > start && out.len() == express_end
     }
@@ -497,6 +517,7 @@ impl Session {
         out: &mut Vec<u8>,
         end: usize,
         items: &mut Vec<Item>,
+        splices: Option<&mut Splices>,
         now: Time,
     ) {
         let lane = &self.lanes[&id];
@@ -508,7 +529,7 @@ impl Session {
             self.bulk_waits_since = None;
             let frames = out.len();
             while !self.streams.has_repairs() && self.rescue(id, false) {}
-            if self.streams.fill_bulk(out, end, items) && is_lossy {
+            if self.streams.fill_bulk(out, end, items, splices) && is_lossy {
                 self.echoes.offer(&out[frames..], items, id, 1, rate, now);
             }
         }

@@ -1,11 +1,12 @@
 //! Small helpers for byte streams and streams of messages.
 
 use std::io::{self, IoSlice};
-use std::ops::{Deref, Range};
+use std::ops::Range;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use smallvec::SmallVec;
 use tokio::io::{AsyncBufRead, AsyncRead, AsyncWrite, ReadBuf};
 use tollgate_session::wire::{self, Deframer};
 
@@ -60,15 +61,19 @@ pub fn total_length(slices: &[IoSlice<'_>]) -> usize {
 }
 
 /// The parts of a vectored write that lie in this range of its bytes. None is empty.
-pub fn subslices(
-    slices: &[impl Deref<Target = [u8]>],
+pub fn subslices<'a>(
+    slices: impl IntoIterator<Item = &'a [u8]>,
     mut range: Range<usize>,
-) -> impl Iterator<Item = IoSlice<'_>> {
-    slices.iter().filter_map(move |slice| {
+) -> SmallVec<[IoSlice<'a>; 6]> {
+    let mut parts = SmallVec::new();
+    for slice in slices {
         let part = &slice[range.start.min(slice.len())..range.end.min(slice.len())];
+        if !part.is_empty() {
+            parts.push(IoSlice::new(part));
+        }
         range = range.start.saturating_sub(slice.len())..range.end.saturating_sub(slice.len());
-        (!part.is_empty()).then(|| IoSlice::new(part))
-    })
+    }
+    parts
 }
 
 /// Reads by way of a buffer, so that whatever [`AsyncBufRead::consume`] counts is counted here too.

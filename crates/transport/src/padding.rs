@@ -13,6 +13,7 @@
 //! leave in one write to the socket, so nothing is delayed, not even by TCP's initial window.
 
 use std::io::{self, IoSlice};
+use std::ops::{Deref, Range};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
@@ -22,6 +23,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncBufRead, AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tollgate_runtime::random_range;
+
+use crate::io::{subslices, total_length};
 
 const HEADER_BYTES: usize = 5;
 /// Chromium's first write is always HTTP/2's preface, 4 settings and a window update, so ours is as long.
@@ -198,7 +201,7 @@ impl<T> Padded<T> {
         } else {
             0
         };
-        self.unwritten_prefix = frame_prefix(payload, padding);
+        put_frame_prefix(&mut self.unwritten_prefix, payload, padding);
         self.unwritten_payload = payload;
         self.is_cut = is_opening && payload <= LONGEST_CUT_PAYLOAD;
     }
@@ -216,15 +219,28 @@ impl<T: AsyncWrite + Unpin> Padded<T> {
     /// Writes a frame of this length that carries nothing, in a record of its own.
     pub(crate) async fn send_filler(&mut self, length: usize) -> io::Result<()> {
         let padding = length.saturating_sub(HEADER_BYTES) as u16;
-        self.inner.write_all(&frame_prefix(0, padding)).await?;
+        let mut frame = Vec::new();
+        put_frame_prefix(&mut frame, 0, padding);
+        self.inner.write_all(&frame).await?;
         self.inner.flush().await
     }
 }
 
-fn frame_prefix(payload: usize, padding: u16) -> Vec<u8> {
-    let mut prefix = [&(payload as u32).to_be_bytes()[1..], &padding.to_be_bytes()].concat();
+fn put_frame_prefix(prefix: &mut Vec<u8>, payload: usize, padding: u16) {
+    prefix.clear();
+    prefix.extend_from_slice(&(payload as u32).to_be_bytes()[1..]);
+    prefix.extend_from_slice(&padding.to_be_bytes());
     prefix.resize(HEADER_BYTES + usize::from(padding), 0);
-    prefix
+}
+
+fn prefixed<'a>(
+    prefix: &'a [u8],
+    payload: &'a [IoSlice<'_>],
+    part: Range<usize>,
+) -> impl Deref<Target = [IoSlice<'a>]> {
+    let mut slices = subslices(payload.iter().map(Deref::deref), part);
+    slices.insert(0, IoSlice::new(prefix));
+    slices
 }
 
 impl<T: AsyncBufRead + Unpin> AsyncBufRead for Padded<T> {
@@ -274,38 +290,39 @@ impl<T: AsyncBufRead + Unpin> AsyncRead for Padded<T> {
 }
 
 impl<T: RecordWrite + Unpin> AsyncWrite for Padded<T> {
+    crate::write_through_vectored!();
+
     /// Padding comes before its payload, so none is left to write when the caller's bytes are taken.
-    fn poll_write(
+    fn poll_write_vectored(
         self: Pin<&mut Self>,
         cx: &mut Context<'_>,
-        bytes: &[u8],
+        payload: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
         let this = self.get_mut();
-        if bytes.is_empty() {
+        let length = total_length(payload);
+        if length == 0 {
             return Poll::Ready(Ok(0));
         }
         if this.unwritten_payload == 0 {
-            this.begin_frame(bytes.len().min(LONGEST_PAYLOAD));
+            this.begin_frame(length.min(LONGEST_PAYLOAD));
         }
-        let mut payload = &bytes[..bytes.len().min(this.unwritten_payload)];
+        let length = length.min(this.unwritten_payload);
         let mut taken = 0;
         // All of a cut frame's records are made in this call, since a caller may flush between calls.
         while this.is_cut {
             let record = this.scheme.short_record_bytes();
-            if record + SHORTEST_CUT_RECORD > this.unwritten_prefix.len() + payload.len() {
+            if record + SHORTEST_CUT_RECORD > this.unwritten_prefix.len() + length - taken {
                 break;
             }
             let prefix = &this.unwritten_prefix[..record.min(this.unwritten_prefix.len())];
-            let slices = [IoSlice::new(prefix), IoSlice::new(&payload[..record - prefix.len()])];
-            let queued = this.inner.queue_record(&slices)?;
-            let of_payload = this.advance(queued);
-            payload = &payload[of_payload..];
-            taken += of_payload;
+            let part = taken..taken + record - prefix.len();
+            let queued = this.inner.queue_record(&prefixed(prefix, payload, part))?;
+            taken += this.advance(queued);
             this.is_cut = queued == record;
         }
         loop {
-            let slices = [IoSlice::new(&this.unwritten_prefix), IoSlice::new(payload)];
-            let written = match Pin::new(&mut this.inner).poll_write_vectored(cx, &slices)? {
+            let slices = prefixed(&this.unwritten_prefix, payload, taken..length);
+            let written = match Pin::new(&mut this.inner).poll_write_vectored(cx, &{ slices })? {
                 Poll::Ready(written) => written,
                 Poll::Pending if taken > 0 => 0,
                 Poll::Pending => return Poll::Pending,

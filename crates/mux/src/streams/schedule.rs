@@ -5,9 +5,12 @@
 
 use std::ops::Range;
 
+use bytes::Bytes;
+
 use super::{CONTROL, CONTROL_WINDOW, Item, Note, Stream, StreamId, Streams, THIN_BYTES};
 use crate::frame::{Frame, MAX_HEADER, StreamFrame, begin_data};
 use crate::send::SendState;
+use crate::splices::Splices;
 
 /// A stream of short writes is thin with up to this much outstanding, which is 2 s of a voice call. It
 /// may carry datagrams, keystrokes, or another session's spare lane.
@@ -28,11 +31,22 @@ struct Packet<'a> {
     /// Where `out` must stop.
     end: usize,
     items: &'a mut Vec<Item>,
+    splices: Option<&'a mut Splices>,
 }
 
 impl Packet<'_> {
     fn has_room(&self) -> bool {
         self.out.len() + MAX_HEADER < self.end
+    }
+
+    fn append(&mut self, chunk: &Bytes, part: Range<usize>) {
+        if let Some(splices) = &mut self.splices
+            && splices.offer(self.out.len(), chunk, part.clone())
+        {
+            self.end -= part.len();
+        } else {
+            self.out.extend_from_slice(&chunk[part]);
+        }
     }
 }
 
@@ -107,7 +121,7 @@ impl Streams {
 
     /// Appends urgent frames to a packet that must stop at `end`.
     pub(crate) fn fill_express(&mut self, out: &mut Vec<u8>, end: usize, items: &mut Vec<Item>) {
-        let packet = &mut Packet { out, end, items };
+        let packet = &mut Packet { out, end, items, splices: None };
         if let Some(limit) = self.buffer.poll_limit() {
             Frame::Limit(limit).encode(packet.out);
             packet.items.push(Item::Limit);
@@ -176,8 +190,9 @@ impl Streams {
         out: &mut Vec<u8>,
         end: usize,
         items: &mut Vec<Item>,
+        splices: Option<&mut Splices>,
     ) -> bool {
-        let packet = &mut Packet { out, end, items };
+        let packet = &mut Packet { out, end, items, splices };
         let mut is_last_repair = false;
         while let Some(&id) = self.repairs.first()
             && packet.has_room()
@@ -244,7 +259,7 @@ impl Streams {
         let Some(Stream { send, .. }) = stream else { return 0 };
         let datagram = send.is_unordered.then(|| send.write_around(wanted.start));
         let range = begin_data(id, wanted, datagram, packet.out, packet.end);
-        send.emit(range.clone(), packet.out);
+        send.emit(range.clone(), |chunk, part| packet.append(chunk, part));
         let bytes = range.end - range.start;
         packet.items.push(Item::Data(id, range));
         bytes

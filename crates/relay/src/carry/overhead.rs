@@ -8,6 +8,7 @@
 //! session that is held up here may go on with quanta, for as many bytes as it has carried.
 
 use std::io::{self, IoSlice};
+use std::ops::Deref;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -21,6 +22,7 @@ use tokio::time::{Instant, Sleep, sleep};
 use tollgate_limit::rate::{Bucket, Limit};
 use tollgate_protocol::{ChannelId, IpPrefix, Rate};
 use tollgate_session::relay::Direction;
+use tollgate_transport::{subslices, total_length};
 
 use crate::DrainReason;
 use crate::status::Status;
@@ -263,20 +265,20 @@ impl<T: AsyncWrite + Unpin> AsyncWrite for Charged<T> {
     ) -> Poll<io::Result<usize>> {
         let Self { stream, account, pause } = self.get_mut();
         let mut stream = Pin::new(stream);
-        let wanted = slices.iter().map(|slice| slice.len()).sum();
+        let wanted = total_length(slices);
         let written = loop {
-            match (account.room(wanted), slices.iter().find(|slice| !slice.is_empty())) {
-                (0, Some(_)) => {
+            match account.room(wanted) {
+                0 if wanted > 0 => {
                     // What was taken before must not wait too.
                     ready!(stream.as_mut().poll_flush(cx))?;
                     let timer = pause.get_or_insert_with(|| Box::pin(sleep(RETRY_AFTER)));
                     ready!(timer.as_mut().poll(cx));
                     *pause = None;
                 }
-                (room, Some(first)) if room < wanted => {
-                    break ready!(stream.poll_write(cx, &first[..room.min(first.len())]))?;
+                room => {
+                    let allowed = subslices(slices.iter().map(Deref::deref), 0..room);
+                    break ready!(stream.poll_write_vectored(cx, &allowed))?;
                 }
-                _ => break ready!(stream.poll_write_vectored(cx, slices))?,
             }
         };
         account.handle_written(written);

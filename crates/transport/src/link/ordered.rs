@@ -15,13 +15,13 @@ use bytes::{BufMut, Bytes};
 use futures::future::BoxFuture;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio_util::io::poll_read_buf;
-use tollgate_mux::{LaneId, MAX_ORDERED_PACKET, Role, Time, Violation};
+use tollgate_mux::{LaneId, MAX_ORDERED_PACKET, Role, Splices, Time, Violation};
 use tollgate_protocol::{Digest, codec};
 use tollgate_session::wire::Binding;
 
 use super::{Link, LinkError};
 use crate::buffer::Buffer;
-use crate::io::Transport;
+use crate::io::{Transport, subslices};
 
 const HEADER_BYTES: usize = 4;
 /// Its body is a packet. The other kinds have none.
@@ -127,6 +127,7 @@ pub(super) struct OrderedLane {
     header_bytes: usize,
     body: Buffer,
     output: Vec<u8>,
+    splices: Splices,
     written: usize,
     is_flushed: bool,
 }
@@ -142,6 +143,7 @@ impl OrderedLane {
             header_bytes: 0,
             body: Buffer::default(),
             output,
+            splices: Splices::default(),
             written: 0,
             is_flushed: true,
         }
@@ -221,7 +223,7 @@ impl OrderedLane {
         self.output.put_u32(0);
         let packet = {
             let mux = &mut link.0.state.lock().mux;
-            let packet = mux.poll_packet(self.id, &mut self.output, now);
+            let packet = mux.poll_spliced(self.id, &mut self.output, &mut self.splices, now);
             packet.inspect(|_| mux.handle_draw(self.id, tollgate_runtime::random()))
         };
         if packet.is_none() {
@@ -239,14 +241,16 @@ impl OrderedLane {
 
     fn poll_flush(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
         let mut connection = Pin::new(&mut self.connection);
-        while self.written < self.output.len() {
-            match ready!(connection.as_mut().poll_write(cx, &self.output[self.written..]))? {
+        while self.written < self.output.len() + self.splices.bytes() {
+            let slices = subslices(self.splices.interleave(&self.output), self.written..usize::MAX);
+            match ready!(connection.as_mut().poll_write_vectored(cx, &slices))? {
                 0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
                 bytes => self.written += bytes,
             }
             self.is_flushed = false;
         }
         self.output.clear();
+        self.splices.clear();
         self.written = 0;
         if !self.is_flushed {
             ready!(connection.poll_flush(cx))?;

@@ -16,6 +16,7 @@ use tollgate_runtime::{random, random_range};
 
 use super::Link;
 use super::port::{Addresses, Route, UdpPort};
+use crate::buffer::Buffer;
 use crate::http3::{FirstId, HANDSHAKE_TIMEOUT, LongHeader, Opened};
 use crate::monitor::{Sample, Sampler, SocketTotals};
 use crate::tls::SiteKey;
@@ -167,7 +168,7 @@ impl UdpLane {
             }
         }
         let port = self.route.port.clone();
-        let (mut batch, mut stride) = (Vec::new(), 0);
+        let (mut batch, mut stride) = (Buffer::wide(), 0);
         let mut state = link.0.state.lock();
         // A write has packets of one size, except that the last may be shorter.
         let mut last = 0;

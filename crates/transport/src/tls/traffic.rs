@@ -5,7 +5,7 @@
 //! and opened where it was read. An idle connection has no buffer.
 
 use std::io::{self, ErrorKind, IoSlice};
-use std::ops::Range;
+use std::ops::{Deref, Range};
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
@@ -201,14 +201,14 @@ impl<T: Transport> RecordWrite for Traffic<T> {
             self.output.widen(0);
         }
         for start in (0..taken).step_by(LONGEST_CONTENT) {
-            let mut parts = subslices(slices, start..taken.min(start + LONGEST_CONTENT)).peekable();
-            let first = parts.next().expect("the range is not empty");
-            if parts.peek().is_none() {
-                self.seal_data(&first);
+            let range = start..taken.min(start + LONGEST_CONTENT);
+            let parts = subslices(slices.iter().map(Deref::deref), range);
+            if let [whole] = &parts[..] {
+                self.seal_data(whole);
             } else {
                 let mut joined = Buffer::wide();
-                for part in [first].into_iter().chain(parts) {
-                    joined.extend_from_slice(&part);
+                for part in &parts {
+                    joined.extend_from_slice(part);
                 }
                 self.seal_data(&joined);
             }
