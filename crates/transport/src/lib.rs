@@ -28,6 +28,7 @@ mod timeout;
 pub mod tls;
 mod tunnel;
 mod udp_dialer;
+mod wake_gate;
 
 pub use buffer::Buffer;
 pub use connection::{Leg, RelayConnection};
@@ -38,3 +39,4 @@ pub use stream::Stream;
 pub use timeout::waking_timeout;
 pub use tollgate_session::{ChannelUse, Denial, Ending, Payer, Rejection, Target, wire};
 pub use tunnel::{Funding, ReceiptObserver, Tunnel, TunnelOptions, TunnelStatus};
+pub use wake_gate::WakeGate;

@@ -24,7 +24,7 @@ use tollgate_transport::monitor::{Monitored, Socket};
 use tollgate_transport::padding::Padding;
 use tollgate_transport::punch::WindowPool;
 use tollgate_transport::wire::{Binding, Request};
-use tollgate_transport::{Denial, Ending, Link, RawStream};
+use tollgate_transport::{Denial, Ending, Link, RawStream, WakeGate};
 use tracing::{Instrument, debug_span};
 
 use super::admission::Slot;
@@ -221,6 +221,7 @@ impl Server {
         };
         tasks.push(ended.boxed());
         let mut heard = 0;
+        let mut gate = WakeGate::default();
         poll_fn(|cx| {
             // The link is polled before the streams, so that they see what has just come,
             // and after them, so that what they have to say leaves at once.
@@ -228,8 +229,9 @@ impl Server {
             loop {
                 while let Some((stream, request)) = peer.link.accept() {
                     tasks.extend(self.route(peer, stream, request));
+                    gate.open();
                 }
-                match tasks.poll_next_unpin(cx) {
+                match gate.poll(cx, |cx| tasks.poll_next_unpin(cx)) {
                     Poll::Ready(Some(true)) => return Poll::Ready(()),
                     Poll::Ready(Some(false)) => {}
                     Poll::Ready(None) | Poll::Pending => break,

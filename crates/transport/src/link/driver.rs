@@ -2,13 +2,19 @@
 
 use std::pin::Pin;
 use std::task::{Context, Poll};
+use std::time::Duration;
 
-use tokio::time::{Sleep, sleep_until};
+use tokio::time::{Instant, Sleep, sleep_until};
 use tollgate_mux::{Carrier, Role};
 
 use super::ordered::{LaneEnd, OrderedLane};
 use super::udp::{UDP_LANE, UdpLane};
 use super::{Command, Link, LinkError};
+use crate::wake_gate::WakeGate;
+
+/// The timer may fire this much early. On a busy link that costs less than moving it for every packet,
+/// and on a quiet one it would be a waking for nothing.
+const TIMER_SLACK: Duration = Duration::from_millis(10);
 
 /// The owner of a link's connections. Dropping it ends the link.
 ///
@@ -16,21 +22,26 @@ use super::{Command, Link, LinkError};
 /// [`Self::receive`] before them and [`Self::poll_send`] after, and is then not woken by their writes.
 pub struct Driver {
     link: Link,
-    lanes: Vec<OrderedLane>,
+    lanes: Vec<(OrderedLane, WakeGate)>,
     udp: Option<Box<UdpLane>>,
-    timer: Pin<Box<Sleep>>,
+    timer: Pin<Box<Option<Sleep>>>,
 }
 
 impl Driver {
     pub(super) fn new(link: Link) -> Self {
-        Self { timer: Box::pin(sleep_until(link.0.origin)), link, lanes: Vec::new(), udp: None }
+        Self { timer: Box::pin(None), link, lanes: Vec::new(), udp: None }
     }
 
     /// Takes all that has arrived, and wakes the streams that it concerns.
     pub fn receive(&mut self, cx: &mut Context<'_>) {
         self.link.0.state.lock().driver = None;
         self.obey();
-        self.for_each_lane(|lane, link| lane.receive(link, cx));
+        self.for_each_lane(|lane, gate, link| {
+            match gate.poll(cx, |cx| lane.poll_receive(link, cx)) {
+                Poll::Ready(end) => Err(end),
+                Poll::Pending => Ok(()),
+            }
+        });
         if let Some(Err(violation)) = self.udp.as_mut().map(|udp| udp.receive(&self.link, cx)) {
             self.link.0.state.lock().end(violation.into());
         }
@@ -59,8 +70,8 @@ impl Driver {
         while std::mem::take(&mut has_changed) {
             has_changed |= self.udp.as_mut().is_some_and(|udp| udp.send(&self.link, now));
             // Lanes take turns, since what one sends can give another something to send.
-            has_changed |= self.for_each_lane(|lane, link| {
-                has_changed |= lane.send(link, cx, now)?;
+            has_changed |= self.for_each_lane(|lane, gate, link| {
+                has_changed |= lane.send(link, &mut Context::from_waker(gate.waker(cx)), now)?;
                 Ok(())
             });
         }
@@ -75,28 +86,16 @@ impl Driver {
         if let Some(error) = state.ended {
             return Poll::Ready(error);
         }
-        if let Some(at) = state
-            .mux
-            .next_timer(now)
-            .into_iter()
-            .chain(self.udp.as_ref().and_then(|udp| udp.next_timer(now)))
-            .min()
-            .map(|at| self.link.0.origin + at.saturating_sub(self.link.0.start))
-        {
-            // A timer that fires early costs less than one that is moved for every packet.
-            if at < self.timer.deadline() || self.timer.is_elapsed() {
-                self.timer.as_mut().reset(at);
-            }
-            if self.timer.as_mut().poll(cx).is_ready() {
-                cx.waker().wake_by_ref();
-            }
-        }
+        let for_udp = self.udp.as_ref().and_then(|udp| udp.next_timer(now));
+        let next = state.mux.next_timer(now).into_iter().chain(for_udp).min();
+        let next = next.map(|at| self.link.0.origin + at.saturating_sub(self.link.0.start));
+        set_timer(self.timer.as_mut(), next, cx);
         Poll::Pending
     }
 
     /// Ends each connection after what has been written to it.
     pub fn poll_shutdown(&mut self, cx: &mut Context<'_>) -> Poll<()> {
-        self.lanes.retain_mut(|lane| lane.poll_shutdown(cx).is_pending());
+        self.lanes.retain_mut(|(lane, _)| lane.poll_shutdown(cx).is_pending());
         if self.lanes.is_empty() { Poll::Ready(()) } else { Poll::Pending }
     }
 
@@ -107,24 +106,24 @@ impl Driver {
         for command in commands {
             match command {
                 Command::Add(lane) => {
-                    self.lanes.push(OrderedLane::new(lane));
+                    self.lanes.push((OrderedLane::new(lane), WakeGate::default()));
                     has_added = true;
                 }
                 Command::Announce(id, role) => {
                     self.lanes
                         .iter_mut()
-                        .filter(|lane| lane.id == id)
-                        .for_each(|lane| lane.announce(role));
+                        .filter(|(lane, _)| lane.id == id)
+                        .for_each(|(lane, _)| lane.announce(role));
                 }
                 Command::Close(id) => {
-                    self.lanes.retain(|lane| lane.id != id);
+                    self.lanes.retain(|(lane, _)| lane.id != id);
                     self.link.0.changed.notify_waiters();
                 }
                 Command::SetUdp(lane) => {
                     has_added |= lane.is_some();
                     self.set_udp(lane);
                 }
-                Command::SayLast => self.lanes.iter_mut().for_each(OrderedLane::say_last),
+                Command::SayLast => self.lanes.iter_mut().for_each(|(lane, _)| lane.say_last()),
             }
         }
         has_added
@@ -146,11 +145,11 @@ impl Driver {
     /// Drops the lanes for which `act` fails, and returns whether there were any.
     fn for_each_lane(
         &mut self,
-        mut act: impl FnMut(&mut OrderedLane, &Link) -> Result<(), LaneEnd>,
+        mut act: impl FnMut(&mut OrderedLane, &mut WakeGate, &Link) -> Result<(), LaneEnd>,
     ) -> bool {
         let before = self.lanes.len();
-        self.lanes.retain_mut(|lane| {
-            let Err(end) = act(lane, &self.link) else { return true };
+        self.lanes.retain_mut(|(lane, gate)| {
+            let Err(end) = act(lane, gate, &self.link) else { return true };
             let state = &mut *self.link.0.state.lock();
             state.lanes.remove(&lane.id);
             state.mux.remove_lane(lane.id);
@@ -167,6 +166,18 @@ impl Driver {
         if self.link.0.state.lock().wake_streams() {
             self.link.0.changed.notify_waiters();
         }
+    }
+}
+
+fn set_timer(mut timer: Pin<&mut Option<Sleep>>, at: Option<Instant>, cx: &mut Context<'_>) {
+    let is_near = Option::as_ref(&timer).zip(at).is_some_and(|(timer, at)| {
+        (timer.deadline()..timer.deadline() + TIMER_SLACK).contains(&at) && !timer.is_elapsed()
+    });
+    if !is_near {
+        timer.set(at.map(sleep_until));
+    }
+    if timer.as_pin_mut().is_some_and(|timer| timer.poll(cx).is_ready()) {
+        cx.waker().wake_by_ref();
     }
 }
 

@@ -157,20 +157,25 @@ impl OrderedLane {
         self.output.extend([LAST, 0, 0, 0]);
     }
 
-    pub fn receive(&mut self, link: &Link, cx: &mut Context<'_>) -> Result<(), LaneEnd> {
+    /// Handles all that has come. It is ready when the lane is over.
+    pub fn poll_receive(&mut self, link: &Link, cx: &mut Context<'_>) -> Poll<LaneEnd> {
         if self.until.as_mut().is_some_and(|until| until.as_mut().poll(cx).is_ready()) {
-            return Err(LaneEnd::Broken);
+            return Poll::Ready(LaneEnd::Broken);
         }
-        while self.poll_record(link, cx)?.is_ready() {
-            self.header_bytes = 0;
-            let body = std::mem::take(&mut self.body).freeze();
-            self.handle_record(self.header[0], body, link)?;
+        loop {
+            let record = ready!(self.poll_record(link, cx));
+            if let Err(end) = record.and_then(|(kind, body)| self.handle_record(kind, body, link)) {
+                return Poll::Ready(end);
+            }
         }
-        Ok(())
     }
 
-    /// Reads until the next record is whole.
-    fn poll_record(&mut self, link: &Link, cx: &mut Context<'_>) -> Poll<Result<(), LaneEnd>> {
+    /// The next record's kind and body.
+    fn poll_record(
+        &mut self,
+        link: &Link,
+        cx: &mut Context<'_>,
+    ) -> Poll<Result<(u8, Bytes), LaneEnd>> {
         let count = |bytes| {
             link.handle_read(bytes);
             if bytes > 0 { Ok(bytes) } else { Err(LaneEnd::Broken) }
@@ -193,7 +198,8 @@ impl OrderedLane {
             let space = &mut (&mut *self.body).limit(missing);
             count(ready!(poll_read_buf(connection.as_mut(), cx, space))?)?;
         }
-        Poll::Ready(Ok(()))
+        self.header_bytes = 0;
+        Poll::Ready(Ok((kind, std::mem::take(&mut self.body).freeze())))
     }
 
     fn handle_record(&self, kind: u8, body: Bytes, link: &Link) -> Result<(), LaneEnd> {
@@ -233,7 +239,7 @@ impl OrderedLane {
             }
             return Ok(false);
         }
-        let length = (self.output.len() - HEADER_BYTES) as u32;
+        let length = (self.output.len() + self.splices.bytes() - HEADER_BYTES) as u32;
         self.output[..HEADER_BYTES].copy_from_slice(&length.to_be_bytes());
         let _: Poll<()> = self.poll_flush(cx)?;
         Ok(true)
