@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use crate::black_hole::BlackHoleWatch;
+use crate::clean::CleanWatch;
 use crate::congestion::Congestion;
 use crate::delivery::{Bandwidth, Rtt, Stamp};
 use crate::frugal::FRUGAL_ACK_DELAY;
@@ -24,6 +25,9 @@ pub type LaneId = u32;
 pub const MAX_ORDERED_PACKET: usize = 254 << 10;
 /// TLS cuts a packet into records of this size, so a size that varies by as much leaves any remainder.
 const TLS_RECORD: usize = 16 << 10;
+/// On a clean path a burst's first packet may be 3 times as long as the rest, up to this. A site's TLS record
+/// then takes one write and one acknowledgement, whatever the draw.
+const BURST_PACKET: usize = 2 * TLS_RECORD + 1024;
 /// For a lane that passes under a packet a second, since part of one is of no use. A first hop passes this
 /// on as one short chunk.
 const SLOW_PACKET: usize = 2000;
@@ -141,6 +145,8 @@ pub(crate) struct Lane {
     pub is_stripe: bool,
     pub pauses: PauseWatch,
     pub is_frugal: bool,
+    /// It is direct and ordered, and its path is [clean](crate::clean).
+    pub is_clean: bool,
     /// The acknowledgements of packets below this number may have been put off.
     unhurried_end: u64,
     pub heard_at: Time,
@@ -198,6 +204,7 @@ impl Lane {
             is_stripe: false,
             pauses: PauseWatch::new(now),
             is_frugal: false,
+            is_clean: false,
             unhurried_end: 0,
             heard_at: now,
             congestion: Congestion::new(&rtt, now),
@@ -315,6 +322,10 @@ impl Lane {
         self.ordered.handle_direct();
     }
 
+    pub fn is_direct_and_ordered(&self) -> bool {
+        self.carrier == Carrier::Ordered && self.ordered.is_direct
+    }
+
     /// Whether it has no bulk in flight, and TCP's window has grown past its first.
     pub fn is_wide_and_empty(&self) -> bool {
         !self.is_busy() && self.bandwidth.get() * self.rtt.min().as_secs_f64() > WIDE_BYTES
@@ -335,6 +346,8 @@ impl Lane {
             Carrier::Datagram => self.path.packet_size(),
             Carrier::Ordered => {
                 let most = (self.ordered.rate() * PACKET_TIME.as_secs_f64()) as usize;
+                let is_idle = self.is_clean && !self.is_frugal && !self.is_busy();
+                let most = if is_idle { most.max((3 * most).min(BURST_PACKET)) } else { most };
                 let most = most.clamp(MIN_PACKET as usize, MAX_ORDERED_PACKET);
                 let is_slow = self.is_frugal && self.ordered.rate() < MIN_PACKET as f64;
                 let most = if is_slow { SLOW_PACKET } else { most };
@@ -376,8 +389,8 @@ impl Lane {
     }
 
     pub fn handle_no_data(&mut self, now: Time) {
-        if self.in_flight < self.window() {
-            self.dry_since.get_or_insert(now);
+        if self.dry_since.is_none() && self.in_flight < self.window() {
+            self.dry_since = Some(now);
         }
     }
 
@@ -460,6 +473,7 @@ impl Lane {
         clock: Option<u32>,
         ranges: &[Range<u64>],
         streams: &mut Streams,
+        path: &mut CleanWatch,
         now: Time,
     ) -> Result<(), Violation> {
         if ranges.first().is_some_and(|range| range.end > self.next_number) {
@@ -529,6 +543,9 @@ impl Lane {
             && self.rtt.latest > self.rtt.min() * 7 / 4 + MAX_ACK_DELAY
             && pause > self.rtt.min() * 3 / 4;
         (0..packets).for_each(|packet| self.count_loss(is_late && packet == 0));
+        if self.is_direct_and_ordered() {
+            path.handle_ack(packets, is_late);
+        }
         self.detect_losses(streams, now);
         // A few bytes that a token bucket let through at once are no sign that a whole window would pass.
         let shortest = if self.carrier == Carrier::Ordered { PACKET_TIME } else { Duration::ZERO };

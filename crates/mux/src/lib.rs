@@ -9,6 +9,7 @@
 //! The session has no sockets, no clock and no randomness. Its host passes in packets and the time.
 
 mod black_hole;
+mod clean;
 mod congestion;
 mod delivery;
 mod duty;

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
+use crate::clean::CleanWatch;
 use crate::duty::Rank;
 use crate::echo::{CALL_RATE, Echoes};
 use crate::fallback::Fallback;
@@ -53,6 +54,7 @@ pub struct Session {
     side: Side,
     lanes: BTreeMap<LaneId, Lane>,
     echoes: Echoes,
+    path: CleanWatch,
     fallback: Fallback,
     frugality: Frugality,
     heard_at: Time,
@@ -74,6 +76,7 @@ impl Session {
             side,
             lanes: BTreeMap::new(),
             echoes: Echoes::default(),
+            path: CleanWatch::new(),
             fallback: Fallback::default(),
             frugality: Frugality::default(),
             heard_at: now,
@@ -233,7 +236,14 @@ impl Session {
         let size = packet.len();
         while let Some(frame) = next_frame(&mut packet)? {
             if let Frame::Ack { delay, ranges } = frame {
-                lane.handle_ack(delay, header.clock, &ranges, &mut self.streams, now)?;
+                lane.handle_ack(
+                    delay,
+                    header.clock,
+                    &ranges,
+                    &mut self.streams,
+                    &mut self.path,
+                    now,
+                )?;
             } else {
                 if let Frame::Jammed(other) = frame {
                     jammed = Some(other);
@@ -494,8 +504,8 @@ impl Session {
             .values()
             .filter(|other| other.carrier == lane.carrier && other.rtt.is_measured());
         // A first hop copies urgent packets on the lossy part of the way, and would copy these copies.
-        let loss =
-            alike.filter(|other| other.is_direct()).map(|other| other.loss).fold(0.0, f64::max);
+        let lossy = alike.filter(|other| other.is_direct() && !other.is_clean);
+        let loss = lossy.map(|other| other.loss).fold(0.0, f64::max);
         while self.rescue(id, true) {}
         self.streams.fill_express(out, end, items);
         if out.len() > frames
@@ -570,6 +580,7 @@ impl Session {
     pub fn handle_timeout(&mut self, now: Time) {
         for lane in self.lanes.values_mut() {
             lane.is_frugal = self.frugality.is_on(now);
+            lane.is_clean = self.path.is_clean() && lane.is_direct_and_ordered();
             lane.handle_timeout(&mut self.streams, now);
         }
         self.streams.is_frugal = self.is_frugal(now);
