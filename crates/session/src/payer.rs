@@ -61,6 +61,8 @@ pub struct Payer {
     pub(crate) jitter: Jitter,
     /// When the payments made in a hurry would have been over, had they come one to a pause.
     urgent_until: Option<Instant>,
+    /// When the payments made at pauses would have been over, had they come one to a refill.
+    pauses_until: Option<Instant>,
 }
 
 /// How much of a channel has been used.
@@ -86,6 +88,11 @@ impl Payer {
     const URGENT_BURST: u32 = 100;
     /// A pause this long is taken for the end of a transfer.
     const PAUSE: Duration = Duration::from_millis(40);
+    /// A site that paces its writes pauses after each, so only this many pauses in a row bring a receipt. That
+    /// outlasts the wait for a new channel, when the pauses are for lack of credit.
+    const PAUSE_BURST: u32 = 40;
+    /// After that, one does this often.
+    const PAUSE_REFILL: Duration = Duration::from_secs(2);
     /// The most time's worth of traffic that a relay loses when a client vanishes.
     const LONGEST_WAIT: Duration = Duration::from_millis(250);
     /// The same in a frugal session. It is longer than the time between that session's pings.
@@ -197,21 +204,24 @@ impl Payer {
     /// When [`Self::poll_payment`] will next have something, unless more happens first.
     pub fn poll_timeout(&self) -> Option<Instant> {
         let (oldest, newest) = self.counted.filter(|_| self.can_sign())?;
-        let step = (self.signed.0 / 64).clamp(Self::FIRST_STEP, Self::LARGEST_STEP);
-        if self.unsigned.0 as f64 >= step as f64 * self.jitter.factor() {
+        if self.has_full_step() {
             return Some(oldest);
         }
         if self.urgent {
-            let allowed = self
-                .urgent_until
-                .and_then(|until| until.checked_sub(Self::URGENT_BURST * Self::PAUSE));
-            return Some(allowed.map_or(oldest, |allowed| allowed.max(oldest)));
+            return Some(rate_limited(oldest, self.urgent_until, Self::URGENT_BURST * Self::PAUSE));
         }
         if self.is_frugal {
             return Some(oldest + Self::LONGEST_FRUGAL_WAIT);
         }
         let pause = Self::PAUSE.mul_f64(self.jitter.factor());
-        Some((oldest + self.jitter.shorten(Self::LONGEST_WAIT)).min(newest + pause))
+        let paused =
+            rate_limited(newest + pause, self.pauses_until, Self::PAUSE_BURST * Self::PAUSE_REFILL);
+        Some((oldest + self.jitter.shorten(Self::LONGEST_WAIT)).min(paused))
+    }
+
+    fn has_full_step(&self) -> bool {
+        let step = (self.signed.0 / 64).clamp(Self::FIRST_STEP, Self::LARGEST_STEP);
+        self.unsigned.0 as f64 >= step as f64 * self.jitter.factor()
     }
 
     /// Signs for what is owed, if it is due.
@@ -220,6 +230,11 @@ impl Payer {
         if self.urgent {
             self.urgent_until =
                 Some(self.urgent_until.map_or(now, |until| until.max(now)) + Self::PAUSE);
+        } else if !self.has_full_step() {
+            let until = self.pauses_until.map_or(now, |until| until.max(now));
+            if until <= now + Self::PAUSE_BURST * Self::PAUSE_REFILL {
+                self.pauses_until = Some(until + Self::PAUSE_REFILL.mul_f64(self.jitter.factor()));
+            }
         }
         self.jitter.redraw();
         let mut receipts = Vec::new();
@@ -289,6 +304,11 @@ impl Payer {
     }
 }
 
+/// When something that is `wanted` then may happen, if those before it are paid off at `until`.
+fn rate_limited(wanted: Instant, until: Option<Instant>, burst: Duration) -> Instant {
+    until.and_then(|until| until.checked_sub(burst)).map_or(wanted, |allowed| allowed.max(wanted))
+}
+
 #[derive(Debug)]
 struct PayingChannel {
     network: NetworkId,
@@ -300,5 +320,38 @@ struct PayingChannel {
 impl PayingChannel {
     fn receipt(&self) -> Receipt {
         *Receipt::sign(self.network, &self.key, self.usage.signed)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tollgate_protocol::{Epoch, RelayId};
+
+    use super::*;
+
+    #[test]
+    fn a_paced_download_takes_few_receipts_and_no_byte_waits_long() {
+        let key = SecretKey::from_seed([1; 32]);
+        let deposit = ByteCount(1 << 30);
+        let terms =
+            ChannelTerms { id: key.id(), relay: RelayId([1; 32]), deposit, expires: Epoch(9) };
+        let mut payer = Payer::default();
+        payer.attach(NetworkId([7; 32]), key, terms, ByteCount::ZERO);
+        let start = Instant::now();
+        let mut unpaid_since = None;
+        let mut receipts = 0;
+        for ms in 0..60_000 {
+            let now = start + Duration::from_millis(ms);
+            if ms % 50 == 0 {
+                payer.handle_taken(1, ByteCount(4000), now);
+                unpaid_since.get_or_insert(ms);
+            }
+            if payer.poll_payment(now).is_some() {
+                unpaid_since = None;
+                receipts += 1;
+            }
+            assert!(unpaid_since.is_none_or(|since| ms < since + 250));
+        }
+        assert!(receipts < 5 * 60, "{receipts}");
     }
 }
