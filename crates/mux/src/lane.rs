@@ -672,6 +672,9 @@ impl Lane {
     }
 
     pub fn handle_timeout(&mut self, streams: &mut Streams, now: Time) {
+        if self.carrier == Carrier::Ordered && self.flight.is_empty() {
+            return;
+        }
         self.detect_losses(streams, now);
         self.protector.handle_timeout(self.loss, self.packet_size(), now);
         if self.stall_at().is_none_or(|at| now < at) {

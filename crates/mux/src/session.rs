@@ -351,6 +351,12 @@ impl Session {
         now: Time,
     ) -> Option<u64> {
         let lane = self.lanes.get(&id).filter(|lane| lane.path.may_send())?;
+        if !lane.wants_ping && lane.inbound.ack_at.is_none_or(|at| now < at) && self.is_dry() {
+            self.bulk_waits_since = None;
+            self.frugality.handle_none_held();
+            self.lanes.get_mut(&id)?.handle_no_data(now);
+            return None;
+        }
         let is_udp = lane.carrier == Carrier::Datagram;
         let start = out.len();
         let end = start + lane.packet_size();
@@ -396,6 +402,15 @@ impl Session {
         let is_last = is_dry && lane.loss > ECHO_LOSS || lane.is_stalled();
         lane.wants_ping |= has_frames && !is_express && is_udp && is_last;
         Some(number)
+    }
+
+    /// Whether no lane could find a frame to send.
+    fn is_dry(&self) -> bool {
+        !self.streams.has_bulk()
+            && !self.streams.has_express()
+            && self.echoes.is_empty()
+            && self.jammed.is_none()
+            && !self.lanes.values().any(Lane::is_stalled)
     }
 
     /// Appends a packet's frames, and returns whether they are all express.
