@@ -24,7 +24,7 @@ pub type LaneId = u32;
 /// A little under 256 KiB, so that a packet and its framing fill whole buffers of the kernel.
 pub const MAX_ORDERED_PACKET: usize = 254 << 10;
 /// TLS cuts a packet into records of this size, so a size that varies by as much leaves any remainder.
-const TLS_RECORD: usize = 16 << 10;
+pub(crate) const TLS_RECORD: usize = 16 << 10;
 /// On a clean path a burst's first packet may be 3 times as long as the rest, up to this. A site's TLS record
 /// then takes one write and one acknowledgement, whatever the draw.
 const BURST_PACKET: usize = 2 * TLS_RECORD + 1024;

@@ -13,7 +13,7 @@ use crate::frame::{Frame, StreamFrame};
 use crate::frugal::{FRUGAL_ACK_DELAY, Frugality};
 use crate::header::{Header, PADDING};
 use crate::inbound::MAX_ACK_DELAY;
-use crate::lane::{Carrier, Lane, LaneStats, MAX_ORDERED_PACKET, Role};
+use crate::lane::{Carrier, Lane, LaneStats, MAX_ORDERED_PACKET, Role, TLS_RECORD};
 use crate::pause::PauseWatch;
 use crate::splices::Splices;
 use crate::streams::{Item, Streams};
@@ -32,6 +32,8 @@ const TURN: f64 = 0.05;
 /// Express packets may take all of a lane for this long. Then one of bulk goes, or on a link that short
 /// requests keep full, a download would hang.
 const LONGEST_BULK_WAIT: Duration = Duration::from_secs(3);
+/// A stream may be given two turns at once. They fit one packet, and so leave while they are still in the cache.
+const LONGEST_TURN: u64 = (MAX_ORDERED_PACKET - TLS_RECORD - 1024) as u64 / 2;
 const FIRST_RTT: Duration = Duration::from_millis(333);
 
 /// Which end of a session this is.
@@ -550,8 +552,8 @@ impl Session {
         if has_duty && lane.ready_at(false).is_some_and(|at| at <= now) {
             let is_lossy = lane.carrier == Carrier::Datagram && lane.loss > ECHO_REPAIR_LOSS;
             let rate = lane.rate();
-            self.streams.quantum = ((rate * TURN) as u64).clamp(8 << 10, MAX_ORDERED_PACKET as u64);
             self.bulk_waits_since = None;
+            self.streams.quantum = ((rate * TURN) as u64).clamp(8 << 10, LONGEST_TURN);
             let frames = out.len();
             while !self.streams.has_repairs() && self.rescue(id, false) {}
             if self.streams.fill_bulk(out, end, items, splices) && is_lossy {

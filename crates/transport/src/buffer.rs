@@ -9,7 +9,7 @@ use std::ops::{Deref, DerefMut};
 use bytes::Bytes;
 
 /// The most that a thread keeps.
-const MOST_SPARE: usize = 8;
+const MOST_SPARE: usize = 16;
 
 thread_local! {
     static SPARE: RefCell<Vec<Vec<u8>>> = const { RefCell::new(Vec::new()) };
@@ -45,29 +45,27 @@ impl Buffer {
         }
     }
 
-    /// Readies it for a wait, in which only the bytes from `start` on matter. Returns where those now start.
-    pub(crate) fn narrow(&mut self, start: usize) -> usize {
-        if !self.is_wide() || self.len() - start >= Self::WELL_FILLED {
-            return start;
+    /// Readies it for a wait.
+    pub(crate) fn narrow(&mut self) {
+        if self.is_wide() && self.len() < Self::WELL_FILLED {
+            *self = Self(self.to_vec());
         }
-        *self = Self(self[start..].to_vec());
-        0
     }
 
     /// Its bytes, in at most 4/3 of their size.
     pub fn freeze(mut self) -> Bytes {
-        self.narrow(0);
+        self.narrow();
         if self.is_wide() { Bytes::from_owner(self) } else { std::mem::take(&mut self.0).into() }
     }
 
     fn is_wide(&self) -> bool {
-        self.0.capacity() >= Self::BYTES
+        self.0.capacity() == Self::BYTES
     }
 }
 
 impl Drop for Buffer {
     fn drop(&mut self) {
-        if self.0.capacity() == Self::BYTES {
+        if self.is_wide() {
             self.0.clear();
             // The thread may be ending.
             let _ = SPARE.try_with(|spare| {

@@ -4,12 +4,14 @@
 //! times to receive it, and reads 4 KiB at a time. Here a record is sealed straight from its writer's bytes,
 //! and opened where it was read. An idle connection has no buffer.
 
+use std::cell::Cell;
 use std::io::{self, ErrorKind, IoSlice};
 use std::ops::{Deref, Range};
-use std::pin::Pin;
+use std::pin::{Pin, pin};
 use std::task::{Context, Poll, ready};
 
 use tokio::io::{AsyncBufRead, AsyncRead, AsyncWrite, ReadBuf};
+use tokio::task::yield_now;
 use tokio_util::io::poll_read_buf;
 
 use super::keys::RecordKey;
@@ -29,8 +31,13 @@ const KEY_UPDATE: u8 = 24;
 const LONGEST_CONTENT: usize = 16 << 10;
 /// A key seals no more records than this (RFC 8446, section 5.5).
 const KEY_LIFE: u64 = 1 << 24;
-/// The most that may wait to be written. With its records' framing it fits a wide buffer.
-const MOST_WAITING: usize = Buffer::BYTES - 1024;
+/// The most that one write takes. With its records' framing it just fits the kernel's largest segment on Ethernet.
+const MOST_WAITING: usize = 65_000;
+
+thread_local! {
+    /// Records are sealed here, where the cache is warm. A connection keeps only what its socket has refused.
+    static SCRATCH: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
+}
 
 /// The protected bytes of a connection, both ways.
 pub struct Traffic<T> {
@@ -42,11 +49,14 @@ pub struct Traffic<T> {
     next_record: usize,
     /// How many records in a row have had no data.
     ignored: usize,
+    /// What has been read since the reader last had to wait.
+    turn_bytes: usize,
     end: Option<Result<(), ErrorKind>>,
     sending: RecordKey,
     /// How many records this key is to seal.
     key_life: u64,
-    output: Buffer,
+    output: Vec<u8>,
+    has_scratch: bool,
     written: usize,
     /// An alert has been sealed, which nothing may follow.
     has_alerted: bool,
@@ -64,10 +74,12 @@ impl<T: Transport> Traffic<T> {
             unread: 0..0,
             next_record: 0,
             ignored: 0,
+            turn_bytes: 0,
             end: None,
             sending,
             key_life: KEY_LIFE,
-            output: Buffer::default(),
+            output: Vec::new(),
+            has_scratch: false,
             written: 0,
             has_alerted: false,
         }
@@ -110,11 +122,19 @@ impl<T: Transport> Traffic<T> {
     }
 
     fn poll_input(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        // Tokio makes a task yield after a number of reads, however long those are.
+        if self.turn_bytes >= Buffer::BYTES {
+            self.turn_bytes = 0;
+            ready!(pin!(yield_now()).poll(cx));
+        }
         self.unread = 0..0;
         self.input.widen(std::mem::take(&mut self.next_record));
         let read = poll_read_buf(Pin::new(&mut self.transport), cx, &mut *self.input);
-        if !matches!(read, Poll::Ready(Ok(1..))) {
-            self.input.narrow(0);
+        if let Poll::Ready(Ok(bytes @ 1..)) = read {
+            self.turn_bytes += bytes;
+        } else {
+            self.turn_bytes = 0;
+            self.input.narrow();
         }
         if ready!(read)? == 0 {
             self.end = Some(Err(ErrorKind::UnexpectedEof));
@@ -146,11 +166,12 @@ impl<T: Transport> Traffic<T> {
                 polled => outcome = polled.map_ok(|bytes| self.written += bytes),
             }
         }
-        if self.written == self.output.len() {
-            self.output = Buffer::default();
-            self.written = 0;
-        } else {
-            self.written = self.output.narrow(self.written);
+        if self.has_scratch || self.written == self.output.len() {
+            let refused = self.output[std::mem::take(&mut self.written)..].to_vec();
+            let used = std::mem::replace(&mut self.output, refused);
+            if std::mem::take(&mut self.has_scratch) {
+                SCRATCH.set(used);
+            }
         }
         outcome
     }
@@ -198,7 +219,9 @@ impl<T: Transport> RecordWrite for Traffic<T> {
         }
         let taken = total_length(slices).min(MOST_WAITING.saturating_sub(self.output.len()));
         if self.output.is_empty() {
-            self.output.widen(0);
+            self.output = SCRATCH.take();
+            self.output.clear();
+            self.has_scratch = true;
         }
         for start in (0..taken).step_by(LONGEST_CONTENT) {
             let range = start..taken.min(start + LONGEST_CONTENT);
