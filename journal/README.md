@@ -119,6 +119,7 @@ With an hour to spare, read [sustained scores](sustained-scores.md), [paths](pat
 | [lossy-links](lossy-links.md) | Why were uploads, pages and calls slow without UDP, and which connections should outlast an exit's outage? |
 | [plain-http](plain-http.md) | Can plain HTTP share the pipe that SOCKS uses, and which UDP flow gives way? |
 | [whole-device](whole-device.md) | How is every program on a machine covered, with no leak? |
+| [walk-through](walk-through.md) | Can a newcomer do everything from the guides, and what does the TUN cost? |
 | [blocking](blocking.md) | Who notices that a relay is blocked, and what are mirrors trusted for? |
 | [resumption](resumption.md) | How does a stream outlive its first hop? |
 | [one-owner](one-owner.md) | How do commands, the page and a running client share one wallet? |

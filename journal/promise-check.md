@@ -604,7 +604,7 @@ These ran on real processes in network namespaces, once for each build that they
 | `wallet sell` with no `--id`, killed and run again, sold again: four sales for one | The same: 11 kills made one sale |
 | Two users of four were still offline after 120 s with a working detour, when 9 or 10 of 12 relays were blocked. By the code, two fruitless passes stopped purchases for 36 epochs. | Fixed. Four of four were back in 14 s, though we did not see whether any drew two such passes. |
 | If the way to one relay is down for 4 s in mid-transfer, its connections are reset at 2.7 s. The old session lost none. | Kept, as [the price](failover.md#a-dead-exit) of leaving a dead exit in 3 s |
-| After a declared loss, a statement calls what was signed beyond the restored deposit "In flight or cancelled" | Open |
+| After a declared loss, a statement calls what was signed beyond the restored deposit "In flight or cancelled" | [Fixed](walk-through.md) |
 | Once, after a policer had been lifted, a dead first hop stalled transfers for 11.6 s. In six other tries the longest gap was 3.9 s. | Not traced |
 
 The machine's firewall could not send resets, so forged ones were not tried.

@@ -33,4 +33,4 @@ The bindings' generator was first a feature of the library's crate. That changed
 
 ## Left
 
-Speed through the TUN has not been measured. The page has no switch for it, since it needs root. systemd-resolved, Android, macOS and Windows are untried or unsupported.
+[The walk-through](walk-through.md) has its speed, and the page's switch. systemd-resolved, Android, macOS and Windows are untried or unsupported.
