@@ -344,7 +344,7 @@ impl Lane {
     pub fn packet_size(&self) -> usize {
         match self.carrier {
             Carrier::Datagram => self.path.packet_size(),
-            Carrier::Ordered => {
+            Carrier::Ordered => self.path.size.unwrap_or_else(|| {
                 let most = (self.ordered.rate() * PACKET_TIME.as_secs_f64()) as usize;
                 let is_idle = self.is_clean && !self.is_frugal && !self.is_busy();
                 let most = if is_idle { most.max((3 * most).min(BURST_PACKET)) } else { most };
@@ -352,7 +352,7 @@ impl Lane {
                 let is_slow = self.is_frugal && self.ordered.rate() < MIN_PACKET as f64;
                 let most = if is_slow { SLOW_PACKET } else { most };
                 most - ((TLS_RECORD.min(most / 2) * usize::from(self.draw)) >> u16::BITS)
-            }
+            }),
         }
     }
 

@@ -12,6 +12,10 @@ use super::server::Peer;
 use crate::census::Census;
 use crate::timers;
 
+/// About one TLS record. Each sink's lane is slow, and would cut a chunk into several packets, whose headers
+/// would take most of the margin that a figure allows for users.
+const PACKET_BYTES: usize = 16_000;
+
 /// Serves one sink until it leaves or the census is over.
 pub(super) async fn serve(
     census: &std::sync::Arc<Census>,
@@ -25,6 +29,7 @@ pub(super) async fn serve(
     let (sink, mut granted) = census.admit(*hello).map_err(|denial| stream.deny(denial)).ok()?;
     // A flood of unpaid connections must not push it out.
     peer.slot.mark_attached(Instant::now());
+    peer.link.set_packet_size(PACKET_BYTES);
     stream.grant();
     let serve = async {
         let FromSink::Open(nonce) = next_message(&mut messages, &stream).await.ok()? else {

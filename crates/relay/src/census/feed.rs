@@ -31,6 +31,8 @@ pub(super) struct Feed {
     sinks: BTreeMap<ProberId, Sink>,
     /// Zero until the window opens.
     link: Rate,
+    /// The places that share the link.
+    fed_places: usize,
 }
 
 struct Sink {
@@ -47,7 +49,7 @@ struct Sink {
 
 impl Feed {
     pub fn new(timing: Timing) -> Self {
-        Self { timing, sinks: BTreeMap::new(), link: Rate::ZERO }
+        Self { timing, sinks: BTreeMap::new(), link: Rate::ZERO, fed_places: PLACES }
     }
 
     /// Adds a sink, unless it has connected before.
@@ -101,6 +103,7 @@ impl Feed {
 
     pub fn begin(&mut self, plan: &CensusPlan) {
         self.link = plan.link;
+        self.fed_places = plan.places.values().sum::<usize>().max(FEWEST_PLACES);
         for (prober, sink) in &mut self.sinks {
             sink.weight = plan.places.get(prober).copied().unwrap_or(0);
         }
@@ -117,7 +120,7 @@ impl Feed {
     pub fn credit(&self, prober: ProberId) -> ByteCount {
         let whole = self.link.over_ms(self.timing.tally_ms() + ROUND_TRIP_MS);
         let weight = self.sinks.get(&prober).map_or(0, |sink| sink.weight);
-        ByteCount(whole.0.saturating_mul(weight as u64) / PLACES as u64)
+        ByteCount(whole.0.saturating_mul(weight as u64) / self.fed_places as u64)
     }
 
     /// The sink that is furthest behind, of those that may have a chunk.

@@ -133,14 +133,15 @@ impl Census {
         }
     }
 
-    /// Feeds the sinks for one window. Returns whether most of them stayed for half of it: when their own
+    /// Feeds the sinks for one window. Returns whether most of them stayed for 3/4 of it: when their own
     /// links are full they leave sooner, and the census is void.
     async fn send(&self, run: &Run) -> bool {
         let mut plan = run.feed.lock().plan(run.epoch);
         // A figure lasts for many epochs, in which a score that reads low may rise. But what the link has
-        // delivered may have been a burst.
+        // delivered may have been a burst, and to overrun it by 4% takes 8% off the figure.
         let highest = plan.link.saturating_add(Rate(plan.link.0 / 2));
-        plan.link = self.scheduler.capacity().clamp(plan.link, highest).min(self.scheduler.limit());
+        let carried = Rate(self.scheduler.capacity().0 / 16 * 15);
+        plan.link = carried.clamp(plan.link, highest).min(self.scheduler.limit());
         if let Some(planner) = &self.planner {
             planner(&mut plan);
         }
@@ -153,8 +154,8 @@ impl Census {
                 sleep(TICK).await;
             }
         };
-        let is_whole = timeout(window / 2, feed()).await.is_err();
-        timeout(window / 2, feed()).await.ok();
+        let is_whole = timeout(window * 3 / 4, feed()).await.is_err();
+        timeout(window / 4, feed()).await.ok();
         self.scheduler.end_census();
         is_whole
     }

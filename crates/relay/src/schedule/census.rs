@@ -1,7 +1,7 @@
 //! Divides the link between users and a census. It has no clock.
 //!
 //! The two together never pass the link's rate, so no queue forms that a ping could see. Users go first
-//! until they have had [`USERS_SHARE`] of the window, and the census takes what they leave.
+//! until they have had all that a whole figure can spare, and the census takes what they leave.
 
 use std::time::Duration;
 
@@ -9,8 +9,10 @@ use tollgate_limit::rate::Bucket;
 
 use super::round_robin::CROWDS_SHARE;
 
-/// The most that users get. A figure is 7/6 of what was counted, so 6/7 of the link shows all of it.
-const USERS_SHARE: f64 = 1.0 / 8.0;
+/// A figure is 7/6 of what was counted, so 6/7 of the link shows all of it.
+const SPARE_SHARE: f64 = 1.0 / 7.0;
+/// Sinks count nothing in a window's first round trip. With this much for that, users get 1/8 of 16 s.
+const ROUND_TRIP_SECONDS: f64 = 2.0 / 7.0;
 /// The most that the census gets. What is over 6/7 makes up for round trips, and for sinks that cheat.
 const CENSUS_SHARE: f64 = 15.0 / 16.0;
 /// A timer may be this late, in seconds, without the figure suffering.
@@ -33,7 +35,9 @@ impl CensusShare {
             bucket.charge(rate * seconds);
             bucket
         };
-        let at_once = (USERS_SHARE - CROWDS_SHARE) * link * window.as_secs_f64();
+        let spare_seconds =
+            (SPARE_SHARE - CROWDS_SHARE) * window.as_secs_f64() - ROUND_TRIP_SECONDS;
+        let at_once = link * spare_seconds.max(CROWDS_SHARE * SLACK_SECONDS);
         Self {
             link: empty(link, SLACK_SECONDS),
             // It catches up on what users displaced, as far as the link has room.

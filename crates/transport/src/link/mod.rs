@@ -212,6 +212,16 @@ impl Link {
         });
     }
 
+    /// Lets the ordered lanes send packets of up to this size, however slow they are. That saves headers,
+    /// for a link whose only stream has nothing that should overtake it.
+    pub fn set_packet_size(&self, size: usize) {
+        self.with(|state| {
+            for &id in state.lanes.keys() {
+                state.mux.set_packet_size(id, size);
+            }
+        });
+    }
+
     /// What is known of a lane.
     pub fn lane(&self, id: LaneId) -> Option<LaneStats> {
         self.0.state.lock().mux.lane(id)
