@@ -49,6 +49,7 @@ impl Ledger {
         let mut run = BlockRun {
             params,
             now,
+            time,
             prefetcher: Prefetcher::new(state, block.transactions),
             state,
             ahead: &mut self.ahead,
@@ -108,6 +109,7 @@ impl Ledger {
 pub(crate) struct BlockRun<'a> {
     pub params: &'a Params,
     pub now: Now<'a>,
+    time: Timestamp,
     pub state: &'a mut State,
     pub ahead: &'a mut Ahead,
     pub events: Vec<Event>,
@@ -223,7 +225,7 @@ impl BlockRun<'_> {
         report: &CensusReport,
     ) -> Result<TxResult, Refusal> {
         let count = self.state.census.running_mut().ok_or(Refusal::WrongEpoch)?;
-        count.report(signer, report)?;
+        count.report(signer, report, self.time)?;
         Ok(TxResult::Saved { epoch: report.epoch, refused: Vec::new(), total: ByteCount::ZERO })
     }
 

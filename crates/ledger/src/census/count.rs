@@ -81,12 +81,14 @@ impl CensusCount {
         &mut self,
         signer: PublicKey,
         report: &CensusReport,
+        now: Timestamp,
     ) -> Result<(), Refusal> {
         let totals = self.totals(signer, report)?;
         if let Findings::Totals { state, .. } = report.findings
             && let Some(prober) = self.draw.roster().prober_place(signer.into())
         {
-            self.sinks[prober].1.get_or_insert(state);
+            let is_late = now >= self.timing.turnout_closes(self.opens);
+            self.sinks[prober].1.get_or_insert(if is_late { SinkState::CutOff } else { state });
         }
         if !totals.is_empty() {
             self.raise(totals);

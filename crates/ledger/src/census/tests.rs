@@ -15,6 +15,8 @@ struct World {
     score: Rate,
     census: Census,
     audit: CensusStandings,
+    /// The time since each window opened.
+    now: Timestamp,
     /// What each prober says of itself.
     states: [Option<SinkState>; 20],
 }
@@ -49,6 +51,7 @@ impl World {
             score: SCORE,
             census: Census::default(),
             audit: CensusStandings::default(),
+            now: Timestamp(0),
             states: [Some(SinkState::HadRoom); 20],
         }
     }
@@ -89,7 +92,7 @@ impl World {
         let count = self.census.running_mut().unwrap();
         let is_new = count.is_new(signer, &report);
         let before = codec::encode(count);
-        let result = count.report(signer, &report);
+        let result = count.report(signer, &report, self.now);
         assert_eq!(is_new, codec::encode(count) != before);
         assert!(!count.is_new(signer, &report));
         result
@@ -172,6 +175,31 @@ fn a_quarter_of_the_stake_cannot_void_a_census_and_any_more_does() {
         let rows = world.census(|_| 1);
         assert_eq!((cause(&rows), dealt(&rows)), (Some(due), vec![WHOLE; 10]));
     }
+}
+
+#[test]
+fn reports_that_come_after_relays_have_checked_do_not_make_a_census_count() {
+    for (late_ms, due) in [(90_999, None), (91_000, Some(VoidCause::ProbersAbsent))] {
+        let mut world = World::counted(10);
+        world.until_drawn();
+        world.states[..6].fill(None);
+        world.report(|_| 120);
+        world.now = Timestamp(late_ms);
+        let nothing = Findings::Totals { state: SinkState::HadRoom, places_bps: Vec::new() };
+        world.say(world.roster.probers[0].id.key(), nothing).unwrap();
+        assert_eq!(cause(&world.end()), due);
+    }
+}
+
+// An open bug: journal/bugs/bug-n270-rented-figures-last.md.
+#[test]
+#[should_panic(expected = "the ring is still dealt")]
+fn a_ring_that_rents_links_for_one_census_loses_their_figures_in_the_next_two() {
+    let mut world = World::counted(90 + 32);
+    let ring_is_absent = |relay| if relay < 90 { 90 } else { 0 };
+    world.census(ring_is_absent);
+    let dealt = dealt(&world.census(ring_is_absent));
+    assert_eq!(dealt[90..], [Some(0); 32], "the ring is still dealt");
 }
 
 #[test]

@@ -98,10 +98,12 @@ impl SinkOutcome {
 }
 
 impl SinkJob {
-    /// Carries it out on this machine. If the link is full it hangs up early, so that the relays can give
+    /// Carries it out on this machine. If the link is full it hangs up half way, so that the relays can give
     /// their bytes to sinks that have room, or to their users.
+    ///
+    /// That is judged by all that has come since the window opened. If a shorter stretch were enough, a ring
+    /// could void a census by filling a few probers in each.
     pub async fn run(self, network: &Network, source: Option<IpAddr>) -> SinkOutcome {
-        const CHECKS: u64 = 4;
         let Some(timing) = Timing::of(network.params()) else {
             return SinkOutcome::failed(SinkState::CutOff);
         };
@@ -115,18 +117,15 @@ impl SinkJob {
             flows.spawn(sink.clone().take_from(index));
         }
         let totals = || sink.counts.iter().map(|count| ByteCount(count.load(Relaxed)));
-        let part_ms = timing.window_ms() / CHECKS;
-        let mut before = ByteCount::ZERO;
-        for check in 1..=CHECKS {
-            sleep_until(opens + Duration::from_millis(check * part_ms)).await;
+        for open_ms in [timing.window_ms() / 2, timing.window_ms()] {
+            sleep_until(opens + Duration::from_millis(open_ms)).await;
             let total: ByteCount = totals().sum();
-            if fills(Rate((total - before).0 * 8_000 / part_ms), sink.job.link) {
+            if fills(Rate(total.0 * 8_000 / open_ms), sink.job.link) {
                 return SinkOutcome::failed(SinkState::Full);
             }
-            before = total;
         }
         flows.join_all().await;
-        if before == ByteCount::ZERO && !sink.counts.is_empty() {
+        if totals().all(|total| total == ByteCount::ZERO) && !sink.counts.is_empty() {
             return SinkOutcome::failed(SinkState::CutOff);
         }
         SinkOutcome { state: SinkState::HadRoom, totals: totals().collect() }

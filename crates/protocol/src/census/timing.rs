@@ -41,13 +41,19 @@ impl Timing {
 
     /// The time between a sink's tallies: 0.5 s.
     pub fn tally_ms(self) -> u64 {
-        (self.window_ms() / 32).max(200)
+        (self.window_ms() / 6).min(500)
     }
 
     /// When the window opens, in an epoch that is due to end then. That is about where two of the
     /// parts meet into which ordered pulls cut an epoch, and it leaves time for reports and appeals.
     pub fn opens(self, epoch_ends: Timestamp) -> Timestamp {
         Timestamp(epoch_ends.0.saturating_sub(self.epoch_ms / 50 * 23))
+    }
+
+    /// Until when a prober's report counts towards the turnout. Relays check only after that, so late
+    /// reports cannot make a census count that nobody has appealed against.
+    pub fn turnout_closes(self, opens: Timestamp) -> Timestamp {
+        opens.plus_ms(self.window_ms() + self.check_after_ms().start)
     }
 
     /// How long after the window relays check what their sinks have reported: 75 to 150 s.
