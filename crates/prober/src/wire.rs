@@ -10,6 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tollgate_protocol::{Digest, SecretKey, codec};
 use tollgate_runtime::net::TcpStream;
+use tollgate_transport::monitor::Monitored;
 use tollgate_transport::tls::TlsIdentity;
 use tollgate_transport::{Transport, tcp};
 
@@ -55,7 +56,10 @@ pub(crate) async fn admit(
     stream: TcpStream,
     credential: &HostCredential,
 ) -> io::Result<(impl Transport + use<>, Purpose)> {
-    tcp::tune(&stream, 256 << 10);
+    const UNSENT_BYTES: u32 = 256 << 10;
+    tcp::tune(&stream, UNSENT_BYTES);
+    // Left to itself, BBR would keep overflowing the queue of a relay whose downlink is no faster than its uplink.
+    let stream = Monitored::new(stream, UNSENT_BYTES, |_, braked| braked);
     let mut stream = credential.identity.accept_uncovered(stream).await?;
     let (version, shown, purpose): (u8, Password, _) = receive(&mut stream, 64).await?;
     // Comparing digests takes no longer for a guess that is nearly right.

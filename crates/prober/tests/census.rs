@@ -97,8 +97,7 @@ fn a_lying_tenth_of_the_stake_gains_its_friends_little_and_cuts_nobody() {
                 places += *held;
                 places - *held < census::ENOUGH_PLACES
             });
-            // Half of what the link carries after headers. With more, the ring would overrun it and gain less.
-            plan.link = Rate((LINK_MBPS * 0.46e6) as u64);
+            plan.link = Rate((LINK_MBPS * 0.5e6) as u64);
         };
         let hooks = RelayHooks { census: Some(Arc::new(skip_some)), ..RelayHooks::default() };
         let ring = world.link(&RING[..2], &hooks);
@@ -107,8 +106,7 @@ fn a_lying_tenth_of_the_stake_gains_its_friends_little_and_cuts_nobody() {
         let rows = world.valid_census();
         assert_whole(&rows, &honest);
         let dealt = links(&rows, &ring, Measurement::dealt_bps);
-        assert!(dealt < 1.35, "{dealt}");
-        // How much of its link the ring fills varies with its losses, so the lie is judged against what it sent.
+        assert!((1.1..1.35).contains(&dealt), "{dealt}");
         let sent = links(&rows, &ring, |row| {
             let true_places = row.census.places_bps.iter().filter(|&&bps| bps < u32::MAX);
             Some(true_places.map(|&bps| Rate(bps.into())).sum())
@@ -183,13 +181,39 @@ async fn take(contact: &Contact, hello: FromSink) -> Result<usize, TunnelError> 
 #[test]
 fn where_probers_lack_the_rate_the_census_is_void_and_says_so() {
     simulate(|world| {
-        // These fill the probers even if they score only 0.6 of their links.
-        let relays = world.honest_relays(11);
+        // Whatever they score, they send 9/10 of what the probers' links hold, and 4/5 is too much.
+        let pace = |plan: &mut CensusPlan| plan.link = Rate(4_200_000);
+        let hooks = RelayHooks { census: Some(Arc::new(pace)), ..RelayHooks::default() };
+        let relays = Vec::from_iter((10..18).flat_map(|id| world.link(&[id], &hooks)));
         world.probers(0..5, 7.0);
         let rows = world.census();
         assert_eq!(rows[0].census.status.void.map(|void| void.cause), Some(VoidCause::ProbersFull));
         assert!(rows[0].census.explanation(rows[0].capacity_bps).contains("void, and cut nobody"));
         assert_whole(&rows, &relays);
+    });
+}
+
+#[test]
+fn a_relay_that_fills_one_sink_for_a_part_of_the_window_does_not_put_it_out() {
+    simulate(|world| {
+        let aim = |plan: &mut CensusPlan| plan.places = [(key(LIAR).id(), census::PLACES)].into();
+        let hooks = RelayHooks { census: Some(Arc::new(aim)), ..RelayHooks::default() };
+        world.link(&RING[..1], &hooks);
+        world.probers(0..6, 3.7);
+        assert_eq!(world.census()[0].census.turnout.unwrap().full_ppm, 0);
+    });
+}
+
+#[test]
+fn headers_and_tallies_leave_a_slow_link_its_whole_score_however_many_sinks_it_has() {
+    simulate(|world| {
+        const PERFECT_SCORE: Rate = Rate((LINK_MBPS * 0.955e6) as u64);
+        let pace = |plan: &mut CensusPlan| plan.link = PERFECT_SCORE;
+        let hooks = RelayHooks { census: Some(Arc::new(pace)), ..RelayHooks::default() };
+        world.link(&RING[..1], &hooks);
+        world.probers(0..census::PLACES as u8, 20.0);
+        let shown = world.valid_census()[0].census.figure_bps;
+        assert!(shown >= Some(PERFECT_SCORE), "{shown:?}");
     });
 }
 
@@ -317,7 +341,7 @@ impl World {
     fn new(folder: TempDir, seed: u64) -> Self {
         let funds = |id| Allocation { account: key(id).id(), amount: Amount(1 << 40) };
         let authority =
-            Authority::new(Params::for_epoch_ms(EPOCH_MS), (0..120).map(funds).collect());
+            Authority::new(Params::for_epoch_ms(EPOCH_MS), (0..150).map(funds).collect());
         let chain = Chain::new(authority, Pace::Batched);
         let network = Arc::new(Mutex::new(net::Network::new(seed)));
         let mut world = Self {
