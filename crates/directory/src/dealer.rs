@@ -52,10 +52,12 @@ impl Weighted {
 
 impl RelayLoad {
     fn of(prefix: RoutedPrefix, scored: Option<&Figures>) -> Self {
+        let dealt = scored.and_then(|figures| figures.dealt);
         Self {
             prefix,
             score: scored.map(|figures| figures.score),
-            capacity: scored.and_then(|figures| figures.dealt),
+            capacity: dealt.filter(|dealt| *dealt > Rate::ZERO),
+            was_absent: dealt == Some(Rate::ZERO),
             traffic: scored.map_or(Rate::ZERO, |figures| figures.traffic),
         }
     }
@@ -162,8 +164,7 @@ impl Dealer {
             let Some(score) = row.capacity_bps else { continue };
             let bytes = row.signed_bytes.saturating_sub(row.probe_bytes);
             let traffic = Rate(bytes.0.saturating_mul(8_000) / length_ms.max(1));
-            let dealt = row.dealt_bps.filter(|dealt| *dealt > Rate::ZERO);
-            self.scored.insert(row.relay, Figures { score, dealt, traffic });
+            self.scored.insert(row.relay, Figures { score, dealt: row.dealt_bps, traffic });
         }
         self.knee.update(&self.members(|_| true), self.has_census);
         self.exit_knee.update(&self.members(|weighted| weighted.is_exit), self.has_census);

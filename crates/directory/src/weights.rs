@@ -42,6 +42,8 @@ pub(crate) struct RelayLoad {
     pub score: Option<Rate>,
     /// What it is dealt by, unless it has no score or the census in force has not counted it.
     pub capacity: Option<Rate>,
+    /// It was at work during that census, and showed nothing.
+    pub was_absent: bool,
     /// What it carried for users in the last settled epoch.
     pub traffic: Rate,
 }
@@ -156,15 +158,20 @@ fn by_prefix(members: &[RelayLoad]) -> BTreeMap<RoutedPrefix, Totals> {
 
 /// Scales down the relays that the census has not counted. Volunteers who join an overloaded network cannot
 /// wait for the next, so together they may weigh as much as the counted ones lack for their headroom.
+/// That room is not for those that stayed away, which a ring can have in any number.
 fn limit_uncounted(weights: &mut [f64], members: &[RelayLoad], prefixes: &[Totals], knee: f64) {
     let lacking = prefixes.iter().map(|prefix| HEADROOM * prefix.traffic - prefix.capacity).sum();
-    let limit = (total_weight(prefixes, knee) / (UNCOUNTED_PARTS - 1.0)).max(lacking);
-    let uncounted = weights.iter_mut().zip(members).filter(|(_, member)| member.capacity.is_none());
-    let uncounted = Vec::from_iter(uncounted.map(|(weight, _)| weight));
-    let sum: f64 = uncounted.iter().map(|weight| **weight).sum();
-    for weight in uncounted {
-        *weight *= (limit / sum).min(1.0);
-    }
+    let part = total_weight(prefixes, knee) / (UNCOUNTED_PARTS - 1.0);
+    let mut hold_to = |limit: f64, is_held: fn(&RelayLoad) -> bool| {
+        let held = weights.iter_mut().zip(members).filter(|(_, member)| is_held(member));
+        let held = Vec::from_iter(held.map(|(weight, _)| weight));
+        let sum: f64 = held.iter().map(|weight| **weight).sum();
+        for weight in held {
+            *weight *= (limit / sum).min(1.0);
+        }
+    };
+    hold_to(part, |member| member.was_absent);
+    hold_to(part.max(lacking), |member| member.capacity.is_none());
 }
 
 /// Scales down each group that is over its limit. `groups` names each weight's group, if it has one.

@@ -213,9 +213,12 @@ fn a_network_of_slow_links_has_a_lower_knee_which_a_crowd_of_prefixes_does_not_m
 
 #[test]
 fn relays_that_no_census_has_counted_get_a_64th_until_the_rest_are_over_half_full() {
-    for (load_tenths, dealt_bps, due) in
-        [(4, None, 1..=2), (4, Some(Rate::ZERO), 1..=2), (9, None, 35..=50)]
-    {
+    for (load_tenths, dealt_bps, due) in [
+        (4, None, 1..=2),
+        (4, Some(Rate::ZERO), 1..=2),
+        (9, None, 35..=50),
+        (9, Some(Rate::ZERO), 1..=2),
+    ] {
         let mut network = counted(load_tenths);
         network.add(1_000..2_000, own_prefix, Some(100), 0);
         for row in &mut network.rows[900..] {
