@@ -110,7 +110,7 @@ impl Plan {
         let mut assignments = assignments(params, draw, prober, wanted);
         let mut times = Times::new(params, now_ms);
         let mut schedule = LinkSchedule::new(link, times.span.clone());
-        schedule.block(census_ms);
+        schedule.block(census_ms.clone());
         let mut plan = Self::default();
 
         // A crowd of newcomers must leave room for everyone's quorum, and the reverse.
@@ -158,6 +158,8 @@ impl Plan {
                 plan.probes.push(assignment.probe(params, &times, link, start_ms, Some(kind)));
             }
         }
+        // A short probe's later tries outlast its booking, and would overrun a link that the census fills.
+        schedule.block(census_ms.start.saturating_sub(2 * times.probe_ms)..census_ms.start);
         for (assignment, _) in assignments.iter_mut().zip(is_booked).filter(|(_, booked)| !booked) {
             match schedule.book_probe(assignment, &times) {
                 Some(start_ms) => {

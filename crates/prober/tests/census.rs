@@ -34,8 +34,8 @@ const LINK_MBPS: f64 = 5.0;
 const PROBERS: u8 = 10;
 /// The prober that cheats, where one does.
 const LIAR: u8 = 100;
-/// The relays that share a link.
-const RING: [u8; 3] = [50, 51, 52];
+/// The relays that share links.
+const RING: [u8; 6] = [50, 51, 52, 53, 54, 55];
 
 enum Witness {
     Honest,
@@ -72,7 +72,7 @@ fn is_in_ring(relay: RelayId) -> bool {
 fn identities_on_one_link_share_it_and_honest_relays_keep_their_scores() {
     simulate(|world| {
         let honest = world.honest_relays(2);
-        let ring = world.link(&RING, &RelayHooks::default());
+        let ring = world.link(&RING[..3], &RelayHooks::default());
         world.probers(0..PROBERS, 20.0);
         let first = world.census();
         assert_eq!(first[0].census.status.void.map(|void| void.cause), Some(VoidCause::Outage));
@@ -100,19 +100,24 @@ fn a_lying_tenth_of_the_stake_gains_its_friends_little_and_cuts_nobody() {
             plan.link = Rate((LINK_MBPS * 0.5e6) as u64);
         };
         let hooks = RelayHooks { census: Some(Arc::new(skip_some)), ..RelayHooks::default() };
-        let ring = world.link(&RING[..2], &hooks);
+        let rings = Vec::from_iter(RING.chunks(2).map(|ids| world.link(ids, &hooks)));
         world.prober(LIAR, 20.0, Witness::Liar);
         world.probers(1..PROBERS, 20.0);
         let rows = world.valid_census();
         assert_whole(&rows, &honest);
-        let dealt = links(&rows, &ring, Measurement::dealt_bps);
-        assert!((1.1..1.35).contains(&dealt), "{dealt}");
-        let sent = links(&rows, &ring, |row| {
-            let true_places = row.census.places_bps.iter().filter(|&&bps| bps < u32::MAX);
-            Some(true_places.map(|&bps| Rate(bps.into())).sum())
-        });
-        let gain = dealt / (sent * 7.0 / 6.0);
-        assert!(sent > 0.5 && gain > 1.0 && gain < 34.01 / 29.0, "{sent}, {gain}");
+        for ring in &rings {
+            let dealt = links(&rows, ring, Measurement::dealt_bps);
+            assert!(dealt < 1.35, "{dealt}");
+            let sent = links(&rows, ring, |row| {
+                let true_places = row.census.places_bps.iter().filter(|&&bps| bps < u32::MAX);
+                Some(true_places.map(|&bps| Rate(bps.into())).sum())
+            });
+            let gain = dealt / (sent * 7.0 / 6.0);
+            assert!(sent > 0.5 && gain > 1.0 && gain < 34.01 / 29.0, "{sent}, {gain}");
+        }
+        // One late loss takes a tenth off a link that feeds no spare place, so the attack's strength is a mean.
+        let dealt = links(&rows, &rings.concat(), Measurement::dealt_bps) / rings.len() as f64;
+        assert!(dealt >= 1.1, "{dealt}");
         let is_appeal = |sent: &&Transaction| {
             let Transaction::Census(report) = sent else { return false };
             let report = report.unverified();
