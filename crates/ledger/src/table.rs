@@ -280,15 +280,18 @@ struct Index {
 /// A shard that outgrows its room is rehashed alone: milliseconds, where all would take seconds.
 const SHARDS: usize = 256;
 
-/// The hash table takes the lowest bits and the highest, so these are independent of both.
+/// The last shard gets twice as many keys as the first. Equal ones would all outgrow their room at once.
 fn shard(hash: u64) -> usize {
-    (hash >> 32) as usize % SHARDS
+    // The hash table takes the lowest bits and the highest 7, so these are independent of both.
+    let bits = (hash >> 32) as usize % (1 << 24);
+    (SHARDS * SHARDS + bits % (3 * SHARDS * SHARDS)).isqrt() - SHARDS
 }
 
 impl Index {
     fn of<R: Record>(buckets: &Buckets<R>) -> Self {
-        let room = buckets.0.values().map(Bucket::len).sum::<usize>() / SHARDS;
-        let shards = (0..SHARDS).map(|_| HashTable::with_capacity(room)).collect();
+        let mean = buckets.0.values().map(Bucket::len).sum::<usize>() / SHARDS;
+        let room = |shard| mean * 2 * (SHARDS + shard) / (3 * SHARDS);
+        let shards = (0..SHARDS).map(room).map(HashTable::with_capacity).collect();
         let mut index = Self { secret: Default::default(), shards };
         for (&deadline, bucket) in &buckets.0 {
             for offset in 0..=bucket.last() {
@@ -331,6 +334,23 @@ mod tests {
         fn key(&self) -> &u16 {
             &self.0
         }
+    }
+
+    #[test]
+    fn shards_outgrow_their_room_a_few_at_a_time() {
+        const ROOM: usize = 7 << 10;
+        const STEP: u64 = 20_000;
+        let mut sizes = [0; SHARDS];
+        let mut grown_in_step = BTreeMap::<u64, usize>::new();
+        for number in 0..(2 * SHARDS * ROOM) as u64 {
+            let size = &mut sizes[shard(number.wrapping_mul(0x9e37_79b9_7f4a_7c15))];
+            *size += 1;
+            if *size == ROOM {
+                *grown_in_step.entry(number / STEP).or_default() += 1;
+            }
+        }
+        assert_eq!(grown_in_step.values().sum::<usize>(), SHARDS);
+        assert!(grown_in_step.values().all(|&grown| grown <= SHARDS / 16), "{grown_in_step:?}");
     }
 
     proptest! {
