@@ -38,14 +38,24 @@ These are single runs of 75 s with 11 users on a busy machine, and two or three 
 | Both | Before | 300, 5%; 600, 5% | 21; **48** | 1,100 to 4,800 |
 | Both | After | 300, 5% three times; 300, none twice; 600, 5% | **33**, 15, 16; 17, 28; 11 | 1,600 to 5,600 |
 
-The outside check's short `crowded_relays` failed before, with 35 s, and had no silence over 10 s in three runs after.
+Later runs had only one slow relay, of 300 kbps, as seed 7303 had.
 
-With both limited, the 48 s were [N250](bugs/bug-n250-short-chunks-starve-downloads.md), which the later build also fixes. That copy limited the relay's loopback QUIC server too, which took up to a tenth of the link.
+| Limited | Loss | Longest silence in each run, s |
+| --- | --- | --- |
+| TCP | 5%, 5%, none | Under 10, 11, 21 |
+| Both | None, 15% | 57, 31. Those two users had no channel there for much of it. The next longest were 21 and 23. |
+| Both, with the rule below | None, 15% | 17, 27 |
+
+In the run of 57 s the crowd's loss outlasted the estimator's deepest cut. So 53% became its baseline, and it stopped pacing and holding anything. It now takes no baseline while its own queue starves a socket.
+
+The outside check's short `crowded_relays` failed before, with 35 s, and had no silence over 10 s in four runs after.
+
+With both limited, the 48 s fit [N250](bugs/bug-n250-short-chunks-starve-downloads.md), which the later build also fixes. In the first table that copy limited the relay's loopback QUIC server too, which took up to a tenth of the link.
 
 **The cost** falls on users who had escaped the limit. They got 44 to 133 MB in a run, where they had 384.
 
 ## What is left
 
-With both limited, one run in six still had a silence of 33 s, for a two-hop user, and one of 28 s. That is [S5](bugs/bug-s5-shrinking-link.md).
-In the second, the socket lost four packets in five to a queue that stayed full. A session's first socket is not held until it has written 32 KiB, which beside a UDP lane may be never.
+With both limited, one run still had a silence of 33 s, for a two-hop user. That is [S5](bugs/bug-s5-shrinking-link.md).
+A one-hop user waited 28 s in the same run, while her socket lost four packets in five to a queue that stayed full. A session's first socket is not held until it has written 32 KiB, which beside a UDP lane may be never.
 Uploads to sites and the relay's own ledger requests are not held either, and with 10 s epochs those requests took a tenth of the link.

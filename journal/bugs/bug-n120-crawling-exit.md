@@ -1,6 +1,6 @@
 # N120: A one-hop user gets nothing for a minute when a fast, crowded relay falls to a crawl
 
-**Fixed,** by the new session, by [closing jammed lanes](../multipath.md#crowds-on-a-fallen-link), by [making room for TCP](../tcp-beside-udp.md), which was the cause in seed 7303, and with [N250](bug-n250-short-chunks-starve-downloads.md). In 15 runs on real programs since, a one-hop user's longest silence was 28 s, against a bound of 30. The rest of this page is about the old session.
+**Fixed,** by the new session, by [closing jammed lanes](../multipath.md#crowds-on-a-fallen-link), by [making room for TCP](../tcp-beside-udp.md), which was the cause in seed 7303, and with [N250](bug-n250-short-chunks-starve-downloads.md). In 23 runs on real programs since, a funded one-hop user's longest silence was 28 s, against a bound of 30. The rest of this page is about the old session.
 
 When a crowded relay suddenly falls from 30 Mbps to a few hundred kbps, a one-hop user who was downloading fast can still get nothing for about a minute, though about a tenth as often as before, and new connections often wait over 30 s. A session can also stay at that crawl for a minute after the link is mended.
 

@@ -2,7 +2,7 @@
 
 **Fixed.** Two rules let short or urgent bytes go first, and neither had a bound. When those bytes alone filled a session's share, its other streams got nothing.
 
-- **Found by** the first fresh seeds on the new session: 3 of 698 broke `Hang`. On real programs, three users of two relays of 600 kbps [got no byte for 40 to 48 s](../tcp-beside-udp.md#results), while they went on signing for uploads.
+- **Found by** the first fresh seeds on the new session: 3 of 714 broke `Hang`. On real programs, three users of two relays of 600 kbps [got no byte for 40 to 48 s](../tcp-beside-udp.md#results), while they went on signing for uploads.
 - **First cause.** Short chunks, and on a crawling link all uploads, may overdraw the session's next quanta. Each quantum repaid that first, and an upload drew on it again at once.
 - **Second cause.** Express packets always went before bulk. A user with dozens of small requests and one slow lane always had one waiting.
 - **Fix.** The overdraft never takes two whole quanta in a row. Bulk that has waited for 3 s sends one packet. The first alone mended two of the three seeds.
