@@ -169,6 +169,7 @@ Over 24 new draws the longest stall of `cancels-behind-hop` was 22 s on average,
 
 No change helped much alone, since whatever one frees, the other waste takes. The last two rows each stalled a draw of `crowded-hop`, for 48 and 32 s, and so did A and B, for 31 s.
 Doubling a lossy lane's window raised the mean from 18.4 to 21.0 s, and stalled 2 draws of 28. On direct lanes alone it gave 18.8 s.
+With the changes for lossy links, about 8 transfers of a draw of `slowed-hop` fail, where 3 did. We did not find which change does that.
 
 ### On emulated links
 

@@ -1,6 +1,8 @@
 # S5: When a crowded link shrinks, users get nothing for up to 75 s
 
-**Partly fixed.** With [closing jammed lanes](../multipath.md#crowds-on-a-fallen-link) and [three later changes](../multipath.md#more-margin), the longest stall in its worlds is about 18 s on average. But it still passes 30 s now and then, as it did once [on real programs](../tcp-beside-udp.md#what-is-left). The rest of this page is about the old session.
+**Partly fixed.** With [closing jammed lanes](../multipath.md#crowds-on-a-fallen-link) and [three later changes](../multipath.md#more-margin), the longest stall in its worlds is about 18 s on average. But it still passes 30 s now and then, as it did once [on real programs](../tcp-beside-udp.md#what-is-left).
+With 15% loss as well, `cancels-behind-hop` stalled in 3 draws of 16, for up to 48 s. In that draw the session then reached its idle timeout, and its connections were reset.
+Expected to fail: `directed_cancelled_downloads_behind_a_crawling_and_lossy_first_hop_stall_no_user`, with 20 users on 250 kbps, of whose 8 draws 6 stall, for up to 59 s. The rest of this page is about the old session.
 
 When a first hop with 14 busy two-hop users falls to 300 kbps, one of them can still wait over 30 s [after cancelling a download](bug-n4-cancelled-queue.md), and rarely without.
 
