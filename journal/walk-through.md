@@ -27,6 +27,8 @@ The first walk ended well, with the faults below. The second was a script that f
 | The volunteer sells | Page | Not timed | 14.5 s |
 | | Command | 14.8 s | 14.7 s |
 
+The script also passed on a later build, squeezed onto 2 cores that other work shared. There **the invitations took 77 s by command and 91 s by page**, coming back 21.8 s, buying 11.2 s by page, and selling 29 s.
+
 ## The TUN beside SOCKS
 
 One client and one relay with no rate limit, in turns, three times each, before the fixes, none of which is on this path. The small transfers are medians of 15, and mostly show the machine's load.
