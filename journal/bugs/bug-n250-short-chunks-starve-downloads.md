@@ -7,4 +7,5 @@
 - **Second cause.** Express packets always went before bulk. A user with dozens of small requests and one slow lane always had one waiting.
 - **Fix.** The overdraft never takes two whole quanta in a row. Bulk that has waited for 3 s sends one packet. The first alone mended two of the three seeds.
 - **Tests.** `endless_short_chunks_leave_half_to_a_download_and_gain_only_the_overdraft` and `a_download_moves_while_short_answers_keep_its_only_lane_full`.
+- **Run again.** 562 fresh seeds were clean, spread over six later builds. Only 2 ran on the last of them, so the sweep of 5,000 is still to do. It takes about 15 hours of one core.
 - **What is left.** Downloads take turns at that one packet, so each of 30 in such a session could wait for 90 s.
