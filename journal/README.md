@@ -118,6 +118,7 @@ With an hour to spare, read [sustained scores](sustained-scores.md), [paths](pat
 | [udp-lanes](udp-lanes.md) | What does a lane on UDP gain, and how does it pass for HTTP/3? |
 | [tcp-beside-udp](tcp-beside-udp.md) | Why did a slow link fill with tiny packets, and what makes room on it? |
 | [lossy-links](lossy-links.md) | Why were uploads, pages and calls slow without UDP, and which connections should outlast an exit's outage? |
+| [link-targets](link-targets.md) | Which of the 84 targets on emulated links are met? |
 | [plain-http](plain-http.md) | Can plain HTTP share the pipe that SOCKS uses, and which UDP flow gives way? |
 | [whole-device](whole-device.md) | How is every program on a machine covered, with no leak? |
 | [walk-through](walk-through.md) | Can a newcomer do everything from the guides, and what does the TUN cost? |

@@ -82,5 +82,5 @@ Without the copies it was 4 to 10%. A stripe that keeps coming back is now waite
   The client could try one stripe for a few round trips, and keep to it if the total does not fall.
 - **A crowd on a fallen link.** With two hops and no UDP, the link dropped 5,302 packets before the fall's second half and none in it, and every stall was in its first 17 s.
   Of 1,000 kB in that half, 650 were downloads, 90 went to the exit, 50 were idle, and 210 were headers, framing, padding and small answers. We saw no one cause.
-- Requests beside an upload on *rough* take 1 to 2 s without UDP, against TCP's 0.9.
+- Requests beside an upload on *rough* take 1 to 2.6 s without UDP, against TCP's 0.9.
 - The stall of 4.6 s when UDP is cut did not come again in 12 cuts, whose longest gap was 0.96 s. Some of those came while UDP was still set aside. It is not traced.
