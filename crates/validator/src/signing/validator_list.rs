@@ -2,6 +2,7 @@
 //!
 //! The list also tells a validator with an old or empty disk that the log has gone on, and with whom. Such a
 //! validator lets in only the committee that its disk knows, so members show it the list on its public port.
+//! An era names its members too, and stands in for a list that had not been certified yet when the log stopped.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -16,6 +17,7 @@ use tollgate_protocol::{Certified, ValidatorId, ValidatorList, codec};
 use tollgate_uplink::{Direct, Uplink};
 
 use crate::context::Context;
+use crate::head::hearing;
 use crate::storage::disk::LIST_FILE;
 use crate::validator::Validator;
 
@@ -31,6 +33,8 @@ pub struct ListSigner {
     saved: Watch<Option<Certified<ValidatorList>>>,
     /// The peers that have said that they are below the list, and have not been shown it since.
     behind: Mutex<BTreeSet<ValidatorId>>,
+    /// The last list whose members were let in ahead of the log.
+    expected: Mutex<Option<ValidatorList>>,
 }
 
 impl ListSigner {
@@ -38,13 +42,14 @@ impl ListSigner {
         let bytes = context.disk.read(LIST_FILE, 0, usize::MAX).unwrap_or_default();
         let saved = codec::decode::<Certified<ValidatorList>>(&bytes, bytes.len()).ok();
         let saved = Watch::new(saved.filter(|list| list.verify(&context.network).is_ok()));
-        if let Some(list) = saved.get() {
-            context.hearing.update(|hearing| hearing.see_height(list.unverified().height));
-            context.engine.catch_up_with(list.unverified());
+        let (newest, behind, expected) = Default::default();
+        let this = Arc::new(Self { context, newest, saved, behind, expected });
+        if let Some(list) = this.saved.get() {
+            this.context.hearing.update(|hearing| hearing.see_height(list.unverified().height));
+            this.expect(list.unverified());
         }
-        let this =
-            Arc::new(Self { context, newest: Watch::default(), saved, behind: Mutex::default() });
         this.context.spawn(this.clone().certify());
+        this.context.spawn(this.clone().expect_each_era());
         this
     }
 
@@ -67,7 +72,7 @@ impl ListSigner {
         if list.unverified().height > context.tip().height {
             let list = list.verify(&context.network).or(Err(RpcError::Forbidden))?;
             context.hearing.update(|hearing| hearing.shown = hearing.shown.max(list.height));
-            if context.engine.catch_up_with(list) {
+            if self.expect(list) {
                 tracing::info!(height = list.height, "catching up with a newer list of validators");
             }
         }
@@ -84,6 +89,36 @@ impl ListSigner {
     /// The last list that was certified, even if that was before the start.
     pub fn best(&self) -> Option<Certified<ValidatorList>> {
         self.newest.get().or_else(|| self.saved.get())
+    }
+
+    /// Lets in the members of a list from further on in the log. Returns whether it was news.
+    fn expect(&self, list: &ValidatorList) -> bool {
+        let mut expected = self.expected.lock();
+        let is_news = self.context.engine.catch_up_with(list);
+        if is_news {
+            *expected = Some(list.clone());
+        }
+        is_news
+    }
+
+    /// An era has no addresses, so its members must call, unless an earlier list gives theirs.
+    async fn expect_each_era(self: Arc<Self>) {
+        let Context { network, engine, .. } = &*self.context;
+        loop {
+            let era = network.newest_era();
+            if hearing::era_start(network) == Some(era.start) {
+                let expected = self.expected.lock();
+                let ahead =
+                    expected.as_ref().filter(|list| list.height > self.context.tip().height);
+                engine.catch_up_with(&ValidatorList {
+                    epoch: era.start.epoch,
+                    height: era.start.height,
+                    members: era.members.clone(),
+                    endpoints: ahead.map(|list| list.endpoints.clone()).unwrap_or_default(),
+                });
+            }
+            network.reach(era.number.next()).await;
+        }
     }
 
     async fn save(&self, list: Certified<ValidatorList>) {

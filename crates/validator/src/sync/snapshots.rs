@@ -44,6 +44,8 @@ const LOG_PER_SNAPSHOT: u64 = 4;
 const LEAST_GAP_MS: u64 = 10_000;
 /// How long a finished state waits for the others' signatures once a newer one is due.
 const LAST_CALL: Duration = Duration::from_secs(2);
+/// The same for an era's first. Until that is sealed, a peer takes no snapshot on this validator's word alone.
+const FIRST_OF_ERA_LAST_CALL: Duration = Duration::from_secs(30);
 /// A round trip to the far side of the world.
 const LAST_OFFERS: Duration = Duration::from_millis(300);
 const CHUNKS_AT_ONCE: usize = 8;
@@ -274,6 +276,10 @@ impl Snapshots {
             let Some((mut position, settled)) = self.due.update(Option::take) else { continue };
             let height = position.engine_state.height();
             let version = position.ledger.version();
+            // Peers may have pruned one that is being replayed.
+            let begins_era = height == position.engine_state.era().start.height + 1
+                && context.engine.status().caught_up;
+            let last_call = if begins_era { FIRST_OF_ERA_LAST_CALL } else { LAST_CALL };
             let disk = context.disk.clone();
             let began = context.now();
             let flush = move || (position.ledger.flush_nullifiers(), position);
@@ -296,7 +302,7 @@ impl Snapshots {
             let seal = tokio::select! {
                 biased;
                 seal = certify => seal,
-                _ = async { futures::join!(self.due.until(Option::is_some), host.sleep(LAST_CALL)) } => continue,
+                _ = async { futures::join!(self.due.until(Option::is_some), host.sleep(last_call)) } => continue,
             };
             unfinished.keep();
             cosignatures::save(context).await;

@@ -1,14 +1,18 @@
 //! Eras on real validators: what ends one, and what its keys are worth afterwards.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
+use bytes::Bytes;
 use tollgate_directory::DirectorySecret;
 use tollgate_engine::HandoverStep;
 use tollgate_engine::simulation::{Image, Simulation};
+use tollgate_engine::wire::{Interceptor, Topic, Transport};
 use tollgate_protocol::rpc::{Request, Response, RpcError};
 use tollgate_protocol::{
     Action, BadCertificate, Checkpoint, Digest, Epoch, EpochSummary, EraNumber, Genesis, Network,
-    Params, Query, Role, RoutedPrefix, Transaction, Witnesses,
+    Params, Query, Role, RoutedPrefix, Transaction, ValidatorId, Witnesses,
 };
 use tollgate_validator::Standing;
 
@@ -246,5 +250,78 @@ fn disks_from_an_earlier_era_wait_once_they_are_shown_the_next_and_a_retired_key
         }
         simulation.wait(Duration::from_secs(100)).await;
         assert!(cluster.hosts.iter().all(|site| site.status().standing == Standing::RolledBack));
+    });
+}
+
+/// While it is set, nothing can be certified.
+#[derive(Default)]
+struct LateSignatures(AtomicBool);
+
+impl Interceptor for LateSignatures {
+    fn outgoing(&self, topic: Topic, to: &[ValidatorId], body: Bytes, wire: &Arc<dyn Transport>) {
+        if !(topic == Topic::Signing && self.0.load(Relaxed)) {
+            wire.send(topic, to, body);
+        }
+    }
+}
+
+/// Has the fifth machine admitted, and returns as soon as anyone has executed the first block of its era.
+async fn seat_a_newcomer(cluster: &Cluster) {
+    let clients = Clients::new(cluster);
+    let stake = cluster.network.params().validator_stake;
+    let newcomer = key(4).id();
+    let seat = async {
+        clients.order(&key(4), Action::Validator { stake, endpoint: endpoint(newcomer) }).await;
+        for founder in (0..3).map(key) {
+            clients.order(&founder, Action::Approve(newcomer)).await;
+        }
+        while cluster.hosts.iter().all(|site| site.status().era == EraNumber::GENESIS) {
+            cluster.simulation.wait(Duration::from_millis(1)).await;
+        }
+    };
+    soon(&cluster.simulation, "era 1", seat).await;
+}
+
+/// See journal/bugs/bug-n310-rolled-back-as-an-era-begins.md.
+#[test]
+fn old_disks_that_are_shown_an_era_and_no_list_let_its_members_in() {
+    Simulation::run(0, async |simulation| {
+        let mut cluster = Cluster::new(&simulation, 4);
+        (0..5).for_each(|number| cluster.add(number, false));
+        let (founders, [newcomer]) = cluster.hosts.split_at(4) else { unreachable!() };
+        simulation.wait(Duration::from_secs(2)).await;
+        let images = Vec::from_iter(founders.iter().map(|site| site.machine.image()));
+        seat_a_newcomer(&cluster).await;
+        simulation.wait(Duration::from_secs(2)).await;
+        let height = newcomer.status().height;
+
+        restore(&cluster, images);
+        for site in founders {
+            let eras = cluster.network.eras_after(EraNumber::GENESIS);
+            site.ask(Request::ShowEras(eras)).await.unwrap();
+        }
+        let is_on = || cluster.hosts.iter().all(|site| site.status().height > height + 10);
+        simulation.expect("the log to go on", IN_CALM, is_on).await;
+    });
+}
+
+/// See journal/bugs/bug-n310-rolled-back-as-an-era-begins.md.
+#[test]
+fn an_eras_first_snapshot_is_not_given_up_when_its_signatures_come_after_the_next_is_due() {
+    Simulation::run(0, async |simulation| {
+        let late = Arc::new(LateSignatures::default());
+        let mut cluster = Cluster::new(&simulation, 4);
+        cluster.interceptor = Some(late.clone());
+        (0..5).for_each(|number| cluster.add(number, false));
+        seat_a_newcomer(&cluster).await;
+        let name = format!("snapshots/{}.manifest", cluster.network.newest_era().start.height + 1);
+        let has_it = |site: &Site| site.machine.disk().read(&name).is_some();
+
+        late.0.store(true, Relaxed);
+        // There is a snapshot every 10 s.
+        simulation.wait(Duration::from_secs(15)).await;
+        assert!(!cluster.hosts.iter().any(has_it), "the signatures were not late");
+        late.0.store(false, Relaxed);
+        simulation.expect("the snapshot", IN_CALM, || cluster.hosts.iter().all(has_it)).await;
     });
 }
