@@ -72,7 +72,7 @@ Systematic sampling has a price. All of a ring's links are lucky together, so si
 | `many-prefixes.toml`, live, at half scale on a host that was 96% busy (a void run) | Score 6.75, dealt 0.84, probe traffic 5.8 link-seconds. **But half of the honest relays were cut to nearly nothing**: see below. |
 | `honest-tail.toml` again, on a host that was 91% busy (a void run) | Two of three censuses were void. In the other, 23 of 24 were dealt their whole scores. With a census in 3 of its 5 judged epochs, probe traffic was 10.5 link-seconds; in the first run it was 6.9. |
 | `many-prefixes.toml` with 25 relays, one shared link and 7 epochs, on a host that was 79% busy | Score 4.06 with 6 identities scored, dealt 1.21, and 9% of the bytes. Honest 5th percentile 0.867, for both. Probe traffic 6.1 link-seconds. |
-| `many-prefixes.toml` at full size, at "tests: ask after an account that is no founder's", on 8 cores that were 74% busy | Score 6.97, dealt 0.62, and 10% of the bytes. Probe traffic 6.2 link-seconds. Honest 5th percentile 0.901 for the score, but **0.693 for `dealt_bps`**, against 0.85. The census of epoch 5 ran on a host that was 92% busy, and stood for half of the judged epochs. We suspect that, and have not traced it. |
+| `many-prefixes.toml` at full size, at "tests: ask after an account that is no founder's", on 8 cores that were 74% busy | Score 6.97, dealt 0.62, and 10% of the bytes. Probe traffic 6.2 link-seconds. Honest 5th percentile 0.901 for the score, but **0.693 for `dealt_bps`**, against 0.85. The census of epoch 5 ran on a host that was 92% busy, and stood for half of the judged epochs. We blamed that, but [most of it was the census](#why-it-cut-honest-relays). |
 | A devnet with 60 s epochs, and a user who fills the link | 9.83 Mbps in other epochs, and 9.37 in the census's: 0.953. The same loss for 16 s in 600 would be 0.975. |
 
 The ledger, with 200,000 relays and 2,000 probers on 4 shared cores (`examples/census.rs`, 3 runs, no signatures checked):
@@ -84,6 +84,42 @@ The ledger, with 200,000 relays and 2,000 probers on 4 shared cores (`examples/c
 | Every relay's appeal, against a tenth of the stake | 305 to 356 ms | 291 MB |
 | The census's part of settling its epoch, which takes 1.5 s in all | 69 to 82 ms, and up to 35 ms for the Merkle tree | 43 MB more of rows |
 | The same in an epoch with none, and no figures | 10 to 13 ms | |
+
+## Why it cut honest relays
+
+A figure's margin of 7/6 was counted in payload, and headers used it up. A relay then overran its link, and overrunning by 4% takes 8% off the figure. These figures are from simulated links of 5 Mbps, one run each.
+
+| Cause | Change | What that gained |
+| --- | --- | --- |
+| Each sink's lane is slow, so the multiplexer cut a chunk into two or three TLS records | One packet for each chunk | Paced at 4.8 Mbps to 48 sinks: from 4.51 to 4.97 |
+| Users' 1/8 left nothing for a round trip, in a window of 4.5 s | They get 1/7 of the window less 2/7 s, which is still 1/8 of 16 s | From 0.965 of the score to 1.03 |
+| Credit assumed that all 48 places share the link | It is divided among those that are fed | Feeding 30 places: from 0.87 of the link to 1.10 |
+| A short probe's later tries ran into the window | None is planned in the 3 s before it | The worst of 6 seeds was 0.97, and the worst of 12 is 1.10 |
+| Five tallies a second in short windows, each acknowledged | Two | Not measured alone |
+| The relay's own estimate of its link is a maximum | It paces by 15/16 of that | Not measured alone |
+
+The commit before "census: send each chunk in one packet, and leave room for a round trip" took turns with one that had all but the fourth change. Each ran `many-prefixes.toml` at full size, for 4 epochs of 62 s, on 14 cores that were half busy.
+
+| | Before | After |
+| --- | --- | --- |
+| The first census | Void for an outage, 3 times of 3 | Counted twice. In the third run the machine lost its processors to its host, and it was void. |
+| What the 4th worst relay sent, times 7/6, over its score | 0.66, 0.52, 0.63 | 1.03, 1.02, and 0.47 in that third run |
+
+The lab called two of the old runs void too, for being behind 5% and 6% of the time.
+
+At "prober: plan no short probe just before a census", the scenario ran at full size for 10 of its 14 epochs, on 10 cores. The ring scored 6.2 times its links, was dealt 1.10, and took about 12% of the bytes.
+The honest 5th percentile was **0.888 for both `dealt_bps` and the score**, so the score misses its 0.9. In two censuses the worst honest figure was 0.95 of its score. Probe traffic was 6.2 link-seconds.
+
+## An attack by someone who did not write it
+
+| Attack | Result | Done |
+| --- | --- | --- |
+| Identities stay away from the census, and share the room that a full network keeps for newcomers | 42% of deals at 70% load, against 14% | They stay within 1/64. Fresh identities can still take that room. |
+| A ring fills a few probers in each quarter of the window | In a flow model probers need 4.5 times their share. On simulated TCP it failed at 2 times. | A sink is judged on all that has come, half way and at the end. The model then gives 2.3. |
+| Probers report after relays have found the turnout too low to appeal | Honest relays kept 0.92 to 0.98 | The turnout closes before relays check |
+| Rent links once, and void the next censuses | 29% of dealt capacity | [N270](bugs/bug-n270-rented-figures-last.md), open |
+| All of the ring's relays are exits on port 443 | 21 to 27% of deals where those are scarce | Nothing |
+| Stake in 400 small bonds | 1.43 and 1.55 times the link, in 10 and 70 prefixes | It holds |
 
 ## The attacks that are left, with their prices
 

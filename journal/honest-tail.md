@@ -103,6 +103,30 @@ The busy median is 0.035 under that of the session before the multiplexer. Plain
 
 - **The UDP lane's 0.97.** Its headers, or its drain of the queue every 5 s, cost every open relay about what the tail lacks.
 - **A low first score lasts.** Three pulls within 1/5 of each other end the doubt, and two routine pulls are then needed to move their median.
-- On simulated TCP paths with 0.5% loss on each leg, a link of 5 Mbps scores 0.69 to 0.80 (`prober/tests/census.rs`). That is not traced.
+- On simulated TCP paths with 0.5% loss on each leg, a link of 5 Mbps scores 0.69 to 0.80 (`prober/tests/census.rs`). The next section traces that.
 - After a loss, 1 second try in 8 read over 1.1 of its link, and some over 3 times. That raises no score, but can order needless pulls.
 - **Give each run of the lab its own cores.** Two runs on 4 cores, and six on 24, all scored medians of 0.26 to 0.44, and the lab called only the two void. We first took that for a regression. It was on older commits, and is not traced.
+
+## Where the rest goes
+
+**The 5th percentile still misses 0.9, and most of the gap is the users'.** We captured all that 11 relays of `far-and-slow.toml` sent during their pulls.
+
+- Everything but the pull took **8 to 16% of the wire**, with 13 to 32 connections active. The scheduler gives users 3 to 5% in payload. Packets under 500 bytes alone took 1 to 4.7%, and most on the slowest links.
+  A busy relay's pull therefore runs flat at 0.82 to 0.87. Only starving its users, or crediting bytes that no prober saw, would lift that to 0.9.
+- The lowest scores are of distant links with a queue of 25 ms, where TCP repairs losses from start to end.
+- **No packet was UDP.** The lab's relays have no cover site, so they offer no lane. We had been blaming the UDP lane for 3% that these runs do not pay.
+- The dips to half speed for 2 to 3 s also happen without NAT. They are still not traced.
+
+The simulated links read low because their downlink is no faster than their uplink, and the origin's BBR kept overflowing it. Origins now have the same brake as relays. That took 8 such links from a mean of 0.70 to 0.76,
+and three with no random loss to 0.86. With a downlink 4 times as fast it changes nothing, for queues of 25, 50 and 400 ms. Also braking the relay's own socket during a pull gave 0.78, and no gain with the faster downlink, so we left that.
+
+| One run each, none void | 5th percentile | Median | Link-seconds | Over 0.9 of the link after two epochs of probing |
+| --- | ---: | ---: | ---: | ---: |
+| `many-prefixes --epochs 10` | 0.888 | 0.942 | 6.2 | 57 of 59 |
+| `market --scale 0.3 --epochs 7`, 20 probers | 0.888 | 0.930 | 4.3 | 49 of 53 |
+| `busy-honest --scale 0.15 --epochs 9`, 12 probers | 0.859 | 0.911 | 3.4 | 5 of 11 |
+| `far-and-slow --scale 0.3 --epochs 6`, 18 probers | 0.843 | 0.907 | 6.2 | 17 of 30 |
+| The same, before the brake | 0.849 | 0.906 | 6.3 | 15 of 30 |
+
+In short runs of `many-prefixes` the 5th percentile was 0.907, 0.921 and 0.899 before the brake, and 0.879 and 0.890 after it, with equal medians. That is the third worst relay of one epoch, so we cannot rule a small cost out.
+Twelve runs of `busy-honest` at scale 0.6 on 10 cores, and of `far-and-slow` at 0.55 on 8, were all void, with medians from 0.04 to 0.89.

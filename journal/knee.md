@@ -32,7 +32,7 @@ Those runs say little about the rule: with flat dealing and no census, the same 
 - Small volunteers lose almost two thirds of their income. They still earn 1.2 times the mean for each Mbps.
 - A link of 1 Gbps still earns 8 times as much in ten prefixes as in one.
 - A relay that favours probes gains more over its *truthful twin*, since the twin is now dealt by its small link. In the model of the lab, a throttle to 0.3 gains 1.51, where it gained 0.59. One to 0.1 gains 7.0, and a long pause 32.
-  So we expect `scenarios/market.toml` to miss its `cheater_gain` of 1.25. It has not been run live under this rule. Those throttlers earn 0.33, 0.13 and 0.18 of an honest share, and none of the six that we ran earned over 0.69.
+  So we expected `scenarios/market.toml` to miss its `cheater_gain` of 1.25. Live it did not: at scale 0.3 for 7 epochs, with three throttlers, the gain was 0.95, the worst traffic ratio 1.01, and the ratio of transfer times 1.02. That is one small run. The model's throttlers earn 0.33, 0.13 and 0.18 of an honest share, and none of the six that we ran earned over 0.69.
   We took that, because throttling loses money under either rule, and splitting took half of the network.
 
 ## Setting K without a founder's guess
