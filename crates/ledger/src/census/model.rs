@@ -132,3 +132,49 @@ fn a_tenth_of_the_stake_that_signs_for_nothing_cuts_hardly_any_honest_relay() {
         assert!(p5 >= least && p50 == 1_000);
     }
 }
+
+/// The ring's tenth of the stake is in `ring` bonds, beside `honest` equal probers.
+#[test]
+fn attack_split_stake() {
+    for (honest, ring) in [(360, 4), (360, 40), (360, 400), (360, 1600), (36, 40), (36, 400)] {
+        for identities in [10, 70, 300] {
+            let mut all = Vec::new();
+            let mut tail = Vec::new();
+            for seed in 0..CENSUSES {
+                let mut model = Model::new(seed, 10);
+                let prober = |index: usize| {
+                    let stake = if index < ring { 1_440_000 / ring } else { 9 * 1_440_000 / honest };
+                    RosterProber::new(ProberId(Digest::of("prober", &index).0), Amount(stake as u64), Rate::ZERO)
+                };
+                model.arcs = StakeArc::draw(&Vec::from_iter((0..honest + ring).map(prober)), model.randomness);
+                model.ring = ring;
+                all.push((0..4).map(|_| model.ring_link(identities)).sum::<u64>() / 4);
+                tail.extend((0..20).map(|_| model.honest() * 1000 / PAYLOAD));
+            }
+            all.sort_unstable();
+            tail.sort_unstable();
+            println!("{honest} honest, ring in {ring} bonds, {identities} prefixes: mean {} p95 {} worst {}; honest p5 {}", all.iter().sum::<u64>() / CENSUSES / 1000, all[190] / 1000, all[199] / 1000, tail[200]);
+        }
+    }
+}
+
+/// Flow level. Rates are in units of one prober's share of all real capacity. The ring has a tenth of that.
+#[test]
+fn attack_fill_in_turns() {
+    for (stake, quarters) in [(40, 1), (40, 4), (0, 1), (0, 4)] {
+        let voids = |link: f64| {
+            let mut full = 0;
+            for _ in 0..quarters {
+                let open = (PROBERS - stake - full) as f64;
+                let honest = 0.9 * PROBERS as f64 * 15.0 / 16.0 / open;
+                let lacks = 0.8 * link - honest;
+                if lacks <= 0.0 { return true; }
+                full += (0.1 * PROBERS as f64 / lacks) as usize;
+                if 4 * (stake + full) > PROBERS { return true; }
+            }
+            false
+        };
+        let safe = (100..1000).map(|it| f64::from(it) / 100.0).find(|&link| !voids(link));
+        println!("ring has {stake} of 400 probers, fills in {quarters} quarters: probers need {safe:?} x share");
+    }
+}

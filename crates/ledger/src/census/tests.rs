@@ -322,3 +322,69 @@ fn a_replay_catches_each_change_to_a_record() {
         assert_eq!(verdict, Err(Discrepancy::Census(relay(9).id)));
     }
 }
+
+fn ring_share(rows: &[Measurement], honest: usize) -> f64 {
+    let sum = |rows: &[Measurement]| rows.iter().filter_map(|row| row.dealt_bps()).map(|rate| rate.0 as f64).sum::<f64>();
+    sum(&rows[honest..]) / sum(rows)
+}
+
+/// 90 honest links, and 10 of the ring's in 16 prefixes each. It shows `rented` links when it must.
+#[test]
+fn attack_rent_once() {
+    for rented in [0, 20, 25, 28, 30, 32, 40] {
+        let mut world = World::new(250);
+        let own = |relay: u32| if relay < 90 + 15 { 90 } else { 0 };
+        world.census(own);
+        let mut rows = world.census(own);
+        let (mut sum, mut rentals, mut held, mut void, mut bare) = (0.0, 0, 0, 0, 0);
+        let mut is_frozen = false;
+        for _ in 0..480 {
+            let status = rows[0].census.status;
+            let is_held = world.begin();
+            if is_held {
+                held += 1;
+                let must = status.in_force.is_none() || !is_frozen;
+                if rented == 0 {
+                    world.report(own);
+                } else if must {
+                    rentals += 1;
+                    world.report(|relay| if relay < 90 + rented { 90 } else { 0 });
+                } else {
+                    world.report(|relay| if relay < 90 { 90 } else { 0 });
+                }
+            }
+            rows = world.end();
+            void += u32::from(is_held && rows[0].census.status.void.is_some());
+            bare += u32::from(rows[0].census.status.in_force.is_none());
+            is_frozen = ring_share(&rows, 90) > 0.17;
+            sum += ring_share(&rows, 90);
+        }
+        println!("shows {rented}: mean share {:.3}, censuses {held}, rentals {rentals}, void {void}, epochs with none {bare}", sum / 480.0);
+    }
+}
+
+/// The ring's own 15 of 105, and honest relays that happen to fall short.
+#[test]
+fn attack_veto_with_honest_noise() {
+    for short in [0, 5, 10, 11, 12, 15] {
+        let mut world = World::counted(105);
+        let rows = world.census(|relay| if relay < short { 65 } else if relay < 90 { 90 } else { 65 });
+        println!("{short} honest of 90 short: {:?}", cause(&rows));
+    }
+}
+
+/// 15% of the stake is absent and 5% reports late. The ring's tenth reports zeros after relays have checked.
+#[test]
+fn attack_late_turnout() {
+    let mut world = World::counted(10);
+    world.until_drawn();
+    world.states[..6].fill(None);
+    world.report(|_| 90 * 48 / 38);
+    let now = world.roster.epoch;
+    println!("while relays check: {:?}", world.census.running().unwrap().counted(now, relay(0).id));
+    for prober in world.roster.probers.clone().into_iter().take(2) {
+        world.say(prober.id.key(), Findings::Totals { state: SinkState::HadRoom, places_bps: vec![] }).unwrap();
+    }
+    let rows = world.end();
+    println!("late turnout: {:?} {:?}", cause(&rows), dealt(&rows));
+}
