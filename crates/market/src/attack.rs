@@ -18,8 +18,6 @@ pub enum Ring {
     /// A tenth of the capacity, as links of the largest size. Each is in so many prefixes, whose capacities
     /// add up to so many times the link.
     Crowd(usize, f64),
-    /// The same links, each in 70 prefixes. Ten share the link in a census, and the rest stay away from it.
-    Absentees,
     /// Ordinary links, each of which shows the largest size whenever it is measured.
     OnCall,
 }
@@ -120,7 +118,6 @@ pub const RINGS: &[(&str, Ring)] = &[
     ("In 30 prefixes each", Ring::Crowd(30, CENSUS_GAIN)),
     ("In 70 prefixes each", Ring::Crowd(70, CENSUS_GAIN)),
     ("In 70, each showing all of the link", Ring::Crowd(70, 70.0)),
-    ("In 70, of which 60 miss the census", Ring::Absentees),
     ("Large links on call", Ring::OnCall),
     ("Throttles to 0.3", Ring::Throttles(Tactic::All, 0.3)),
 ];

@@ -31,7 +31,6 @@ pub struct Relay {
     pub carried: f64,
     pub earned: f64,
     score: f64,
-    is_absent: bool,
 }
 
 impl Relays {
@@ -55,18 +54,18 @@ impl Relays {
             let conduct = if is_ring { ring } else { Ring::Honest(1.0) };
             let (link, link_rate, score) = match conduct {
                 Ring::Honest(share) => (number, share * own, share * own),
-                Ring::Throttles(..) | Ring::Pauses(_) | Ring::Crowd(..) | Ring::Absentees => (number, own, own),
+                Ring::Throttles(..) | Ring::Pauses(_) | Ring::Crowd(..) => (number, own, own),
                 Ring::OnCall => (number, own, largest),
                 Ring::Sybils(Sybils::Separate) => (number, part, part),
                 Ring::Sybils(Sybils::Split | Sybils::OnePrefix) => (shared, largest, part),
                 Ring::Sybils(_) if world.has_census => (shared, largest, CENSUS_GAIN * part),
                 Ring::Sybils(_) => (shared, largest, largest),
             };
-            all.push(Relay { link, link_rate, is_ring, carried: 0.0, earned: 0.0, score, is_absent: false });
+            all.push(Relay { link, link_rate, is_ring, carried: 0.0, earned: 0.0, score });
             let block = if conduct == Ring::Sybils(Sybils::OnePrefix) { link } else { number };
             let is_listed = match conduct {
                 Ring::Sybils(Sybils::Single) => link == number,
-                Ring::Crowd(..) | Ring::Absentees => false,
+                Ring::Crowd(..) => false,
                 _ => true,
             };
             if is_listed {
@@ -80,17 +79,6 @@ impl Relays {
                     dealer.insert(id_of(number), prefix_of(number), true);
                     let score = shown * largest / prefixes as f64;
                     all.push(Relay { link, link_rate: largest, is_ring: true, score, ..all[0] });
-                }
-            }
-        }
-        if ring == Ring::Absentees {
-            for _ in 0..(honest_capacity / 10.0 / largest).round() as usize {
-                let link = all.len();
-                for number in link..link + 70 {
-                    dealer.insert(id_of(number), prefix_of(number), true);
-                    let is_absent = number >= link + 10;
-                    let score = CENSUS_GAIN * largest / 10.0;
-                    all.push(Relay { link, link_rate: largest, is_ring: true, score, is_absent, ..all[0] });
                 }
             }
         }
@@ -115,11 +103,7 @@ impl Relays {
                 signed = relay.score * epoch_s;
             }
             let score = Rate(8 * relay.score as u64);
-            let mut row = payout(id_of(number), Some(score), ByteCount(signed as u64));
-            if relay.is_absent {
-                row.dealt_bps = Some(Rate::ZERO);
-            }
-            rows.push(row);
+            rows.push(payout(id_of(number), Some(score), ByteCount(signed as u64)));
         }
         self.dealer.settle(&rows, (epoch_s * 1000.0) as u64, |_| true);
     }
@@ -137,55 +121,4 @@ fn id_of(number: usize) -> RelayId {
 
 pub fn number_of(id: RelayId) -> usize {
     u16::from_le_bytes([id.0[0], id.0[1]]).into()
-}
-
-#[test]
-fn attack_share_of_deals() {
-    let world = World { relays: 2000, ..World::DRIFTWAY };
-    for ring in [Ring::Crowd(10, CENSUS_GAIN), Ring::Absentees] {
-        for load in [0.1, 0.4, 0.5, 0.6, 0.7, 0.9] {
-            let mut relays = Relays::new(&world, ring, 0);
-            for _ in 0..3 {
-                for relay in &mut relays.all {
-                    relay.carried = relay.score * world.epoch_s * if relay.is_ring { 1.0 } else { load };
-                }
-                relays.settle(world.epoch_s, false);
-            }
-            let (mut own, mut all, mut whole) = (0, 0, 0);
-            for pass in 0..4000u32 {
-                let owner = tollgate_protocol::PublicKey(Digest::of("pass", &pass).0);
-                let dealt = relays.dealer.deal(owner, |_| true);
-                let count = dealt.iter().filter(|id| relays.all[number_of(**id)].is_ring).count();
-                (own, all, whole) = (own + count, all + dealt.len(), whole + usize::from(count == dealt.len()));
-            }
-            println!("{ring:?} load {load}: {:.1}% of deals, {:.1}% of passes wholly", 100.0 * own as f64 / all as f64, whole as f64 / 40.0);
-        }
-    }
-}
-
-#[test]
-fn attack_scarce_roles() {
-    let world = World { relays: 2000, ..World::DRIFTWAY };
-    for (exits, https) in [(100, 100), (100, 30), (100, 5), (40, 100), (40, 30), (20, 30)] {
-        let mut relays = Relays::new(&world, Ring::Crowd(10, CENSUS_GAIN), 0);
-        for number in 0..relays.all.len() {
-            let is_ring = relays.all[number].is_ring;
-            if is_ring && number < world.relays {
-                continue;
-            }
-            let roll = Digest::of("role", &number).0;
-            let has = |at: usize, percent: usize| is_ring || usize::from(roll[at]) * 100 / 256 < percent;
-            relays.dealer.insert(id_of(number), prefix_of(number), has(0, exits));
-            relays.dealer.set_on_https_port(id_of(number), has(1, https));
-        }
-        relays.settle(world.epoch_s, false);
-        let (mut own, mut all, mut any) = (0, 0, 0);
-        for pass in 0..4000u32 {
-            let owner = tollgate_protocol::PublicKey(Digest::of("pass", &pass).0);
-            let dealt = relays.dealer.deal(owner, |_| true);
-            let count = dealt.iter().filter(|id| relays.all[number_of(**id)].is_ring).count();
-            (own, all, any) = (own + count, all + dealt.len(), any + usize::from(count > 0));
-        }
-        println!("honest exits {exits}%, on 443 {https}%: {:.1}% of deals, in {:.1}% of passes", 100.0 * own as f64 / all as f64, any as f64 / 40.0);
-    }
 }

@@ -525,32 +525,3 @@ impl World {
             .unwrap()
     }
 }
-
-/// 9 honest links and one of the ring's, in 3 prefixes. It has no stake. Probers have twice their share.
-fn fill(world: &mut World, turns: [&[u8]; 4]) {
-    let honest = world.honest_relays(9);
-    let turns = Vec::from_iter(turns.map(|turn| Vec::from_iter(turn.iter().map(|it| key(LIAR + it).id()))));
-    let play = move |plan: &mut CensusPlan| {
-        plan.link = Rate((LINK_MBPS * 0.31e6) as u64);
-        plan.turns = turns.clone();
-    };
-    let hooks = RelayHooks { census: Some(Arc::new(play)), ..RelayHooks::default() };
-    world.link(&RING, &hooks);
-    let times: f64 = std::env::var("TIMES").map_or(2.0, |it| it.parse().unwrap());
-    world.probers(0..PROBERS, times * LINK_MBPS * 0.93);
-    for _ in 0..2 {
-        let rows = world.census();
-        let scores: u64 = rows.iter().filter(|row| honest.contains(&row.relay)).filter_map(|row| row.capacity_bps).map(|it| it.0).sum();
-        println!("RESULT {:?} {:?} honest scores {scores}", rows[0].census.status, rows[0].census.turnout);
-    }
-}
-
-#[test]
-fn attack_fill_at_once() {
-    simulate(|world| fill(world, [&[0, 1, 2]; 4]));
-}
-
-#[test]
-fn attack_fill_in_turns() {
-    simulate(|world| fill(world, [&[0], &[1], &[2], &[3]]));
-}

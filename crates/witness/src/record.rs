@@ -112,44 +112,13 @@ impl Record {
             room = room.checked_sub(cost(copy))?;
             Some(copy.clone())
         });
-        let mut testimony = Testimony {
+        let testimony = Testimony {
             to,
             nonce,
             remembered: Remembered { head: self.saved.clone(), checkpoint: None },
             cosignature: self.head().map(|head| Signed::new(network, key, head.ancestry)),
             copies: copies.collect(),
         };
-        static TURN: std::sync::atomic::AtomicU64 = std::sync::atomic::AtomicU64::new(0);
-        static FIRST: std::sync::OnceLock<Certified<Head>> = std::sync::OnceLock::new();
-        let roll = tollgate_protocol::Digest::of("lie", &TURN.fetch_add(1, std::sync::atomic::Ordering::Relaxed));
-        let height = self.head().map_or(0, Head::height);
-        let first = self.saved.as_ref().map(|saved| FIRST.get_or_init(|| saved.clone()).clone());
-        let cosign = |height| Some(Signed::new(network, key, Ancestry { height, chain: roll }));
-        match roll.0[0] % 8 {
-            0 => testimony.cosignature = cosign(height),
-            1 => testimony.cosignature = cosign(u64::MAX),
-            2 => testimony.cosignature = cosign(height + 5),
-            3 => (testimony.cosignature, testimony.remembered.head) = (None, None),
-            4 => {
-                testimony.cosignature = first.as_ref().map(|it| Signed::new(network, key, it.unverified().ancestry));
-                testimony.remembered.head = first;
-            }
-            5 | 6 => {
-                if let Some(saved) = &self.saved {
-                    let mut bytes = borsh::to_vec(saved).unwrap();
-                    let at = bytes.windows(40).position(|it| it == borsh::to_vec(&saved.unverified().ancestry).unwrap()).unwrap();
-                    bytes[at + if roll.0[0] % 8 == 5 { 3 } else { 9 }] ^= 1;
-                    let forged: Certified<Head> = borsh::from_slice(&bytes).unwrap();
-                    testimony.cosignature = Some(Signed::new(network, key, forged.unverified().ancestry));
-                    testimony.remembered.head = Some(forged);
-                }
-            }
-            _ => {}
-        }
-        testimony.copies.reverse();
-        if roll.0[1] % 2 == 0 {
-            testimony.copies.insert(0, roll.0.repeat(9));
-        }
         rpc::Request::Testify(Signed::new(network, key, testimony).into())
     }
 }

@@ -23,8 +23,6 @@ pub struct CensusPlan {
     pub link: Rate,
     /// Its sinks, each with the number of places that it is fed for.
     pub places: BTreeMap<ProberId, usize>,
-    /// Attack.
-    pub turns: Vec<Vec<ProberId>>,
 }
 
 /// One census's sinks.
@@ -100,7 +98,7 @@ impl Feed {
         expected.sort_unstable();
         let link = expected.get(expected.len() / 2).copied().unwrap_or_default();
         let places = self.sinks.iter().map(|(&prober, sink)| (prober, sink.places.len())).collect();
-        CensusPlan { epoch, link, places, turns: Vec::new() }
+        CensusPlan { epoch, link, places }
     }
 
     pub fn begin(&mut self, plan: &CensusPlan) {

@@ -148,15 +148,6 @@ impl Census {
         run.feed.lock().begin(&plan);
         let window = Duration::from_millis(run.timing.window_ms());
         self.scheduler.begin_census(plan.link, window);
-        for turn in plan.turns.clone() {
-            let places = turn.into_iter().map(|id| (id, 48)).collect();
-            run.feed.lock().begin(&CensusPlan { places, ..plan.clone() });
-            timeout(window / 4, async { loop { self.hand_out(run); sleep(TICK).await; } }).await.ok();
-        }
-        if !plan.turns.is_empty() {
-            self.scheduler.end_census();
-            return false;
-        }
         let feed = || async {
             while 3 * run.connected_places() > PLACES {
                 self.hand_out(run);
