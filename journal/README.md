@@ -14,6 +14,7 @@ With an hour to spare, read [sustained scores](sustained-scores.md), [paths](pat
 | --- | --- |
 | [sustained-scores](sustained-scores.md) | How is a link's lasting rate told from a burst? ([The model](sustained_scores.py)) |
 | [census](census.md) | How does one link count once, however many IP prefixes it is in? |
+| [census-attacks](census-attacks.md) | What can a ring do to the census as it was built, and what does an outage do? |
 | [score-attacks](score-attacks.md) | What did an attacker who had not written that get past it, and what was done about it? |
 | [partial-census](partial-census.md) | Can a census work with less than the peak rate? ([The model](subsets_model.py)) |
 | [honest-tail](honest-tail.md) | Why did honest relays read low behind NAT, far away and when busy? |
