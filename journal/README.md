@@ -487,6 +487,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [N232](bugs/bug-n232-a-lost-renewal.md) | A declared loss that undoes a renewal leaves the channel's relay unpaid | Fixed |
 | [N233](bugs/bug-n233-no-private-exit-after-a-recovery.md) | A two-hop user loses her last exit after her data is garbled | **Open** |
 | [N270](bugs/bug-n270-rented-figures-last.md) | A ring that rents links for one census keeps their figures by missing the next | **Open** |
+| [N290](bugs/bug-n290-bulk-stops-with-the-other-first-hop.md) | A two-hop session's bulk stops when its other first hop leaves | **Open** |
 | [N310](bugs/bug-n310-rolled-back-as-an-era-begins.md) | A quorum that is rolled back just after an era begins cannot use the one current disk | Fixed |
 
 ## Old words

@@ -23,7 +23,7 @@ The attackers are in the commit "Keep attacks on the census and a lying witness 
 | One link in 10, 70 and 300 prefixes, with the ring's stake in 4 to 1,600 bonds (the ledger's model) | 1.5; 1.65 | **Met on average:** at most 1.44, 1.55 and 1.61. Small bonds add up to 0.1. The worst of 200 censuses was 1.85. |
 | Honest relays beside a tenth that signs nothing (the same) | 5th percentile 0.94 | **Met:** 0.98. With a fifth of the stake down as well, 0.90. |
 | A ring that also floods the newcomers' pool (the market's Driftway, 2 seeds) | 20% of bytes | **Met** at its load of 0.1: 18.7%, against 16.8% without the flood. Higher loads are above, as deals and not bytes. |
-| A ping through a relay's link (4 real relays behind `tbf` at 10 Mbps) | Median rises under 2 ms | PINGRESULT |
+| A ping through a relay's link (4 real relays behind `tbf` at 10 Mbps) | Median rises under 2 ms | **Missed** at 2ab81ff9: from 0.1 ms to between 2.4 and 31.5, in two censuses. **Met** at a16d66dd, whose chunks fit one packet: at most 0.2 ms, and 5.6 at the 95th percentile. |
 | A launch (the same) | 90% scored in 2 epochs | All 4 had 0.90 of their links after one epoch of probing. That is too few relays to load the probers. |
 | Throttlers; take and run | 1; 2% | Not tried again. [N45](bugs/bug-n45-credit-window-discount.md) is open. |
 
