@@ -9,6 +9,7 @@
   - **The era's first snapshot** was given up after 2 s, once the next was due. That left snapshots of era 1, and a retired key's snapshot is not taken from one peer.
 - **Fix.** A validator that learns of an era ahead of its log lets that era's members in. An era's first snapshot waits 30 s for its signatures.
 - **Tests.** `old_disks_that_are_shown_an_era_and_no_list_let_its_members_in` and `an_eras_first_snapshot_is_not_given_up_when_its_signatures_come_after_the_next_is_due`. Both are simulated, and both failed before the fix. The test that found it is unchanged.
+- **How often.** That test, unoptimised, with its 100 s wait cut to 1 s, and with several copies on few cores, failed 3 times of 19 before the fix, and 0 of 37 after. Among the runs whose cosignatures lagged by 5 s, it is 3 of 9 and 0 of 10. The load was not the same in every run. Batches that had too little CPU to finish in time were stopped, and are not counted.
 - **Cost.** If a quorum has skipped an era's first snapshot, the others' next one is up to 30 s late.
 - **Wrong guesses.** That the last blocks' batches, or votes that the founders had forgotten, were to blame. In a simulation, 21 of 21 rollbacks at an epoch's settlement healed, once the era's list had been certified.
 - **What is left.** Both need a quorum to lose its disks in an era's first moments, and both halt the log without forking it.
