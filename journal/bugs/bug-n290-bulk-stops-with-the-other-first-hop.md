@@ -6,4 +6,4 @@
   From 114 s an upload of 7 kB and every longer download stood still, while new streams' first bytes and some receipts passed through A. Her log said nothing. At 159 s she opened a new channel at B, which at once carried 1.5 MB, and everything finished.
 - **Cause.** Not shown. She opened no channel for credit, and the exit's unsigned bytes hardly rose, so it does not look like the credit window.
   By our reading the exit's main lane ran through B, and stayed in the session. A spare lane takes no bulk while there is a main one, and few cases let a lane be dialled while another has stalled.
-- **Tests.** None yet. It has not been reproduced.
+- **Tests.** None yet. With her habits and no probers, 48 two-hop users then made 8,384 transfers in 4 minutes, and none failed.
