@@ -56,6 +56,10 @@ impl Way {
         if let Self::Through(hops) = self { hops } else { &[] }
     }
 
+    fn has_hop(&self, relay: Option<RelayId>) -> bool {
+        self.first_hops().iter().any(|hop| Some(hop.relay()) == relay)
+    }
+
     fn has_overloaded_hop(&self) -> bool {
         self.first_hops().first().is_some_and(Tunnel::is_overloaded)
     }
@@ -176,6 +180,13 @@ impl LaneKeeper {
                     .and_then(|id| connection.link().lane(id))
                     .is_none_or(|stats| stats.stalled_since.is_some())
             });
+            // A first hop that has been dropped may keep the lane open and pass nothing.
+            if kept.iter().any(|extra| extra.id.is_some() && way.has_hop(extra.lane.via))
+                && let Some(Kept { id: Some(id), .. }) =
+                    heir.take_if(|heir| !way.has_hop(heir.lane.via))
+            {
+                link.close_lane(id);
+            }
             let first_via = heir.as_ref().and_then(|heir| heir.lane.via);
             let mut wanted = self.wanted(&plan, &way, first_via, connection);
             kept.retain(|extra| {

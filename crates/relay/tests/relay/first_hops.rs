@@ -169,8 +169,7 @@ async fn a_request_does_not_wait_for_a_whole_frame_of_each_of_many_uploads() {
 }
 
 /// The session's own first hop is well and its spare lanes answer, so the client's pool sees nothing wrong.
-#[simulated]
-async fn a_download_outlives_the_first_hop_that_took_over_from_its_closed_lane() {
+async fn assert_outlives_the_first_hop_that_took_over(is_dropped: bool) {
     for seconds_between in [0, 3] {
         let world = World::new().await;
         let exit = world.relay().await;
@@ -192,15 +191,29 @@ async fn a_download_outlives_the_first_hop_that_took_over_from_its_closed_lane()
         let way = own.open(&Target::Relay(exit.contact())).await.unwrap();
         let tunnel = Tunnel::over(way, &exit.contact(), &options).await.unwrap();
         tunnel.attach(world.network(), world.channel(exit.id(), 100 * MB)).await.unwrap();
-        tunnel.set_first_hops(vec![own, other]);
+        tunnel.set_first_hops(vec![own.clone(), other.clone()]);
         world.download(&tunnel, 2 * MB).await;
         until("two stripes", || (tunnel.link().lanes().len() >= 4).then_some(())).await;
 
         tunnel.link().close_lane(0);
         sleep(Duration::from_secs(seconds_between)).await;
         silence.send(()).unwrap();
+        if is_dropped {
+            tunnel.set_first_hops(vec![own]);
+        }
         timeout(Duration::from_secs(4), world.download(&tunnel, MB)).await.unwrap();
     }
+}
+
+#[simulated]
+async fn a_download_outlives_the_first_hop_that_took_over_from_its_closed_lane() {
+    assert_outlives_the_first_hop_that_took_over(false).await;
+}
+
+/// The pool drops a first hop whose channel has expired, though its connection stays open.
+#[simulated]
+async fn a_download_outlives_a_first_hop_that_took_over_and_was_then_dropped() {
+    assert_outlives_the_first_hop_that_took_over(true).await;
 }
 
 /// There is no first hop here: the client's own uplink slows, and its socket fills.
