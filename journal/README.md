@@ -478,16 +478,13 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [N228](bugs/bug-n228-slow-stop-after-a-reset.md) | A stop waits 80 s after an upload was reset | Fixed |
 | [N229](bugs/bug-n229-credit-that-cannot-be-sent.md) | Credit in notes and purses never returns to the account | Fixed |
 | [N230](bugs/bug-n230-a-validator-panicked.md) | A validator panicked under a crowd | Fixed |
-| [N231](bugs/bug-n231-outbox-after-a-declared-loss.md) | After a declared loss, a wallet takes undone payments for done | **Partly fixed** |
-| [N232](bugs/bug-n232-a-lost-renewal.md) | A declared loss that undoes a renewal leaves the channel's relay unpaid | **Open** |
 | [N233](bugs/bug-n233-no-private-exit-after-a-recovery.md) | A two-hop user loses her last exit after her data is garbled | Fixed |
 | [N234](bugs/bug-n234-a-session-short-of-credit-is-closed.md) | A client closes a session that still carries connections | Fixed |
 | [N250](bugs/bug-n250-short-chunks-starve-downloads.md) | On a crawling link, a user's uploads and requests stop her downloads for good | Fixed |
 | [N231](bugs/bug-n231-outbox-after-a-declared-loss.md) | After a declared loss, a wallet takes undone payments for done | Fixed |
 | [N232](bugs/bug-n232-a-lost-renewal.md) | A declared loss that undoes a renewal leaves the channel's relay unpaid | Fixed |
-| [N233](bugs/bug-n233-no-private-exit-after-a-recovery.md) | A two-hop user loses her last exit after her data is garbled | **Open** |
 | [N270](bugs/bug-n270-rented-figures-last.md) | A ring that rents links for one census keeps their figures by missing the next | **Open** |
-| [N290](bugs/bug-n290-bulk-stops-with-the-other-first-hop.md) | A two-hop session's bulk stops when its other first hop leaves | **Open** |
+| [N290](bugs/bug-n290-bulk-stops-with-the-other-first-hop.md) | A two-hop session's bulk stops when its other first hop leaves | Fixed |
 | [N310](bugs/bug-n310-rolled-back-as-an-era-begins.md) | A quorum that is rolled back just after an era begins cannot use the one current disk | Fixed |
 
 ## Old words

@@ -24,3 +24,19 @@ e217baac has no `--warm-up-s`.
 - **With four validators the flood gained little,** as expected: it was already at twice bare verification. The redesign was for 31, where that ratio had been 5.7.
 - **The flood takes more memory.** We did not find out why.
 - **A newcomer's wait is round trips,** not CPU: 5 newcomers a second also wait nearly 4 s. [The entry on crowds](crowds.md) counts them.
+
+## Again, at 4155235a
+
+That commit has [the changes to memory and to the settling block](whole-runs.md#memory). The commands and the kind of machine were the same. The host was contended in each side's second run.
+
+| | e217baac | 4155235a | Ratio of medians |
+| --- | --- | --- | ---: |
+| Flood: receipts saved a second, in thousands | 197, 191, 205 | 242, 208, 255 | 1.23 |
+| A validator's µs for a receipt; bare verification takes 17.2 to 17.9 | 35.0, 36.3, 34.6 | 28.7, 32.5, 28.3 | 0.82 |
+| The longest wait for a payout, s | 10.8, 11.6, 10.6 | 8.9, 10.4, 8.5 | 0.82 |
+| A validator's memory, GiB | 1.22, 1.26, 1.26 | 1.13, 1.23, 1.17 | 0.93 |
+| Crowd: a validator's cores | 5.19, 5.34, 5.30 | 2.00, 2.05, 1.98 | 0.38 |
+| A newcomer's first byte, 95%, s | 5.00, 5.70, 5.27 | 4.46, 4.49, 4.47 | 0.85 |
+| A regular user's new channel, 95%, s | 4.59, 5.54, 4.94 | 1.11, 1.11, 1.10 | 0.22 |
+
+The extra memory is gone.

@@ -191,3 +191,65 @@ reads 20 million back from a snapshot in 5 s. [journal/channel-state.md](channel
     cargo run --release --example channel_store -- --channels 4000000 --dir /var/tmp/store
 
 ![Cost and restart time against the number of channels](../docs/images/channel-state.svg)
+
+## The table at 2ab81ff9
+
+This mixes several builds. Rows marked † were taken before the measurement and the data plane were redesigned. Those marked ‡ were taken before the last two changes to the checking of receipts: one costs up to 1/8, and one saves 1/4 or more without IFMA.
+Except for the crowd, the flood's first three rows and those with 31 validators, every row and plot was measured before the [bug fixes](README.md#bugs), which changed the relay's frames and pacing, blocks, settlement and the wallet. [Those made](cost-of-the-fixes.md) the relay on loopback about a fifth slower.
+
+The machines were virtual, on AMD EPYC processors. With AVX-512 IFMA a signature takes 3.5 µs to verify in a batch, and without it 17.6, or 23.5 in rows marked † or ‡. Their hosts had other tenants, and one core's speed varied by up to 2 times. Separate machines were joined by tunnels, which are slower than a real network.
+
+| What | Measured | Target | On | Command | Runs |
+| --- | --- | --- | --- | --- | --- |
+| ***The relay, with real bytes*** | | | | | |
+| Speed, over shadowsocks-rust's | **0.83 to 1.07** | 1 or more | Loopback, 8 or 32 cores | 1 | [8](relay-speed.md) |
+| CPU, over its | **1.00 to 1.37** | 1, and then 0.5 | | 1 | 8 |
+| Time to a first byte, over its | **0.98 to 1.26** | Under 1 | | 1 | 8 |
+| Memory: idle; with 2,000 clients † | 16 MiB; 184 to 192 MiB | 20; 256 | | 1 | 2 |
+| ***The flood: 2 million receipts at once, from 40,000 relays*** | | | | | |
+| A validator's CPU for a receipt, over bare verification | 1.6 to 2.0 times | 2 | 32 cores in all, without IFMA | 2 | [3](rounds-and-backups.md#measurements) |
+| Receipts saved a second | **159,000 to 225,000** | 200,000 | The same, on a busy host | 2 | 3 |
+| 400,000 receipts, with 31 validators 200 ms apart | 1.5 to 1.8 times; 0 to 2.2% logged twice; 29,000 to 36,000 a second | 2; 5% | 32 cores in all, one for each | 2 | 3 |
+| 4 validators with IFMA, before batches were checked in rounds | 360,000 a second, at 14.9 µs or **3.2 times** | 200,000; 2.5 | 32 cores in all | 2 | [1](promise-check.md#a-shorter-check) |
+| With validators 200 ms apart ‡ | 136,000 a second, at 2.3 times | | The same | 2 | 1 |
+| 30 million receipts, on 4 million channels ‡ | 272,000 a second, in 3.0 GiB. Paid within 137 s. | | The same | 2 | 1 |
+| 4 million receipts, with 31 validators 200 ms apart | **457,000** a second, at **9.1 µs**; 3.3% logged twice | 1,000,000; about 7; 5% | 8 cores each | 2 | [1](thirty-one-machines.md#the-flood) |
+| With a machine for each validator ‡ | 507,000 a second, at 10.0 µs or **3.0 times** | 1,000,000; 2.5 | 4 validators of 8 cores | 2 | 1 |
+| 80 ms apart, with an earlier rule for who checks receipts ‡ | 485,000 a second; 162,000 | | 4 of 8 cores; 16 of 4 cores | 2 | 1 |
+| ***A crowd, beside regular users*** | | | | | |
+| A first byte, 95%, at 5,000 newcomers a second | **5.6 s**. Of 12,000 a second it serves 6,070. | 5 | 31 validators of 8 cores, 200 ms apart | 5 | [1](crowds.md#measured) |
+| A validator's CPU for a channel | **0.40 ms** | 0.3 ms | The same | 6 | [1](crowds.md#measured) |
+| ***Whole networks*** | | | | | |
+| 31 validators up to 200 ms apart, and 800 synthetic relays: wait for a payout in calm, 99% | 1.7 to 2.0 s | 2.5 | 32 cores in all, without IFMA | 4 | [3](quorum-grace.md#with-31-real-validators) |
+| The longest wait: with the next leader killed; with ten validators cut off | 1.7 to 2.0 s; 4.6 to 4.7 s | 5 | The same | 4 | 3 |
+| 40,000 real relays, all new at once, and 50,000 users at 10 Gbps: wait for a payout with the leader killed, 99% and longest | 4.1 s, 4.2 s. Not void, and no promise broken | 5, 30 | 106 hosts of 8 cores, with three rate limits raised | 3 | [1](forty-thousand.md#the-full-run) |
+| Relays scored; honest pay; cheaters' score over their links | 0.9999; 0.997; 0.36, where the honest median is only 0.23 | 0.95; 0.99; 1.05 | The same | 3 | 1 |
+| A validator's memory; its cores, mean and peak | 2.2 GiB; 2.4, 5.5 | 6 GiB | The same | 3 | 1 |
+| 5,167 real relays and 62,500 users † | 9.6 Gbps. Payouts within 4.0 s. Every target met. | | 107 hosts | 3 | 1 |
+| Driftway, synthetic, in 3 epochs of 180 s: wait for a payout, 99%, in calm; with the next leader killed; with ten validators gone | 1.8 s; 1.9 s; 2.2 s. Not void, and no promise broken | 2.5 | 31 validators of 8 cores | 4 | [1](thirty-one-machines.md#driftway-shortened) |
+| A first byte in its crowd, 95%; a validator's memory; its cores, mean and peak | 4.2 s; 2.6 GiB; 2.5, 6.3 | 5; 3 GiB | The same | 4 | 1 |
+| Five times Driftway, for one epoch with no crowd, before the last fixes | **Validators were full, and the log stopped when ten were cut off** | | The same | 4 | [1](thirty-one-machines.md#five-times-driftway-it-fails) |
+| `surge`: 4,000 relays, 1/20 of which flood each epoch's end while a validator lies | 3.3 s, 3.4 s. Every target met | 5, 30 | 4 validators of 8 cores | 4 | [1](thirty-one-machines.md#driftway-shortened) |
+| ***Years of running, at Driftway's peak all day*** | | | | | |
+| A validator's disk, for a year of notes | About 270 GB | 300 GB | By arithmetic, on a model of the users | | [0](purses.md#the-options) |
+| The ledger's memory, once level | About 2.5 GiB, [computed](idle-channels.md) | 6, with the rest of a validator | Virtual time | 7 | 1 |
+| A wiped validator answers again, with 200 million spent notes | 79 s, when their files were 1/5 smaller | 600 | 4 validators of 4 cores | 8 | 1 |
+| An idle validator | 0.02 to 0.05 of a core | 0.05 | 8 cores | 9 | 4 |
+
+![Receipts saved a second in the flood, by build](../docs/images/flood.svg)
+
+The commands, by number:
+
+```sh
+sudo scripts/relay-bench                                                      # 1
+tollgate-lab flood --channels 2000000 --relays 40000 --out flood              # 2
+tollgate-lab run scenarios/forty-thousand.toml --form live --out DIR --hosts … --host-index N   # 3, or driftway.toml
+tollgate-lab run scenarios/surge.toml --form full --out day                   # 4, or thirty-one.toml or driftway-31-short.toml
+tollgate-lab crowd --newcomers-per-s 500 --regulars-per-s 60 --out crowd      # 5
+tollgate-lab crowd --newcomers-per-s 0 --validators 31 --out crowd            # 6
+tollgate-lab soak --epochs 320                                                # 7
+tollgate-lab rejoin --out rejoin                                              # 8
+tollgate devnet                                                               # 9
+tollgate-lab run scenarios/long-day.toml --form full --out flat               # the plot of memory
+cargo run --release --example channel_store -- --channels 4000000 --dir DIR   # the plot of channels
+```
