@@ -102,6 +102,20 @@ All ran whole, and broke no promise.
 | `stampede` | 7 | **`honest_score_p5` 0.61 misses 0.7, and `link_use_share` 0.61 misses 0.8.** Pay 0.997, first byte 7.5 s, recovery 6.4 s. The longest payout wait was 81 s. One host was near the limit for a void run. |
 | Recovery from overload after an outage | 1 | Queues drained 0.12 epochs after the fault, and every relay was scored. |
 
+## The flood and the crowd
+
+Each had 31 validators 200 ms apart, on a machine each. None was void, and none broke a promise.
+
+| Command | Measure | Target | Measured |
+| --- | --- | --- | --- |
+| `flood --channels 4000000 --relays 40000 --epoch-s 60`, with its read-back | Receipts saved a second | 1,000,000 | **479,000** |
+| | CPU for one, over bare verification | 2 | **2.7**: 8.8 µs against 3.3 |
+| | Logged twice | 5% | 2.5% |
+| `crowd`: 5,000 newcomers a second for 100 s, who were all served | First byte, 95% | 5 s | **5.6** |
+| `crowd --newcomers-per-s 0 --seconds 40 --warm-up-s 40` | A validator's CPU for a channel | 0.3 ms | **0.46** |
+
+[The earlier run](crowds.md) of the last took 0.40 ms, on other hosts and with a third fewer notes. In its profile 39% was the kernel's, probably for peers' messages, and signatures were a quarter.
+
 ## What is left
 
 - Take the search for channels off the ledger's thread altogether, by doing it when a batch is checked. Huge pages for the table are the other thing to try.
