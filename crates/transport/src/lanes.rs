@@ -186,6 +186,8 @@ impl LaneKeeper {
                     heir.take_if(|heir| !way.has_hop(heir.lane.via))
             {
                 link.close_lane(id);
+                // Its successor must be chosen before the plan closes any other lane.
+                continue;
             }
             let first_via = heir.as_ref().and_then(|heir| heir.lane.via);
             let mut wanted = self.wanted(&plan, &way, first_via, connection);
