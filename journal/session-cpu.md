@@ -83,4 +83,3 @@ The simulation's `slowed-exit` failed 2 draws of 32 with these changes on an ear
 - A clean session still keeps the three spare lanes that its first guess of loss earned.
 - 200 clients together take 60 to 93 s/GB, where e217baac's took 82 to 107 and shadowsocks's 5 to 12.
 - The first byte is up to 0.15 ms behind on loopback, as it always was.
-- Memory with 2,000 clients was not measured. `scripts/relay-bench memory` fails at its handshakes, on e217baac too, probably because they all come from one address.

@@ -4,7 +4,7 @@
 //! offline, and here their proofs come from the test network's key.
 
 use std::future::poll_fn;
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
@@ -40,7 +40,7 @@ enum Command {
     Metered { relay: SocketAddr, bytes: u64 },
     /// Times the same with no meter.
     Unmetered { server: SocketAddr, bytes: u64 },
-    /// Keeps many clients connected on loopback, each with a stream on which it fetches every few seconds.
+    /// Keeps many clients connected, each with a stream on which it fetches every few seconds.
     Crowd { relay: SocketAddr, clients: usize, seconds: u64 },
 }
 
@@ -68,15 +68,12 @@ async fn main() -> anyhow::Result<()> {
             return tokio::try_join!(origin, accept(unmetered, serve_unmetered)).map(drop);
         }
         Command::Metered { relay, bytes } => {
-            fetch(&mut client(&authority, relay, None).await?, bytes).await?
+            fetch(&mut client(&authority, relay).await?, bytes).await?
         }
         Command::Unmetered { server, bytes } => fetch_unmetered(server, bytes).await?,
         Command::Crowd { relay, clients, seconds } => {
-            // A relay limits the handshakes from each IP prefix.
-            let source = |user: usize| Some([127, (user >> 8) as u8, user as u8, 1].into());
-            let joining =
-                stream::iter(0..clients).map(|user| client(&authority, relay, source(user)));
-            let streams: Vec<_> = joining.buffer_unordered(10).try_collect().await?;
+            let joining = stream::iter(0..clients).map(|_| client(&authority, relay));
+            let streams: Vec<_> = joining.buffer_unordered(100).try_collect().await?;
             let until = Instant::now() + Duration::from_secs(seconds);
             let browsing = streams.into_iter().map(|stream| tokio::spawn(browse(stream, until)));
             futures::future::try_join_all(browsing)
@@ -100,7 +97,6 @@ fn contact(address: SocketAddr) -> Contact {
 async fn client(
     authority: &Authority,
     relay: SocketAddr,
-    source: Option<IpAddr>,
 ) -> anyhow::Result<tollgate_transport::Stream> {
     let owner = SecretKey::generate();
     let deposit = ByteCount(1 << 40);
@@ -121,9 +117,7 @@ async fn client(
         upgrade_at: None,
     };
     let proof = authority.prove(Outcome { transaction: Digest::ZERO, result }, checkpoint);
-    let tunnel =
-        Tunnel::connect(&contact(relay), &TunnelOptions { source, ..TunnelOptions::default() })
-            .await?;
+    let tunnel = Tunnel::connect(&contact(relay), &TunnelOptions::default()).await?;
     let network = authority.network().clone();
     let funding = Funding { key: owner, proof, signed: zero };
     let stream = tunnel.open_early(&SocketAddr::from(([127, 0, 0, 1], ORIGIN_PORT)).into()).await?;
