@@ -632,7 +632,7 @@ These were judged by reading them, and none was run.
 
 The outside check ran unchanged, once for each of five seeds that were chosen beforehand, by someone who wrote none of the code. They ran side by side on 14 cores, at times beside the smaller checks below.
 
-**No money was lost, doubled or made, and no epoch changed. One seed passed, and four failed: one for a new bug that breaks promise 5.** Each found every unit, and caught all 44 planted faults. No seed has run on the changes after a16d66dd, which touch the ledger's index and changes of era.
+**No money was lost, doubled or made, and no epoch changed. One seed passed, and four failed: one for a new bug that breaks promise 5.** Each found every unit, and caught all 44 planted faults.
 
 | Seed | Faults | Transfers | Longest silence on a funded path | Verdict |
 | --- | ---: | ---: | ---: | --- |
@@ -681,3 +681,18 @@ We read the changes to code and tests from 2ab81ff9 to a16d66dd, in the longest 
 
 - `a_lying_tenth_of_the_stake_gains_its_friends_little_and_cuts_nobody` has its floor of 1.1 and its first claim back. **Its workload then changed after a failure:** one link read 1.099, so it has three. Each is held to the cap, and their mean to the floor. We accept that, since the floor only shows that the attacker bites.
 - `where_probers_lack_the_rate_the_census_is_void_and_says_so` has 8 relays again, at a fixed pace, so it tests a narrow shortfall.
+
+## Three seeds at f7913a18
+
+The check was repeated after [N290](bugs/bug-n290-bulk-stops-with-the-other-first-hop.md) and [N310](bugs/bug-n310-rolled-back-as-an-era-begins.md) were fixed, in the same way, on 8 cores. **One seed passed.** Each found every unit and caught all 44 planted faults, and none reported a broken numbered promise or a wrong byte.
+
+| Seed | Faults | Transfers | Longest silence | Verdict |
+| --- | ---: | ---: | ---: | --- |
+| 7411 | 126 | 11,149 | 20 s | **Failed:** `REPAIR` and `FEES` |
+| 7412 | 118 | 10,810 | 19 s | **Failed:** `REPAIR` |
+| 7413 | 121 | 10,837 | 16 s | Held |
+
+- **`REPAIR`** is as in seed 7401. The check gives a stop 60 s, and the client was still delivering uploads over 300 or 400 kbps.
+- **`FEES`:** a two-hop user bought 12 passes, where 11 were allowed. A pass for each of her two purses would give that, but we did not confirm it.
+
+A review of the fixes found two gaps. N290's could close a session's last working lane; 6ee5038f mends that, with no test of its own, and came after these seeds. N310's entry has the other.

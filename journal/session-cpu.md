@@ -83,3 +83,4 @@ The simulation's `slowed-exit` failed 2 draws of 32 with these changes on an ear
 - A clean session still keeps the three spare lanes that its first guess of loss earned.
 - 200 clients together take 60 to 93 s/GB, where e217baac's took 82 to 107 and shadowsocks's 5 to 12.
 - The first byte is up to 0.15 ms behind on loopback, as it always was.
+- **Memory with 2,000 clients was not measured.** `scripts/relay-bench memory` fails, as it does at e217baac: its handshakes are refused. Giving each client its own IP prefix (dfcf70d9) did not help, and was removed. An idle relay read 21 MiB once and 28 MiB in that script, against a target of 20.

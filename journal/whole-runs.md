@@ -96,7 +96,7 @@ All ran whole, and broke no promise.
 
 | Scenario | Hosts | Outcome |
 | --- | --- | --- |
-| `bad-night`, before and after today's changes to relays | 3 | Every target met, twice. Longest wait 3.3 and 3.4 s, catch-up 0.49, rejoin 0.15, goodput in the partition 1.003 and 0.997, pay 1.000. On one host of 8 cores it was going void, and was stopped. |
+| `bad-night`, before and after the last changes to relays | 3 | Every target met, twice. Longest wait 3.3 and 3.4 s, catch-up 0.49, rejoin 0.15, goodput in the partition 1.003 and 0.997, pay 1.000. On one host of 8 cores it was going void, and was stopped. |
 | `surge` | 4 + 4 | Every target met. Wait 3.7 s at 99% and 3.8 at most, first byte 1.8 s, pay 1.000. |
 | `long-split` | 5 | Every target met. Catch-up 0.34, pay 0.995. |
 | `stampede` | 7 | **`honest_score_p5` 0.61 misses 0.7, and `link_use_share` 0.61 misses 0.8.** Pay 0.997, first byte 7.5 s, recovery 6.4 s. The longest payout wait was 81 s. One host was near the limit for a void run. |

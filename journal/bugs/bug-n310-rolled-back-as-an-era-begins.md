@@ -15,3 +15,4 @@
 - **What is left.** Both need a quorum to lose its disks in an era's first moments, and both halt the log without forking it.
   - Until the first snapshot is sealed, one member cannot bring back peers that its log no longer reaches. Closing that would take an era that names the last snapshot before it.
   - A member with no list shows nobody the eras either. With no witnesses, the old disks then depend on a relay or a prober for them.
+- **A gap in the fix,** found by reading. An era's first snapshot can still be replaced if the next falls due while the one before it is being written.
