@@ -62,8 +62,10 @@ impl Version {
     pub const FORMAT_1: Self = Self(1);
     /// Every log begins with this one.
     pub const FIRST: Self = Self(2);
+    /// `docs/spec/ledger.md` lists what it changes.
+    pub const THIRD: Self = Self(3);
     /// The newest that this program knows. It executes every version from [`Self::FIRST`] to this.
-    pub const NEWEST: Self = Self(2);
+    pub const NEWEST: Self = Self::THIRD;
 
     /// The one after.
     pub fn next(self) -> Self {
