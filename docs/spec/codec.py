@@ -10,6 +10,7 @@ from types import SimpleNamespace as Struct
 from typing import Any, NamedTuple
 
 SEAL_TAG = 0x7E
+VERSION_TAG = b"\xff" * 4
 PAGES = "".join((Path(__file__).parent.parent / page).read_text() for page in ["protocol.md", "wire.md"])
 
 
@@ -59,7 +60,7 @@ def shape(text):
         return "array", (match[1], int(match[2]))
     if re.fullmatch(r"u\d+", text):
         return "integer", int(text[1:]) // 8
-    if text in ("", "bool", "String", "SiteName"):
+    if text in ("", "bool", "String", "SiteName", "FirstVersion"):
         return text, None
     name, arguments = re.fullmatch(r"(\w+)(?:<(.*)>)?", text).groups()
     if name == "Vec":
@@ -92,6 +93,8 @@ def encode(text, value):
             return encode("Vec<u8>", value.encode())
         case "SiteName", _:
             return bytes([len(value)]) + value.encode()
+        case "FirstVersion", _:
+            return b"" if value == 2 else VERSION_TAG + bytes([value])
         case "Vec", item:
             return encode("u32", len(value)) + encode(f"[{item}; {len(value)}]", value)
         case "array", (item, count):
@@ -136,6 +139,12 @@ def read(text, stream, visit=lambda text, value: None):
             value = part("Vec<u8>").decode()
         case "SiteName", _:
             value = take(part("u8")).decode()
+        case "FirstVersion", _:
+            if take(4) == VERSION_TAG:
+                value = part("u8")
+            else:
+                value = 2
+                stream.seek(-4, io.SEEK_CUR)
         case "Vec", item:
             value = part(f"[{item}; {part('u32')}]")
         case "array", (item, count):

@@ -112,7 +112,7 @@ impl Ledger {
     /// [`Self::inherit`] instead.
     pub fn new(network: &Network) -> Self {
         let genesis = network.genesis();
-        let mut state = State::default();
+        let mut state = State { upgrades: Upgrades::at(genesis.version), ..State::default() };
         let now = Now { params: network.params(), epoch: Epoch(0) };
         for allocation in &genesis.accounts {
             state.accounts.credit(now, allocation.account, allocation.amount);

@@ -30,6 +30,11 @@ state! {
 }
 
 impl Upgrades {
+    /// With this version in force, and no support yet for the next.
+    pub fn at(version: Version) -> Self {
+        Self { version, ..Self::default() }
+    }
+
     /// The version of the oldest epoch that is not settled.
     pub fn version(&self) -> Version {
         self.version
@@ -68,7 +73,7 @@ impl Upgrades {
             self.quorum_since.get_or_insert(settled).next().plus(params.notice_epochs);
         let is_unanimous = validators.needed().all(|id| is_ready(&id));
         if announced == Some(coming) && (is_unanimous || coming >= notice_ends) {
-            *self = Self { version: self.version.next(), ..Self::default() };
+            *self = Self::at(self.version.next());
         } else if is_unanimous {
             self.upgrade_at = Some(coming.next());
         } else {
@@ -78,6 +83,6 @@ impl Upgrades {
 
     /// Keeps the version, and forgets what an earlier committee had said of the next.
     pub fn restart(&mut self) {
-        *self = Self { version: self.version, ..Self::default() };
+        *self = Self::at(self.version);
     }
 }

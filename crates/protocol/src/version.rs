@@ -60,7 +60,7 @@ pub struct UnknownVersion {
 impl Version {
     /// That of epochs which were settled in storage format 1. This program audits them, and settles none.
     pub const FORMAT_1: Self = Self(1);
-    /// Every log begins with this one.
+    /// The oldest that a log can begin with.
     pub const FIRST: Self = Self(2);
     /// `docs/spec/ledger.md` lists what it changes.
     pub const THIRD: Self = Self(3);

@@ -102,6 +102,7 @@ impl World {
             accounts: Vec::new(),
             snapshot: None,
             predecessors: Vec::new(),
+            version: tollgate_protocol::Version::NEWEST,
         };
         let network = Network::new(genesis).expect("the genesis makes sense");
         Arc::new(Self { network, founding, record: Mutex::default(), certify_every })

@@ -157,6 +157,7 @@ impl Plan {
             accounts: Vec::new(),
             snapshot: None,
             predecessors: Vec::new(),
+            version: tollgate_protocol::Version::NEWEST,
         };
         // Everyone who comes by invitation downloads the genesis. No real one lists every user.
         let accounts = initial_balances(&secret, &all, hosts);

@@ -175,6 +175,7 @@ impl Rig {
             accounts,
             snapshot: None,
             predecessors: Vec::new(),
+            version: tollgate_protocol::Version::NEWEST,
         };
         let mut preload = Preload::new(&Network::new(genesis.clone())?);
         fill(&mut preload);

@@ -30,7 +30,8 @@ impl Committee {
     fn new() -> Self {
         let params = Params { notice_epochs: NOTICE_EPOCHS, ..params() };
         let genesis = Authority::new(params, Vec::new()).network().genesis().clone();
-        let network = Network::new(Genesis { validators: ids(0..7), ..genesis }).unwrap();
+        let genesis = Genesis { version: Version::FIRST, validators: ids(0..7), ..genesis };
+        let network = Network::new(genesis).unwrap();
         Self {
             ledger: Ledger::new(&network),
             network,

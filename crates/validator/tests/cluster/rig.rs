@@ -77,6 +77,7 @@ impl Rig {
                 .collect(),
             snapshot: None,
             predecessors: Vec::new(),
+            version: tollgate_protocol::Version::NEWEST,
         };
         let configs: Vec<_> = (0..keys.len())
             .map(|key| {
