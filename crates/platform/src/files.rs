@@ -1,12 +1,13 @@
 //! Files that are whole or absent, never half written, and that only their owner can read.
 
-use std::fs::{self, File, TryLockError};
+use std::fs::{self, File, OpenOptions, TryLockError};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::{Digest, SecretKey, codec};
 
+use crate::links::pin;
 use crate::{os, text};
 
 /// What went wrong with which file.
@@ -72,42 +73,88 @@ pub fn is_out_of_files(error: &io::Error) -> bool {
     error.raw_os_error().is_some_and(|code| os::OUT_OF_FILES.contains(&code))
 }
 
+/// Opens a private file to change it. One that root makes goes to the folder's owner, and root follows a user's
+/// link only to what that user owns.
+pub fn open(path: &Path, options: &mut OpenOptions) -> io::Result<File> {
+    open_with(path, options, os::open_private)
+}
+
+fn open_with(
+    path: &Path,
+    options: &mut OpenOptions,
+    open: impl FnOnce(&Path, &mut OpenOptions) -> io::Result<File>,
+) -> io::Result<File> {
+    let file = match pin(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => {
+            in_folder(path, |name| open(name, os::follow_no_link(options)))?
+        }
+        found => open(&found?.path, options)?,
+    };
+    os::inherit_owner(&file, path, parent(path))?;
+    Ok(file)
+}
+
+/// Acts on a name, in a folder that no other user can swap for a link meanwhile.
+fn in_folder<T>(path: &Path, act: impl FnOnce(&Path) -> io::Result<T>) -> io::Result<T> {
+    let folder = pin(parent(path))?;
+    act(&folder.path.join(path.file_name().ok_or(io::ErrorKind::InvalidFilename)?))
+}
+
 /// Replaces a file. When this returns, the new content survives a power cut; until then, the old does.
 pub fn write(path: &Path, content: &[u8]) -> Result<(), FileError> {
-    let draft = path.with_added_extension("draft");
-    let attempt = || {
-        let mut file =
-            os::open_private(&draft, File::options().write(true).create(true).truncate(true))?;
+    write_with(path, |file| file.write_all(content))
+}
+
+/// Like [`write()`], for a file that exists and is to keep its permissions.
+pub fn rewrite(path: &Path, content: &[u8]) -> Result<(), FileError> {
+    write_with(path, |file| {
+        file.set_permissions(fs::metadata(&pin(path)?.path)?.permissions())?;
+        file.write_all(content)
+    })
+}
+
+/// Like [`write()`], for content that is not in memory.
+pub fn write_with(
+    path: &Path,
+    fill: impl FnOnce(&mut File) -> io::Result<()>,
+) -> Result<(), FileError> {
+    let attempt = |path: &Path| {
+        let draft = path.with_added_extension("draft");
+        // A draft that cannot be removed fails the next step.
+        fs::remove_file(&draft).ok();
+        let mut file = create_new(&draft)?;
         os::inherit_owner(&file, &draft, if path.exists() { path } else { parent(path) })?;
-        file.write_all(content)?;
+        fill(&mut file)?;
         tollgate_runtime::sync(&file)?;
         drop(file);
         fs::rename(&draft, path)?;
         sync_parent(path)
     };
-    attempt().map_err(FileError::at(path))
+    in_folder(path, attempt).map_err(FileError::at(path))
+}
+
+fn create_new(path: &Path) -> io::Result<File> {
+    os::open_private(path, File::options().write(true).create_new(true))
 }
 
 /// Like [`write()`], for a file that anyone may read, and that several processes may write at once.
 pub fn write_public(path: &Path, content: &[u8]) -> Result<(), FileError> {
-    let attempt = || {
-        let folder = std::path::absolute(path)?.with_file_name("");
-        let mut draft = tempfile::NamedTempFile::new_in(folder)?;
+    let attempt = |path: &Path| {
+        let mut draft = tempfile::NamedTempFile::new_in(parent(path))?;
         draft.write_all(content)?;
         os::make_public(draft.as_file())?;
         tollgate_runtime::sync(draft.as_file())?;
         draft.persist(path)?;
         sync_parent(path)
     };
-    attempt().map_err(FileError::at(path))
+    in_folder(path, attempt).map_err(FileError::at(path))
 }
 
 /// Adds to the end of a private file, durably. Another process that appends at the same time does
 /// not undo it.
 pub fn append(path: &Path, content: &[u8]) -> Result<(), FileError> {
     let attempt = || {
-        let mut file = os::open_private(path, File::options().append(true).create(true))?;
-        os::inherit_owner(&file, path, parent(path))?;
+        let mut file = open(path, File::options().append(true).create(true))?;
         file.write_all(content)?;
         tollgate_runtime::sync(&file)?;
         sync_parent(path)
@@ -117,14 +164,14 @@ pub fn append(path: &Path, content: &[u8]) -> Result<(), FileError> {
 
 /// Makes a folder and any that are missing above it, durably.
 pub fn create_folder(path: &Path) -> Result<(), FileError> {
-    let missing: Vec<_> = path.ancestors().take_while(|folder| !folder.exists()).collect();
-    os::create_private_folder(path).map_err(FileError::at(path))?;
-    let finish = |folder: &Path| {
+    let missing: Vec<_> = path.ancestors().take_while(|folder| !folder.is_dir()).collect();
+    let create = |folder: &Path| {
+        os::create_private_folder(folder)?;
         os::inherit_owner(&os::open_folder_to_sync(folder)?, folder, parent(folder))?;
         sync_parent(folder)
     };
-    let named = missing.into_iter().filter(|folder| !folder.as_os_str().is_empty());
-    named.rev().try_for_each(finish).map_err(FileError::at(path))
+    let named = missing.into_iter().filter(|folder| folder.file_name().is_some());
+    named.rev().try_for_each(|folder| in_folder(folder, create)).map_err(FileError::at(path))
 }
 
 /// Saves a value with its format's version and a checksum.
@@ -154,10 +201,11 @@ pub fn load<T: BorshDeserialize>(path: &Path, format: u32) -> Result<Option<T>, 
 /// Reads a text file that must be its owner's alone.
 pub fn read_secret(path: &Path) -> Result<String, FileError> {
     let read = || {
-        if !os::is_private(path)? {
+        let file = pin(path)?;
+        if !os::is_private(&file.path)? {
             return Err(Problem::Exposed);
         }
-        Ok(text::decode(&fs::read(path)?)?)
+        Ok(text::decode(&fs::read(&file.path)?)?)
     };
     read().map_err(FileError::at(path))
 }
@@ -182,11 +230,9 @@ pub fn write_key(path: &Path, key: &SecretKey) -> Result<(), FileError> {
 
 /// Writes a key file unless its name [is taken](FileError::is_taken), even by another process at the same moment.
 pub fn create_key(path: &Path, key: &SecretKey) -> Result<(), FileError> {
-    let attempt = || {
-        let folder = std::path::absolute(path)?.with_file_name("");
-        let open =
-            |name: &Path| os::open_private(name, File::options().write(true).create_new(true));
-        let (mut file, draft) = tempfile::Builder::new().make_in(folder, open)?.into_parts();
+    let attempt = |path: &Path| {
+        let draft = tempfile::Builder::new().make_in(parent(path), create_new)?;
+        let (mut file, draft) = draft.into_parts();
         os::inherit_owner(&file, &draft, parent(path))?;
         file.write_all(key_text(key).as_bytes())?;
         tollgate_runtime::sync(&file)?;
@@ -194,7 +240,7 @@ pub fn create_key(path: &Path, key: &SecretKey) -> Result<(), FileError> {
         draft.persist_noclobber(path)?;
         sync_parent(path)
     };
-    attempt().map_err(FileError::at(path))
+    in_folder(path, attempt).map_err(FileError::at(path))
 }
 
 fn key_text(key: &SecretKey) -> String {
@@ -231,9 +277,9 @@ impl FolderLock {
 
 /// Locks the file with this name until it is closed, making it first if need be.
 pub(crate) fn lock(path: &Path) -> Result<File, Problem> {
-    let file = File::options().write(true).create(true).truncate(false).open(path)?;
-    os::inherit_owner(&file, path, parent(path))?;
-    match file.try_lock() {
+    // A private file could not be opened twice on Windows.
+    let file = open_with(path, File::options().write(true).create(true), |path, options| options.open(path))?;
+    match os::try_lock(&file) {
         Ok(()) => Ok(file),
         Err(TryLockError::WouldBlock) => Err(Problem::InUse),
         Err(TryLockError::Error(error)) => Err(error.into()),
@@ -331,6 +377,51 @@ mod tests {
         symlink(path("roots"), path("service/link")).unwrap();
         append(&path("service/link"), b"").unwrap();
         assert_eq!(owner("roots"), 0);
+    }
+
+    #[cfg(target_os = "linux")]
+    #[test]
+    fn what_root_writes_never_goes_through_a_link_that_a_service_has_planted() {
+        use std::os::unix::fs::{lchown, symlink};
+
+        let folder = tempfile::tempdir().unwrap();
+        let path = |name: &str| folder.path().join(name);
+        let give = |name: &str| lchown(path(name), Some(65534), None).expect("this test needs root");
+        for name in ["roots", "service", "service/own"] {
+            fs::create_dir(path(name)).unwrap();
+        }
+        ["service", "service/own"].into_iter().for_each(give);
+        fs::write(path("roots/file"), "root's").unwrap();
+        for (link, target) in [
+            ("service/state.draft", "roots/file"),
+            ("service/history", "roots/file"),
+            ("service/gifts", "roots/new"),
+            ("service/lock", "roots/lock"),
+            ("service/data", "roots"),
+            ("service/moved", "service/own"),
+        ] {
+            symlink(path(target), path(link)).unwrap();
+            give(link);
+        }
+        fs::hard_link(path("roots/file"), path("service/hard")).unwrap();
+
+        write(&path("service/state"), b"planted").unwrap();
+        let outcomes = [
+            append(&path("service/history"), b"planted"),
+            append(&path("service/gifts"), b"planted"),
+            append(&path("service/hard"), b"planted"),
+            FolderLock::take(&path("service")).map(drop),
+            write(&path("service/data/file"), b"planted"),
+            write_public(&path("service/data/file"), b"planted"),
+            create_key(&path("service/data/key"), &SecretKey::generate()),
+            create_folder(&path("service/data/a/b")),
+        ];
+        assert_eq!(fs::read_to_string(path("roots/file")).unwrap(), "root's");
+        assert_eq!(fs::read_dir(path("roots")).unwrap().count(), 1);
+        assert!(outcomes.iter().all(Result::is_err), "{outcomes:?}");
+
+        write(&path("service/moved/state"), b"kept").unwrap();
+        assert_eq!(fs::read(path("service/own/state")).unwrap(), b"kept");
     }
 
     #[test]

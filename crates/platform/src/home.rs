@@ -96,7 +96,7 @@ impl Home {
         let name = self.writable_name()?;
         // Two folders that share a read-only key have nothing else in common.
         let mut locks = Vec::from_iter(os::open_key_to_lock(&self.key));
-        if locks.iter().any(|key| matches!(key.try_lock(), Err(TryLockError::WouldBlock))) {
+        if locks.iter().any(|key| matches!(os::try_lock(key), Err(TryLockError::WouldBlock))) {
             return Err(FileError::at(&self.key)(Problem::InUse));
         }
         if let Some(name) = name {

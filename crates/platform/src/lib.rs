@@ -4,6 +4,7 @@
 pub mod clock;
 pub mod files;
 pub mod home;
+mod links;
 #[cfg_attr(unix, path = "unix.rs")]
 #[cfg_attr(windows, path = "windows.rs")]
 mod os;

@@ -1,6 +1,6 @@
 //! Private files, local sockets and signals, on Unix.
 
-use std::fs::{self, File, OpenOptions, Permissions};
+use std::fs::{self, File, OpenOptions, Permissions, TryLockError};
 use std::io::{self, IsTerminal};
 use std::os::fd::AsRawFd;
 pub use std::os::unix::fs::symlink;
@@ -17,6 +17,18 @@ pub const OUT_OF_FILES: &[i32] = &[23, 24];
 
 pub fn open_private(path: &Path, options: &mut OpenOptions) -> io::Result<File> {
     options.mode(0o600).open(path)
+}
+
+pub fn follow_no_link(options: &mut OpenOptions) -> &mut OpenOptions {
+    options.custom_flags(rustix::fs::OFlags::NOFOLLOW.bits().cast_signed())
+}
+
+/// [`File::try_lock`] always fails on Android.
+pub fn try_lock(file: &File) -> Result<(), TryLockError> {
+    match rustix::fs::flock(file, rustix::fs::FlockOperation::NonBlockingLockExclusive) {
+        Err(rustix::io::Errno::WOULDBLOCK) => Err(TryLockError::WouldBlock),
+        locked => locked.map_err(|error| TryLockError::Error(error.into())),
+    }
 }
 
 pub fn create_private_folder(path: &Path) -> io::Result<()> {
@@ -84,7 +96,7 @@ impl Listener {
         fs::remove_file(path).ok();
         let (address, _folder) = socket_address(path)?;
         let listener = Self { socket: UnixListener::bind(address)?, path: path.into() };
-        fs::set_permissions(path, Permissions::from_mode(0o600))?;
+        fs::set_permissions(&crate::links::pin(path)?.path, Permissions::from_mode(0o600))?;
         Ok(listener)
     }
 

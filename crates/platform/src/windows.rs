@@ -53,6 +53,15 @@ pub fn open_private(path: &Path, options: &mut OpenOptions) -> io::Result<File> 
     Ok(file)
 }
 
+/// No command runs with more rights than the folder's owner has.
+pub fn follow_no_link(options: &mut OpenOptions) -> &mut OpenOptions {
+    options
+}
+
+pub fn try_lock(file: &File) -> Result<(), fs::TryLockError> {
+    file.try_lock()
+}
+
 /// Each file has its own list, so the folder can keep the one that it inherits.
 pub fn create_private_folder(path: &Path) -> io::Result<()> {
     fs::create_dir_all(path)

@@ -65,9 +65,7 @@ pub fn edit<const N: usize>(path: &Path, changes: [(&str, Option<Item>); N]) -> 
     if let Some(rule) = toml::from_str::<Config>(&edited)?.validation_error() {
         bail!(BadSetting(rule.into()));
     }
-    let permissions = std::fs::metadata(path)?.permissions();
-    files::write(path, edited.as_bytes())?;
-    Ok(std::fs::set_permissions(path, permissions)?)
+    Ok(files::rewrite(path, edited.as_bytes())?)
 }
 
 #[cfg(test)]
