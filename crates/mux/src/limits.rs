@@ -94,9 +94,13 @@ impl Buffer {
         self.stream_window = stream_window;
     }
 
+    /// How much further the streams' offsets may go in all.
+    pub fn room(&self) -> u64 {
+        self.advertised.total - self.reached
+    }
+
     pub fn check(&self) -> Result<(), Violation> {
-        let is_within = self.reached <= self.advertised.total
-            && self.fragments * FRAGMENT_BYTES <= 2 * self.size;
+        let is_within = self.fragments * FRAGMENT_BYTES <= 2 * self.size;
         if is_within { Ok(()) } else { Err(Violation::Overflow) }
     }
 

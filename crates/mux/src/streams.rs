@@ -459,7 +459,11 @@ impl Streams {
         packet_size: usize,
     ) -> Result<(), Violation> {
         let number = u64::from(id);
-        if self.side == Side::Relay && !self.opened.contains(number) {
+        let is_new = self.side == Side::Relay && !self.opened.contains(number);
+        if is_new || self.all.contains_key(&id) {
+            self.check_reach(id, &frame)?;
+        }
+        if is_new {
             if self.all.len().max(self.opened.len()) >= 2 * MAX_TRACKED {
                 return Err(Violation::TooManyStreams);
             }
@@ -498,13 +502,24 @@ impl Streams {
             }
             StreamFrame::Stop { code } => self.reset(id, code),
         }
-        let control = &self.all[&CONTROL].recv;
-        if control.highest > control.taken + CONTROL_WINDOW {
-            return Err(Violation::Overflow);
-        }
         self.woken.insert(id);
         self.remove_if_over(id);
         self.buffer.check()
+    }
+
+    /// Refuses a frame that goes beyond what the peer is allowed, before any counter has taken it.
+    fn check_reach(&self, id: StreamId, frame: &StreamFrame) -> Result<(), Violation> {
+        let reach = match frame {
+            StreamFrame::Data { offset, bytes, .. } => offset + bytes.len() as u64,
+            StreamFrame::End { size, .. } | StreamFrame::Reset { size, .. } => *size,
+            _ => return Ok(()),
+        };
+        let recv = self.all.get(&id).map(|stream| &stream.recv);
+        let allowed = match id {
+            CONTROL => recv.map_or(0, |recv| recv.taken) + CONTROL_WINDOW,
+            _ => recv.map_or(0, |recv| recv.highest) + self.buffer.room(),
+        };
+        if reach <= allowed { Ok(()) } else { Err(Violation::Overflow) }
     }
 
     pub(crate) fn handle_ack(&mut self, item: &Item) {

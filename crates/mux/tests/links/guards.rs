@@ -182,3 +182,16 @@ fn a_cancelled_stream_cannot_use_up_what_is_allowed_for_others() {
     }
     assert_eq!(pair.client.streams.take_discarded(), MOST - 3000);
 }
+
+#[test]
+fn a_frame_beyond_the_limit_is_refused_before_it_is_counted() {
+    const END: u8 = 5;
+    const RESET: u8 = 6;
+    for reach in [64 * BUFFER, (1 << 62) - 1] {
+        for kind in [DATA, END, RESET] {
+            let Pair { mut relay, streams: [id, _], now, .. } = Pair::new(Carrier::Ordered);
+            let outcome = forge(&mut relay, kind, &[id.into(), reach, 0], now);
+            assert_eq!((outcome, relay.streams.buffered()), (Err(Violation::Overflow), 0));
+        }
+    }
+}
