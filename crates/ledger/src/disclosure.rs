@@ -1,13 +1,19 @@
 //! Executes probers' disclosures of their channels, by the rules in [`crate::probes`].
 
+use std::collections::BTreeMap;
+
 use tollgate_protocol::{
     Amount, ByteCount, ChannelId, ChannelState, ChannelTerms, Denomination, Epoch, Measurement,
-    Payout, ProbeChannel, ProberId, RelayId, Role, parallel,
+    Payout, ProbeChannel, ProberId, RelayId, Role, Version, parallel,
 };
 
 use crate::execute::BlockRun;
 use crate::ledger::State;
 use crate::probes::{AllowanceId, Debt, OpenChannel, Probes};
+
+/// The fees make good a sponsored relay's debts up to its lent stake divided by this. A ring can run up such debts
+/// on purpose, so it must earn less by them than by leaving the same stake bonded.
+const LOANS_PER_GUARANTEE: u64 = 32;
 
 impl BlockRun<'_> {
     /// Saves a channel's receipt, and takes its bytes from the relay, as far as `prober` may.
@@ -109,9 +115,26 @@ impl BlockRun<'_> {
         probes.debts.entry(relay).or_default().entry((epoch, prober)).or_insert(new).bytes += bytes;
     }
 
+    /// How much of each debtor's debts the fees make good if it leaves. Only a lent stake is no security for them.
+    pub fn guarantees(&self) -> BTreeMap<RelayId, ByteCount> {
+        let State { probes, stakes, upgrades, .. } = &*self.state;
+        if upgrades.version() < Version::THIRD {
+            return BTreeMap::new();
+        }
+        let guarantee = |&relay: &RelayId| {
+            let lent = stakes.bond(Role::Relay, relay.account())?.lent;
+            Some((relay, Amount(lent.0 / LOANS_PER_GUARANTEE).buys()))
+        };
+        probes.debts.keys().filter_map(guarantee).collect()
+    }
+
     /// Takes what relays owe from their accounts. It comes after pay and stake have gone into them,
     /// and before any transaction can take them out. Returns the places of the debtors' rows.
-    pub fn collect_debts(&mut self, payouts: &mut [Payout]) -> Vec<usize> {
+    pub fn collect_debts(
+        &mut self,
+        payouts: &mut [Payout],
+        guarantees: &BTreeMap<RelayId, ByteCount>,
+    ) -> Vec<usize> {
         let State { probes, accounts, stakes, fees, refunds, .. } = self.state;
         let now = self.now;
         let kept_ppm = u128::from(1_000_000 - self.params.fee_ppm);
@@ -145,6 +168,18 @@ impl BlockRun<'_> {
             });
             let may_earn =
                 row.held_bytes.0 > 0 || stakes.bond(Role::Relay, relay.account()).is_some();
+            if let Some(mut left) = guarantees.get(&relay).copied().filter(|_| !may_earn) {
+                for (&(_, prober), debt) in debts.iter() {
+                    let bytes = debt.bytes.min(left);
+                    accounts.credit(
+                        now,
+                        prober.account(),
+                        refunds.take(fees, prober, bytes.price()),
+                    );
+                    left -= bytes;
+                    row.returned_bytes += bytes;
+                }
+            }
             may_earn && !debts.is_empty()
         });
         places

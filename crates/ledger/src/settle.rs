@@ -53,6 +53,7 @@ impl BlockRun<'_> {
         for validator in self.state.validators.needed() {
             self.state.stakes.postpone(Role::Validator, validator.account(), returns);
         }
+        let guarantees = self.guarantees();
         let now = self.now;
         let relays = payouts.len();
         let State { stakes, accounts, fees, burned, .. } = self.state;
@@ -72,7 +73,7 @@ impl BlockRun<'_> {
         }
         self.forget(span.epoch);
         self.state.board.expire(span.end);
-        let debtors = self.collect_debts(&mut payouts);
+        let debtors = self.collect_debts(&mut payouts, &guarantees);
         payout_tree.replace(&payouts, debtors);
 
         let list = || {

@@ -128,3 +128,47 @@ fn a_sponsored_stake_bonds_one_relay_and_goes_back_to_its_sponsor() {
     world.skip(params().unbond_epochs + 1);
     assert_eq!([&volunteer, &user(0)].map(|owner| world.balance(owner)), [own, left + stake]);
 }
+
+/// A sponsored relay is paid for a probe, spends that and leaves. Then the prober discloses it.
+fn assert_a_late_prober_is_repaid_and_the_sponsor_too(params: Params) {
+    const PROBE: u64 = 100_000;
+    let mut world = World::with(params.clone());
+    let (volunteer, stake) = (relay(0), params.relay_stake);
+    world.act(&volunteer, Action::Unbond(Role::Relay));
+    world.skip(params.unbond_epochs + 1);
+    give(&mut world, GiftTerms { amount: stake, is_stake: true, ..GIFT }, 1);
+    let voucher = Voucher::new(world.id(), user(0).id(), &gift(0), volunteer.id());
+    let tag = AddressTag([0; 16]);
+    world.act(&volunteer, Action::SponsoredRelay { voucher, claim: SPEED, tag });
+    world.skip(1);
+
+    let key = crate::probes::unnamed(&mut world, PROBE);
+    let amount = world.balance(&volunteer);
+    world.act(&volunteer, Action::Transfer { to: user(1).id(), amount });
+    world.draw();
+    world.submit(world.report(0, 0, SPEED, &[(&key, PROBE)]));
+    let [probers, sponsors] = [prober(0), user(0)].map(|owner| world.balance(&owner));
+    world.act(&volunteer, Action::Unbond(Role::Relay));
+    world.skip(params.unbond_epochs + 2);
+    // This brings fees.
+    world.act(&user(1), Action::Transfer { to: user(2).id(), amount });
+    world.skip(1);
+
+    assert_eq!(world.balance(&user(0)), sponsors + stake);
+    assert_eq!(world.balance(&prober(0)) - probers, Amount(PROBE), "the prober lost credit");
+    let rows = world.settled.iter().flat_map(|epoch| &epoch.payouts);
+    assert_eq!(rows.map(|row| row.returned_bytes).sum::<ByteCount>(), ByteCount(PROBE));
+}
+
+#[test]
+fn the_fees_repay_a_probe_that_a_sponsored_relay_has_spent() {
+    assert_a_late_prober_is_repaid_and_the_sponsor_too(params());
+}
+
+/// What is left of pay 2.
+#[test]
+#[should_panic(expected = "the prober lost credit")]
+fn a_probe_that_a_sponsored_relay_has_spent_is_repaid_though_it_cost_a_tenth_of_the_stake() {
+    let relay_stake = Amount(1 << 20);
+    assert_a_late_prober_is_repaid_and_the_sponsor_too(Params { relay_stake, ..params() });
+}
