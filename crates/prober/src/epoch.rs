@@ -232,9 +232,8 @@ impl ProberState {
             if opened >= end || disclosed.contains(&channel.id) {
                 continue;
             }
-            // A channel to a first hop has paid for a service, unless that hop was itself being probed.
-            let is_to_hop = self.first_hops.iter().any(|hop| hop.relay == channel.relay)
-                && self.wallet.lane_of(channel.id) == Some(Lane::Direct);
+            // A channel that was opened for a first hop has paid for a service, whatever the settings are now.
+            let is_to_hop = self.wallet.lane_of(channel.id) == Some(Lane::Direct);
             if is_to_hop || opened.plus(Reports::LATE_EPOCHS) < now {
                 self.wallet.give_back(channel.id);
                 disclosed.insert(channel.id);
