@@ -12,6 +12,7 @@ use tokio::time::{Instant, sleep, timeout};
 use tollgate_protocol::{
     ByteCount, Contact, Network, PriorityClaim, ProbeStatus, SecretKey, Signed,
 };
+use tollgate_transport::wire::Rejection;
 use tollgate_transport::{Funding, ReceiptObserver, Target, Tunnel, TunnelError, TunnelOptions};
 
 use super::{
@@ -134,6 +135,7 @@ impl Hop {
         network: &Network,
         options: &TunnelOptions,
         through: Option<&Tunnel>,
+        claim: &mut Option<Signed<PriorityClaim>>,
     ) -> Result<Duration, TunnelError> {
         self.tunnel.take_if(|(tunnel, _)| tunnel.status().ended.is_some());
         let (tunnel, attached) = match (&mut self.tunnel, through) {
@@ -148,7 +150,15 @@ impl Hop {
         };
         for funding in &self.channels[*attached..] {
             *attached += 1;
-            tunnel.attach(network, funding.clone()).await?;
+            let mut outcome = tunnel.attach(network, funding.clone()).await;
+            // A full relay makes room only for one who shows that it is on the committee.
+            if matches!(outcome, Err(TunnelError::Rejected(Rejection::Full)))
+                && let Some(claim) = claim.take()
+            {
+                tunnel.claim_priority(claim)?;
+                outcome = tunnel.attach(network, funding.clone()).await;
+            }
+            outcome?;
         }
         tunnel.ping().await
     }
@@ -170,17 +180,18 @@ impl Flow for LocalFlow {
         &mut self,
         top_up: Option<RelayChannel>,
     ) -> Result<Result<Duration, ProbeStatus>, MeasurerLost> {
-        let Self { network, options, relay, first_hop, .. } = self;
+        let Self { network, options, relay, first_hop, claim, .. } = self;
         if let Some(payment) = top_up {
             relay.add(payment);
         }
         if let Some(hop) = first_hop {
             // The prober chose this hop, so its failure is the prober's.
-            let pinged = timeout(timers::CONNECT, hop.ping(network, options, None)).await;
+            let pinged =
+                timeout(timers::CONNECT, hop.ping(network, options, None, &mut None)).await;
             pinged.or(Err(MeasurerLost))?.or(Err(MeasurerLost))?;
         }
         let through = first_hop.as_ref().and_then(Hop::tunnel);
-        Ok(match timeout(timers::CONNECT, relay.ping(network, options, through)).await {
+        Ok(match timeout(timers::CONNECT, relay.ping(network, options, through, claim)).await {
             Ok(Ok(round_trip)) => Ok(round_trip),
             Ok(Err(TunnelError::Rejected(_) | TunnelError::Ended(_))) => Err(ProbeStatus::Refused),
             _ => Err(ProbeStatus::Unreachable),

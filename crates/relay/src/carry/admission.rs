@@ -102,6 +102,11 @@ impl Slot {
         true
     }
 
+    /// Whether one of `extra` places beyond the limit is free.
+    pub fn fits_within(&self, extra: usize) -> bool {
+        self.admission.clients() < self.admission.max_clients + extra
+    }
+
     pub fn is_unpaid(&self) -> bool {
         self.unpaid_permit.lock().is_some()
     }

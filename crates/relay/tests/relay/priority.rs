@@ -75,3 +75,25 @@ async fn only_a_member_of_this_epochs_committee_goes_first_and_only_on_its_own_c
     assert!(true_claim < MB, "{true_claim}");
     assert!(false_claims.iter().all(|&bytes| bytes > MB), "{false_claims:?}");
 }
+
+#[simulated]
+async fn a_full_relay_makes_room_for_its_committee_and_for_nobody_else() {
+    let world = World::new().await;
+    let relay = world.relay_with(0, |config| config.max_clients = 1).await;
+    let (probers, epoch) = draw_committee(&world);
+    let (user, _) = world.user(&relay, 63 * MB).await;
+    for (signer, is_member) in [(&key(20), false), (&probers[0], true), (&probers[1], true)] {
+        let funding = world.channel(relay.id(), 63 * MB);
+        let tunnel = tollgate_transport::Tunnel::connect(&relay.contact(), &Default::default())
+            .await
+            .unwrap();
+        assert!(tunnel.attach(world.network(), funding.clone()).await.is_err());
+        let claim = PriorityClaim { epoch, channel: funding.key.id() };
+        tunnel.claim_priority(Signed::new(world.network().id(), signer, claim)).unwrap();
+        assert_eq!(tunnel.attach(world.network(), funding).await.is_ok(), is_member);
+        if is_member {
+            world.download(&tunnel, MB).await;
+        }
+        world.download(&user, MB).await;
+    }
+}
