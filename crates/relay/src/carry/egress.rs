@@ -18,6 +18,7 @@ use super::own_network::AddressGuard;
 use super::resolver::Resolver;
 use super::site::SiteStream;
 use super::source_address::SourceAddresses;
+use super::udp_ports::UdpPorts;
 use crate::budget::Budget;
 use crate::reachability::CheckLimit;
 use crate::schedule::queue_bytes;
@@ -41,6 +42,7 @@ pub struct Internet {
     guard: AddressGuard,
     source: Option<IpAddr>,
     sources: SourceAddresses,
+    udp_ports: UdpPorts,
     unsent_bytes: u32,
     resolver: Resolver,
     uplink: Uplink,
@@ -61,6 +63,7 @@ impl Internet {
             guard: AddressGuard::new(config),
             source: config.source,
             sources: SourceAddresses::default(),
+            udp_ports: UdpPorts::default(),
             unsent_bytes: queue_bytes(config.limit()),
             resolver: Resolver::default(),
             uplink: uplink.clone(),
@@ -100,7 +103,7 @@ impl Internet {
 
     async fn exit_udp(&self, asker: ChannelId, host: &str, port: u16) -> Result<UdpFlow, Denial> {
         for address in self.allowed(asker, host, port).await? {
-            if let Ok(flow) = UdpFlow::open(address, self.source).await {
+            if let Ok(flow) = UdpFlow::open(&self.udp_ports, address, self.source).await {
                 return Ok(flow);
             }
         }

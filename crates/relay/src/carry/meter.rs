@@ -199,6 +199,15 @@ impl Meter {
         self.with(|sessions, id| sessions.handle_carried(id, direction, ByteCount(bytes as u64)));
     }
 
+    /// Counts the headers of a client's datagrams against the relay's limits. Nobody pays for them.
+    pub fn handle_headers(&self, bytes: usize) {
+        self.overhead.handle_headers(bytes);
+        if let Some(scheduled) = &mut *self.scheduled.lock() {
+            scheduled.allowance.spend(bytes);
+            scheduled.flow.handle_uploaded(bytes);
+        }
+    }
+
     /// A second hop's lane has closed. On a link that crawls it was probably jammed, so its last quanta were never
     /// sent, and the lane that replaces it should not wait to repay them.
     pub fn handle_lane_closed(&self) {

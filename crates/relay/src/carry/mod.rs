@@ -5,6 +5,7 @@
 mod admission;
 mod allowance;
 mod backlog;
+mod consent;
 mod control;
 mod cover;
 mod datagram;
@@ -24,6 +25,7 @@ mod sink;
 mod site;
 mod source_address;
 mod udp;
+mod udp_ports;
 mod visitor;
 
 pub(crate) use admission::Admission;

@@ -179,6 +179,11 @@ impl OverheadAccount {
         }
     }
 
+    /// The scheduler has let so many bytes of headers through, towards destinations.
+    pub fn handle_headers(&self, bytes: usize) {
+        self.overhead.sent.fetch_add(bytes as u64, Relaxed);
+    }
+
     /// How many bytes are held up that quanta could let through.
     pub fn held_up(&self) -> usize {
         self.state.lock().held_up

@@ -18,6 +18,7 @@ use tollgate_session::relay::Direction;
 use tollgate_transport::{Buffer, Denial, RawStream, Target, Transport, wire};
 
 use super::Dial;
+use super::consent::Consent;
 use super::dial_limits::Attempt;
 use super::meter::{Meter, SHORT_CHUNK};
 use super::server::Peer;
@@ -29,6 +30,8 @@ use crate::timers;
 const LARGEST_READ: usize = (254 << 10) - 64;
 /// A datagram and its length.
 const LARGEST_DATAGRAM: usize = 2 + wire::MAX_DATAGRAM_BYTES;
+/// IPv6's and UDP's headers, less the length that is metered and not sent.
+const DATAGRAM_HEADERS: usize = 40 + 8 - 2;
 
 /// Serves metered streams.
 pub(crate) struct Pipes {
@@ -98,7 +101,7 @@ impl Pipes {
             stream,
             onward,
             permit: Some(permit),
-            is_udp,
+            consent: is_udp.then(Consent::new),
             is_upload_short: true,
             is_download_short: true,
             is_shutting_down: false,
@@ -159,7 +162,8 @@ struct Pipe<'a> {
     meter: &'a Meter,
     carried: &'a AtomicU64,
     stream: RawStream,
-    is_udp: bool,
+    /// Only a UDP flow needs it.
+    consent: Option<Consent>,
     /// The last chunk of each direction was short, so the next probably is.
     is_upload_short: bool,
     is_download_short: bool,
@@ -249,13 +253,13 @@ impl Pipe<'_> {
 
     /// Passes a chunk on, and returns its size, or 0 at the end.
     fn poll_upload(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<usize>> {
-        let mut onward = Pin::new(&mut self.onward);
         while self.upload.is_empty() {
+            let mut onward = Pin::new(&mut self.onward);
             ready!(onward.as_mut().poll_flush(cx))?;
             match ready!(self.stream.poll_chunk(cx)).map_err(io::Error::other)? {
                 Some(chunk) => {
                     self.is_upload_short = chunk.len() < SHORT_CHUNK;
-                    self.upload = chunk;
+                    self.upload = self.admit(chunk);
                 }
                 None => {
                     let shut = onward.poll_shutdown(cx);
@@ -266,6 +270,7 @@ impl Pipe<'_> {
                 }
             }
         }
+        let mut onward = Pin::new(&mut self.onward);
         let Poll::Ready(room) = self.meter.poll_room(Direction::Up, self.is_upload_short, cx)
         else {
             // Credit may be long in coming, and a flush watches the destination meanwhile.
@@ -281,7 +286,16 @@ impl Pipe<'_> {
         Poll::Ready(Ok(bytes))
     }
 
-    /// Likewise, towards the client.
+    /// The part of a chunk that is to be passed on.
+    fn admit(&mut self, chunk: Bytes) -> Bytes {
+        let Some(consent) = &mut self.consent else { return chunk };
+        let filtered = consent.filter(&chunk);
+        self.stream.take(filtered.dropped_bytes);
+        self.meter.handle_headers(filtered.count * DATAGRAM_HEADERS);
+        filtered.frames.into()
+    }
+
+    /// Passes a chunk on to the client, and returns its size, or 0 at the end.
     fn poll_download(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<usize>> {
         let room = ready!(self.stream.poll_room(cx)).map_err(io::Error::other)?;
         let room = room.min(ready!(self.meter.poll_room(
@@ -290,7 +304,7 @@ impl Pipe<'_> {
             cx
         )));
         // Part of a datagram could not be sent, and so would never be paid for.
-        let room = if self.is_udp { LARGEST_DATAGRAM } else { room.min(LARGEST_READ) };
+        let room = if self.consent.is_some() { LARGEST_DATAGRAM } else { room.min(LARGEST_READ) };
         let mut chunk = Buffer::wide();
         let onward = Pin::new(&mut self.onward);
         let read = ready!(poll_read_buf(onward, cx, &mut (&mut *chunk).limit(room)));
@@ -300,6 +314,9 @@ impl Pipe<'_> {
         }
         self.is_download_short = bytes < room.min(SHORT_CHUNK);
         self.is_answered |= bytes > 0;
+        if let Some(consent) = &mut self.consent {
+            consent.handle_answer();
+        }
         self.stream.write(chunk.freeze());
         if bytes == 0 {
             self.stream.finish();

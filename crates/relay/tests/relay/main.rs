@@ -4,6 +4,7 @@
 
 mod backoff;
 mod carrying;
+mod datagrams;
 mod dead_sites;
 mod first_hops;
 mod floods;
