@@ -278,7 +278,9 @@ impl FolderLock {
 /// Locks the file with this name until it is closed, making it first if need be.
 pub(crate) fn lock(path: &Path) -> Result<File, Problem> {
     // A private file could not be opened twice on Windows.
-    let file = open_with(path, File::options().write(true).create(true), |path, options| options.open(path))?;
+    let file = open_with(path, File::options().write(true).create(true), |path, options| {
+        options.open(path)
+    })?;
     match os::try_lock(&file) {
         Ok(()) => Ok(file),
         Err(TryLockError::WouldBlock) => Err(Problem::InUse),
@@ -386,7 +388,8 @@ mod tests {
 
         let folder = tempfile::tempdir().unwrap();
         let path = |name: &str| folder.path().join(name);
-        let give = |name: &str| lchown(path(name), Some(65534), None).expect("this test needs root");
+        let give =
+            |name: &str| lchown(path(name), Some(65534), None).expect("this test needs root");
         for name in ["roots", "service", "service/own"] {
             fs::create_dir(path(name)).unwrap();
         }

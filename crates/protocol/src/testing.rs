@@ -48,6 +48,12 @@ impl Authority {
         Self { network, retired: None, gateways: Arc::default() }
     }
 
+    /// The same, for a network that was founded at an earlier version.
+    pub fn founded_at(self, version: crate::Version) -> Self {
+        let genesis = Genesis { version, ..self.network.genesis().clone() };
+        Self { network: Network::new(genesis).expect("the version should exist"), ..self }
+    }
+
     /// The network that it speaks for.
     pub fn network(&self) -> &Network {
         &self.network
