@@ -83,6 +83,7 @@ With an hour to spare, read [sustained scores](sustained-scores.md), [paths](pat
 | [flood-cost](flood-cost.md) | Where does a receipt's cost go? |
 | [rounds-and-backups](rounds-and-backups.md) | How do 31 validators check, write and log each receipt about once? |
 | [old-network-files](old-network-files.md) | Finding validators when all those in a network file have left |
+| [first-version](first-version.md) | The version at which a network begins |
 
 ## Relays and clients
 
@@ -486,6 +487,20 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [N270](bugs/bug-n270-rented-figures-last.md) | A ring that rents links for one census keeps their figures by missing the next | **Open** |
 | [N290](bugs/bug-n290-bulk-stops-with-the-other-first-hop.md) | A two-hop session's bulk stops when its other first hop leaves | Fixed |
 | [N310](bugs/bug-n310-rolled-back-as-an-era-begins.md) | A quorum that is rolled back just after an era begins cannot use the one current disk | Fixed |
+| [clients 1](bugs/bug-clients-1-detour-lost-during-a-join.md) | A detour that is posted during a join is erased | Open |
+| [clients 2](bugs/bug-clients-2-mirror-called-in-a-halt.md) | In a halt, clients call a mirror though no relay is blocked | Open |
+| [clients 3](bugs/bug-clients-3-no-page-line.md) | Under `--json`, a client that cannot connect prints no `page` line | Open |
+| [clients 4](bugs/bug-clients-4-json-before-a-command.md) | `tollgate-client` misreads `--json` before a command | Open |
+| [clients 5](bugs/bug-clients-5-rendezvous-reboot.md) | A rendezvous relay's reboot breaks the invitations to a relay behind NAT | Open |
+| [draws 1](bugs/bug-draws-1-contested-score-withheld-twice.md) | One prober can stop a contested score for two epochs | Open |
+| [known 6](bugs/bug-known-6-root-writes-through-a-link.md) | A command run as root writes through a planted link | Partly fixed |
+| [known 7](bugs/bug-known-7-far-offsets-crash-a-relay.md) | Five unpaid links crash a relay | Fixed |
+| [pay 1](bugs/bug-pay-1-first-hop-clawback.md) | A prober takes back a former first hop's pay | Fixed |
+| [pay 2](bugs/bug-pay-2-sponsored-relay-keeps-probes.md) | A prober never gets its probes back from a sponsored relay that has left | Partly fixed |
+| [pay 3](bugs/bug-pay-3-full-relay.md) | A full relay refuses its probers, and is paid nothing | Fixed |
+| [pay 8](bugs/bug-pay-8-small-datagrams.md) | Small datagrams take an exit over its speed limit | Fixed |
+| [record 1](bugs/bug-record-1-udp-to-another-user.md) | An exit hands one user's UDP answers to another | Fixed |
+| [traffic 9](bugs/bug-traffic-9-dropped-datagrams-are-paid.md) | An exit is paid for the datagrams that it drops | Fixed |
 
 ## Old words
 

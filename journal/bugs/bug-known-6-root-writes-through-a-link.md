@@ -1,0 +1,12 @@
+# known 6: A command run as root writes through a planted link
+
+**Partly fixed.**
+
+- **Found by** an outside test. It is also review 2.
+- **How it showed.** A service linked `relay.toml.draft` to a file of root's. `sudo tollgate relay rotate` overwrote that file, and made it writable by all.
+- **Cause.** Drafts, appends and locks each opened a name in their own way, and all followed links. The mode was set by name, after the rename.
+- **Fix.** Root looks a path up one name at a time, and follows a user's link only to what that user owns (`platform/src/links.rs`). Every write in `files` goes through that. A draft is always a new file, and its mode is set on the descriptor. Locks use `flock`, which should also close review 5 (Android); that has not run on Android.
+- **Tests.** `what_root_writes_never_goes_through_a_link_that_a_service_has_planted`.
+- **Cost.** Two system calls for each name in a path, for root only. Root needs `/proc` to write in another user's folder.
+- **Rejected.** `O_NOFOLLOW` alone, which leaves a linked `data` folder open. Acting as the folder's owner with `setfsuid`, which fails for a folder of root's inside a user's home.
+- **What is left.** A validator's appends, its export, the engine's files and the witness's journal do not go through `files` yet. This has no test. Run `validator export` and `validator upgrade` as the service's user.
