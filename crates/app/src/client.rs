@@ -16,7 +16,7 @@ use tollgate_uplink::Backoff;
 use tollgate_wallet::Invitation;
 
 use crate::actions;
-use crate::device::{BypassList, Device, Switch};
+use crate::device::{BypassList, Device, Switch, WAY_BACK};
 use crate::folder::{FILE, Home};
 use crate::output::Output;
 use crate::owner::{self, Owner};
@@ -86,9 +86,13 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
     let mut next = arguments.clone();
     let again = Arguments { no_browser: true, ..arguments };
     let mut device = None;
-    restarts::run_across(runtime, async || {
+    let outcome = restarts::run_across(runtime, async || {
         serve(replace(&mut next, again.clone()), &mut device, output).await
-    })
+    });
+    match device {
+        Some(device) => device.close(outcome),
+        None => outcome,
+    }
 }
 
 async fn serve(
@@ -206,7 +210,7 @@ async fn serve(
     device.carry(&client)?;
     let announced = announce(&client, server.as_ref(), &switch, output);
     let ended = tokio::select! {
-        _ = async { tokio::join!(announced, watch(&client)) } => Ok(Ended::ForGood),
+        _ = async { tokio::join!(announced, watch(&client), watch_detour(&client, &switch)) } => Ok(Ended::ForGood),
         lost = device.run(&client, &config) => lost.map(|()| Ended::ForGood),
         ended = restarts::until_ended(stop, client.wallet().network(), client.log()) => Ok(ended),
     };
@@ -358,9 +362,10 @@ async fn announce(client: &Client, server: Option<&Server>, tun: &Switch, output
         Some(balance) => format!("Connected, with {} of credit.", balance.total()),
         None => format!("Connected. Your credit is {UNKNOWN_CREDIT}."),
     }];
-    lines.extend(
-        is_covering.then(|| "  Every program on this machine now goes through Tollgate.".into()),
-    );
+    if is_covering {
+        lines.push("  Every program on this machine now goes through Tollgate.".into());
+        lines.push(format!("  If Tollgate is killed, the machine stays offline. Then {WAY_BACK}"));
+    }
     lines.extend(socks.map(|address| {
         format!("  SOCKS5 proxy  {address}   curl --socks5-hostname {address} https://example.org")
     }));
@@ -371,6 +376,23 @@ async fn announce(client: &Client, server: Option<&Server>, tun: &Switch, output
     // A full disk under its log is no reason to stop a client that works.
     if let Err(error) = output.show(&value, lines.join("\n")) {
         tracing::warn!("{error:#}");
+    }
+}
+
+/// Warns each time that a detour is needed, and is cut off by the TUN.
+async fn watch_detour(client: &Client, tun: &Switch) {
+    let mut was_cut_off = false;
+    loop {
+        sleep(Duration::from_secs(10)).await;
+        let is_cut_off =
+            tun.setting().enabled && client.has_local_detour() && !client.status().ready;
+        if is_cut_off && !was_cut_off {
+            tracing::warn!(
+                "the detour's proxy is on this machine, so the TUN holds its traffic too; add that tool's \
+                 server to the bypass list, or turn Whole device off until a relay answers"
+            );
+        }
+        was_cut_off = is_cut_off;
     }
 }
 

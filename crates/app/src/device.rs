@@ -1,12 +1,16 @@
 //! Sends the whole device through the client, from its start (`--tun`) or by the page's switch.
 
+use std::path::Path;
 use std::str::FromStr;
 use std::sync::Arc;
 
 use anyhow::Context;
 use serde::Serialize;
 use tokio::sync::{mpsc, oneshot, watch};
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::AbortOnDropHandle;
 use tollgate_client::{Client, Config};
+use tollgate_platform::files;
 use tollgate_protocol::{BadHostRule, HostRule};
 
 #[cfg(target_os = "linux")]
@@ -14,7 +18,12 @@ use self::linux::Cover;
 #[cfg(not(target_os = "linux"))]
 use self::unsupported::Cover;
 
-type Carrying = tokio_util::task::AbortOnDropHandle<std::io::Result<()>>;
+/// How to get back online after a client has ended with its TUN on.
+pub(crate) const WAY_BACK: &str = "start it again, or run: sudo nft delete table inet tollgate";
+/// In the data folder. It is there while the switch is on, and has the bypass list.
+const SWITCH_FILE: &str = "tun";
+const SWITCH_FORMAT: u32 = 1;
+
 type Request = (Setting, oneshot::Sender<anyhow::Result<()>>);
 
 /// Domains and ranges as people type them: parted by commas, semicolons, spaces or lines.
@@ -46,8 +55,15 @@ pub(crate) enum SwitchError {
 pub(crate) struct Device {
     cover: Option<Cover>,
     carrying: Option<Carrying>,
+    /// Programs have been using the TUN, in this run or in one that crashed.
+    is_relied_on: bool,
     switch: Switch,
     requests: mpsc::Receiver<Request>,
+}
+
+struct Carrying {
+    task: AbortOnDropHandle<std::io::Result<()>>,
+    stop: CancellationToken,
 }
 
 /// The page's handle on a [`Device`].
@@ -58,13 +74,39 @@ pub(crate) struct Switch {
 }
 
 impl Device {
-    /// Call it before the client's first connection, which `config.tun` would otherwise reset.
+    /// Call it before the client's first socket. If the TUN is to be on, the machine is offline until [`Self::carry`].
     pub fn prepare(config: &Config) -> anyhow::Result<Self> {
-        let setting = Setting { enabled: config.tun, bypass: config.bypass.clone() };
-        let cover = config.tun.then(|| Cover::prepare(config, &setting.bypass)).transpose()?;
+        Cover::exempt_own_sockets();
+        let is_relied_on = Cover::is_abandoned();
+        let mut setting =
+            Setting { enabled: config.tun || is_relied_on, bypass: config.bypass.clone() };
+        let file = config.data.join(SWITCH_FILE);
+        let mut resume = || {
+            let Some(bypass) = load_switch(&file)? else { return Ok(None) };
+            setting = Setting { enabled: true, bypass };
+            Cover::prepare(config, &setting.bypass).map(Some)
+        };
+        let left_on =
+            || format!("Whole device was left on (to start without it, delete {})", file.display());
+        let mut cover = if config.tun { None } else { resume().with_context(left_on)? };
+        if setting.enabled && cover.is_none() {
+            cover = Some(Cover::prepare(config, &setting.bypass)?);
+        }
         let (sender, requests) = mpsc::channel(1);
         let switch = Switch { setting: watch::Sender::new(setting), requests: sender };
-        Ok(Self { cover, carrying: None, switch, requests })
+        Ok(Self { cover, carrying: None, is_relied_on, switch, requests })
+    }
+
+    /// Opens the machine after a clean stop. A start that has failed leaves it as it was found.
+    pub fn close(self, outcome: anyhow::Result<()>) -> anyhow::Result<()> {
+        match self.cover {
+            Some(_) if outcome.is_err() && self.is_relied_on => {
+                tracing::warn!("the client has failed, so this machine stays offline; {WAY_BACK}");
+                outcome
+            }
+            Some(cover) => outcome.and(cover.release()),
+            None => outcome,
+        }
     }
 
     pub fn switch(&self) -> Switch {
@@ -74,6 +116,7 @@ impl Device {
     /// Hands the packets to this client, if the TUN is on.
     pub fn carry(&mut self, client: &Arc<Client>) -> anyhow::Result<()> {
         self.carrying = self.cover.as_mut().map(|cover| cover.carry(client.clone())).transpose()?;
+        self.is_relied_on = true;
         Ok(())
     }
 
@@ -81,7 +124,7 @@ impl Device {
     pub async fn run(&mut self, client: &Arc<Client>, config: &Config) -> anyhow::Result<()> {
         loop {
             tokio::select! {
-                Some(lost) = async { self.carrying.as_mut()?.await.ok() } => {
+                Some(lost) = async { (&mut self.carrying.as_mut()?.task).await.ok() } => {
                     return lost.context("the device is no longer covered, since its interface failed");
                 }
                 Some((setting, outcome)) = self.requests.recv() => {
@@ -97,24 +140,46 @@ impl Device {
         client: &Arc<Client>,
         config: &Config,
     ) -> anyhow::Result<()> {
+        let file = config.data.join(SWITCH_FILE);
         if !setting.enabled {
-            // Applications get their resets while the routes are still there.
-            if let Some(carrying) = self.carrying.take() {
-                carrying.abort();
-                carrying.await.ok();
-                tokio::task::yield_now().await;
+            remove_switch(&file)?;
+            // Uploads end, and applications get their resets, while the routes are still there.
+            if let Some(Carrying { task, stop }) = &mut self.carrying {
+                stop.cancel();
+                task.await.ok();
             }
-            self.cover = None;
+            self.carrying = None;
+            self.cover.take().map(Cover::release).transpose()?;
         } else if self.cover.is_none() {
-            // This resets the client's own connections, which it takes for a change of network.
             let mut cover = Cover::prepare(config, &setting.bypass)?;
-            self.carrying = Some(cover.carry(client.clone())?);
+            match save_switch(&file, &setting.bypass).and_then(|()| cover.carry(client.clone())) {
+                Ok(carrying) => self.carrying = Some(carrying),
+                Err(error) => return cover.release().and(remove_switch(&file)).and(Err(error)),
+            }
             self.cover = Some(cover);
-        } else if setting != self.switch.setting() {
+        } else if setting == self.switch.setting() {
+            save_switch(&file, &setting.bypass)?;
+        } else {
             return Err(SwitchError::OtherBypass.into());
         }
         self.switch.setting.send_replace(setting);
         Ok(())
+    }
+}
+
+fn load_switch(file: &Path) -> anyhow::Result<Option<Vec<HostRule>>> {
+    let Some(rules) = files::load::<Vec<String>>(file, SWITCH_FORMAT)? else { return Ok(None) };
+    Ok(Some(rules.iter().map(|rule| rule.parse()).collect::<Result<_, _>>()?))
+}
+
+fn save_switch(file: &Path, bypass: &[HostRule]) -> anyhow::Result<()> {
+    Ok(files::save(file, SWITCH_FORMAT, &Vec::from_iter(bypass.iter().map(HostRule::to_string)))?)
+}
+
+fn remove_switch(file: &Path) -> anyhow::Result<()> {
+    match std::fs::remove_file(file).map_err(files::FileError::at(file)) {
+        Err(error) if !error.is_missing() => Err(error.into()),
+        _ => Ok(()),
     }
 }
 
@@ -149,27 +214,34 @@ mod linux {
     use tollgate_device::{Interface, Settings, SetupError};
     use tollgate_protocol::HostRule;
 
-    use super::{Carrying, SwitchError};
+    use super::{AbortOnDropHandle, CancellationToken, Carrying, SwitchError};
 
-    /// Dropping it gives the machine its routes back.
+    /// Dropping it leaves the machine offline.
     pub(super) struct Cover {
         interface: Interface,
         settings: Settings,
     }
 
     impl Cover {
+        pub fn exempt_own_sockets() {
+            Interface::exempt_own_sockets();
+        }
+
+        pub fn is_abandoned() -> bool {
+            Interface::is_abandoned()
+        }
+
+        pub fn release(self) -> anyhow::Result<()> {
+            Ok(self.interface.release()?)
+        }
+
         pub fn prepare(config: &Config, bypass: &[HostRule]) -> anyhow::Result<Self> {
-            let mut bypass = bypass.to_vec();
-            // The client itself calls these, and may have no relay until they answer.
-            if let Some(file) = &config.network {
-                let (_, validators) = tollgate_config::load_network(file)?;
-                let hosts = validators.iter().filter_map(|it| tollgate_config::split_port(&it.api));
-                let rules = hosts.filter_map(|(host, _)| host.parse().ok());
-                bypass.extend(rules.filter(|rule| matches!(rule, HostRule::Domain(_))));
-            }
-            let local_resolver = Interface::local_resolver();
-            let settings = Settings { bypass, resolver: config.resolver, local_resolver };
-            let interface = Interface::open().map_err(|error| match error {
+            let settings = Settings {
+                bypass: bypass.to_vec(),
+                resolver: config.resolver,
+                local_resolver: None,
+            };
+            let interface = Interface::open(&settings).map_err(|error| match error {
                 SetupError::NotRoot => SwitchError::NotRoot(error.into()).into(),
                 SetupError::InUse => SwitchError::InUse(error.into()).into(),
                 _ => anyhow::Error::from(error),
@@ -177,11 +249,17 @@ mod linux {
             Ok(Self { interface, settings })
         }
 
-        /// Starts to carry its packets. The task ends only if the interface is lost.
+        /// Starts to carry its packets. Unless it is stopped, the task ends only if the interface is lost.
         pub fn carry(&mut self, client: Arc<Client>) -> anyhow::Result<Carrying> {
-            let tun = self.interface.capture(&self.settings.bypass)?;
-            let carrying = tollgate_device::carry(client, tun, self.settings.clone());
-            Ok(Carrying::new(tokio::spawn(carrying)))
+            let tun = self.interface.capture()?;
+            let stop = CancellationToken::new();
+            let carrying = tollgate_device::carry_until(
+                client,
+                tun,
+                self.settings.clone(),
+                stop.clone().cancelled_owned(),
+            );
+            Ok(Carrying { task: AbortOnDropHandle::new(tokio::spawn(carrying)), stop })
         }
     }
 }
@@ -196,6 +274,16 @@ mod unsupported {
     pub(super) enum Cover {}
 
     impl Cover {
+        pub fn exempt_own_sockets() {}
+
+        pub fn is_abandoned() -> bool {
+            false
+        }
+
+        pub fn release(self) -> anyhow::Result<()> {
+            match self {}
+        }
+
         pub fn prepare(_: &Config, _: &[HostRule]) -> anyhow::Result<Self> {
             Err(super::SwitchError::Unsupported.into())
         }

@@ -4,7 +4,6 @@ use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::Duration;
 
 use tokio_util::sync::DropGuard;
 use tollgate_platform::files::{self, FileError};
@@ -23,16 +22,15 @@ use crate::dial::{Dialer, EarlyData};
 use crate::error::{ConnectError, StartError};
 use crate::path::{Paths, Supervisor};
 use crate::proxy;
+use crate::proxy::uploads::Uploads;
 use crate::relays::access::{Access, Caller, introduce};
 use crate::relays::dial_log::DialLog;
 use crate::relays::directory::Directory;
 use crate::relays::membership::hears_of_restart;
+use crate::stand_ins::StandIns;
 use crate::status::{Locked, Status};
 use crate::tasks::Tasks;
 use crate::treasury::Treasury;
-
-/// `TimeoutStopSec` in the client's systemd unit is longer.
-const UPLOAD_TIMEOUT: Duration = Duration::from_secs(300);
 
 /// A running client. Dropping it ends its tasks at once; [`Client::stop`] says goodbye first.
 pub struct Client {
@@ -246,6 +244,7 @@ impl Client {
             is_optimistic,
             password: config.proxy_password.clone(),
             udp_flows: proxy::flow_limit::FlowLimit::default(),
+            stand_ins: StandIns::new(&config.data),
             is_serving: AtomicBool::new(socks.is_some() || http.is_some()),
             on_connected: hooks.connected,
         });
@@ -273,9 +272,21 @@ impl Client {
 
     /// Takes an application's request for a connection, as the proxies do.
     pub async fn accept(&self, host: &str, port: u16) -> Result<proxy::Accepted, ConnectError> {
-        self.dialer.is_serving.store(true, Relaxed);
-        let target = tollgate_transport::Target::Host { host: host.into(), port };
-        proxy::Accepted::new(&self.dialer, target).await
+        self.all_uploads().accept(host, port).await
+    }
+
+    /// An empty set of connections, which can be finished without stopping the client.
+    pub fn uploads(&self) -> Uploads {
+        Uploads { dialer: self.dialer.clone(), tasks: self.dialer.tasks.part() }
+    }
+
+    fn all_uploads(&self) -> Uploads {
+        Uploads { dialer: self.dialer.clone(), tasks: self.dialer.tasks.clone() }
+    }
+
+    /// The addresses that a TUN gives for names. A connection or flow to one goes to its name.
+    pub fn stand_ins(&self) -> &StandIns {
+        &self.dialer.stand_ins
     }
 
     /// An empty table of UDP flows.
@@ -363,9 +374,9 @@ impl Client {
         self.access.try_save().await
     }
 
-    /// Whether the client itself is dialling this mirror or proxy just now. A TUN must let that out directly.
-    pub fn is_dialling(&self, host: &str, port: u16) -> bool {
-        self.access.detours.is_dialling(&format!("{host}:{port}"))
+    /// Whether one of its detours is another tool on this machine, whose own traffic a TUN would capture.
+    pub fn has_local_detour(&self) -> bool {
+        self.access.detours.has_local_proxy()
     }
 
     /// Returns once the relays that it knows would survive a power cut.
@@ -376,22 +387,7 @@ impl Client {
     /// Waits up to 5 minutes for the uploads that the proxies have taken, and takes no new connections.
     /// A stop begins with this, unless it has been called before.
     pub async fn finish_uploads(&self) {
-        let tasks = &self.dialer.tasks;
-        if tasks.draining.is_cancelled() {
-            return;
-        }
-        let drain = tasks.draining.clone().drop_guard();
-        if self.dialer.is_serving.load(Relaxed) {
-            tokio::time::sleep(crate::timers::UNREAD_UPLOAD).await;
-        }
-        drop(drain);
-        let Some(finished) = tasks.delays() else { return };
-        tracing::info!("waiting up to {UPLOAD_TIMEOUT:?} for uploads to finish");
-        if tokio::time::timeout(UPLOAD_TIMEOUT, finished).await.is_err() {
-            tracing::warn!(
-                "an upload is cut; if its application has already closed, it cannot be told"
-            );
-        }
+        self.all_uploads().finish().await;
     }
 
     /// Pays what is owed and hangs up. Its channels stay open, so the next start needs no ledger.

@@ -20,6 +20,7 @@ use crate::proxy::flow_limit::FlowLimit;
 use crate::proxy::framing;
 use crate::proxy::password::ProxyPassword;
 use crate::relays::directory::Directory;
+use crate::stand_ins::StandIns;
 use crate::tasks::Tasks;
 use crate::timers;
 
@@ -82,6 +83,7 @@ pub(crate) struct Dialer {
     pub is_optimistic: bool,
     pub password: Option<ProxyPassword>,
     pub udp_flows: FlowLimit,
+    pub stand_ins: StandIns,
     /// Applications have been served, whose sockets may hold uploads.
     pub is_serving: AtomicBool,
     pub on_connected: Option<crate::ConnectionHook>,
@@ -120,7 +122,9 @@ impl Dialer {
         // A span's fields are evaluated only if its level is logged.
         let id = self.paths.count_connection();
         let span = debug_span!("connection", id);
-        let tries = self.try_paths(target, early_data).instrument(span.clone());
+        let named = self.named(target);
+        let tries =
+            self.try_paths(named.as_ref().unwrap_or(target), early_data).instrument(span.clone());
         let outcome = waking_timeout(timers::CONNECT, tries).await;
         outcome.unwrap_or(Err(TunnelError::Silent.into())).inspect_err(|error| {
             debug!(parent: &span, %error, "failed");
@@ -128,6 +132,18 @@ impl Dialer {
                 self.paths.count_failure();
             }
         })
+    }
+
+    /// Under a TUN, an application that resolves names itself gives a proxy their stand-ins.
+    fn named(&self, target: &Target) -> Option<Target> {
+        let name = |host: &str| self.stand_ins.name_of(host.trim_matches(['[', ']']).parse().ok()?);
+        match *target {
+            Target::Host { ref host, port } => Some(Target::Host { host: name(host)?, port }),
+            Target::Datagrams { ref host, port } => {
+                Some(Target::Datagrams { host: name(host)?, port })
+            }
+            Target::Relay(_) => None,
+        }
     }
 
     async fn try_paths<R: AsyncRead + Unpin>(

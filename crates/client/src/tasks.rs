@@ -17,6 +17,8 @@ pub(crate) struct Tasks {
     tracker: TaskTracker,
     /// What a stop waits for before it begins.
     delays: TaskTracker,
+    /// For a [part](Self::part), the same of the whole.
+    outer_delays: Option<TaskTracker>,
     is_leaving: Arc<AtomicBool>,
 }
 
@@ -30,9 +32,20 @@ impl Tasks {
             dropped: dropped.clone(),
             tracker: TaskTracker::new(),
             delays: TaskTracker::new(),
+            outer_delays: None,
             is_leaving: Arc::default(),
         };
         (tasks, dropped.drop_guard())
+    }
+
+    /// The same tasks, with delays that can also be waited for by themselves.
+    pub fn part(&self) -> Self {
+        Self {
+            draining: self.draining.child_token(),
+            delays: TaskTracker::new(),
+            outer_delays: Some(self.delays.clone()),
+            ..self.clone()
+        }
     }
 
     /// Runs a task that a stop waits for.
@@ -47,7 +60,8 @@ impl Tasks {
 
     /// Runs a task that should finish before a stop begins.
     pub fn delay_stop(&self, task: impl Future<Output = ()> + Send + 'static) {
-        self.serve(self.delays.track_future(task));
+        let outer = self.outer_delays.as_ref().map(TaskTracker::token);
+        self.serve(self.delays.track_future(async move { drop((task.await, outer)) }));
     }
 
     /// Waits for those tasks, and for any that join them. It returns `None` if there are none.

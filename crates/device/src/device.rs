@@ -6,17 +6,18 @@ use std::net::{IpAddr, SocketAddr};
 use std::os::fd::OwnedFd;
 use std::sync::{Arc, Weak};
 
+use smoltcp::wire::TcpRepr;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
-use tollgate_client::{Client, Flow, Flows};
+use tollgate_client::{Client, Flow, Flows, Uploads};
 use tollgate_protocol::HostRule;
 
-use crate::direct::{DNS_PORT, Direct};
-use crate::names::{Names, Verdict};
+use crate::direct::{self, Direct};
+use crate::dns::{DNS_PORT, Dns, Resolvers, Transport, is_made_up};
 use crate::tcp::Connection;
 use crate::tun::{Ends, MTU, Packet, Tun};
 
-/// Connections and direct flows. Beyond it, new ones are refused.
+/// Connections, queries and direct flows. Beyond it, new ones are refused.
 const MAX_TASKS: usize = 4096;
 /// Datagrams that may wait for a direct flow's lookup.
 const QUEUE: usize = 128;
@@ -26,10 +27,10 @@ const QUEUE: usize = 128;
 pub struct Settings {
     /// Domains and ranges that are reached directly.
     pub bypass: Vec<HostRule>,
-    /// Is asked, through an exit, for records other than addresses.
+    /// Is asked, through an exit, for records other than addresses. If the network has no known resolver, it is
+    /// also asked directly about bypassed names and mirrors.
     pub resolver: IpAddr,
-    /// Is asked directly, about bypassed and local names, if their query was sent to
-    /// [`RESOLVER_ADDRESS`](crate::RESOLVER_ADDRESS). With none, `resolver` is.
+    /// The network's own resolver, for bypassed and local names, on a system that has no `resolv.conf`.
     pub local_resolver: Option<IpAddr>,
 }
 
@@ -37,32 +38,45 @@ pub struct Settings {
 ///
 /// The client's own sockets must be [kept out of the TUN](tollgate_runtime::protect).
 pub async fn carry(client: Arc<Client>, tun: OwnedFd, settings: Settings) -> io::Result<()> {
+    carry_until(client, tun, settings, std::future::pending()).await
+}
+
+/// The same until `stop`. It then waits for the uploads that it has taken, as a client's stop does, and resets
+/// the connections that are left.
+pub async fn carry_until(
+    client: Arc<Client>,
+    tun: OwnedFd,
+    settings: Settings,
+    stop: impl Future<Output = ()>,
+) -> io::Result<()> {
+    let uploads = client.uploads();
     let mut device = Device {
         tun: Tun::new(tun)?,
         flows: client.flows(),
-        client,
-        settings,
-        names: Names::default(),
+        uploads: uploads.clone(),
+        dns: Dns { client, resolvers: Resolvers::install(settings) },
         connections: HashMap::new(),
         direct_flows: HashMap::new(),
         tasks: JoinSet::new(),
     };
-    let mut buffer = vec![0; MTU];
-    loop {
-        let packet = device.tun.receive(&mut buffer).await?;
-        match Packet::parse(packet) {
-            Some(Packet::Tcp { ends, is_first }) => device.handle_segment(ends, is_first, packet),
-            Some(Packet::Udp { ends, payload }) => drop(device.handle_datagram(ends, payload)),
-            None => {}
-        }
-    }
+    let stopped = async {
+        stop.await;
+        uploads.finish().await;
+    };
+    let outcome = tokio::select! {
+        failed = device.run() => failed,
+        () = stopped => Ok(()),
+    };
+    // What has been acknowledged needs no interface.
+    uploads.finish().await;
+    device.tasks.shutdown().await;
+    outcome
 }
 
 struct Device {
-    client: Arc<Client>,
     tun: Tun,
-    settings: Settings,
-    names: Names,
+    uploads: Uploads,
+    dns: Dns,
     connections: HashMap<Ends, Weak<Connection>>,
     flows: Flows<Ends>,
     direct_flows: HashMap<Ends, mpsc::Sender<Vec<u8>>>,
@@ -74,52 +88,54 @@ enum Way {
     /// To this host and port.
     Tollgate(String, u16),
     Direct(Direct),
+    /// In place of the resolver at this address.
+    Dns(Dns, IpAddr),
 }
 
 impl Device {
-    fn handle_segment(&mut self, ends: Ends, is_first: bool, packet: &[u8]) {
-        if let Some(connection) = self.connections.get(&ends).and_then(Weak::upgrade) {
-            return connection.handle_packet(packet);
+    async fn run(&mut self) -> io::Result<()> {
+        let mut buffer = vec![0; MTU];
+        loop {
+            match Packet::parse(self.tun.receive(&mut buffer).await?) {
+                Some(Packet::Tcp { ends, segment }) => self.handle_segment(ends, &segment),
+                Some(Packet::Udp { ends, payload }) => self.handle_datagram(ends, payload),
+                Some(Packet::Closed(ends)) => {
+                    self.flows.end(&ends);
+                    self.direct_flows.remove(&ends);
+                }
+                None => {}
+            }
+        }
+    }
+
+    fn handle_segment(&mut self, ends: Ends, segment: &TcpRepr<'_>) {
+        let known = self.connections.get(&ends).and_then(Weak::upgrade);
+        if known.is_some_and(|connection| connection.handle_segment(segment)) {
+            return;
         }
         // Dropping it answers with a reset.
-        let connection = Arc::new(Connection::new(&self.tun, ends, packet));
-        if is_first
+        if let Some(connection) = Connection::new(&self.tun, ends, segment).map(Arc::new)
             && self.has_room()
             && let Some(way) = self.way_to(ends.destination)
         {
             self.connections.insert(ends, Arc::downgrade(&connection));
-            let client = self.client.clone();
+            let uploads = self.uploads.clone();
             self.tasks.spawn(async move {
-                serve(&client, &connection, way).await.ok();
+                serve(&uploads, &connection, way).await.ok();
                 ends
             });
         }
     }
 
-    fn handle_datagram(&mut self, ends: Ends, payload: &[u8]) -> Option<()> {
-        let to = ends.destination;
-        let way = if to.port() == DNS_PORT {
-            let direct = Direct::Address(SocketAddr::new(self.local_resolver(to.ip()), DNS_PORT));
-            match self.names.handle_query(payload, to.ip())? {
-                Verdict::Answer(answer) => {
-                    self.tun.answer(ends, &answer);
-                    return Some(());
-                }
-                Verdict::Forward(name) if !self.bypasses(&name) => self.way_to(to)?,
-                Verdict::Local | Verdict::Forward(_) => Way::Direct(direct),
-            }
-        } else {
-            self.way_to(to)?
-        };
+    fn handle_datagram(&mut self, ends: Ends, payload: &[u8]) {
         let tun = self.tun.clone();
         let deliver = move |answer: &[u8]| tun.answer(ends, answer);
-        match way {
-            Way::Tollgate(host, port) => {
+        match self.way_to(ends.destination) {
+            Some(Way::Tollgate(host, port)) => {
                 let association = ends.application.port();
                 self.flows.send(ends, payload, || Flow { host, port, association, deliver });
-                Some(())
             }
-            Way::Direct(direct) => {
+            Some(Way::Direct(direct)) => {
                 if self.direct_flows.get(&ends).is_none_or(mpsc::Sender::is_closed)
                     && self.has_room()
                 {
@@ -130,44 +146,42 @@ impl Device {
                         ends
                     });
                 }
-                self.direct_flows.get(&ends)?.try_send(payload.to_vec()).ok()
+                if let Some(queue) = self.direct_flows.get(&ends) {
+                    queue.try_send(payload.to_vec()).ok();
+                }
             }
+            Some(Way::Dns(dns, asked)) if self.has_room() => {
+                let query = payload.to_vec();
+                self.tasks.spawn(async move {
+                    if let Some(answer) = dns.answer(&query, asked, Transport::Udp).await {
+                        deliver(&answer);
+                    }
+                    ends
+                });
+            }
+            Some(Way::Dns(..)) | None => {}
         }
     }
 
     /// There is none to a stand-in whose name is not known.
-    fn way_to(&mut self, destination: SocketAddr) -> Option<Way> {
+    fn way_to(&self, destination: SocketAddr) -> Option<Way> {
+        let Dns { client, resolvers } = &self.dns;
         let address = destination.ip();
         let port = destination.port();
         if port == DNS_PORT {
-            return Some(Way::Tollgate(self.settings.resolver.to_string(), port));
+            return Some(Way::Dns(self.dns.clone(), address));
         }
-        if !Names::is_made_up(address) {
-            if self.settings.bypass.iter().any(|rule| rule.covers(address)) {
+        if !is_made_up(address) {
+            if resolvers.settings.bypass.iter().any(|rule| rule.covers(address)) {
                 return Some(Way::Direct(Direct::Address(destination)));
             }
             return Some(Way::Tollgate(address.to_string(), port));
         }
-        let named = self.names.get(address)?;
-        let name = named.name.clone();
-        let asked = named.resolver;
-        if self.bypasses(&name) || self.client.is_dialling(&name, port) {
-            return Some(Way::Direct(Direct::Name {
-                name,
-                port,
-                resolver: self.local_resolver(asked),
-            }));
+        let name = client.stand_ins().name_of(address)?;
+        if self.dns.is_bypassed(&name) {
+            return Some(Way::Direct(Direct::Name { name, port, resolvers: resolvers.clone() }));
         }
         Some(Way::Tollgate(name, port))
-    }
-
-    fn bypasses(&self, name: &str) -> bool {
-        self.settings.bypass.iter().any(|rule| rule.names(name))
-    }
-
-    fn local_resolver(&self, asked: IpAddr) -> IpAddr {
-        let Settings { resolver, local_resolver, .. } = self.settings;
-        if Names::is_made_up(asked) { local_resolver.unwrap_or(resolver) } else { asked }
     }
 
     /// Forgets what has ended, and says whether there is room for another task.
@@ -187,23 +201,19 @@ impl Device {
 }
 
 /// The handshake waits until there is a way, so that an application is told when there is none.
-async fn serve(client: &Client, mut application: &Connection, way: Way) -> io::Result<()> {
-    let connection = application;
-    let timers = async {
-        connection.run().await;
-        io::Result::Ok(())
-    };
+async fn serve(uploads: &Uploads, application: &Connection, way: Way) -> io::Result<()> {
     match way {
         Way::Tollgate(host, port) => {
-            let accepted = client.accept(&host, port).await.map_err(io::Error::other)?;
-            application.accept()?;
-            tokio::try_join!(accepted.carry(application), timers).map(drop)
+            let accepted = uploads.accept(&host, port).await.map_err(io::Error::other)?;
+            application.serve(accepted.carry(application)).await
         }
         Way::Direct(direct) => {
-            let mut site = direct.connect().await?;
-            application.accept()?;
-            tokio::try_join!(tokio::io::copy_bidirectional(&mut application, &mut site), timers)
-                .map(drop)
+            let site = direct.connect().await?;
+            if uploads.is_finishing() {
+                return Err(io::ErrorKind::ConnectionRefused.into());
+            }
+            application.serve(direct::copy(application, site, uploads)).await
         }
+        Way::Dns(dns, asked) => application.serve(dns.serve(application, asked)).await,
     }
 }

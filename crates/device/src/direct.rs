@@ -1,33 +1,36 @@
 //! Reaches what is on the bypass list, with no relay.
 
 use std::io;
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
-use simple_dns::rdata::RData;
-use simple_dns::{CLASS, Name, Packet, PacketFlag, Question, TYPE};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::UdpSocket;
-use tokio::sync::mpsc;
-use tokio::time::timeout;
+use tokio::sync::{SetOnce, mpsc};
+use tokio::time::{sleep, timeout};
+use tollgate_client::Uploads;
 use tollgate_runtime::net::{self, TcpStream};
 
+use crate::dns::Resolvers;
+use crate::tcp::{Connection, PAUSED_READER};
 use crate::tun::MTU;
 
-pub(crate) const DNS_PORT: u16 = 53;
-const QUERIES: usize = 3;
-const QUERY_TIMEOUT: Duration = Duration::from_secs(2);
 /// As long as a NAT must keep a mapping (RFC 4787, REQ-5).
 const UDP_IDLE: Duration = Duration::from_secs(120);
+const COPY_BYTES: usize = 16 << 10;
+/// An application that has sent nothing for this long has no upload waiting in its socket.
+const UPLOAD_PAUSE: Duration = Duration::from_millis(500);
 
 /// A destination that is reached directly.
-#[derive(Clone, Debug)]
 pub(crate) enum Direct {
     Address(SocketAddr),
-    /// The system's own lookup would come back to this interface, so it asks this resolver.
+    /// The system's own lookup would come back to this interface.
     Name {
         name: String,
         port: u16,
-        resolver: IpAddr,
+        resolvers: Arc<Resolvers>,
     },
 }
 
@@ -38,7 +41,7 @@ impl Direct {
         Ok(site)
     }
 
-    /// Carries one flow until it is idle.
+    /// Carries one flow until it is idle, or its sender is dropped.
     pub async fn carry(
         self,
         mut sent: mpsc::Receiver<Vec<u8>>,
@@ -46,60 +49,91 @@ impl Direct {
     ) -> io::Result<()> {
         let to = *self.addresses().await?.first().ok_or(io::ErrorKind::NotFound)?;
         let socket = connected_udp(to).await?;
-        let idle = if to.port() == DNS_PORT { 2 * QUERY_TIMEOUT } else { UDP_IDLE };
         let mut answer = vec![0; MTU];
         loop {
             tokio::select! {
-                Some(payload) = sent.recv() => drop(socket.send(&payload).await?),
-                size = timeout(idle, socket.recv(&mut answer)) => deliver(&answer[..size??]),
+                payload = sent.recv() => match payload {
+                    Some(payload) => drop(socket.send(&payload).await?),
+                    None => return Ok(()),
+                },
+                size = timeout(UDP_IDLE, socket.recv(&mut answer)) => deliver(&answer[..size??]),
             }
         }
     }
 
     async fn addresses(&self) -> io::Result<Vec<SocketAddr>> {
-        let (name, port, resolver) = match self {
-            Self::Address(address) => return Ok(vec![*address]),
-            Self::Name { name, port, resolver } => (name, *port, *resolver),
-        };
-        let mut found = look_up(name, TYPE::A, resolver).await?;
-        if found.is_empty() {
-            found = look_up(name, TYPE::AAAA, resolver).await?;
+        match self {
+            Self::Address(address) => Ok(vec![*address]),
+            Self::Name { name, port, resolvers } => {
+                let found = resolvers.look_up(name).await?;
+                Ok(found.into_iter().map(|address| SocketAddr::new(address, *port)).collect())
+            }
         }
-        Ok(found.into_iter().map(|address| SocketAddr::new(address, port)).collect())
     }
 }
 
-async fn look_up(name: &str, kind: TYPE, resolver: IpAddr) -> io::Result<Vec<IpAddr>> {
-    let mut query = Packet::new_query(tollgate_runtime::random());
-    query.set_flags(PacketFlag::RECURSION_DESIRED);
-    query.questions.push(Question::new(
-        Name::new_unchecked(name),
-        kind.into(),
-        CLASS::IN.into(),
-        false,
-    ));
-    let encoded = query.build_bytes_vec().map_err(io::Error::other)?;
-    let socket = connected_udp(SocketAddr::new(resolver, DNS_PORT)).await?;
-    let mut answer = [0; 4 << 10];
-    for _ in 0..QUERIES {
-        socket.send(&encoded).await?;
-        if let Ok(size) = timeout(QUERY_TIMEOUT, socket.recv(&mut answer)).await
-            && let Ok(answer) = Packet::parse(&answer[..size?])
-            && answer.id() == query.id()
-        {
-            let addresses = answer.answers.iter().filter_map(|record| match &record.rdata {
-                RData::A(found) => Some(Ipv4Addr::from_bits(found.address).into()),
-                RData::AAAA(found) => Some(Ipv6Addr::from_bits(found.address).into()),
-                _ => None,
-            });
-            return Ok(addresses.collect());
+/// Copies both ways. A site that stops listening may have answered, so its refusal does not end the download.
+pub(crate) async fn copy(
+    application: &Connection,
+    mut site: TcpStream,
+    uploads: &Uploads,
+) -> io::Result<()> {
+    let (mut from_site, mut to_site) = site.split();
+    let refusal = SetOnce::new();
+    let upload = async {
+        let mut application = application;
+        let mut buffer = vec![0; COPY_BYTES];
+        let mut hold = None;
+        loop {
+            let size = tokio::select! {
+                biased;
+                size = application.read(&mut buffer) => size?,
+                () = sleep(UPLOAD_PAUSE), if hold.is_some() => {
+                    hold = None;
+                    continue;
+                }
+            };
+            if size == COPY_BYTES && hold.is_none() {
+                hold = Some(uploads.hold());
+            }
+            let sent = if size == 0 {
+                to_site.shutdown().await
+            } else {
+                to_site.write_all(&buffer[..size]).await
+            };
+            if let Err(error) = sent {
+                refusal.set(error.kind()).ok();
+            }
+            if size == 0 || refusal.initialized() {
+                return io::Result::Ok(());
+            }
         }
-    }
-    Err(io::ErrorKind::TimedOut.into())
+    };
+    let download = async {
+        let mut application = application;
+        let mut buffer = vec![0; COPY_BYTES];
+        while let size @ 1.. = from_site.read(&mut buffer).await? {
+            let mut written = pin!(application.write_all(&buffer[..size]));
+            tokio::select! {
+                biased;
+                written = &mut written => written?,
+                _ = refusal.wait() => timeout(PAUSED_READER, written).await??,
+            }
+        }
+        // A socket reports a reset only once. If a write has had it, reads end as if the answer were whole.
+        if refusal.get() == Some(&io::ErrorKind::ConnectionReset) {
+            return Ok(());
+        }
+        application.shutdown().await
+    };
+    tokio::try_join!(upload, download)?;
+    refusal.get().map_or(Ok(()), |&kind| Err(kind.into()))
 }
 
-async fn connected_udp(to: SocketAddr) -> io::Result<UdpSocket> {
-    let socket = net::bind_udp(SocketAddr::new(net::local_ip_towards(to)?, 0)).await?;
+pub(crate) async fn connected_udp(to: SocketAddr) -> io::Result<UdpSocket> {
+    let any =
+        if to.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
+    let socket = net::bind_udp(SocketAddr::new(any, 0)).await?;
     socket.connect(to).await?;
     Ok(socket)
 }

@@ -7,14 +7,15 @@
 
 mod device;
 mod direct;
+mod dns;
 #[cfg(target_os = "linux")]
 mod linux;
-mod names;
+mod machine;
 mod tcp;
 mod tun;
 
-pub use device::{Settings, carry};
+pub use device::{Settings, carry, carry_until};
+pub use dns::{OWN_ADDRESS, RESOLVER_ADDRESS};
 #[cfg(target_os = "linux")]
 pub use linux::{Interface, SetupError};
-pub use names::{OWN_ADDRESS, RESOLVER_ADDRESS};
 pub use tun::MTU;

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use smoltcp::phy::ChecksumCapabilities;
 use smoltcp::wire::{
-    IpAddress, IpProtocol, IpRepr, Ipv4Packet, Ipv6Packet, TcpPacket, UdpPacket, UdpRepr,
+    IpAddress, IpProtocol, IpRepr, Ipv4Packet, Ipv6Packet, TcpPacket, TcpRepr, UdpPacket, UdpRepr,
 };
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
@@ -30,8 +30,16 @@ pub(crate) struct Ends {
 /// What an application has sent.
 #[derive(Debug, PartialEq)]
 pub(crate) enum Packet<'a> {
-    Tcp { ends: Ends, is_first: bool },
-    Udp { ends: Ends, payload: &'a [u8] },
+    Tcp {
+        ends: Ends,
+        segment: TcpRepr<'a>,
+    },
+    Udp {
+        ends: Ends,
+        payload: &'a [u8],
+    },
+    /// An ICMP error, which says that a flow's application has closed its socket or gone.
+    Closed(Ends),
 }
 
 impl Tun {
@@ -54,8 +62,15 @@ impl Tun {
     }
 
     /// A packet that the system does not take at once is lost, as on any link.
-    pub fn send(&self, packet: &[u8]) {
+    fn send(&self, packet: &[u8]) {
         let _ = self.0.get_ref().write(packet);
+    }
+
+    /// Sends an application a segment from its destination.
+    pub fn send_segment(&self, ends: Ends, segment: TcpRepr<'_>) {
+        if let Some(packet) = segment_packet(ends, segment) {
+            self.send(&packet);
+        }
     }
 
     /// Sends an application a datagram from its destination.
@@ -90,8 +105,10 @@ impl<'a> Packet<'a> {
         match protocol {
             IpProtocol::Tcp => {
                 let tcp = TcpPacket::new_checked(payload).ok()?;
-                let is_first = tcp.syn() && !tcp.ack();
-                Some(Self::Tcp { ends: ends(tcp.src_port(), tcp.dst_port())?, is_first })
+                // What arrives has crossed no more than the machine's own link.
+                let segment =
+                    TcpRepr::parse(&tcp, &from, &to, &ChecksumCapabilities::ignored()).ok()?;
+                Some(Self::Tcp { ends: ends(tcp.src_port(), tcp.dst_port())?, segment })
             }
             IpProtocol::Udp => {
                 let udp = UdpPacket::new_checked(payload).ok()?;
@@ -100,24 +117,72 @@ impl<'a> Packet<'a> {
                     payload: udp.payload(),
                 })
             }
+            // "Destination unreachable", but for "fragmentation needed" (RFC 792, RFC 4443).
+            IpProtocol::Icmp if matches!(payload, [3, code, ..] if *code != 4) => {
+                quoted_flow(payload).map(Self::Closed)
+            }
+            IpProtocol::Icmpv6 if payload.first() == Some(&1) => {
+                quoted_flow(payload).map(Self::Closed)
+            }
             _ => None,
         }
     }
 }
 
-/// An exit may send more than one packet can hold.
+/// The flow of the answer that an ICMP error quotes. The quote is cut short, so its lengths are not checked.
+fn quoted_flow(error: &[u8]) -> Option<Ends> {
+    let quote = error.get(8..)?;
+    let (from, to, protocol, header_len) = if quote.first()? >> 4 == 4 {
+        let ip = Ipv4Packet::new_unchecked(quote.get(..20)?);
+        (ip.src_addr().into(), ip.dst_addr().into(), ip.next_header(), ip.header_len().into())
+    } else {
+        let ip = Ipv6Packet::new_unchecked(quote.get(..40)?);
+        (ip.src_addr().into(), ip.dst_addr().into(), ip.next_header(), ip.header_len())
+    };
+    let udp = UdpPacket::new_unchecked(quote.get(header_len..header_len + 8)?);
+    (protocol == IpProtocol::Udp).then_some(Ends {
+        application: SocketAddr::new(to, udp.dst_port()),
+        destination: SocketAddr::new(from, udp.src_port()),
+    })
+}
+
 fn answer_packet(ends: Ends, payload: &[u8]) -> Option<Vec<u8>> {
+    let udp = UdpRepr { src_port: ends.destination.port(), dst_port: ends.application.port() };
+    packet(ends, IpProtocol::Udp, udp.header_len() + payload.len(), |space, from, to| {
+        let fill = |space: &mut [u8]| space.copy_from_slice(payload);
+        udp.emit(
+            &mut UdpPacket::new_unchecked(space),
+            from,
+            to,
+            payload.len(),
+            fill,
+            &ChecksumCapabilities::default(),
+        );
+    })
+}
+
+pub(crate) fn segment_packet(ends: Ends, segment: TcpRepr<'_>) -> Option<Vec<u8>> {
+    let tcp =
+        TcpRepr { src_port: ends.destination.port(), dst_port: ends.application.port(), ..segment };
+    packet(ends, IpProtocol::Tcp, tcp.buffer_len(), |space, from, to| {
+        tcp.emit(&mut TcpPacket::new_unchecked(space), from, to, &ChecksumCapabilities::default());
+    })
+}
+
+/// A packet to an application. An exit may send more than one can hold.
+fn packet(
+    ends: Ends,
+    protocol: IpProtocol,
+    size: usize,
+    fill: impl FnOnce(&mut [u8], &IpAddress, &IpAddress),
+) -> Option<Vec<u8>> {
     const HOP_LIMIT: u8 = 64;
     let from = ends.destination.ip().into();
     let to = ends.application.ip().into();
-    let udp = UdpRepr { src_port: ends.destination.port(), dst_port: ends.application.port() };
-    let ip = IpRepr::new(from, to, IpProtocol::Udp, udp.header_len() + payload.len(), HOP_LIMIT);
+    let ip = IpRepr::new(from, to, protocol, size, HOP_LIMIT);
     let mut packet = vec![0; Some(ip.buffer_len()).filter(|&size| size <= MTU)?];
-    let checksums = ChecksumCapabilities::default();
-    ip.emit(&mut packet, &checksums);
-    let mut datagram = UdpPacket::new_unchecked(&mut packet[ip.header_len()..]);
-    let fill = |space: &mut [u8]| space.copy_from_slice(payload);
-    udp.emit(&mut datagram, &from, &to, payload.len(), fill, &checksums);
+    ip.emit(&mut packet, &ChecksumCapabilities::default());
+    fill(&mut packet[ip.header_len()..], &from, &to);
     Some(packet)
 }
 
@@ -139,6 +204,25 @@ mod tests {
             );
             assert!((0..packet.len()).all(|cut| Packet::parse(&packet[..cut]).is_none()));
             assert_eq!(answer_packet(ends, &[0; MTU]), None);
+        }
+    }
+
+    #[test]
+    fn port_unreachable_names_the_flow_that_it_quotes_however_it_is_cut() {
+        for (address, protocol, header) in
+            [("192.0.2.1", IpProtocol::Icmp, [3, 3]), ("2001:db8::1", IpProtocol::Icmpv6, [1, 4])]
+        {
+            let end = |port| SocketAddr::new(address.parse().unwrap(), port);
+            let ends = Ends { application: end(5), destination: end(6) };
+            let error = [&header[..], &[0; 6], &answer_packet(ends, &[0; 100]).unwrap()].concat();
+            for size in 0..error.len() {
+                let fill = |space: &mut [u8], _: &_, _: &_| space.copy_from_slice(&error[..size]);
+                let packet = packet(ends, protocol, size, fill).unwrap();
+                assert_eq!(
+                    Packet::parse(&packet),
+                    (size >= error.len() - 100).then_some(Packet::Closed(ends))
+                );
+            }
         }
     }
 }

@@ -68,7 +68,7 @@ impl MirrorRoute {
                 })
                 .with_no_client_auth(),
         };
-        let (stream, _dialling) = self.dialer.dial(&authority(&url)).await?;
+        let stream = self.dialer.dial(&authority(&url)).await?;
         let stream = TlsConnector::from(Arc::new(tls)).connect(name, stream).await?;
         let (sender, connection) = http1::handshake(TokioIo::new(stream)).await?;
         tokio::spawn(connection);

@@ -12,7 +12,7 @@ use std::collections::BTreeSet;
 use std::io;
 use std::net::IpAddr;
 use std::path::PathBuf;
-use std::sync::{Arc, OnceLock, Weak};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -88,8 +88,6 @@ enum Way {
 struct Dialer {
     source: Option<IpAddr>,
     proxy: Option<UpstreamProxy>,
-    /// Each `host:port` that is being dialled.
-    dialling: Arc<Mutex<Vec<Weak<str>>>>,
 }
 
 impl Detours {
@@ -101,7 +99,7 @@ impl Detours {
             written: Mutex::new(written),
             folder: config.data.clone(),
             configured_mirrors: config.mirrors.clone(),
-            dialer: Dialer { source: config.source, proxy, dialling: Arc::default() },
+            dialer: Dialer { source: config.source, proxy },
             links,
             has_path: OnceLock::new(),
             last_used: Mutex::default(),
@@ -131,9 +129,9 @@ impl Detours {
         mirrors
     }
 
-    pub fn is_dialling(&self, authority: &str) -> bool {
-        let dialling = self.dialer.dialling.lock();
-        dialling.iter().filter_map(Weak::upgrade).any(|dialled| *dialled == *authority)
+    pub fn has_local_proxy(&self) -> bool {
+        let given = self.saved.lock().proxy.as_ref().and_then(|text| text.parse().ok());
+        given.iter().chain(&self.dialer.proxy).any(UpstreamProxy::is_on_this_machine)
     }
 
     /// It blocks.
@@ -198,7 +196,7 @@ impl Detours {
                 // The proxy may dial from the user's own address.
                 self.links.record(&contact).await.ok()?;
                 let address = contact.address.to_string();
-                let (stream, _dialling) = dialer(Some(proxy)).dial(&address).await.ok()?;
+                let stream = dialer(Some(proxy)).dial(&address).await.ok()?;
                 Arc::new(LinkRoute(RelayConnection::over(stream, &contact).await.ok()?))
             }
         };
@@ -277,17 +275,13 @@ impl Route for DetourRoute {
 }
 
 impl Dialer {
-    /// The dial counts as going on until the second value is dropped.
-    async fn dial(&self, to: &str) -> io::Result<(TcpStream, Arc<str>)> {
+    async fn dial(&self, to: &str) -> io::Result<TcpStream> {
         let first = self.proxy.as_ref().map(|proxy| authority(proxy.url()));
-        let first = Arc::<str>::from(first.as_deref().unwrap_or(to));
-        self.dialling.lock().retain(|dialled| dialled.strong_count() > 0);
-        self.dialling.lock().push(Arc::downgrade(&first));
-        let mut stream = net::connect_to_host(&first, self.source).await?;
+        let mut stream = net::connect_to_host(first.as_deref().unwrap_or(to), self.source).await?;
         if let Some(proxy) = &self.proxy {
             stream = proxy.extend(stream, to).await?;
         }
-        Ok((stream, first))
+        Ok(stream)
     }
 }
 

@@ -26,6 +26,12 @@ impl UpstreamProxy {
         &self.0
     }
 
+    pub(super) fn is_on_this_machine(&self) -> bool {
+        let host = self.0.host_str().unwrap_or_default().trim_matches(['[', ']']);
+        host.eq_ignore_ascii_case("localhost")
+            || host.parse().is_ok_and(|ip: std::net::IpAddr| ip.is_loopback())
+    }
+
     /// Has the proxy at the other end of `stream` connect it to `host:port`. The proxy resolves a name.
     pub(super) async fn extend(&self, stream: TcpStream, to: &str) -> io::Result<TcpStream> {
         let to = format!("https://{to}").parse().map_err(io::Error::other)?;

@@ -13,10 +13,12 @@ use super::{deadlock, pipe};
 use crate::connection::Connection;
 use crate::dial::{Dialer, EarlyData};
 use crate::error::ConnectError;
+use crate::tasks::Tasks;
 
 /// A request whose application is about to be told of success.
 pub struct Accepted {
     dialer: Arc<Dialer>,
+    tasks: Tasks,
     stage: Stage,
     opening: Opening,
 }
@@ -30,6 +32,14 @@ enum Stage {
 impl Accepted {
     /// Even an optimistic reply waits for there to be a path, so an empty wallet still gets its error.
     pub(crate) async fn new(dialer: &Arc<Dialer>, target: Target) -> Result<Self, ConnectError> {
+        Self::among(&dialer.tasks, dialer, target).await
+    }
+
+    pub(super) async fn among(
+        tasks: &Tasks,
+        dialer: &Arc<Dialer>,
+        target: Target,
+    ) -> Result<Self, ConnectError> {
         let stage = if dialer.is_optimistic {
             dialer.ready().await?;
             Stage::Optimistic(Box::new(target))
@@ -37,7 +47,12 @@ impl Accepted {
             let connection = dialer.dial(&target, &mut EarlyData::new(tokio::io::empty())).await?;
             Stage::Connected(Box::new(connection))
         };
-        Ok(Self { dialer: dialer.clone(), stage, opening: Opening::new(&dialer.tasks)? })
+        Ok(Self {
+            dialer: dialer.clone(),
+            tasks: tasks.clone(),
+            stage,
+            opening: Opening::new(tasks)?,
+        })
     }
 
     /// Carries the connection until it ends, or the client stops. A stop first waits for its upload.
@@ -87,7 +102,7 @@ impl Accepted {
         let mut connection = replied.and(connection.map_err(io::Error::other))?;
         let (reader, already_sent) = early_data.into_parts();
         let (unsent, _) = reader.into_inner();
-        let upload = connection.linger(&self.dialer.tasks);
+        let upload = connection.linger(&self.tasks);
         upload.handle_write(already_sent.len());
         drop(self.opening);
         let on_late_upload = || upload.handle_early_answer();

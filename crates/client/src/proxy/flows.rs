@@ -72,6 +72,11 @@ impl<Key: Ord> Flows<Key> {
         self.tasks.spawn(evicted.run_until_cancelled_owned(carried));
         self.queues.insert(key, queue);
     }
+
+    /// Ends a flow whose application has gone, once its waiting datagrams are sent.
+    pub fn end(&mut self, key: &Key) {
+        self.queues.remove(key);
+    }
 }
 
 impl<Deliver: Fn(&[u8])> Flow<Deliver> {

@@ -13,6 +13,7 @@ pub(crate) mod socks;
 mod socks4;
 pub(crate) mod udp;
 pub(crate) mod upload;
+pub(crate) mod uploads;
 
 use std::io;
 use std::sync::Arc;

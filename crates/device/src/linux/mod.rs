@@ -1,30 +1,31 @@
 //! A TUN interface on Linux, and the commands that route a machine into it.
 
+mod command;
 mod rules;
+mod servers;
+mod upkeep;
 
-use std::io::{self, Write};
-use std::net::IpAddr;
+use std::io;
 use std::os::fd::{AsFd, OwnedFd};
-use std::os::unix::process::CommandExt;
-use std::process::{Child, Command, Stdio};
 use std::sync::Arc;
 
 use tollgate_protocol::HostRule;
-use tollgate_runtime::protect::protect_with;
+use tollgate_runtime::protect::{protect_with, resolve_with};
 
-use self::rules::{Family, MARK, NAME, Ranges};
-use crate::names::RESOLVER_ADDRESS;
+use self::command::run;
+use self::rules::{MARK, NAME};
+use self::upkeep::{Upkeep, Wanted, has_filter};
+use crate::device::Settings;
+use crate::dns::Resolvers;
 use crate::tun::MTU;
 
-/// Where systemd-resolved lists the network's own resolvers.
-const RESOLVED_LIST: &str = "/run/systemd/resolve/resolv.conf";
-
-/// The interface `tollgate0`. When it is dropped, or its process is killed, the machine's routes are as before.
+/// The interface `tollgate0`. It fails closed: unless it is [released](Self::release), the machine stays offline
+/// after it is dropped or its process is killed.
 pub struct Interface {
+    /// Until the routes are added.
+    wanted: Option<Wanted>,
+    upkeep: Option<Upkeep>,
     descriptor: OwnedFd,
-    /// A shell that removes the routes once its input is closed.
-    remover: Child,
-    is_capturing: bool,
 }
 
 /// Why a machine could not be routed into Tollgate.
@@ -44,9 +45,24 @@ pub enum SetupError {
 }
 
 impl Interface {
-    /// Makes the interface, with nothing routed into it. This process's sockets will stay outside it, so call it
-    /// before the client starts.
-    pub fn open() -> Result<Self, SetupError> {
+    /// Keeps the sockets that this process opens from now on out of any interface that it makes later. Call it
+    /// before the client starts, or the tunnel would carry itself.
+    pub fn exempt_own_sockets() {
+        protect_with(Some(Arc::new(|socket| {
+            // A process that may not mark them may make no interface either.
+            socket.set_mark(MARK).ok();
+            Ok(())
+        })));
+    }
+
+    /// Whether a client has ended without releasing the machine, which is therefore offline.
+    pub fn is_abandoned() -> bool {
+        has_filter() && run("ip", &["link", "show", NAME], "").is_err()
+    }
+
+    /// Makes the interface, and blocks all but this process, the local network and the bypassed ranges.
+    /// Connections that were open are reset, but for those to this machine's servers.
+    pub fn open(settings: &Settings) -> Result<Self, SetupError> {
         let device = tun_rs::DeviceBuilder::new().name(NAME).build_sync();
         let descriptor = device.and_then(|device| device.as_fd().try_clone_to_owned());
         let descriptor = descriptor.map_err(|error| match error.kind() {
@@ -54,94 +70,33 @@ impl Interface {
             io::ErrorKind::ResourceBusy | io::ErrorKind::AlreadyExists => SetupError::InUse,
             _ => SetupError::Interface(error),
         })?;
-        run("nft", &["--version"], "")?;
         run("ip", &["link", "set", NAME, "mtu", &MTU.to_string(), "up"], "")?;
-        // A kill of everything at once leaves the filter behind, and the machine offline.
-        run("sh", &["-c", &rules::removal()], "")?;
-        let script = format!("trap '' INT TERM HUP; read -r _\n{}", rules::removal());
-        let mut remover = command("sh", &["-c", &script]);
-        let remover = remover.stderr(Stdio::null()).process_group(0).spawn();
-        let remover = remover.map_err(|error| SetupError::Missing("sh", error))?;
-        protect_with(Some(Arc::new(|socket| socket.set_mark(MARK))));
-        Ok(Self { descriptor, remover, is_capturing: false })
+        // Strict reverse-path filtering would drop the answers to forwarded packets. The looser setting wins.
+        std::fs::write(format!("/proc/sys/net/ipv4/conf/{NAME}/rp_filter"), "2").ok();
+        let bypassed = settings.bypass.iter().filter_map(|rule| match rule {
+            HostRule::Range(range) => Some(*range),
+            HostRule::Domain(_) => None,
+        });
+        let wanted = Wanted::block(bypassed.collect())?;
+        Self::exempt_own_sockets();
+        Resolvers::install(settings.clone());
+        Ok(Self { wanted: Some(wanted), upkeep: None, descriptor })
     }
 
-    /// Routes everything but the local network and the bypassed ranges into it, and returns a descriptor for
-    /// [`carry`](crate::carry). Connections that were open are reset, but for those to this machine's servers.
-    /// A second call changes no route.
-    pub fn capture(&mut self, bypass: &[HostRule]) -> Result<OwnedFd, SetupError> {
-        if !std::mem::replace(&mut self.is_capturing, true) {
-            Self::add_routes(bypass)?;
+    /// Routes what is blocked into it, and returns a descriptor for [`carry`](crate::carry). A second call changes
+    /// no route.
+    pub fn capture(&mut self) -> Result<OwnedFd, SetupError> {
+        if let Some(wanted) = self.wanted.take() {
+            self.upkeep = Some(wanted.route()?);
         }
         self.descriptor.try_clone().map_err(SetupError::Interface)
     }
 
-    fn add_routes(bypass: &[HostRule]) -> Result<(), SetupError> {
-        let ranges = Ranges::new(bypass.iter().filter_map(|rule| match rule {
-            HostRule::Range(range) => Some(*range),
-            HostRule::Domain(_) => None,
-        }));
-        run("ip", &["-4", "-batch", "-"], &ranges.routes(Family::V4))?;
-        // Where IPv6 is off, the filter is enough.
-        if let Err(error) = run("ip", &["-6", "-batch", "-"], &ranges.routes(Family::V6)) {
-            tracing::info!("IPv6 addresses will not be reachable: {error}");
-        }
-        run("nft", &["-f", "-"], &ranges.filter(&listening_ports()))?;
-        // It ties its queries to the network's interface, where the filter refuses them.
-        if Self::local_resolver().is_some() {
-            let resolver = RESOLVER_ADDRESS.to_string();
-            for setting in [["dns", NAME, &resolver], ["domain", NAME, "~."]] {
-                if let Err(error) = run("resolvectl", &setting, "") {
-                    tracing::warn!("names may not resolve: {error}");
-                }
-            }
-        }
-        Ok(())
+    /// Gives the machine its own routes back.
+    pub fn release(mut self) -> Result<(), SetupError> {
+        self.upkeep = None;
+        resolve_with(None);
+        run("sh", &["-c", &rules::route_removal()], "")?;
+        run("nft", &["-f", "-"], rules::FILTER_REMOVAL).map(drop)
     }
-
-    /// The network's own resolver, if systemd-resolved stands between it and the applications.
-    pub fn local_resolver() -> Option<IpAddr> {
-        let list = std::fs::read_to_string(RESOLVED_LIST).ok()?;
-        let mut resolvers =
-            list.lines().filter_map(|line| line.strip_prefix("nameserver ")?.parse().ok());
-        resolvers.find(|&resolver| resolver != IpAddr::V4(RESOLVER_ADDRESS))
-    }
-}
-
-impl Drop for Interface {
-    fn drop(&mut self) {
-        self.remover.wait().ok();
-    }
-}
-
-fn command(program: &str, arguments: &[&str]) -> Command {
-    let mut command = Command::new(program);
-    // It runs as root, and a user's own path may lack the system's programs.
-    command.env("PATH", "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin");
-    command.args(arguments).stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::piped());
-    command
-}
-
-fn run(program: &'static str, arguments: &[&str], input: &str) -> Result<(), SetupError> {
-    let missing = |error| SetupError::Missing(program, error);
-    let mut child = command(program, arguments).spawn().map_err(missing)?;
-    if let Some(mut stdin) = child.stdin.take() {
-        // If it stops reading, its own message says why.
-        stdin.write_all(input.as_bytes()).ok();
-    }
-    let output = child.wait_with_output().map_err(missing)?;
-    let complaint = String::from_utf8_lossy(&output.stderr).trim().to_owned();
-    output.status.success().then_some(()).ok_or(SetupError::Command(program, complaint))
-}
-
-/// The TCP ports on which this machine has servers (proc(5)).
-fn listening_ports() -> Vec<u16> {
-    const LISTEN: &str = "0A";
-    let tables = ["tcp", "tcp6"].map(|name| std::fs::read_to_string(format!("/proc/net/{name}")));
-    let sockets = tables.iter().flatten().flat_map(|table| table.lines());
-    let port = |socket: &str| match Vec::from_iter(socket.split_whitespace())[..] {
-        [_, own, _, LISTEN, ..] => u16::from_str_radix(own.rsplit(':').next()?, 16).ok(),
-        _ => None,
-    };
-    sockets.filter_map(port).collect()
 }

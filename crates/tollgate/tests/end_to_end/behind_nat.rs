@@ -2,7 +2,7 @@
 
 use std::process::Command;
 
-fn run(script: &str) {
+fn run(script: &str, case: Option<&str>) {
     let folder = tempfile::tempdir().unwrap();
     // As the first process of its own namespaces, the script takes everything with it when it ends.
     let done = Command::new("unshare")
@@ -10,6 +10,7 @@ fn run(script: &str) {
         .arg(format!("{}/tests/end_to_end/{script}", env!("CARGO_MANIFEST_DIR")))
         .arg(env!("CARGO_BIN_EXE_tollgate"))
         .arg(folder.path())
+        .args(case)
         .output()
         .expect("this test needs unshare, and root");
     assert!(done.status.success(), "{}", String::from_utf8_lossy(&done.stderr));
@@ -17,10 +18,97 @@ fn run(script: &str) {
 
 #[test]
 fn chromium_loads_https_through_a_volunteer_behind_linux_nat_and_an_exit() {
-    run("behind_nat.sh");
+    run("behind_nat.sh", None);
 }
 
 #[test]
 fn a_whole_device_with_chromium_is_covered_leaks_nothing_and_gets_its_routes_back() {
-    run("whole_device.sh");
+    run("whole_device.sh", None);
+}
+
+#[test]
+fn a_fake_ip_of_an_earlier_run_is_given_to_no_other_name() {
+    run("device_cases.sh", Some("kept_addresses"));
+}
+
+#[test]
+fn a_covered_machine_stays_offline_after_a_crash() {
+    run("device_cases.sh", Some("crash"));
+}
+
+#[test]
+fn the_tun_switch_lasts_through_a_restart() {
+    run("device_cases.sh", Some("lasting_switch"));
+}
+
+#[test]
+fn a_clients_sockets_are_exempt_before_its_tun_is_switched_on() {
+    run("device_cases.sh", Some("own_sockets"));
+}
+
+#[test]
+fn turning_the_tun_off_delivers_the_uploads_that_it_took() {
+    run("device_cases.sh", Some("switch_during_uploads"));
+}
+
+#[test]
+fn a_bypassed_sites_early_answer_arrives() {
+    run("device_cases.sh", Some("early_answer"));
+}
+
+#[test]
+fn a_flow_through_the_tun_ends_with_its_socket() {
+    run("device_cases.sh", Some("closed_socket"));
+}
+
+#[test]
+fn a_listening_port_answers_logins_and_dials_nobody_round_the_tun() {
+    run("device_cases.sh", Some("listening_port"));
+}
+
+#[test]
+fn no_application_follows_the_client_round_the_tun_to_a_mirror() {
+    run("device_cases.sh", Some("mirror"));
+}
+
+#[test]
+fn a_search_list_takes_no_sites_name_round_the_tun() {
+    run("device_cases.sh", Some("searched_names"));
+}
+
+#[test]
+fn local_and_bypassed_names_resolve_under_the_tun_whatever_the_resolvers() {
+    run("device_cases.sh", Some("local_names"));
+}
+
+#[test]
+fn a_query_that_no_exit_takes_gets_a_failure() {
+    run("device_cases.sh", Some("no_exit_for_a_query"));
+}
+
+#[test]
+fn the_proxy_takes_the_tuns_fake_ips() {
+    run("device_cases.sh", Some("stand_in_by_proxy"));
+}
+
+#[test]
+fn the_tun_leaves_a_subnet_direct_while_the_machine_is_on_it() {
+    run("device_cases.sh", Some("neighbours"));
+}
+
+#[test]
+fn the_tuns_rules_come_back_when_they_are_deleted() {
+    run("device_cases.sh", Some("deleted_rules"));
+}
+
+#[test]
+fn a_containers_traffic_goes_through_the_tun() {
+    run("device_cases.sh", Some("container"));
+}
+
+/// Open: see `journal/bugs/bug-field-tun-guesses-what-is-local.md`.
+#[test]
+#[should_panic(expected = "no name resolves")]
+fn names_resolve_under_the_tun_with_only_a_link_local_resolver() {
+    run("device_cases.sh", Some("link_local_resolver"));
 }

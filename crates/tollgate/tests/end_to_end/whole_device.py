@@ -1,6 +1,8 @@
-"""The sites, resolvers and applications of whole_device.sh. The first argument names a function here."""
+"""The sites, resolvers and applications of device_home.sh. The first argument names a function here."""
 
+import contextlib
 import hashlib
+import pathlib
 import random
 import socket
 import struct
@@ -35,6 +37,13 @@ def serve(*addresses):
                 case b"c":
                     stream.sendall(CONTENT[:100_000])
                     stream.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+                case b"r":
+                    stream.sendall(b"too large")
+                case b"u":
+                    name, size = stream.recv(20, socket.MSG_WAITALL).decode().strip(), "a reset"
+                    with contextlib.suppress(OSError):
+                        size = len(read_all(stream))
+                    print(name, "got", size, flush=True)
                 case b"G":
                     stream.recv(1 << 16)
                     stream.sendall(b"HTTP/1.0 200 OK\r\nContent-Type: text/html\r\n\r\n" + PAGE)
@@ -47,25 +56,48 @@ def serve(*addresses):
         while True:
             datagrams.sendto(*datagrams.recvfrom(1 << 16))
 
+    def play(datagrams):
+        name, peer = datagrams.recvfrom(100)
+        datagrams.connect(peer)
+        with contextlib.suppress(ConnectionRefusedError):
+            while datagrams.send(bytes(1200)):
+                time.sleep(0.02)
+        print(name.decode(), "has left", flush=True)
+
     for own in addresses:
         family = socket.AF_INET6 if ":" in own else socket.AF_INET
         in_background(accept, socket.create_server((own, PORT), family=family, backlog=1000))
         datagrams = socket.socket(family, socket.SOCK_DGRAM)
         datagrams.bind((own, PORT))
         in_background(echo, datagrams)
+        player = socket.socket(family, socket.SOCK_DGRAM)
+        player.bind((own, PORT + 2))
+        in_background(play, player)
 
 
 def resolve(own, answer):
     """Logs each name, and gives the same address for all."""
-    server = socket.socket(type=socket.SOCK_DGRAM)
-    server.bind((own, 53))
-    while True:
-        query, peer = server.recvfrom(512)
+
+    def reply(query):
         name = query[12 : query.index(0, 12)]
         print(bytes(byte if byte > 32 else ord(".") for byte in name).decode(), flush=True)
         header = query[:2] + struct.pack(">5H", 0x8180, 1, 1, 0, 0)
         record = struct.pack(">3HIH", 0xC00C, 1, 1, 5, 4) + socket.inet_aton(answer)
-        server.sendto(header + query[12 : 17 + len(name)] + record, peer)
+        return header + query[12 : 17 + len(name)] + record
+
+    def by_tcp(listener):
+        while True:
+            with listener.accept()[0] as stream:
+                message = reply(stream.recv(512)[2:])
+                stream.sendall(struct.pack(">H", len(message)) + message)
+
+    family, _, _, _, where = socket.getaddrinfo(own, 53)[0]
+    in_background(by_tcp, socket.create_server(where, family=family))
+    server = socket.socket(family, socket.SOCK_DGRAM)
+    server.bind(where)
+    while True:
+        query, peer = server.recvfrom(512)
+        server.sendto(reply(query), peer)
 
 
 def connect(host, request):
@@ -116,13 +148,13 @@ def call(host, largest=60_000):
         assert datagrams.recv(1 << 16) == CONTENT[:size]
 
 
-def mail(resolver, name):
+def mail(resolver, name, code=0):
     labels = b"".join(bytes([len(label)]) + label.encode() for label in name.split("."))
     datagrams = socket.socket(type=socket.SOCK_DGRAM)
     datagrams.settimeout(30)
     datagrams.connect((resolver, 53))
     datagrams.send(struct.pack(">6H", 7, 0x100, 1, 0, 0, 0) + labels + struct.pack(">BHH", 0, 15, 1))
-    assert datagrams.recv(512)[:4] == struct.pack(">HH", 7, 0x8180)
+    assert datagrams.recv(512)[:4] == struct.pack(">HH", 7, 0x8180 + int(code))
 
 
 def escape(site, own):
@@ -141,6 +173,61 @@ def escape(site, own):
             except OSError:
                 continue
             raise AssertionError(f"{kind!r} got out")
+
+
+def look_up(domain, count):
+    for number in range(int(count)):
+        print(socket.gethostbyname(f"site{number}.{domain}.example"))
+
+
+def upload(host, size):
+    connect(host, b"u" + host.ljust(20).encode() + CONTENT[: int(size)]).close()
+
+
+def refused_upload(host):
+    for _ in range(20):
+        stream = connect(host, b"")
+        with contextlib.suppress(OSError):
+            stream.sendall(b"r" + CONTENT)
+        assert stream.recv(100) == b"too large"
+
+
+def leave_stream(host):
+    family, _, _, _, site = socket.getaddrinfo(host, PORT + 2)[0]
+    datagrams = socket.socket(family, socket.SOCK_DGRAM)
+    datagrams.settimeout(30)
+    datagrams.sendto(host.encode(), site)
+    datagrams.recv(2000)
+
+
+def peer(site, own, log):
+    """Listens on a port and dials from it, and uses both kinds of connection once the machine is covered."""
+
+    def from_own_port():
+        stream = socket.socket()
+        stream.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEPORT, 1)
+        stream.settimeout(90)
+        stream.bind((own, 22000))
+        return stream
+
+    listener, dialled = from_own_port(), from_own_port()
+    listener.listen()
+    dialled.connect((site, PORT))
+    print("listening", flush=True)
+    login = listener.accept()[0]
+    login.sendall(b"before, ")
+    print("accepted", flush=True)
+    while not pathlib.Path(log).exists() or "Every program" not in pathlib.Path(log).read_text():
+        time.sleep(0.1)
+    login.sendall(b"and after")
+    assert from_own_port().connect_ex((site, PORT)), "a new connection got out"
+    with contextlib.suppress(ConnectionError):
+        dialled.sendall(b"a")
+        assert not dialled.recv(100), "an old connection got out"
+
+
+def log_in(own, server):
+    assert read_all(socket.create_connection((server, 22000), 90, (own, 0))) == b"before, and after"
 
 
 globals()[sys.argv[1]](*sys.argv[2:])

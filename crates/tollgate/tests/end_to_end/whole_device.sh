@@ -1,53 +1,8 @@
 #!/usr/bin/env bash
 # `tollgate client --tun` on a machine whose router counts every packet that is not for the exit or a domestic site.
 #
-#     user ── router and resolver ──┬── domestic sites
-#                                   └── validator, exit relay, foreign site and resolver
-#
 # Usage, as root: unshare --net --mount --pid --fork --mount-proc whole_device.sh TOLLGATE FOLDER
-programs=$(dirname "$0")/whole_device.py
-source "$(dirname "$0")/namespaces.sh"
-trap 'echo "line $LINENO failed: $BASH_COMMAND" >&2' ERR
-foreign=203.0.113.20
-domestic=203.0.113.30
-listed=203.0.113.40
-for address in $foreign $domestic $listed; do ip address add "$address/24" dev internet; done
-ip address add 2001:db8::20/128 dev lo
-home user 3
-router() { ip netns exec user-router "$@"; }
-
-# Only the exit can resolve the foreign site's name.
-echo "$foreign blocked.example" >hosts
-mount --bind hosts /etc/hosts
-echo 'nameserver 192.168.3.1' >resolv.conf
-mount --bind resolv.conf /etc/resolv.conf
-mount -t tmpfs none /run/systemd 2>/dev/null || true
-as_user=(ip netns exec user sh -c 'mount --bind /dev/null /etc/hosts && exec "$@"' -)
-user() { "${as_user[@]}" "$@"; }
-ask() { user python3 "$programs" "$@"; }
-
-relay exit true 7402 $world
-python3 "$programs" serve $foreign $domestic $listed 2001:db8::20 >sites.log 2>&1 &
-python3 "$programs" resolve $foreign 0.0.0.0 >abroad.log 2>&1 &
-router python3 "$programs" resolve 192.168.3.1 $domestic >resolver.log 2>&1 &
-ask serve 192.168.3.2 >server.log 2>&1 &
-"$tollgate" client --dir . --network network.toml >friend.log 2>&1 &
-eventually grep Connected friend.log
-invitation=$("$tollgate" wallet gift 5GB --invite --dir . --network network.toml | sed -n 1p)
-mkdir user
-echo "resolver = '$foreign'" >user/client.toml
-
-routes() { user sh -c 'ip rule; ip -6 rule; ip route show table all; nft list ruleset'; }
-start() {
-  "${as_user[@]}" "$tollgate" client --dir user --tun --bypass "domestic.example,$listed" "$@" >user.log 2>&1 &
-  client=$!
-  eventually grep 'Every program' user.log
-}
-# The strictest setting, which some systems have.
-user sysctl -qw net.ipv4.conf.all.rp_filter=1
-eventually ask address $foreign
-eventually user sh -c '! ip address | grep tentative'
-before=$(routes)
+source "$(dirname "$0")/device_home.sh"
 start --invite "$invitation"
 router nft -f - <<RULES
 table inet watch {
@@ -112,25 +67,20 @@ diff <(echo "$before") <(routes) >&2
 start
 ask address blocked.example >/dev/null
 kill -9 $client
-is_as_before() { [ "$before" = "$(routes)" ]; }
-eventually is_as_before
+wait $client && exit 1
+ask escape $foreign 192.168.3.2
+rm user.log
+start
+kill $client
+wait $client
+is_as_before
 
 echo "The page's switch" >&2
-start_plain() {
-  "${as_user[@]}" "$@" "$tollgate" client --dir user --api 127.0.0.1:1082 >plain.log 2>&1 &
-  client=$!
-  eventually grep Connected plain.log
-}
 stop_plain() {
   kill $client
   wait $client
   rm plain.log
 }
-# Prints the status, and leaves the body in `answer`.
-page() {
-  user curl -s --noproxy '*' -o answer -w '%{http_code}' "127.0.0.1:1082$1?key=$(cat user/data/page.key)" "${@:2}"
-}
-switch() { page /v1/tun -H 'content-type: application/json' -d "$1"; }
 start_plain setpriv --bounding-set -net_admin
 [ "$(switch '{"enabled": true}')" = 403 ]
 grep -q not_root answer
@@ -162,4 +112,7 @@ start
 ip -n user link delete tollgate0
 wait $client && exit 1
 grep -q 'no longer covered' user.log
-is_as_before
+router nft delete table inet watch
+ask address $foreign 2>/dev/null && exit 1
+user nft delete table inet tollgate
+[ "$(ask address $foreign)" = 203.0.113.3 ]

@@ -1,0 +1,64 @@
+//! A set of connections whose uploads can be waited for while the client goes on, such as a TUN's.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use tokio::sync::oneshot;
+use tokio::time::{sleep, timeout};
+use tollgate_transport::Target;
+
+use super::Accepted;
+use crate::dial::Dialer;
+use crate::error::ConnectError;
+use crate::tasks::Tasks;
+use crate::timers;
+
+/// `TimeoutStopSec` in the client's systemd unit is longer.
+const UPLOAD_TIMEOUT: Duration = Duration::from_secs(300);
+
+/// Some of a client's connections. Its stop waits for their uploads too. Clones share them.
+#[derive(Clone)]
+pub struct Uploads {
+    pub(crate) dialer: Arc<Dialer>,
+    pub(crate) tasks: Tasks,
+}
+
+impl Uploads {
+    /// Takes an application's request for a connection, as the proxies do.
+    pub async fn accept(&self, host: &str, port: u16) -> Result<Accepted, ConnectError> {
+        self.dialer.is_serving.store(true, Relaxed);
+        Accepted::among(&self.tasks, &self.dialer, Target::Host { host: host.into(), port }).await
+    }
+
+    /// Counts an upload that the caller carries itself, until the result is dropped.
+    pub fn hold(&self) -> impl Send + use<> {
+        let (hold, released) = oneshot::channel::<()>();
+        self.tasks.delay_stop(async { drop(released.await) });
+        hold
+    }
+
+    /// Whether it takes no new connections.
+    pub fn is_finishing(&self) -> bool {
+        self.tasks.draining.is_cancelled()
+    }
+
+    /// Takes no new connections, and waits up to 5 minutes for the uploads. A second call does nothing.
+    pub async fn finish(&self) {
+        if self.is_finishing() {
+            return;
+        }
+        let drain = self.tasks.draining.clone().drop_guard();
+        if self.dialer.is_serving.load(Relaxed) {
+            sleep(timers::UNREAD_UPLOAD).await;
+        }
+        drop(drain);
+        let Some(finished) = self.tasks.delays() else { return };
+        tracing::info!("waiting up to {UPLOAD_TIMEOUT:?} for uploads to finish");
+        if timeout(UPLOAD_TIMEOUT, finished).await.is_err() {
+            tracing::warn!(
+                "an upload is cut; if its application has already closed, it cannot be told"
+            );
+        }
+    }
+}

@@ -1,0 +1,191 @@
+//! The far end of an application's TCP connection.
+
+mod socket;
+#[cfg(all(test, target_os = "linux"))]
+mod tests;
+
+use std::future::poll_fn;
+use std::io;
+use std::pin::{Pin, pin};
+use std::task::{Context, Poll, Waker};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use smoltcp::wire::{TcpControl, TcpRepr, TcpSeqNumber};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::time::{Instant, sleep_until, timeout};
+
+use self::socket::Socket;
+use crate::tun::{Ends, Tun};
+
+/// How long a failed connection waits for its application to take more of the answer. One that reads only after
+/// its upload would wait for ever.
+pub(crate) const PAUSED_READER: Duration = Duration::from_secs(10);
+
+/// A connection that an application has asked for. Dropping it before both ends have closed resets it,
+/// so that a cut download cannot pass for a whole one.
+pub(crate) struct Connection(Mutex<Driver>);
+
+struct Driver {
+    socket: Socket,
+    tun: Tun,
+    ends: Ends,
+    /// The tasks that wait for the application.
+    waiting: Vec<Waker>,
+    /// The task in [`Connection::run`], and when it will wake by itself.
+    timer: Option<(Waker, Option<Instant>)>,
+}
+
+impl Connection {
+    /// Anything but a SYN is answered with a reset.
+    pub fn new(tun: &Tun, ends: Ends, segment: &TcpRepr<'_>) -> Option<Self> {
+        if segment.control != TcpControl::Syn || segment.ack_number.is_some() {
+            tun.send_segment(ends, socket::refusal(segment)?);
+            return None;
+        }
+        let socket = Socket::new(segment, TcpSeqNumber(tollgate_runtime::random()));
+        Some(Self(Mutex::new(Driver {
+            socket,
+            tun: tun.clone(),
+            ends,
+            waiting: Vec::new(),
+            timer: None,
+        })))
+    }
+
+    /// Completes the handshake.
+    pub fn accept(&self) {
+        let mut driver = self.0.lock();
+        driver.socket.accept();
+        driver.transmit();
+    }
+
+    /// Returns false if the segment begins another connection between the same ends.
+    pub fn handle_segment(&self, segment: &TcpRepr<'_>) -> bool {
+        let mut driver = self.0.lock();
+        let is_own = driver.socket.handle_segment(segment);
+        driver.transmit();
+        driver.waiting.drain(..).for_each(Waker::wake);
+        is_own
+    }
+
+    /// Accepts it, and keeps its timers while `work` uses it. If that fails, what it has written is delivered first.
+    pub async fn serve(&self, work: impl Future<Output = io::Result<()>>) -> io::Result<()> {
+        self.accept();
+        let work = async {
+            let outcome = work.await;
+            if outcome.is_err() {
+                self.deliver_rest().await;
+            }
+            outcome
+        };
+        let timers = async {
+            self.run().await;
+            Ok(())
+        };
+        tokio::try_join!(work, timers).map(drop)
+    }
+
+    /// Keeps its timers, until the application has taken its last byte or has reset it.
+    async fn run(&self) {
+        let mut alarm = pin!(sleep_until(Instant::now()));
+        poll_fn(|cx| {
+            let mut driver = self.0.lock();
+            driver.timer = None;
+            while !driver.socket.is_over() {
+                let due = driver.transmit();
+                if let Some(due) = due {
+                    alarm.as_mut().reset(due);
+                }
+                if due.is_none() || alarm.as_mut().poll(cx).is_pending() {
+                    driver.timer = Some((cx.waker().clone(), due));
+                    return Poll::Pending;
+                }
+            }
+            Poll::Ready(())
+        })
+        .await;
+    }
+
+    async fn deliver_rest(&self) {
+        let mut left = self.0.lock().socket.undelivered();
+        while left > 0 {
+            let less = poll_fn(|cx| {
+                self.with_socket(cx, |socket| match socket.undelivered() {
+                    less if less < left => Poll::Ready(less),
+                    _ => Poll::Pending,
+                })
+            });
+            left = timeout(PAUSED_READER, less).await.unwrap_or(0);
+        }
+    }
+
+    fn with_socket<T>(
+        &self,
+        cx: &Context<'_>,
+        act: impl FnOnce(&mut Socket) -> Poll<T>,
+    ) -> Poll<T> {
+        let mut driver = self.0.lock();
+        let outcome = act(&mut driver.socket);
+        if outcome.is_ready() {
+            driver.transmit();
+        } else if !driver.waiting.iter().any(|waker| waker.will_wake(cx.waker())) {
+            driver.waiting.push(cx.waker().clone());
+        }
+        outcome
+    }
+}
+
+impl Driver {
+    /// Returns when it next has something to do by itself.
+    fn transmit(&mut self) -> Option<Instant> {
+        let due = self
+            .socket
+            .transmit(Instant::now(), |segment| self.tun.send_segment(self.ends, segment));
+        let is_over = self.socket.is_over();
+        let is_late = |(_, armed): &mut (Waker, Option<Instant>)| {
+            is_over || due.is_some_and(|due| armed.is_none_or(|armed| due < armed))
+        };
+        if let Some((waker, _)) = self.timer.take_if(is_late) {
+            waker.wake();
+        }
+        due
+    }
+}
+
+impl Drop for Driver {
+    fn drop(&mut self) {
+        self.socket.abort(|segment| self.tun.send_segment(self.ends, segment));
+    }
+}
+
+impl AsyncRead for &Connection {
+    fn poll_read(
+        self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        self.with_socket(cx, |socket| socket.read(buffer))
+    }
+}
+
+impl AsyncWrite for &Connection {
+    fn poll_write(
+        self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        self.with_socket(cx, |socket| socket.write(bytes))
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_shutdown(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        self.with_socket(cx, |socket| {
+            socket.shut_down();
+            Poll::Ready(Ok(()))
+        })
+    }
+}

@@ -1,0 +1,433 @@
+//! The passive end of one TCP connection (RFC 9293), with no sockets and no clock.
+//!
+//! Its peer is this machine's kernel. Packets are lost when a queue or a socket is full, but are not reordered and
+//! cross no network. So it repeats by go-back-N, keeps nothing that is out of order, and has no congestion control.
+
+use std::collections::VecDeque;
+use std::io;
+use std::task::Poll;
+use std::time::Duration;
+
+use smoltcp::wire::{TcpControl, TcpRepr, TcpSeqNumber};
+use tokio::io::ReadBuf;
+use tokio::time::Instant;
+
+use crate::tun::MTU;
+
+/// Each way. The application is on the same machine, so a few packets fill the way.
+const BUFFER_BYTES: usize = 4 * (MTU + 1);
+const WINDOW_SHIFT: u8 = (BUFFER_BYTES.ilog2() - 15) as u8;
+/// What is left of a packet by the headers of IPv6 and TCP.
+const LARGEST_SEGMENT: u16 = MTU as u16 - 60;
+/// Linux's least retransmission timeout, which outlasts its delayed acknowledgements.
+const LEAST_RTO: Duration = Duration::from_millis(200);
+const LONGEST_RTO: Duration = LEAST_RTO.saturating_mul(16);
+
+pub(super) struct Socket {
+    state: State,
+    /// The number of the application's SYN.
+    first: TcpSeqNumber,
+    /// The application's window scale, if it offered one.
+    peer_shift: Option<u8>,
+    segment_bytes: usize,
+    upload: Upload,
+    download: Download,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum State {
+    /// The SYN has had no answer.
+    Asked,
+    Accepted,
+    Open,
+    Reset,
+}
+
+struct Upload {
+    unread: VecDeque<u8>,
+    next: TcpSeqNumber,
+    has_ended: bool,
+    /// What is left of the window that the application was last told.
+    told_window: usize,
+    owes_ack: bool,
+}
+
+/// Its counts begin at `oldest`, and include a SYN or a FIN.
+struct Download {
+    unacknowledged: VecDeque<u8>,
+    oldest: TcpSeqNumber,
+    sent: usize,
+    /// The most that `sent` has been, before it went back.
+    most_sent: usize,
+    window: usize,
+    end: End,
+    duplicate_acks: u8,
+    rto: Duration,
+    deadline: Option<Instant>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum End {
+    NotYet,
+    Queued,
+    Acknowledged,
+}
+
+impl Socket {
+    pub fn new(syn: &TcpRepr<'_>, own_first: TcpSeqNumber) -> Self {
+        Self {
+            state: State::Asked,
+            first: syn.seq_number,
+            peer_shift: syn.window_scale.map(|shift| shift.min(14)),
+            segment_bytes: syn.max_seg_size.unwrap_or(536).clamp(48, LARGEST_SEGMENT).into(),
+            upload: Upload {
+                unread: VecDeque::new(),
+                next: syn.seq_number + 1,
+                has_ended: false,
+                told_window: 0,
+                owes_ack: false,
+            },
+            download: Download {
+                unacknowledged: VecDeque::new(),
+                oldest: own_first,
+                sent: 0,
+                most_sent: 0,
+                window: 0,
+                end: End::NotYet,
+                duplicate_acks: 0,
+                rto: LEAST_RTO,
+                deadline: None,
+            },
+        }
+    }
+
+    pub fn accept(&mut self) {
+        if self.state == State::Asked {
+            self.state = State::Accepted;
+        }
+    }
+
+    /// Returns false for the SYN of another connection, which shows that the application has forgotten this one.
+    pub fn handle_segment(&mut self, segment: &TcpRepr<'_>) -> bool {
+        let is_near =
+            distance(self.upload.next, segment.seq_number).unsigned_abs() <= 2 * BUFFER_BYTES;
+        match (segment.control, segment.ack_number) {
+            (TcpControl::Syn, None) if segment.seq_number != self.first => {
+                self.state = State::Reset;
+                return false;
+            }
+            (TcpControl::Syn, _) => {}
+            _ if !is_near => {}
+            (TcpControl::Rst, _) => self.state = State::Reset,
+            (_, Some(ack)) => {
+                if self.state == State::Accepted && ack == self.download.oldest + 1 {
+                    self.state = State::Open;
+                    self.download.advance(1);
+                }
+                if self.state == State::Open {
+                    let window = usize::from(segment.window_len) << self.peer_shift.unwrap_or(0);
+                    self.download.handle_ack(ack, window, segment.segment_len() == 0);
+                    self.upload.handle_segment(segment);
+                }
+            }
+            (_, None) => {}
+        }
+        true
+    }
+
+    /// An upload that has arrived with its FIN can be read whole, even after a reset.
+    pub fn read(&mut self, buffer: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
+        let (unread, _) = self.upload.unread.as_slices();
+        if unread.is_empty() && !self.upload.has_ended {
+            return if self.state == State::Reset {
+                Poll::Ready(Err(reset()))
+            } else {
+                Poll::Pending
+            };
+        }
+        let size = unread.len().min(buffer.remaining());
+        buffer.put_slice(&unread[..size]);
+        self.upload.unread.drain(..size);
+        Poll::Ready(Ok(()))
+    }
+
+    pub fn write(&mut self, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        if self.state == State::Reset || self.download.end != End::NotYet {
+            return Poll::Ready(Err(reset()));
+        }
+        let room = BUFFER_BYTES - self.download.unacknowledged.len();
+        if room == 0 {
+            return Poll::Pending;
+        }
+        let taken = &bytes[..bytes.len().min(room)];
+        self.download.unacknowledged.extend(taken);
+        Poll::Ready(Ok(taken.len()))
+    }
+
+    pub fn shut_down(&mut self) {
+        if self.download.end == End::NotYet {
+            self.download.end = End::Queued;
+        }
+    }
+
+    /// How much of the download, with its FIN, can still reach the application.
+    pub fn undelivered(&self) -> usize {
+        if self.state == State::Reset { 0 } else { self.download.len() }
+    }
+
+    pub fn is_over(&self) -> bool {
+        self.state == State::Reset
+            || self.upload.has_ended && self.download.end == End::Acknowledged
+    }
+
+    /// Sends all that is due, and returns when more will be.
+    pub fn transmit(&mut self, now: Instant, mut send: impl FnMut(TcpRepr<'_>)) -> Option<Instant> {
+        let is_late = self.download.deadline.take_if(|deadline| *deadline <= now).is_some();
+        if is_late {
+            self.download.sent = 0;
+            self.download.rto = LONGEST_RTO.min(2 * self.download.rto);
+        }
+        match self.state {
+            State::Asked | State::Reset => return None,
+            State::Accepted if self.download.sent == 0 => {
+                send(TcpRepr {
+                    window_len: u16::MAX,
+                    window_scale: self.peer_shift.map(|_| WINDOW_SHIFT),
+                    max_seg_size: Some(LARGEST_SEGMENT),
+                    ..self.header(TcpControl::Syn, 0)
+                });
+                self.download.count_sent(1);
+            }
+            State::Accepted => {}
+            State::Open => {
+                self.send_download(&mut send);
+                if is_late && self.download.window == 0 {
+                    // An old number draws an acknowledgement, in case the one that opened the window was lost.
+                    let seq_number = self.download.oldest - 1;
+                    send(TcpRepr { seq_number, ..self.header(TcpControl::None, 0) });
+                }
+                let has_opened =
+                    !self.upload.has_ended && self.window() > 2 * self.upload.told_window;
+                if self.upload.owes_ack || has_opened {
+                    send(self.header(
+                        TcpControl::None,
+                        self.download.most_sent.min(self.download.window),
+                    ));
+                    self.count_ack();
+                }
+            }
+        }
+        if self.state == State::Accepted || self.download.len() > 0 {
+            self.download.deadline.get_or_insert(now + self.download.rto);
+        }
+        self.download.deadline
+    }
+
+    /// Resets it, unless it is over.
+    pub fn abort(&mut self, mut send: impl FnMut(TcpRepr<'_>)) {
+        if !self.is_over() {
+            // A reset counts only with the very number that is expected (RFC 5961).
+            send(self.header(TcpControl::Rst, self.download.most_sent));
+            if self.download.most_sent > 0 {
+                send(self.header(TcpControl::Rst, 0));
+            }
+            self.state = State::Reset;
+        }
+    }
+
+    fn send_download(&mut self, send: &mut impl FnMut(TcpRepr<'_>)) {
+        while self.download.sent < self.download.len().min(self.download.window) {
+            let Download { sent, window, .. } = self.download;
+            let (front, back) = self.download.unacknowledged.as_slices();
+            let unsent =
+                if sent < front.len() { &front[sent..] } else { &back[sent - front.len()..] };
+            let payload = &unsent[..unsent.len().min(self.segment_bytes).min(window - sent)];
+            let control = if payload.is_empty() { TcpControl::Fin } else { TcpControl::Psh };
+            let segment = TcpRepr { payload, ..self.header(control, sent) };
+            let size = segment.segment_len();
+            send(segment);
+            self.download.count_sent(size);
+            self.count_ack();
+        }
+    }
+
+    fn count_ack(&mut self) {
+        self.upload.owes_ack = false;
+        self.upload.told_window = self.window();
+    }
+
+    fn own_shift(&self) -> u8 {
+        self.peer_shift.map_or(0, |_| WINDOW_SHIFT)
+    }
+
+    /// As much of the room as a header can tell.
+    fn window(&self) -> usize {
+        (self.upload.room() >> self.own_shift()).min(u16::MAX.into()) << self.own_shift()
+    }
+
+    fn header(&self, control: TcpControl, offset: usize) -> TcpRepr<'static> {
+        let window_len = (self.window() >> self.own_shift()) as u16;
+        TcpRepr {
+            window_len,
+            ..bare(control, self.download.oldest + offset, Some(self.upload.next))
+        }
+    }
+}
+
+impl Upload {
+    fn room(&self) -> usize {
+        BUFFER_BYTES - self.unread.len()
+    }
+
+    /// It takes what there is room for. The edge of a scaled window moves back as it is rounded, and is no limit.
+    fn handle_segment(&mut self, segment: &TcpRepr<'_>) {
+        let known = distance(segment.seq_number, self.next);
+        self.owes_ack |= segment.segment_len() > 0 || known > 0;
+        let new = usize::try_from(known).ok().and_then(|known| segment.payload.get(known..));
+        let Some(new) = new.filter(|_| !self.has_ended) else { return };
+        let taken = new.len().min(self.room());
+        self.unread.extend(&new[..taken]);
+        self.told_window = self.told_window.saturating_sub(taken);
+        self.has_ended = segment.control == TcpControl::Fin && taken == new.len();
+        self.next += taken + usize::from(self.has_ended);
+    }
+}
+
+impl Download {
+    fn len(&self) -> usize {
+        self.unacknowledged.len() + usize::from(self.end == End::Queued)
+    }
+
+    fn handle_ack(&mut self, ack: TcpSeqNumber, window: usize, is_bare: bool) {
+        let taken = usize::try_from(distance(self.oldest, ack)).ok();
+        let Some(taken) = taken.filter(|&taken| taken <= self.most_sent) else { return };
+        if taken > self.unacknowledged.len() {
+            self.end = End::Acknowledged;
+        }
+        if taken > 0 {
+            self.unacknowledged.drain(..taken.min(self.unacknowledged.len()));
+            self.advance(taken);
+        } else if is_bare && window == self.window && self.sent > 0 {
+            self.duplicate_acks = self.duplicate_acks.saturating_add(1);
+            if self.duplicate_acks == 3 {
+                self.sent = 0;
+            }
+        }
+        if self.window == 0 && window > 0 {
+            self.restart_timer();
+        }
+        self.window = window;
+        // A socket that is out of memory shuts its window, and drops what was already on the way.
+        self.sent = self.sent.min(window);
+    }
+
+    fn advance(&mut self, taken: usize) {
+        self.oldest += taken;
+        self.sent = self.sent.saturating_sub(taken);
+        self.most_sent = self.most_sent.saturating_sub(taken);
+        self.restart_timer();
+    }
+
+    fn restart_timer(&mut self) {
+        self.duplicate_acks = 0;
+        self.rto = LEAST_RTO;
+        self.deadline = None;
+    }
+
+    fn count_sent(&mut self, size: usize) {
+        self.sent += size;
+        self.most_sent = self.most_sent.max(self.sent);
+    }
+}
+
+/// The answer to a segment of no connection.
+pub(super) fn refusal(segment: &TcpRepr<'_>) -> Option<TcpRepr<'static>> {
+    let expected = segment.ack_number.filter(|_| segment.control != TcpControl::Rst)?;
+    Some(bare(TcpControl::Rst, expected, None))
+}
+
+/// Its ports are filled in as it is sent.
+fn bare(
+    control: TcpControl,
+    seq_number: TcpSeqNumber,
+    ack_number: Option<TcpSeqNumber>,
+) -> TcpRepr<'static> {
+    TcpRepr {
+        src_port: 0,
+        dst_port: 0,
+        control,
+        seq_number,
+        ack_number,
+        window_len: 0,
+        window_scale: None,
+        max_seg_size: None,
+        sack_permitted: false,
+        sack_ranges: [None; 3],
+        timestamp: None,
+        payload: &[],
+    }
+}
+
+fn distance(from: TcpSeqNumber, to: TcpSeqNumber) -> isize {
+    to.0.wrapping_sub(from.0) as isize
+}
+
+fn reset() -> io::Error {
+    io::ErrorKind::ConnectionReset.into()
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::StdRng;
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+    use crate::tun::{Ends, Packet, segment_packet};
+
+    #[test]
+    fn no_run_of_damaged_packets_panics_or_overfills_a_socket() {
+        let bytes = vec![7; MTU];
+        let mut space = vec![0; MTU];
+        let mut opened = 0;
+        for seed in 0..1000 {
+            let random = &mut StdRng::seed_from_u64(seed);
+            let end = ["192.0.2.1:5", "[2001:db8::1]:5"][seed as usize % 2].parse().unwrap();
+            let mut syn = bare(TcpControl::Syn, TcpSeqNumber(i32::MAX - 5000), None);
+            syn.window_scale = random.random_bool(0.8).then(|| random.random());
+            syn.max_seg_size = Some(random.random());
+            let mut socket = Socket::new(&syn, TcpSeqNumber(i32::MAX - 9000));
+            socket.accept();
+            let mut now = Instant::now();
+            for _ in 0..200 {
+                let mut size =
+                    || random.random_range(0..60_000_usize) >> random.random_range(0..32);
+                let seq_number = socket.upload.next + size() - size();
+                let ack = socket.download.oldest + size().min(socket.download.most_sent + 1);
+                let control = if size() > 50_000 { TcpControl::Fin } else { TcpControl::None };
+                let mut segment = bare(control, seq_number, Some(ack));
+                segment.window_len = size() as u16;
+                let segment = TcpRepr { payload: &bytes[..size()], ..segment };
+                let _ = socket.write(&bytes[..size()]);
+                let _ = socket.read(&mut ReadBuf::new(&mut space[..size() / 8]));
+                if size() > 55_000 {
+                    socket.shut_down();
+                }
+                now += Duration::from_millis(size() as u64);
+                let mut packet =
+                    segment_packet(Ends { application: end, destination: end }, segment).unwrap();
+                while random.random_bool(0.2) {
+                    let at = random.random_range(0..packet.len().min(80));
+                    packet[at] = random.random();
+                }
+                if let Some(Packet::Tcp { segment, .. }) = Packet::parse(&packet) {
+                    socket.handle_segment(&segment);
+                }
+                let due = socket.transmit(now, |sent| assert!(sent.buffer_len() + 40 <= MTU));
+                assert!(due.is_some_and(|due| due > now) || socket.undelivered() == 0);
+                assert!(socket.upload.unread.len().max(socket.undelivered()) <= BUFFER_BYTES + 1);
+            }
+            opened += usize::from(socket.state == State::Open);
+        }
+        assert!(opened > 500, "{opened}");
+    }
+}

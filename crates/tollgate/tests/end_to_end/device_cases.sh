@@ -1,0 +1,202 @@
+#!/usr/bin/env bash
+# What a covered machine must neither lose nor leak. Each case has the machine of device_home.sh to itself.
+#
+# Usage, as root: unshare --net --mount --pid --fork --mount-proc device_cases.sh TOLLGATE FOLDER CASE
+source "$(dirname "$0")/device_home.sh"
+is_direct() { [ "$(ask address "$1")" = 203.0.113.3 ]; }
+is_tunnelled() { [ "$(ask address "$1")" = $world ]; }
+fails() { ! "$@" 2>/dev/null; }
+stop() {
+  kill "-$1" $client
+  wait $client || [ "$1" = KILL ]
+  rm -f user.log plain.log
+}
+
+kept_addresses() {
+  for signal in TERM KILL TERM; do
+    start --invite "$invitation"
+    ask look_up "run$client" 1000 >>given
+    stop $signal
+  done
+  [ "$(sort -u given | wc -l)" = 3000 ]
+}
+
+crash() {
+  start --invite "$invitation"
+  stop KILL
+  sleep 2
+  fails ask address $foreign
+  # A start that fails does not open it, and one with no flag covers it again.
+  fails user "$tollgate" client --dir user --api 192.0.2.1:1082
+  fails ask address $foreign
+  start_plain
+  is_tunnelled $foreign
+  stop TERM
+  is_as_before
+}
+
+lasting_switch() {
+  echo "invite = '$invitation'" >>user/client.toml
+  start_plain
+  [ "$(switch '{"enabled": true, "bypass": ["domestic.example"]}')" = 200 ]
+  stop TERM
+  start_plain
+  is_tunnelled $foreign
+  is_direct domestic.example
+  [ "$(switch '{"enabled": false}')" = 200 ]
+  stop TERM
+  start_plain
+  is_direct $foreign
+}
+
+own_sockets() {
+  echo "invite = '$invitation'" >>user/client.toml
+  start_plain
+  user ss -Htunep state connected dst $world | grep tollgate >sockets.log
+  user ss -Huanep | grep tollgate >>sockets.log || true
+  fails grep -v fwmark:0x746f6c6c sockets.log
+}
+
+switch_during_uploads() {
+  start --invite "$invitation" --api 127.0.0.1:1082
+  router tc qdisc add dev wan root tbf rate 4mbit burst 20k latency 100ms
+  for host in blocked.example domestic.example; do
+    [ "$(switch '{"enabled": true}')" = 200 ]
+    ask upload $host 1500000
+    [ "$(switch '{"enabled": false}')" = 200 ]
+    eventually grep "$host got" sites.log
+    grep -q "$host got 1500000" sites.log
+  done
+}
+
+early_answer() {
+  start --invite "$invitation"
+  ask refused_upload domestic.example
+  ask cut domestic.example
+}
+
+closed_socket() {
+  start --invite "$invitation"
+  for host in blocked.example 2001:db8::20; do
+    ask leave_stream $host
+    eventually grep "$host has left" sites.log
+  done
+  # The router tells a site nothing, so this looks at the client's own socket.
+  ask leave_stream domestic.example
+  has_no_flow() { [ -z "$(user ss -Hun dst $domestic)" ]; }
+  eventually has_no_flow
+}
+
+listening_port() {
+  ask peer $foreign 192.168.3.2 user.log >peer.log 2>&1 &
+  peer=$!
+  eventually grep listening peer.log
+  router ip address add 198.51.100.7/32 dev lo
+  router python3 "$programs" log_in 198.51.100.7 192.168.3.2 >login.log 2>&1 &
+  login=$!
+  eventually grep accepted peer.log
+  start --invite "$invitation"
+  wait $peer
+  wait $login
+}
+
+mirror() {
+  # Its port is silent, so the client is dialling it for most of the time.
+  start --invite "$invitation" --detour https://mirror.example:8081/
+  router nft -f - <<RULES
+table ip censor {
+  counter dials {}
+  chain through { type filter hook forward priority -1; tcp dport 8081 counter name dials drop; ip daddr $world drop; }
+}
+RULES
+  user nft 'table ip watch { counter leaks {}; chain out { type filter hook postrouting priority 0; oifname eth udp dport 8081 counter name leaks; }; }'
+  stop KILL
+  "${as_user[@]}" "$tollgate" client --dir user --tun >user.log 2>&1 &
+  has_dialled() { router nft list counter ip censor dials | grep 'packets [1-9]'; }
+  eventually has_dialled
+  user bash -c 'echo secret >/dev/udp/mirror.example/8081'
+  sleep 1
+  user nft list counter ip watch leaks | grep -q 'packets 0 '
+}
+
+searched_names() {
+  start --invite "$invitation"
+  for domain in lan fritz.box domestic.example; do
+    printf 'nameserver 192.168.3.1\nsearch %s\n' $domain >resolv.conf
+    user getent hosts blocked.example | grep -q '^198.19'
+    ask mail 192.168.3.1 blocked.example.$domain 2>/dev/null || [ $domain = lan ]
+  done
+  fails grep blocked resolver.log
+}
+
+local_names() {
+  start --invite "$invitation"
+  for lines in 'nameserver 192.168.3.1' 'nameserver 192.168.3.1\noptions use-vc' \
+    'nameserver 192.168.3.77\nnameserver 192.168.3.1'; do
+    echo -e "$lines\nsearch fritz.box" >resolv.conf
+    user getent ahostsv4 nas | grep "^$domestic" >/dev/null
+    is_direct domestic.example
+    is_tunnelled blocked.example
+  done
+  user getent hosts 192.168.3.9 || true
+  grep -q 9.3.168.192.in-addr resolver.log
+  fails grep 'nas\|in-addr' abroad.log
+}
+
+link_local_resolver() {
+  router ip address add fe80::1/64 dev lan nodad
+  router python3 "$programs" resolve fe80::1%lan $domestic >>resolver.log 2>&1 &
+  echo 'nameserver fe80::1%eth' >resolv.conf
+  eventually is_direct domestic.example
+  start --invite "$invitation"
+  is_tunnelled blocked.example || { echo "no name resolves" >&2 && false; }
+}
+
+no_exit_for_a_query() {
+  # No exit connects to a multicast address.
+  echo "resolver = '224.0.0.53'" >user/client.toml
+  start --invite "$invitation"
+  ask mail 192.168.3.1 blocked.example 2
+}
+
+stand_in_by_proxy() {
+  start --invite "$invitation" --socks 127.0.0.1:1080
+  user curl -sS --noproxy '' --socks5 127.0.0.1:1080 http://blocked.example:8080/ | grep -q firewall
+}
+
+neighbours() {
+  start --invite "$invitation"
+  router ip address add 2001:db8:3::1/64 dev lan nodad
+  router python3 "$programs" serve 2001:db8:3::1 >neighbour.log 2>&1 &
+  ip -n user address add 2001:db8:3::2/64 dev eth nodad
+  is_neighbour() { [ "$(ask address 2001:db8:3::1)" = 2001:db8:3::2 ]; }
+  eventually is_neighbour
+  ip -n user address del 2001:db8:3::2/64 dev eth
+  is_forgotten() { ! routes | grep 2001:db8:3:; }
+  eventually is_forgotten
+}
+
+deleted_rules() {
+  start --invite "$invitation"
+  user sh -c 'nft flush ruleset; for priority in $(seq 9100 9109); do ip rule del priority $priority; done' 2>/dev/null
+  eventually is_tunnelled $foreign
+  eventually ask escape $foreign 192.168.3.2
+}
+
+container() {
+  ip netns add box
+  ip -n user link add inner type veth peer eth netns box
+  user sh -c 'ip address add 172.17.0.1/24 dev inner; ip link set inner up; sysctl -qw net.ipv4.ip_forward=1'
+  user nft 'table ip boxes { chain out { type nat hook postrouting priority 100; iifname inner masquerade; }; }'
+  ip netns exec box sh -c 'ip address add 172.17.0.2/24 dev eth; ip link set eth up; ip route add default via 172.17.0.1'
+  seen_by() { ip netns exec box python3 "$programs" address "$1"; }
+  [ "$(seen_by $foreign)" = 203.0.113.3 ]
+  start --invite "$invitation"
+  [ "$(seen_by $foreign)" = $world ]
+  [ "$(seen_by $listed)" = 203.0.113.3 ]
+  ip netns exec box python3 "$programs" transfer $foreign
+  stop KILL
+  fails seen_by $foreign
+}
+
+"$3"

@@ -1,0 +1,10 @@
+# J91: An application can follow the client round the TUN to a mirror
+
+**Partly fixed.**
+
+- **Found by** reading.
+- **How it showed.** While the client dialled a mirror, any program's traffic to that name and port left directly. Validators' names were always bypassed.
+- **Cause.** The client's own lookups got fake IPs, so its dials entered the TUN and had to be let out by name.
+- **Fix.** The client looks its own hosts up at the network's resolvers, and both exceptions are gone. What is left: a mirror is public, sees the user's address, and is called with rustls's own hello.
+- **Tests.** `no_application_follows_the_client_round_the_tun_to_a_mirror`.
+- **Cost.** Under the TUN, the client's own names come from the hosts file and DNS alone.
