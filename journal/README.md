@@ -138,6 +138,7 @@ With an hour to spare, read [sustained scores](sustained-scores.md), [paths](pat
 | [client-page](client-page.md) | Who may act on a page that can spend money, and how does a link survive a messenger? |
 | [udp](udp.md) | How are datagrams carried and paid for, without making an exit a weapon? |
 | [prepaid-paths](prepaid-paths.md) | Why two-hop clients were stuck without a quorum. **Superseded** by [paths](paths.md). |
+| [tun-tcp](tun-tcp.md) | The TUN's own TCP |
 
 ## How we test it
 
@@ -501,6 +502,20 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [pay 8](bugs/bug-pay-8-small-datagrams.md) | Small datagrams take an exit over its speed limit | Fixed |
 | [record 1](bugs/bug-record-1-udp-to-another-user.md) | An exit hands one user's UDP answers to another | Fixed |
 | [traffic 9](bugs/bug-traffic-9-dropped-datagrams-are-paid.md) | An exit is paid for the datagrams that it drops | Fixed |
+| [field](bugs/bug-field-kept-fake-ip.md) | A fake IP that is kept through a restart leads to another site | Fixed |
+| [field, review 9](bugs/bug-field-tun-guesses-what-is-local.md) | The TUN guesses what is local, and who resolves it, once | Partly fixed |
+| [J91](bugs/bug-j91-mirror-round-the-tun.md) | An application can follow the client round the TUN to a mirror | Partly fixed |
+| [J92](bugs/bug-j92-tun-switch-forgotten.md) | The TUN switch is forgotten at a restart | Partly fixed |
+| [known 9](bugs/bug-known-9-tun-crash-goes-direct.md) | After a crash under the TUN, traffic goes directly | Fixed |
+| [review 8](bugs/bug-review-8-tun-rules-deleted.md) | Other programs delete the TUN's rules | Fixed |
+| [traffic 1](bugs/bug-traffic-1-tun-upload-loses-its-end.md) | Under the TUN, an upload loses its last bytes and ends cleanly | Fixed |
+| [traffic 10](bugs/bug-traffic-10-tun-switch-cuts-an-upload.md) | Turning the TUN off cuts an acknowledged upload | Fixed |
+| [traffic 11](bugs/bug-traffic-11-tun-leaks-from-listening-ports.md) | A dial from a listening port goes round the TUN | Fixed |
+| [traffic 13](bugs/bug-traffic-13-bypass-loses-an-answer.md) | A bypassed site's early answer is lost | Fixed |
+| [traffic 2](bugs/bug-traffic-2-tun-switch-loops.md) | The TUN switch loops the tunnel through itself | Fixed |
+| [traffic 3](bugs/bug-traffic-3-tun-pays-for-a-closed-socket.md) | Under the TUN, a flow outlives its socket and is paid for | Fixed |
+| [traffic 4](bugs/bug-traffic-4-tun-leaks-names.md) | A search list takes sites' names round the TUN | Fixed |
+| [traffic 5](bugs/bug-traffic-5-tun-download-hangs.md) | Under the TUN, a download hangs after its reader pauses | Fixed |
 
 ## Old words
 
