@@ -270,7 +270,7 @@ impl Pipe<'_> {
                 }
             }
         }
-        let mut onward = Pin::new(&mut self.onward);
+        let onward = Pin::new(&mut self.onward);
         let Poll::Ready(room) = self.meter.poll_room(Direction::Up, self.is_upload_short, cx)
         else {
             // Credit may be long in coming, and a flush watches the destination meanwhile.
