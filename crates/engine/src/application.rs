@@ -39,6 +39,16 @@ pub trait Application: Send + Sync + 'static {
         true
     }
 
+    /// Whether this validator, if it may vote, has reason to make a block in its turn. It must not block.
+    fn may_propose(&self) -> bool {
+        true
+    }
+
+    /// Whether blocks must repeat their parents' time for now. It must not block.
+    fn holds_time(&self) -> bool {
+        false
+    }
+
     /// Whether to vote for a block. Every final block passed this on more than a third of the
     /// validators, so waiting here until the data that it names is durable keeps that data alive.
     /// `false` must mean that no honest validator would ever accept it. To abstain, keep waiting.

@@ -66,6 +66,10 @@ pub struct Standstill {
     pub is_cold: bool,
     /// Every member is answering.
     pub has_everyone: bool,
+    /// How many of those that answer say that they are voting.
+    pub voters: usize,
+    /// How many members may lie.
+    pub max_faults: usize,
 }
 
 pub(crate) fn ends(shared: &Arc<Shared>) -> (Engine, Log, Inbox) {

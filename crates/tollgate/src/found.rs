@@ -148,7 +148,7 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
     // Not at the ceremony's end, since a founder that misses that only copies the files.
     let record = |founding: &Founding| {
         let note = founding_digest(&founding.to_bytes());
-        files::write(&first_start_note(&key), &note.0).map_err(std::io::Error::other)
+        note_first_start(&key, note).map_err(std::io::Error::other)
     };
     let founded = ceremony.hold(listen, &plan.founders, scratch.path(), wait, record, |awaited| {
         if !awaited.is_empty() && reported != awaited {
@@ -238,7 +238,7 @@ pub fn may_take(key: &Path, handover: Digest) -> Result<bool, FileError> {
     Ok(exported.is_none_or(|own| own == handover))
 }
 
-/// What a first start's note holds, for a founding file of these bytes.
+/// What a first start's note begins with, for a founding file of these bytes.
 pub fn founding_digest(bytes: &[u8]) -> Digest {
     Digest::of("tollgate/first-start/1", bytes)
 }
@@ -246,6 +246,19 @@ pub fn founding_digest(bytes: &[u8]) -> Digest {
 /// A file beside a founder's key, which names a ceremony whose log has not begun. It lasts until the first block.
 pub fn first_start_note(key: &Path) -> PathBuf {
     key.with_added_extension("first-start")
+}
+
+/// Lets the log of this founding begin.
+pub fn note_first_start(key: &Path, founding: Digest) -> Result<(), files::FileError> {
+    files::write(&first_start_note(key), &[founding.0, stamp_of(key)?.0].concat())
+}
+
+/// What tells a file from its copies, and so from one that has come back from a backup.
+pub fn stamp_of(file: &Path) -> Result<Digest, files::FileError> {
+    use std::os::unix::fs::MetadataExt;
+    let metadata = std::fs::metadata(file).map_err(files::FileError::at(file))?;
+    let born = metadata.created().ok().and_then(|at| at.duration_since(std::time::UNIX_EPOCH).ok());
+    Ok(Digest::of("tollgate/file-stamp/1", &(metadata.ino(), born.map(|at| at.as_nanos()))))
 }
 
 fn export_note(key: &Path) -> PathBuf {

@@ -5,7 +5,6 @@ use std::path::PathBuf;
 use anyhow::ensure;
 use serde_json::json;
 use tollgate_app::output::Output;
-use tollgate_platform::files;
 use tollgate_protocol::Epoch;
 use tollgate_validator::{Config, Past, Upgrade};
 
@@ -69,7 +68,7 @@ pub fn run(arguments: &Arguments, output: Output) -> anyhow::Result<()> {
         return output.show(&value, text);
     }
     if upgrade.export().is_some() {
-        files::write(&found::first_start_note(&config.key), &digest.0)?;
+        found::note_first_start(&config.key, digest)?;
     }
     upgrade.apply()?;
     let text = format!(

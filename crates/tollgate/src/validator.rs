@@ -41,6 +41,10 @@ enum Command {
         /// Listen here for everyone else instead.
         #[arg(long, value_name = "ADDRESS")]
         api: Option<SocketAddr>,
+        /// Say that the log ends at this block, so that a network without witnesses resumes though its relays and
+        /// probers are away. If any validator was restored from a backup, this can undo payments.
+        #[arg(long, value_name = "HEIGHT")]
+        resume_at: Option<u64>,
     },
     /// Write a stopped validator's last state to a file, to restart a network that has lost its quorum.
     Export {
@@ -61,12 +65,13 @@ enum Command {
 
 pub async fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
     match arguments.command {
-        Command::Run { config, data, peers, api } => {
+        Command::Run { config, data, peers, api, resume_at } => {
             let file = Config::load(&config)?;
             let config = Config {
                 data: data.unwrap_or(file.data),
                 peers: peers.unwrap_or(file.peers),
                 api: api.unwrap_or(file.api),
+                resume_at,
                 ..file
             };
             serve(config).await
@@ -130,7 +135,8 @@ async fn export(
 
 async fn serve(config: Config) -> anyhow::Result<()> {
     let (note, is_first_start) = first_start(&config)?;
-    let config = Config { awaits_log: !is_first_start, ..config };
+    let is_note_copied = is_first_start && is_copied(&note, &config.key)?;
+    let config = Config { awaits_log: !is_first_start, is_note_copied, ..config };
     let signal = process::stop_signal()?;
     // These keep the list of validators beside the network file current, which is how a validator
     // that has lost its data finds its peers.
@@ -196,7 +202,13 @@ fn first_start(config: &Config) -> anyhow::Result<(PathBuf, bool)> {
         )
     })?;
     let founding = fs::read(&config.founding).map_err(FileError::at(&config.founding))?;
-    Ok((note, named.is_empty() || named == crate::found::founding_digest(&founding).0))
+    Ok((note, named.is_empty() || named.starts_with(&crate::found::founding_digest(&founding).0)))
+}
+
+/// Whether a ceremony wrote this note for another copy of the key's file.
+fn is_copied(note: &Path, key: &Path) -> Result<bool, FileError> {
+    let named = fs::read(note).map_err(FileError::at(note))?;
+    Ok(!named.is_empty() && !named.ends_with(&crate::found::stamp_of(key)?.0))
 }
 
 /// Deletes a founder's note once the log has begun. A validator that has neither says what it waits for.
@@ -275,6 +287,20 @@ mod tests {
         // Not even root can read a folder as a file.
         fs::create_dir(key.with_added_extension("exported")).unwrap();
         end_export(&key, None).unwrap_err();
+    }
+
+    #[test]
+    fn a_note_that_comes_back_from_a_backup_is_told_from_the_ceremonys_own() {
+        let folder = tempfile::tempdir().unwrap();
+        let config = founder(folder.path());
+        fs::write(&config.key, b"a key").unwrap();
+        crate::found::note_first_start(&config.key, founding_digest(b"this ceremony")).unwrap();
+        let (note, begins) = first_start(&config).unwrap();
+        assert!(begins && !is_copied(&note, &config.key).unwrap());
+        let backup = folder.path().join("backup");
+        fs::copy(&config.key, &backup).unwrap();
+        fs::rename(&backup, &config.key).unwrap();
+        assert!(is_copied(&note, &config.key).unwrap());
     }
 
     #[test]

@@ -13,7 +13,9 @@ use tollgate_protocol::{
 };
 
 use crate::execution::era;
+use crate::standing::Standing;
 use crate::storage::snapshot::SnapshotDigest;
+use crate::timers;
 use crate::validator::Validator;
 use crate::wire::batch::Payload;
 
@@ -54,6 +56,21 @@ impl Application for EngineAdapter {
 
     fn may_vote(&self) -> bool {
         self.0.read(Weak::upgrade).is_some_and(|validator| validator.standing().may_vote())
+    }
+
+    /// Without witnesses, blocks serve only to name others.
+    fn may_propose(&self) -> bool {
+        let Some(validator) = self.0.read(Weak::upgrade) else { return false };
+        let context = &validator.context;
+        let facts = context.facts(true);
+        Standing::of(&facts) != Standing::Reappointing
+            || facts.since_last_block > timers::REAPPOINTING_BLOCK
+            || context.chain.read(|chain| chain.to_name(context.me)).is_some()
+    }
+
+    fn holds_time(&self) -> bool {
+        let Some(validator) = self.0.read(Weak::upgrade) else { return false };
+        validator.context.chain.read(|chain| chain.holds_time(validator.context.now()))
     }
 
     async fn verify(&self, block: &Block) -> bool {

@@ -25,7 +25,7 @@ use crate::assembly::{Setup, newest_sound, resume_from};
 use crate::context::Versions;
 use crate::execution::restart::{self, ExportError, Handover, InitialState};
 use crate::head::appointment::WitnessChoice;
-use crate::head::hearing::{self, Hearing, Prior};
+use crate::head::hearing::{Hearing, Prior, REMEMBERED_FILE};
 use crate::signing::validator_list;
 use crate::storage::disk::{Disk, Folder};
 use crate::storage::eras;
@@ -77,6 +77,12 @@ pub struct Config {
     /// Whether the log may have begun before. The program sets it, except at a founder's first start.
     #[serde(skip)]
     pub awaits_log: bool,
+    /// Whether the note that allows a first start may have come back from a backup. The program sets it.
+    #[serde(skip)]
+    pub is_note_copied: bool,
+    /// The operator's word that the log ends at this height. It is in no file, which a backup would bring back.
+    #[serde(skip)]
+    pub resume_at: Option<u64>,
 }
 
 /// Places where a program that embeds a validator can watch or shape what it does.
@@ -129,6 +135,17 @@ pub enum StartError {
          its network file or of its key: {0}"
     )]
     NoList(FileError),
+    #[error(
+        "{} is damaged, and said how far the log has come; run this validator until witnesses or relays have \
+         told it again, or delete the file if none is left",
+        .0.display()
+    )]
+    Forgotten(PathBuf),
+    #[error(
+        "the restart's plan names other witnesses than this validator's configuration; delete the `witnesses` \
+         line from the configuration, which would overrule the plan"
+    )]
+    OtherWitnesses,
 }
 
 /// Why a validator stopped.
@@ -164,6 +181,8 @@ impl Config {
             witnesses: None,
             timing: Timing::default(),
             awaits_log: false,
+            is_note_copied: false,
+            resume_at: None,
         }
     }
 
@@ -243,24 +262,39 @@ pub fn export(config: &Config, to: &Path) -> Result<Handover, StartError> {
 }
 
 /// What witnesses and bonded nodes have shown a stopped validator, if it has not run since, and how far that and
-/// its eras show the log to have come. An export that ends sooner loses what was certified.
+/// its own records show the log to have come. An export that ends sooner loses what was certified.
 pub fn remembered(config: &Config) -> Result<(Remembered, u64), StartError> {
-    let network = config.local_network()?.network;
-    let disk = Folder::of(&network, &config.data);
-    eras::restore(&network, &disk);
-    let remembered = Hearing::open(Prior::default(), &network, &disk).remembered;
-    let era_start = hearing::era_start(&network).map_or(0, |start| start.height);
-    let height = remembered.height().max(era_start);
-    Ok((remembered, height))
+    let file = config.local_network()?;
+    let network = &file.network;
+    let disk = Folder::of(network, &config.data);
+    eras::restore(network, &disk);
+    let hearing = Hearing::open(prior_of(&file), network, &disk);
+    if hearing.has_forgotten {
+        return Err(StartError::Forgotten(disk.path(REMEMBERED_FILE)));
+    }
+    let height = hearing.known_height(network);
+    Ok((hearing.remembered, height))
+}
+
+fn prior_of(file: &LocalNetwork) -> Prior {
+    Prior { listed: file.height, is_list_damaged: has_lost_height(file), ..Prior::default() }
 }
 
 /// Starts a validator on the caller's Tokio runtime. It blocks while the newest snapshot is loaded.
 pub fn start(config: &Config, hooks: Hooks) -> Result<Handle, StartError> {
     let file = config.local_network()?;
-    let is_list_damaged = has_lost_height(&file);
-    let LocalNetwork { network, endpoints, height, unreadable, witnesses, mirrors, .. } = file;
+    let prior = prior_of(&file);
+    let LocalNetwork { network, endpoints, unreadable, witnesses, mirrors, .. } = file;
     for path in unreadable {
         tracing::warn!(path = %path.display(), "the saved list of validators cannot be read, so a halted log may wait for every member; if the data folder is not an old copy, delete the list and start again");
+    }
+    let is_restart = network.origin().restart.is_some();
+    let may_have_run = config.awaits_log || config.is_note_copied;
+    if is_restart
+        && !config.awaits_log
+        && config.witnesses.as_ref().is_some_and(|own| *own != witnesses)
+    {
+        return Err(StartError::OtherWitnesses);
     }
     let founding = config.founding()?;
     let identity = files::read_key(&config.key)?;
@@ -294,9 +328,11 @@ pub fn start(config: &Config, hooks: Hooks) -> Result<Handle, StartError> {
         mirrors,
         witnesses: WitnessChoice { founding: witnesses, configured: config.witnesses.clone() },
         prior: Prior {
-            awaits_bonded: config.awaits_log || founding.base().is_some(),
-            listed: height.max(config.awaits_log.into()),
-            is_list_damaged,
+            awaits_bonded: may_have_run || is_restart || founding.base().is_some(),
+            listed: prior.listed.max(config.awaits_log.into()),
+            // A ceremony is its founders' word that their log has not begun.
+            resume_at: config.resume_at.or((!may_have_run).then_some(0)),
+            ..prior
         },
     };
     let launch = |application, resume| {
@@ -342,10 +378,7 @@ async fn await_mended_list(config: Config, validator: Weak<Validator>) {
             && !has_lost_height(&file)
             && let Some(validator) = validator.upgrade()
         {
-            return validator.context.hearing.update(|hearing| {
-                hearing.see_height(file.height);
-                hearing.is_list_damaged = false;
-            });
+            return validator.context.hearing.update(|hearing| hearing.mend_list(file.height));
         }
         tokio::time::sleep(Duration::from_secs(1)).await;
     }

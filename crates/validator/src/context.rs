@@ -13,7 +13,7 @@ use tollgate_protocol::{
 };
 
 use crate::head::chain::Chain;
-use crate::head::hearing::{self, Hearing};
+use crate::head::hearing::Hearing;
 use crate::metrics::Metrics;
 use crate::standing::{Facts, Standing};
 use crate::storage::disk::Disk;
@@ -111,7 +111,6 @@ impl Context {
         let now = self.now();
         let executed_at = self.progress.read(|progress| progress.executed_at);
         let is_admitted = self.is_admitted(self.me);
-        let era_start = hearing::era_start(&self.network).map_or(0, |start| start.height);
         let gather = |chain: &Chain, hearing: &Hearing| Facts {
             height: engine.acknowledged,
             finalized: engine.finalized,
@@ -122,11 +121,12 @@ impl Context {
             is_admitted,
             is_voting: engine.voting,
             standstill: engine.standstill,
-            listed: hearing.listed.max(era_start),
-            is_list_damaged: hearing.is_list_damaged,
-            remembered: hearing.remembered.height().max(hearing.shown),
-            lacks_witnesses: hearing.lacks_quorum_of(chain.wanted()),
-            lacks_bonded: hearing.lacks_bonded,
+            listed: hearing.listed(&self.network),
+            is_record_damaged: hearing.is_damaged(),
+            remembered: hearing.known_height(&self.network),
+            resume_at: hearing.resume_at(),
+            witnesses: chain.witnesses_heard(self.me, hearing),
+            bonded: hearing.bonded,
             unwitnessed_for: chain.unwitnessed_for(now),
             wants_other_witnesses: *chain.wanted() != chain.tip().witnesses,
             is_contradicted: chain.is_contradicted(),

@@ -9,6 +9,7 @@ use std::time::Duration;
 use serde::Serialize;
 use tollgate_engine::Standstill;
 
+use crate::head::hearing::Heard;
 use crate::timers;
 
 /// All that a [`Standing`] follows from.
@@ -30,14 +31,16 @@ pub struct Facts {
     pub standstill: Option<Standstill>,
     /// The height of the newest certified list of validators that it has saved, or of a peer's snapshot.
     pub listed: u64,
-    /// Its saved list cannot be read, so `listed` may be too low.
-    pub is_list_damaged: bool,
-    /// The greatest height for which it has been shown a certificate on its public port.
+    /// A record of how far the log has come cannot be read, so these heights may be too low.
+    pub is_record_damaged: bool,
+    /// The greatest height for which it has seen a certificate, even on its public port.
     pub remembered: u64,
-    /// Fewer than a quorum of the witnesses have testified since its start.
-    pub lacks_witnesses: bool,
-    /// Neither most relays have, nor most of the probers' stake.
-    pub lacks_bonded: bool,
+    /// The height at which its operator says that the log ends.
+    pub resume_at: Option<u64>,
+    /// Whether the witnesses have testified since its start.
+    pub witnesses: Heard,
+    /// Whether the relays or the probers have.
+    pub bonded: Heard,
     /// The age of its oldest block that a quorum of witnesses has not cosigned.
     pub unwitnessed_for: Duration,
     /// Its operator has named other witnesses than the appointed ones.
@@ -172,15 +175,34 @@ impl Facts {
         } else if self.height < self.listed || (self.height < self.remembered && !is_warm) {
             return Some(Standing::RolledBack);
         }
-        let Standstill { lasted, is_cold, has_everyone } = self.standstill?;
-        if self.is_list_damaged && !has_everyone {
+        // What let it vote is not weighed again when that vote brings the next block.
+        let standstill = self.standstill.filter(|_| !self.is_voting)?;
+        if self.is_record_damaged && !standstill.has_everyone {
             Some(Standing::AwaitingMembers)
-        } else if is_cold && self.lacks_witnesses {
-            Some(Standing::AwaitingWitnesses)
-        } else if is_cold && self.lacks_bonded && lasted < timers::BONDED_NODES {
-            Some(Standing::AwaitingBonded)
+        } else if standstill.is_cold {
+            self.awaited(standstill)
         } else {
             None
+        }
+    }
+
+    /// Whom a quorum that has started afresh has yet to hear. No wait ends by time alone.
+    fn awaited(&self, standstill: Standstill) -> Option<Standing> {
+        let Standstill { lasted, has_everyone, voters, max_faults, .. } = standstill;
+        let is_witnessed = self.witnesses == Heard::Enough;
+        let is_vouched_for = is_witnessed || self.resume_at == Some(self.height);
+        // A member that votes has heard enough. Relays cannot know a restart's newcomers before its first block,
+        // and there may be only one survivor.
+        let needs_no_bonded =
+            if self.height == 0 { is_witnessed || voters > 0 } else { voters > max_faults };
+        match self.bonded {
+            _ if self.witnesses == Heard::TooFew => Some(Standing::AwaitingWitnesses),
+            _ if needs_no_bonded => None,
+            Heard::TooFew if !is_vouched_for || lasted < timers::BONDED_NODES => {
+                Some(Standing::AwaitingBonded)
+            }
+            Heard::Nobody if !is_vouched_for && !has_everyone => Some(Standing::AwaitingMembers),
+            _ => None,
         }
     }
 }
@@ -197,7 +219,7 @@ impl fmt::Display for Standing {
             Self::RolledBack => {
                 "this disk is old or empty: the log has gone further, and no peer has sent the rest yet"
             }
-            Self::AwaitingMembers => "its saved list of validators is damaged, so it waits for every member",
+            Self::AwaitingMembers => "waiting for every member, since nothing else can show how far the log has come",
             Self::AwaitingWitnesses => "waiting for a quorum of witnesses to say how far the log has come",
             Self::AwaitingBonded => "waiting for relays and probers to say how far the log has come",
             Self::Retired => "no longer a validator: it has left, or was evicted",
@@ -216,8 +238,13 @@ impl fmt::Display for Standing {
 mod tests {
     use super::*;
 
-    const COLD: Standstill =
-        Standstill { lasted: Duration::from_secs(6), is_cold: true, has_everyone: false };
+    const COLD: Standstill = Standstill {
+        lasted: Duration::from_secs(6),
+        is_cold: true,
+        has_everyone: false,
+        voters: 0,
+        max_faults: 1,
+    };
 
     fn after_a_power_cut() -> Facts {
         Facts {
@@ -233,12 +260,42 @@ mod tests {
 
     #[test]
     fn the_wait_for_bonded_nodes_ends_and_the_wait_for_witnesses_does_not() {
-        let waiting = Facts { lacks_bonded: true, ..after_a_power_cut() };
+        let waiting = Facts { bonded: Heard::TooFew, ..after_a_power_cut() };
         assert_eq!(Standing::of(&waiting), Standing::AwaitingBonded);
         let standstill = Some(Standstill { lasted: timers::BONDED_NODES, ..COLD });
         let later = Facts { standstill, ..waiting };
         assert!(Standing::of(&later).may_vote());
-        assert!(!Standing::of(&Facts { lacks_witnesses: true, ..later }).may_vote());
+        assert!(!Standing::of(&Facts { witnesses: Heard::TooFew, ..later }).may_vote());
+    }
+
+    fn unheard_for_a_year() -> Facts {
+        let lasted = Duration::from_secs(365 * 86_400);
+        Facts {
+            witnesses: Heard::Nobody,
+            bonded: Heard::TooFew,
+            standstill: Some(Standstill { lasted, has_everyone: true, ..COLD }),
+            ..after_a_power_cut()
+        }
+    }
+
+    #[test]
+    fn an_operators_word_holds_at_one_height_and_overrules_no_certificate_or_witness() {
+        let said = |height| Facts { resume_at: Some(height), ..unheard_for_a_year() };
+        assert_eq!(Standing::of(&said(99)), Standing::AwaitingBonded);
+        assert!(Standing::of(&said(100)).may_vote());
+        assert_eq!(Standing::of(&Facts { remembered: 101, ..said(100) }), Standing::RolledBack);
+        assert!(!Standing::of(&Facts { witnesses: Heard::TooFew, ..said(100) }).may_vote());
+    }
+
+    #[test]
+    fn a_validator_that_no_relay_knows_joins_members_that_have_heard_them() {
+        let joins = |height, voters| {
+            let standstill = Some(Standstill { voters, ..COLD });
+            let facts = Facts { height, finalized: height, standstill, ..unheard_for_a_year() };
+            Standing::of(&facts).may_vote()
+        };
+        assert!(!joins(100, 1) && joins(100, 2));
+        assert!(!joins(0, 0) && joins(0, 1));
     }
 
     #[test]

@@ -39,7 +39,10 @@ pub const STUCK_AFTER: Duration = STALLED_AFTER;
 /// The log runs on for this long without cosignatures. Then it stops, so that no claim window runs out while
 /// nothing can be acknowledged.
 pub const UNWITNESSED_AFTER: Duration = STALLED_AFTER;
-/// Twice the longest pause between a relay's calls. Anyone can bond, so the wait for bonded nodes must end.
+/// Validators that cannot agree on new witnesses make an empty block this often, to prune their journals.
+pub const REAPPOINTING_BLOCK: Duration = Duration::from_secs(60);
+/// Twice the longest pause between a relay's calls. Bonded nodes get this long to object, even to
+/// what witnesses or the operator have said.
 pub const BONDED_NODES: Duration = Duration::from_secs(60);
 
 // Its disk.

@@ -145,7 +145,7 @@ impl Validator {
             standing,
             problem: standing.problem(),
             caught_up: standing.is_caught_up(),
-            known_height: facts.finalized.max(facts.listed).max(facts.remembered),
+            known_height: facts.finalized.max(facts.remembered),
             cosigned_height: self.context.chain.read(Chain::cosigned).min(tip.height),
             witnesses: self.context.chain.read(witnesses),
             backfilling: !self.is_whole(),

@@ -3,7 +3,8 @@
 //! **Time.** A block bears its leader's clock, or its parent's time if that is later. A voter
 //! withholds its vote while a block is ahead of its own clock, so a quorum's clocks bound the log's.
 //! A slow clock only repeats the parent's time, and the next leader moves it on. A leader whose blocks
-//! a slow clock keeps out of the log [repeats it too](crate::clock::Refusals).
+//! a slow clock keeps out of the log [repeats it too](crate::clock::Refusals). So does every leader while
+//! the application [holds the time](crate::Application::holds_time).
 //!
 //! **Pace.** A leader waits a moment for work before it proposes an empty block, and longer if the
 //! application can rest: each block costs every validator several syncs. And nobody votes
@@ -58,6 +59,9 @@ impl<E: Runtime> commonware_consensus::Application<E> for Builder {
         let Block { height: parent_height, time: parent_time, .. } = parent.inner().block;
         // Passing at once costs the others less than waiting for us to catch up.
         shared.host.within(shared.timing.idle_block, self.until_fit()).await?;
+        if !shared.application.may_propose() {
+            return None;
+        }
 
         let mut ancestors = vec![parent.inner().block.clone()];
         while ancestors.last()?.height > shared.position.read(|at| at.height() + 1) {
@@ -77,7 +81,8 @@ impl<E: Runtime> commonware_consensus::Application<E> for Builder {
             shared.refusals.lock().saw_accepted(ancestor, shared.me);
         }
         let yields = shared.refusals.lock().should_yield(parent_height + 1);
-        let time = if yields { parent_time } else { shared.now().max(parent_time) };
+        let repeats = yields || shared.application.holds_time();
+        let time = if repeats { parent_time } else { shared.now().max(parent_time) };
         let framed = Framed {
             block: Block { height: parent_height + 1, time, proposer: shared.me, payload },
             parent: parent.digest(),
@@ -124,6 +129,9 @@ impl<E: Runtime> commonware_consensus::Application<E> for Builder {
                 block.time.0.checked_sub(shared.now().plus_ms(TOLERANCE_MS).0)
         {
             shared.host.sleep(Duration::from_millis(early_ms.min(TOLERANCE_MS))).await;
+        }
+        while block.time > parent.time && shared.application.holds_time() {
+            shared.host.sleep(shared.timing.idle_block / 2).await;
         }
         self.until_fit().await;
         shared.application.verify(block).await

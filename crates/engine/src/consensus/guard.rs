@@ -87,17 +87,23 @@ pub(super) async fn clear<E: Runtime>(
         let last_term = voted.map(|round| round.epoch().get()).max().unwrap_or_default();
         let everyone = answers.len() + 1 == at.committee().members().len();
         let running = answers.iter().filter(|answer| answer.recovered).count();
-        let is_cold = running <= at.committee().max_faults();
+        let voters = answers.iter().filter(|answer| answer.voting).count();
+        let max_faults = at.committee().max_faults();
+        let is_cold = running <= max_faults;
         let lasted = still.lasted(run, &at, last_term, answers.len());
-        let standstill =
-            lasted.map(|lasted| Standstill { lasted, is_cold, has_everyone: everyone });
+        let standstill = lasted.map(|lasted| Standstill {
+            lasted,
+            is_cold,
+            has_everyone: everyone,
+            voters,
+            max_faults,
+        });
         shared.progress.update(|progress| progress.standstill = standstill);
         if let Some(lasted) = lasted
             && at.committee().contains(shared.me)
             && shared.application.may_vote()
         {
-            let needed =
-                answers.iter().filter(|answer| answer.voting).count() < at.committee().quorum();
+            let needed = voters < at.committee().quorum();
             // Members who have all just started may all be old copies.
             let is_current = at.height() == 0 || answers.iter().any(|answer| answer.recovered);
             let confirmed = Some(shared.host.uptime());

@@ -130,7 +130,11 @@ fn start<E: Runtime>(
     let committee = at.committee().clone();
     let limits = scheme.limits();
     let votes = link(Topic::Votes).through(move |to, body| {
-        sender.outbox.post(&sender.shared.mux, (&committee, limits.as_ref()), to, body);
+        // Simplex would go on skipping views, and its journal keeps a file open for each until a block is final.
+        // It sends its vote to skip again and again, so that one leaves once the halt is over.
+        if sender.shared.application.may_vote() {
+            sender.outbox.post(&sender.shared.mux, (&committee, limits.as_ref()), to, body);
+        }
     });
     let config = simplex::Config {
         scheme,

@@ -9,6 +9,8 @@ use tollgate_protocol::{
 };
 
 use crate::head::appointment::{HeadState, WitnessChoice};
+use crate::head::hearing::{Heard, Hearing};
+use crate::timers;
 
 /// For each witness. A validator that lags needs the oldest of them.
 const MAX_EARLY_COSIGNATURES: usize = 64;
@@ -151,6 +153,30 @@ impl Chain {
         self.state.wanted(&self.choice).unwrap_or(&self.tip().witnesses)
     }
 
+    /// Whether it takes this witness's calls.
+    pub fn knows(&self, witness: WitnessId) -> bool {
+        self.in_force().contains(witness) || self.wanted().contains(witness)
+    }
+
+    /// Whether the witnesses in force have testified, or else those that its operator would replace them with.
+    pub fn witnesses_heard(&self, me: ValidatorId, hearing: &Hearing) -> Heard {
+        match hearing.of_witnesses(self.in_force()) {
+            Heard::Enough => Heard::Enough,
+            // The log has its operator's choice, and has not followed it.
+            Heard::Nobody if self.to_name(me).is_none() => Heard::Nobody,
+            Heard::Nobody | Heard::TooFew => hearing.of_witnesses(self.wanted()),
+        }
+    }
+
+    /// Whether the log's time must stand still, so that no deadline passes while nothing can be acknowledged.
+    ///
+    /// It goes by the blocks' own times too, since every start begins [`Self::unwitnessed_for`] afresh.
+    pub fn holds_time(&self, now: Duration) -> bool {
+        let cosigned = self.link(self.cosigned).unwrap_or(&self.links[0]);
+        let ahead = Duration::from_millis(self.tip().time.ms_since(cosigned.head.time));
+        ahead.max(self.unwitnessed_for(now)) > timers::UNWITNESSED_AFTER
+    }
+
     pub fn to_name(&self, me: ValidatorId) -> Option<Witnesses> {
         self.state.to_name(me, &self.choice)
     }
@@ -188,17 +214,19 @@ impl Chain {
         Extension { head, from, blocks, cosignatures, copies: Vec::new() }
     }
 
+    /// Who must cosign the tip. The founders' witnesses must cosign the blocks before their appointment too.
+    fn in_force(&self) -> &Witnesses {
+        self.state.appointed.as_ref().unwrap_or(&self.choice.founding)
+    }
+
     fn link(&self, height: u64) -> Option<&Link> {
         let place = height.checked_sub(self.links.front()?.head.height())?;
         self.links.get(usize::try_from(place).ok()?)
     }
 
     fn tally(&mut self) {
-        let tip = self.tip();
-        let reached = match tip.witnesses.quorum() {
-            // The founders' witnesses are about to be appointed, and must cosign these blocks too.
-            0 if self.state.appointed.is_none() && !self.choice.founding.is_empty() => 0,
-            0 => tip.height(),
+        let reached = match self.in_force().quorum() {
+            0 => self.tip().height(),
             quorum => {
                 let cosignatures = self.cosignatures();
                 cosignatures.get(quorum - 1).map_or(0, |last| last.unverified().height)

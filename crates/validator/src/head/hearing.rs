@@ -1,11 +1,17 @@
-//! What a validator has learnt since its start of how far the log had come.
+//! How far the log is known to have come, and who has said so since the start.
+//!
+//! A start, the standing and the export all ask here. A certificate counts whoever shows it. Who a caller is
+//! decides only whether her having nothing newer counts too.
 
 use std::collections::BTreeSet;
 
 use tollgate_ledger::Ledger;
-use tollgate_protocol::{Amount, Boundary, Network, PublicKey, Remembered, Role, Witnesses, codec};
+use tollgate_protocol::{
+    Amount, Boundary, Certified, Network, PublicKey, Remembered, Role, ValidatorList, Witnesses,
+    codec,
+};
 
-use crate::storage::disk::Disk;
+use crate::storage::disk::{Disk, LIST_FILE};
 
 /// The furthest certificates that it has been shown and has not reached. Whoever showed them may be away next time.
 pub const REMEMBERED_FILE: &str = "committee/remembered";
@@ -19,20 +25,33 @@ pub struct Prior {
     pub listed: u64,
     /// Whether the record of that height is damaged.
     pub is_list_damaged: bool,
+    /// The height at which its operator says that the log ends.
+    pub resume_at: Option<u64>,
+}
+
+/// Whether enough of some group have testified.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Heard {
+    /// The group is empty.
+    Nobody,
+    TooFew,
+    #[default]
+    Enough,
 }
 
 pub struct Hearing {
-    /// As in [`Prior`], and raised by each certified snapshot that a peer offers.
-    pub listed: u64,
-    pub is_list_damaged: bool,
+    /// Its `listed` rises with each certified list or snapshot that this validator has saved or a peer offers.
+    prior: Prior,
     /// The height of the newest certified list of validators that anyone has shown it.
-    pub shown: u64,
-    awaits_bonded: bool,
-    pub lacks_bonded: bool,
+    shown: u64,
     /// Genuine, and the furthest that anyone has testified to.
     pub remembered: Remembered,
+    /// [`REMEMBERED_FILE`] is there, and cannot be read or checked.
+    pub has_forgotten: bool,
     /// The witnesses and bonded nodes that have testified.
     pub heard: BTreeSet<PublicKey>,
+    /// Most relays are enough, and so is most of the probers' stake.
+    pub bonded: Heard,
 }
 
 /// The end of the last era, if that was on the present log. The log has come so far.
@@ -41,32 +60,76 @@ pub fn era_start(network: &Network) -> Option<Boundary> {
     (era.number > network.origin().number).then_some(era.start)
 }
 
+/// The certified list of validators on a disk. It blocks.
+pub fn saved_list(network: &Network, disk: &dyn Disk) -> Option<Certified<ValidatorList>> {
+    let bytes = disk.read(LIST_FILE, 0, usize::MAX)?;
+    let saved = codec::decode::<Certified<ValidatorList>>(&bytes, bytes.len()).ok();
+    saved.filter(|list| list.verify(network).is_ok())
+}
+
 impl Hearing {
     /// It blocks.
     pub fn open(prior: Prior, network: &Network, disk: &dyn Disk) -> Self {
-        let bytes = disk.read(REMEMBERED_FILE, 0, usize::MAX).unwrap_or_default();
-        let saved = codec::decode::<Remembered>(&bytes, bytes.len()).ok();
+        let remembered = disk.read(REMEMBERED_FILE, 0, usize::MAX).and_then(|bytes| {
+            codec::decode::<Remembered>(&bytes, bytes.len()).ok()?.verify(network).ok()
+        });
+        let saved = saved_list(network, disk).map_or(0, |list| list.unverified().height);
         Self {
-            listed: prior.listed,
-            is_list_damaged: prior.is_list_damaged,
+            prior: Prior { listed: prior.listed.max(saved), ..prior },
             shown: 0,
-            awaits_bonded: prior.awaits_bonded,
-            lacks_bonded: prior.awaits_bonded,
-            remembered: saved.and_then(|saved| saved.verify(network).ok()).unwrap_or_default(),
+            has_forgotten: remembered.is_none() && disk.exists(REMEMBERED_FILE),
+            remembered: remembered.unwrap_or_default(),
             heard: BTreeSet::new(),
+            bonded: if prior.awaits_bonded { Heard::TooFew } else { Heard::Enough },
         }
     }
 
+    /// How far the log has come, by this validator's own files and its peers' snapshots.
+    pub fn listed(&self, network: &Network) -> u64 {
+        self.prior.listed.max(era_start(network).map_or(0, |start| start.height))
+    }
+
+    /// The same, by every certificate that it has seen.
+    pub fn known_height(&self, network: &Network) -> u64 {
+        self.listed(network).max(self.shown).max(self.remembered.height())
+    }
+
+    /// Whether it once knew of a height that it cannot read back.
+    pub fn is_damaged(&self) -> bool {
+        self.prior.is_list_damaged || self.has_forgotten
+    }
+
+    pub fn resume_at(&self) -> Option<u64> {
+        self.prior.resume_at
+    }
+
     pub fn see_height(&mut self, certified: u64) {
-        self.listed = self.listed.max(certified);
+        self.prior.listed = self.prior.listed.max(certified);
     }
 
-    pub fn lacks_quorum_of(&self, witnesses: &Witnesses) -> bool {
+    /// Takes the height of a list that was shown on the public port.
+    pub fn see_shown(&mut self, certified: u64) {
+        self.shown = self.shown.max(certified);
+    }
+
+    /// A damaged list has been replaced with one of this height.
+    pub fn mend_list(&mut self, certified: u64) {
+        self.see_height(certified);
+        self.prior.is_list_damaged = false;
+    }
+
+    pub fn of_witnesses(&self, witnesses: &Witnesses) -> Heard {
         let heard = witnesses.iter().filter(|witness| self.heard.contains(&witness.key()));
-        heard.count() < witnesses.quorum()
+        if witnesses.is_empty() {
+            Heard::Nobody
+        } else if heard.count() < witnesses.quorum() {
+            Heard::TooFew
+        } else {
+            Heard::Enough
+        }
     }
 
-    /// Works out whether most relays have testified, or most of the probers' stake, or nobody is bonded.
+    /// Brings [`Self::bonded`] up to date.
     pub fn weigh(&mut self, ledger: &Ledger) {
         let weigh = |role, weight: fn(Amount) -> u64| {
             let mut heard = 0;
@@ -81,6 +144,12 @@ impl Hearing {
         };
         let shares = [weigh(Role::Relay, |_| 1), weigh(Role::Prober, |stake| stake.0)];
         let has_most = shares.iter().any(|&(heard, all)| heard > all / 2);
-        self.lacks_bonded = self.awaits_bonded && !has_most && shares != [(0, 0); 2];
+        self.bonded = if has_most || !self.prior.awaits_bonded {
+            Heard::Enough
+        } else if shares == [(0, 0); 2] {
+            Heard::Nobody
+        } else {
+            Heard::TooFew
+        };
     }
 }

@@ -148,32 +148,42 @@ impl Heads {
             return Ok(Response::Nonce(self.nonce));
         }
         let key: PublicKey = signed.signer();
-        let is_witness = context.chain.read(|chain| {
-            chain.wanted().contains(key.into()) || chain.tip().witnesses.contains(key.into())
-        });
-        if !is_witness {
+        let is_witness = context.chain.read(|chain| chain.knows(key.into()));
+        let is_known = is_witness || {
             let ledger = context.ledger.read().await;
-            let stake = ledger.stake(key, Role::Relay).or(ledger.stake(key, Role::Prober));
-            stake.ok_or(RpcError::Forbidden)?;
+            ledger.stake(key, Role::Relay).or(ledger.stake(key, Role::Prober)).is_some()
+        };
+        let has_rejoined = context.engine.status().has_rejoined;
+        if has_rejoined && !is_known {
+            return Err(RpcError::Forbidden);
         }
         let testimony = signed.verify(context.network.id()).or(Err(RpcError::Forbidden))?;
         if let Some(cosignature) = &testimony.cosignature {
             self.take_cosignature(cosignature);
         }
-        if !context.engine.status().has_rejoined {
-            self.note(key, &testimony.remembered)?;
-            if is_witness && context.tip().height < testimony.remembered.height() {
+        if !has_rejoined {
+            // An old disk does not know who has bonded or been appointed since.
+            let is_later_witness = self.note(key, is_known, &testimony.remembered)?;
+            if (is_witness || is_later_witness)
+                && context.tip().height < testimony.remembered.height()
+            {
                 return Ok(Response::Behind(self.restore(&testimony.copies).await));
             }
         }
         if !is_witness {
-            return Ok(Response::Shown);
+            return if is_known { Ok(Response::Shown) } else { Err(RpcError::Forbidden) };
         }
         let own = testimony.cosignature.as_ref().map(|own| *own.unverified());
         Ok(self.offer(key.into(), own).await)
     }
 
-    fn note(&self, key: PublicKey, remembered: &Remembered) -> Result<(), RpcError> {
+    /// Takes a caller's certificates. Returns whether the furthest head of all names her as a witness.
+    fn note(
+        &self,
+        key: PublicKey,
+        is_known: bool,
+        remembered: &Remembered,
+    ) -> Result<bool, RpcError> {
         let Context { hearing, network, .. } = &*self.context;
         if remembered.era() > network.era() {
             return Err(RpcError::LacksEras(network.era()));
@@ -185,9 +195,12 @@ impl Heads {
             if genuine.height() > hearing.remembered.height() {
                 hearing.remembered = genuine;
             }
-            hearing.heard.insert(key);
-        });
-        Ok(())
+            if is_known {
+                hearing.heard.insert(key);
+            }
+            let furthest = hearing.remembered.head.as_ref();
+            Ok(furthest.is_some_and(|head| head.unverified().witnesses.contains(key.into())))
+        })
     }
 
     /// Takes back a witness's copies, and returns the height from which it should send more.
@@ -209,11 +222,8 @@ impl Heads {
     /// Waits for a head that the witness has not been given, or gives it the newest again.
     async fn offer(&self, witness: WitnessId, own: Option<Ancestry>) -> Response {
         let context = &self.context;
-        let is_named = |chain: &Chain, other: WitnessId| {
-            chain.wanted().contains(other) || chain.tip().witnesses.contains(other)
-        };
         self.offers.update(|offers| {
-            offers.witnesses.retain(|other, _| context.chain.read(|chain| is_named(chain, *other)));
+            offers.witnesses.retain(|other, _| context.chain.read(|chain| chain.knows(*other)));
             offers.witnesses.entry(witness).or_default().own = own;
         });
         let news = async {

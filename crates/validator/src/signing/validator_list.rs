@@ -39,13 +39,10 @@ pub struct ListSigner {
 
 impl ListSigner {
     pub fn start(context: Arc<Context>) -> Arc<Self> {
-        let bytes = context.disk.read(LIST_FILE, 0, usize::MAX).unwrap_or_default();
-        let saved = codec::decode::<Certified<ValidatorList>>(&bytes, bytes.len()).ok();
-        let saved = Watch::new(saved.filter(|list| list.verify(&context.network).is_ok()));
+        let saved = Watch::new(hearing::saved_list(&context.network, &*context.disk));
         let (newest, behind, expected) = Default::default();
         let this = Arc::new(Self { context, newest, saved, behind, expected });
         if let Some(list) = this.saved.get() {
-            this.context.hearing.update(|hearing| hearing.see_height(list.unverified().height));
             this.expect(list.unverified());
         }
         this.context.spawn(this.clone().certify());
@@ -71,7 +68,7 @@ impl ListSigner {
         }
         if list.unverified().height > context.tip().height {
             let list = list.verify(&context.network).or(Err(RpcError::Forbidden))?;
-            context.hearing.update(|hearing| hearing.shown = hearing.shown.max(list.height));
+            context.hearing.update(|hearing| hearing.see_shown(list.height));
             if self.expect(list) {
                 tracing::info!(height = list.height, "catching up with a newer list of validators");
             }

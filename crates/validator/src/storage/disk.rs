@@ -20,6 +20,7 @@ pub const EPOCHS_DIR: &str = "epochs";
 pub const NOTES_DIR: &str = "notes";
 pub const SNAPSHOTS_DIR: &str = "snapshots";
 pub const BATCHES_DIR: &str = "batches";
+const COMMITTEE_DIR: &str = "committee";
 /// A certified list of validators.
 pub const LIST_FILE: &str = "committee/list";
 /// Has one empty file, named for the genesis that the log belongs to.
@@ -88,7 +89,7 @@ impl Folder {
     /// on, a file that fails a check is taken for damaged, so an operator's mistake must be caught now.
     pub(crate) fn open(network: &Network, path: &Path) -> Result<Self, FileError> {
         let folder = Self::of(network, path);
-        for dir in [GENESIS_DIR, SNAPSHOTS_DIR, BATCHES_DIR, EPOCHS_DIR, NOTES_DIR] {
+        for dir in [GENESIS_DIR, COMMITTEE_DIR, SNAPSHOTS_DIR, BATCHES_DIR, EPOCHS_DIR, NOTES_DIR] {
             let dir = folder.path(dir);
             if dir.try_exists().map_err(FileError::at(&dir))? {
                 for entry in fs::read_dir(&dir).map_err(FileError::at(&dir))? {

@@ -29,7 +29,7 @@ pub fn four_validators(simulation: &Simulation, founding: Witnesses) -> Cluster 
 }
 
 /// Four validators, a relay with a channel, and eight witnesses of which the first four are appointed.
-fn with_witnesses(story: impl AsyncFnOnce(&Cluster, &Clients, &[Witness; 8])) {
+pub fn with_witnesses(story: impl AsyncFnOnce(&Cluster, &Clients, &[Witness; 8])) {
     Simulation::run(0, async |simulation| {
         let all = witnesses([0, 1, 2, 3, 4, 5, 6, 7]);
         let cluster = four_validators(&simulation, ids(&all[..4]));
@@ -40,7 +40,7 @@ fn with_witnesses(story: impl AsyncFnOnce(&Cluster, &Clients, &[Witness; 8])) {
     });
 }
 
-fn without_witnesses(story: impl AsyncFnOnce(&Cluster, &Clients)) {
+pub fn without_witnesses(story: impl AsyncFnOnce(&Cluster, &Clients)) {
     Simulation::run(0, async |simulation| {
         let cluster = four_validators(&simulation, Witnesses::default());
         story(&cluster, &customers(&cluster).await).await;
@@ -57,7 +57,7 @@ pub async fn customers(cluster: &Cluster) -> Clients<'_> {
 }
 
 /// Copies every disk. Then a receipt is saved, and two more epochs settle.
-async fn back_up(cluster: &Cluster, clients: &Clients<'_>) -> Vec<Image> {
+pub async fn back_up(cluster: &Cluster, clients: &Clients<'_>) -> Vec<Image> {
     let images = cluster.hosts.iter().map(|site| site.machine.image()).collect();
     assert_nothing_is_lost(cluster, clients, &cluster.hosts).await;
     cluster.simulation.wait(Duration::from_secs(5)).await;
@@ -73,7 +73,7 @@ pub fn restore(cluster: &Cluster, images: impl IntoIterator<Item = Image>) {
     }
 }
 
-async fn assert_wait(cluster: &Cluster, sites: &[Site], standing: Standing) {
+pub async fn assert_wait(cluster: &Cluster, sites: &[Site], standing: Standing) {
     for _ in 0..WATCH.as_secs() {
         cluster.simulation.wait(Duration::from_secs(1)).await;
         for site in sites {
@@ -85,7 +85,7 @@ async fn assert_wait(cluster: &Cluster, sites: &[Site], standing: Standing) {
 }
 
 /// These validators go on, with every receipt and every epoch as the clients saw them.
-async fn assert_nothing_is_lost(cluster: &Cluster, clients: &Clients<'_>, sites: &[Site]) {
+pub async fn assert_nothing_is_lost(cluster: &Cluster, clients: &Clients<'_>, sites: &[Site]) {
     let simulation = &cluster.simulation;
     let all_vote = || sites.iter().all(|site| site.status().standing == Standing::Voting);
     simulation.expect("the log to go on", IN_CALM, all_vote).await;
@@ -419,6 +419,9 @@ fn with_no_witnesses_a_relays_head_keeps_old_disks_waiting_for_the_true_one() {
         assert_wait(cluster, &cluster.hosts, Standing::RolledBack).await;
         restore(cluster, [true_disk]);
         cluster.simulation.wait(Duration::from_secs(60)).await;
+        for site in &cluster.hosts {
+            testify(cluster, site, &key(RELAY), &head).await.unwrap();
+        }
         assert_nothing_is_lost(cluster, clients, &cluster.hosts).await;
     });
 }
@@ -460,11 +463,13 @@ fn a_head_forged_with_retired_keys_halts_no_running_log_even_one_that_needs_a_re
 }
 
 #[test]
-fn a_fork_that_nobody_could_prevent_disowns_the_lost_head_though_it_has_outrun_it() {
+fn a_fork_that_operators_asked_for_disowns_the_lost_head_though_it_has_outrun_it() {
     without_witnesses(async |cluster, clients| {
         let images = back_up(cluster, clients).await;
         let lost = newest_head(&cluster.hosts[0]).await;
         restore(cluster, images);
+        assert_wait(cluster, &cluster.hosts, Standing::AwaitingBonded).await;
+        cluster.hosts.iter().for_each(Site::resume);
         let site = &cluster.hosts[0];
         let has_outrun = || site.status().height > lost.unverified().height() + 10;
         cluster.simulation.expect("a fork", 2 * IN_CALM, has_outrun).await;

@@ -1,0 +1,128 @@
+//! Whom validators that all start afresh must hear before they vote.
+
+use std::time::Duration;
+
+use tollgate_engine::simulation::Simulation;
+use tollgate_protocol::Witnesses;
+use tollgate_validator::Standing;
+
+use crate::IN_CALM;
+use crate::cluster::{Cluster, RELAY, Site, key};
+use crate::restores::{
+    assert_nothing_is_lost, assert_wait, back_up, customers, four_validators, newest_head, restore,
+    testify, with_witnesses, without_witnesses,
+};
+use crate::witnesses::{ids, witnessed, witnesses};
+
+/// These operators name the witnesses, one at a time.
+pub async fn appoint(cluster: &Cluster, sites: &[Site], witnesses: &Witnesses) {
+    for site in sites {
+        site.name_witnesses(witnesses.clone());
+        cluster.simulation.expect("it to vote", IN_CALM, || site.machine.is_well()).await;
+    }
+    let are_appointed = || sites[0].status().witnesses.iter().map(|it| it.id).eq(witnesses.iter());
+    cluster.simulation.expect("the appointment", IN_CALM, are_appointed).await;
+    cluster.simulation.wait(Duration::from_secs(3)).await;
+}
+
+#[test]
+fn witnesses_that_were_appointed_after_the_backup_keep_old_disks_from_forking() {
+    Simulation::run(0, async |simulation| {
+        let all = witnesses([0, 1, 2, 3]);
+        let cluster = &four_validators(&simulation, Witnesses::default());
+        let story = async {
+            simulation.wait(Duration::from_secs(12)).await;
+            let images = Vec::from_iter(cluster.hosts[..3].iter().map(|it| it.machine.image()));
+            appoint(cluster, &cluster.hosts, &ids(&all)).await;
+            let clients = customers(cluster).await;
+            assert_nothing_is_lost(cluster, &clients, &cluster.hosts).await;
+            cluster.hosts[3].machine.kill();
+            restore(cluster, images);
+            assert_wait(cluster, &cluster.hosts[..3], Standing::RolledBack).await;
+            cluster.hosts[3].machine.boot();
+            simulation.wait(Duration::from_secs(60)).await;
+            assert_nothing_is_lost(cluster, &clients, &cluster.hosts).await;
+        };
+        witnessed(cluster, &all, story).await;
+    });
+}
+
+#[test]
+fn with_no_witnesses_old_disks_wait_for_the_relay_however_long_it_is_away() {
+    without_witnesses(async |cluster, clients| {
+        let images = back_up(cluster, clients).await;
+        let head = newest_head(&cluster.hosts[3]).await;
+        cluster.hosts[3].machine.kill();
+        restore(cluster, images.into_iter().take(3));
+        assert_wait(cluster, &cluster.hosts[..3], Standing::AwaitingBonded).await;
+        cluster.hosts[3].machine.boot();
+        cluster.simulation.wait(Duration::from_secs(2)).await;
+        for site in &cluster.hosts[2..] {
+            testify(cluster, site, &key(RELAY), &head).await.unwrap();
+        }
+        assert_nothing_is_lost(cluster, clients, &cluster.hosts).await;
+    });
+}
+
+#[test]
+fn with_nobody_outside_to_ask_old_disks_wait_for_every_member() {
+    Simulation::run(0, async |simulation| {
+        let cluster = &four_validators(&simulation, Witnesses::default());
+        simulation.wait(Duration::from_secs(12)).await;
+        let images = Vec::from_iter(cluster.hosts[..3].iter().map(|site| site.machine.image()));
+        simulation.wait(Duration::from_secs(12)).await;
+        let last = cluster.hosts[3].status().height;
+        cluster.hosts[3].machine.kill();
+        restore(cluster, images);
+        assert_wait(cluster, &cluster.hosts[..3], Standing::AwaitingMembers).await;
+        cluster.hosts[3].machine.boot();
+        let goes_on = || cluster.hosts.iter().all(|site| site.status().height > last + 10);
+        simulation.expect("the log to go on", IN_CALM, goes_on).await;
+    });
+}
+
+#[test]
+fn a_validator_that_cannot_read_what_it_was_shown_waits_for_every_member() {
+    without_witnesses(async |cluster, clients| {
+        let old_head = newest_head(&cluster.hosts[0]).await;
+        let images = back_up(cluster, clients).await;
+        let head = newest_head(&cluster.hosts[0]).await;
+        let restored = &cluster.hosts[..3];
+        let show = async |head| {
+            cluster.simulation.wait(Duration::from_secs(2)).await;
+            for site in restored {
+                testify(cluster, site, &key(RELAY), head).await.unwrap();
+            }
+            cluster.simulation.wait(Duration::from_secs(2)).await;
+        };
+        cluster.hosts[3].machine.kill();
+        restore(cluster, images.into_iter().take(3));
+        show(&head).await;
+        for site in restored {
+            *site.unreadable.lock() = ("committee/remembered", usize::MAX);
+        }
+        restore(cluster, restored.iter().map(|site| site.machine.image()));
+        show(&old_head).await;
+        assert_wait(cluster, restored, Standing::AwaitingMembers).await;
+    });
+}
+
+#[test]
+fn a_file_that_names_former_witnesses_does_not_hold_up_the_return_from_a_power_cut() {
+    for successors in [2..6, 0..0] {
+        with_witnesses(async |cluster, clients, all| {
+            appoint(cluster, &cluster.hosts[3..], &ids(&all[..4])).await;
+            appoint(cluster, &cluster.hosts[..3], &ids(&all[successors])).await;
+            all[..2].iter().for_each(|witness| witness.is_down.set(true));
+            let head = newest_head(&cluster.hosts[0]).await;
+            let awake = &cluster.hosts[1..];
+            cluster.hosts.iter().for_each(|site| site.machine.cut_power());
+            for site in awake {
+                site.machine.boot();
+                cluster.simulation.wait(Duration::from_secs(2)).await;
+                testify(cluster, site, &key(RELAY), &head).await.unwrap();
+            }
+            assert_nothing_is_lost(cluster, clients, awake).await;
+        });
+    }
+}
