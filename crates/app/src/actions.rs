@@ -90,12 +90,16 @@ impl Cause {
     fn of_swap(error: &SwapError) -> Self {
         match error {
             SwapError::TooLittleCredit { .. } | SwapError::NoGas { .. } => Self::TooLittleCredit,
-            SwapError::ReusedId | SwapError::NoOffer(_) => Self::Conflict,
+            SwapError::ReusedId
+            | SwapError::JustSold(_)
+            | SwapError::OtherSale(..)
+            | SwapError::NoOffer(_) => Self::Conflict,
             SwapError::Ledger(_)
-            | SwapError::Chain(ChainError::Unanswered(_) | ChainError::Stale(_)) => {
-                Self::Unreachable
-            }
+            | SwapError::Chain(
+                ChainError::Unanswered(_) | ChainError::Stale(_) | ChainError::RateLimited(_),
+            ) => Self::Unreachable,
             SwapError::File(_)
+            | SwapError::Unreadable(_)
             | SwapError::Chain(ChainError::Refused(_) | ChainError::Unreadable(_)) => Self::Other,
             _ => Self::BadInput,
         }

@@ -3,16 +3,17 @@
 use std::time::Duration;
 
 use futures::future::join_all;
+use futures::{StreamExt, stream};
 use tokio::time::Instant;
 use tollgate_platform::clock;
 use tollgate_protocol::rpc::RpcError;
-use tollgate_protocol::{ListedOffer, SecretKey, SwapAction};
+use tollgate_protocol::{ListedOffer, Refusal, SecretKey, SwapAction};
 use tollgate_uplink::{CallError, Uplink};
 
-use crate::chain::{Call, Node};
-use crate::machine::{Action, LedgerView, View};
-use crate::store::Writer;
-use crate::{Message, Order, Stage, Swap, SwapError, ledger};
+use crate::chain::{Call, ChainError, Depth, Node};
+use crate::machine::{Action, ChainView, LedgerView, RefundRule, View};
+use crate::store::Store;
+use crate::{Message, Order, Side, Stage, Swap, SwapError, ledger, price};
 
 /// A letter that has reached a mailbox is posted again after this long, in case it was pushed out or forgotten.
 const REPOST_AFTER: Duration = Duration::from_secs(60);
@@ -20,23 +21,29 @@ const REPOST_AFTER: Duration = Duration::from_secs(60);
 /// A swap that is off waits for hours, so it is looked at only in one round of this many.
 const SLOW_ROUNDS: u64 = 16;
 
+/// A buyer reads the board in one round of this many, to see whether she should still pay.
+const BOARD_ROUNDS: u64 = 4;
+
+const READS_AT_ONCE: usize = 8;
+
 pub struct Driver {
+    store: Store,
     key: SecretKey,
     uplink: Uplink,
     posted: Vec<(Message, Instant)>,
     rounds: u64,
-    /// The first thing to have gone wrong in this round.
+    /// The first thing to have gone wrong in this round, unless a claim has.
     trouble: Option<SwapError>,
 }
 
 impl Driver {
-    pub fn new(key: SecretKey, uplink: Uplink) -> Self {
-        Self { key, uplink, posted: Vec::new(), rounds: 0, trouble: None }
+    pub fn new(key: SecretKey, uplink: Uplink, store: Store) -> Self {
+        Self { store, key, uplink, posted: Vec::new(), rounds: 0, trouble: None }
     }
 
     pub fn is_due(&self, swap: &Swap) -> bool {
         self.rounds.is_multiple_of(SLOW_ROUNDS)
-            || !matches!(swap.stage, Stage::Returning | Stage::Cancelled)
+            || !matches!(swap.stage, Stage::Returning | Stage::Cancelled | Stage::Unknown)
     }
 
     pub fn end_round(&mut self) -> Result<(), SwapError> {
@@ -50,14 +57,14 @@ impl Driver {
     }
 
     /// What can be seen of these orders, which are all on the node's chain.
-    pub async fn look(&mut self, node: Option<&Node>, orders: &[Order]) -> Vec<View> {
+    pub async fn look(&mut self, node: Option<&Node>, orders: &[Order], depth: Depth) -> Vec<View> {
         let ids = Vec::from_iter(orders.iter().map(Order::id));
         let log = self.uplink.network().log();
         let locks = ledger::locks(&self.uplink, &ids).await;
         let mut locks = self.note(locks).unwrap_or_default().into_iter();
         let mut vaults = Vec::new().into_iter();
         if let Some(node) = node.filter(|_| !orders.is_empty()) {
-            let read = node.look(orders.iter().map(Order::terms).collect()).await;
+            let read = self.read_vaults(node, orders, depth).await;
             vaults = self.note(read).unwrap_or_default().into_iter();
         }
         let mut views = Vec::new();
@@ -65,34 +72,62 @@ impl Driver {
             let ledger = locks.next().map(|(lock, block)| LedgerView { log, block, lock });
             let chain = vaults.next().and_then(|vault| self.note(vault));
             let now = ledger.map_or_else(clock::now, |ledger| ledger.block.time);
-            views.push(View { now, ledger, chain });
+            views.push(View { now, ledger, chain, is_offered: None });
         }
         views
     }
 
     /// Takes each of these swaps one step on.
-    pub async fn advance(&mut self, disk: &Writer, node: Option<&Node>, swaps: &mut [Swap]) {
+    pub async fn advance(&mut self, node: Option<&Node>, swaps: &mut [Swap]) {
         let orders = Vec::from_iter(swaps.iter().map(|swap| swap.order));
         let began = clock::now();
         // A machine that was suspended meanwhile would act on what is no longer so.
-        let is_stale = || clock::now().ms_since(began) > Order::FINALITY_MS / 4;
-        let views = self.look(node, &orders).await;
+        let is_stale = || clock::now().ms_since(began) > Order::MAX_BLOCK_AGE_MS;
+        let mut views = self.look(node, &orders, Depth::Final).await;
+        self.check_offers(swaps, &mut views).await;
+        let mut covered = 0;
+        if let Some(node) = node.filter(|_| views.iter().any(|view| view.chain.is_some())) {
+            covered = self.note(node.claims_covered().await).unwrap_or(0);
+        }
+        // Each claim keeps its gas until it is final, and each other call for this round.
+        let claiming = swaps.iter().zip(&views).filter(|(swap, view)| swap.is_claiming(view));
+        let mut promised = claiming.count() as u128;
         let mut actions = Vec::new();
-        for (place, (swap, view)) in swaps.iter_mut().zip(views).enumerate() {
+        for (place, (swap, mut view)) in swaps.iter_mut().zip(views).enumerate() {
+            view.chain = view.chain.map(|chain| ChainView { has_gas: covered > promised, ..chain });
             let mut next = *swap;
             let wanted = next.step(&self.key, self.uplink.network().params(), &view);
-            if !is_stale() && self.note(disk.replace_swap(swap, next).await).is_some() {
-                actions.extend(wanted.into_iter().map(|action| (place, action)));
+            let takes_gas = wanted.iter().any(|action| matches!(action, Action::Call(_)));
+            promised += u128::from(takes_gas && !swap.is_claiming(&view));
+            // A first claim is saved only at the moment that it can be sent.
+            let is_first_claim = next.has_revealed() && !swap.has_revealed();
+            if is_first_claim || !is_stale() && self.save(swap, next).await {
+                actions.extend(wanted.into_iter().map(|action| (place, next, action)));
             }
         }
-        actions.sort_by_key(|(_, action)| match action {
+        actions.sort_by_key(|(_, swap, action)| match action {
             Action::Call(Call::Claim(..)) => 0,
             Action::Call(_) => 1,
-            _ => 2,
+            // Credit that has been paid for comes before any new sale.
+            _ if swap.stage == Stage::Done => 2,
+            _ => 3,
         });
         self.posted.retain(|(_, at)| at.elapsed() < REPOST_AFTER);
-        for (place, action) in actions.into_iter().take_while(|_| !is_stale()) {
-            let sent = self.send(disk, node, &mut swaps[place], action).await;
+        for (place, next, action) in actions.into_iter().take_while(|_| !is_stale()) {
+            let swap = &mut swaps[place];
+            if let Action::Call(claim @ Call::Claim(..)) = action {
+                let Some(node) = node else { continue };
+                let sent = async {
+                    let account = node.account().await?;
+                    if !is_stale() && self.store.replace_swap(swap, next).await? {
+                        node.send_from(account, claim, promised).await?;
+                    }
+                    Ok(())
+                };
+                self.trouble = sent.await.err().or(self.trouble.take());
+                continue;
+            }
+            let sent = self.send(node, swap, action, promised).await;
             let is_halted = matches!(
                 sent,
                 Err(SwapError::Ledger(CallError::Unanswered(RpcError::Unreachable)))
@@ -104,14 +139,67 @@ impl Driver {
         }
     }
 
+    /// Returns whether the swap is now `next`.
+    pub async fn save(&mut self, swap: &mut Swap, next: Swap) -> bool {
+        let replaced = self.store.replace_swap(swap, next).await;
+        self.note(replaced) == Some(true)
+    }
+
+    /// Only a failure to read the newest block, or a wrong chain, fails them all.
+    async fn read_vaults(
+        &mut self,
+        node: &Node,
+        orders: &[Order],
+        depth: Depth,
+    ) -> Result<Vec<Result<ChainView, ChainError>>, ChainError> {
+        let mut last_final = None;
+        match node.ensure_chain().await {
+            Err(error @ ChainError::WrongChain(_)) => return Err(error),
+            Ok(()) if depth == Depth::Final => {
+                last_final = self.note(node.block("finalized").await)
+            }
+            checked => drop(self.note(checked)),
+        }
+        let newest = node.block("latest").await?;
+        let all = stream::iter(Vec::from_iter(orders.iter().map(Order::terms)));
+        Ok(all
+            .map(|terms| node.look(terms, newest, last_final))
+            .buffered(READS_AT_ONCE)
+            .collect()
+            .await)
+    }
+
+    /// Adds what the board says to the views of this party's unpaid purchases.
+    async fn check_offers(&mut self, swaps: &[Swap], views: &mut [View]) {
+        let is_unpaid = |swap: &Swap| {
+            (swap.order.side(), swap.order.customer) == (Side::Buy, self.key.id())
+                && matches!(swap.stage, Stage::AwaitingPayment | Stage::AwaitingLock)
+        };
+        let has_ledger = views.iter().any(|view| view.ledger.is_some());
+        if !(self.rounds.is_multiple_of(BOARD_ROUNDS) && has_ledger && swaps.iter().any(is_unpaid))
+        {
+            return;
+        }
+        let offers = ledger::offers(&self.uplink).await;
+        let Some((offers, _)) = self.note(offers) else { return };
+        let fee = self.uplink.network().params().transfer_fee();
+        for (Swap { order, .. }, view) in swaps.iter().zip(views) {
+            view.is_offered = Some(offers.iter().any(|listed| {
+                listed.account == order.exchange
+                    && price::covers(&listed.offer, order)
+                    && order.credit.saturating_add(fee) <= listed.balance
+            }));
+        }
+    }
+
     async fn send(
         &mut self,
-        disk: &Writer,
         node: Option<&Node>,
         swap: &mut Swap,
         action: Action,
+        gas_shares: u128,
     ) -> Result<(), SwapError> {
-        let Self { key, uplink, posted, .. } = self;
+        let Self { store, key, uplink, posted, .. } = self;
         let order = swap.order;
         let act = |action| ledger::act(uplink, key, tollgate_protocol::Action::Swap(action));
         match action {
@@ -120,7 +208,12 @@ impl Driver {
             Action::Unlock(preimage) => ledger::unlock(uplink, order.id(), preimage).await?,
             Action::Post(message) if posted.iter().any(|(known, _)| *known == message) => {}
             Action::Post(message) => {
-                ledger::post(uplink, order.exchange, message).await?;
+                match ledger::post(uplink, order.exchange, message).await {
+                    // She writes only for the exchange's sake, if it ever comes back.
+                    Err(CallError::Refused(Refusal::NoOffer))
+                        if order.side() == Side::Sell && swap.stage != Stage::AwaitingPayment => {}
+                    sent => sent?,
+                }
                 posted.push((message, Instant::now()));
             }
             Action::Appeal => {
@@ -134,10 +227,27 @@ impl Driver {
                 if join_all(offers.into_iter().map(post)).await.iter().any(Result::is_ok) {
                     let mut next = *swap;
                     next.handle_appeal_posted();
-                    disk.replace_swap(swap, next).await?;
+                    store.replace_swap(swap, next).await?;
                 }
             }
-            Action::Call(call) => node.ok_or(SwapError::NoNode)?.send(call).await?,
+            Action::Call(call) => {
+                let node = node.ok_or(SwapError::NoNode)?;
+                match (call, node.send_from(node.account().await?, call, gas_shares).await) {
+                    // A node that lags has not seen the vault close.
+                    (Call::Refund(_), Err(ChainError::Reverted(why)))
+                        if !why.contains("too early") =>
+                    {
+                        tracing::warn!(
+                            "the token refuses the refund of swap {:.8}: {why}",
+                            order.id()
+                        );
+                        let mut next = *swap;
+                        next.notes.refund = RefundRule::Refused;
+                        store.replace_swap(swap, next).await?;
+                    }
+                    (_, sent) => sent?,
+                }
+            }
         }
         Ok(())
     }

@@ -23,7 +23,7 @@ pub enum SwapError {
     NoNode,
     #[error("{0} is a contract that cannot pass tokens on; give your own address")]
     NotYourAddress(ChainAddress),
-    #[error("fees would take too much; pass on at least {0} at a time")]
+    #[error("fees would take too much; pass on at least {} MB at a time", .0.0.div_ceil(1_000_000))]
     TooOften(Amount),
     #[error("listing an offer costs a fee; send some credit to {}", .0.to_bech32m())]
     Unlisted(AccountId),
@@ -33,6 +33,18 @@ pub enum SwapError {
     Deploying,
     #[error("that id has been used for another swap")]
     ReusedId,
+    #[error(
+        "this wallet has lately sold {0} already; to sell as much again, add --id and a new name"
+    )]
+    JustSold(Amount),
+    #[error(
+        "a sale of {0}, paid to {1}, is under way on other terms; to make another too, add --id and a new name"
+    )]
+    OtherSale(Amount, ChainAddress),
+    #[error("a swap cannot be seen through; put its file back from a backup, or move it away: {0}")]
+    Unreadable(String),
+    #[error("the seller has taken back the credit that this secret would have opened")]
+    TakenBack,
     #[error("that secret opens the lock of none of this wallet's purchases")]
     WrongPreimage,
     #[error("bad configuration: {0}")]
@@ -45,4 +57,10 @@ pub enum SwapError {
     Chain(#[from] ChainError),
     #[error(transparent)]
     File(#[from] FileError),
+}
+
+impl SwapError {
+    pub(crate) fn if_any_is(unreadable: &[FileError]) -> Result<(), Self> {
+        unreadable.first().map_or(Ok(()), |error| Err(Self::Unreadable(error.to_string())))
+    }
 }

@@ -6,7 +6,7 @@ use std::str::FromStr;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use tollgate_protocol::{Amount, Offer};
 
-use crate::Side;
+use crate::{Order, Side};
 
 /// Prices are for this much credit.
 const GIGABYTE: u128 = 1_000_000_000;
@@ -96,12 +96,27 @@ pub fn rate(offer: &Offer, side: Side) -> Option<u128> {
 
 /// The tokens that change hands, rounded in the exchange's favour, if it makes such a trade at all.
 pub fn tokens_for(offer: &Offer, side: Side, credit: Amount) -> Option<u128> {
-    let product = rate(offer, side)?.checked_mul(credit.0.into())?;
-    let tokens = match side {
+    let tokens = tokens_at(rate(offer, side)?, side, credit)?;
+    (tokens > 0 && (offer.least..=offer.most).contains(&credit)).then_some(tokens)
+}
+
+/// The same, at any price.
+pub fn tokens_at(rate: u128, side: Side, credit: Amount) -> Option<u128> {
+    let product = rate.checked_mul(credit.0.into())?;
+    Some(match side {
         Side::Buy => product.div_ceil(GIGABYTE),
         Side::Sell => product / GIGABYTE,
+    })
+}
+
+/// Whether an exchange with this offer gets at least its price from the order.
+pub fn covers(offer: &Offer, order: &Order) -> bool {
+    let is_enough = |tokens| match order.side() {
+        Side::Buy => order.tokens >= tokens,
+        Side::Sell => (1..=tokens).contains(&order.tokens),
     };
-    (tokens > 0 && (offer.least..=offer.most).contains(&credit)).then_some(tokens)
+    (order.chain, order.token) == (offer.chain, offer.token)
+        && tokens_for(offer, order.side(), order.credit).is_some_and(is_enough)
 }
 
 #[cfg(test)]

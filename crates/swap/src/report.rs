@@ -43,8 +43,11 @@ pub struct Report {
     /// Where the buyer pays.
     pub vault: ChainAddress,
     pub pay_by_ms: Timestamp,
+    pub reveal_by_ms: Timestamp,
     pub deadline_ms: Timestamp,
-    /// For a purchase that is off.
+    /// Where the customer's tokens go.
+    pub address: ChainAddress,
+    /// For a purchase that has been made or called off.
     pub refund: Option<Refund>,
 }
 
@@ -59,10 +62,15 @@ pub struct Refund {
 
 record! {
     /// How a token is shown.
-    #[derive(Default)]
     pub struct Label {
         pub symbol: String,
         pub decimals: u8,
+    }
+}
+
+impl Default for Label {
+    fn default() -> Self {
+        Self { symbol: "of the token's smallest units".into(), decimals: 0 }
     }
 }
 
@@ -89,8 +97,7 @@ impl Report {
     pub(crate) fn new(&Swap { order, stage, .. }: &Swap, label: Label) -> Self {
         let terms = order.terms();
         let (to, data) = Call::Refund(terms).encode();
-        let is_off =
-            order.side() == Side::Buy && matches!(stage, Stage::Returning | Stage::Cancelled);
+        let has_refund = order.side() == Side::Buy && stage.is_decided();
         Self {
             id: terms.lock,
             side: order.side(),
@@ -104,7 +111,9 @@ impl Report {
             vault: terms.vault(),
             pay_by_ms: order.pay_by(),
             deadline_ms: order.deadline(),
-            refund: is_off.then(|| Refund { to, data: format!("0x{}", hex::encode(data)) }),
+            reveal_by_ms: order.reveal_by(),
+            address: order.customers_address,
+            refund: has_refund.then(|| Refund { to, data: format!("0x{}", hex::encode(data)) }),
         }
     }
 }

@@ -1,55 +1,72 @@
-//! A party's swaps on disk, one file each.
+//! A party's swaps on disk, one file each, with a copy that is read if that file cannot be.
 //!
 //! Those that have ended are in a subfolder named after the ledger's log. So a round reads only those under way,
 //! until a restart begins another log.
+//!
+//! Several processes may share the folder. A swap is changed only if it is still as its writer read it.
 
 use std::collections::BTreeMap;
 use std::fs;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use tokio::time::{Instant, sleep};
 use tollgate_platform::files::{self, FileError, FolderLock, Problem};
 use tollgate_protocol::NetworkId;
 
 use crate::Swap;
+use crate::machine::FirstFormat;
 
 const FORMAT: u32 = 1;
+const SWAP_FORMAT: u32 = 2;
 const SWAP: &str = "swap";
+const COPY: &str = "copy";
 const ENDED: &str = "ended";
+const LOCK_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The folder. Anyone may read it.
 #[derive(Clone)]
 pub struct Store(pub PathBuf);
 
-/// The sole right to write it, and so to send anything.
+/// The sole right to write it. Nobody waits for the network while holding this.
 #[derive(Clone)]
 pub struct Writer {
     folder: PathBuf,
     _lock: Arc<FolderLock>,
 }
 
+/// What a folder has. A file that cannot be read must not hold up the others.
+pub struct Loaded {
+    /// Oldest first.
+    pub swaps: Vec<Swap>,
+    pub unreadable: Vec<FileError>,
+}
+
 impl Store {
-    pub fn take(&self) -> Result<Writer, FileError> {
-        Ok(Writer { folder: self.0.clone(), _lock: FolderLock::take(&self.0)?.into() })
+    /// The lock by which processes take turns at whole rounds, so that they do not send everything twice.
+    pub async fn take_turn(&self) -> Result<FolderLock, FileError> {
+        lock_soon(&self.0).await
     }
 
-    /// Its swaps, oldest first. A damaged file must not hold up the others.
-    pub fn swaps(&self, unless_ended_in: Option<NetworkId>) -> Result<Vec<Swap>, FileError> {
+    pub async fn writer(&self) -> Result<Writer, FileError> {
+        let lock = lock_soon(&self.0.join("writing")).await?;
+        Ok(Writer { folder: self.0.clone(), _lock: lock.into() })
+    }
+
+    pub fn swaps(&self, unless_ended_in: Option<NetworkId>) -> Result<Loaded, FileError> {
         let mut swaps = BTreeMap::new();
+        let mut unreadable = Vec::new();
         let mut read = |folder: &Path| {
             for path in list(folder, SWAP)? {
-                match files::load::<Swap>(&path, FORMAT) {
-                    Err(error) if matches!(error.problem, Problem::Damaged) => {
-                        tracing::warn!("{error}")
+                match or_copy(&path, load_swap) {
+                    Ok(Some(swap)) => {
+                        swaps.entry((swap.order.deadline_s, swap.order.id())).or_insert(swap);
                     }
-                    Err(error) => return Err(error),
-                    Ok(swap) => {
-                        _ = swap.map(|swap| {
-                            swaps.entry((swap.order.deadline_s, swap.order.id())).or_insert(swap)
-                        })
-                    }
+                    Ok(None) => {}
+                    Err(error) => unreadable.push(error),
                 }
             }
             Ok(())
@@ -61,11 +78,37 @@ impl Store {
         {
             read(folder)?;
         }
-        Ok(swaps.into_values().collect())
+        Ok(Loaded { swaps: swaps.into_values().collect(), unreadable })
     }
 
     pub fn load<T: BorshDeserialize + Default>(&self, name: &str) -> Result<T, FileError> {
-        Ok(files::load(&self.0.join(name), FORMAT)?.unwrap_or_default())
+        Ok(or_copy(&self.0.join(name), |path| files::load(path, FORMAT))?.unwrap_or_default())
+    }
+
+    /// Changes a swap in memory, once the change is on disk. If another process has changed it first, this takes
+    /// that version instead, and returns `false`.
+    pub async fn replace_swap(&self, swap: &mut Swap, next: Swap) -> Result<bool, FileError> {
+        // A crash may have kept one that had ended from being moved.
+        if next == *swap && next.ended_in.is_none() {
+            return Ok(true);
+        }
+        let writer = self.writer().await?;
+        let saved = self.find(swap)?.filter(|saved| saved != swap);
+        if saved.is_none() {
+            writer.save_swap(next).await?;
+        }
+        *swap = saved.unwrap_or(next);
+        Ok(saved.is_none())
+    }
+
+    pub fn remove_swap(&self, swap: &Swap) {
+        remove(&self.0.join(name_of(swap)));
+        remove_ended(&self.0, &name_of(swap));
+    }
+
+    fn find(&self, swap: &Swap) -> Result<Option<Swap>, FileError> {
+        let mut folders = [self.0.clone()].into_iter().chain(list(&self.0, ENDED)?);
+        Ok(folders.find_map(|folder| or_copy(&folder.join(name_of(swap)), load_swap).ok()?))
     }
 }
 
@@ -73,28 +116,16 @@ impl Writer {
     pub async fn save_swap(&self, swap: Swap) -> Result<(), FileError> {
         self.write(move |folder| {
             let name = name_of(&swap);
-            files::save(&folder.join(&name), FORMAT, &swap)?;
+            save_with_copy(&folder.join(&name), SWAP_FORMAT, &swap)?;
             remove_ended(folder, &name);
             let Some(ended) = swap.ended_in.map(|log| ended_in(folder, log)) else { return Ok(()) };
             files::create_folder(&ended)?;
-            fs::rename(folder.join(&name), ended.join(&name)).map_err(FileError::at(&ended))
+            for name in [format!("{name}.{COPY}"), name] {
+                fs::rename(folder.join(&name), ended.join(&name)).map_err(FileError::at(&ended))?;
+            }
+            Ok(())
         })
         .await
-    }
-
-    /// Changes a swap in memory, once the change is on disk.
-    pub async fn replace_swap(&self, swap: &mut Swap, next: Swap) -> Result<(), FileError> {
-        // A crash may have kept one that had ended from being moved.
-        if next != *swap || next.ended_in.is_some() {
-            self.save_swap(next).await?;
-            *swap = next;
-        }
-        Ok(())
-    }
-
-    pub fn remove_swap(&self, swap: &Swap) {
-        fs::remove_file(self.folder.join(name_of(swap))).ok();
-        remove_ended(&self.folder, &name_of(swap));
     }
 
     pub async fn save(
@@ -103,7 +134,7 @@ impl Writer {
         value: impl BorshSerialize + Send + 'static,
     ) -> Result<(), FileError> {
         let path = self.folder.join(name);
-        self.write(move |_| files::save(&path, FORMAT, &value)).await
+        self.write(move |_| save_with_copy(&path, FORMAT, &value)).await
     }
 
     /// The write goes on if this call is dropped, so it keeps the lock.
@@ -120,7 +151,47 @@ impl Writer {
     }
 }
 
-fn list(folder: &Path, extension: &str) -> Result<Vec<PathBuf>, FileError> {
+async fn lock_soon(folder: &Path) -> Result<FolderLock, FileError> {
+    let deadline = Instant::now() + LOCK_TIMEOUT;
+    loop {
+        match FolderLock::take(folder) {
+            Err(error) if error.is_in_use() && Instant::now() < deadline => {
+                sleep(LOCK_TIMEOUT / 100).await
+            }
+            taken => return taken,
+        }
+    }
+}
+
+fn load_swap(path: &Path) -> Result<Option<Swap>, FileError> {
+    match files::load(path, SWAP_FORMAT) {
+        Err(FileError { problem: Problem::Format { found: 1, .. }, .. }) => {
+            Ok(files::load::<FirstFormat>(path, 1)?.map(Swap::from))
+        }
+        loaded => loaded,
+    }
+}
+
+fn or_copy<T>(
+    path: &Path,
+    load: impl Fn(&Path) -> Result<Option<T>, FileError>,
+) -> Result<Option<T>, FileError> {
+    let copy = || load(&path.with_added_extension(COPY)).ok().filter(Option::is_some);
+    load(path).or_else(|error| copy().ok_or(error))
+}
+
+/// The copy goes first, so that it is never the older one.
+fn save_with_copy(path: &Path, format: u32, value: &impl BorshSerialize) -> Result<(), FileError> {
+    files::save(&path.with_added_extension(COPY), format, value)?;
+    files::save(path, format, value)
+}
+
+fn remove(path: &Path) {
+    fs::remove_file(path).ok();
+    fs::remove_file(path.with_added_extension(COPY)).ok();
+}
+
+pub fn list(folder: &Path, extension: &str) -> Result<Vec<PathBuf>, FileError> {
     let entries = match fs::read_dir(folder) {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Vec::new()),
         entries => entries.and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect()),
@@ -132,7 +203,7 @@ fn list(folder: &Path, extension: &str) -> Result<Vec<PathBuf>, FileError> {
 
 fn remove_ended(folder: &Path, name: &str) {
     for ended in list(folder, ENDED).unwrap_or_default() {
-        fs::remove_file(ended.join(name)).ok();
+        remove(&ended.join(name));
     }
 }
 

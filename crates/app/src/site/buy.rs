@@ -139,8 +139,15 @@ fn purchase(visitor: &Visitor, report: &Report) -> Markup {
                 (visitor.copyable(&format!("vault-{:.8}", report.id), "purchase-vault", report.vault))
                 p.hint { (visitor.text("purchase-token")) " " code dir="ltr" { (report.token) } }
             }
+            @if report.stage == Stage::AwaitingLock {
+                p { (visitor.text("purchase-do-not-pay")) " " (page::time(report.deadline_ms)) }
+            }
             @if let Some(refund) = &report.refund {
-                p { (visitor.text("purchase-refund")) " " (page::time(report.deadline_ms)) }
+                @match report.stage {
+                    Stage::Done => p.hint { (visitor.text("purchase-extra")) },
+                    Stage::Unknown => p { (visitor.text("purchase-look")) " " code dir="ltr" { (report.vault) } },
+                    _ => p { (visitor.text("purchase-refund")) " " (page::time(report.deadline_ms)) },
+                }
                 details {
                     summary { (visitor.text("purchase-by-hand")) }
                     (visitor.copyable(&format!("to-{:.8}", report.id), "purchase-contract", refund.to))
@@ -154,7 +161,9 @@ fn purchase(visitor: &Visitor, report: &Report) -> Markup {
 fn stage(visitor: &Visitor, stage: Stage) -> Markup {
     let (tone, word) = match stage {
         Stage::AwaitingPayment => (Tone::Warning, "purchase-unpaid"),
-        Stage::AwaitingLock | Stage::Settling => (Tone::Warning, "purchase-settling"),
+        Stage::AwaitingLock => (Tone::Warning, "purchase-waiting"),
+        Stage::Unknown => (Tone::Warning, "purchase-unknown"),
+        Stage::Settling => (Tone::Warning, "purchase-settling"),
         Stage::Done => (Tone::Good, "purchase-done"),
         Stage::Returning | Stage::Cancelled => (Tone::Bad, "purchase-off"),
         Stage::Forfeited => (Tone::Bad, "failed"),

@@ -7,7 +7,7 @@ use clap::builder::NonEmptyStringValueParser;
 use clap::{Args, Subcommand};
 use serde_json::json;
 use tokio::time::sleep;
-use tollgate_platform::{clock, process};
+use tollgate_platform::process;
 use tollgate_protocol::{AccountId, Amount, ChainAddress, Preimage, SecretKey};
 use tollgate_swap::chain::ChainKey;
 use tollgate_swap::{
@@ -124,21 +124,25 @@ pub async fn run(
             let choice = Choice { exchange, token: None, limit: max_price };
             let report =
                 customer.buy(&run.prepare(customer).await?, amount, refund_to, choice).await?;
+            if exchange.is_none()
+                && !report.stage.is_decided()
+                && customer.was_last_swap_off(report.exchange)?
+            {
+                error_line(format_args!(
+                    "Your last swap with this exchange was not made. If you paid for it, choose another with --exchange."
+                ));
+            }
             run.follow(customer, report, output).await
         }
         Command::Sell { amount, every, token, min_price, to, exchange, run } => {
             let sale = Sale { token, min_price, to, exchange };
             let id = run.prepare(customer).await?;
             if let Some(amount) = amount {
-                if run.id.is_none()
-                    && let Some(begun) = equal_sale(customer, amount)?
-                {
-                    error_line(format_args!(
-                        "Going on with the sale of {amount} that was begun earlier. To make another, add --id."
-                    ));
-                    return run.follow(customer, begun, output).await;
-                }
-                return run.follow(customer, customer.sell(&id, amount, sale).await?, output).await;
+                let report = match run.id {
+                    Some(_) => customer.sell(&id, amount, sale).await?,
+                    None => sell_once(customer, amount, sale).await?,
+                };
+                return run.follow(customer, report, output).await;
             }
             customer
                 .set_standing_order(
@@ -226,6 +230,9 @@ impl Run {
             }
             report = new;
         }
+        if report.stage == Stage::Unknown {
+            bail!("it is not known whether the swap was made; {GOES_ON}");
+        }
         if report.stage.is_decided() && report.stage != Stage::Done {
             bail!("the swap was not made; if anything is still to come back, {GOES_ON}");
         }
@@ -233,19 +240,23 @@ impl Run {
     }
 }
 
-/// A command with no id may be one that was cut short, run again.
-fn equal_sale(customer: &Customer, amount: Amount) -> anyhow::Result<Option<Report>> {
-    let mut equal = customer.swaps()?;
-    equal.retain(|swap| swap.side == Side::Sell && swap.credit == amount);
-    let is_just_made =
-        equal.iter().any(|it| it.stage == Stage::Done && it.deadline_ms > clock::now());
-    let begun = equal.into_iter().find(|swap| !swap.stage.is_decided());
-    if begun.is_none() && is_just_made {
-        bail!(
-            "this wallet has lately sold {amount} already; to sell as much again, add --id and a new name"
-        );
+/// A command with no id may be one that was cut short, run again or corrected.
+async fn sell_once(customer: &Customer, amount: Amount, sale: Sale) -> anyhow::Result<Report> {
+    if let Some(wrong) = customer.correct_address(amount, sale).await? {
+        error_line(format_args!(
+            "The earlier sale of {amount}, to {}, is called off. If it has locked its credit, that comes back a day after {}.",
+            wrong.address,
+            wrong.deadline_ms.utc()
+        ));
     }
-    Ok(begun)
+    let earlier = customer.swaps()?;
+    let report = customer.sell_once(amount, sale).await?;
+    if earlier.iter().any(|swap| swap.id == report.id) {
+        error_line(format_args!(
+            "Going on with the sale of {amount} that was begun earlier. To make another, add --id."
+        ));
+    }
+    Ok(report)
 }
 
 fn show_standing_order(customer: &Customer, output: Output) -> anyhow::Result<()> {
@@ -293,17 +304,33 @@ pub fn describe_stage(report: &Report) -> String {
     let Report { tokens, symbol, token, chain, vault, .. } = report;
     let text = match (report.side, report.stage) {
         (Side::Buy, Stage::AwaitingPayment) => format!(
-            "Before {}, send {tokens} {symbol} (token {token}, chain {chain}) to\n  {vault}",
+            "Before {}, send {tokens} {symbol} (token {token}, chain {chain}) to\n  {vault}\n\
+             Send it only once. It shows here when the chain has made it final.",
             report.pay_by_ms.utc()
         ),
         (Side::Sell, Stage::AwaitingPayment) => {
             "The credit is locked. Waiting for the exchange to pay.".into()
         }
-        (_, Stage::AwaitingLock) => "Locking the credit.".into(),
+        (Side::Buy, Stage::AwaitingLock) => format!(
+            "Do not pay now: either you have paid, or the time or the exchange's offer has run out. If you have paid, \
+             keep Tollgate running. The exchange takes it before {}, or else it goes back after {}.",
+            report.reveal_by_ms.utc(),
+            report.deadline_ms.utc()
+        ),
+        (_, Stage::Unknown) => format!(
+            "This wallet cannot tell how it ended. If the credit is not in your account, look at {vault} in a block \
+             explorer. If the seller has claimed the tokens, give that event's data to `tollgate wallet swaps --secret`, \
+             within a day after {}. If not, they go back to you.",
+            report.deadline_ms.utc()
+        ),
+        (Side::Sell, Stage::AwaitingLock) => "Locking the credit.".into(),
         (_, Stage::Settling) => {
             "Both sides have paid in. Waiting for the chain to make that final.".into()
         }
-        (Side::Buy, Stage::Done) => "Done. The credit is in your account.".into(),
+        (Side::Buy, Stage::Done) => format!(
+            "Done. The credit is in your account.\nAny more that was sent to {vault} goes back. \
+             If it stays there, `tollgate --json wallet swaps` has its refund."
+        ),
         (Side::Sell, Stage::Done) => "Done. The tokens are at your address.".into(),
         (Side::Buy, Stage::Returning | Stage::Cancelled) => {
             format!("Called off. Whatever you sent goes back after {}.", report.deadline_ms.utc())
@@ -316,7 +343,9 @@ pub fn describe_stage(report: &Report) -> String {
             "The other side kept both halves, since nobody claimed yours in time.".into()
         }
     };
-    let Some(refund) = &report.refund else { return text };
+    let Some(refund) = report.refund.as_ref().filter(|_| report.stage != Stage::Done) else {
+        return text;
+    };
     format!(
         "{text}\nIf it stays at {vault}, have any wallet send a transaction to {} with this data:\n  {}",
         refund.to, refund.data

@@ -1,44 +1,34 @@
 //! A node of the chain that a party trusts, and the key with which that party pays for gas.
 
-use futures::{StreamExt, stream};
-use serde::Deserialize;
+use parking_lot::Mutex;
+use serde::{Deserialize, Deserializer, de};
 use serde_json::{Value, json};
-use tokio::sync::Mutex;
-use tokio::time::Instant;
-use tollgate_protocol::{ChainAddress, LockId, Preimage, Timestamp, keccak};
+use tollgate_protocol::{ChainAddress, Timestamp};
 
 use super::contract::{Word, encode, number_in, word};
-use super::key::Transaction;
-use super::nonces::{MAX_PRICE_MULTIPLE, Nonces};
+use super::nonces::Nonces;
 use super::rpc::{Data, Quantity};
-use super::{CONTRACT, Call, ChainError, ChainKey, Rpc, Terms};
-use crate::machine::{ChainView, Vault};
-use crate::{Decimal, Order, SwapError};
-
-/// About twice what a claim takes.
-const CLAIM_GAS: u128 = 500_000;
-const COIN_DECIMALS: u8 = 18;
-const READS_AT_ONCE: usize = 8;
+use super::vaults::Readings;
+use super::{CONTRACT, ChainError, ChainKey, Rpc};
+use crate::Order;
 
 /// See the module.
 pub struct Node {
-    rpc: Rpc,
+    pub(super) rpc: Rpc,
     chain: u64,
-    key: ChainKey,
+    pub(super) key: ChainKey,
     address: ChainAddress,
-    nonces: Mutex<Nonces>,
+    pub(super) nonces: tokio::sync::Mutex<Nonces>,
+    pub(super) last_gas_price: Mutex<Option<u128>>,
+    pub(super) readings: Mutex<Readings>,
 }
 
 #[derive(Clone, Copy, Deserialize)]
-struct Block {
+pub struct Block {
     number: Quantity,
     timestamp: Quantity,
-}
-
-#[derive(Deserialize)]
-struct Log {
-    topics: Vec<Data>,
-    data: Data,
+    #[serde(deserialize_with = "one_word")]
+    pub(super) hash: Word,
 }
 
 impl Node {
@@ -46,7 +36,15 @@ impl Node {
     pub async fn connect(url: &str, key: ChainKey) -> Result<Self, ChainError> {
         let rpc: Rpc = url.parse()?;
         let Quantity(chain) = rpc.call("eth_chainId", json!([])).await?;
-        Ok(Self { rpc, chain: chain as u64, address: key.address(), key, nonces: Mutex::default() })
+        Ok(Self {
+            rpc,
+            chain: chain as u64,
+            address: key.address(),
+            key,
+            nonces: Default::default(),
+            last_gas_price: Mutex::default(),
+            readings: Mutex::default(),
+        })
     }
 
     /// The chain's EIP-155 id.
@@ -59,55 +57,10 @@ impl Node {
         self.address
     }
 
-    /// Reads these vaults. One that cannot be read does not hold up the others.
-    pub async fn look(
-        &self,
-        all: Vec<Terms>,
-    ) -> Result<Vec<Result<ChainView, ChainError>>, ChainError> {
-        let finalized = self.block("finalized").await?;
-        let (latest, missing) = tokio::try_join!(self.block("latest"), self.missing_gas())?;
-        let look = |terms: Terms| async move {
-            let (latest, finalized) =
-                tokio::try_join!(self.vault(&terms, latest), self.vault(&terms, finalized))?;
-            Ok(ChainView { latest, finalized, has_gas: missing == 0 })
-        };
-        Ok(stream::iter(all).map(look).buffered(READS_AT_ONCE).collect().await)
-    }
-
-    /// Sends a call, unless it is on its way or would fail. It does not wait for a block.
-    pub async fn send(&self, call: Call) -> Result<(), ChainError> {
-        let mut nonces = self.nonces.lock().await;
-        let next =
-            self.number("eth_getTransactionCount", json!([self.address, "latest"])).await? as u64;
-        if nonces.is_pending(&call, next, Instant::now()) {
-            return Ok(());
-        }
-        let (to, data) = call.encode();
-        let trial =
-            json!([{ "from": self.address, "to": to, "data": hexadecimal(&data) }, "latest"]);
-        let gas = self.number("eth_estimateGas", trial).await?;
-        let suggested = self.number("eth_gasPrice", json!([])).await?;
-        let (nonce, gas_price) = nonces.assign(call, next, suggested, Instant::now());
-        let gas = gas.saturating_add(gas / 4);
-        let transaction = Transaction { chain: self.chain, nonce, gas_price, gas, to, data: &data };
-        let signed = hexadecimal(&self.key.sign_transaction(&transaction));
-        let sent = self.rpc.call::<Value>("eth_sendRawTransaction", json!([signed])).await;
-        sent.map(drop).inspect_err(|_| nonces.handle_refusal(nonce))
-    }
-
-    /// Fails unless the party could pay for a claim at the highest price that it would offer.
-    pub async fn ensure_gas(&self) -> Result<(), SwapError> {
-        match self.missing_gas().await? {
-            0 => Ok(()),
-            missing => {
-                // The price will have moved by the time that it is sent.
-                let rounded = 10u128.saturating_pow(missing.saturating_mul(2).ilog10() + 1);
-                Err(SwapError::NoGas {
-                    address: self.address,
-                    missing: Decimal::from_units(rounded, COIN_DECIMALS),
-                })
-            }
-        }
+    /// Fails if the node is no longer on the chain that it was on.
+    pub(crate) async fn ensure_chain(&self) -> Result<(), ChainError> {
+        let chain = self.number("eth_chainId", json!([])).await? as u64;
+        (chain == self.chain).then_some(()).ok_or(ChainError::WrongChain(chain))
     }
 
     /// Fails unless its newest block is of about this time.
@@ -152,63 +105,6 @@ impl Node {
             .collect())
     }
 
-    /// Some of the final claims from block `first` on, and the block to go on from.
-    pub(crate) async fn claims(
-        &self,
-        first: u64,
-    ) -> Result<(Vec<(LockId, Preimage)>, u64), ChainError> {
-        /// Public nodes refuse a longer range.
-        const MAX_BLOCKS: u64 = 500;
-        let last = (self.block("finalized").await?.number.0 as u64).min(first + MAX_BLOCKS - 1);
-        if last < first {
-            return Ok((Vec::new(), first));
-        }
-        let filter = json!([{
-            "address": *CONTRACT,
-            "topics": [hexadecimal(&keccak(b"Claimed(bytes32,bytes32)"))],
-            "fromBlock": format!("{first:#x}"),
-            "toBlock": format!("{last:#x}"),
-        }]);
-        let logs: Vec<Log> = self.rpc.call("eth_getLogs", filter).await?;
-        let claim = |mut log: Log| {
-            Some((
-                LockId(log.topics.pop()?.0.try_into().ok()?),
-                Preimage(log.data.0.try_into().ok()?),
-            ))
-        };
-        Ok((logs.into_iter().filter_map(claim).collect(), last + 1))
-    }
-
-    /// A block that is at least this much older than the newest, and at most about twice.
-    pub(crate) async fn block_before(&self, age_ms: u64) -> Result<u64, ChainError> {
-        let latest = self.block("latest").await?;
-        let mut depth = 1024;
-        loop {
-            let number = latest.number.0.saturating_sub(depth);
-            if number == 0
-                || latest.time().ms_since(self.block(&format!("{number:#x}")).await?.time())
-                    >= age_ms
-            {
-                return Ok(number as u64);
-            }
-            depth = depth.saturating_mul(2);
-        }
-    }
-
-    async fn missing_gas(&self) -> Result<u128, ChainError> {
-        let price = self.number("eth_gasPrice", json!([])).await?;
-        let balance = self.number("eth_getBalance", json!([self.address, "latest"])).await?;
-        Ok(price.saturating_mul(CLAIM_GAS * MAX_PRICE_MULTIPLE).saturating_sub(balance))
-    }
-
-    async fn vault(&self, terms: &Terms, block: Block) -> Result<Vault, ChainError> {
-        let call = terms.call("inspect", "", &[]);
-        let words = self.read(*CONTRACT, &call, &format!("{:#x}", block.number.0)).await?;
-        let [balance, preimage] = words[..] else { return Err(ChainError::NoContract(*CONTRACT)) };
-        let preimage = (preimage != Word::default()).then_some(Preimage(preimage));
-        Ok(Vault { time: block.time(), balance: number_in(balance), preimage })
-    }
-
     async fn ask_token(
         &self,
         token: ChainAddress,
@@ -216,7 +112,7 @@ impl Node {
         arguments: &[Word],
     ) -> Result<u128, ChainError> {
         let words = match self.read(token, &encode(function, arguments), "latest").await {
-            Err(ChainError::Refused(why)) => {
+            Err(ChainError::Refused(why) | ChainError::Reverted(why)) => {
                 let call = format!("the ERC-20 function {function} of {token}");
                 return Err(ChainError::Refused(format!("{why}, to a call of {call}")));
             }
@@ -228,7 +124,7 @@ impl Node {
         }
     }
 
-    async fn read(
+    pub(super) async fn read(
         &self,
         to: ChainAddress,
         data: &[u8],
@@ -239,21 +135,33 @@ impl Node {
         Ok(answer.as_chunks().0.to_vec())
     }
 
-    async fn block(&self, tag: &str) -> Result<Block, ChainError> {
+    pub(crate) async fn block(&self, tag: &str) -> Result<Block, ChainError> {
         self.rpc.call("eth_getBlockByNumber", json!([tag, false])).await
     }
 
-    async fn number(&self, method: &str, params: Value) -> Result<u128, ChainError> {
+    pub(super) async fn number(&self, method: &str, params: Value) -> Result<u128, ChainError> {
         Ok(self.rpc.call::<Quantity>(method, params).await?.0)
     }
 }
 
 impl Block {
-    fn time(self) -> Timestamp {
+    pub fn height(self) -> u64 {
+        self.number.0 as u64
+    }
+
+    pub fn tag(self) -> String {
+        format!("{:#x}", self.number.0)
+    }
+
+    pub fn time(self) -> Timestamp {
         Timestamp((self.timestamp.0 as u64).saturating_mul(1000))
     }
 }
 
-fn hexadecimal(bytes: &[u8]) -> String {
+pub(super) fn hexadecimal(bytes: &[u8]) -> String {
     format!("0x{}", hex::encode(bytes))
+}
+
+fn one_word<'de, D: Deserializer<'de>>(from: D) -> Result<Word, D::Error> {
+    Data::deserialize(from)?.0.try_into().map_err(|_| de::Error::custom("expected 32 bytes"))
 }

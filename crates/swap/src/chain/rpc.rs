@@ -4,23 +4,27 @@ use std::str::FromStr;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
+use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full, Limited};
 use hyper::client::conn::http1::{self, SendRequest};
-use hyper::header::{CONTENT_TYPE, HOST};
-use hyper::{Request, Uri};
+use hyper::header::{AUTHORIZATION, CONTENT_TYPE, HOST};
+use hyper::{Request, StatusCode, Uri};
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
+use percent_encoding::percent_decode_str;
 use rustls::{ClientConfig, RootCertStore};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, de};
 use serde_json::{Value, json};
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsConnector;
 use tollgate_runtime::net;
 
 const TIMEOUT: Duration = Duration::from_secs(15);
+/// How long to wait before each further try of a call that is over the node's rate limit.
+const BACKOFF_MS: [u64; 8] = [50, 100, 200, 400, 800, 1600, 3200, 6400];
 const MAX_ANSWER_BYTES: usize = 16 << 20;
 
 static TLS: LazyLock<TlsConnector> = LazyLock::new(|| {
@@ -48,6 +52,14 @@ pub enum ChainError {
     Unanswered(String),
     #[error("the chain's node refused: {0}")]
     Refused(String),
+    #[error("the chain's node refused: {0}")]
+    Reverted(String),
+    #[error("the chain's node is over its rate limit: {0}")]
+    RateLimited(String),
+    #[error("the chain's node is now on another chain, {0}")]
+    WrongChain(u64),
+    #[error("the chain's finality has stalled: its last final block is of {}", .0.utc())]
+    Stalled(tollgate_protocol::Timestamp),
     #[error("the chain's node gave an answer that cannot be read: {0}")]
     Unreadable(String),
     #[error("the chain has halted, or its node is behind: its newest block is of {}", .0.utc())]
@@ -61,6 +73,8 @@ pub struct Rpc {
     uri: Uri,
     is_encrypted: bool,
     idle: Mutex<Vec<Connection>>,
+    /// Calls that were over the rate limit are tried again one at a time.
+    retrying: tokio::sync::Mutex<()>,
 }
 
 /// A number, as Ethereum's JSON has it.
@@ -69,6 +83,27 @@ pub(super) struct Quantity(pub u128);
 
 /// Bytes, likewise.
 pub(super) struct Data(pub Vec<u8>);
+
+impl ChainError {
+    /// Whether it is a refusal that has one of these phrases. Nodes agree on no error codes.
+    pub(super) fn says(&self, phrases: &[&str]) -> bool {
+        let Self::Refused(why) = self else { return false };
+        phrases.iter().any(|phrase| why.to_lowercase().contains(phrase))
+    }
+
+    fn of_answer(error: &Value) -> Self {
+        let why = error.get("message").unwrap_or(error).to_string();
+        let refusal = Self::Refused(why.clone());
+        if refusal.says(&["revert"]) {
+            Self::Reverted(why)
+        } else if refusal.says(&["rate limit", "request limit", "too many requests", "per second"])
+        {
+            Self::RateLimited(why)
+        } else {
+            refusal
+        }
+    }
+}
 
 impl FromStr for Rpc {
     type Err = ChainError;
@@ -87,30 +122,52 @@ impl FromStr for Rpc {
             Some("http") if is_near => false,
             _ => return Err(ChainError::BadAddress),
         };
-        Ok(Self { uri, is_encrypted, idle: Mutex::default() })
+        Ok(Self { uri, is_encrypted, idle: Mutex::default(), retrying: Default::default() })
     }
 }
 
 impl Rpc {
-    /// Makes one call.
+    /// Makes one call, and waits a while for a node that is over its rate limit.
     pub async fn call<T: DeserializeOwned>(
         &self,
         method: &str,
         params: Value,
     ) -> Result<T, ChainError> {
         let request = json!({ "jsonrpc": "2.0", "id": 1, "method": method, "params": params });
-        let answer = timeout(TIMEOUT, self.post(request.to_string().into())).await;
-        let answer = answer.unwrap_or_else(|late| Err(late.into()));
-        let mut answer = answer.map_err(|error| ChainError::Unanswered(error.to_string()))?;
-        if let Some(error) = answer.get("error").filter(|error| !error.is_null()) {
-            return Err(ChainError::Refused(error.get("message").unwrap_or(error).to_string()));
+        let body = Bytes::from(request.to_string());
+        let mut result = self.try_once(body.clone()).await;
+        if let Err(ChainError::RateLimited(_)) = result
+            && let Ok(_turn) = timeout(TIMEOUT, self.retrying.lock()).await
+        {
+            for pause_ms in BACKOFF_MS {
+                sleep(Duration::from_millis(pause_ms)).await;
+                result = self.try_once(body.clone()).await;
+                if !matches!(result, Err(ChainError::RateLimited(_))) {
+                    break;
+                }
+            }
         }
-        let result = answer.get_mut("result").map(Value::take).unwrap_or_default();
-        serde_json::from_value(result)
+        serde_json::from_value(result?)
             .map_err(|error| ChainError::Unreadable(format!("{method}: {error}")))
     }
 
-    async fn post(&self, body: Bytes) -> Result<Value, Failure> {
+    async fn try_once(&self, body: Bytes) -> Result<Value, ChainError> {
+        let answer = timeout(TIMEOUT, self.post(body)).await;
+        let answer = answer.unwrap_or_else(|late| Err(late.into()));
+        let (status, body) = answer.map_err(|error| ChainError::Unanswered(error.to_string()))?;
+        if status == StatusCode::TOO_MANY_REQUESTS {
+            return Err(ChainError::RateLimited(format!("status {status}")));
+        }
+        let Ok(Value::Object(mut answer)) = serde_json::from_slice(&body) else {
+            return Err(ChainError::Unanswered(format!("status {status}, and no JSON")));
+        };
+        match answer.get("error").filter(|error| !error.is_null()) {
+            Some(error) => Err(ChainError::of_answer(error)),
+            None => Ok(answer.remove("result").unwrap_or_default()),
+        }
+    }
+
+    async fn post(&self, body: Bytes) -> Result<(StatusCode, Bytes), Failure> {
         let idle = self.idle.lock().pop();
         // The node may have closed it meanwhile, and every call is safe to repeat.
         if let Some(connection) = idle
@@ -121,18 +178,28 @@ impl Rpc {
         self.post_on(self.connect().await?, body).await
     }
 
-    async fn post_on(&self, mut connection: Connection, body: Bytes) -> Result<Value, Failure> {
-        let request =
-            Request::post(self.uri.path_and_query().map_or("/".into(), ToString::to_string))
-                .header(HOST, self.uri.authority().map_or("", |authority| authority.as_str()))
-                .header(CONTENT_TYPE, "application/json")
-                .body(Full::new(body))?;
+    async fn post_on(
+        &self,
+        mut connection: Connection,
+        body: Bytes,
+    ) -> Result<(StatusCode, Bytes), Failure> {
+        let mut request =
+            Request::post(self.uri.path_and_query().map_or("/".into(), ToString::to_string));
+        let mut host = self.uri.authority().map_or("", |authority| authority.as_str());
+        if let Some((login, rest)) = host.rsplit_once('@') {
+            let colon = (!login.contains(':')).then_some(b':');
+            let login =
+                BASE64_STANDARD.encode(Vec::from_iter(percent_decode_str(login).chain(colon)));
+            request = request.header(AUTHORIZATION, format!("Basic {login}"));
+            host = rest;
+        }
+        let request = request.header(HOST, host).header(CONTENT_TYPE, "application/json");
+        let request = request.body(Full::new(body))?;
         connection.ready().await?;
         let (head, body) = connection.send_request(request).await?.into_parts();
         let body = Limited::new(body, MAX_ANSWER_BYTES).collect().await?.to_bytes();
         self.idle.lock().push(connection);
-        serde_json::from_slice(&body)
-            .map_err(|_| format!("status {}, and no JSON", head.status).into())
+        Ok((head.status, body))
     }
 
     async fn connect(&self) -> Result<Connection, Failure> {

@@ -5,6 +5,8 @@
 
 mod config;
 mod inbox;
+mod listing;
+mod order_files;
 mod watchtower;
 
 use std::collections::BTreeMap;
@@ -12,24 +14,26 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::Serialize;
+use tokio::time::Instant;
 use tollgate_platform::clock;
+use tollgate_platform::files::{FileError, FolderLock};
 use tollgate_protocol::{
-    AccountId, Action, Amount, ChainAddress, Letter, ListedOffer, LockId, LockStatus, Offer,
-    SecretKey, SwapAction, Timestamp, codec,
+    AccountId, ChainAddress, Letter, ListedOffer, LockId, LockStatus, Offer, SecretKey, Timestamp,
+    codec,
 };
 use tollgate_uplink::Uplink;
 
 pub use self::config::Config;
-pub use self::inbox::{Inbox, Waiting};
+pub use self::inbox::Inbox;
+use self::inbox::KEPT_MS;
+use self::order_files::OrderFiles;
 use self::watchtower::Watchtower;
-use crate::chain::{Call, ChainKey, Node};
+use crate::chain::{ChainKey, ClaimLog, Depth, Node};
 use crate::driver::Driver;
+use crate::machine::RefundRule;
 use crate::report::Label;
-use crate::store::{Store, Writer};
-use crate::{Message, Order, Quote, Report, Swap, SwapError, ledger};
-
-/// A swap that has ended is kept this long after its deadline, in case a restart of the ledger undoes it.
-const KEPT_MS: u64 = 28 * 24 * 3_600_000;
+use crate::store::{Loaded, Store};
+use crate::{Message, Quote, Report, Swap, SwapError, ledger, price};
 
 /// See the module.
 pub struct Exchange {
@@ -37,16 +41,21 @@ pub struct Exchange {
     key: SecretKey,
     uplink: Uplink,
     driver: Driver,
-    disk: Writer,
+    store: Store,
+    _lock: FolderLock,
     swaps: BTreeMap<LockId, Swap>,
+    unreadable: Vec<FileError>,
     inbox: Inbox,
+    order_files: OrderFiles,
     next_letter: u64,
     watchtower: Watchtower,
-    /// The first block whose claims have not been carried to the ledger.
-    next_block: Option<u64>,
+    claims: Option<ClaimLog>,
     /// Its node and its terms, once that node has answered.
     market: Option<Arc<(Node, Offer)>>,
+    /// Its offer, while that has a mailbox.
     listed: Option<ListedOffer>,
+    /// When it could last honour its prices, and its budget then, until it withdraws them.
+    last_ready: Option<(Instant, u128)>,
     problem: Option<String>,
 }
 
@@ -77,25 +86,27 @@ impl Exchange {
     pub fn open(config: Config, key: SecretKey, uplink: Uplink) -> Result<Self, SwapError> {
         config.check()?;
         let store = Store(config.data.clone());
-        let disk = store.take()?;
-        let own = store
-            .swaps(None)?
-            .into_iter()
-            .filter(|swap| swap.order.network == uplink.network().id());
+        let lock = FolderLock::take(&config.data)?;
+        let Loaded { swaps, unreadable } = store.swaps(None)?;
+        let own = swaps.into_iter().filter(|swap| swap.order.network == uplink.network().id());
         Ok(Self {
             swaps: own.map(|swap| (swap.order.id(), swap)).collect(),
-            driver: Driver::new(key.clone(), uplink.clone()),
+            driver: Driver::new(key.clone(), uplink.clone(), store.clone()),
+            unreadable,
+            order_files: OrderFiles::within(&config.data),
             inbox: Inbox::default(),
             next_letter: 0,
             watchtower: Watchtower::default(),
-            next_block: None,
+            claims: None,
+            last_ready: None,
             market: None,
             listed: None,
             problem: Some("it is starting".into()),
             config,
             key,
             uplink,
-            disk,
+            store,
+            _lock: lock,
         })
     }
 
@@ -118,7 +129,11 @@ impl Exchange {
             account: self.key.id(),
             address: ChainKey::of(&self.key).address(),
             problem: self.problem.clone(),
-            offer: self.listed.clone().map(Quote::from),
+            offer: self
+                .listed
+                .clone()
+                .filter(|own| ledger::is_current(own, self.now()))
+                .map(Quote::from),
             unpaid_orders: self.inbox.count(),
             open_swaps: self.unfinished().len(),
             swaps: swaps.into_iter().take(SHOWN).map(report).collect(),
@@ -134,26 +149,33 @@ impl Exchange {
             self.driver.note(listed);
             let read = self.read_letters(offer).await;
             self.driver.note(read);
+            let watched = self.watch_others(offer).await;
+            self.driver.note(watched);
+            let saved = self.order_files.save(&mut self.inbox).await;
+            self.driver.note(saved);
             self.admit(node).await;
             let mut swaps = self.unfinished();
             swaps.retain(|swap| swap.order.chain == node.chain() && self.driver.is_due(swap));
-            self.driver.advance(&self.disk, Some(node), &mut swaps).await;
-            self.swaps.extend(swaps.into_iter().map(|swap| (swap.order.id(), swap)));
+            swaps.sort_by_key(|swap| (swap.stage.is_decided(), swap.order.deadline_s));
+            self.driver.advance(Some(node), &mut swaps).await;
+            for swap in swaps {
+                if swap.notes.refund == RefundRule::Refused {
+                    self.inbox.handle_refund_refused(swap.order.id());
+                }
+                self.swaps.insert(swap.order.id(), swap);
+            }
             let carried = self.carry_claims(node).await;
             self.driver.note(carried);
-            let watched = self.watch_others(offer).await;
-            self.driver.note(watched);
+        } else {
+            let withdrawn = self.withdraw().await;
+            self.driver.note(withdrawn);
         }
         self.prune();
+        self.unreadable.retain(|error| error.path.exists());
+        self.driver.note(SwapError::if_any_is(&self.unreadable));
         let result = self.driver.end_round();
         self.problem = result.as_ref().err().map(ToString::to_string);
         result
-    }
-
-    /// Takes its prices off the board, so that nobody pays an exchange that has stopped.
-    pub async fn close(self) -> Result<(), SwapError> {
-        let Some(ListedOffer { offer, .. }) = self.listed.clone() else { return Ok(()) };
-        self.publish(Offer { sells_at: None, buys_at: None, ..offer }).await
     }
 
     async fn market(&mut self) -> Result<Arc<(Node, Offer)>, SwapError> {
@@ -162,58 +184,34 @@ impl Exchange {
         }
         let node = Node::connect(&self.config.rpc, ChainKey::of(&self.key)).await?;
         let offer = self.config.offer(&node).await?;
+        for watched in self.order_files.load()? {
+            let order = watched.order;
+            if (order.network, order.chain) == (self.uplink.network().id(), offer.chain) {
+                self.inbox.restore(watched, self.now());
+            }
+        }
+        for swap in self.swaps.values() {
+            self.inbox.watch(swap.order, self.key.id(), &offer, self.now());
+        }
         Ok(self.market.insert((node, offer).into()).clone())
     }
 
-    /// Keeps its offer on the board, with prices only while it can honour them.
-    async fn list(&mut self, node: &Node, offer: &Offer) -> Result<(), SwapError> {
-        let (offers, now) = ledger::board(&self.uplink).await?;
-        self.watchtower.handle_board(&offers, self.key.id(), offer);
-        let own = offers.into_iter().find(|listed| listed.account == self.key.id());
-        self.listed = own.filter(|listed| ledger::is_current(listed, now));
-        let ready = prepare(node, offer, now).await;
-        let wanted = match ready {
-            Ok(budget) => Offer { budget, ..offer.clone() },
-            Err(_) => Offer { sells_at: None, buys_at: None, ..offer.clone() },
-        };
-        self.driver.note(ready);
-        match &self.listed {
-            Some(listed)
-                if listed.offer == wanted && now.ms_since(listed.renewed) < ledger::RENEWAL_MS =>
-            {
-                Ok(())
-            }
-            _ => self.publish(wanted).await,
-        }
-    }
-
-    async fn publish(&self, offer: Offer) -> Result<(), SwapError> {
-        let needed = self.uplink.network().params().transfer_fee();
-        let available: Amount = ledger::in_time(self.uplink.account(self.key.id())).await?.balance;
-        if self.listed.is_none() && needed > available {
-            return Err(SwapError::Unlisted(self.key.id()));
-        }
-        Ok(ledger::act(&self.uplink, &self.key, Action::Swap(SwapAction::Offer(offer.into())))
-            .await?)
-    }
-
     async fn read_letters(&mut self, offer: &Offer) -> Result<(), SwapError> {
-        if self.listed.is_none() {
-            return Ok(());
-        }
+        let Some(listed) = self.listed.clone() else { return Ok(()) };
         let log = self.uplink.network().log();
         for _ in 0..Letter::MAX_KEPT / Letter::MAX_AT_ONCE {
             let (letters, next) =
                 ledger::letters(&self.uplink, self.key.id(), self.next_letter).await?;
-            let now = self.uplink.latest().map_or_else(clock::now, |block| block.time);
+            let now = self.now();
             for letter in &letters {
                 match codec::decode(&letter.body, Letter::MAX_BYTES) {
                     Ok(Message::Order(order)) if order.network != self.uplink.network().id() => {}
                     Ok(Message::Order(order)) => {
-                        // Tokens may have been sent to the vault of one that had ended.
-                        if self.swaps.get(&order.id()).is_none_or(|swap| swap.has_ended(log)) {
-                            self.inbox.handle_order(order, self.key.id(), offer, now);
-                        }
+                        // The customer saw the board, which may still have had the last run's prices.
+                        let was_listed =
+                            order.chain == offer.chain && price::covers(&listed.offer, &order);
+                        let terms = if was_listed { &listed.offer } else { offer };
+                        self.inbox.handle_order(order, self.key.id(), terms, now);
                     }
                     Ok(Message::Consent(id, consent)) => {
                         let Some(swap) =
@@ -223,7 +221,7 @@ impl Exchange {
                         };
                         let mut next = *swap;
                         next.handle_consent(&self.key, consent);
-                        self.disk.replace_swap(swap, next).await?;
+                        self.store.replace_swap(swap, next).await?;
                     }
                     Err(_) => {}
                 }
@@ -236,25 +234,16 @@ impl Exchange {
         Ok(())
     }
 
-    /// Reads a page of another exchange's mailbox, and queues overdue orders for a look at their vaults.
+    /// Reads a page of another exchange's mailbox.
     async fn watch_others(&mut self, offer: &Offer) -> Result<(), SwapError> {
-        let Some(now) = self.uplink.latest().map(|block| block.time) else { return Ok(()) };
-        let network = self.uplink.network();
-        if let Some((other, first)) = self.watchtower.next_mailbox() {
-            let (letters, next) = ledger::letters(&self.uplink, other, first).await?;
-            self.watchtower.handle_page(other, next);
-            for letter in letters {
-                if let Ok(Message::Order(order)) = codec::decode(&letter.body, Letter::MAX_BYTES)
-                    && order.network == network.id()
-                    && inbox::is_in_reach(&order, offer, now)
-                {
-                    self.watchtower.handle_order(order);
-                }
-            }
-        }
-        for order in self.watchtower.take_overdue(now) {
-            if self.swaps.get(&order.id()).is_none_or(|swap| swap.has_ended(network.log())) {
-                self.inbox.handle_order(order, self.key.id(), offer, now);
+        let Some((other, first)) = self.watchtower.next_mailbox() else { return Ok(()) };
+        let (letters, next) = ledger::letters(&self.uplink, other, first).await?;
+        self.watchtower.handle_page(other, next);
+        for letter in letters {
+            if let Ok(Message::Order(order)) = codec::decode(&letter.body, Letter::MAX_BYTES)
+                && order.network == self.uplink.network().id()
+            {
+                self.inbox.watch(order, self.key.id(), offer, self.now());
             }
         }
         Ok(())
@@ -262,37 +251,37 @@ impl Exchange {
 
     /// Makes swaps of some of the orders that have been paid for.
     async fn admit(&mut self, node: &Node) {
-        let batch = self.inbox.next_batch();
-        let orders = Vec::from_iter(batch.iter().map(|waiting| waiting.order));
-        let views = self.driver.look(Some(node), &orders).await;
-        for (waiting, view) in batch.into_iter().zip(views) {
-            let Some(new) = self.inbox.handle_view(waiting, &view) else { continue };
-            let id = new.order.id();
-            let swap = self.swaps.get(&id).map_or(new, |ended| ended.reopened());
-            if self.driver.note(self.disk.save_swap(swap).await).is_some() {
-                self.swaps.insert(id, swap);
-            }
+        let orders = self.inbox.next_batch(self.now());
+        let views = self.driver.look(Some(node), &orders, Depth::Latest).await;
+        for (order, view) in orders.into_iter().zip(views) {
+            let earlier = self.swaps.get(&order.id()).copied();
+            let Some(swap) = self.inbox.handle_view(order, &view, earlier) else { continue };
+            // It has promised nothing yet, and each later change is saved before it counts.
+            self.swaps.insert(order.id(), swap);
+            let saved = async { self.store.writer().await?.save_swap(swap).await }.await;
+            self.driver.note(saved);
         }
     }
 
     async fn carry_claims(&mut self, node: &Node) -> Result<(), SwapError> {
-        let first = match self.next_block {
-            Some(first) => first,
-            None => node.block_before(Order::LIFE_MS + Order::UNLOCK_MS).await?,
-        };
-        self.next_block = Some(first);
-        let (claims, next) = node.claims(first).await?;
-        let ids = Vec::from_iter(claims.iter().map(|(id, _)| *id));
+        let last_final = node.block("finalized").await?;
+        let log = self.claims.get_or_insert_with(|| ClaimLog::new(last_final));
+        let read = log.read(node, last_final).await;
+        let ids = Vec::from_iter(log.found.iter().map(|(id, _)| *id));
         let locks = ledger::locks(&self.uplink, &ids).await?;
-        for ((id, preimage), (lock, _)) in claims.into_iter().zip(locks) {
+        for ((id, preimage), (lock, _)) in log.found.clone().into_iter().zip(locks) {
             if lock.is_some_and(|lock| {
                 lock.status == LockStatus::Locked && lock.terms.hash == preimage.hash()
             }) {
                 ledger::unlock(&self.uplink, id, preimage).await?;
             }
+            log.found.remove(&(id, preimage));
         }
-        self.next_block = Some(next);
-        Ok(())
+        Ok(read?)
+    }
+
+    fn now(&self) -> Timestamp {
+        self.uplink.latest().map_or_else(clock::now, |block| block.time)
     }
 
     fn unfinished(&self) -> Vec<Swap> {
@@ -307,26 +296,7 @@ impl Exchange {
             swap.has_ended(log) && block.time.ms_since(swap.order.deadline()) > KEPT_MS
         };
         for (_, swap) in self.swaps.extract_if(.., is_old) {
-            self.disk.remove_swap(&swap);
+            self.store.remove_swap(&swap);
         }
     }
-}
-
-/// Deploys the contract and approves it if need be. Once all is ready, it returns the tokens that there are to buy with.
-async fn prepare(node: &Node, offer: &Offer, now: Timestamp) -> Result<u128, SwapError> {
-    if offer.sells_at.or(offer.buys_at).is_none() {
-        return Ok(0);
-    }
-    node.ensure_current(now).await?;
-    node.ensure_gas().await?;
-    if offer.buys_at.is_some() && node.allowance(offer.token).await? == 0 {
-        node.send(Call::Approve(offer.token)).await?;
-    }
-    if !node.has_contract("finalized").await? {
-        if !node.has_contract("latest").await? {
-            node.send(Call::Deploy).await?;
-        }
-        return Err(SwapError::Deploying);
-    }
-    if offer.buys_at.is_some() { Ok(node.tokens(offer.token).await?) } else { Ok(0) }
 }

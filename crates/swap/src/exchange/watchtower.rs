@@ -1,17 +1,11 @@
-//! Remembers the purchases that were ordered from other exchanges.
+//! Follows the mailboxes of other exchanges.
 //!
 //! Only someone who knows an order can refund its vault. A buyer may lose her folder after paying, and her exchange
 //! may be gone or dishonest. Her order was in its mailbox before she was told where to pay, and mailboxes are public.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 
-use tollgate_protocol::{AccountId, ListedOffer, LockId, Offer, Timestamp};
-
-use super::inbox::LOOKS_A_ROUND;
-use crate::{Order, Side};
-
-/// About 6 MB.
-const MAX_ORDERS: usize = 16_384;
+use tollgate_protocol::{AccountId, ListedOffer, Offer};
 
 /// See the module.
 #[derive(Default)]
@@ -20,8 +14,6 @@ pub struct Watchtower {
     mailboxes: VecDeque<(AccountId, u64)>,
     /// Whether the ledger has answered since the last page. If not, asking would only make a round longer.
     has_fresh_board: bool,
-    /// By deadline.
-    orders: BTreeMap<(Timestamp, LockId), Order>,
 }
 
 impl Watchtower {
@@ -49,31 +41,5 @@ impl Watchtower {
     pub fn handle_page(&mut self, account: AccountId, next_letter: u64) {
         self.mailboxes.retain(|(known, _)| *known != account);
         self.mailboxes.push_back((account, next_letter));
-    }
-
-    pub fn handle_order(&mut self, order: Order) {
-        if order.side() != Side::Buy {
-            return;
-        }
-        self.orders.insert((order.deadline(), order.id()), order);
-        if self.orders.len() > MAX_ORDERS {
-            // At random, since a flood could choose its deadlines.
-            let place = tollgate_runtime::random_range(0..self.orders.len());
-            if let Some(&key) = self.orders.keys().nth(place) {
-                self.orders.remove(&key);
-            }
-        }
-    }
-
-    /// Takes out a few orders whose own exchanges have had time to refund them. Customers keep most of the looks.
-    pub fn take_overdue(&mut self, now: Timestamp) -> Vec<Order> {
-        let mut overdue = Vec::new();
-        while overdue.len() < LOOKS_A_ROUND / 4
-            && let Some(oldest) = self.orders.first_entry()
-            && now.ms_since(oldest.get().deadline()) >= Order::FINALITY_MS
-        {
-            overdue.push(oldest.remove());
-        }
-        overdue
     }
 }

@@ -14,7 +14,7 @@ record! {
     #[derive(Copy, Default)]
     pub struct Buyer {
         /// The one hash to which she ever consents.
-        consented: Option<LockHash>,
+        pub(super) consented: Option<LockHash>,
         /// Only those that reached an exchange count.
         appeals: u8,
         last_appeal: Timestamp,
@@ -41,7 +41,7 @@ impl Buyer {
 
     fn write(&mut self, step: &mut Step, lock: Option<LockTerms>) {
         let Step { order, view, .. } = *step;
-        if view.ledger.is_none() || matches!(view.status(), Some(LockStatus::Unlocked(_))) {
+        if view.ledger.is_none() || matches!(status(step), Some(LockStatus::Unlocked(_))) {
             return;
         }
         if view.now < order.deadline() {
@@ -51,7 +51,9 @@ impl Buyer {
             self.last_appeal = view.now;
             step.actions.push(Action::Appeal);
         }
-        if let Some(lock) = lock.filter(|_| view.now < order.deadline())
+        // Without her consent by then, she has been told that the purchase is off.
+        let may_consent = self.consented.is_some() || view.now <= order.reveal_by();
+        if let Some(lock) = lock.filter(|_| may_consent && view.now < order.deadline())
             && *self.consented.get_or_insert(lock.hash) == lock.hash
         {
             let consent = order.terms().consent(&order.consent_key(step.key), lock.hash);
@@ -67,28 +69,54 @@ impl Buyer {
         let is_claimed = view.claim(order).is_some();
         let is_chain_done = match view.chain {
             None => self.appeals == APPEALS,
-            Some(_) => view.is_vault_emptied(order),
+            Some(_) => step.is_vault_settled(),
         };
         let is_unpaid = view.chain.is_some_and(|chain| {
             !chain.latest.is_claimable(order) && chain.latest.preimage.is_none()
         });
-        step.stage = match view.status() {
+        let is_late = view.now >= order.deadline();
+        let has_consented = self.consented.is_some();
+        let was_off = matches!(step.stage, Stage::Returning | Stage::Cancelled);
+        let may_be_claimed = match view.chain {
+            Some(chain) => chain.latest.preimage.is_some(),
+            None => has_consented && !was_off && status(step) != Some(LockStatus::Refunded),
+        };
+        step.stage = match status(step) {
             Some(LockStatus::Unlocked(_)) => Stage::Done,
             // The ledger has forgotten it since.
-            None if step.stage == Stage::Done && view.now >= order.deadline() => Stage::Done,
+            None if is_late && matches!(step.stage, Stage::Done | Stage::Forfeited) => step.stage,
             Some(LockStatus::Refunded) if is_claimed => Stage::Forfeited,
-            _ if is_claimed => Stage::Settling,
+            None if is_late && may_be_claimed => Stage::Unknown,
+            _ if is_late && may_be_claimed && view.chain.is_none() => Stage::Unknown,
+            _ if is_claimed || may_be_claimed => Stage::Settling,
             _ if is_chain_done => Stage::Cancelled,
-            _ if view.now >= order.deadline() => Stage::Returning,
-            _ if has_lock && !is_unpaid => Stage::Settling,
-            _ if view.now > order.pay_by() => Stage::Returning,
-            _ => Stage::AwaitingPayment,
+            _ if is_late => Stage::Returning,
+            _ if has_lock && !is_unpaid && (has_consented || !step.is_customer()) => {
+                Stage::Settling
+            }
+            _ if view.now > order.reveal_by() => Stage::Returning,
+            _ if should_pay(step) => Stage::AwaitingPayment,
+            _ => Stage::AwaitingLock,
         };
         let is_served = step.is_customer() && step.stage == Stage::Done;
         // While a lock to which she has consented lasts, its preimage may be on a chain that she cannot see.
         let may_open = has_lock && view.chain.is_none() && self.consented.is_some();
         is_served || is_chain_done && !may_open
     }
+}
+
+/// That of the order's lock. One that pays anyone else, or another amount, is not hers.
+fn status(step: &Step) -> Option<LockStatus> {
+    let lock = step.view.ledger?.lock?;
+    (lock.terms == step.order.lock(lock.terms.hash, lock.terms.expires)).then_some(lock.status)
+}
+
+/// Whether a payment is still wanted, and would be honoured as far as she can tell.
+fn should_pay(step: &Step) -> bool {
+    let Step { order, view, .. } = *step;
+    view.now <= order.pay_by()
+        && view.chain.is_none_or(|chain| !chain.latest.is_claimable(order))
+        && view.is_offered.unwrap_or(step.stage != Stage::AwaitingLock)
 }
 
 /// Whether the preimage that claims the vault would open this lock, for long enough, and pay what was ordered.

@@ -8,13 +8,13 @@ mod seller;
 mod view;
 
 use serde::Serialize;
-use tollgate_protocol::{AccountId, LockTerms, NetworkId, Params, Preimage, SecretKey};
+use tollgate_protocol::{AccountId, Amount, LockTerms, NetworkId, Params, Preimage, SecretKey};
 
 use self::buyer::Buyer;
 use self::seller::Seller;
 pub use self::view::{ChainView, LedgerView, Vault, View};
 use crate::chain::{Call, ChainSignature};
-use crate::{Message, Order};
+use crate::{Message, Order, Side};
 
 record! {
     /// All that a party saves about a swap.
@@ -27,6 +27,31 @@ record! {
         role: Role,
         /// The log in which nothing was left to do. A restart begins another, and may have undone something.
         pub(crate) ended_in: Option<NetworkId>,
+        pub(crate) notes: Notes,
+    }
+
+    /// A [`Swap`] in a file of format 1.
+    pub(crate) struct FirstFormat(Order, Stage, Role, Option<NetworkId>);
+
+    #[derive(Copy, Default)]
+    pub(crate) struct Notes {
+        /// The command that began it gave no id, so the same command stands for the same swap.
+        pub is_unnamed: bool,
+        /// Its seller has withdrawn, and never reveals the preimage.
+        pub is_called_off: bool,
+        /// The vault has been seen with the whole payment.
+        was_funded: bool,
+        pub refund: RefundRule,
+    }
+
+    #[derive(Copy, Default)]
+    pub(crate) enum RefundRule {
+        #[default]
+        UnlessDust,
+        /// Until the vault is next seen empty.
+        EvenDust,
+        /// The token does not let the buyer have it. The exchange's inbox tries again later.
+        Refused,
     }
 
     #[derive(Copy)]
@@ -43,7 +68,7 @@ record! {
     pub enum Stage {
         /// The buyer's tokens are not known to be in the vault.
         AwaitingPayment,
-        /// The seller's credit is not locked.
+        /// The seller's credit is not locked. A buyer who has not paid should not pay now.
         AwaitingLock,
         /// Both are, and the chain has yet to make the payment and the claim final.
         Settling,
@@ -55,6 +80,8 @@ record! {
         Cancelled,
         /// The other party has both halves, since nobody acted for this one in time.
         Forfeited,
+        /// The buyer cannot tell how it ended: she has no node of the chain, or the ledger has forgotten the lock.
+        Unknown,
     }
 }
 
@@ -82,6 +109,7 @@ struct Step<'a> {
     params: &'a Params,
     view: &'a View,
     stage: Stage,
+    notes: &'a mut Notes,
     actions: Vec<Action>,
 }
 
@@ -93,12 +121,18 @@ impl Swap {
         } else {
             (Role::Buyer(Buyer::default()), Stage::AwaitingPayment)
         };
-        Self { order, stage, role, ended_in: None }
+        Self { order, stage, role, ended_in: None, notes: Notes::default() }
     }
 
     /// The swap of an exchange that only sees the tokens back to the buyer, or the credit on to her.
     pub fn bystander(order: Order) -> Self {
-        Self { order, stage: Stage::Returning, role: Role::Bystander, ended_in: None }
+        Self {
+            order,
+            stage: Stage::Returning,
+            role: Role::Bystander,
+            ended_in: None,
+            notes: Notes::default(),
+        }
     }
 
     /// Whether nothing is left to do while this log runs.
@@ -128,8 +162,16 @@ impl Swap {
     /// Decides what to send. If this changes the swap, save it first.
     #[must_use]
     pub fn step(&mut self, key: &SecretKey, params: &Params, view: &View) -> Vec<Action> {
-        let mut step =
-            Step { order: &self.order, key, params, view, stage: self.stage, actions: Vec::new() };
+        let mut step = Step {
+            order: &self.order,
+            key,
+            params,
+            view,
+            stage: self.stage,
+            notes: &mut self.notes,
+            actions: Vec::new(),
+        };
+        step.take_notes();
         let is_over = match &mut self.role {
             Role::Seller(seller) => seller.step(&mut step),
             Role::Buyer(buyer) => buyer.step(&mut step),
@@ -139,6 +181,54 @@ impl Swap {
         self.ended_in =
             view.ledger.filter(|_| is_over && step.actions.is_empty()).map(|ledger| ledger.log);
         step.actions
+    }
+
+    /// Whether the preimage may have left this party.
+    pub(crate) fn has_revealed(&self) -> bool {
+        matches!(self.role, Role::Seller(seller) if seller.has_revealed)
+    }
+
+    /// Whether gas must be kept for its claim.
+    pub(crate) fn is_claiming(&self, view: &View) -> bool {
+        self.has_revealed()
+            && self.stage != Stage::Done
+            && view.finalized().is_none_or(|vault| !vault.is_closed(&self.order))
+    }
+
+    /// The credit that its seller must keep in her account, to lock it.
+    pub(crate) fn credit_owed(&self, ledger: LedgerView, params: &Params) -> Amount {
+        let Role::Seller(seller) = self.role else { return Amount::ZERO };
+        let is_owed = match self.stage {
+            Stage::Done => seller.paid_expiry(ledger.block.epoch, params).is_some(),
+            stage => !stage.is_decided(),
+        };
+        match ledger.lock {
+            None if is_owed => self.order.credit.saturating_add(params.transfer_fee()),
+            _ => Amount::ZERO,
+        }
+    }
+
+    /// The same sale, withdrawn. That is too late once the preimage may have left.
+    pub(crate) fn called_off(self) -> Option<Self> {
+        let notes = Notes { is_called_off: true, ..self.notes };
+        (!self.has_revealed()).then_some(Self { stage: Stage::Returning, notes, ..self })
+    }
+
+    /// Whether the customer knows that she did her part, and that the exchange did not do its own.
+    pub(crate) fn was_failed_by_exchange(&self) -> bool {
+        let Notes { was_funded, is_called_off, .. } = self.notes;
+        let has_paid_in_alone = match self.role {
+            Role::Seller(seller) => seller.expires.is_some() && !was_funded && !is_called_off,
+            Role::Buyer(buyer) => buyer.consented.is_some() || was_funded,
+            Role::Bystander => false,
+        };
+        has_paid_in_alone && self.stage.is_decided() && self.stage != Stage::Done
+    }
+}
+
+impl From<FirstFormat> for Swap {
+    fn from(FirstFormat(order, stage, role, ended_in): FirstFormat) -> Self {
+        Self { order, stage, role, ended_in, notes: Notes::default() }
     }
 }
 
@@ -154,6 +244,15 @@ impl Step<'_> {
         self.key.id::<AccountId>() == self.order.customer
     }
 
+    fn take_notes(&mut self) {
+        let Some(ChainView { latest, .. }) = self.view.chain else { return };
+        let is_late = self.order.side() == Side::Buy && latest.time > self.order.reveal_by();
+        self.notes.was_funded |= latest.balance >= self.order.tokens && !is_late;
+        if latest.balance == 0 {
+            self.notes.refund = RefundRule::UnlessDust;
+        }
+    }
+
     /// Takes a preimage that has paid the seller to the ledger.
     fn unlock_if_claimed(&mut self) {
         if let (Some(lock), Some(preimage)) = (self.view.locked(), self.view.claim(self.order))
@@ -166,15 +265,31 @@ impl Step<'_> {
     /// Sends the buyer whatever can no longer go to the seller.
     fn refund_if_due(&mut self) {
         let Some(ChainView { latest, has_gas: true, .. }) = self.view.chain else { return };
-        if latest.is_closed(self.order) && latest.is_worth_refunding(self.order) {
+        let is_due = match self.notes.refund {
+            RefundRule::UnlessDust => latest.is_worth_refunding(self.order),
+            RefundRule::EvenDust => true,
+            RefundRule::Refused => false,
+        };
+        if latest.is_closed(self.order) && is_due {
             self.actions.push(Action::Call(Call::Refund(self.order.terms())));
+        }
+    }
+
+    /// Whether this swap has nothing more to do with the vault.
+    fn is_vault_settled(&self) -> bool {
+        match self.notes.refund {
+            RefundRule::UnlessDust => self.view.is_vault_emptied(self.order),
+            RefundRule::EvenDust => false,
+            RefundRule::Refused => {
+                self.view.finalized().is_some_and(|vault| vault.is_closed(self.order))
+            }
         }
     }
 
     fn stand_by(&mut self) -> bool {
         self.unlock_if_claimed();
         self.refund_if_due();
-        let is_over = self.view.is_vault_emptied(self.order);
+        let is_over = self.is_vault_settled();
         if is_over {
             self.stage = Stage::Cancelled;
         }

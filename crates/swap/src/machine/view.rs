@@ -15,6 +15,8 @@ pub struct View {
     pub ledger: Option<LedgerView>,
     /// The tokens' half. A customer who buys can do without it.
     pub chain: Option<ChainView>,
+    /// Whether the exchange's offer and credit still cover a purchase, if the board has just been read.
+    pub is_offered: Option<bool>,
 }
 
 /// The ledger's certified word.
@@ -33,9 +35,9 @@ pub struct LedgerView {
 pub struct ChainView {
     /// In the newest block, which a reorganisation may undo.
     pub latest: Vault,
-    /// In the newest that none can.
-    pub finalized: Vault,
-    /// Whether this party can pay for a claim, even if gas becomes much dearer.
+    /// In one that none can, if that could be read.
+    pub finalized: Option<Vault>,
+    /// Whether this party can pay for one more claim than it has begun, even if gas becomes much dearer.
     pub has_gas: bool,
 }
 
@@ -60,23 +62,35 @@ impl View {
         self.ledger?.lock.filter(|lock| lock.status == LockStatus::Locked).map(|lock| lock.terms)
     }
 
-    /// The preimage of a claim that is final. If finality stalls, one that has stood until the deadline will do,
-    /// since the lock's time is running.
-    pub(super) fn claim(&self, order: &Order) -> Option<Preimage> {
+    pub(crate) fn finalized(&self) -> Option<Vault> {
+        self.chain?.finalized
+    }
+
+    /// Whether the vault has been paid for good, and can still be claimed.
+    pub(super) fn is_funded(&self, order: &Order) -> bool {
+        self.finalized().is_some_and(|vault| vault.is_claimable(order))
+            && self.chain.is_some_and(|chain| chain.latest.is_claimable(order))
+    }
+
+    /// The preimage of a claim that is final. If finality stalls, one that has stood for 3 hours beyond the deadline
+    /// will do, since the lock's time is running.
+    pub(crate) fn claim(&self, order: &Order) -> Option<Preimage> {
         let ChainView { latest, finalized, .. } = self.chain?;
-        finalized.preimage.or(latest.preimage.filter(|_| latest.time >= order.deadline()))
+        let has_stood = latest.time.ms_since(order.deadline()) >= Order::CLAIM_MS;
+        finalized.and_then(|vault| vault.preimage).or(latest.preimage.filter(|_| has_stood))
     }
 
     /// Whether the seller can never be paid.
     pub(super) fn has_lapsed(&self, order: &Order) -> bool {
-        let vault = self.chain.map(|chain| chain.finalized);
-        vault.is_some_and(|vault| vault.preimage.is_none() && vault.time >= order.deadline())
+        self.finalized().is_some_and(|vault| vault.preimage.is_none() && vault.is_closed(order))
+            && self.chain.is_some_and(|chain| chain.latest.preimage.is_none())
     }
 
     /// Whether the tokens are with one party or the other for good.
     pub(super) fn is_vault_emptied(&self, order: &Order) -> bool {
         let is_emptied = |vault: Vault| vault.is_closed(order) && !vault.is_worth_refunding(order);
-        self.chain.is_some_and(|chain| is_emptied(chain.finalized) && is_emptied(chain.latest))
+        self.finalized().is_some_and(is_emptied)
+            && self.chain.is_some_and(|chain| is_emptied(chain.latest))
     }
 }
 
@@ -91,7 +105,7 @@ impl Vault {
         !self.is_closed(order) && self.balance >= order.tokens
     }
 
-    /// Anyone can send dust to a vault, and must not make a party spend gas by that. Its owner can still fetch it.
+    /// Anyone can send dust to a vault, so a swap does not wait for that. An exchange returns it by a daily quota.
     pub fn is_worth_refunding(&self, order: &Order) -> bool {
         self.balance > order.tokens / 100
     }

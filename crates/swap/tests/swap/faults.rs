@@ -272,3 +272,38 @@ fn on_a_ledger_that_never_pauses_a_lock_outlasts_the_deadline_by_a_day_and_at_mo
     let lasted_ms = time.ms_since(world.order.deadline());
     assert!((Order::UNLOCK_MS..=Order::UNLOCK_MS + EPOCH_MS).contains(&lasted_ms), "{lasted_ms}");
 }
+
+#[test]
+fn a_payment_that_is_not_final_ties_up_none_of_an_exchanges_credit() {
+    let mut world = World::new(Side::Buy);
+    (0..2).for_each(|_| world.step(&mut |_, _, _| true));
+    assert_eq!((world.vault().balance, world.ledger.supply().escrow), (150_000, Amount::ZERO));
+}
+
+#[test]
+fn a_claim_in_the_last_block_before_the_deadline_moves_no_credit_if_it_is_reorganised_away() {
+    for side in SIDES {
+        let mut world = World::new(side);
+        while world.now() < world.order.deadline() {
+            world.step(&mut |world, _, action| {
+                !matches!(action, Action::Call(Call::Claim(..))) || world.tick == 6 * HOUR - 2
+            });
+        }
+        assert!(world.vault().preimage.is_some());
+        world.reorganise();
+        assert_eq!(world.run(&mut |_, _, _| true), Ending::Undone, "{side:?}");
+    }
+}
+
+// J58. The contract's deadline is a time, and no block comes before it.
+#[test]
+#[should_panic(expected = "the buyer has both halves")]
+fn a_halt_of_the_chain_from_the_claim_until_the_deadline_does_not_give_the_buyer_both_halves() {
+    let mut world = World::new(Side::Sell);
+    while world.revealed.is_none() {
+        world.step(&mut |_, _, _| true);
+    }
+    world.chain_halted_until = 6 * HOUR;
+    world.send(world.buyer(), Action::Unlock(world.revealed.unwrap()));
+    assert_ne!(world.run(&mut |_, _, _| true), Ending::Other, "the buyer has both halves");
+}

@@ -5,5 +5,9 @@
 mod contract;
 mod faults;
 mod model;
+mod nodes;
+mod proxy;
+mod refunds;
 mod rig;
 mod trades;
+mod wallets;

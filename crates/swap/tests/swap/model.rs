@@ -264,12 +264,16 @@ impl World {
     fn decide(&mut self, who: usize) -> Vec<Action> {
         let chain = ChainView {
             latest: self.vault(),
-            finalized: self.blocks[self.finalized].0,
+            finalized: Some(self.blocks[self.finalized].0),
             has_gas: true,
         };
         let is_blind = who == CUSTOMER && self.order.side() == Side::Buy;
-        let view =
-            View { now: self.now(), ledger: self.read_lock(), chain: (!is_blind).then_some(chain) };
+        let view = View {
+            now: self.now(),
+            ledger: self.read_lock(),
+            chain: (!is_blind).then_some(chain),
+            is_offered: None,
+        };
         let Party { key, disk, inbox, mail, .. } = &mut self.parties[who];
         if view.ledger.is_some() {
             for message in mail.drain(..) {
@@ -282,8 +286,8 @@ impl World {
                 }
             }
         }
-        for waiting in inbox.next_batch() {
-            *disk = disk.or(inbox.handle_view(waiting, &view));
+        for order in inbox.next_batch(view.now) {
+            *disk = inbox.handle_view(order, &view, *disk).or(*disk);
         }
         let mut actions = disk
             .as_mut()
@@ -295,7 +299,7 @@ impl World {
             .and_then(|ledger| ledger.lock)
             .is_some_and(|lock| lock.status == LockStatus::Locked);
         if who != CUSTOMER && disk.is_none() && is_locked {
-            actions.extend(chain.finalized.preimage.map(Action::Unlock));
+            actions.extend(chain.finalized.unwrap().preimage.map(Action::Unlock));
         }
         actions
     }

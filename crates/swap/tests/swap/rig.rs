@@ -53,7 +53,12 @@ impl Rig {
 
     /// Starts an exchange, or starts it again, and waits for its offer.
     pub async fn exchange(&self, name: &str) -> Exchange {
-        let config = Config {
+        self.exchange_with(name, |_| {}).await
+    }
+
+    /// One that has yet to take its first round.
+    pub fn open_exchange(&self, name: &str, change: impl FnOnce(&mut Config)) -> Exchange {
+        let mut config = Config {
             data: self.folder.path().join(name),
             rpc: self.evm.url(),
             token: Some(self.evm.token),
@@ -61,8 +66,16 @@ impl Rig {
             buys_at: (name == "exchange").then(|| "0.02".parse().unwrap()),
             ..Config::default()
         };
-        let prices = config.sells_at;
-        let mut exchange = Exchange::open(config, key(name), self.ledger.uplink()).unwrap();
+        change(&mut config);
+        Exchange::open(config, key(name), self.ledger.uplink()).unwrap()
+    }
+
+    pub async fn exchange_with(&self, name: &str, change: impl FnOnce(&mut Config)) -> Exchange {
+        let mut prices = None;
+        let mut exchange = self.open_exchange(name, |config| {
+            change(config);
+            prices = config.sells_at;
+        });
         self.until("the offer", async || {
             let advanced =
                 exchange.advance().await.inspect_err(|error| eprintln!("{name}: {error}"));
@@ -79,10 +92,58 @@ impl Rig {
 
     /// The "user" orders 5 GB, which cost 150,000 units.
     pub async fn order(&self) -> Report {
-        self.customer("user")
-            .buy("first", Amount(5 * GB), Evm::WALLET, Choice::default())
-            .await
-            .unwrap()
+        self.buy("first", 5).await
+    }
+
+    pub async fn buy(&self, id: &str, gigabytes: u64) -> Report {
+        let user = self.customer("user");
+        user.buy(id, Amount(gigabytes * GB), Evm::WALLET, Choice::default()).await.unwrap()
+    }
+
+    /// The "volunteer" trusts the node at this address, and begins a sale of 10 GB.
+    pub async fn sell_through(&self, url: &str) -> Report {
+        let volunteer = self.customer("volunteer");
+        volunteer.use_node(url).await.unwrap();
+        volunteer.sell("first", Amount(10 * GB), self.sale()).await.unwrap()
+    }
+
+    /// She locks, and the exchange pays. She has not seen that.
+    pub async fn fill(&self, exchange: &mut Exchange, vault: ChainAddress) {
+        self.advance("volunteer").await;
+        self.advance("volunteer").await;
+        let is_paid = async || exchange.advance().await.is_ok() && self.evm.tokens(vault) > 0;
+        self.until("the payment", is_paid).await;
+    }
+
+    /// Runs this exchange alone until the "user" has her 5 GB.
+    pub async fn await_credit(&self, exchange: &mut Exchange) {
+        self.until("the credit", async || {
+            exchange.advance().await.ok();
+            self.credit("user") == Amount(5 * GB)
+        })
+        .await;
+    }
+
+    pub async fn act(&self, name: &str, action: Action) {
+        let uplink = self.ledger.uplink();
+        uplink.submit(uplink.sign_order(&key(name), action).await.unwrap()).await.unwrap();
+    }
+
+    pub fn pass_epochs(&self, count: u64) {
+        let epoch = || self.ledger.ledger(|ledger| ledger.checkpoint().map(|block| block.epoch));
+        self.skip(0);
+        let last = epoch().map(|epoch| epoch.plus(count));
+        let mut passed_ms = 0;
+        while epoch() < last {
+            self.ledger.block(HOUR_MS, Transaction::query(Query::Accounts(Vec::new())));
+            passed_ms += HOUR_MS;
+        }
+        self.evm.skip(passed_ms);
+    }
+
+    /// Time passes until the board is empty. No lock expires.
+    pub fn drop_mailboxes(&self) {
+        self.pass_epochs(2);
     }
 
     pub fn sale(&self) -> Sale {

@@ -8,9 +8,9 @@ use tollgate_testkit::evm::Evm;
 
 use crate::rig::*;
 
-const PRICE: u128 = 150_000;
+pub const PRICE: u128 = 150_000;
 
-async fn finish(rig: &Rig, exchange: &mut Exchange, name: &str) {
+pub async fn finish(rig: &Rig, exchange: &mut Exchange, name: &str) {
     rig.until("the swap", async || {
         exchange.advance().await.inspect_err(|error| eprintln!("{error}")).ok();
         rig.advance(name).await == Stage::Done && exchange.status().open_swaps == 0
@@ -19,7 +19,7 @@ async fn finish(rig: &Rig, exchange: &mut Exchange, name: &str) {
 }
 
 /// The user pays and consents, and the exchange claims. That claim is not final.
-async fn claim(rig: &Rig, exchange: &mut Exchange) -> serde_json::Value {
+pub async fn claim(rig: &Rig, exchange: &mut Exchange) -> serde_json::Value {
     rig.evm.pay(rig.order().await.vault, PRICE);
     rig.evm.finalize();
     exchange.advance().await.unwrap();

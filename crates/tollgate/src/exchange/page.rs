@@ -35,6 +35,7 @@ fn home(network: &Network, status: &Status) -> Html<String> {
             Stage::Done => (Tone::Good, "done"),
             Stage::Returning => (Tone::Warning, "being undone"),
             Stage::Cancelled => (Tone::Warning, "called off"),
+            Stage::Unknown => (Tone::Warning, "unknown"),
             Stage::Forfeited => (Tone::Bad, "forfeited"),
         };
         let verb = if swap.side == Side::Buy { "Sale of" } else { "Purchase of" };

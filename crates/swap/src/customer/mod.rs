@@ -3,6 +3,8 @@
 //! All of it is in one folder. A command, a client and a relay may each see it through, a round at a time under the
 //! folder's lock, so a swap that one began goes on in whichever is running.
 
+mod orders;
+
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::path::PathBuf;
@@ -11,17 +13,18 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
+use tollgate_platform::files::{FileError, Problem};
 use tollgate_protocol::{
-    AccountId, Action, Amount, ChainAddress, Denomination, Digest, ListedOffer, LockId, NetworkId,
-    Preimage, Role, SecretKey,
+    AccountId, Action, Amount, ChainAddress, LockId, LockStatus, NetworkId, Preimage, Role,
+    SecretKey,
 };
 use tollgate_uplink::Uplink;
 
-use crate::chain::{CONTRACT, ChainKey, Node};
+use crate::chain::{ChainKey, Node};
 use crate::driver::Driver;
-use crate::report::Label;
-use crate::store::{Store, Writer};
-use crate::{Decimal, Message, Order, Quote, Report, Side, Stage, Swap, SwapError, ledger, price};
+use crate::machine::LedgerView;
+use crate::store::{Loaded, Store};
+use crate::{Decimal, Quote, Report, Side, Swap, SwapError, ledger};
 
 const SETTINGS: &str = "settings";
 
@@ -105,8 +108,10 @@ impl Customer {
 
     /// It touches nothing until it is asked to.
     pub fn new(key: SecretKey, uplink: Uplink, folder: PathBuf) -> Self {
-        let round = Mutex::new((Driver::new(key.clone(), uplink.clone()), BTreeMap::new()));
-        Self { key, uplink, store: Store(folder), round, trouble: Default::default() }
+        let store = Store(folder);
+        let round =
+            Mutex::new((Driver::new(key.clone(), uplink.clone(), store.clone()), BTreeMap::new()));
+        Self { key, uplink, store, round, trouble: Default::default() }
     }
 
     /// The address that pays for this wallet's gas.
@@ -124,16 +129,16 @@ impl Customer {
 
     /// Its swaps as they were last saved, oldest first.
     pub fn swaps(&self) -> Result<Vec<Report>, SwapError> {
-        self.own_swaps()?.iter().map(|swap| self.report(swap)).collect()
+        Ok(self.own_swaps()?.iter().map(|swap| self.report(swap)).collect())
     }
 
     /// One of them.
     pub fn swap(&self, id: LockId) -> Result<Option<Report>, SwapError> {
-        self.own_swaps()?
+        Ok(self
+            .own_swaps()?
             .iter()
             .find(|swap| swap.order.id() == id)
-            .map(|swap| self.report(swap))
-            .transpose()
+            .map(|swap| self.report(swap)))
     }
 
     /// What is holding up the swaps or the standing order, while this [runs](Self::run).
@@ -151,37 +156,27 @@ impl Customer {
         .await
     }
 
-    /// Begins a purchase. Its report says what to pay, and where. The same `id` gives the same swap.
-    pub async fn buy(
-        &self,
-        id: &str,
-        credit: Amount,
-        refund_to: ChainAddress,
-        choice: Choice,
-    ) -> Result<Report, SwapError> {
-        let swap = self.begin(id, (Side::Buy, credit), refund_to, choice, |_| true).await?;
-        if swap.stage == Stage::AwaitingPayment {
-            // She may pay and go. The exchange then knows of the vault, and refunds it.
-            ledger::post(&self.uplink, swap.order.exchange, Message::Order(swap.order)).await?;
-        }
-        self.report(&swap)
-    }
-
-    /// Begins a sale, on the chain of the [node](Self::use_node) that was given last. The same `id` gives the same swap.
-    pub async fn sell(&self, id: &str, credit: Amount, sale: Sale) -> Result<Report, SwapError> {
-        self.sell_on(self.settings()?.chain, id, credit, sale).await
-    }
-
-    /// Opens a purchase's lock with a preimage that was read from the chain by other means.
+    /// Opens purchases' locks with a preimage that was read from the chain by other means. A seller may have used its
+    /// hash for several.
     pub async fn unlock(&self, preimage: Preimage) -> Result<(), SwapError> {
-        let purchases = self.own_swaps()?.into_iter().filter(|swap| swap.order.side() == Side::Buy);
-        let ids = Vec::from_iter(purchases.map(|swap| swap.order.id()));
+        let mut purchases = self.own_swaps()?;
+        purchases.retain(|swap| swap.order.side() == Side::Buy);
+        let ids = Vec::from_iter(purchases.iter().map(|swap| swap.order.id()));
         let locks = ledger::locks(&self.uplink, &ids).await?;
-        let place = locks
-            .iter()
-            .position(|(lock, _)| lock.is_some_and(|lock| lock.terms.hash == preimage.hash()));
-        Ok(ledger::unlock(&self.uplink, ids[place.ok_or(SwapError::WrongPreimage)?], preimage)
-            .await?)
+        let mut newest = Err(SwapError::WrongPreimage);
+        for (mut swap, (lock, _)) in purchases.into_iter().zip(locks) {
+            let Some(lock) = lock.filter(|lock| lock.terms.hash == preimage.hash()) else {
+                continue;
+            };
+            newest =
+                (lock.status != LockStatus::Refunded).then_some(()).ok_or(SwapError::TakenBack);
+            if lock.status == LockStatus::Locked {
+                ledger::unlock(&self.uplink, swap.order.id(), preimage).await?;
+                let reopened = swap.reopened();
+                self.store.replace_swap(&mut swap, reopened).await?;
+            }
+        }
+        newest
     }
 
     /// What becomes of the earnings.
@@ -193,7 +188,7 @@ impl Customer {
     pub async fn set_standing_order(&self, order: Option<StandingOrder>) -> Result<(), SwapError> {
         /// So that fees take at most a hundredth.
         const LEAST_FEES: u64 = 100;
-        let chain = self.settings()?.chain;
+        let chain = self.settings().unwrap_or_default().chain;
         let fee = self.uplink.network().params().transfer_fee();
         match order {
             Some(order) if order.every.0 / LEAST_FEES < fee.0 => {
@@ -210,18 +205,20 @@ impl Customer {
         self.change_settings(|settings| settings.standing_order = order.zip(Some(chain))).await
     }
 
-    /// Takes every unfinished swap one step on, unless another process is doing so.
+    /// Takes every unfinished swap one step on.
     pub async fn advance(&self) -> Result<(), SwapError> {
         let (driver, nodes) = &mut *self.round.lock().await;
-        if self.unfinished()?.is_empty() {
-            return Ok(());
-        }
-        let disk = match self.store.take() {
-            Err(error) if error.is_in_use() => return Ok(()),
-            disk => disk?,
+        // A process that keeps its turn may be suspended, and a full disk gives none. Neither stops a deadline.
+        let _turn = match self.unfinished()?.swaps.is_empty() {
+            true => None,
+            false => self.store.take_turn().await.ok(),
         };
+        let Loaded { mut swaps, unreadable } = self.unfinished()?;
+        if swaps.is_empty() {
+            return SwapError::if_any_is(&unreadable);
+        }
+        driver.note(SwapError::if_any_is(&unreadable));
         let urls = driver.note(self.settings()).unwrap_or_default().nodes;
-        let mut swaps = self.unfinished()?;
         swaps.retain(|swap| driver.is_due(swap));
         swaps.sort_by_key(|swap| swap.order.chain);
         for swaps in swaps.chunk_by_mut(|one, other| one.order.chain == other.order.chain) {
@@ -234,7 +231,7 @@ impl Customer {
             }
             let node = urls.get(&chain).and_then(|url| nodes.get(url));
             let node = node.filter(|node| node.chain() == chain);
-            driver.advance(&disk, node, swaps).await;
+            driver.advance(node, swaps).await;
             let needs_gas =
                 |swap: &Swap| swap.order.side() == Side::Sell && !swap.stage.is_decided();
             if let Some(node) = node.filter(|_| swaps.iter().any(needs_gas)) {
@@ -247,8 +244,11 @@ impl Customer {
     /// Carries out the standing order, if it is due.
     pub async fn pass_on(&self) -> Result<(), SwapError> {
         let Some((order, chain)) = self.settings()?.standing_order else { return Ok(()) };
+        // This comes first, since a lock that is made between the two reads then counts twice, and not never.
+        let owed = self.credit_owed().await?;
         let account = ledger::in_time(self.uplink.account(self.key.id())).await?;
-        let amount = account.balance.saturating_sub(self.uplink.network().params().transfer_fee());
+        let fee = self.uplink.network().params().transfer_fee();
+        let amount = account.balance.saturating_sub(owed).saturating_sub(fee);
         // Until the relay has bonded its stake, the balance is not earnings.
         let is_bonded =
             account.bonds.iter().any(|bond| bond.role == Role::Relay && bond.returns.is_none());
@@ -262,12 +262,12 @@ impl Customer {
             }
             // One at a time, so that an exchange which never pays ties up only one lot.
             Destination::Sale(_)
-                if self.unfinished()?.iter().any(|swap| !swap.stage.is_decided()) => {}
+                if self.unfinished()?.swaps.iter().any(|swap| !swap.stage.is_decided()) => {}
             Destination::Sale(sale) => {
                 let id = Self::new_id();
-                let report = match self.sell_on(chain, &id, amount, sale).await {
+                let report = match self.sell_on(chain, Some(&id), amount, sale).await {
                     Err(SwapError::NoOffer(_)) => {
-                        self.sell_on(chain, &id, order.every, sale).await?
+                        self.sell_on(chain, Some(&id), order.every, sale).await?
                     }
                     report => report?,
                 };
@@ -308,143 +308,36 @@ impl Customer {
         }
     }
 
-    async fn sell_on(
-        &self,
-        chain: u64,
-        id: &str,
-        credit: Amount,
-        sale: Sale,
-    ) -> Result<Report, SwapError> {
-        let trade = (Side::Sell, credit);
-        if let Some(swap) = self.earlier(id, trade, sale.to)? {
-            return self.report(&swap);
-        }
-        let decimals = self.check_sale(chain, sale).await?;
-        let needed = credit.saturating_add(self.uplink.network().params().transfer_fee());
-        let available = ledger::in_time(self.uplink.account(self.key.id())).await?.balance;
-        if needed > available {
-            return Err(SwapError::TooLittleCredit { needed, available });
-        }
-        let choice = Choice {
-            exchange: sale.exchange,
-            token: Some(sale.token),
-            limit: Some(sale.min_price),
-        };
-        let is_true =
-            |listed: &ListedOffer| (listed.offer.chain, listed.offer.decimals) == (chain, decimals);
-        self.report(&self.begin(id, trade, sale.to, choice, is_true).await?)
-    }
-
-    /// Returns the token's decimal places, on which an exchange is not believed.
-    async fn check_sale(&self, chain: u64, sale: Sale) -> Result<u8, SwapError> {
-        check_address(sale.to, sale.token)?;
-        let url = self.settings()?.nodes.remove(&chain).ok_or(SwapError::NoNode)?;
-        let node = Node::connect(&url, ChainKey::of(&self.key)).await?;
-        let decimals = node.decimals(sale.token).await?;
-        node.ensure_current(ledger::in_time(self.uplink.tip()).await?.time).await?;
-        node.ensure_gas().await?;
-        Ok(decimals)
-    }
-
-    async fn begin(
-        &self,
-        id: &str,
-        trade: (Side, Amount),
-        address: ChainAddress,
-        choice: Choice,
-        is_true: impl Fn(&ListedOffer) -> bool,
-    ) -> Result<Swap, SwapError> {
-        let disk = self.take_turn().await?;
-        if let Some(swap) = self.earlier(id, trade, address)? {
-            return Ok(swap);
-        }
-        let (mut offers, now) = ledger::offers(&self.uplink).await?;
-        offers.retain(|listed| is_true(listed) && self.suits(listed, trade, choice));
-        let market =
-            |listed: &ListedOffer| (listed.offer.chain, listed.offer.token, listed.offer.decimals);
-        if offers.iter().any(|listed| market(listed) != market(&offers[0])) {
-            return Err(SwapError::SeveralTokens);
-        }
-        let swaps = self.own_swaps()?;
-        let rank = |listed: &ListedOffer| {
-            let last = swaps.iter().rfind(|swap| swap.order.exchange == listed.account);
-            let has_failed =
-                last.is_some_and(|swap| swap.stage.is_decided() && swap.stage != Stage::Done);
-            let rate = price::rate(&listed.offer, trade.0).unwrap_or_default();
-            (has_failed, if trade.0 == Side::Buy { rate } else { u128::MAX - rate })
-        };
-        let listed = offers.into_iter().min_by_key(rank).ok_or(SwapError::NoOffer(trade.1))?;
-        check_address(address, listed.offer.token)?;
-        let name = (self.uplink.network().id(), self.nonce(id));
-        let order = Order::new(&self.key, name, &listed, trade, address, now)
-            .ok_or(SwapError::NoOffer(trade.1))?;
-        let swap = Swap::new(order, order.customer);
-        let label = Label { symbol: listed.offer.symbol, decimals: listed.offer.decimals };
-        disk.save(&label_name(&swap), label).await?;
-        disk.save_swap(swap).await?;
-        Ok(swap)
-    }
-
-    fn suits(&self, listed: &ListedOffer, (side, credit): (Side, Amount), choice: Choice) -> bool {
-        let offer = &listed.offer;
-        let Some(tokens) = price::tokens_for(offer, side, credit) else { return false };
-        let rate = price::rate(offer, side).unwrap_or_default();
-        let Ok(limit) = choice.limit.map(|limit| limit.to_units(offer.decimals)).transpose() else {
-            return false;
-        };
-        let fee = self.uplink.network().params().transfer_fee();
-        let is_good = match side {
-            Side::Buy => {
-                credit.saturating_add(fee) <= listed.balance
-                    && limit.is_none_or(|limit| rate <= limit)
-            }
-            Side::Sell => tokens <= offer.budget && limit.is_none_or(|limit| rate >= limit),
-        };
-        is_good
-            && credit >= Denomination::SMALLEST.value()
-            && listed.account != self.key.id()
-            && choice.exchange.is_none_or(|exchange| exchange == listed.account)
-            && choice.token.is_none_or(|token| token == offer.token)
-    }
-
-    fn earlier(
-        &self,
-        id: &str,
-        trade: (Side, Amount),
-        address: ChainAddress,
-    ) -> Result<Option<Swap>, SwapError> {
-        let nonce = self.nonce(id);
-        match self.own_swaps()?.into_iter().find(|swap| swap.order.nonce == nonce) {
-            Some(Swap { order, .. })
-                if ((order.side(), order.credit), order.customers_address) != (trade, address) =>
-            {
-                Err(SwapError::ReusedId)
-            }
-            swap => Ok(swap),
-        }
-    }
-
-    fn nonce(&self, id: &str) -> [u8; 16] {
-        Digest(self.key.derive("tollgate/swap/nonce/1", id)).prefix()
-    }
-
     fn own_swaps(&self) -> Result<Vec<Swap>, SwapError> {
-        self.read_swaps(None)
+        Ok(self.read_swaps(None)?.swaps)
     }
 
-    fn read_swaps(&self, unless_ended_in: Option<NetworkId>) -> Result<Vec<Swap>, SwapError> {
-        let mut swaps = self.store.swaps(unless_ended_in)?;
+    fn read_swaps(&self, unless_ended_in: Option<NetworkId>) -> Result<Loaded, SwapError> {
+        let mut loaded = self.store.swaps(unless_ended_in)?;
         let own = (self.uplink.network().id(), self.key.id());
-        swaps.retain(|swap| (swap.order.network, swap.order.customer) == own);
-        Ok(swaps)
+        loaded.swaps.retain(|swap| (swap.order.network, swap.order.customer) == own);
+        Ok(loaded)
     }
 
-    fn unfinished(&self) -> Result<Vec<Swap>, SwapError> {
+    fn unfinished(&self) -> Result<Loaded, SwapError> {
         self.read_swaps(Some(self.uplink.network().log()))
     }
 
-    fn report(&self, swap: &Swap) -> Result<Report, SwapError> {
-        Ok(Report::new(swap, self.store.load(&label_name(swap))?))
+    /// The part of the balance that has been sold, and is still to be locked.
+    async fn credit_owed(&self) -> Result<Amount, SwapError> {
+        let network = self.uplink.network();
+        let swaps = self.unfinished()?.swaps;
+        let ids = Vec::from_iter(swaps.iter().map(|swap| swap.order.id()));
+        let mut owed = Amount::ZERO;
+        for (swap, (lock, block)) in swaps.iter().zip(ledger::locks(&self.uplink, &ids).await?) {
+            let view = LedgerView { log: network.log(), block, lock };
+            owed = owed.saturating_add(swap.credit_owed(view, network.params()));
+        }
+        Ok(owed)
+    }
+
+    fn report(&self, swap: &Swap) -> Report {
+        Report::new(swap, self.store.load(&label_name(swap)).unwrap_or_default())
     }
 
     fn settings(&self) -> Result<Settings, SwapError> {
@@ -452,33 +345,16 @@ impl Customer {
     }
 
     async fn change_settings(&self, change: impl FnOnce(&mut Settings)) -> Result<(), SwapError> {
-        let disk = self.take_turn().await?;
-        let mut settings = self.settings()?;
+        let disk = self.store.writer().await?;
+        let mut settings = match self.store.load(SETTINGS) {
+            Err(FileError { problem: Problem::Damaged, .. }) => Settings::default(),
+            loaded => loaded?,
+        };
         change(&mut settings);
         Ok(disk.save(SETTINGS, settings).await?)
-    }
-
-    /// Waits for a round that is under way.
-    async fn take_turn(&self) -> Result<Writer, SwapError> {
-        const TIMEOUT: Duration = Duration::from_secs(90);
-        let deadline = Instant::now() + TIMEOUT;
-        loop {
-            match self.store.take() {
-                Err(error) if error.is_in_use() && Instant::now() < deadline => {
-                    sleep(Self::POLL / 40).await
-                }
-                disk => return Ok(disk?),
-            }
-        }
     }
 }
 
 fn label_name(swap: &Swap) -> String {
     format!("{}.label", swap.order.id())
-}
-
-/// People paste the token's address where their own belongs, and tokens that are sent there are gone.
-fn check_address(address: ChainAddress, token: ChainAddress) -> Result<(), SwapError> {
-    let is_own = address != token && address != *CONTRACT;
-    is_own.then_some(()).ok_or(SwapError::NotYourAddress(address))
 }

@@ -1,0 +1,226 @@
+//! What a customer's wallet chooses and reports, and what it does with damaged files or a dishonest exchange.
+
+use std::fs;
+
+use serde_json::json;
+use tollgate_platform::files::FolderLock;
+use tollgate_protocol::*;
+use tollgate_swap::chain::CONTRACT;
+use tollgate_swap::{Destination, Message, Order, Report, Stage, StandingOrder};
+
+use crate::rig::*;
+use crate::trades::{PRICE, claim, finish};
+
+const SECRET: Preimage = Preimage([7; 32]);
+
+/// The exchange's key makes a purchase's lock, with the hash of [`SECRET`].
+async fn lock_by_hand(rig: &Rig, purchase: &Report, change: fn(LockTerms) -> LockTerms) {
+    let query = Transaction::query(Query::Swap(SwapQuery::Letters(purchase.exchange, 0)));
+    let answer = rig.ledger.uplink().submit(query).await.unwrap();
+    let TxResult::Letters { letters, .. } = answer.result else { panic!() };
+    let letter = codec::decode(&letters.last().unwrap().body, Letter::MAX_BYTES);
+    let Ok(Message::Order(order)) = letter else { panic!() };
+    let terms = change(order.lock(SECRET.hash(), Epoch(1000)));
+    rig.act("exchange", Action::Swap(SwapAction::Lock(terms))).await;
+}
+
+#[tokio::test]
+async fn on_anvil_an_opened_lock_that_paid_someone_else_or_too_little_is_no_purchase() {
+    let rig = Rig::start();
+    drop(rig.exchange("exchange").await);
+    let changes: [fn(LockTerms) -> LockTerms; 2] = [
+        |lock| LockTerms { to: key("exchange").id(), ..lock },
+        |lock| LockTerms { amount: Amount(65_536), ..lock },
+    ];
+    for (id, change) in ["a", "b"].into_iter().zip(changes) {
+        let purchase = rig.buy(id, 5).await;
+        lock_by_hand(&rig, &purchase, change).await;
+        let unlock = Transaction::Swap(SwapTx::Unlock(purchase.id, SECRET));
+        rig.ledger.uplink().submit(unlock).await.unwrap();
+    }
+    rig.skip(Order::LIFE_MS + HOUR_MS);
+    rig.advance("user").await;
+    for purchase in rig.customer("user").swaps().unwrap() {
+        assert_eq!(purchase.stage, Stage::Returning);
+    }
+}
+
+#[tokio::test]
+async fn on_anvil_a_secret_opens_every_purchase_that_has_its_hash() {
+    let rig = Rig::start();
+    drop(rig.exchange("exchange").await);
+    for (id, total) in [("a", 5), ("b", 10)] {
+        rig.skip(2000);
+        lock_by_hand(&rig, &rig.buy(id, 5).await, |lock| lock).await;
+        rig.customer("user").unlock(SECRET).await.unwrap();
+        assert_eq!(rig.credit("user"), Amount(total * GB));
+    }
+}
+
+#[tokio::test]
+async fn on_anvil_a_purchase_is_called_off_only_once_it_can_no_longer_be_made() {
+    let rig = Rig::start();
+    let mut exchange = rig.exchange("exchange").await;
+    let vault = rig.order().await.vault;
+    rig.skip(2 * HOUR_MS + HOUR_MS / 6);
+    assert_eq!(rig.advance("user").await, Stage::AwaitingLock);
+    rig.evm.pay(vault, PRICE);
+    finish(&rig, &mut exchange, "user").await;
+
+    let second = rig.buy("second", 5).await;
+    rig.skip(3 * HOUR_MS + HOUR_MS / 6);
+    assert_eq!(rig.advance("user").await, Stage::Returning);
+    lock_by_hand(&rig, &second, |lock| lock).await;
+    assert_eq!(rig.advance("user").await, Stage::Returning);
+}
+
+#[tokio::test]
+async fn on_anvil_a_buyer_who_cannot_tell_whether_her_tokens_were_claimed_is_told_so() {
+    for is_delivered in [false, true] {
+        let rig = Rig::start();
+        let mut exchange = rig.exchange("exchange").await;
+        claim(&rig, &mut exchange).await;
+        if is_delivered {
+            rig.await_credit(&mut exchange).await;
+            rig.pass_epochs(rig.ledger.network().params().hold_epochs + 8);
+        }
+        rig.skip(Order::LIFE_MS + HOUR_MS);
+        assert_eq!(json!(rig.advance("user").await), "unknown");
+    }
+}
+
+#[tokio::test]
+async fn on_anvil_a_buyer_is_not_asked_to_pay_for_credit_that_has_been_sold_meanwhile() {
+    let rig = Rig::start();
+    drop(rig.exchange("exchange").await);
+    rig.order().await;
+    let send = |to| Action::Transfer { to: key(to).id(), amount: Amount(97 * GB) };
+    rig.act("exchange", send("rival")).await;
+    assert_eq!(rig.advance("user").await, Stage::AwaitingLock);
+    rig.act("rival", send("exchange")).await;
+    assert_eq!(rig.advance("user").await, Stage::AwaitingPayment);
+}
+
+#[tokio::test]
+async fn on_anvil_an_order_keeps_its_price_when_the_exchange_restarts_with_a_higher_one() {
+    let rig = Rig::start();
+    drop(rig.exchange("exchange").await);
+    let vault = rig.order().await.vault;
+    let dearer = async || {
+        rig.exchange_with("exchange", |config| config.sells_at = "0.031".parse().ok()).await
+    };
+    dearer().await.close().await.unwrap();
+    let mut exchange = dearer().await;
+    rig.evm.pay(vault, PRICE);
+    finish(&rig, &mut exchange, "user").await;
+}
+
+#[tokio::test]
+async fn on_anvil_a_wallet_avoids_the_cheapest_exchange_only_if_it_has_failed_a_paid_order() {
+    for (is_paid, chosen) in [(false, "exchange"), (true, "rival")] {
+        let rig = Rig::start();
+        drop(rig.exchange("exchange").await);
+        let vault = rig.order().await.vault;
+        if is_paid {
+            rig.customer("user").use_node(&rig.evm.url()).await.unwrap();
+            rig.evm.pay(vault, PRICE);
+        }
+        for _ in 0..8 {
+            rig.skip(HOUR_MS);
+            rig.advance("user").await;
+        }
+        drop(rig.exchange("exchange").await);
+        drop(rig.exchange_with("rival", |config| config.sells_at = "0.3".parse().ok()).await);
+        assert_eq!(rig.buy("second", 1).await.exchange, key(chosen).id());
+    }
+}
+
+#[tokio::test]
+async fn on_anvil_an_exchange_withdraws_prices_that_it_has_not_seen_on_the_board() {
+    let rig = Rig::start();
+    drop(rig.exchange("exchange").await);
+    let offers = async || rig.customer("user").offers().await.unwrap().len();
+    let mut cut_off = rig.open_exchange("exchange", |config| config.rpc += "/nowhere");
+    cut_off.advance().await.unwrap_err();
+    assert_eq!(offers().await, 0);
+    drop(cut_off);
+
+    rig.skip(HOUR_MS / 4);
+    let mut exchange = rig.open_exchange("exchange", |_| {});
+    exchange.advance().await.unwrap();
+    assert_eq!(offers().await, 1);
+    exchange.close().await.unwrap();
+    assert_eq!(offers().await, 0);
+}
+
+#[tokio::test]
+async fn on_anvil_earnings_are_not_passed_on_while_a_restart_has_left_a_paid_sale_unlocked() {
+    for epochs_away in [0, 9] {
+        let rig = Rig::start();
+        let mut exchange = rig.exchange("exchange").await;
+        let tag = AddressTag([0; 16]);
+        rig.act("volunteer", Action::Relay { stake: Amount(GB), claim: Rate::mbps(50), tag }).await;
+        let backup = rig.ledger.backup();
+        rig.sell_through(&rig.evm.url()).await;
+        finish(&rig, &mut exchange, "volunteer").await;
+        let order =
+            StandingOrder { every: Amount(GB), to: Destination::Account(key("savings").id()) };
+        rig.customer("volunteer").set_standing_order(Some(order)).await.unwrap();
+        rig.ledger.restart_from(&backup);
+        rig.pass_epochs(epochs_away);
+        for _ in 0..3 {
+            rig.customer("volunteer").pass_on().await.unwrap();
+            rig.advance("volunteer").await;
+        }
+        assert_eq!(["exchange", "savings"].map(|name| rig.credit(name).0 / GB), [109, 88]);
+    }
+}
+
+#[tokio::test]
+async fn on_anvil_a_sale_goes_on_with_damaged_files_and_beside_a_suspended_command() {
+    for damaged in [".swap", ".label", "settings", "nothing"] {
+        let rig = Rig::start();
+        let mut exchange = rig.exchange("exchange").await;
+        rig.sell_through(&rig.evm.url()).await;
+        rig.advance("volunteer").await;
+        let folder = rig.folder.path().join("volunteer");
+        for file in fs::read_dir(&folder).unwrap().flatten() {
+            if file.file_name().to_str().unwrap().ends_with(damaged) {
+                fs::write(file.path(), "damaged").unwrap();
+            }
+        }
+        let _suspended = (damaged == "nothing").then(|| FolderLock::take(&folder).unwrap());
+        finish(&rig, &mut exchange, "volunteer").await;
+    }
+}
+
+#[tokio::test]
+async fn on_anvil_a_swap_of_which_no_copy_can_be_read_is_reported_and_the_node_can_be_given_again()
+{
+    let rig = Rig::start();
+    drop(rig.exchange("exchange").await);
+    rig.sell_through(&rig.evm.url()).await;
+    for file in fs::read_dir(rig.folder.path().join("volunteer")).unwrap().flatten() {
+        fs::write(file.path(), "damaged").ok();
+    }
+    let volunteer = rig.customer("volunteer");
+    volunteer.use_node(&rig.evm.url()).await.unwrap();
+    assert!(
+        volunteer.advance().await.unwrap_err().to_string().contains(".swap: the file is damaged")
+    );
+    volunteer.sell("first", Amount(10 * GB), rig.sale()).await.unwrap_err();
+}
+
+#[tokio::test]
+async fn on_anvil_with_no_contract_a_sale_is_refused_and_one_that_was_begun_comes_back() {
+    let rig = Rig::start();
+    drop(rig.exchange("exchange").await);
+    rig.sell_through(&rig.evm.url()).await;
+    rig.evm.rpc("anvil_setCode", json!([*CONTRACT, "0x"]));
+    rig.advance("volunteer").await;
+    assert_eq!(rig.locked(), Amount(10 * GB));
+    rig.customer("volunteer").sell("second", Amount(GB), rig.sale()).await.unwrap_err();
+    rig.pass_epochs(8);
+    rig.advance("volunteer").await;
+    assert_eq!((rig.advance("volunteer").await, rig.locked()), (Stage::Cancelled, Amount::ZERO));
+}
