@@ -375,10 +375,11 @@ fn a_survivor_takes_no_handover_on_trust_and_comes_to_the_same_by_fetching_block
     };
     is_refused();
 
-    // Nor does it help to make the genesis up too. Its name follows the file's header and a length.
+    // Nor does it help to make the genesis up too.
     let theirs = ahead["file"].as_str().unwrap();
     let mut renamed = fs::read(theirs).unwrap();
-    renamed["tollgate/handover/5".len() + 4] ^= 1;
+    let name = renamed.windows(6).position(|bytes| bytes == b"devnet").unwrap();
+    renamed[name] ^= 1;
     fs::write(theirs, renamed).unwrap();
     is_refused();
 

@@ -153,7 +153,7 @@ fn a_release_can_be_held_back_or_taken_back_before_the_switch_and_not_after() {
         fourth.machine.restore(Image::default());
         fourth.install(OLD);
         expect_outdated(cluster, fourth).await;
-        assert_eq!(fourth.status().version, Version::FIRST, "it took a snapshot of unknown rules");
+        assert_eq!(fourth.status().version, OLD.known, "it took a snapshot of unknown rules");
         fourth.install(NEW);
         until(cluster, "the wiped validator to vote", || runs(fourth, NEW)).await;
     });
