@@ -1,7 +1,7 @@
 //! Reads the final blocks in a stopped engine's folder, with no peers and no votes. It changes no file.
 
 use std::collections::VecDeque;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use commonware_cryptography::Digestible;
 use tollgate_protocol::{Network, ValidatorId};
@@ -15,6 +15,7 @@ pub struct Replay {
     network: Network,
     position: EngineState,
     blocks: VecDeque<Framed>,
+    incomplete: Option<PathBuf>,
 }
 
 impl Replay {
@@ -30,19 +31,22 @@ impl Replay {
             .map_err(|error| StartError::UnreadableLog(error.to_string()))?;
         let mut blocks = VecDeque::new();
         let mut parent = position.digest();
+        let mut is_short = salvage.lacks_last_block;
         for (height, (found, block)) in (position.height() + 1..).zip(salvage.blocks) {
-            if found != height {
-                tracing::warn!(height, "a block is missing from this disk, which has later ones");
-                break;
-            }
-            if block.parent != parent {
-                tracing::warn!(height, "the log has forked: the blocks from here on are another's");
+            if found != height || block.parent != parent {
+                is_short = true;
                 break;
             }
             parent = block.digest();
             blocks.push_back(block);
         }
-        Ok(Self { network: network.clone(), position, blocks })
+        let incomplete = is_short.then(|| Salvage::blocks_folder(folder));
+        Ok(Self { network: network.clone(), position, blocks, incomplete })
+    }
+
+    /// The folder that lacks the block after this replay's last, if the disk shows that the log went on.
+    pub fn incomplete(&self) -> Option<&Path> {
+        self.incomplete.as_deref()
     }
 
     /// The engine's state after the last acknowledged block.

@@ -137,7 +137,7 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
     }
     let founders = Vec::from_iter(plan.founders.iter().map(|founder| founder.id));
     let era = restart.as_ref().map(Restart::draft);
-    let label = Digest::of("tollgate/plan/3", &(&draft, &plan.witnesses, era));
+    let label = Digest::of("tollgate/plan/4", &(&draft, &plan.witnesses, era));
     let mut ceremony = Ceremony::new(identity.clone(), &founders, label)?;
     if let Some(restart) = &restart {
         ceremony = restart.join(ceremony, identity, &key)?;

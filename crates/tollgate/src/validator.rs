@@ -54,7 +54,7 @@ enum Command {
         /// The file to write.
         #[arg(long, default_value = "handover.bin", value_name = "FILE")]
         out: PathBuf,
-        /// Export although the log is known to have gone further than this disk. What came after is lost.
+        /// Accept that the restart may lose confirmed payments: this disk is behind or damaged, or too few survive.
         // Off by default, since a later disk may still be found. Give it only once every one is known to be
         // gone. It has no gain to measure. See journal/cosigned-heads.md.
         #[arg(long)]
@@ -104,14 +104,24 @@ async fn export(
     // The engine's storage brings its own runtime, which cannot start inside this one.
     let (sender, exported) = tokio::sync::oneshot::channel();
     std::thread::spawn(move || drop(sender.send(tollgate_validator::export(&config, &file))));
-    let handover = exported.await??;
+    let (handover, shortfalls) = exported.await??;
     let Checkpoint { height, settled, .. } = handover.checkpoint();
-    if height < remembered && !declares_loss {
+    let mut losses = Vec::from_iter(shortfalls.iter().map(ToString::to_string));
+    if height < remembered {
+        losses.push(format!(
+            "this disk ends at block {height}, and the network has certified block {remembered}"
+        ));
+    }
+    if !losses.is_empty() && !declares_loss {
         fs::remove_file(&draft).ok();
         anyhow::bail!(
-            "this disk ends at block {height}, and the network has certified block {remembered}; find a later disk, \
-             or, if every one is lost, export again with --declare-loss"
+            "{}; find a later disk or a whole one, and run the survivors together; or, if every one is lost, export \
+             again with --declare-loss",
+            losses.join("; ")
         );
+    }
+    for loss in losses {
+        tracing::warn!("declaring a loss: {loss}");
     }
     // A start that has the folder by now may have looked for the note already.
     let _folder = FolderLock::take(&data)?;

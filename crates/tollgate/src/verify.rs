@@ -139,12 +139,14 @@ impl Verdict {
     fn text(&self) -> String {
         let Self { epochs, pruned_epochs, scores, payouts, paid_bytes, silent_validators, .. } =
             self;
-        let Some(root) = self.root else { return "No epoch has settled yet.".to_owned() };
         let verified = epochs - self.lost_epochs.len() as u64;
-        let mut text = format!(
-            "Verified {verified} epochs: {scores} scores, {payouts} payout rows, {paid_bytes} paid for.\n\
-             The newest root is {root}."
-        );
+        let mut text = match self.root {
+            None => "No epoch has settled yet.".to_owned(),
+            Some(root) => format!(
+                "Verified {verified} epochs: {scores} scores, {payouts} payout rows, {paid_bytes} paid for.\n\
+                 The newest root is {root}."
+            ),
+        };
         for loss in &self.declared_losses {
             text += &format!("\n{loss}");
         }

@@ -61,7 +61,8 @@ impl Memory {
         let mut went_back = self.went_back;
         for (era, restart) in later.filter_map(|era| Some((era.clone(), era.restart?))) {
             let beyond = seen.take().filter(|(height, _)| *height > era.start.height);
-            let lost = beyond.max(restart.lost.map(|lost| (lost.height, lost.time)));
+            let declared = restart.lost.filter(|lost| lost.is_certain(&era.start));
+            let lost = beyond.max(declared.map(|lost| (lost.height, lost.time)));
             went_back = lost.map(|(height, time_ms)| WentBack { height, time_ms }).or(went_back);
         }
         Self { went_back, ..Self::default() }

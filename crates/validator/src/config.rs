@@ -237,8 +237,11 @@ impl Config {
 }
 
 /// Replays a stopped validator's disk to its last block, and writes the state to the new file `to`,
-/// for a network to be restarted from. It blocks, so call it outside any async runtime.
-pub fn export(config: &Config, to: &Path) -> Result<Handover, StartError> {
+/// for a network to be restarted from, and says what that state lacks. It blocks, so call it outside any async runtime.
+pub fn export(
+    config: &Config,
+    to: &Path,
+) -> Result<(Handover, Vec<restart::Shortfall>), StartError> {
     let network = config.local_network()?.network;
     let _lock = FolderLock::take(&config.data)?;
     let folder = config.open_data(&network)?;
@@ -250,7 +253,8 @@ pub fn export(config: &Config, to: &Path) -> Result<Handover, StartError> {
     let (resume, origin) = resume_from(loaded, || config.genesis(&network))?;
     let log = Replay::open(&network, &config.founding()?, resume, &engine_folder)?;
     let log = (log, head_state.unwrap_or_default());
-    let (handover, ledger) = restart::export(&network, &disk, origin, log, config.history)?;
+    let (handover, ledger, shortfalls) =
+        restart::export(&network, &disk, origin, log, config.history)?;
     let write = || {
         let file = File::create_new(to)?;
         handover.write(&ledger, &file)?;
@@ -258,7 +262,7 @@ pub fn export(config: &Config, to: &Path) -> Result<Handover, StartError> {
     };
     write().map_err(FileError::at(to))?;
     files::give_to_owner_of(&config.data, to);
-    Ok(handover)
+    Ok((handover, shortfalls))
 }
 
 /// What witnesses and bonded nodes have shown a stopped validator, if it has not run since, and how far that and

@@ -46,7 +46,7 @@ pub use admission::rate_limits::RateLimits;
 pub use assembly::Setup;
 pub use config::{Config, Handle, Hooks, StartError, Stopped, Wrapper, export, remembered, start};
 pub use context::Versions;
-pub use execution::restart::{ExportError, Handover, InitialState};
+pub use execution::restart::{ExportError, Handover, InitialState, Shortfall};
 pub use head::appointment::WitnessChoice;
 pub use head::hearing::Prior;
 pub use standing::Standing;

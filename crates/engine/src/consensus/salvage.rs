@@ -37,6 +37,8 @@ const HEADER_BYTES: usize = 4096;
 pub(crate) struct Salvage {
     pub blocks: BTreeMap<u64, Framed>,
     finalizations: BTreeMap<u64, Finalization>,
+    /// Whether the newest finalization's block is gone, or every block is.
+    pub lacks_last_block: bool,
 }
 
 impl Salvage {
@@ -66,16 +68,21 @@ impl Salvage {
         })?;
         let mut found = BTreeMap::new();
         let mut known_final = BTreeSet::from_iter(certified.keys().copied());
+        let newest = certified.values().max_by_key(|finalization| finalization.round());
+        let newest = newest.map(|finalization| finalization.proposal.payload);
+        let mut lacks_last_block = newest.is_some() || from > 1;
         each_record(folder, BLOCKS, &(), |framed: Framed, is_in_sequence| {
+            let digest = framed.digest();
+            lacks_last_block &= newest.is_some_and(|newest| newest != digest);
             if framed.block.height >= from {
-                let digest = framed.digest();
                 known_final.extend(is_in_sequence.then_some(digest));
                 found.insert((framed.block.height, digest), framed);
             }
         })?;
         // What looks like a record after a bad one may be part of it, and so be a leader's forgery. Such a
         // block counts only if a finalization or a final block names it.
-        let mut salvage = Self { blocks: BTreeMap::new(), finalizations: BTreeMap::new() };
+        let mut salvage =
+            Self { blocks: BTreeMap::new(), finalizations: BTreeMap::new(), lacks_last_block };
         for ((height, digest), framed) in found.into_iter().rev() {
             if known_final.contains(&digest) {
                 known_final.insert(framed.parent);
@@ -84,6 +91,11 @@ impl Salvage {
             }
         }
         Ok(salvage)
+    }
+
+    /// Where the log keeps its blocks.
+    pub fn blocks_folder(folder: &Path) -> PathBuf {
+        records_folder(folder, LOG, BLOCKS)
     }
 
     /// Writes to the log what it lacks. Nothing else may have it open.

@@ -70,7 +70,7 @@ document! {
     pub struct Restart {
         /// The digest of the survivors' export.
         pub handover: Digest,
-        /// Set if the old log is known to have gone beyond that export.
+        /// Set if the old log went beyond that export, or [may have](Loss::unknown).
         pub lost: Option<Loss>,
     }
 
@@ -168,8 +168,25 @@ impl Boundary {
 }
 
 impl Loss {
+    /// A loss that no certificate shows the end of. It ends where it begins.
+    pub fn unknown(kept: &Boundary) -> Self {
+        Self { height: kept.height, time: kept.time, settled: kept.unsettled.previous() }
+    }
+
+    /// Whether a block after `kept` is known to have been certified.
+    pub fn is_certain(&self, kept: &Boundary) -> bool {
+        self.height > kept.height
+    }
+
     /// What was lost by a restart from `kept`, for people.
     pub fn describe(&self, kept: &Boundary) -> String {
+        if !self.is_certain(kept) {
+            return format!(
+                "The restart was from too few disks, or from damaged ones. It may have lost blocks after {}, in epoch \
+                 {} or later, or the record of unspent notes.",
+                kept.height, kept.unsettled
+            );
+        }
         let epochs = match self.settled.filter(|last| *last >= kept.unsettled) {
             Some(last) => format!("epochs {} to {last}, which are settled again", kept.unsettled),
             None => format!("a part of epoch {}", kept.unsettled),

@@ -15,6 +15,9 @@ use tollgate_validator::Handover;
 
 const DECLARATION_FORMAT: u32 = 1;
 
+/// Set if a survivor accepts a loss, to the certificates that show it. A newcomer's remark is empty.
+type Declaration = Option<Remembered>;
+
 #[derive(Clone)]
 pub struct Restart {
     /// As it stopped.
@@ -25,11 +28,7 @@ pub struct Restart {
 }
 
 /// Notes beside a validator's key whether its operator accepts a loss with this export, and what shows that loss.
-pub fn note_declaration(
-    key: &Path,
-    handover: Digest,
-    shown: Option<Remembered>,
-) -> Result<(), FileError> {
+pub fn note_declaration(key: &Path, handover: Digest, shown: Declaration) -> Result<(), FileError> {
     files::save(&declaration_note(key), DECLARATION_FORMAT, &(handover, shown))
 }
 
@@ -77,14 +76,19 @@ impl Restart {
         if super::last_export(key)? != Some(self.handover) {
             return Ok(ceremony);
         }
-        let note: Option<(Digest, Option<Remembered>)> =
+        let note: Option<(Digest, Declaration)> =
             files::load(&declaration_note(key), DECLARATION_FORMAT)?;
         let declared = note.filter(|(of, _)| *of == self.handover).and_then(|(_, shown)| shown);
-        let remark = declared.as_ref().map(codec::encode).unwrap_or_default();
+        let remark = codec::encode(&declared);
         let this = self.clone();
         let approve = move |founding: &Founding, remarks: &[Vec<u8>]| {
             let era = this.era(founding, remarks);
             match era.restart.and_then(|restart| restart.lost) {
+                Some(lost) if declared.is_none() && !lost.is_certain(&era.start) => Err(
+                    "too few of the last validators vouch for the handover, or one has declared a loss, so it may lack \
+                     confirmed payments; find the disks of over a third of them, or, if those are lost, export again \
+                     with --declare-loss".to_owned()
+                ),
                 Some(lost) if declared.is_none() => Err(format!(
                     "the handover ends at block {}, and the network has certified block {}; find a later disk, or, if \
                      every one is lost, export again with --declare-loss",
@@ -118,13 +122,23 @@ impl Restart {
     }
 
     fn era(&self, founding: &Founding, remarks: &[Vec<u8>]) -> Era {
-        let shown = |remark: &Vec<u8>| {
-            let remembered: Remembered = codec::decode(remark, remark.len()).ok()?;
-            remembered.verify(&self.network).ok()?.as_loss()
-        };
+        let last = self.network.newest_era();
+        let mut survivors = 0;
+        let mut declared = Vec::new();
+        for (founder, remark) in founding.validators().iter().zip(remarks) {
+            if let Ok(declaration) = codec::decode::<Declaration>(remark, remark.len()) {
+                survivors += usize::from(last.members.contains(founder));
+                declared.extend(declaration);
+            }
+        }
+        // Only over a third of the disks are sure to include one that has every certified block.
+        let is_in_doubt = survivors <= last.max_liars() || !declared.is_empty();
+        let shown = |shown: Remembered| shown.verify(&self.network).ok()?.as_loss();
         let known = self.draft.restart.and_then(|restart| restart.lost);
-        let is_beyond = |lost: &Loss| lost.height > self.draft.start.height;
-        let lost = remarks.iter().filter_map(shown).chain(known).filter(is_beyond).max();
+        let start = &self.draft.start;
+        let losses = declared.into_iter().filter_map(shown).chain(known);
+        let lost = losses.filter(|lost| lost.is_certain(start)).max();
+        let lost = lost.or(is_in_doubt.then(|| Loss::unknown(start)));
         Era {
             key: founding.key(),
             mint: founding.mint(),

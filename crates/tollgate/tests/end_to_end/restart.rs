@@ -15,10 +15,18 @@ use crate::faults::all_saved;
 use crate::origin::{Origin, Proxy};
 use crate::promises;
 
-fn succeed(arguments: &[&str]) -> Value {
+const DECLARE_LOSS: &[&str] = &["--declare-loss"];
+
+fn attempt(arguments: &[&str]) -> Result<Value, String> {
     let output = tollgate(&[&["--json"], arguments].concat());
-    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
-    serde_json::from_slice(&output.stdout).unwrap()
+    if !output.status.success() {
+        return Err(String::from_utf8_lossy(&output.stderr).into());
+    }
+    Ok(serde_json::from_slice(&output.stdout).unwrap())
+}
+
+fn succeed(arguments: &[&str]) -> Value {
+    attempt(arguments).unwrap()
 }
 
 fn config_file(validator: &Node) -> &Path {
@@ -50,8 +58,20 @@ fn recruit(net: &Devnet, name: &str, like: &Node) -> Node {
     }
 }
 
+/// Exports a stopped validator's state to a file beside its configuration.
+fn export(survivor: &Node, name: &str, flags: &[&str]) -> Result<Value, String> {
+    let [settings, out] = ["validator.toml", name].map(|name| file(survivor, name));
+    attempt(&[&["validator", "export", "--config", &settings, "--out", &out], flags].concat())
+}
+
 /// Holds the ceremony, and points each founder's configuration at what came of it.
 fn refound(founders: &[Node], handover: &str) {
+    for outcome in try_refound(founders, handover, "1h") {
+        outcome.unwrap();
+    }
+}
+
+fn try_refound(founders: &[Node], handover: &str, wait: &str) -> Vec<Result<(), String>> {
     let mut plan = format!("name = 'devnet'\nrestart_from = '{handover}'\n");
     for founder in founders {
         let Config { peers, api, .. } = Config::load(config_file(founder)).unwrap();
@@ -63,9 +83,10 @@ fn refound(founders: &[Node], handover: &str) {
         let settings = Config::load(config_file(founder)).unwrap();
         let listen = settings.peers.to_string();
         fs::write(&plan_file, &plan).unwrap();
-        succeed(&[
+        attempt(&[
             "found", "--key", &key, "--plan", &plan_file, "--out", &out, "--listen", &listen,
-        ]);
+            "--wait", wait,
+        ])?;
         let settings = Config {
             network: "restart/network.toml".into(),
             founding: "restart/founding.bin".into(),
@@ -73,12 +94,13 @@ fn refound(founders: &[Node], handover: &str) {
             ..settings
         };
         tollgate_config::save(config_file(founder), &settings).unwrap();
+        Ok(())
     };
     std::thread::scope(|scope| {
-        for founder in founders {
-            scope.spawn(|| attend(founder));
-        }
-    });
+        let running =
+            Vec::from_iter(founders.iter().map(|founder| scope.spawn(|| attend(founder))));
+        running.into_iter().map(|founder| founder.join().unwrap()).collect()
+    })
 }
 
 fn newest_snapshot(validator: &Node) -> PathBuf {
@@ -265,13 +287,9 @@ fn invite_and_restart(net: &mut Devnet, exporters: usize) -> String {
     let gift = ["wallet", "gift", "2GB", "--invite", "--config", &net.client().command[4]];
     let link = succeed(&gift)["link"].as_str().unwrap().to_owned();
     let validators = net.all("validator");
-    validators[2..].iter().for_each(|validator| net.stop(validator, Signal::KILL));
-    let stalled = |node: &Node| node.read("/v1/status")["stalled"] == true;
-    wait("the log to stop", || validators[..2].iter().all(stalled).then_some(()));
-    validators[..2].iter().for_each(|survivor| net.stop(survivor, Signal::KILL));
+    stop_when_stalled(net);
     for survivor in &validators[..exporters] {
-        let [settings, out] = ["validator.toml", "handover.bin"].map(|name| file(survivor, name));
-        succeed(&["validator", "export", "--config", &settings, "--out", &out]);
+        export(survivor, "handover.bin", if exporters == 1 { DECLARE_LOSS } else { &[] }).unwrap();
     }
     let recruits = ["validator-5", "validator-6"].map(|name| recruit(net, name, &validators[0]));
     refound(&[&validators[..2], &recruits].concat(), &file(&validators[0], "handover.bin"));
@@ -346,18 +364,15 @@ fn a_survivor_takes_no_handover_on_trust_and_comes_to_the_same_by_fetching_block
     let validators = net.all("validator");
     let survivors = &validators[..2];
     let height = |node: &Node| node.get("/v1/status").and_then(|status| status["height"].as_u64());
-    let export = |node: &Node, name: &str| {
-        let [settings, out] = ["validator.toml", name].map(|name| file(node, name));
-        succeed(&["validator", "export", "--config", &settings, "--out", &out])
-    };
+    // Killed in mid-run, a validator may know of a final block that it has yet to fetch.
     net.stop(&survivors[0], Signal::KILL);
-    let behind = export(&survivors[0], "first.bin");
+    let behind = export(&survivors[0], "first.bin", DECLARE_LOSS).unwrap();
     // The first misses a whole epoch, whose certificate no quorum will sign again.
     let missed = behind["settled_epoch"].as_u64().map_or(0, |epoch| epoch + 1);
     let has_file = |node: &Node, epoch: u64| node.data.join(format!("epochs/{epoch}")).exists();
     wait("another epoch", || has_file(&survivors[1], missed).then_some(()));
     validators[1..].iter().for_each(|validator| net.stop(validator, Signal::KILL));
-    let ahead = export(&survivors[1], "first.bin");
+    let ahead = export(&survivors[1], "first.bin", DECLARE_LOSS).unwrap();
 
     // For all that the first can tell, the second has made its file up.
     let mut plan = format!("name = 'devnet'\nrestart_from = {}\n", ahead["file"]);
@@ -394,7 +409,7 @@ fn a_survivor_takes_no_handover_on_trust_and_comes_to_the_same_by_fetching_block
     let is_alike = |epoch| has_file(&survivors[0], epoch) == has_file(&survivors[1], epoch);
     wait("the same epochs", || (0..=last).all(is_alike).then_some(()));
     survivors.iter().for_each(|survivor| net.stop(survivor, Signal::TERM));
-    let digest = |survivor| export(survivor, "second.bin")["digest"].take();
+    let digest = |survivor| export(survivor, "second.bin", &[]).unwrap()["digest"].take();
     assert_eq!(digest(&survivors[0]), digest(&survivors[1]));
 }
 
@@ -403,9 +418,84 @@ fn halted() -> (Devnet, Node, PathBuf) {
     let net = Devnet::start(&["--relays", "1", "--probers", "0"]);
     let validators = net.all("validator");
     validators.iter().for_each(|validator| net.stop(validator, Signal::KILL));
-    let [settings, out] = ["validator.toml", "handover.bin"].map(|name| file(&validators[1], name));
-    succeed(&["validator", "export", "--config", &settings, "--out", &out]);
-    (net, validators[0].clone(), out.into())
+    export(&validators[1], "handover.bin", DECLARE_LOSS).unwrap();
+    (net, validators[0].clone(), file(&validators[1], "handover.bin").into())
+}
+
+#[test]
+fn a_disk_with_a_damaged_block_or_batch_is_exported_only_with_a_declared_loss() {
+    let net = Devnet::start(&["--relays", "1", "--probers", "0"]);
+    let payee = tollgate_protocol::SecretKey::from_seed([47; 32]).public();
+    let client = &net.client().command[4];
+    let payment = ["wallet", "send", &payee.to_string(), "1MB", "--config", client];
+    succeed(&payment);
+    let survivor = &stop_when_stalled(&net)[0];
+    // The replay then begins at the first block.
+    fs::remove_dir_all(survivor.data.join("snapshots")).ok();
+    let whole = export(survivor, "whole.bin", &[]).unwrap()["height"].take();
+
+    let flip_in_payment = |bytes: &mut Vec<u8>| {
+        for at in 0..bytes.len() {
+            bytes[at] ^= u8::from(bytes[at..].starts_with(&payee.0));
+        }
+    };
+    // A file of blocks has a header of 4,096 bytes.
+    let middle = |bytes: &[u8]| usize::midpoint(4096, bytes.len());
+    let flip_in_middle = |bytes: &mut Vec<u8>| {
+        let at = middle(bytes);
+        bytes[at] ^= 1;
+    };
+    let cut_short = |bytes: &mut Vec<u8>| bytes.truncate(middle(bytes));
+    let blocks = "engine/log/v3-blocks-values";
+    let is_noticed = |folder: &str, harm: &dyn Fn(&mut Vec<u8>)| {
+        let files = fs::read_dir(survivor.data.join(folder)).unwrap().flatten();
+        let sound = Vec::from_iter(files.map(|file| (file.path(), fs::read(file.path()).unwrap())));
+        for (path, mut bytes) in sound.clone() {
+            harm(&mut bytes);
+            fs::write(path, bytes).unwrap();
+        }
+        let refusal = export(survivor, "short.bin", &[]).unwrap_err();
+        assert!(refusal.contains(folder) && refusal.contains("--declare-loss"), "{refusal}");
+        let short = export(survivor, "short.bin", DECLARE_LOSS).unwrap();
+        assert!(short["height"].as_u64() < whole.as_u64());
+        fs::remove_file(file(survivor, "short.bin")).unwrap();
+        sound.into_iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
+    };
+    is_noticed("batches", &flip_in_payment);
+    is_noticed(blocks, &flip_in_middle);
+    is_noticed(blocks, &cut_short);
+}
+
+/// Loses two validators, and stops and returns the others once they have every final block.
+fn stop_when_stalled(net: &Devnet) -> Vec<Node> {
+    let mut survivors = net.all("validator");
+    survivors.split_off(2).iter().for_each(|lost| net.stop(lost, Signal::KILL));
+    let stalled = |node: &Node| node.read("/v1/status")["stalled"] == true;
+    wait("the log to stop", || survivors.iter().all(stalled).then_some(()));
+    survivors.iter().for_each(|survivor| net.stop(survivor, Signal::KILL));
+    survivors
+}
+
+#[test]
+fn a_lone_survivor_restarts_only_with_a_declared_loss_which_verify_lists() {
+    let mut net = Devnet::start(&["--relays", "1", "--probers", "0", "--witnesses", "0"]);
+    let survivor = stop_when_stalled(&net).remove(0);
+    let recruits =
+        ["validator-5", "validator-6", "validator-7"].map(|name| recruit(&net, name, &survivor));
+    let founders = [std::slice::from_ref(&survivor), &recruits].concat();
+    export(&survivor, "undeclared.bin", &[]).unwrap();
+    let outcomes = try_refound(&founders, &file(&survivor, "undeclared.bin"), "30s");
+    assert!(outcomes.iter().all(Result::is_err), "{outcomes:?}");
+    assert!(outcomes[0].as_ref().unwrap_err().contains("--declare-loss"), "{outcomes:?}");
+
+    export(&survivor, "handover.bin", DECLARE_LOSS).unwrap();
+    refound(&founders, &file(&survivor, "handover.bin"));
+    net.restart(&survivor);
+    recruits.iter().for_each(|recruit| net.add(recruit.clone()));
+    let verify = ["verify", "--network", &file(&survivor, "restart/network.toml")];
+    let declared = wait("the new log", || attempt(&verify).ok())["declared_losses"].take();
+    assert!(declared[0].as_str().unwrap().contains("may have lost blocks"), "{declared}");
+    assert!(String::from_utf8(tollgate(&verify).stdout).unwrap().contains("may have lost blocks"));
 }
 
 /// Why a founder that is alone at the ceremony gives up.
@@ -426,7 +516,7 @@ fn found_alone(net: &Devnet, founder: &Node, handover: &Path) -> String {
 fn a_survivor_whose_export_is_cut_off_takes_no_other_handover_and_can_export_again() {
     let (net, survivor, theirs) = halted();
     let [settings, out] = ["validator.toml", "handover.bin"].map(|name| file(&survivor, name));
-    let export = ["validator", "export", "--config", &settings, "--out", &out];
+    let export = ["validator", "export", "--config", &settings, "--out", &out, "--declare-loss"];
     // It is killed by the first write that takes a file past 1 kB at most.
     let mut limited = Command::new("sh");
     limited.args(["-c", "ulimit -c 0; ulimit -f 1; exec \"$0\" \"$@\"", &survivor.command[0]]);
@@ -488,8 +578,7 @@ fn a_survivor_whose_old_log_has_gone_on_since_the_ceremony_does_not_begin_the_ne
         assert!(error.contains("may lack confirmed payments"), "{error}");
     };
     is_refused();
-    let [settings, out] = ["validator.toml", "second.bin"].map(|name| file(survivor, name));
-    succeed(&["validator", "export", "--config", &settings, "--out", &out]);
+    export(survivor, "second.bin", DECLARE_LOSS).unwrap();
     is_refused();
 }
 
@@ -548,8 +637,8 @@ fn refound_from_one(net: &mut Devnet, history: &str, harm: impl FnOnce(&Path)) -
     set_history(survivor, history);
     harm(&survivor.data);
 
-    let [settings, handover] = ["validator.toml", "handover.bin"].map(|name| file(survivor, name));
-    succeed(&["validator", "export", "--config", &settings, "--out", &handover]);
+    let handover = file(survivor, "handover.bin");
+    export(survivor, "handover.bin", DECLARE_LOSS).unwrap();
     let recruits =
         ["validator-5", "validator-6", "validator-7"].map(|name| recruit(net, name, survivor));
     let founders = [&validators[..1], &recruits].concat();

@@ -10,7 +10,7 @@
 
 use std::fs::File;
 use std::io::{self, BufReader, Read, Write};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -30,7 +30,7 @@ use crate::head::appointment::HeadState;
 use crate::head::hearing;
 use crate::storage::batches::BatchStore;
 use crate::storage::catalogue::Catalogue;
-use crate::storage::disk::Disk;
+use crate::storage::disk::{BATCHES_DIR, Disk};
 use crate::storage::epoch_files::EpochFiles;
 use crate::storage::idle::IdleFiles;
 use crate::storage::segment::Damaged;
@@ -84,6 +84,18 @@ pub enum ExportError {
     Damaged(String),
     #[error(transparent)]
     Outdated(#[from] UnknownVersion),
+}
+
+/// What a handover lacks. A restart from it is a loss, which its founders must declare.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "each variant's message describes it")]
+pub enum Shortfall {
+    #[error("the final block {0} is damaged or missing in {folder}", folder = .1.display())]
+    Block(u64, PathBuf),
+    #[error(
+        "a batch of the final block {0} is damaged or missing in the data folder's {BATCHES_DIR}/"
+    )]
+    Batch(u64),
 }
 
 impl From<Ledger> for InitialState {
@@ -229,18 +241,19 @@ impl Handover {
     }
 }
 
-/// Executes every block of `log` whose batches are on the disk. A block without them was never
-/// executed or signed for here.
+/// Executes the blocks of `log` for as long as they and their batches are on the disk. A final block that is not
+/// may have been signed for here, and damaged since.
 pub(crate) fn export(
     network: &Network,
     disk: &Arc<dyn Disk>,
     InitialState { mut ledger, mut carried, is_placeholder }: InitialState,
     (mut log, mut head_state): (Replay, HeadState),
     history: History,
-) -> Result<(Handover, Snapshot), ExportError> {
+) -> Result<(Handover, Snapshot, Vec<Shortfall>), ExportError> {
     if is_placeholder {
         return Err(ExportError::Empty);
     }
+    let mut shortfalls = Vec::new();
     for segment in carried.catalogue.repair(&**disk) {
         // The new ledger would stop at the first lookup in a page that nobody has.
         if carried.catalogue.is_hot(&segment) {
@@ -258,7 +271,7 @@ pub(crate) fn export(
         let payload = Payload::decode(&block.payload).expect("an honest voter passed it");
         let batches = payload.batches.iter().map(|entry| store.read(entry.digest, 0).pop());
         let Some(batches) = batches.collect::<Option<Vec<_>>>() else {
-            tracing::warn!(height = block.height, "a final block's batches are not on this disk");
+            shortfalls.push(Shortfall::Batch(block.height));
             break;
         };
         let transactions = batches.iter().flat_map(|batch| batch.transactions()).collect();
@@ -295,6 +308,9 @@ pub(crate) fn export(
             executor::wants_new_keys(network.params(), &ledger, before, &head_state);
         log.acknowledge(&ledger.nominees(), wants_new_keys);
     }
+    if let (None, Some(folder)) = (log.peek(), log.incomplete()) {
+        shortfalls.push(Shortfall::Block(log.engine_state().height() + 1, folder.into()));
+    }
     ledger.version().check_known(Version::NEWEST)?;
     let files = EpochFiles { network, disk: &**disk };
     carried.uncertified.retain(|it| files.read(it.epoch(), it.summary.root()).is_none());
@@ -310,7 +326,8 @@ pub(crate) fn export(
     // Flushing makes the result the same whichever snapshot the replay began from.
     let mut snapshot = ledger.snapshot();
     let flushed = snapshot.flush_nullifiers();
-    Handover::seal(network, &**disk, snapshot, flushed, carried)
+    let (handover, snapshot) = Handover::seal(network, &**disk, snapshot, flushed, carried)?;
+    Ok((handover, snapshot, shortfalls))
 }
 
 impl From<Damaged> for ExportError {
