@@ -11,8 +11,8 @@ use tollgate_protocol::{Amount, SecretKey};
 use tollgate_swap::SwapError;
 use tollgate_swap::chain::ChainError;
 use tollgate_wallet::{
-    BadLink, BadPhrase, CampaignError, Entrance, Invitation, Kind, PaymentError, RequestId, Wallet,
-    WalletError, phrase_of,
+    BadLink, BadPhrase, CampaignError, Entrance, Gift, GiftRequest, Invitation, Kind, Origin,
+    PaymentError, RequestId, Wallet, WalletError, phrase_of,
 };
 
 use crate::owner::{OwnersError, Reply, Request, Service};
@@ -133,16 +133,23 @@ pub(crate) async fn invite(
     client: &Client,
     gift: Option<(RequestId, Amount)>,
 ) -> anyhow::Result<Invitation> {
-    let mut invitation =
-        client.invitation().ok_or(ConnectError::NoRelay).context("no relay is known yet")?;
-    if let Some((request, amount)) = gift {
-        let Reply::Gift { link, .. } = service.handle(Request::Give { request, amount }).await?
-        else {
-            bail!(Reply::WRONG)
-        };
-        invitation.gift = Some(link.parse()?);
-    }
-    Ok(invitation)
+    let invitation = relays_of(client)?;
+    let Some((id, amount)) = gift else { return Ok(invitation) };
+    let asked =
+        GiftRequest { id, amount, origin: Origin::KeepsId, invitation: Some(invitation.clone()) };
+    let (_, gift) = give(service, Request::Give(asked)).await?;
+    Ok(Invitation { gift: Some(gift), ..invitation })
+}
+
+/// An invitation with no gift.
+pub(crate) fn relays_of(client: &Client) -> anyhow::Result<Invitation> {
+    client.invitation().ok_or(ConnectError::NoRelay).context("no relay is known yet")
+}
+
+/// Carries out a request for a gift, and returns the id under which it was made.
+pub(crate) async fn give(service: &Service, request: Request) -> anyhow::Result<(RequestId, Gift)> {
+    let Reply::Gift { request, link } = service.handle(request).await? else { bail!(Reply::WRONG) };
+    Ok((request, link.parse()?))
 }
 
 /// What links of this kind need from the network's file.

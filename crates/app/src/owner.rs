@@ -7,6 +7,7 @@ mod caller;
 #[cfg(test)]
 mod interruptions;
 mod service;
+mod turn;
 mod wire;
 
 use std::io;
@@ -14,14 +15,15 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
+use anyhow::Context;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tokio_util::task::TaskTracker;
 use tollgate_platform::files::{self, FileError};
 use tollgate_platform::home::{Home, Listener, Ownership, Stream};
-use tollgate_protocol::{Amount, SecretKey};
+use tollgate_protocol::SecretKey;
 use tollgate_uplink::Uplink;
-use tollgate_wallet::{Gift, RequestId, Wallet, WalletError};
+use tollgate_wallet::{Gift, GiftRequest, Wallet, WalletError};
 
 pub(crate) use self::caller::{Caller, LedgerAccess};
 use self::service::{Holdings, Relays};
@@ -75,17 +77,21 @@ pub async fn give(
     key: &Path,
     data: &Path,
     uplink: Uplink,
-    request: RequestId,
-    amount: Amount,
+    request: GiftRequest,
 ) -> anyhow::Result<Gift> {
     let home = Home::of(key, Some(data));
     let caller = Caller::new(home, files::read_key(key)?, None, LedgerAccess::Given(uplink))?;
-    let reply = caller.ask(Request::Give { request, amount }).await;
+    let mut gift = None;
+    let keep = |report| {
+        if let Report::Gave { link, .. } = report {
+            gift = Some(link.parse()?);
+        }
+        Ok(())
+    };
+    let reply = caller.ask_and_show(Request::Give(request), keep).await;
     caller.finish().await;
-    match reply? {
-        Reply::Gift { link, .. } => Ok(link.parse()?),
-        _ => anyhow::bail!(Reply::WRONG),
-    }
+    reply?;
+    gift.context(Reply::WRONG)
 }
 
 impl Owner {

@@ -41,6 +41,12 @@ struct Held {
     writing: Mutex<()>,
 }
 
+/// The sole right to do one kind of work with a key, until it is dropped or the process dies.
+#[derive(Debug)]
+pub struct Turn {
+    _lock: Option<File>,
+}
+
 /// Takes connections from other processes: a Unix socket, or a named pipe.
 pub struct Listener {
     socket: os::Listener,
@@ -128,6 +134,15 @@ impl Home {
                 taken => return taken,
             }
         }
+    }
+
+    /// Takes the turn for this `work`, or fails with [`Problem::InUse`]. It is independent of the ownership.
+    pub fn take_turn(&self, work: &str) -> Result<Turn, FileError> {
+        let Some(name) = self.writable_name()? else { return Ok(Turn { _lock: None }) };
+        let path = name.with_added_extension(work).with_added_extension(LOCK);
+        let lock = files::lock(&path).map_err(FileError::at(&path))?;
+        files::give_to_owner_of(&self.key, &path);
+        Ok(Turn { _lock: Some(lock) })
     }
 
     /// Connects to the owner, if one is listening.

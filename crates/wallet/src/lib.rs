@@ -24,6 +24,7 @@ mod driver;
 mod error;
 mod format1;
 mod gift;
+mod give;
 mod history;
 mod invitation;
 mod keys;
@@ -49,6 +50,7 @@ pub use self::campaign::{
 };
 pub use self::error::{PaymentError, WalletError};
 pub use self::gift::Gift;
+pub use self::give::{GiftRequest, Given};
 pub use self::invitation::{Introduction, Invitation, InvitationEnd, Link};
 pub use self::keys::Keys;
 pub use self::link::BadLink;

@@ -325,6 +325,12 @@ impl Outbox {
         self.open.iter().map(|id| &self.entries[id]).filter(|it| it.outcome == Outcome::Pending)
     }
 
+    /// The requests for this event whose callers went away before they were told how it ended.
+    pub fn unreported(&self, event: Event) -> Vec<(RequestId, Outcome)> {
+        let entries = self.abandoned().filter(|entry| entry.is_unreported && entry.event == event);
+        entries.map(|entry| (entry.request, entry.outcome)).collect()
+    }
+
     /// The accounts that have signed a pending transaction for which nobody waits. Gifts are not among them,
     /// since the wallet goes on taking those.
     pub fn abandoned_signers(&self) -> BTreeSet<AccountId> {

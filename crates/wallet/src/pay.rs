@@ -1,12 +1,11 @@
 //! Carries out what the [outbox](crate::outbox) decides: it reads the account, saves, and only then sends.
 
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
-use tollgate_platform::{clock, files};
+use tollgate_platform::clock;
 use tollgate_protocol::{
     AccountId, AccountState, Action, Amount, Checkpoint, Digest, Refusal, Timestamp, Transaction,
 };
@@ -24,9 +23,6 @@ use crate::outbox::{
 use crate::retry::retry;
 use crate::store::on_disk;
 use crate::wallet::Wallet;
-
-/// The extension of the file beside a key that has its gifts' links.
-const GIFTS: &str = "gifts";
 
 /// A request that someone is waiting for. Whatever it is asked to do is done at most once under its id.
 pub struct Payment<'a> {
@@ -88,11 +84,6 @@ impl Wallet {
     pub async fn settle(&self) -> Result<(), WalletError> {
         self.driver.settle().await
     }
-
-    /// The files that have the links of the gifts that were made here.
-    pub fn gift_files(&self) -> Vec<PathBuf> {
-        self.driver.history.iter().flat_map(|history| history.ownership.files(GIFTS)).collect()
-    }
 }
 
 impl Payment<'_> {
@@ -104,30 +95,17 @@ impl Payment<'_> {
         amount: Amount,
         origin: Origin,
     ) -> Result<Paid, PaymentError> {
-        self.pay(Action::Transfer { to, amount }, Event::Sent { amount, to }, origin).await
+        self.transfer(to, amount, Event::Sent { amount, to }, origin).await
     }
 
-    /// Makes a gift.
-    pub async fn give(&self, amount: Amount) -> Result<Gift, PaymentError> {
-        let secret = self.driver.keys.account.derive("tollgate/gift-secret/1", &self.request.0);
-        let gift = Gift::from_secret(Digest(secret).prefix(), amount);
-        let is_new = self.driver.outbox.lock().get(self.request).is_none();
-        if is_new {
-            self.driver.keep_links(vec![gift]).await?;
-        }
-        let transfer = Action::Transfer { to: gift.account(), amount };
-        match self.pay(transfer, Event::Gave { amount }, Origin::KeepsId).await {
-            Err(error @ (PaymentError::Unconfirmed(_) | PaymentError::Forgotten)) => {
-                let file =
-                    self.driver.history.as_ref().map(|history| history.ownership.file(GIFTS));
-                let copy = file.map(|file| format!(", and a copy is in {}", file.display()));
-                Err(PaymentError::Unconfirmed(format!(
-                    "{error}. If the gift is paid for, its link is {gift}{}",
-                    copy.unwrap_or_default()
-                )))
-            }
-            paid => paid.map(|_| gift),
-        }
+    pub(crate) async fn transfer(
+        &self,
+        to: AccountId,
+        amount: Amount,
+        event: Event,
+        origin: Origin,
+    ) -> Result<Paid, PaymentError> {
+        self.pay(Action::Transfer { to, amount }, event, origin).await
     }
 
     /// Stakes, votes, or does anything else that is no payment.
@@ -303,16 +281,6 @@ impl Driver {
         }
         self.outbox.lock().handle_saved(&entries);
         Ok(())
-    }
-
-    /// The seed phrase does not cover gifts, so a link is on disk before it is worth anything.
-    pub(crate) async fn keep_links(&self, gifts: Vec<Gift>) -> Result<(), WalletError> {
-        let Some(history) = self.history.clone() else { return Ok(()) };
-        on_disk(move || {
-            let lines: String = gifts.iter().map(|it| format!("{it} {}\n", it.amount())).collect();
-            history.ownership.write(GIFTS, |path| files::append(path, lines.as_bytes()))
-        })
-        .await
     }
 
     /// Has whatever a restart has undone looked into again.

@@ -18,7 +18,7 @@ use tollgate_uplink::{Route, Uplink};
 use tollgate_wallet::Wallet;
 
 use super::wire::{Peer, Reply, Report, Request};
-use super::{Holdings, Owner, POLL, Relays};
+use super::{Holdings, Owner, POLL, Relays, turn};
 
 /// How a command reaches the ledger, should it be the owner.
 pub enum LedgerAccess {
@@ -66,6 +66,7 @@ impl Caller {
         mut request: Request,
         mut show: impl FnMut(Report) -> anyhow::Result<()> + Send,
     ) -> anyhow::Result<Reply> {
+        let _turn = turn::take(&self.home, &request).await?;
         let mut last_shown = 0;
         loop {
             let sent = request.clone();
@@ -83,6 +84,12 @@ impl Caller {
                             order.name.clone_from(name);
                         }
                         0
+                    }
+                    Report::Gave { request: given, .. } => {
+                        if let Request::Give(gift) = &mut request {
+                            gift.id = given;
+                        }
+                        1
                     }
                     Report::Redeemed(_) | Report::Made { .. } => 1,
                 };

@@ -13,7 +13,9 @@ use tollgate_protocol::rpc::{self, Response, RpcError};
 use tollgate_protocol::*;
 use tollgate_testkit::{Chain, Pace};
 use tollgate_uplink::{Route, Uplink};
-use tollgate_wallet::{Gift, Movement, Origin, Outcome, RequestId, Transfer, Usage, Wallet};
+use tollgate_wallet::{
+    Gift, GiftRequest, Kind, Movement, Order, Origin, Outcome, RequestId, Transfer, Usage, Wallet,
+};
 
 use super::{Caller, Home, LedgerAccess, Owner, Reply, Report, Request, files, take_over};
 
@@ -198,6 +200,11 @@ fn days_ago(days: u64) -> Timestamp {
 
 fn transfer(to: AccountId, amount: Amount) -> Request {
     Request::Send { request: RequestId::random(), to, amount, origin: Origin::Command }
+}
+
+fn gift() -> Request {
+    let id = RequestId::random();
+    Request::Give(GiftRequest { id, amount: AMOUNT, origin: Origin::Command, invitation: None })
 }
 
 fn list(payees: &[AccountId], again: bool) -> Request {
@@ -601,7 +608,7 @@ async fn two_equal_sends_at_once_are_both_paid() {
 #[tokio::test(start_paused = true)]
 async fn a_gift_whose_answer_is_lost_has_its_link_in_the_error() {
     let world = World::new();
-    let request = Request::Give { request: RequestId::random(), amount: AMOUNT };
+    let request = gift();
     let told = world.command(Fate::AnswerLost, request).await.err().unwrap().to_string();
     assert_eq!(world.balance(told.parse::<Gift>().unwrap().account()), AMOUNT);
     assert!(told.contains("wallet.gifts"), "{told}");
@@ -785,4 +792,54 @@ async fn a_command_gives_up_on_an_owner_that_is_suspended() {
     let _deaf = Home::of(&world.key_file(), None).take().unwrap().listen().unwrap();
     let told = world.send(Fate::Answered, FRIEND, AMOUNT).await.unwrap_err().to_string();
     assert!(told.contains("does not answer"), "{told}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_gift_that_is_repeated_after_a_kill_is_paid_once_and_the_next_is_new() {
+    for (fate, is_late) in [
+        (Fate::RequestLost, false),
+        (Fate::AnswerLost, false),
+        (Fate::RequestLost, true),
+        (Fate::AnswerLost, true),
+    ] {
+        let world = World::new();
+        assert!(timeout(Duration::from_secs(5), world.command(fate, gift())).await.is_err());
+        if is_late {
+            world.outlive_transactions();
+        }
+        for made in [1, 2] {
+            world.command(Fate::Answered, gift()).await.unwrap();
+            world.replay();
+            assert_eq!((FUNDS - world.balance(world.key.id())).0 / AMOUNT.0, made);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn equal_commands_whose_owner_is_killed_share_neither_links_nor_a_run() {
+    let batch = || {
+        Request::GiveMany(Order {
+            name: Order::new_name(),
+            is_named: false,
+            kind: Kind::Gift,
+            amount: AMOUNT,
+            count: 1,
+            labels: Vec::new(),
+            life_ms: None,
+        })
+    };
+    for request in [batch, gift, || list(&[FRIEND], true)] {
+        for life_ms in (0..600).step_by(50) {
+            let world = World::new();
+            let owner = world.start_owner(Fate::Answered).await;
+            let kill = async {
+                sleep(Duration::from_millis(life_ms)).await;
+                drop(owner);
+                Ok(())
+            };
+            let ask = || world.command(Fate::Answered, request());
+            tokio::try_join!(kill, ask(), ask(), ask()).unwrap();
+            assert_eq!((FUNDS - world.balance(world.key.id())).0 / AMOUNT.0, 3, "{life_ms}");
+        }
+    }
 }

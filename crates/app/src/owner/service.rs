@@ -10,16 +10,17 @@ use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 use tollgate_client::{Access, Client, ConnectError, hears_of_restart};
 use tollgate_platform::files::{self, FileError};
-use tollgate_platform::home::Ownership;
+use tollgate_platform::home::{Ownership, Turn};
 use tollgate_protocol::rpc::{self, Response, RpcError};
 use tollgate_protocol::{Amount, NetworkId, SecretKey, codec};
 use tollgate_swap::Customer;
 use tollgate_uplink::{CallError, Uplink};
 use tollgate_wallet::{
-    Balance, CampaignError, Event, Link, Origin, Paid, PaymentError, RequestId, Transfer, Wallet,
-    WalletError, retry, retry_while_advancing,
+    Balance, CampaignError, Event, Given, Invitation, Link, Origin, Paid, PaymentError, RequestId,
+    SINGLES, Transfer, Wallet, WalletError, retry, retry_while_advancing,
 };
 
+use super::turn::{self, TURN_TIMEOUT};
 use super::wire::{GiftsAction, Reply, Report, Reporter, Request};
 
 /// What an owner answers with.
@@ -40,6 +41,20 @@ pub enum Relays {
     None,
 }
 
+impl Relays {
+    fn invitation(&self) -> anyhow::Result<Invitation> {
+        let invitation = match self {
+            Self::Client(client) => client.invitation(),
+            Self::Saved(access) => access.invitation(),
+            Self::None => None,
+        };
+        invitation.context(
+            "an invitation names relays, and this machine knows none; \
+             run `tollgate client` once first, or for your own relay use `tollgate relay invite`",
+        )
+    }
+}
+
 pub(crate) struct Service {
     ownership: Ownership,
     is_command: bool,
@@ -47,9 +62,7 @@ pub(crate) struct Service {
     holdings: SetOnce<Holdings>,
     /// Sees a running client's swaps through.
     customer: OnceLock<Arc<Customer>>,
-    /// Held while a list is paid, so that a line which two lists share is seen to have been paid.
-    listing: Mutex<()>,
-    /// Held while a campaign is changed, so that one which is under way is not taken for one that was cut short.
+    /// Held while a campaign is changed, so that its passes are bought once.
     giving: Mutex<()>,
 }
 
@@ -60,7 +73,6 @@ impl Service {
             is_command,
             stopped,
             holdings: SetOnce::new(),
-            listing: Mutex::new(()),
             giving: Mutex::new(()),
             customer: OnceLock::new(),
         }
@@ -109,6 +121,11 @@ impl Service {
             // Whatever is not saved here is learnt again from the ledger.
             holdings.wallet.stop().await.ok();
         }
+    }
+
+    /// For the page, which takes turns with commands.
+    pub async fn take_turn(&self, request: &Request) -> anyhow::Result<Option<Turn>> {
+        turn::take(self.ownership.home(), request).await
     }
 
     /// For the page, which is shown the reply alone.
@@ -167,10 +184,8 @@ impl Service {
         request: Request,
         reporter: Option<&Reporter<'_>>,
     ) -> anyhow::Result<Reply> {
-        /// As long as another list may wait out a rate limit.
-        const LIST_TIMEOUT: Duration = Duration::from_secs(600);
         let turn_to_give = async || {
-            let turn = timeout(LIST_TIMEOUT, self.giving.lock()).await;
+            let turn = timeout(TURN_TIMEOUT, self.giving.lock()).await;
             turn.ok().context("other gifts are being made; nothing was changed")
         };
         Ok(match request {
@@ -192,8 +207,6 @@ impl Service {
                 Reply::Done
             }
             Request::SendList { lines, again, run } => {
-                let turn = timeout(LIST_TIMEOUT, self.listing.lock()).await;
-                let _turn = turn.ok().context("another list is being paid; nothing was sent")?;
                 let run = wallet.plan_list(&lines, again, run).await?;
                 ensure_funds(wallet, run.unpaid).await?;
                 report(reporter, Report::Begun { run: run.number }).await;
@@ -208,9 +221,18 @@ impl Service {
                 }
                 Reply::Done
             }
-            Request::Give { request, amount } => {
-                let link = wallet.payment(request).give(amount).await?.to_string();
-                Reply::Gift { link, copies: gift_files(wallet) }
+            Request::Give(asked) => {
+                let Given { request, gift, is_repeat } = wallet.give(&asked).await?;
+                let link = gift.to_string();
+                if reporter.is_none() {
+                    return Ok(Reply::Gift { request, link });
+                }
+                let copies = gift_files(wallet);
+                report(reporter, Report::Gave { request, link, copies, is_repeat }).await;
+                wallet.payment(request).acknowledge().await.context(
+                    "it was made, but that could not be recorded, so the same request will give the same link",
+                )?;
+                Reply::Done
             }
             Request::GiveMany(order) => {
                 let _turn = turn_to_give().await?;
@@ -237,6 +259,10 @@ impl Service {
                 let _turn = turn_to_give().await?;
                 Reply::Gifts(wallet.reclaim_gifts(&name).await?)
             }
+            Request::RefreshSingles(relays) => Reply::Gifts(wallet.refresh_singles(&relays).await?),
+            Request::Gifts { name, action: GiftsAction::Refresh } if name == SINGLES => {
+                Reply::Gifts(wallet.refresh_singles(&relays.invitation()?).await?)
+            }
             Request::Gifts { name, action: GiftsAction::Refresh } => {
                 let _turn = turn_to_give().await?;
                 Reply::Gifts(wallet.refresh_invitations(&name).await?)
@@ -249,17 +275,7 @@ impl Service {
                 Reply::Collected(Some(collect(wallet).await?))
             }
             Request::Collect => Reply::Collected(None),
-            Request::Invite => {
-                let invitation = match relays {
-                    Relays::Client(client) => client.invitation(),
-                    Relays::Saved(access) => access.invitation(),
-                    Relays::None => None,
-                };
-                Reply::Invitation(invitation.context(
-                    "an invitation names relays, and this machine knows none; \
-                     run `tollgate client` once first, or for your own relay use `tollgate relay invite`",
-                )?)
-            }
+            Request::Invite => Reply::Invitation(relays.invitation()?),
             Request::Redeem { link } => redeem(wallet, relays, link.parse()?, reporter).await?,
             Request::Restore { .. } => {
                 wallet.require_restoring();

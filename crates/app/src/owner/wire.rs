@@ -17,7 +17,8 @@ use tokio::time::{sleep, timeout};
 use tollgate_platform::home::Stream;
 use tollgate_protocol::{AccountId, AccountState, Amount, NetworkId, SecretKey};
 use tollgate_wallet::{
-    Balance, Gifts, Invitation, Movement, Order, Origin, RequestId, Statement, Summary, Transfer,
+    Balance, GiftRequest, Gifts, Invitation, Movement, Order, Origin, RequestId, Statement,
+    Summary, Transfer,
 };
 
 use super::service::Service;
@@ -47,16 +48,15 @@ pub enum Request {
         again: bool,
         run: Option<u32>,
     },
-    Give {
-        request: RequestId,
-        amount: Amount,
-    },
+    Give(GiftRequest),
     GiveMany(Order),
     GiftSummaries,
     Gifts {
         name: String,
         action: GiftsAction,
     },
+    /// Gives the single invitations that are waiting these relays.
+    RefreshSingles(Invitation),
     /// An encoded action that is no payment.
     Act {
         request: RequestId,
@@ -95,10 +95,10 @@ pub enum Reply {
         movements: Vec<Movement>,
         remarks: Vec<String>,
     },
-    /// `copies` names the file that has the link too.
+    /// For the page, which acknowledges the request itself.
     Gift {
+        request: RequestId,
         link: String,
-        copies: String,
     },
     Gifts(Gifts),
     Summaries(Vec<Summary>),
@@ -125,6 +125,13 @@ pub enum Report {
         is_repeat: bool,
     },
     Redeemed(Amount),
+    /// `copies` names the file that has the link too.
+    Gave {
+        request: RequestId,
+        link: String,
+        copies: String,
+        is_repeat: bool,
+    },
     /// Gifts are about to be paid for under this name.
     Ordered {
         name: String,

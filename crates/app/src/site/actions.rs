@@ -11,15 +11,16 @@ use axum::response::{Html, Redirect};
 use qrcode::{Color, EcLevel, QrCode};
 use serde::Deserialize;
 use tokio::sync::oneshot;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 use tollgate_client::Client;
 use tollgate_protocol::{AccountId, Amount, SecretKey};
-use tollgate_wallet::{Balance, Invitation, RequestId, WalletError, key_of};
+use tollgate_wallet::{Balance, GiftRequest, Invitation, Origin, RequestId, WalletError, key_of};
 use tollgate_web::page::{self, Markup, Tone, html, section};
 
 use super::failure::{self, BadAmount};
 use super::state::{Join, Running, Site};
 use super::visitor::{Owner, Visitor};
+use crate::owner::Request;
 use crate::{actions, wallet};
 
 type Page = Html<String>;
@@ -125,7 +126,12 @@ pub async fn invite_form(
     Owner(visitor): Owner,
     Running(client): Running,
 ) -> Page {
-    let made = site.invitation.lock().clone();
+    let mut made = site.invitation.lock().clone();
+    if let Some(invitation) = &made
+        && is_spent(&client, invitation).await
+    {
+        made = None;
+    }
     let made = html! { @if let Some(invitation) = made { (show(&visitor, &invitation)) } };
     invite_page(&visitor, &client, made)
 }
@@ -136,7 +142,7 @@ pub async fn invite(
     Running(client): Running,
     Form(fields): Form<Fields>,
 ) -> Result<Redirect, Page> {
-    match finish(give(site, client.clone(), fields)).await {
+    match give(&site, &client, fields).await {
         Ok(()) => Ok(Redirect::to(&visitor.link("/invite"))),
         Err(error) => Err(invite_page(&visitor, &client, failure::notice(&visitor, &error))),
     }
@@ -178,7 +184,8 @@ async fn take(site: Arc<Site>, link: String) -> anyhow::Result<()> {
     actions::redeem(&site.service, link).await
 }
 
-async fn give(site: Arc<Site>, client: Arc<Client>, fields: Fields) -> anyhow::Result<()> {
+/// If the ledger does not answer, or the browser goes away, the gift is not acknowledged, and answers the next equal form.
+async fn give(site: &Arc<Site>, client: &Client, fields: Fields) -> anyhow::Result<()> {
     let Fields { amount: typed, nonce, .. } = fields;
     // A browser without scripts sends the form again at a second click. So does one whose user has seen the link,
     // gone back, and asked for another, but that takes longer.
@@ -191,17 +198,38 @@ async fn give(site: Arc<Site>, client: Arc<Client>, fields: Fields) -> anyhow::R
     if is_repeat && !nonce.is_empty() {
         return Ok(());
     }
-    let mut gift = None;
-    if !typed.trim().is_empty() {
-        let amount = gigabytes(&typed)?;
-        client.wallet().refresh().await?;
-        ensure!(amount <= most_to_give(&client, client.wallet().balance()), BadAmount::TooMuch);
-        gift = Some((RequestId::random(), amount));
+    let amount = (!typed.trim().is_empty()).then(|| gigabytes(&typed)).transpose()?;
+    let mut invitation = actions::relays_of(client)?;
+    *site.invitation.lock() = None;
+    if let Some(amount) = amount {
+        let request = Request::Give(GiftRequest {
+            id: RequestId::random(),
+            amount,
+            origin: Origin::Command,
+            invitation: Some(invitation.clone()),
+        });
+        let turn = site.service.take_turn(&request).await?;
+        let (request, gift) = actions::give(&site.service, request).await?;
+        invitation.gift = Some(gift);
+        // Nothing is awaited from here on, so a second click finds either the form or an unacknowledged gift.
+        let wallet = client.wallet().clone();
+        tokio::spawn(async move {
+            if let Err(error) = wallet.payment(request).acknowledge().await {
+                tracing::warn!("the next equal invitation will have the same gift: {error}");
+            }
+            drop(turn);
+        });
     }
-    let invitation = actions::invite(&site.service, &client, gift).await?;
     *site.invitation.lock() = Some(invitation);
     *last_form = Some(((nonce, typed), Instant::now()));
     Ok(())
+}
+
+/// Whether the ledger says at once that an invitation's gift has been taken, or taken back.
+async fn is_spent(client: &Client, invitation: &Invitation) -> bool {
+    const TIMEOUT: Duration = Duration::from_secs(2);
+    let Some(gift) = invitation.gift else { return false };
+    matches!(timeout(TIMEOUT, client.wallet().is_waiting(gift)).await, Ok(Ok(false)))
 }
 
 fn most_to_give(client: &Client, balance: Balance) -> Amount {

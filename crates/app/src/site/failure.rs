@@ -3,7 +3,7 @@
 use tollgate_client::{ConnectError, StartError};
 use tollgate_protocol::{BadChainAddress, BadHostRule};
 use tollgate_swap::SwapError;
-use tollgate_wallet::{BadLink, BadPhrase, CampaignError, WalletError};
+use tollgate_wallet::{BadLink, BadPhrase, CampaignError, PaymentError, WalletError};
 use tollgate_web::page::{self, Markup, Tone};
 
 use super::visitor::Visitor;
@@ -19,8 +19,6 @@ const UNCONFIRMED: &str = "unconfirmed-advice";
 pub enum BadAmount {
     #[error("not a number of gigabytes")]
     Unreadable,
-    #[error("more than the account has")]
-    TooMuch,
 }
 
 pub fn notice(visitor: &Visitor, error: &anyhow::Error) -> Markup {
@@ -52,11 +50,6 @@ fn message(error: &anyhow::Error) -> &'static str {
         _ => {}
     }
     match error.downcast_ref() {
-        Some(BadAmount::Unreadable) => return "error-amount",
-        Some(BadAmount::TooMuch) => return "error-too-much",
-        None => {}
-    }
-    match error.downcast_ref() {
         Some(StartError::ForeignInvitation { .. } | StartError::ForeignRelays) => "error-foreign",
         Some(StartError::Rivals(_)) => "rivals",
         Some(StartError::UnprovenRestart) => "error-restart",
@@ -72,6 +65,8 @@ fn message(error: &anyhow::Error) -> &'static str {
         _ if matches!(error.downcast_ref(), Some(SwapError::NoOffer(_))) => "error-no-offer",
         _ if matches!(error.downcast_ref(), Some(SwapError::NotYourAddress(_))) => "error-address",
         _ if error.is::<BadChainAddress>() => "error-address",
+        _ if error.is::<BadAmount>() => "error-amount",
+        _ if matches!(error.downcast_ref(), Some(PaymentError::Short(_))) => "error-too-much",
         _ if error.is::<BadHostRule>() => "error-form",
         _ if error.is::<BadPhrase>() => "error-phrase",
         _ if error.is::<OtherWallet>() => "error-other-wallet",

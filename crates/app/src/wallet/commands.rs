@@ -15,7 +15,8 @@ use tollgate_protocol::{
 use tollgate_swap::Customer;
 use tollgate_uplink::Uplink;
 use tollgate_wallet::{
-    Balance, Invitation, Kind, Origin, RequestId, Transfer, Wallet, WalletError, key_of, retry,
+    Balance, GiftRequest, Invitation, Kind, Origin, RequestId, Transfer, Wallet, WalletError,
+    key_of, retry,
 };
 
 use super::recipient::{self, Recipient};
@@ -150,21 +151,34 @@ impl Session {
             return self.give_many(kind, amount, options).await;
         }
         let invitation = if invite { Some(self.invitation().await?) } else { None };
-        let request = Request::Give { request: RequestId::random(), amount };
-        let Reply::Gift { mut link, copies } = self.ask(WAITING, request).await? else {
-            bail!(Reply::WRONG)
+        let request = Request::Give(GiftRequest {
+            id: RequestId::random(),
+            amount,
+            origin: Origin::Command,
+            invitation: invitation.clone(),
+        });
+        let progress = spinner(WAITING);
+        let show = |report| {
+            let Report::Gave { mut link, copies, is_repeat, .. } = report else { return Ok(()) };
+            progress.finish_and_clear();
+            if let Some(invitation) = invitation.clone() {
+                link = Invitation { gift: Some(link.parse()?), ..invitation }.to_string();
+            }
+            let shown = self.output.show(&json!({ "link": link, "amount": amount }), &link);
+            shown.with_context(|| format!("the gifts made so far are in {copies}"))?;
+            if is_repeat {
+                error_line(
+                    "\nAn earlier command had begun this. It is the same gift, and is paid for once.",
+                );
+            }
+            if !self.output.json {
+                error_line(format_args!(
+                    "\nWhoever opens it first gets {amount}. A copy is in {copies}."
+                ));
+            }
+            Ok(())
         };
-        if let Some(invitation) = invitation {
-            link = Invitation { gift: Some(link.parse()?), ..invitation }.to_string();
-        }
-        let shown = self.output.show(&json!({ "link": link, "amount": amount }), &link);
-        shown.with_context(|| format!("the gifts made so far are in {copies}"))?;
-        if !self.output.json {
-            error_line(format_args!(
-                "\nWhoever opens it first gets {amount}. A copy is in {copies}."
-            ));
-        }
-        Ok(())
+        self.owner.ask_and_show(request, show).await.map(drop)
     }
 
     pub async fn invitation(&self) -> anyhow::Result<Invitation> {
@@ -384,7 +398,10 @@ fn read_phrase() -> anyhow::Result<SecretKey> {
 
 fn show_payment(report: Report, output: Output) -> anyhow::Result<()> {
     match report {
-        Report::Begun { .. } | Report::Ordered { .. } | Report::Made { .. } => Ok(()),
+        Report::Begun { .. }
+        | Report::Ordered { .. }
+        | Report::Gave { .. }
+        | Report::Made { .. } => Ok(()),
         Report::Sent { transfer: Transfer { to, amount, .. }, balance, is_repeat } => {
             let payment = format!("{amount} to {}", to.to_bech32m());
             let text = if is_repeat {

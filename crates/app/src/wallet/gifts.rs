@@ -8,7 +8,7 @@ use anyhow::{Context, bail};
 use clap::{Args, Subcommand};
 use tollgate_platform::text;
 use tollgate_protocol::Amount;
-use tollgate_wallet::{Entrance, Gifts, Kind, Order, Row, State, Summary};
+use tollgate_wallet::{Entrance, Gifts, Kind, Order, Row, SINGLES, State, Summary};
 
 use super::commands::{Session, WAITING};
 use crate::output::{self, error_line, spinner};
@@ -111,11 +111,11 @@ impl Session {
     }
 
     pub async fn gifts(&self, command: Command) -> anyhow::Result<()> {
-        let ask =
-            async |name, action| match self.ask(WAITING, Request::Gifts { name, action }).await? {
-                Reply::Gifts(gifts) => Ok(gifts),
-                _ => bail!(Reply::WRONG),
-            };
+        let ask_for = async |request| match self.ask(WAITING, request).await? {
+            Reply::Gifts(gifts) => Ok(gifts),
+            _ => bail!(Reply::WRONG),
+        };
+        let ask = |name, action| ask_for(Request::Gifts { name, action });
         match command {
             Command::List { name: None } => {
                 let Reply::Summaries(all) = self.ask(WAITING, Request::GiftSummaries).await? else {
@@ -130,7 +130,10 @@ impl Session {
                 self.print_rows(gifts.rows(entrance.as_ref()), true)
             }
             Command::Refresh { name } => {
-                let gifts = ask(name, GiftsAction::Refresh).await?;
+                let gifts = match name.as_str() {
+                    SINGLES => ask_for(Request::RefreshSingles(self.invitation().await?)).await?,
+                    _ => ask(name, GiftsAction::Refresh).await?,
+                };
                 self.print_rows(gifts.rows(None).filter(|row| row.state == State::Waiting), true)
             }
             Command::Reclaim { name } => {

@@ -1,6 +1,7 @@
 //! A file of transfers, for staking many volunteers or crediting many users at once.
 
 use anyhow::{Context, bail, ensure};
+use tollgate_protocol::Amount;
 use tollgate_wallet::Transfer;
 
 use super::recipient::Recipient;
@@ -10,6 +11,12 @@ use super::recipient::Recipient;
 pub(super) fn parse(text: &str) -> anyhow::Result<Vec<(Recipient, Transfer)>> {
     let mut transfers = Vec::new();
     for (line, text) in (1..).zip(text.replace("\r\n", "\n").split(['\n', '\r'])) {
+        if let Some(error) = spreadsheet_error(text) {
+            bail!(
+                "nothing was sent, because of line {line}: `{error}` is a spreadsheet's error, not an account; \
+                 if the line is a comment, put a space after the `#`"
+            );
+        }
         let text = text.split('#').next().unwrap_or_default().trim_matches(is_separator);
         // Every account has a digit, so a heading that has none is no mistyped payment.
         let is_heading = transfers.is_empty() && !text.contains(char::is_numeric);
@@ -40,6 +47,17 @@ pub(super) fn parse(text: &str) -> anyhow::Result<Vec<(Recipient, Transfer)>> {
     Ok(transfers)
 }
 
+/// A first cell such as `#N/A`, `#REF!` or `#NV`. Spreadsheets translate these, so they are known by their shape.
+fn spreadsheet_error(line: &str) -> Option<&str> {
+    let mut cells = line.split(is_separator).filter(|cell| !cell.is_empty());
+    let first = cells.next()?;
+    let word = first.strip_prefix('#')?;
+    let is_capitals = word.starts_with(char::is_alphabetic) && !word.contains(char::is_lowercase);
+    let is_row =
+        word.contains(['/', '!', '?']) || String::from_iter(cells).parse::<Amount>().is_ok();
+    (is_capitals && is_row && Recipient::parse(word).is_err()).then_some(first)
+}
+
 /// Quotes and the marks that right-to-left editors add count too.
 fn is_separator(character: char) -> bool {
     character.is_whitespace()
@@ -48,7 +66,7 @@ fn is_separator(character: char) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use tollgate_protocol::{AccountId, Amount};
+    use tollgate_protocol::AccountId;
 
     use super::*;
 
@@ -63,6 +81,7 @@ mod tests {
     fn a_list_is_read_as_editors_and_spreadsheets_save_it() {
         for text in [
             "# stakes\n@ 1.5GB\n",
+            "#TODO\n@ 1.5GB\n#@,2GB",
             "# stakes\r@ 1.5GB\r",
             "account,amount\r\n@,1.5GB\r\n,\r\n",
             "sep=;\n\"@\";\"1.5 GB\";;",
@@ -83,6 +102,9 @@ mod tests {
             ("@ 1GB @ 1GB", "line 1"),
             ("@ 1GB\nand the rest", "line 2"),
             ("@ 500", "line 1: `500`"),
+            ("@,1GB\n#N/A,2GB", "line 2: `#N/A` is a spreadsheet's error"),
+            ("\"#REF!\";#REF!\n@;1GB", "line 1: `#REF!`"),
+            ("@,1GB\n#NV\t2GB", "line 2: `#NV`"),
         ] {
             let told = format!("{:#}", read(text).unwrap_err());
             assert!(told.contains(reason), "{told}");

@@ -5,7 +5,7 @@ use tollgate_platform::files;
 use tollgate_protocol::Amount;
 use tollgate_relay::Config;
 use tollgate_uplink::{Uplink, find_validators};
-use tollgate_wallet::{Introduction, Invitation, RequestId};
+use tollgate_wallet::{GiftRequest, Introduction, Invitation, Origin, RequestId};
 
 /// Any gift comes from the relay's earnings. The same request gives the same gift.
 pub async fn make(
@@ -20,8 +20,14 @@ pub async fn make(
     let uplink = Uplink::direct(network, &endpoints, config.uplink_source());
     let mirrors = uplink.mirrors(&Default::default()).await.unwrap_or_default();
     let mut invitation = Invitation::to(uplink.network(), vec![own], Vec::from_iter(mirrors));
-    if let Some((request, amount)) = gift {
-        let gift = tollgate_app::owner::give(&config.key, &config.data, uplink, request, amount);
+    if let Some((id, amount)) = gift {
+        let request = GiftRequest {
+            id,
+            amount,
+            origin: Origin::KeepsId,
+            invitation: Some(invitation.clone()),
+        };
+        let gift = tollgate_app::owner::give(&config.key, &config.data, uplink, request);
         invitation.gift = Some(gift.await?);
     }
     Ok(invitation)

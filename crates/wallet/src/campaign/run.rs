@@ -60,7 +60,7 @@ impl Wallet {
         let Order { amount, life_ms, kind, count, .. } = saved.campaign.order;
         if kind != Kind::Volunteer && !saved.is_kept {
             let gifts = (0..count).map(|place| saved.campaign.seed.gift(place, amount));
-            self.driver.keep_links(gifts.collect()).await?;
+            self.keep_links(gifts.collect()).await?;
             saved.record(self, Step::Kept).await?;
         }
         let mut campaign = saved.campaign;

@@ -1,56 +1,39 @@
 //! The gifts that were made one at a time. The ledger knows each only as an account.
 
-use std::collections::BTreeSet;
-use std::sync::Arc;
+use std::collections::BTreeMap;
 
-use tollgate_platform::files::FileError;
 use tollgate_protocol::{AccountId, Action, Amount, Query, Transaction, TxResult};
 use tollgate_uplink::CallError;
 
-use super::file::Saved;
-use super::{Row, State};
-use crate::{Gift, Outcome, RequestId, Wallet, WalletError, retry};
+use super::{Gifts, Row, State};
+use crate::give::KeptLink;
+use crate::{Event, Gift, Invitation, Outcome, RequestId, Wallet, WalletError, retry};
 
 impl Wallet {
+    /// Gives the single invitations that are still waiting these relays. Earlier releases did not record which
+    /// gifts were in invitations, so theirs all get them.
+    pub async fn refresh_singles(&self, relays: &Invitation) -> Result<Gifts, WalletError> {
+        let mut waiting = self.waiting_singles().await?;
+        waiting.retain(|link| link.invitation.is_some() || !link.is_own);
+        let gifts = Vec::from_iter(waiting.iter().map(|link| link.gift));
+        self.keep_singles(&gifts, Some(relays)).await?;
+        Ok(Gifts::Singles(self.singles().await?))
+    }
+
     pub(super) async fn singles(&self) -> Result<Vec<Row>, WalletError> {
-        let wallet = self.clone();
-        let gifts = tollgate_runtime::spawn_blocking(move || wallet.saved_singles()).await;
-        let gifts = gifts.or(Err(WalletError::Stopped))??;
-        let paid = self.paid_accounts();
-        let mut rows = Vec::new();
-        for gifts in gifts.chunks(Transaction::MAX_ITEMS) {
-            let ids = Vec::from_iter(gifts.iter().map(Gift::account));
-            let query = Transaction::query(Query::Accounts(ids.clone()));
-            let answer = retry(|| self.account_uplink().submit(query.clone())).await?;
-            let TxResult::Accounts(accounts) = answer.result else {
-                return Err(CallError::Forged.into());
-            };
-            for ((gift, id), account) in gifts.iter().zip(ids).zip(accounts) {
-                let redeemed =
-                    self.driver.outbox.lock().get(RequestId::of_gift(id)).map(|it| it.outcome);
-                let state = match redeemed {
-                    _ if account.balance >= gift.amount().max(Amount(1)) => State::Waiting,
-                    Some(Outcome::Done) => State::Returned,
-                    _ if paid.contains(&id) => State::Taken,
-                    _ => State::Empty,
-                };
-                rows.push(Row {
-                    number: rows.len() as u32 + 1,
-                    label: String::new(),
-                    amount: gift.amount(),
-                    state,
-                    link: Some(gift.to_string()),
-                });
-            }
-        }
-        Ok(rows)
+        let row = |(number, (KeptLink { gift, invitation, .. }, state))| Row {
+            number,
+            label: String::new(),
+            amount: gift.amount(),
+            state,
+            link: invitation.or_else(|| Some(gift.to_string())),
+        };
+        Ok((1..).zip(self.read_singles().await?).map(row).collect())
     }
 
     pub(super) async fn reclaim_singles(&self) -> Result<Vec<Row>, WalletError> {
-        for Row { state, link, .. } in self.singles().await? {
-            let gift = link.and_then(|link| link.parse().ok()).filter(|_| state == State::Waiting);
-            if let Some(gift) = gift
-                && let Err(error) = retry(|| self.redeem(gift)).await
+        for KeptLink { gift, .. } in self.waiting_singles().await? {
+            if let Err(error) = retry(|| self.redeem(gift)).await
                 && !error.is_empty_gift()
             {
                 return Err(error);
@@ -59,30 +42,70 @@ impl Wallet {
         self.singles().await
     }
 
-    fn paid_accounts(&self) -> BTreeSet<AccountId> {
-        let outbox = self.driver.outbox.lock();
-        let done = outbox.entries().filter(|entry| entry.outcome == Outcome::Done);
-        let payees = done.filter_map(|entry| match entry.order.as_ref()?.unverified().action {
-            Action::Transfer { to, .. } => Some(to),
-            _ => None,
-        });
-        payees.collect()
+    async fn waiting_singles(&self) -> Result<Vec<KeptLink>, WalletError> {
+        let singles = self.read_singles().await?.into_iter();
+        Ok(singles.filter_map(|(link, state)| (state == State::Waiting).then_some(link)).collect())
     }
 
-    /// The gifts whose links are kept, less those of campaigns.
-    fn saved_singles(&self) -> Result<Vec<Gift>, WalletError> {
-        let mut seen = BTreeSet::new();
-        for Saved { campaign, .. } in self.saved_campaigns()? {
-            let gift = |place| campaign.seed.gift(place, campaign.order.amount);
-            seen.extend((0..campaign.order.count).map(gift));
+    async fn read_singles(&self) -> Result<Vec<(KeptLink, State)>, WalletError> {
+        retry(|| self.settle()).await?;
+        let wallet = self.clone();
+        let links = tollgate_runtime::spawn_blocking(move || wallet.kept_singles()).await;
+        let links = links.or(Err(WalletError::Stopped))??;
+        let mut balances = Vec::new();
+        for links in links.chunks(Transaction::MAX_ITEMS) {
+            let ids = links.iter().map(|(link, _)| link.gift.account()).collect();
+            let query = Transaction::query(Query::Accounts(ids));
+            let answer = retry(|| self.account_uplink().submit(query.clone())).await?;
+            let TxResult::Accounts(accounts) = answer.result else {
+                return Err(CallError::Forged.into());
+            };
+            balances.extend(accounts.iter().map(|account| account.balance));
         }
-        let mut singles = Vec::new();
-        for path in self.gift_files() {
-            let bytes = std::fs::read(&path).map_err(FileError::at(&path)).map_err(Arc::new)?;
-            let text = String::from_utf8_lossy(&bytes);
-            let gifts = text.lines().filter_map(|line| line.parse::<Gift>().ok());
-            singles.extend(gifts.filter(|gift| seen.insert(*gift)));
+        let states = links.into_iter().zip(balances).filter_map(|((link, payment), balance)| {
+            let state = self.state_of(link.gift, payment, balance)?;
+            Some((link, state))
+        });
+        Ok(states.collect())
+    }
+
+    /// There is none for a gift that was refused, though its link had been saved.
+    fn state_of(&self, gift: Gift, payment: Option<Outcome>, balance: Amount) -> Option<State> {
+        let outbox = self.driver.outbox.lock();
+        let redeemed = outbox.get(RequestId::of_gift(gift.account()));
+        let returned = redeemed.filter(|it| it.outcome == Outcome::Done).map(|entry| entry.event);
+        let amount = gift.amount();
+        Some(match payment {
+            None if balance == amount => State::Waiting,
+            None if returned == Some(Event::Redeemed { amount }) => State::Returned,
+            None => return None,
+            _ if balance >= amount.max(Amount(1)) => State::Waiting,
+            _ if returned.is_some() => State::Returned,
+            Some(Outcome::Done) => State::Taken,
+            _ => State::Empty,
+        })
+    }
+
+    /// The links that the file or the history shows to be this key's single gifts, and how each payment ended.
+    fn kept_singles(&self) -> Result<Vec<(KeptLink, Option<Outcome>)>, WalletError> {
+        let mut payments = BTreeMap::<Amount, BTreeMap<AccountId, Outcome>>::new();
+        for entry in self.driver.outbox.lock().entries() {
+            if let (Event::Gave { amount }, Some(order)) = (entry.event, &entry.order)
+                && let Action::Transfer { to, .. } = order.unverified().action
+                && (entry.outcome != Outcome::NotDone || entry.is_lost)
+            {
+                let outcome =
+                    payments.entry(amount).or_default().entry(to).or_insert(entry.outcome);
+                if entry.outcome == Outcome::Done {
+                    *outcome = Outcome::Done;
+                }
+            }
         }
-        Ok(singles)
+        let singles = self.kept_links()?.into_iter().filter_map(|link| {
+            let equal = payments.get(&link.gift.amount());
+            let payment = equal.and_then(|equal| equal.get(&link.gift.account())).copied();
+            (link.is_own || payment.is_some()).then_some((link, payment))
+        });
+        Ok(singles.collect())
     }
 }

@@ -12,7 +12,8 @@ use tollgate_protocol::*;
 use tollgate_testkit::{Chain, Fate, Pace};
 use tollgate_uplink::Uplink;
 use tollgate_wallet::{
-    CampaignError, Gift, Invitation, Kind, Link, Order, RequestId, Row, SINGLES, State, Wallet,
+    CampaignError, Gift, GiftRequest, Invitation, Kind, Link, Order, Origin, RequestId, Row,
+    SINGLES, State, Wallet,
 };
 
 const FUNDS: Amount = Amount(1 << 40);
@@ -115,6 +116,10 @@ fn unnamed(kind: Kind, count: u32) -> Order {
 
 fn named(kind: Kind, count: u32) -> Order {
     Order { name: "launch".into(), is_named: true, ..unnamed(kind, count) }
+}
+
+fn single(amount: Amount) -> GiftRequest {
+    GiftRequest { id: RequestId::random(), amount, origin: Origin::KeepsId, invitation: None }
 }
 
 async fn give(wallet: Wallet, order: Order) -> Result<Vec<Row>, CampaignError> {
@@ -233,12 +238,55 @@ async fn gifts_that_were_made_one_at_a_time_are_listed_and_taken_back_too() {
     give(world.wallet().await, named(Kind::Gift, 2)).await.unwrap();
     let wallet = world.wallet().await;
     for amount in [AMOUNT, AMOUNT, FUNDS] {
-        wallet.payment(RequestId::random()).give(amount).await.ok();
+        wallet.give(&single(amount)).await.ok();
     }
     let rows = Vec::from_iter(wallet.gifts(SINGLES).await.unwrap().rows(None));
     world.take(&rows[0]).await;
     wallet.reclaim_gifts(SINGLES).await.unwrap();
     drop(wallet);
-    assert_eq!(states(&world, SINGLES).await, [State::Taken, State::Returned, State::Empty]);
+    assert_eq!(states(&world, SINGLES).await, [State::Taken, State::Returned]);
     assert_eq!(states(&world, "launch").await, [State::Waiting; 2]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_key_takes_back_no_gift_of_another_that_shares_its_files() {
+    let mut world = World::new(0).await;
+    give(world.wallet().await, named(Kind::Gift, 2)).await.unwrap();
+    let funds = world.wallet().await.give(&single(Amount(1 << 30))).await.unwrap().gift;
+    world.wallet().await.give(&single(AMOUNT)).await.unwrap();
+    let first = std::mem::replace(&mut world.key, funds.key());
+    world.wallet().await.give(&single(AMOUNT)).await.unwrap();
+    assert_eq!(world.wallet().await.reclaim_gifts(SINGLES).await.unwrap().summary().count, 1);
+    world.key = first;
+    assert_eq!(states(&world, "launch").await, [State::Waiting; 2]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_single_invitation_is_listed_as_one_and_can_be_given_new_relays() {
+    let world = World::new(8).await;
+    let rows = give(world.wallet().await, named(Kind::Invitation, 1)).await.unwrap();
+    let mut invitation: Invitation = rows[0].link.as_ref().unwrap().parse().unwrap();
+    let wallet = world.wallet().await;
+    let asked = GiftRequest { invitation: Some(invitation.clone()), ..single(AMOUNT) };
+    invitation.gift = Some(wallet.give(&asked).await.unwrap().gift);
+    let plain = wallet.give(&single(AMOUNT)).await.unwrap().gift;
+    for _ in 0..2 {
+        let singles = wallet.gifts(SINGLES).await.unwrap();
+        let links = Vec::from_iter(singles.rows(None).filter_map(|row| row.link));
+        assert_eq!(links, [invitation.to_string(), plain.to_string()]);
+        invitation.relays.pop();
+        wallet.refresh_singles(&invitation).await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_gift_is_listed_once_after_a_refusal_under_its_id_and_a_line_that_was_cut_short() {
+    let world = World::new(0).await;
+    let refused = single(FUNDS + AMOUNT);
+    world.wallet().await.give(&refused).await.unwrap_err();
+    let torn = Gift::new(AMOUNT).to_string() + " 5";
+    let path = world.folder.path().join("wallet.gifts");
+    tollgate_platform::files::append(&path, torn.as_bytes()).unwrap();
+    world.wallet().await.give(&GiftRequest { amount: AMOUNT, ..refused }).await.unwrap();
+    assert_eq!(states(&world, SINGLES).await, [State::Waiting]);
 }
