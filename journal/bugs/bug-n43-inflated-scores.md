@@ -27,6 +27,7 @@
     No rule could close it: a relay that switches as each probe begins is a case of favouring probes.
 - **Tests.** `identities_in_different_prefixes_on_one_link_are_together_dealt_only_that_link`, and with real relays and probers `identities_on_one_link_share_it_and_honest_relays_keep_their_scores`.
   The bounds on the rest: `a_relay_that_favours_probes_scores_its_link_and_no_more_whatever_is_signed_to_it` and `a_fast_link_on_call_that_keeps_its_key_scores_at_most_220_percent_of_the_mean_link`. Both miss the goal of 1.25.
+  Expected to fail at that goal: `a_relay_that_favours_probes_scores_only_what_it_offers_users`, `a_fast_link_on_call_scores_within_a_quarter_of_the_mean_link` and `identities_in_different_prefixes_on_one_link_together_score_only_that_link`. They were removed or loosened in 2207c07e, and are back as they were.
 - **Cost.** 1 s of each relay's link an epoch, and probers need the peak rate.
 - **Tries at breaking it.** The argument of the audits' journal was read again by someone who did not make it, and holds for every rule that reads only reports and receipts. It leaves users' own votes, which were [tried](../witnesses.md), and which a ring with free clients can buy.
   A tester checked the argument. It holds for a relay that favours probes. For several prefixes it claimed too much, and now claims only what the model shows.

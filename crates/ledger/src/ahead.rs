@@ -105,16 +105,17 @@ impl Findings {
     /// The copies that it takes share their large tables with the state.
     fn recipe(params: &Params, state: &State) -> impl FnOnce() -> Self + Send + use<> {
         let params = params.clone();
+        let version = state.upgrades.version();
         let mut scorer = state.scorer.clone();
         let mut census = state.census.clone();
         let round = scorer.committees().and_then(|draw| state.probes.round(draw.roster().epoch));
         move || {
             let draw = scorer.committees().map(Arc::clone);
-            let mut scored = scorer.settle(&params);
+            let mut scored = scorer.settle(&params, version);
             let is_patchy = scored.is_patchy();
             let rows = &mut scored.measurements;
             let shares = round.map(|round| round.shares(&params, rows)).unwrap_or_default();
-            census.end_epoch(&params, draw.as_ref().map(|draw| draw.roster()), rows);
+            census.end_epoch(&params, version, draw.as_ref().map(|draw| draw.roster()), rows);
             let score = |row: &Measurement| {
                 let &(bps, measured) = scored.scores.get(&row.relay)?;
                 Some(Score { relay: row.relay, bps, measured, dealt_bps: row.dealt_bps() })

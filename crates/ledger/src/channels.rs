@@ -174,6 +174,11 @@ impl Channels {
         self.restarted = Some(epoch);
     }
 
+    /// The epoch that was running at the last restart.
+    pub fn restarted(&self) -> Option<Epoch> {
+        self.restarted
+    }
+
     /// Whether a channel is old enough for a restart to have undone a renewal of it.
     pub fn may_have_lost_renewal(&self, params: &Params, id: ChannelId) -> bool {
         let opened = |channel: &Channel| params.opening(channel.expires.into());

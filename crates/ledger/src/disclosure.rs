@@ -4,16 +4,12 @@ use std::collections::BTreeMap;
 
 use tollgate_protocol::{
     Amount, ByteCount, ChannelId, ChannelState, ChannelTerms, Denomination, Epoch, Measurement,
-    Payout, ProbeChannel, ProberId, RelayId, Role, Version, parallel,
+    Payout, ProbeChannel, ProberId, RelayId, Role, parallel,
 };
 
 use crate::execute::BlockRun;
 use crate::ledger::State;
 use crate::probes::{AllowanceId, Debt, OpenChannel, Probes};
-
-/// The fees make good a sponsored relay's debts up to its lent stake divided by this. A ring can run up such debts
-/// on purpose, so it must earn less by them than by leaving the same stake bonded.
-const LOANS_PER_GUARANTEE: u64 = 32;
 
 impl BlockRun<'_> {
     /// Saves a channel's receipt, and takes its bytes from the relay, as far as `prober` may.
@@ -113,19 +109,6 @@ impl BlockRun<'_> {
         probes.draw_bytes(self.params, allowance, bytes);
         let new = Debt { bytes: ByteCount::ZERO, held: earnings.held(relay) };
         probes.debts.entry(relay).or_default().entry((epoch, prober)).or_insert(new).bytes += bytes;
-    }
-
-    /// How much of each debtor's debts the fees make good if it leaves. Only a lent stake is no security for them.
-    pub fn guarantees(&self) -> BTreeMap<RelayId, ByteCount> {
-        let State { probes, stakes, upgrades, .. } = &*self.state;
-        if upgrades.version() < Version::THIRD {
-            return BTreeMap::new();
-        }
-        let guarantee = |&relay: &RelayId| {
-            let lent = stakes.bond(Role::Relay, relay.account())?.lent;
-            Some((relay, Amount(lent.0 / LOANS_PER_GUARANTEE).buys()))
-        };
-        probes.debts.keys().filter_map(guarantee).collect()
     }
 
     /// Takes what relays owe from their accounts. It comes after pay and stake have gone into them,

@@ -55,6 +55,7 @@ mod prober_pay;
 mod probes;
 mod purses;
 mod refunds;
+mod security;
 mod settle;
 mod snapshot;
 mod stakes;

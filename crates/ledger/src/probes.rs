@@ -204,6 +204,13 @@ impl Probes {
         Amount(params.open_fee.0.saturating_mul(unused).saturating_add(on_debts))
     }
 
+    /// What a relay owes probers, and the most that those who have disclosed nothing could still add.
+    pub fn exposure(&self, params: &Params, relay: RelayId) -> ByteCount {
+        let owed = self.debts.get(&relay).into_iter().flatten().map(|(_, debt)| debt.bytes);
+        let undisclosed = self.rounds.values().filter_map(|round| round.undisclosed(params, relay));
+        owed.chain(undisclosed).fold(ByteCount::ZERO, ByteCount::saturating_add)
+    }
+
     /// The relays that have something to give back.
     pub fn debtors(&self) -> BTreeSet<RelayId> {
         self.debts.keys().copied().collect()
@@ -231,6 +238,16 @@ impl Round {
             work[prober as usize].count(score, is_proved);
         }
         Shares(probers.iter().map(|prober| prober.id).zip(work).collect())
+    }
+
+    /// The sum of a relay's allowances that no channel has drawn on. Each may have a secret pull.
+    fn undisclosed(&self, params: &Params, relay: RelayId) -> Option<ByteCount> {
+        let index = self.draw.relay_place(relay)?;
+        let used = &self.used[index * params.committee_size as usize..];
+        let probers = self.draw.probers(self.draw.group_of(relay)?);
+        let silent = probers.filter(|&(place, _)| used[place].channels == 0).count() as u64;
+        let each = self.draw.roster().relays[index].allowance(params, true);
+        Some(ByteCount(each.0.saturating_mul(silent)))
     }
 
     /// Where an allowance is in `used`, if its prober was drawn for its relay.

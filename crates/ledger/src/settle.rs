@@ -13,7 +13,7 @@ use std::mem::replace;
 use std::sync::Arc;
 
 use tollgate_protocol::merkle::Tree;
-use tollgate_protocol::{Digest, Epoch, EpochSummary, Payout, Role, Roster, parallel};
+use tollgate_protocol::{Digest, Epoch, EpochSummary, Payout, Role, Roster, Version, parallel};
 
 use crate::ahead::Findings;
 use crate::clock::Span;
@@ -39,7 +39,7 @@ impl BlockRun<'_> {
         }
         for (prober, pay) in shares.divide(fees.saturating_sub(probes.reserve(self.params))) {
             *fees -= pay;
-            if !stakes.earn(prober.account(), pay) {
+            if !stakes.earn(Role::Prober, prober.account(), pay) {
                 accounts.credit(self.now, prober.account(), pay);
             }
         }
@@ -54,6 +54,7 @@ impl BlockRun<'_> {
             self.state.stakes.postpone(Role::Validator, validator.account(), returns);
         }
         let guarantees = self.guarantees();
+        let security = self.release_security();
         let now = self.now;
         let relays = payouts.len();
         let State { stakes, accounts, fees, burned, .. } = self.state;
@@ -74,6 +75,7 @@ impl BlockRun<'_> {
         self.forget(span.epoch);
         self.state.board.expire(span.end);
         let debtors = self.collect_debts(&mut payouts, &guarantees);
+        self.take_security(security, &payouts);
         payout_tree.replace(&payouts, debtors);
 
         let list = || {
@@ -112,7 +114,13 @@ impl BlockRun<'_> {
             roster.relays.retain(|relay| self.state.scorer.was_listed(relay.id));
         }
         self.state.probes.bar(&mut roster);
-        self.events.push(Event::Frozen(self.state.scorer.freeze(self.params, roster)));
+        let version = self.state.upgrades.version();
+        // A restart changes every prefix's tag. Relays have the two epochs after it to register the new ones.
+        let is_recent = |restart: Epoch| roster.epoch <= restart.plus(2);
+        if version >= Version::THIRD && self.state.channels.restarted().is_some_and(is_recent) {
+            self.state.scorer.rename_prefixes(&roster);
+        }
+        self.events.push(Event::Frozen(self.state.scorer.freeze(self.params, version, roster)));
     }
 
     /// Forgets some of what has fallen due. At Driftway that is two million records an epoch, which

@@ -6,8 +6,8 @@
 use std::collections::BTreeMap;
 
 use tollgate_protocol::{
-    AccountId, AddressTag, Amount, Bond, Endpoint, Epoch, Params, Rate, Refusal, Role, Roster,
-    RosterProber, RosterRelay, ValidatorId,
+    AccountId, AddressTag, Amount, Bond, Endpoint, Epoch, Params, Rate, Refusal, RelayId, Role,
+    Roster, RosterProber, RosterRelay, ValidatorId,
 };
 
 state! {
@@ -112,9 +112,26 @@ impl Stakes {
         self.loans.insert((Role::Relay, relay), (sponsor, lent));
     }
 
-    /// Adds pay to a prober's bond, and says whether it has one.
-    pub fn earn(&mut self, id: AccountId, pay: Amount) -> bool {
-        let Some(member) = self.members.get_mut(&(Role::Prober, id)) else { return false };
+    /// The relays that have a sponsor.
+    pub fn sponsored(&self) -> impl Iterator<Item = RelayId> {
+        self.loans.keys().map(|(_, id)| id.key().into())
+    }
+
+    /// Takes all pay out of relays' bonds.
+    pub fn take_relays_pay(&mut self) -> BTreeMap<RelayId, Amount> {
+        let mut taken = BTreeMap::new();
+        for ((role, id), member) in &mut self.members {
+            if *role == Role::Relay && member.earned > Amount::ZERO {
+                self.total -= member.earned;
+                taken.insert(id.key().into(), std::mem::take(&mut member.earned));
+            }
+        }
+        taken
+    }
+
+    /// Adds pay to an account's bond, and says whether it has one.
+    pub fn earn(&mut self, role: Role, id: AccountId, pay: Amount) -> bool {
+        let Some(member) = self.members.get_mut(&(role, id)) else { return false };
         member.earned += pay;
         self.total += pay;
         true

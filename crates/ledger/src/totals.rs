@@ -42,6 +42,11 @@ impl Totals {
         Some((sums.all, months))
     }
 
+    /// All that a relay has been paid for.
+    pub fn paid(&self, relay: RelayId) -> ByteCount {
+        self.relays.get(&relay).map_or(ByteCount::ZERO, |sums| sums.all.paid_bytes)
+    }
+
     /// The relays that have totals.
     pub fn relays(&self) -> impl Iterator<Item = RelayId> {
         self.relays.keys().copied()

@@ -11,7 +11,7 @@ use tollgate_ledger::Scorer;
 use tollgate_protocol::testing::Authority;
 use tollgate_protocol::{
     AddressTag, Amount, Digest, Epoch, Params, ProbeStatus, Rate, RelayId, Report, Roster,
-    RosterProber, RosterRelay, SecretKey,
+    RosterProber, RosterRelay, SecretKey, Version,
 };
 
 use crate::Plan;
@@ -39,7 +39,7 @@ fn launch(epoch_ms: u64, mut relay_mbps: impl FnMut() -> f64, prober_mbps: [u64;
     let mut scorer = Scorer::default();
     [1, 2].map(Epoch).map(|epoch| {
         let roster = Roster { epoch, relays: relays.clone(), probers: probers.clone() };
-        let roster = scorer.freeze(&params, roster);
+        let roster = scorer.freeze(&params, Version::NEWEST, roster);
         scorer.draw(&params, &authority.certify(roster.beacon())).unwrap();
         let draw = scorer.committees().unwrap().clone();
         for (index, key) in keys.iter().enumerate() {
@@ -53,7 +53,7 @@ fn launch(epoch_ms: u64, mut relay_mbps: impl FnMut() -> f64, prober_mbps: [u64;
                 scorer.report(&params, key.id(), epoch, &probe.report(read)).unwrap();
             }
         }
-        let scored = scorer.settle(&params);
+        let scored = scorer.settle(&params, Version::NEWEST);
         let rows = scored.measurements.iter();
         let whole = rows.filter(|row| row.capacity_bps > Some(Rate(row.claim_bps.0 / 10 * 9)));
         let whole = whole.count();

@@ -129,6 +129,7 @@ document! {
         /// How much.
         pub stake: Amount,
         /// A prober's pay, until it is collected. Meanwhile it counts in the draw, as stake does.
+        /// Or a sponsored relay's, while probers could still take it back.
         pub earned: Amount,
         /// When it returns to the balance, if its owner has left.
         pub returns: Option<Epoch>,

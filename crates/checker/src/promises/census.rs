@@ -45,7 +45,7 @@ pub(super) fn check(history: &History, params: &Params, violations: &mut Violati
             }
         } else if let Some(before) = epoch.previous().and_then(|before| history.epochs.get(&before))
         {
-            check_unchanged(epoch, before, heard, violations);
+            check_unchanged(epoch, before, heard, params, violations);
         }
     }
 }
@@ -101,6 +101,7 @@ fn check_unchanged(
     epoch: Epoch,
     before: &EpochHistory,
     now: &EpochHistory,
+    params: &Params,
     violations: &mut Violations,
 ) {
     let tag = |heard: &EpochHistory, relay| {
@@ -109,8 +110,9 @@ fn check_unchanged(
     };
     for Measurement { relay, census, .. } in now.measurements.iter().flatten() {
         let Some(old) = find(before, *relay).map(|row| &row.census) else { continue };
-        let has_lapsed = census.status.in_force.is_none()
-            && census.status.void.is_some_and(|void| void.epoch == epoch);
+        let life = Timing::of(params).map_or(0, |timing| timing.life_epochs());
+        let is_old = old.status.in_force.is_some_and(|held| held.plus(life) <= epoch);
+        let has_lapsed = census.status.in_force.is_none() && is_old;
         let may_have_moved = tag(before, *relay).is_none_or(|old| Some(old) != tag(now, *relay));
         let is_kept =
             census.figure_bps == old.figure_bps || may_have_moved && census.figure_bps.is_none();

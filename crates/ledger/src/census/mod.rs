@@ -9,7 +9,7 @@ mod standings;
 use std::sync::Arc;
 
 use tollgate_protocol::census::{Timing, VoidCause};
-use tollgate_protocol::{Draw, Epoch, Measurement, Params, Roster, Timestamp};
+use tollgate_protocol::{Draw, Epoch, Measurement, Params, Roster, Timestamp, Version};
 
 pub use self::count::CensusCount;
 pub use self::standings::CensusStandings;
@@ -63,13 +63,14 @@ impl Census {
     pub fn end_epoch(
         &mut self,
         params: &Params,
+        version: Version,
         roster: Option<&Roster>,
         rows: &mut [Measurement],
     ) {
         if let Some(count) = self.running.take() {
             count.publish(rows);
         }
-        self.standings.enter(params, roster, rows);
+        self.standings.enter(params, version, roster, rows);
         // Probers whose links were full would be full again.
         let is_worth_repeating =
             self.standings.status().void.is_some_and(|void| void.cause != VoidCause::ProbersFull);

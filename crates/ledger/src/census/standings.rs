@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use tollgate_protocol::census::{self, CensusStatus, Timing, VoidCause, VoidCensus};
 use tollgate_protocol::{
-    AddressTag, Measurement, Params, Rate, RelayId, Roster, RosterRelay, parallel,
+    AddressTag, Epoch, Measurement, Params, Rate, RelayId, Roster, RosterRelay, Version, parallel,
 };
 
 use crate::Discrepancy;
@@ -30,9 +30,6 @@ state! {
 }
 
 impl CensusStandings {
-    /// After so many periods of void censuses, relays are dealt by their scores again.
-    const LIFE_PERIODS: u64 = 3;
-
     /// The standings that an epoch's rows show, taken on trust.
     pub fn after(roster: &Roster, rows: &[Measurement]) -> Self {
         let figure = |(relay, row): (&RosterRelay, &Measurement)| {
@@ -49,11 +46,12 @@ impl CensusStandings {
     pub fn replay(
         &mut self,
         params: &Params,
+        version: Version,
         roster: Option<&Roster>,
         rows: &[Measurement],
     ) -> Result<(), Discrepancy> {
         let mut due = rows.to_vec();
-        self.enter(params, roster, &mut due);
+        self.enter(params, version, roster, &mut due);
         let is_wrong = |(row, due): &(&Measurement, Measurement)| {
             row.census != due.census || row.census.turnout != rows[0].census.turnout
         };
@@ -69,12 +67,13 @@ impl CensusStandings {
     pub(super) fn enter(
         &mut self,
         params: &Params,
+        version: Version,
         roster: Option<&Roster>,
         rows: &mut [Measurement],
     ) {
         self.carry_over(roster, rows);
         if let Some(roster) = roster
-            && let Some(timing) = Timing::of(params)
+            && Timing::of(params).is_some()
             && let Some(turnout) = rows.first().and_then(|row| row.census.turnout)
         {
             let shown = parallel::map(rows, |row| census::figure(&row.census.places_bps));
@@ -83,8 +82,6 @@ impl CensusStandings {
                 let before = self.status.void.filter(|void| void.cause == cause);
                 let run = before.map_or(1, |void| void.run.saturating_add(1));
                 self.status.void = Some(VoidCensus { epoch: roster.epoch, cause, run });
-                let life = Self::LIFE_PERIODS * timing.period();
-                self.status.in_force.take_if(|held| held.plus(life) <= roster.epoch);
             } else {
                 self.status = CensusStatus { in_force: Some(roster.epoch), void: None };
                 for (row, bps) in rows.iter_mut().zip(shown) {
@@ -93,12 +90,26 @@ impl CensusStandings {
                 }
             }
         }
+        if let Some((roster, timing)) = roster.zip(Timing::of(params)) {
+            self.expire(version, roster.epoch, timing);
+        }
         for row in rows.iter_mut() {
             row.census.status = self.status;
             row.census.figure_bps.take_if(|_| self.status.in_force.is_none());
         }
         if let Some(roster) = roster {
             *self = Self::after(roster, rows);
+        }
+    }
+
+    /// Ends a census that has lived its time. Before version 3 only an epoch with a void census did so.
+    fn expire(&mut self, version: Version, epoch: Epoch, timing: Timing) {
+        let CensusStatus { in_force, void } = &mut self.status;
+        if (version >= Version::THIRD || void.is_some_and(|void| void.epoch == epoch))
+            && in_force.take_if(|held| held.plus(timing.life_epochs()) <= epoch).is_some()
+        {
+            // One census from now on may still be void for an outage.
+            void.take_if(|void| void.cause == VoidCause::Outage && void.epoch < epoch);
         }
     }
 

@@ -75,8 +75,8 @@ impl World {
     fn end(&mut self) -> Vec<Measurement> {
         let row = |relay: &RosterRelay| testing::measurement(relay.id, self.score);
         let mut rows = Vec::from_iter(self.roster.relays.iter().map(row));
-        self.census.end_epoch(&self.params, Some(&self.roster), &mut rows);
-        self.audit.replay(&self.params, Some(&self.roster), &rows).unwrap();
+        self.census.end_epoch(&self.params, Version::NEWEST, Some(&self.roster), &mut rows);
+        self.audit.replay(&self.params, Version::NEWEST, Some(&self.roster), &rows).unwrap();
         self.census = borsh::from_slice(&codec::encode(&self.census)).unwrap();
         rows
     }
@@ -318,7 +318,20 @@ fn a_replay_catches_each_change_to_a_record() {
     for change in changes {
         let mut rows = rows.clone();
         change(&mut rows[9].census);
-        let verdict = audit.clone().replay(&world.params, Some(&world.roster), &rows);
+        let verdict =
+            audit.clone().replay(&world.params, Version::NEWEST, Some(&world.roster), &rows);
         assert_eq!(verdict, Err(Discrepancy::Census(relay(9).id)));
+    }
+}
+
+#[test]
+fn a_census_lapses_on_time_though_that_epoch_has_no_census() {
+    let mut world = World::counted(10);
+    world.states.fill(Some(SinkState::Full));
+    for age in 1..=48 {
+        if world.begin() {
+            world.report(|_| 0);
+        }
+        assert_eq!(world.end()[0].census.status.in_force.is_some(), age < 48);
     }
 }

@@ -103,7 +103,11 @@ fn run_week() -> BTreeMap<Tactic, Totals> {
     for epoch in (1..=EPOCHS).map(Epoch) {
         operators.sort_by_key(|operator| operator.relay.id);
         let relays = operators.iter().map(|operator| operator.relay).collect();
-        let roster = scorer.freeze(&params, Roster { epoch, relays, probers: probers.clone() });
+        let roster = scorer.freeze(
+            &params,
+            Version::NEWEST,
+            Roster { epoch, relays, probers: probers.clone() },
+        );
         scorer.draw(&params, &authority.certify(roster.beacon())).unwrap();
         let draw = scorer.committees().unwrap().clone();
         for (&prober, key) in &keys {
@@ -125,7 +129,7 @@ fn run_week() -> BTreeMap<Tactic, Totals> {
                 scorer.report(&params, prober, epoch, &report).unwrap();
             }
         }
-        let rows = scorer.settle(&params).measurements;
+        let rows = scorer.settle(&params, Version::NEWEST).measurements;
         for ((operator, listed), row) in operators.iter_mut().zip(&roster.relays).zip(&rows) {
             operator.read(listed, row);
         }
@@ -207,8 +211,19 @@ fn an_erratic_relay_costs_its_prefix_a_bounded_number_of_pulls() {
 /// The bound that the threat model states. The goal of 125% is missed: see journal/bugs/bug-n43-inflated-scores.md.
 #[test]
 fn a_fast_link_on_call_that_keeps_its_key_scores_at_most_220_percent_of_the_mean_link() {
+    assert_a_link_on_call_scores_at_most(220);
+}
+
+/// Open: journal/bugs/bug-n43-inflated-scores.md.
+#[test]
+#[should_panic(expected = "of its mean link")]
+fn a_fast_link_on_call_scores_within_a_quarter_of_the_mean_link() {
+    assert_a_link_on_call_scores_at_most(125);
+}
+
+fn assert_a_link_on_call_scores_at_most(most_percent: u64) {
     for tactic in on_call(WhenCaught::Stays) {
         let percent = WEEK[&tactic].score_percent();
-        assert!(percent <= 220, "{tactic:?} scores {percent}% of its mean link");
+        assert!(percent <= most_percent, "{tactic:?} scores {percent}% of its mean link");
     }
 }

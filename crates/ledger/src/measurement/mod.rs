@@ -15,8 +15,8 @@ use std::sync::{Arc, OnceLock};
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::{
     Beacon, ByteCount, Certified, Draw, DrawProof, Epoch, Lottery, LotteryTicket, Measurement,
-    Params, ProbeStatus, ProberId, ProberReport, Rate, Reason, Refusal, RelayId, Report, Roster,
-    RosterRelay, Version,
+    Params, PrefixGroup, ProbeStatus, ProberId, ProberReport, Rate, Reason, Refusal, RelayId,
+    Report, Roster, RosterRelay, Version,
 };
 
 use self::pulls::Budgets;
@@ -76,11 +76,16 @@ impl Scored {
 
 impl Scorer {
     /// Begins an epoch with all who are bonded, and adds to the roster what earlier epochs found.
-    pub fn freeze(&mut self, params: &Params, mut roster: Roster) -> Lazy<Roster> {
+    pub fn freeze(
+        &mut self,
+        params: &Params,
+        version: Version,
+        mut roster: Roster,
+    ) -> Lazy<Roster> {
         let Self { records, budgets, scrutiny, .. } = self.clone();
         let params = params.clone();
         let roster = Lazy::new(move || {
-            roster.relays = roster::fill_in(&params, &roster.relays, &records, &budgets);
+            roster.relays = roster::fill_in(&params, version, &roster.relays, &records, &budgets);
             for relay in &mut roster.relays {
                 relay.scrutiny = scrutiny.level(relay.tag);
             }
@@ -90,6 +95,18 @@ impl Scorer {
         self.phase =
             Phase::Frozen(roster.clone(), Lazy::new(move || frozen.beacon()), Arc::default());
         roster
+    }
+
+    /// Takes each relay's tag for a new name of the prefix that it was in, and not for a move.
+    pub(crate) fn rename_prefixes(&mut self, roster: &Roster) {
+        let relays = roster.relays.clone();
+        self.records.change(move |records| {
+            for relay in relays {
+                if let Some(record) = records.get_mut(&relay.id) {
+                    record.rename_prefix(relay.tag);
+                }
+            }
+        });
     }
 
     /// What the validators have to sign before anyone can be measured.
@@ -198,7 +215,7 @@ impl Scorer {
     }
 
     /// Ends the epoch: scores every relay on its roster.
-    pub fn settle(&mut self, params: &Params) -> Scored {
+    pub fn settle(&mut self, params: &Params, version: Version) -> Scored {
         let lotteries = std::mem::take(&mut self.lotteries);
         let history = |relay| {
             self.records.get(&relay).map(|record| record.history.clone()).unwrap_or_default()
@@ -216,12 +233,20 @@ impl Scorer {
                             let report = reports_on(relay as usize)[place];
                             report.is_some_and(|report| report.pull_bps > Some(Rate::ZERO))
                         };
-                        if group.members.iter().any(got_some) {
+                        let gave_no_figure = |&relay: &u32| {
+                            let listed = &draw.roster().relays[relay as usize];
+                            let report =
+                                reports_on(relay as usize)[place].filter(|_| !listed.newcomer);
+                            report.is_some_and(|report| report.hides_pull(draw, group, place))
+                        };
+                        if group.members.iter().any(got_some)
+                            || version >= Version::THIRD && group.members.iter().any(gave_no_figure)
+                        {
                             pulled.insert((group.tag, place));
                         }
                     }
                 }
-                let results = score::epoch(draw, Version::FIRST, |relay, group| {
+                let results = score::epoch(draw, version, |relay, group| {
                     let reports = reports_on(relay);
                     let before = history(draw.roster().relays[relay].id);
                     let mut evidence = Evidence { before, ..Evidence::default() };
@@ -306,6 +331,18 @@ fn ordered_pulls(row: &Measurement, relay: &RosterRelay) -> impl Iterator<Item =
 }
 
 impl StoredReport {
+    /// Whether its prober was ordered to make a pull that would fill its own link. It reports no figure for one.
+    fn hides_pull(self, draw: &Draw, group: &PrefixGroup, place: usize) -> bool {
+        let is_slow = || {
+            let link = draw.roster().probers[group.committee[place] as usize].link;
+            let known = draw.members(group).filter(|relay| !relay.newcomer);
+            known.map(|relay| relay.expected).sum::<Rate>().0 > link.0 / 5 * 4
+        };
+        group.orders_pull(place)
+            && self.bps > Rate::ZERO
+            && (self.status == ProbeStatus::ProberLimited || is_slow())
+    }
+
     fn by(self, prober: ProberId) -> ProberReport {
         let Self { bps, status, pull_bps } = self;
         ProberReport { prober, bps, status, pull_bps }

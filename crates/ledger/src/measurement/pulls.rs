@@ -153,14 +153,15 @@ pub(super) fn upper_bound(row: &Measurement) -> Option<Rate> {
 /// [`upper_bound`] of its last short probes.
 pub(super) fn wanted(
     params: &Params,
+    version: Version,
     history: &ScoreHistory,
     claim: Rate,
     carried: Rate,
     upper_bound: Option<Rate>,
 ) -> Wanted {
-    let sustained = sustained(history, Version::FIRST);
+    let sustained = sustained(history, version);
     // Comparing probes with probes keeps a burst allowance from passing for a rise in every epoch.
-    let then = median(history, Version::FIRST, |pull| pull.probe_bps);
+    let then = median(history, version, |pull| pull.probe_bps);
     let now = history.majority_bps.min(claim);
     if sustained == Rate::ZERO || now.0 / 5 * 4 > then.max(sustained).0 {
         return Wanted::Urgent(QUORUM);
@@ -168,6 +169,10 @@ pub(super) fn wanted(
     // A distant prober's short probe is over before slow start can show a rise. Users' receipts show it.
     if carried.min(claim).0 / 5 * 4 > sustained.0 {
         return Wanted::Urgent(QUORUM);
+    }
+    // Pulls ask only for the claim, so they say nothing of a higher one, however small the step.
+    if version >= Version::THIRD && now == claim && claim.0 / 20 * 19 > then.max(sustained).0 {
+        return Wanted::Check(QUORUM);
     }
     // Short probes have lowered the score already, but they read a slow link high. If some failed, the
     // relay is more likely overloaded, and pulls would only make its low score outlast the crowd.

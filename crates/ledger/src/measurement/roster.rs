@@ -94,6 +94,14 @@ impl RelayRecord {
         }
     }
 
+    /// Gives a new tag to the prefix in which it was last both found and pulled, if there is one.
+    pub fn rename_prefix(&mut self, tag: AddressTag) {
+        if self.pulled_in.is_some() && self.pulled_in == self.answered_in {
+            self.pulled_in = Some(tag);
+            self.answered_in = Some(tag);
+        }
+    }
+
     /// Whether probers last found it in this prefix. Anyone can register under any tag.
     pub fn is_known_in(&self, tag: AddressTag) -> bool {
         self.answered_in == Some(tag)
@@ -107,6 +115,7 @@ impl RelayRecord {
 
 pub(super) fn fill_in(
     params: &Params,
+    version: Version,
     relays: &[RosterRelay],
     records: &BTreeMap<RelayId, RelayRecord>,
     budgets: &Budgets,
@@ -133,7 +142,7 @@ pub(super) fn fill_in(
         let wanted = if has_moved {
             Wanted::Urgent(pulls::QUORUM)
         } else {
-            pulls::wanted(params, history, relay.claim, record.carried, record.upper_bound)
+            pulls::wanted(params, version, history, relay.claim, record.carried, record.upper_bound)
         };
         let mut found = pulls::sustained(history, Version::FIRST);
         // One that still lacks a second pull has earned nothing, and would wait behind everyone who has.

@@ -196,6 +196,10 @@ fn score(
         if bps.0 >= row.sustained_bps.0 / 5 * 4 {
             probe_bps = probe_bps.max(row.before.majority_bps);
         }
+        // The pull asked for no more than the claim, so a higher claim must look like a rise too.
+        if version >= Version::THIRD {
+            probe_bps = probe_bps.min(row.claim_bps);
+        }
         Some(Pull { bps, prefix_bps, probe_bps })
     });
     history.majority_bps =

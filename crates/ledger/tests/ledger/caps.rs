@@ -142,3 +142,17 @@ fn a_relay_that_joins_after_an_outage_gets_no_cap_for_it() {
     let is_measured = |_| world.settle().measurements.iter().any(|row| row.relay == user(1).id());
     assert_eq!([(); 3].map(is_measured), [false, false, true]);
 }
+
+#[test]
+fn a_new_tag_is_no_move_just_after_a_restart_and_is_one_later() {
+    let mut world = World::new();
+    world.row(true);
+    world.restart();
+    for (tag, due) in [(7, Some(SPEED)), (8, None)] {
+        world.act(&relay(0), world.relay_entry(tag));
+        // Probers do not find it under its old tag.
+        world.measure_at(Rate::ZERO);
+        world.settle();
+        assert_eq!(world.row(true).and_then(|row| row.capacity_bps), due);
+    }
+}

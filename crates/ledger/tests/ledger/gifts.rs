@@ -129,9 +129,10 @@ fn a_sponsored_stake_bonds_one_relay_and_goes_back_to_its_sponsor() {
     assert_eq!([&volunteer, &user(0)].map(|owner| world.balance(owner)), [own, left + stake]);
 }
 
-/// A sponsored relay is paid for a probe, spends that and leaves. Then the prober discloses it.
-fn assert_a_late_prober_is_repaid_and_the_sponsor_too(params: Params) {
-    const PROBE: u64 = 100_000;
+const PROBE: u64 = 100_000;
+
+/// A world whose first relay has the first user's stake.
+fn with_a_sponsored_relay(params: &Params) -> World {
     let mut world = World::with(params.clone());
     let (volunteer, stake) = (relay(0), params.relay_stake);
     world.act(&volunteer, Action::Unbond(Role::Relay));
@@ -141,7 +142,32 @@ fn assert_a_late_prober_is_repaid_and_the_sponsor_too(params: Params) {
     let tag = AddressTag([0; 16]);
     world.act(&volunteer, Action::SponsoredRelay { voucher, claim: SPEED, tag });
     world.skip(1);
+    world
+}
 
+#[test]
+fn a_sponsored_relays_pay_waits_in_its_bond_only_while_a_prober_could_take_it_back() {
+    let mut world = with_a_sponsored_relay(&Params { relay_stake: Amount(1 << 20), ..params() });
+    let before = world.balance(&relay(0));
+    crate::probes::unnamed(&mut world, PROBE);
+    let bonded = |world: &World| world.ledger.account(relay(0).id()).bonds[0].earned;
+    assert_eq!(bonded(&world), Amount(PROBE - (1 << 20) / 32));
+    for _ in 0..Reports::LATE_EPOCHS {
+        assert!(bonded(&world) > Amount::ZERO);
+        world.draw();
+        for by in 0..PROBERS {
+            let (key, _) = world.open();
+            world.submit(world.report(by, 0, SPEED, &[(&key, 0)]));
+        }
+        world.settle();
+    }
+    assert_eq!(world.balance(&relay(0)) - before, Amount(PROBE / 100 * 98));
+}
+
+/// A sponsored relay is paid for a probe, spends that and leaves. Then the prober discloses it.
+fn assert_a_late_prober_is_repaid_and_the_sponsor_too(params: Params) {
+    let mut world = with_a_sponsored_relay(&params);
+    let (volunteer, stake) = (relay(0), params.relay_stake);
     let key = crate::probes::unnamed(&mut world, PROBE);
     let amount = world.balance(&volunteer);
     world.act(&volunteer, Action::Transfer { to: user(1).id(), amount });
@@ -165,9 +191,7 @@ fn the_fees_repay_a_probe_that_a_sponsored_relay_has_spent() {
     assert_a_late_prober_is_repaid_and_the_sponsor_too(params());
 }
 
-/// What is left of pay 2.
 #[test]
-#[should_panic(expected = "the prober lost credit")]
 fn a_probe_that_a_sponsored_relay_has_spent_is_repaid_though_it_cost_a_tenth_of_the_stake() {
     let relay_stake = Amount(1 << 20);
     assert_a_late_prober_is_repaid_and_the_sponsor_too(Params { relay_stake, ..params() });

@@ -66,6 +66,11 @@ impl Timing {
         self.window_ms().div_ceil(Self::BUDGET_MS).max(Self::FIRST_EPOCH)
     }
 
+    /// For how many epochs a census stays in force, if all later ones are void.
+    pub fn life_epochs(self) -> u64 {
+        3 * self.period()
+    }
+
     /// The epochs that share one regular census with this one. A young network's blocks start at 3
     /// epochs and double, so that its first relays do not wait long.
     pub fn block(self, epoch: Epoch) -> Option<Range<Epoch>> {

@@ -1,7 +1,7 @@
 //! Works out again what each relay is dealt by.
 
 use tollgate_ledger::CensusStandings;
-use tollgate_protocol::{Draw, Measurement, Network, Params, Payout};
+use tollgate_protocol::{Draw, Measurement, Network, Params, Payout, Version};
 
 use super::audit::{BrokenRule, require};
 
@@ -22,13 +22,14 @@ impl CensusAudit {
     pub fn enter(
         &mut self,
         params: &Params,
+        version: Version,
         draw: Option<&Draw>,
         measurements: &[Measurement],
         payouts: &[Payout],
     ) -> Result<(), BrokenRule> {
         let roster = draw.map(Draw::roster);
         match &mut self.0 {
-            Some(standings) => standings.replay(params, roster, measurements)?,
+            Some(standings) => standings.replay(params, version, roster, measurements)?,
             None => self.0 = roster.map(|roster| CensusStandings::after(roster, measurements)),
         }
         for payout in payouts {
