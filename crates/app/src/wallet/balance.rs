@@ -2,7 +2,7 @@
 
 use anyhow::bail;
 use serde_json::json;
-use tollgate_protocol::{AccountId, AccountState, Amount};
+use tollgate_protocol::{AccountId, AccountState, Amount, Role};
 use tollgate_uplink::Uplink;
 use tollgate_wallet::{Balance, Statement};
 
@@ -74,6 +74,9 @@ pub fn describe_bonds(account: &AccountState, uplink: &Uplink) -> impl Iterator<
             format!("{:>10}  staked as a {role}{lent}{}", bond.stake, returns.unwrap_or_default());
         match bond.earned {
             Amount::ZERO => staked,
+            earned if bond.role == Role::Relay => {
+                format!("{staked}\n{earned:>10}  earned, and kept until late probers have reported")
+            }
             earned => {
                 format!("{staked}\n{earned:>10}  earned, and counted as stake until collected")
             }

@@ -239,7 +239,10 @@ impl Session {
             None => None,
         };
         let mut account = self.account().await?;
-        let has_earned = account.bonds.iter().any(|bond| bond.earned > Amount::ZERO);
+        let has_earned = account
+            .bonds
+            .iter()
+            .any(|bond| bond.role == Role::Prober && bond.earned > Amount::ZERO);
         ensure!(has_earned || float.is_some(), "this account has no prober's pay to collect");
         if has_earned {
             account = self.act(Action::Collect).await?;
