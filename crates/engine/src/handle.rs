@@ -49,6 +49,8 @@ pub struct Status {
     pub finalized: u64,
     /// Who votes on the next block.
     pub committee: Vec<ValidatorId>,
+    /// Who holds the keys in force. They are the committee, except while they certify the next era.
+    pub signers: Vec<ValidatorId>,
     /// The step of the change of era that is under way.
     pub handover: Option<HandoverStep>,
     /// Whose turn it is, as far as a voter knows. It changes with every block.

@@ -166,6 +166,7 @@ impl Shared {
             acknowledged: at.height(),
             finalized,
             committee: at.committee().members().to_vec(),
+            signers: at.keys().holders().members().to_vec(),
             handover: at.handover(),
             leader: progress.leader,
             reachable: self.mux.reachable(),

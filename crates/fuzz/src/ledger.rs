@@ -277,7 +277,7 @@ impl Driver {
         let committee: Vec<_> =
             network().genesis().validators[..1].iter().copied().chain(voters).collect();
         self.ledger.follow_committee(&committee, &[]);
-        self.ledger.nominees();
+        self.ledger.nominees(false);
         let executed = self.ledger.execute(&Block {
             height,
             time: last.map_or(Timestamp(0), |block| block.time).plus_ms(after_ms),

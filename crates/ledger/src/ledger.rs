@@ -238,9 +238,9 @@ impl Ledger {
     }
 
     /// Who should be the committee, in order of id.
-    pub fn nominees(&self) -> Vec<ValidatorId> {
+    pub fn nominees(&self, wants_new_keys: bool) -> Vec<ValidatorId> {
         let now = self.state.checkpoint.map_or(Timestamp(0), |checkpoint| checkpoint.time);
-        self.state.validators.nominees(now)
+        self.state.validators.nominees(now, wants_new_keys && self.version() >= Version::THIRD)
     }
 
     /// Whether this validator is in the committee.

@@ -166,11 +166,12 @@ impl Validators {
     ///
     /// The engine completes no change until the newcomer in it has accepted its shares. So each
     /// newcomer is a change of its own, all departures together are another, and the changes take
-    /// turns. A nominee that never starts then delays the rest, and cannot block them.
-    pub fn nominees(&self, now: Timestamp) -> Vec<ValidatorId> {
+    /// turns. A nominee that never starts then delays the rest, and cannot block them. New keys for the same
+    /// members are a change too.
+    pub fn nominees(&self, now: Timestamp, wants_new_keys: bool) -> Vec<ValidatorId> {
         let mut changes = Vec::new();
         let remaining: BTreeSet<_> = self.staying().collect();
-        if remaining != self.committee {
+        if remaining != self.committee || wants_new_keys {
             changes.push(remaining);
         }
         if self.committee.len() < Genesis::MAX_VALIDATORS {

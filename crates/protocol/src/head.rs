@@ -197,13 +197,21 @@ impl Extension {
     ///
     /// It may if `own` is on the way, or if a quorum has cosigned something on the way that is higher. Any two
     /// quorums share a sound witness, so all that quorums cosign is on one chain.
-    pub fn verify(&self, network: &Network, own: Option<Ancestry>) -> Result<&Head, BadExtension> {
+    ///
+    /// A head that does not name the witness needs neither, since that log runs without it. Such a head *releases* it.
+    pub fn verify(
+        &self,
+        network: &Network,
+        me: WitnessId,
+        own: Option<Ancestry>,
+    ) -> Result<&Head, BadExtension> {
         let way = self.way();
         let head = self.head.verify(network).or(Err(BadExtension::Forged))?;
         if way.last() != Some(&head.ancestry) {
             return Err(BadExtension::Forged);
         }
-        let Some(own) = own.filter(|own| !way.contains(own)) else { return Ok(head) };
+        let unlinked = own.filter(|own| head.witnesses.contains(me) && !way.contains(own));
+        let Some(own) = unlinked else { return Ok(head) };
         let has_cosigned = |witness: &WitnessId| {
             let signed = self.cosignatures.iter().find(|signed| *witness == signed.signer());
             let ancestry = signed.and_then(|signed| signed.verify(network.id()).ok());
@@ -299,7 +307,9 @@ mod tests {
     }
 
     fn judge(own: &str, extension: &Extension) -> Result<u64, BadExtension> {
-        extension.verify(Authority::default().network(), Some(ancestry(own))).map(Head::height)
+        extension
+            .verify(Authority::default().network(), keys()[0].id(), Some(ancestry(own)))
+            .map(Head::height)
     }
 
     #[test]

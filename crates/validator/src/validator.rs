@@ -96,7 +96,7 @@ pub struct Status {
     pub voting: bool,
     /// Whose turn it is. It changes with every block.
     pub leader: Option<ValidatorId>,
-    /// Who votes.
+    /// The members of the era. One that leaves is needed until the next has begun.
     pub committee: Vec<ValidatorId>,
     /// Whom it has lately heard from.
     pub reachable: Vec<ValidatorId>,
@@ -160,7 +160,7 @@ impl Validator {
             stalled: facts.is_stalled(),
             voting: engine.voting,
             leader: engine.leader,
-            committee: engine.committee,
+            committee: engine.signers,
             reachable: engine.reachable,
             version: tip.version,
             upgrade_at: tip.upgrade_at,

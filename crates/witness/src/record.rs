@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::{
     Ancestry, BadExtension, Certified, Extension, Head, Network, NetworkId, Remembered, SecretKey,
-    Signed, Testimony, ValidatorId, rpc,
+    Signed, Testimony, ValidatorId, WitnessId, rpc,
 };
 
 /// A witness's head, and its copies of the last blocks.
@@ -38,6 +38,7 @@ impl Record {
     pub fn accept(
         &mut self,
         network: &Network,
+        me: WitnessId,
         from: ValidatorId,
         extension: Extension,
         max_liars: usize,
@@ -48,7 +49,7 @@ impl Record {
         if height <= after {
             return Ok(None);
         }
-        extension.verify(network, own)?;
+        extension.verify(network, me, own)?;
         let way = extension.way();
         let Extension { head, mut copies, .. } = extension;
         copies.retain(|(of, copy)| *of <= height && copy.len() <= Extension::MAX_COPY_BYTES);
@@ -135,11 +136,19 @@ mod tests {
 
     use super::*;
 
+    fn me() -> WitnessId {
+        SecretKey::from_seed([1; 32]).id()
+    }
+
     fn extension(blocks: &[u8]) -> Extension {
         let blocks = Vec::from_iter(blocks.iter().map(|&block| Digest([block; 32])));
         let ancestry = blocks.iter().copied().fold(Ancestry::ORIGIN, Ancestry::after);
-        let head =
-            Head { ancestry, time: Timestamp(0), settled: None, witnesses: Default::default() };
+        let head = Head {
+            ancestry,
+            time: Timestamp(0),
+            settled: None,
+            witnesses: vec![me()].try_into().unwrap(),
+        };
         let head = Authority::default().certify(head);
         Extension { head, from: Ancestry::ORIGIN, blocks, cosignatures: vec![], copies: vec![] }
     }
@@ -147,7 +156,7 @@ mod tests {
     /// The height that is accepted when one of four validators offers these blocks.
     fn offer(record: &mut Record, from: u8, blocks: &[u8]) -> Result<Option<u64>, BadExtension> {
         let network = Authority::default().network().clone();
-        let entry = record.accept(&network, ValidatorId([from; 32]), extension(blocks), 1)?;
+        let entry = record.accept(&network, me(), ValidatorId([from; 32]), extension(blocks), 1)?;
         Ok(entry.map(|entry| entry.head.unverified().height()))
     }
 

@@ -202,7 +202,8 @@ impl Shared {
         let height = extension.head.unverified().height();
         {
             let mut record = self.record.lock();
-            match record.accept(self.uplink.network(), from, extension, self.uplink.max_liars()) {
+            let max_liars = self.uplink.max_liars();
+            match record.accept(self.uplink.network(), self.key.id(), from, extension, max_liars) {
                 // Under the lock, so that entries are written in order.
                 Ok(Some(entry)) => drop(self.unsaved.send(entry)),
                 Ok(None) => {}

@@ -289,7 +289,7 @@ impl Cursor<'_> {
         let wants_new_keys = context.chain.read(|chain| {
             wants_new_keys(context.network.params(), &ledger, &engine_state, chain.state())
         });
-        self.log.acknowledge(&ledger.nominees(), wants_new_keys);
+        self.log.acknowledge(&ledger.nominees(wants_new_keys), wants_new_keys);
         let begins_era = engine_state.era().number != ledger.era();
         if begins_era {
             tracing::info!(era = %ledger.era(), height, "a new era has begun");

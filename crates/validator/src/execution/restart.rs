@@ -306,7 +306,7 @@ pub(crate) fn export(
             .count(payload.witnesses.map(|named| (block.proposer, named)), before.committee());
         let wants_new_keys =
             executor::wants_new_keys(network.params(), &ledger, before, &head_state);
-        log.acknowledge(&ledger.nominees(), wants_new_keys);
+        log.acknowledge(&ledger.nominees(wants_new_keys), wants_new_keys);
     }
     if let (None, Some(folder)) = (log.peek(), log.incomplete()) {
         shortfalls.push(Shortfall::Block(log.engine_state().height() + 1, folder.into()));

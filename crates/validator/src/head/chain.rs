@@ -14,6 +14,8 @@ use crate::timers;
 
 /// For each witness. A validator that lags needs the oldest of them.
 const MAX_EARLY_COSIGNATURES: usize = 64;
+/// Validators offer a release at different moments, and their ways must overlap. This is 6 s of a busy log.
+const RELEASE_WAY_BLOCKS: u64 = 256;
 
 pub struct Chain {
     choice: WitnessChoice,
@@ -212,6 +214,25 @@ impl Chain {
         let links = (from.height + 1..=end.height).filter_map(|height| self.link(height));
         let blocks = links.map(|link| link.block).collect();
         Extension { head, from, blocks, cosignatures, copies: Vec::new() }
+    }
+
+    /// The last head before a witness's appointment, if its own is too old to lead there, and no quorum has cosigned
+    /// a later one that it could jump to.
+    pub fn before_appointment(&self, witness: WitnessId, own: u64) -> Option<&Head> {
+        if own >= self.links[0].head.height() {
+            return None;
+        }
+        let heads = self.links.iter().rev().map(|link| &link.head);
+        heads
+            .take_while(|head| head.height() >= self.cosigned)
+            .find(|head| !head.witnesses.contains(witness))
+    }
+
+    /// The way to a head that releases a witness. That needs no link to the witness's own.
+    pub fn release(&self, own: Ancestry, head: Certified<Head>) -> Extension {
+        let earlier = self.link(head.unverified().height().saturating_sub(RELEASE_WAY_BLOCKS));
+        let from = self.link(own.height).or(earlier).unwrap_or(&self.links[0]);
+        self.extension(Some(from.head.ancestry), head)
     }
 
     /// Who must cosign the tip. The founders' witnesses must cosign the blocks before their appointment too.

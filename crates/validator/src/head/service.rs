@@ -7,8 +7,8 @@ use std::time::Duration;
 use tollgate_engine::Watch;
 use tollgate_protocol::rpc::{self, Reply, Response, RpcError};
 use tollgate_protocol::{
-    Ancestry, Certified, Disowned, Head, PublicKey, Remembered, Role, Signed, Testimony, WitnessId,
-    Witnesses, codec,
+    Ancestry, Certified, Disowned, Extension, Head, PublicKey, Remembered, Role, Signed, Testimony,
+    WitnessId, Witnesses, codec,
 };
 
 use crate::context::Context;
@@ -154,7 +154,9 @@ impl Heads {
             ledger.stake(key, Role::Relay).or(ledger.stake(key, Role::Prober)).is_some()
         };
         let has_rejoined = context.engine.status().has_rejoined;
-        if has_rejoined && !is_known {
+        if has_rejoined && let Some(release) = self.release(signed).await {
+            return Ok(Response::Extension(release.into()));
+        } else if has_rejoined && !is_known {
             return Err(RpcError::Forbidden);
         }
         let testimony = signed.verify(context.network.id()).or(Err(RpcError::Forbidden))?;
@@ -175,6 +177,37 @@ impl Heads {
         }
         let own = testimony.cosignature.as_ref().map(|own| *own.unverified());
         Ok(self.offer(key.into(), own).await)
+    }
+
+    /// A head from after the caller's dismissal, if it is a witness that needs one.
+    ///
+    /// Without that it would vouch for disks from before its dismissal. And if it were appointed again, nothing
+    /// would lead on from its head.
+    async fn release(&self, signed: &Signed<Testimony>) -> Option<Extension> {
+        let Context { chain, engine, host, network, .. } = &*self.context;
+        let witness: WitnessId = signed.signer();
+        signed.unverified().cosignature.as_ref()?;
+        let certified = signed.unverified().remembered.head.as_ref()?;
+        let own = certified.unverified();
+        let is_owed = async || {
+            signed.verify(network.id()).is_ok()
+                && !self.disowns(own).await
+                && certified.verify_in_own_era(network).is_ok()
+        };
+        let head = if chain.read(|chain| chain.tip().witnesses.contains(witness)) {
+            let head =
+                chain.read(|chain| chain.before_appointment(witness, own.height()).cloned())?;
+            is_owed().await.then_some(())?;
+            host.within(HOLD / 2, engine.sign(head)).await?
+        } else {
+            let newest =
+                self.offers.read(|offers| offers.certified.values().next_back().cloned())?;
+            let is_news = own.witnesses.contains(witness)
+                && !newest.unverified().witnesses.contains(witness)
+                && newest.unverified().height() > own.height();
+            (is_news && is_owed().await).then_some(newest)?
+        };
+        Some(chain.read(|chain| chain.release(own.ancestry, head)))
     }
 
     /// Takes a caller's certificates. Returns whether the furthest head of all names her as a witness.

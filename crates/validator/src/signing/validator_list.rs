@@ -13,7 +13,7 @@ use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tollgate_engine::Watch;
 use tollgate_protocol::rpc::{self, Reply, Request, Response, RpcError};
-use tollgate_protocol::{Certified, ValidatorId, ValidatorList, codec};
+use tollgate_protocol::{Certified, EraNumber, EraProof, ValidatorId, ValidatorList, codec};
 use tollgate_uplink::{Direct, Uplink};
 
 use crate::context::Context;
@@ -86,6 +86,16 @@ impl ListSigner {
     /// The last list that was certified, even if that was before the start.
     pub fn best(&self) -> Option<Certified<ValidatorList>> {
         self.newest.get().or_else(|| self.saved.get())
+    }
+
+    /// What tells an old disk that the log has gone on: the list, or else the eras.
+    fn news(&self) -> Option<Request> {
+        let network = &self.context.network;
+        self.best().map(Request::ShowValidators).or_else(|| {
+            hearing::era_start(network)?;
+            let before = EraNumber(network.era().0.saturating_sub(EraProof::MAX_AT_ONCE as u64));
+            Some(Request::ShowEras(network.eras_after(before)))
+        })
     }
 
     /// Lets in the members of a list from further on in the log. Returns whether it was news.
@@ -168,7 +178,7 @@ pub async fn show_to_absent(validator: Arc<Validator>) {
             }
             _ = ticks.tick() => {}
         }
-        let Some(list) = list_signer.best() else { continue };
+        let Some(request) = list_signer.news() else { continue };
         let behind = std::mem::take(&mut *list_signer.behind.lock());
         let reachable = context.engine.status().reachable;
         let mut absent = validator.endpoints();
@@ -180,7 +190,7 @@ pub async fn show_to_absent(validator: Arc<Validator>) {
         for member in absent.into_iter().filter(|member| under_way.insert(member.id)) {
             let dial = || Arc::new(Direct::new(context.network.id(), &member, None));
             let route = routes.entry(member.clone()).or_insert_with(dial).clone();
-            let request = rpc::encode(&Request::ShowValidators(list.clone()));
+            let request = rpc::encode(&request);
             calls.push(async move {
                 let uplink = Uplink::new(context.network.clone(), Vec::new());
                 context.host.within(SHOW_WITHIN, uplink.exchange(&*route, request.into())).await;

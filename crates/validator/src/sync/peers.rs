@@ -116,6 +116,11 @@ impl Peers {
 
     /// One peer's answer, unless it has none or is too slow.
     pub async fn ask(&self, peer: ValidatorId, want: Fetch) -> Option<Vec<u8>> {
+        self.answer_of(peer, want).await?
+    }
+
+    /// The same, which tells a peer that is too slow from one that says that it has none.
+    pub async fn answer_of(&self, peer: ValidatorId, want: Fetch) -> Option<Option<Vec<u8>>> {
         let (sender, answer) = oneshot::channel();
         let serial = {
             let mut asked = self.asked.lock();
@@ -126,7 +131,7 @@ impl Peers {
             serial
         };
         self.context.send(&[peer], &PeerMessage::Ask(serial, want));
-        self.context.host.within(timers::PEER_ANSWER, answer).await?.ok()?
+        self.context.host.within(timers::PEER_ANSWER, answer).await?.ok()
     }
 
     pub fn answered(&self, peer: ValidatorId, serial: u64, answer: Option<Vec<u8>>) {

@@ -55,7 +55,7 @@ pub struct Snapshots {
     peers: Arc<Peers>,
     archive: Arc<Archive>,
     nullifiers: Arc<NullifierStore>,
-    /// The next to write. If the disk is slower than they come, some are skipped.
+    /// The next to write. If the disk is slower than they come, some are skipped, but not an era's first.
     due: Watch<Option<(Position<Snapshot>, Option<Epoch>)>>,
     /// Oldest first.
     kept: Mutex<Vec<Manifest>>,
@@ -81,6 +81,10 @@ pub fn is_due(
         || (is_long && after.closing().is_none())
 }
 
+fn begins_era(position: &Position<Snapshot>) -> bool {
+    position.engine_state.height() == position.engine_state.era().start.height + 1
+}
+
 impl Snapshots {
     pub fn start(
         context: Arc<Context>,
@@ -102,7 +106,13 @@ impl Snapshots {
 
     /// Writes and certifies a snapshot in the background.
     pub fn take(&self, position: Position<Snapshot>, settled: Option<Epoch>) {
-        self.due.set(Some((position, settled)));
+        let is_caught_up = self.context.engine.status().caught_up;
+        self.due.update(|due| {
+            let is_needed = due.as_ref().is_some_and(|(waiting, _)| begins_era(waiting));
+            if begins_era(&position) || !(is_needed && is_caught_up) {
+                *due = Some((position, settled));
+            }
+        });
     }
 
     /// Whether this validator has the same snapshot.
@@ -186,14 +196,22 @@ impl Snapshots {
     ) -> BTreeMap<ValidatorId, Manifest> {
         let context = &self.context;
         let mut offers = BTreeMap::new();
+        let without_offer = Mutex::new(vec![context.me]);
         let ask = async |peer| {
-            let offer = self.peers.ask(peer, Fetch::Manifest).await?;
+            let Some(offer) = self.peers.answer_of(peer, Fetch::Manifest).await? else {
+                without_offer.lock().push(peer);
+                return None;
+            };
             eras::catch_up(context, &self.peers, Manifest::era_of(&offer)?).await;
             let manifest = Manifest::check(&context.network, &offer)?;
             if manifest.seal.era() == context.network.era() {
                 context.hearing.update(|hearing| hearing.see_height(manifest.height()));
             }
-            (manifest.height() > above).then_some((peer, manifest))
+            if manifest.height() <= above {
+                without_offer.lock().push(peer);
+                return None;
+            }
+            Some((peer, manifest))
         };
         let mut asked: FuturesUnordered<_> = peers.iter().copied().map(ask).collect();
         while offers.len() < enough
@@ -207,14 +225,26 @@ impl Snapshots {
             }
         };
         context.host.within(LAST_OFFERS, rest).await;
-        // A retired key can seal anything, so such a snapshot needs an honest member behind it.
+        // A retired key can seal anything, so such a snapshot needs an honest member behind it. But if the log has
+        // stopped, and every member has said that it has no other, whoever offers it has the only disks left.
+        let status = context.engine.status();
+        let has_stopped = !status.has_rejoined && status.finalized == status.acknowledged;
         let era = context.network.newest_era();
         let mut backers = offers.clone();
         backers.retain(|peer, _| era.members.contains(peer));
         offers.retain(|_, offer| {
             let is_same = |other: &&Manifest| other.seal.unverified() == offer.seal.unverified();
+            let has_no_other = |member| {
+                without_offer.lock().contains(member)
+                    || backers.get(member).filter(is_same).is_some()
+            };
+            let is_last_disk = has_stopped
+                && offer.height() <= era.start.height
+                && era.members.iter().all(has_no_other);
+            let backing = backers.values().filter(is_same).count();
             offer.seal.era() == era.number
-                || backers.values().filter(is_same).count() > era.max_liars()
+                || backing > era.max_liars()
+                || (is_last_disk && backing > 0)
         });
         offers
     }
@@ -277,9 +307,8 @@ impl Snapshots {
             let height = position.engine_state.height();
             let version = position.ledger.version();
             // Peers may have pruned one that is being replayed.
-            let begins_era = height == position.engine_state.era().start.height + 1
-                && context.engine.status().caught_up;
-            let last_call = if begins_era { FIRST_OF_ERA_LAST_CALL } else { LAST_CALL };
+            let is_needed = begins_era(&position) && context.engine.status().caught_up;
+            let last_call = if is_needed { FIRST_OF_ERA_LAST_CALL } else { LAST_CALL };
             let disk = context.disk.clone();
             let began = context.now();
             let flush = move || (position.ledger.flush_nullifiers(), position);

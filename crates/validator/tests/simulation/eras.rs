@@ -265,16 +265,53 @@ impl Interceptor for LateSignatures {
     }
 }
 
-/// Has the fifth machine admitted, and returns as soon as anyone has executed the first block of its era.
-async fn seat_a_newcomer(cluster: &Cluster) {
+/// The fifth key stakes, and three founders approve it.
+async fn approve_a_newcomer(cluster: &Cluster) {
     let clients = Clients::new(cluster);
     let stake = cluster.network.params().validator_stake;
     let newcomer = key(4).id();
+    clients.order(&key(4), Action::Validator { stake, endpoint: endpoint(newcomer) }).await;
+    for founder in (0..3).map(key) {
+        clients.order(&founder, Action::Approve(newcomer)).await;
+    }
+}
+
+#[test]
+fn a_nominee_that_never_starts_does_not_keep_the_committee_from_new_keys() {
+    Simulation::run(0, async |simulation| {
+        let cluster = short_eras(&simulation, Witnesses::default());
+        soon(&simulation, "the approval", approve_a_newcomer(&cluster)).await;
+        // The era lasts 65 s, and then the nominee may have a turn of 60 s.
+        simulation.wait(Duration::from_secs(65)).await;
+        reach(&cluster, &cluster.hosts, 1).await;
+    });
+}
+
+#[test]
+fn a_leaver_may_stop_as_soon_as_its_status_leaves_it_out_though_another_is_down() {
+    Simulation::run(0, async |simulation| {
+        let mut cluster = Cluster::new(&simulation, 5);
+        (0..5).for_each(|number| cluster.add(number, false));
+        let (staying, [down, leaver]) = cluster.hosts.split_at(3) else { unreachable!() };
+        reach(&cluster, &cluster.hosts, 0).await;
+        down.machine.kill();
+        let leave = async {
+            Clients::new(&cluster).order(&key(4), Action::Unbond(Role::Validator)).await;
+            while leaver.status().committee.contains(&key(4).id()) {
+                simulation.wait(Duration::from_millis(1)).await;
+            }
+        };
+        soon(&simulation, "the leaver to be left out", leave).await;
+        assert_eq!(leaver.status().era, EraNumber(1), "its signature is still needed");
+        leaver.machine.kill();
+        reach(&cluster, staying, 1).await;
+    });
+}
+
+/// Has the fifth machine admitted, and returns as soon as anyone has executed the first block of its era.
+async fn seat_a_newcomer(cluster: &Cluster) {
     let seat = async {
-        clients.order(&key(4), Action::Validator { stake, endpoint: endpoint(newcomer) }).await;
-        for founder in (0..3).map(key) {
-            clients.order(&founder, Action::Approve(newcomer)).await;
-        }
+        approve_a_newcomer(cluster).await;
         while cluster.hosts.iter().all(|site| site.status().era == EraNumber::GENESIS) {
             cluster.simulation.wait(Duration::from_millis(1)).await;
         }
@@ -297,6 +334,36 @@ fn old_disks_that_are_shown_an_era_and_no_list_let_its_members_in() {
 
         restore(&cluster, images);
         for site in founders {
+            let eras = cluster.network.eras_after(EraNumber::GENESIS);
+            site.ask(Request::ShowEras(eras)).await.unwrap();
+        }
+        let is_on = || cluster.hosts.iter().all(|site| site.status().height > height + 10);
+        simulation.expect("the log to go on", IN_CALM, is_on).await;
+    });
+}
+
+#[test]
+fn one_member_brings_back_a_quorum_that_lost_its_disks_before_the_eras_first_snapshot() {
+    Simulation::run(0, async |simulation| {
+        let late = Arc::new(LateSignatures::default());
+        let mut cluster = Cluster::new(&simulation, 4);
+        cluster.interceptor = Some(late.clone());
+        (0..5).for_each(|number| cluster.add(number, false));
+        // By then the log's beginning is pruned.
+        simulation.wait(Duration::from_secs(50)).await;
+        seat_a_newcomer(&cluster).await;
+        late.0.store(true, Relaxed);
+        simulation.wait(Duration::from_secs(1)).await;
+        let [survivor, wiped @ ..] = &cluster.hosts[..] else { unreachable!() };
+        let height = survivor.status().height;
+
+        for site in wiped {
+            simulation.excuse(site.machine.id());
+            site.machine.restore(Image::default());
+        }
+        late.0.store(false, Relaxed);
+        for site in wiped {
+            site.machine.boot();
             let eras = cluster.network.eras_after(EraNumber::GENESIS);
             site.ask(Request::ShowEras(eras)).await.unwrap();
         }

@@ -125,9 +125,28 @@ pub async fn testify(
     key: &SecretKey,
     head: &Certified<Head>,
 ) -> Result<(), RpcError> {
+    show(cluster, site, key, &Remembered { head: Some(head.clone()), checkpoint: None }).await
+}
+
+/// The relay tells these validators that it knows of nothing newer, and they go on.
+pub async fn call_until_they_vote(cluster: &Cluster, sites: &[Site]) {
+    cluster.simulation.wait(Duration::from_secs(20)).await;
+    for site in sites {
+        show(cluster, site, &key(RELAY), &Remembered::default()).await.unwrap();
+    }
+    let all_vote = || sites.iter().all(|site| site.status().voting);
+    cluster.simulation.expect("them to vote", IN_CALM, all_vote).await;
+}
+
+async fn show(
+    cluster: &Cluster,
+    site: &Site,
+    key: &SecretKey,
+    remembered: &Remembered,
+) -> Result<(), RpcError> {
     let mut nonce = 0;
     loop {
-        let remembered = Remembered { head: Some(head.clone()), checkpoint: None };
+        let remembered = remembered.clone();
         let to = site.machine.id();
         let testimony = Testimony { to, nonce, remembered, cosignature: None, copies: Vec::new() };
         let request = Request::Testify(Signed::new(cluster.network.id(), key, testimony).into());

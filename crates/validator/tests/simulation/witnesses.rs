@@ -96,8 +96,13 @@ impl Witness {
         let height = extension.head.unverified().height();
         let max_liars = (cluster.network.genesis().validators.len() - 1) / 3;
         let from = site.machine.id();
-        let accepted =
-            self.record.borrow_mut().accept(&cluster.network, from, extension, max_liars);
+        let accepted = self.record.borrow_mut().accept(
+            &cluster.network,
+            self.key.id(),
+            from,
+            extension,
+            max_liars,
+        );
         let Ok(entry) = accepted else { return false };
         self.saved
             .update(|()| entry.into_iter().for_each(|entry| self.record.borrow_mut().add(entry)));

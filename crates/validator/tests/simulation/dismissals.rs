@@ -1,0 +1,53 @@
+//! Witnesses that have been dismissed: what they say to old disks, and how they serve again.
+
+use std::time::Duration;
+
+use tollgate_protocol::Witnesses;
+
+use crate::cold_starts::appoint;
+use crate::restores::{
+    assert_nothing_is_lost, back_up, call_until_they_vote, restore, with_witnesses,
+};
+use crate::witnesses::ids;
+
+#[test]
+fn dismissed_witnesses_do_not_vouch_for_disks_from_before_their_dismissal() {
+    for successors in [0..0, 4..8] {
+        with_witnesses(async |cluster, clients, all| {
+            let images = back_up(cluster, clients).await;
+            appoint(cluster, &cluster.hosts, &ids(&all[successors])).await;
+            assert_nothing_is_lost(cluster, clients, &cluster.hosts).await;
+
+            let (restored, [fourth]) = cluster.hosts.split_at(3) else { unreachable!() };
+            fourth.machine.kill();
+            all[4..].iter().for_each(|witness| witness.is_down.set(true));
+            restored.iter().for_each(|site| site.name_witnesses(ids(&all[..4])));
+            restore(cluster, images.into_iter().take(3));
+            // Witnesses give blocks back once an absent member has had 10 minutes.
+            cluster.simulation.wait(Duration::from_secs(720)).await;
+            assert!(restored.iter().all(|site| !site.status().voting), "an old disk is voting");
+
+            fourth.machine.boot();
+            all[4..].iter().for_each(|witness| witness.is_down.set(false));
+            call_until_they_vote(cluster, &cluster.hosts).await;
+            assert_nothing_is_lost(cluster, clients, &cluster.hosts).await;
+        });
+    }
+}
+
+#[test]
+fn dismissed_witnesses_cosign_when_they_are_appointed_again_even_if_they_were_away() {
+    for were_away in [false, true] {
+        with_witnesses(async |cluster, clients, all| {
+            all.iter().for_each(|witness| witness.is_down.set(were_away));
+            for site in &cluster.hosts {
+                site.name_witnesses(Witnesses::default());
+                cluster.simulation.wait(Duration::from_secs(20)).await;
+            }
+            assert_nothing_is_lost(cluster, clients, &cluster.hosts).await;
+            appoint(cluster, &cluster.hosts[..3], &ids(&all[..4])).await;
+            all.iter().for_each(|witness| witness.is_down.set(false));
+            assert_nothing_is_lost(cluster, clients, &cluster.hosts).await;
+        });
+    }
+}
