@@ -1,6 +1,6 @@
 # N152: A damaged file of nullifiers passes the export, and the restarted ledger halts for good
 
-**Fixed; the rest is a limit.** If no validator or backup has a file of the running era's nullifiers, or two pages of one 256 KiB chunk of it, the export fails and that state cannot be restarted.
+**Fixed.** What it left as a limit, a file that nobody has, is [known 5](bug-known-5-lost-notes-file.md).
 
 - **Found by** a tester of the operator's tools.
 - **How it showed.** One validator was off for 1,500 blocks, two were lost, and one bit flipped in the fourth's `notes/0-8`. Its export succeeded. The new network stopped at its first lookup in that page, and a second export failed.

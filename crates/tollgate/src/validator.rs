@@ -103,25 +103,17 @@ async fn export(
     let file = draft.clone();
     // The engine's storage brings its own runtime, which cannot start inside this one.
     let (sender, exported) = tokio::sync::oneshot::channel();
-    std::thread::spawn(move || drop(sender.send(tollgate_validator::export(&config, &file))));
-    let (handover, shortfalls) = exported.await??;
+    std::thread::spawn(move || {
+        drop(sender.send(tollgate_validator::export(&config, &file, declares_loss)))
+    });
+    let handover = exported.await??;
     let Checkpoint { height, settled, .. } = handover.checkpoint();
-    let mut losses = Vec::from_iter(shortfalls.iter().map(ToString::to_string));
-    if height < remembered {
-        losses.push(format!(
-            "this disk ends at block {height}, and the network has certified block {remembered}"
-        ));
-    }
-    if !losses.is_empty() && !declares_loss {
+    if height < remembered && !declares_loss {
         fs::remove_file(&draft).ok();
         anyhow::bail!(
-            "{}; find a later disk or a whole one, and run the survivors together; or, if every one is lost, export \
-             again with --declare-loss",
-            losses.join("; ")
+            "this disk ends at block {height}, and the network has certified block {remembered}; find a later disk, \
+             or, if every one is lost, export again with --declare-loss"
         );
-    }
-    for loss in losses {
-        tracing::warn!("declaring a loss: {loss}");
     }
     // A start that has the folder by now may have looked for the note already.
     let _folder = FolderLock::take(&data)?;

@@ -237,11 +237,10 @@ impl Config {
 }
 
 /// Replays a stopped validator's disk to its last block, and writes the state to the new file `to`,
-/// for a network to be restarted from, and says what that state lacks. It blocks, so call it outside any async runtime.
-pub fn export(
-    config: &Config,
-    to: &Path,
-) -> Result<(Handover, Vec<restart::Shortfall>), StartError> {
+/// for a network to be restarted from. It blocks, so call it outside any async runtime.
+///
+/// It fails on any [`Shortfall`](crate::Shortfall), unless its operator `declares_loss`.
+pub fn export(config: &Config, to: &Path, declares_loss: bool) -> Result<Handover, StartError> {
     let network = config.local_network()?.network;
     let _lock = FolderLock::take(&config.data)?;
     let folder = config.open_data(&network)?;
@@ -253,8 +252,8 @@ pub fn export(
     let (resume, origin) = resume_from(loaded, || config.genesis(&network))?;
     let log = Replay::open(&network, &config.founding()?, resume, &engine_folder)?;
     let log = (log, head_state.unwrap_or_default());
-    let (handover, ledger, shortfalls) =
-        restart::export(&network, &disk, origin, log, config.history)?;
+    let (handover, ledger) =
+        restart::export(&network, &disk, origin, log, config.history, declares_loss)?;
     let write = || {
         let file = File::create_new(to)?;
         handover.write(&ledger, &file)?;
@@ -262,7 +261,7 @@ pub fn export(
     };
     write().map_err(FileError::at(to))?;
     files::give_to_owner_of(&config.data, to);
-    Ok((handover, shortfalls))
+    Ok(handover)
 }
 
 /// What witnesses and bonded nodes have shown a stopped validator, if it has not run since, and how far that and

@@ -466,6 +466,43 @@ fn a_disk_with_a_damaged_block_or_batch_is_exported_only_with_a_declared_loss() 
     is_noticed(blocks, &cut_short);
 }
 
+#[test]
+fn a_file_of_notes_that_nobody_has_costs_a_declared_loss_and_no_balance() {
+    let mut net = Devnet::start(&["--relays", "1", "--probers", "0", "--witnesses", "0"]);
+    let origin = Origin::start();
+    let client = net.client();
+    origin.download(&client, Proxy::Socks, 100_000);
+    net.stop(&client, Signal::TERM);
+    net.settle(3);
+    let survivors = stop_when_stalled(&net);
+    for survivor in &survivors {
+        fs::remove_dir_all(survivor.data.join("notes")).unwrap();
+        let refusal = export(survivor, "handover.bin", &[]).unwrap_err();
+        assert!(refusal.contains("notes/") && refusal.contains("--declare-loss"), "{refusal}");
+        export(survivor, "handover.bin", DECLARE_LOSS).unwrap();
+    }
+    net.all("validator")[2..].iter().for_each(|lost| net.forget(lost));
+    let recruits = ["validator-5", "validator-6"].map(|name| recruit(&net, name, &survivors[0]));
+    refound(&[&survivors[..], &recruits].concat(), &file(&survivors[0], "handover.bin"));
+    survivors.iter().for_each(|survivor| net.restart(survivor));
+    recruits.iter().for_each(|recruit| net.add(recruit.clone()));
+    net.settle(2);
+
+    // Her old notes are lost, and she buys new ones.
+    net.restart(&client);
+    succeed(&["wallet", "send", &survivors[0].id, "1MB", "--config", &client.command[4]]);
+    succeed(&["wallet", "collect", "--config", &client.command[4]]);
+    let has_flushed = || {
+        origin.try_download(&client, Proxy::Socks, 5_000_000).ok()?;
+        let mut notes = fs::read_dir(recruits[0].data.join("notes")).ok()?.flatten();
+        notes.find(|note| note.file_name().to_string_lossy().starts_with(char::is_numeric))
+    };
+    wait("her new notes to be flushed", has_flushed);
+    let verify = ["verify", "--network", &file(&survivors[0], "restart/network.toml")];
+    let declared = succeed(&verify)["declared_losses"].take();
+    assert!(declared[0].as_str().unwrap().contains("unspent notes"), "{declared}");
+}
+
 /// Loses two validators, and stops and returns the others once they have every final block.
 fn stop_when_stalled(net: &Devnet) -> Vec<Node> {
     let mut survivors = net.all("validator");

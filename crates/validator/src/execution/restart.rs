@@ -82,6 +82,10 @@ pub enum ExportError {
         "{0} is damaged or missing; copy it from another survivor's data folder, or restart from another survivor's export"
     )]
     Damaged(String),
+    #[error(
+        "{0}; copy that from a backup or run beside another survivor, or, if nobody has it, export again with --declare-loss"
+    )]
+    Undeclared(Shortfall),
     #[error(transparent)]
     Outdated(#[from] UnknownVersion),
 }
@@ -96,6 +100,12 @@ pub enum Shortfall {
         "a batch of the final block {0} is damaged or missing in the data folder's {BATCHES_DIR}/"
     )]
     Batch(u64),
+    #[error(
+        "{0} is damaged or missing, and without it the unspent notes that were bought until then are lost"
+    )]
+    Notes(String),
+    #[error("the final block {0} cannot be executed without {1}")]
+    Lookup(u64, String),
 }
 
 impl From<Ledger> for InitialState {
@@ -249,15 +259,27 @@ pub(crate) fn export(
     InitialState { mut ledger, mut carried, is_placeholder }: InitialState,
     (mut log, mut head_state): (Replay, HeadState),
     history: History,
-) -> Result<(Handover, Snapshot, Vec<Shortfall>), ExportError> {
+    declares_loss: bool,
+) -> Result<(Handover, Snapshot), ExportError> {
     if is_placeholder {
         return Err(ExportError::Empty);
     }
-    let mut shortfalls = Vec::new();
+    let lack = |shortfall| {
+        if !declares_loss {
+            return Err(ExportError::Undeclared(shortfall));
+        }
+        tracing::warn!("declaring a loss: {shortfall}");
+        Ok(())
+    };
+    let mut lost_notes = None;
     for segment in carried.catalogue.repair(&**disk) {
         // The new ledger would stop at the first lookup in a page that nobody has.
-        if carried.catalogue.is_hot(&segment) {
+        if segment.span.is_run() {
             return Err(Damaged(segment).into());
+        } else if carried.catalogue.is_hot(&segment) {
+            lack(Shortfall::Notes(segment.span.file()))?;
+            lost_notes = Some(segment);
+            continue;
         }
         tracing::warn!(
             file = segment.span.file(),
@@ -271,14 +293,20 @@ pub(crate) fn export(
         let payload = Payload::decode(&block.payload).expect("an honest voter passed it");
         let batches = payload.batches.iter().map(|entry| store.read(entry.digest, 0).pop());
         let Some(batches) = batches.collect::<Option<Vec<_>>>() else {
-            shortfalls.push(Shortfall::Batch(block.height));
+            lack(Shortfall::Batch(block.height))?;
             break;
         };
         let transactions = batches.iter().flat_map(|batch| batch.transactions()).collect();
         let transactions = Transaction::check_prevalidated(network, transactions);
         let mut recalled = LookupResults::new();
-        for lookup in Lookup::all(ledger.era(), &transactions) {
-            recalled.insert(lookup, carried.catalogue.find(&**disk, &lookup)?);
+        let looked_up =
+            Lookup::all(ledger.era(), &transactions).into_iter().try_for_each(|lookup| {
+                recalled.insert(lookup, carried.catalogue.find(&**disk, &lookup)?);
+                Ok(())
+            });
+        if let Err(Damaged(segment)) = looked_up {
+            lack(Shortfall::Lookup(block.height, segment.span.file()))?;
+            break;
         }
         let lookups = ledger.idle_lookups(&transactions);
         ledger.provide(idle.answer(&carried.catalogue, &**disk, &lookups)?);
@@ -309,7 +337,7 @@ pub(crate) fn export(
         log.acknowledge(&ledger.nominees(wants_new_keys), wants_new_keys);
     }
     if let (None, Some(folder)) = (log.peek(), log.incomplete()) {
-        shortfalls.push(Shortfall::Block(log.engine_state().height() + 1, folder.into()));
+        lack(Shortfall::Block(log.engine_state().height() + 1, folder.into()))?;
     }
     ledger.version().check_known(Version::NEWEST)?;
     let files = EpochFiles { network, disk: &**disk };
@@ -326,8 +354,10 @@ pub(crate) fn export(
     // Flushing makes the result the same whichever snapshot the replay began from.
     let mut snapshot = ledger.snapshot();
     let flushed = snapshot.flush_nullifiers();
-    let (handover, snapshot) = Handover::seal(network, &**disk, snapshot, flushed, carried)?;
-    Ok((handover, snapshot, shortfalls))
+    if let Some(lost) = lost_notes {
+        carried.catalogue.forfeit_through(&lost);
+    }
+    Handover::seal(network, &**disk, snapshot, flushed, carried)
 }
 
 impl From<Damaged> for ExportError {

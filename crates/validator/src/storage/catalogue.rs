@@ -88,6 +88,13 @@ impl Catalogue {
         segment.span.is_run() || self.keysets.period(segment.span.start, self.flushed).1.is_none()
     }
 
+    /// Goes on without a file of nullifiers, by forgetting that any note was bought until its end. Only those can have
+    /// been spent in it, and a reclaim pays only for a note that was bought. It is safe only as the era ends, since the
+    /// running era's notes are spent on their signatures alone.
+    pub fn forfeit_through(&mut self, lost: &Segment) {
+        self.segments.retain(|kept| kept.span.is_run() || kept.span.start >= lost.span.end);
+    }
+
     /// Writes the segments that a later catalogue has and this one has not.
     pub fn extend(&self, disk: &dyn Disk, batch: FlushedNullifiers) -> Result<Self, Damaged> {
         let FlushedNullifiers { before: flushed, mut nullifiers, keysets, runs } = batch;
@@ -176,6 +183,27 @@ mod tests {
                 for (lookup, size) in spent(epoch) {
                     assert_eq!(catalogue.find(&disk, &lookup), Ok((epoch < last).then_some(size)));
                 }
+            }
+        }
+    }
+
+    #[test]
+    fn a_lost_file_takes_every_earlier_record_with_it_and_no_later_one() {
+        let (disk, mut catalogue) = flush_every(1, 20);
+        let lost = catalogue.segments[2];
+        assert_eq!(lost.span.file(), "notes/14-18");
+        disk.remove(&lost.span.file());
+        catalogue.forfeit_through(&lost);
+        let batch = FlushedNullifiers {
+            before: Epoch(30),
+            nullifiers: BTreeMap::new(),
+            keysets: keysets(30),
+            runs: Vec::new(),
+        };
+        let catalogue = catalogue.extend(&disk, batch).unwrap();
+        for epoch in 0..20 {
+            for (lookup, size) in spent(epoch) {
+                assert_eq!(catalogue.find(&disk, &lookup), Ok((epoch >= 18).then_some(size)));
             }
         }
     }

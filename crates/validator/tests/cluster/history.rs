@@ -91,7 +91,8 @@ async fn a_past_eras_file_that_every_validator_has_lost_delays_only_the_reclaims
         .flat_map(|validator| files(&rig, validator))
         .for_each(|path| fs::remove_file(path).unwrap());
     let config = rig.config(0);
-    let export = || tollgate_validator::export(&config, &config.data.join("handover")).map(drop);
+    let export =
+        || tollgate_validator::export(&config, &config.data.join("handover"), false).map(drop);
     std::thread::scope(|threads| threads.spawn(export).join().unwrap()).unwrap();
 
     (0..5).for_each(|validator| rig.start(validator));
