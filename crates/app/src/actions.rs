@@ -55,7 +55,9 @@ impl Cause {
         if let Some(error) = error.downcast_ref() {
             return match error {
                 CampaignError::BadOrder(_) | CampaignError::Unknown(_) => Self::BadInput,
-                CampaignError::NameInUse(_) | CampaignError::Over(_) => Self::Conflict,
+                CampaignError::NameInUse(_)
+                | CampaignError::DealtElsewhere(_)
+                | CampaignError::Over(_) => Self::Conflict,
                 CampaignError::Short { .. } => Self::TooLittleCredit,
                 CampaignError::NoRelay => Self::Unreachable,
                 CampaignError::Wallet(error) => of_wallet(error),

@@ -21,7 +21,7 @@ impl BlockRun<'_> {
         if !self.state.accounts.has_executed(name) {
             self.state.accounts.check_nonce(self.now, id, tx)?;
             self.act(id, &tx.action)?;
-            self.state.accounts.record_executed(self.now, id, name);
+            self.state.accounts.record_executed(self.now, id, name, &tx.action);
         }
         Ok(TxResult::Accounts(vec![self.state.account(id)]))
     }
@@ -32,13 +32,19 @@ impl BlockRun<'_> {
         let state = &mut *self.state;
         match *action {
             // Account transactions that take no money would let anyone fill the ledger with accounts.
-            Action::Transfer { amount: Amount::ZERO, .. } => Err(Refusal::Malformed),
+            Action::Transfer { amount: Amount::ZERO, .. }
+            | Action::NamedTransfer { amount: Amount::ZERO, .. } => Err(Refusal::Malformed),
             Action::Withdraw(Withdrawal { ref notes, memo: None, gift: None, .. })
                 if notes.is_empty() =>
             {
                 Err(Refusal::Malformed)
             }
-            Action::Transfer { to, amount } => {
+            Action::NamedTransfer { name, .. }
+                if state.accounts.has_executed(AccountTx::name_id(id, name)) =>
+            {
+                Err(Refusal::NameUsed)
+            }
+            Action::Transfer { to, amount } | Action::NamedTransfer { to, amount, .. } => {
                 state.fees += state.accounts.transfer(now, id, to, amount)?;
                 // A free one was paid for when the account was funded.
                 self.paid += now.params.transfer_fee();

@@ -17,8 +17,8 @@ use std::io::{self, Read};
 
 use borsh::BorshDeserialize;
 use tollgate_protocol::{
-    AccountId, AccountState, AccountTx, Amount, Denomination, Digest, Epoch, EraNumber, Memo,
-    Params, Refusal, parallel,
+    AccountId, AccountState, AccountTx, Action, Amount, Denomination, Digest, Epoch, EraNumber,
+    Memo, Params, Refusal, parallel,
 };
 
 use crate::purses::Payer;
@@ -30,6 +30,7 @@ state! {
     pub struct Accounts {
         accounts: Table<Account>,
         /// Account transactions that ran and have not expired, so that a repeat is told from a rival.
+        /// A named transfer stays for ever, with its name and its terms.
         executed: Table<Digest>,
         total: Amount,
         /// No account's next nonce is lower.
@@ -220,10 +221,23 @@ impl Accounts {
     }
 
     /// Notes that an account transaction has run.
-    pub fn record_executed(&mut self, now: Now, id: AccountId, transaction: Digest) {
+    pub fn record_executed(
+        &mut self,
+        now: Now,
+        id: AccountId,
+        transaction: Digest,
+        action: &Action,
+    ) {
         let next_nonce = self.next_nonce(id) + 1;
         self.update(now, id, |account| account.next_nonce = next_nonce);
-        self.executed.insert(now.epoch.plus(AccountTx::LIFE_EPOCHS).into(), transaction);
+        if let Action::NamedTransfer { to, amount, name } = *action {
+            let name_id = AccountTx::name_id(id, name);
+            for digest in [transaction, name_id, AccountTx::payment_id(name_id, to, amount)] {
+                self.executed.insert(Deadline::NEVER, digest);
+            }
+        } else {
+            self.executed.insert(now.epoch.plus(AccountTx::LIFE_EPOCHS).into(), transaction);
+        }
     }
 
     /// Forgets so many of the accounts and of the account transactions that are due once an epoch has settled, and

@@ -269,6 +269,9 @@ impl BlockRun<'_> {
                 TxResult::Gifts(ids.iter().map(|&id| state.gift_batch(id)).collect())
             }
             Query::Purses(ids) => TxResult::Purses(ids.iter().map(|&id| state.purse(id)).collect()),
+            Query::Executed(ids) => {
+                TxResult::Executed(ids.iter().map(|&id| state.accounts.has_executed(id)).collect())
+            }
             Query::Generations => TxResult::Generations(state.notes.keysets.generations()),
         }
     }

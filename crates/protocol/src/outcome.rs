@@ -96,6 +96,8 @@ message! {
             /// The number to read from next.
             next: u64,
         },
+        /// Answers a query: whether each named transfer has run.
+        Executed(Vec<bool>),
     }
 
     /// An outcome and the certificate that covers it: under a kilobyte for a channel.
@@ -195,6 +197,8 @@ document! {
         LockNotExpired,
         #[error("that account has no offer on the board")]
         NoOffer,
+        #[error("the account has already made a transfer of that name")]
+        NameUsed,
     }
 }
 

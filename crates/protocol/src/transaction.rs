@@ -121,6 +121,16 @@ message! {
         Swap(SwapAction),
         /// Takes in notes.
         Deposit(Deposit),
+        /// A transfer that runs only if its sender has never used its name. The ledger remembers for ever
+        /// that it [ran](Query::Executed).
+        NamedTransfer {
+            /// Who gets it.
+            to: AccountId,
+            /// How much.
+            amount: Amount,
+            /// Of the sender's choosing.
+            name: Digest,
+        },
     }
 
     /// What can be asked of the ledger.
@@ -151,6 +161,9 @@ message! {
         Gifts(Vec<Digest>),
         /// Locks, offers or letters.
         Swap(SwapQuery),
+        /// Whether named transfers have run, each by its digest, its [name](AccountTx::name_id) or its
+        /// [terms](AccountTx::payment_id).
+        Executed(Vec<Digest>),
     }
 }
 
@@ -180,9 +193,31 @@ impl Statement for AccountTx {
     const DOMAIN: &'static str = "tollgate/order/1";
 }
 
+impl Action {
+    /// The payee and the amount, if it is a transfer.
+    pub fn transfer(&self) -> Option<(AccountId, Amount)> {
+        match *self {
+            Self::Transfer { to, amount } | Self::NamedTransfer { to, amount, .. } => {
+                Some((to, amount))
+            }
+            _ => None,
+        }
+    }
+}
+
 impl AccountTx {
     /// How far ahead `valid_through` may be.
     pub const LIFE_EPOCHS: u64 = 6;
+
+    /// Stands for an account's use of a name.
+    pub fn name_id(sender: AccountId, name: Digest) -> Digest {
+        Digest::of("tollgate/transfer-name/1", &(sender, name))
+    }
+
+    /// Stands for the use of that name for this payment.
+    pub fn payment_id(name_id: Digest, to: AccountId, amount: Amount) -> Digest {
+        Digest::of("tollgate/transfer-terms/1", &(name_id, to, amount))
+    }
 
     /// Another key's [`Consent`] to the account that signs.
     fn consent(&self) -> Option<(PublicKey, Signature)> {
@@ -283,6 +318,7 @@ impl Transaction {
             } => 0,
             Self::Query { query: Query::Accounts(ids) | Query::Purses(ids), .. } => ids.len(),
             Self::Query { query: Query::Channels(ids), .. } => ids.len(),
+            Self::Query { query: Query::Executed(ids), .. } => ids.len(),
             Self::Query { query: Query::Notes(ids), .. } => ids.len(),
             Self::Query { query: Query::Issued(notes), .. } => notes.len(),
         };

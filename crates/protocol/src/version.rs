@@ -121,12 +121,14 @@ impl Transaction {
                 | Action::Approve(_)
                 | Action::Evict(_)
                 | Action::Collect => Version::FIRST,
+                Action::NamedTransfer { .. } => Version::THIRD,
             },
             Self::Query { query, .. } => match query {
                 Query::Relay(_) | Query::Roots(_) | Query::Generations => Version::FIRST,
                 Query::Accounts(_) | Query::Channels(_) | Query::Purses(_) => Version::FIRST,
                 Query::Sink(..) | Query::Counted(..) | Query::Gifts(_) => Version::FIRST,
                 Query::Notes(_) | Query::Committee(..) | Query::Issued(_) => Version::FIRST,
+                Query::Executed(_) => Version::THIRD,
                 Query::Swap(SwapQuery::Locks(_) | SwapQuery::Offers | SwapQuery::Letters(..)) => {
                     Version::FIRST
                 }

@@ -140,7 +140,7 @@ impl Transaction {
             Self::Account(tx) => match &tx.unverified().action {
                 Action::Withdraw(withdrawal) => SIGNATURE + NOTE * withdrawal.notes.len(),
                 Action::Deposit(deposit) => RECORD + (NOTE + RECORD / 8) * deposit.notes.len(),
-                Action::Transfer { .. } => TRANSFER,
+                Action::Transfer { .. } | Action::NamedTransfer { .. } => TRANSFER,
                 Action::Swap(SwapAction::Lock(_) | SwapAction::Refund(_)) => TRANSFER,
                 _ => RECORD,
             },
@@ -161,6 +161,7 @@ impl Transaction {
             Self::Query { query: Query::Accounts(ids) | Query::Purses(ids), .. } => {
                 LOOKUP * ids.len()
             }
+            Self::Query { query: Query::Executed(ids), .. } => LOOKUP * ids.len(),
             Self::Query { query: Query::Channels(ids), .. } => LOOKUP * ids.len(),
             Self::Query { query: Query::Committee(..) | Query::Relay(_), .. } => LOOKUP,
             Self::Query { query: Query::Roots(_), .. } => LOOKUP * Self::MAX_ITEMS,

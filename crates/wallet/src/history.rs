@@ -5,8 +5,8 @@
 
 use std::collections::BTreeMap;
 
-use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
+use serde_json::Value;
 use tollgate_platform::files::{self, FileError};
 use tollgate_platform::home::Ownership;
 use tollgate_protocol::{AccountId, Digest, Network, NetworkId, Timestamp, codec};
@@ -14,6 +14,8 @@ use tollgate_protocol::{AccountId, Digest, Network, NetworkId, Timestamp, codec}
 use crate::outbox::{Confirmation, Entry, Event, Order, Outbox, Outcome, RequestId};
 
 const EXTENSION: &str = "history";
+/// The field of a line that covers all its others. Earlier releases wrote none.
+const CHECKSUM: &str = "checksum";
 
 /// One key's history on one network.
 pub(crate) struct History {
@@ -50,6 +52,8 @@ struct Line {
     #[serde(skip_serializing_if = "Option::is_none")]
     list_end: Option<RequestId>,
     #[serde(skip_serializing_if = "Option::is_none")]
+    serial: Option<u32>,
+    #[serde(skip_serializing_if = "Option::is_none")]
     confirmation: Option<Confirmation>,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     is_lost: bool,
@@ -66,11 +70,12 @@ impl History {
         let mut damage = None;
         for path in self.ownership.files(EXTENSION) {
             let bytes = std::fs::read(&path).map_err(FileError::at(&path))?;
-            let lines = bytes.split(|&byte| byte == b'\n');
-            if let Some(place) = lines.clone().position(is_damaged) {
-                damage = Some(format!("line {} of {}", place + 1, path.display()));
-            }
-            for entry in lines.filter_map(|line| self.parse(without_zeros(line))) {
+            for (number, line) in (1..).zip(bytes.split(|&byte| byte == b'\n')) {
+                if is_damaged(line) {
+                    damage.get_or_insert_with(|| format!("line {number} of {}", path.display()));
+                    continue;
+                }
+                let Some(entry) = self.parse(without_zeros(line)) else { continue };
                 if entries.get(&entry.id).is_none_or(|known| rank(known) <= rank(&entry)) {
                     entries.insert(entry.id, entry);
                 }
@@ -82,7 +87,11 @@ impl History {
     /// Returns once the entries would survive a power cut.
     pub fn append(&self, entries: &[Entry]) -> Result<(), FileError> {
         // The line break comes first, so that a line which a crash cut short spoils no other.
-        let line = |entry| format!("\n{}", serde_json::json!(self.line_of(entry)));
+        let line = |entry| {
+            let mut line = serde_json::json!(self.line_of(entry));
+            line[CHECKSUM] = checksum(&line).into();
+            format!("\n{line}")
+        };
         let lines: String = entries.iter().map(line).collect();
         self.ownership.write(EXTENSION, |path| files::append(path, lines.as_bytes()))
     }
@@ -99,6 +108,7 @@ impl History {
             is_unreported: entry.is_unreported,
             is_named: entry.is_named,
             list_end: entry.list_end,
+            serial: entry.serial,
             gift: entry.gift.map(|gift| gift.to_string()),
             genesis: Some(self.network.genesis_hash()),
             id: Some(entry.id),
@@ -142,6 +152,7 @@ impl History {
             is_unreported: line.is_unreported || was_cut_off,
             is_named: line.is_named,
             list_end: line.list_end,
+            serial: line.serial,
             confirmation: line.confirmation.filter(|_| is_believed),
             is_lost: line.is_lost,
             ..Entry::new(id, request, line.time_ms, line.event)
@@ -158,8 +169,18 @@ fn without_zeros(line: &[u8]) -> &[u8] {
 fn is_damaged(line: &[u8]) -> bool {
     match without_zeros(line) {
         [] => !line.is_empty(),
-        text => serde_json::from_slice::<IgnoredAny>(text).is_err_and(|error| !error.is_eof()),
+        text => match serde_json::from_slice::<Value>(text) {
+            Ok(line) => line.get(CHECKSUM).is_some_and(|sum| *sum != checksum(&line)),
+            Err(error) => !error.is_eof(),
+        },
     }
+}
+
+fn checksum(line: &Value) -> String {
+    let fields = line.as_object().into_iter().flatten().filter(|(name, _)| *name != CHECKSUM);
+    let mut rest = Value::from_iter(fields.map(|(name, value)| (name, value.clone())));
+    rest.sort_all_objects();
+    hex::encode(&Digest::of("tollgate/history-line/1", &rest.to_string()).0[..8])
 }
 
 #[cfg(test)]
@@ -218,6 +239,21 @@ mod tests {
             record(&history);
             assert_eq!(history.read().unwrap().entries().count(), 2);
             assert_eq!(refusal(&history), None);
+        }
+    }
+
+    #[test]
+    fn a_flipped_bit_that_leaves_valid_json_is_damage() {
+        let folder = tempfile::tempdir().unwrap();
+        let history = open(&network(), &folder.path().join("wallet.key"), 1);
+        record(&history);
+        let path = history.ownership.file(EXTENSION);
+        let whole = std::fs::read(&path).unwrap();
+        for place in (0..whole.len()).filter(|place| whole[*place].is_ascii_digit()) {
+            let mut flipped = whole.clone();
+            flipped[place] ^= 1;
+            std::fs::write(&path, flipped).unwrap();
+            assert!(refusal(&history).unwrap().contains("line 2 of"));
         }
     }
 

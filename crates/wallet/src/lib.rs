@@ -30,6 +30,7 @@ mod invitation;
 mod keys;
 mod link;
 pub mod machine;
+mod names;
 mod outbox;
 mod pass;
 mod pay;

@@ -9,6 +9,7 @@
 //!    equal request that has no id of its user's choosing.
 //! 5. What was confirmed in a block that a restart has lost is pending again, until the new log says that it never
 //!    ran. That log takes nothing that was signed for the old one, so rule 2 holds across a loss.
+//! 6. From version 3, every transfer has a [name](crate::names), so rule 2 holds even if this record is lost.
 
 pub(crate) mod list;
 
@@ -126,7 +127,7 @@ pub(crate) struct Entry {
     /// Rises with each change.
     pub version: u32,
     pub request: RequestId,
-    /// When its outcome was learnt.
+    /// When its outcome was learnt, or when it was signed if it is known to have ended long before that.
     pub time: Timestamp,
     pub event: Event,
     pub outcome: Outcome,
@@ -139,6 +140,8 @@ pub(crate) struct Entry {
     pub is_named: bool,
     /// If it pays a line of a list, the request of that list's last line.
     pub list_end: Option<RequestId>,
+    /// The [serial](crate::names) in its name. An entry with one and no order only says that the serial is used.
+    pub serial: Option<u32>,
     /// Set while it is done, unless the first release recorded that.
     pub confirmation: Option<Confirmation>,
     /// Whether a restart lost the block that confirmed it, and no other has since.
@@ -171,6 +174,8 @@ pub(crate) struct Outbox {
     /// The entries that are pending or unreported.
     open: BTreeSet<Digest>,
     unsaved: BTreeSet<Digest>,
+    /// For each payee and amount, the serials that are known to be used, and the entry that says so.
+    serials: BTreeMap<(AccountId, Amount), BTreeSet<(u32, Digest)>>,
     /// A request is here once for each caller who is waiting for it.
     awaited: Vec<RequestId>,
     /// Where a saved entry could not be read. It may be any request's.
@@ -190,6 +195,11 @@ pub(crate) fn sign(
     Signed::new(network, key, AccountTx { nonce: account.next_nonce, valid_through, action })
 }
 
+/// Whether the ledger would remember for ever that it ran.
+pub(crate) fn is_remembered(order: &Order) -> bool {
+    matches!(order.unverified().action, Action::NamedTransfer { .. })
+}
+
 impl Entry {
     pub fn new(id: Digest, request: RequestId, time: Timestamp, event: Event) -> Self {
         Self {
@@ -204,6 +214,7 @@ impl Entry {
             is_unreported: false,
             is_named: false,
             list_end: None,
+            serial: None,
             confirmation: None,
             is_lost: false,
         }
@@ -220,6 +231,12 @@ impl Entry {
     pub fn live_order(&self, epoch: Epoch) -> Option<&Order> {
         let order = self.order.as_ref().filter(|_| self.outcome == Outcome::Pending)?;
         (order.unverified().valid_through >= epoch).then_some(order)
+    }
+
+    /// Its payee, amount and serial.
+    pub fn place_in_series(&self) -> Option<(AccountId, Amount, u32)> {
+        let Event::Sent { amount, to } = self.event else { return None };
+        Some((to, amount, self.serial?))
     }
 
     /// Whether its transaction expires too late for the ledger to have taken it yet, as after a loss of epochs.
@@ -325,6 +342,20 @@ impl Outbox {
         self.open.iter().map(|id| &self.entries[id]).filter(|it| it.outcome == Outcome::Pending)
     }
 
+    /// One more than the last serial that is known to be used.
+    pub fn next_serial(&self, to: AccountId, amount: Amount) -> u32 {
+        let last = self.serials.get(&(to, amount)).and_then(BTreeSet::last);
+        last.map_or(0, |(serial, _)| serial + 1)
+    }
+
+    /// Notes a serial that was used by a payment which is not recorded here.
+    pub fn handle_used_serial(&mut self, to: AccountId, amount: Amount, serial: u32) {
+        let request = RequestId::of("serial", &(to, amount, serial));
+        let entry =
+            Entry::new(request.0, request, Timestamp::default(), Event::Sent { amount, to });
+        self.put(Entry { outcome: Outcome::NotDone, serial: Some(serial), ..entry });
+    }
+
     /// The requests for this event whose callers went away before they were told how it ended.
     pub fn unreported(&self, event: Event) -> Vec<(RequestId, Outcome)> {
         let entries = self.abandoned().filter(|entry| entry.is_unreported && entry.event == event);
@@ -358,6 +389,7 @@ impl Outbox {
     ) -> Outcome {
         self.change(id, |entry| {
             let Some(order) = entry.order.as_ref().map(Signed::unverified) else { return };
+            let is_remembered = entry.order.iter().any(is_remembered);
             entry.outcome = match answer.err() {
                 None if entry.outcome != Outcome::Done => Outcome::Done,
                 _ if entry.outcome != Outcome::Pending => return,
@@ -369,16 +401,23 @@ impl Outbox {
                 {
                     Outcome::NotDone
                 }
+                Some(CallError::Refused(Refusal::TxExpired | Refusal::NameUsed))
+                    if is_remembered =>
+                {
+                    Outcome::NotDone
+                }
                 Some(CallError::Refused(Refusal::TxExpired)) => Outcome::Unknown,
                 // Validators turn away whatever comes from an account that they have forgotten.
                 Some(CallError::Unanswered(RpcError::NotAdmitted(_)))
-                    if epoch > order.valid_through =>
+                    if epoch > order.valid_through && !is_remembered =>
                 {
                     Outcome::Unknown
                 }
                 _ => return,
             };
-            entry.time = now;
+            if !is_remembered || epoch <= order.valid_through {
+                entry.time = now;
+            }
             entry.confirmation = answer.ok();
             entry.is_lost &= answer.is_err();
         });
@@ -394,8 +433,12 @@ impl Outbox {
         origin: Origin,
         now: Timestamp,
     ) -> Result<Step, PaymentError> {
+        let is_same = |signed: &Action| {
+            signed == action
+                || action.transfer().is_some_and(|terms| signed.transfer() == Some(terms))
+        };
         let is_equal = |entry: &Entry| {
-            entry.event == event && entry.order.iter().any(|it| it.unverified().action == *action)
+            entry.event == event && entry.order.iter().any(|it| is_same(&it.unverified().action))
         };
         if self.get(request).is_none_or(|entry| entry.outcome == Outcome::NotDone) {
             let answers = |entry: &&Entry| match origin {
@@ -446,6 +489,14 @@ impl Outbox {
             && self.requests.get(&old.request) == Some(&id)
         {
             self.requests.remove(&old.request);
+        }
+        if let Some((to, amount, serial)) = entry.place_in_series() {
+            let used = self.serials.entry((to, amount)).or_default();
+            if entry.outcome == Outcome::Done || entry.order.is_none() {
+                used.insert((serial, id));
+            } else {
+                used.remove(&(serial, id));
+            }
         }
         let weight = |entry: &Entry| match entry.outcome {
             Outcome::NotDone => 0,

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
 use tollgate_platform::clock;
+use tollgate_protocol::rpc::RpcError;
 use tollgate_protocol::{
     AccountId, AccountState, Action, Amount, Checkpoint, Digest, Refusal, Timestamp, Transaction,
 };
@@ -16,7 +17,8 @@ use crate::driver::Driver;
 use crate::error::{PaymentError, WalletError};
 use crate::gift::Gift;
 use crate::machine;
-use crate::outbox::list::{Run, Transfer};
+use crate::names::Naming;
+use crate::outbox::list::{self, Run, Transfer};
 use crate::outbox::{
     self, Confirmation, Entry, Event, Order, Origin, Outcome, Reading, RequestId, Step,
 };
@@ -63,8 +65,8 @@ impl Wallet {
     }
 
     /// Gives the requests for a list's lines. They are those of the run numbered `begun`, or of one that was cut
-    /// short in the last day, or else new. Other lines that were paid in the last day are refused, unless they are
-    /// wanted `again`.
+    /// short, or else new. Other lines that were paid in the last day, or at a time that the history does not have, are
+    /// refused unless they are wanted `again`.
     pub async fn plan_list(
         &self,
         lines: &[Transfer],
@@ -77,7 +79,16 @@ impl Wallet {
         retry(|| driver.settle()).await?;
         let run = driver.outbox.lock().handle_list(lines, again, begun, driver.earliest_now());
         driver.save_outbox().await?;
-        run
+        let run = run?;
+        let repeats = retry(|| driver.paid_elsewhere(&run.unsigned)).await?;
+        // A history that was restored to the middle of a run lacks the rest of that same run.
+        if !repeats.is_empty() && (run.is_resumed() || !again) {
+            return Err(list::refuse_unrecorded(&repeats, run.is_resumed()));
+        }
+        for Transfer { to, amount, .. } in repeats {
+            retry(|| driver.skip_used_serials(to, amount)).await?;
+        }
+        Ok(run)
     }
 
     /// Learns what became of the transactions that nobody waits for, without making any run.
@@ -139,8 +150,8 @@ impl Payment<'_> {
         let has_signed = AtomicBool::new(false);
         let attempt = async || {
             let outcome = self.attempt(&action, event, origin, &has_signed).await;
-            if let (Ok(Err(PaymentError::Short(_))), &Action::Transfer { amount, .. }) =
-                (&outcome, &action)
+            if let (Ok(Err(PaymentError::Short(_))), Some((_, amount))) =
+                (&outcome, action.transfer())
                 && driver.release(amount).await?
             {
                 return self.attempt(&action, event, origin, &has_signed).await;
@@ -170,6 +181,7 @@ impl Payment<'_> {
         let own = driver.keys.id();
         let _turn = driver.nonce_lock.lock().await;
         let mut guess = driver.machine.lock().recent_reading(Instant::now());
+        let mut is_behind = false;
         loop {
             let is_guess = guess.is_some();
             let reading = match guess.take() {
@@ -191,12 +203,21 @@ impl Payment<'_> {
                     (id, *order)
                 }
                 Ok(Step::Sign) => {
-                    match driver.shortfall(&reading.0, action) {
+                    let (action, serial) =
+                        match driver.name(request, action, event, origin, is_behind).await? {
+                            Naming::Sign { action, serial } => (action, serial),
+                            Naming::Refuse(error) => return Ok(Err(error)),
+                            Naming::Paid => {
+                                has_signed.store(false, Relaxed);
+                                return Ok(Ok(driver.read_account(own).await?.0));
+                            }
+                        };
+                    match driver.shortfall(&reading.0, &action) {
                         Some(_) if is_guess => continue,
                         Some(refusal) => return Ok(Err(PaymentError::Short(refusal))),
                         None => has_signed.store(true, Relaxed),
                     }
-                    self.begin(&reading, action.clone(), event, origin).await?
+                    self.begin(&reading, action, serial, event, origin).await?
                 }
             };
             match driver.send(id, order, &reading).await {
@@ -206,7 +227,7 @@ impl Payment<'_> {
                     return Ok(Ok(reading.0));
                 }
                 (Outcome::Pending, Err(error)) => return Err(error),
-                (_, Err(_)) => {}
+                (_, Err(error)) => is_behind = error.refusal() == Some(Refusal::NameUsed),
             }
         }
     }
@@ -216,6 +237,7 @@ impl Payment<'_> {
         &self,
         reading: &Reading,
         action: Action,
+        serial: Option<u32>,
         event: Event,
         origin: Origin,
     ) -> Result<(Digest, Order), WalletError> {
@@ -226,6 +248,7 @@ impl Payment<'_> {
         let id = Transaction::Account(order.clone()).digest();
         driver.outbox.lock().put(Entry {
             order: Some(order.clone()),
+            serial,
             is_unreported: origin != Origin::KeepsId,
             list_end: if let Origin::List(last) = origin { Some(last) } else { None },
             ..Entry::new(id, self.request, driver.latest_now(), event)
@@ -320,7 +343,15 @@ impl Driver {
         reading: &Reading,
     ) -> (Outcome, Result<Reading, WalletError>) {
         let era = self.ways.anonymous.network().era();
-        let answer = self.order(order).await;
+        let is_over = outbox::is_remembered(&order) && reading.1 > order.unverified().valid_through;
+        let mut answer = self.order(order).await;
+        // Validators turn away what comes from an account that they have forgotten, and certify nothing.
+        if is_over
+            && matches!(answer, Err(CallError::Unanswered(RpcError::NotAdmitted(_))))
+            && self.have_executed(&[id]).await.is_ok_and(|has_run| has_run == [false])
+        {
+            answer = Err(Refusal::TxExpired.into());
+        }
         let confirmation = answer.as_ref().map(|(_, block)| Confirmation::new(era, block));
         let now = self.latest_now();
         let outcome = self.outbox.lock().handle_answer(id, confirmation, reading, now);
@@ -335,8 +366,8 @@ impl Driver {
     ) -> Result<(AccountState, Checkpoint), CallError> {
         let own = self.keys.id();
         let signer = order.signer();
-        let named = match order.unverified().action {
-            Action::Transfer { to, .. } if to == own => own,
+        let named = match order.unverified().action.transfer() {
+            Some((to, _)) if to == own => own,
             _ => signer,
         };
         let answer = self.uplink_of(named).submit(Transaction::Account(order)).await?;
@@ -384,7 +415,7 @@ impl Driver {
 
     /// A transfer that is refused for want of credit could run after the next top-up, so none is signed.
     fn shortfall(&self, account: &AccountState, action: &Action) -> Option<Refusal> {
-        let &Action::Transfer { amount, .. } = action else { return None };
+        let (_, amount) = action.transfer()?;
         let needed = amount.saturating_add(self.ways.anonymous.network().params().transfer_fee());
         let available = account.balance;
         // Emptying an account may be free, and only the ledger knows whether it is.

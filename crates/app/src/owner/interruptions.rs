@@ -1,5 +1,8 @@
 //! Commands that are killed, suspended, unanswered or run at once, each at a chosen moment.
 
+mod model;
+mod restores;
+
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -50,11 +53,20 @@ impl World {
         Self::at(clock::now())
     }
 
+    /// A network that has not been upgraded, whose ledger forgets every transfer.
+    fn without_names() -> Arc<Self> {
+        Self::founded(clock::now(), Version::FIRST)
+    }
+
     fn at(ledgers_time: Timestamp) -> Arc<Self> {
+        Self::founded(ledgers_time, Version::NEWEST)
+    }
+
+    fn founded(ledgers_time: Timestamp, version: Version) -> Arc<Self> {
         let key = SecretKey::generate();
         let funds = vec![Allocation { account: key.id(), amount: FUNDS }];
         let chain = Chain::new(
-            testing::Authority::new(Params::for_epoch_ms(EPOCH_MS), funds),
+            testing::Authority::new(Params::for_epoch_ms(EPOCH_MS), funds).founded_at(version),
             Pace::Manual,
         );
         *chain.start.lock() = ledgers_time;
@@ -140,6 +152,7 @@ impl World {
         for line in std::fs::read_to_string(&path).unwrap().trim().lines() {
             let mut line: serde_json::Value = line.parse().unwrap();
             line["time_ms"] = time.0.into();
+            line.as_object_mut().unwrap().remove("checksum");
             lines += &format!("\n{line}");
         }
         std::fs::write(path, lines).unwrap();
@@ -205,6 +218,18 @@ fn transfer(to: AccountId, amount: Amount) -> Request {
 fn gift() -> Request {
     let id = RequestId::random();
     Request::Give(GiftRequest { id, amount: AMOUNT, origin: Origin::Command, invitation: None })
+}
+
+fn batch(name: Option<&str>) -> Request {
+    Request::GiveMany(Order {
+        name: name.map_or_else(Order::new_name, String::from),
+        is_named: name.is_some(),
+        kind: Kind::Gift,
+        amount: AMOUNT,
+        count: 1,
+        labels: Vec::new(),
+        life_ms: None,
+    })
 }
 
 fn list(payees: &[AccountId], again: bool) -> Request {
@@ -290,7 +315,7 @@ async fn a_line_that_was_named_as_sent_is_paid_twice_if_that_is_asked_for() {
 
 #[tokio::test(start_paused = true)]
 async fn one_refusal_names_the_lines_that_were_sent_and_those_that_may_have_been() {
-    let world = World::new();
+    let world = World::without_names();
     world.send(Fate::Answered, OTHER, AMOUNT).await.unwrap();
     world.kill_a_send(Fate::AnswerLost).await;
     world.outlive_transactions();
@@ -325,7 +350,7 @@ async fn a_send_that_is_repeated_after_a_list_named_it_asks_before_it_pays_again
 
 #[tokio::test(start_paused = true)]
 async fn a_list_asks_about_a_doubtful_line_before_it_pays_any_other() {
-    let world = World::new();
+    let world = World::without_names();
     world.kill_a_send(Fate::AnswerLost).await;
     world.outlive_transactions();
     let told = world.send_list(&[OTHER, FRIEND], true).await.unwrap_err().to_string();
@@ -344,7 +369,7 @@ async fn of_two_equal_lines_only_the_one_that_was_paid_is_named_as_sent() {
 
 #[tokio::test(start_paused = true)]
 async fn a_list_that_is_resumed_too_late_to_tell_names_the_line_as_doubtful() {
-    let world = World::new();
+    let world = World::without_names();
     world.kill_a_send(Fate::AnswerLost).await;
     world.outlive_transactions();
     let told = world.check_list().await.unwrap_err().to_string();
@@ -392,7 +417,7 @@ async fn a_send_that_is_repeated_after_a_lists_refusal_and_another_payment_is_no
 #[tokio::test(start_paused = true)]
 async fn a_send_that_may_be_a_repeat_or_a_second_payment_is_refused_once() {
     for (is_forgotten, is_listed) in [(true, false), (false, false), (true, true), (false, true)] {
-        let world = World::new();
+        let world = World::without_names();
         world.kill_a_send(Fate::AnswerLost).await;
         if is_forgotten {
             world.outlive_transactions();
@@ -467,7 +492,7 @@ async fn a_payment_with_an_id_is_made_once_whether_or_not_a_restart_loses_it() {
 
 #[tokio::test(start_paused = true)]
 async fn a_lost_payment_that_has_since_expired_is_neither_called_done_nor_made_again() {
-    let world = World::new();
+    let world = World::without_names();
     let request = RequestId::named("rent");
     let send = || Request::Send { request, to: FRIEND, amount: AMOUNT, origin: Origin::KeepsId };
     let backup = world.chain.backup();
@@ -591,7 +616,7 @@ async fn a_refused_transfer_that_a_validator_runs_later_is_not_paid_again() {
 
 #[tokio::test(start_paused = true)]
 async fn a_send_that_was_suspended_past_its_expiry_does_not_say_that_nothing_was_changed() {
-    let world = World::new();
+    let world = World::without_names();
     let told = world.send(Fate::Suspended, FRIEND, AMOUNT).await.unwrap_err().to_string();
     assert_eq!(world.balance(FRIEND), AMOUNT);
     assert!(told.contains("may have taken effect") && !told.contains("nothing"), "{told}");
@@ -817,18 +842,7 @@ async fn a_gift_that_is_repeated_after_a_kill_is_paid_once_and_the_next_is_new()
 
 #[tokio::test(start_paused = true)]
 async fn equal_commands_whose_owner_is_killed_share_neither_links_nor_a_run() {
-    let batch = || {
-        Request::GiveMany(Order {
-            name: Order::new_name(),
-            is_named: false,
-            kind: Kind::Gift,
-            amount: AMOUNT,
-            count: 1,
-            labels: Vec::new(),
-            life_ms: None,
-        })
-    };
-    for request in [batch, gift, || list(&[FRIEND], true)] {
+    for request in [|| batch(None), gift, || list(&[FRIEND], true)] {
         for life_ms in (0..600).step_by(50) {
             let world = World::new();
             let owner = world.start_owner(Fate::Answered).await;

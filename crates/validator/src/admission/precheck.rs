@@ -49,6 +49,7 @@ pub fn precheck(ledger: LedgerView, transaction: &Transaction) -> Result<(), Ref
                     asked.notes.iter().map(|note| note.denomination.value()).sum()
                 }
                 Action::Transfer { amount: needed, .. }
+                | Action::NamedTransfer { amount: needed, .. }
                 | Action::Relay { stake: needed, .. }
                 | Action::Prober { stake: needed, .. }
                 | Action::Validator { stake: needed, .. } => *needed,

@@ -103,6 +103,7 @@ pub fn cost_us(transaction: &Transaction) -> u64 {
         Transaction::Query { query: Query::Accounts(ids) | Query::Purses(ids), .. } => {
             ITEM * ids.len()
         }
+        Transaction::Query { query: Query::Executed(ids), .. } => ITEM * ids.len(),
         Transaction::Query { query: Query::Channels(ids), .. } => ITEM * ids.len(),
         Transaction::Query { query: Query::Committee(..) | Query::Relay(_), .. } => ITEM,
         Transaction::Query { query: Query::Roots(_), .. } => ITEM * Transaction::MAX_ITEMS,

@@ -47,6 +47,11 @@ pub enum CampaignError {
     Unknown(String),
     #[error("the name `{0}` has been used for other gifts; choose another")]
     NameInUse(String),
+    #[error(
+        "the invitations named `{0}` are already paid for, and their links are on the machine that made them; nothing \
+         was paid. `tollgate wallet gifts refresh {0}` buys them new relays, and prints them here"
+    )]
+    DealtElsewhere(String),
     #[error("the gifts named `{0}` have expired or were taken back; choose another name")]
     Over(String),
     #[error("that takes {needed} with fees, and the account has {available}; nothing was sent")]

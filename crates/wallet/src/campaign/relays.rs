@@ -30,6 +30,11 @@ impl Campaign {
 }
 
 impl Saved {
+    /// Whether an invitation that someone may yet use has no relays at all.
+    pub fn lacks_deals(&self) -> bool {
+        self.wanted_deals().iter().any(|deal| !self.campaign.deals.contains_key(deal))
+    }
+
     /// The deals that are stale or missing, and that someone may yet use.
     pub fn wanted_deals(&self) -> BTreeSet<u32> {
         let campaign = &self.campaign;

@@ -10,7 +10,7 @@ use tollgate_protocol::{
 use tollgate_uplink::CallError;
 
 use super::file::{Saved, Step};
-use super::{BATCH, Campaign, CampaignError, Gifts, Kind, Order, SINGLES, Summary};
+use super::{BATCH, Campaign, CampaignError, Gifts, Kind, Order, SINGLES, State, Summary};
 use crate::{Event, Movement, Outcome, Wallet, WalletError, retry};
 
 /// A validator takes this many full batches from one address before their fees have paid for them.
@@ -36,7 +36,8 @@ impl Wallet {
             let was_cut_short = !*is_reported && !campaign.order.is_named;
             if !order.is_named && was_cut_short && campaign.order.asks_the_same_as(&order) {
                 self.read_batches(campaign).await?;
-                if !campaign.is_over() {
+                let is_used = (0..order.count).any(|place| campaign.state(place) == State::Taken);
+                if !campaign.is_over() && !is_used {
                     return Ok(campaign.order.name.clone());
                 }
             }
@@ -44,6 +45,11 @@ impl Wallet {
         let mut saved = Saved::new(self, order.clone());
         self.read_batches(&mut saved.campaign).await?;
         saved.campaign.check_batches()?;
+        if let [others @ .., None] = &saved.campaign.batches[..]
+            && others.iter().any(Option::is_some)
+        {
+            return Err(CampaignError::NameInUse(order.name));
+        }
         self.ensure_funds(&saved).await?;
         saved.record(self, Step::Ordered(order.clone())).await?;
         Ok(order.name)
@@ -54,6 +60,10 @@ impl Wallet {
         let mut saved = self.open_campaign(name).await?;
         if saved.campaign.is_over() {
             return Err(CampaignError::Over(name.into()));
+        }
+        // Relays are dealt before any batch is paid for, so only another machine's file has these.
+        if saved.campaign.batches.iter().any(Option::is_some) && saved.lacks_deals() {
+            return Err(CampaignError::DealtElsewhere(name.into()));
         }
         self.ensure_funds(&saved).await?;
         self.deal_relays(&mut saved).await?;
@@ -200,10 +210,15 @@ impl Wallet {
             Some(state) => terms.is_none() && state.closed.is_none(),
         };
         let due = Vec::from_iter((0..campaign.batches.len() as u32).filter(is_due));
-        let sent = stream::iter(due.clone()).map(|batch| self.send_batch(campaign, batch, terms));
-        let states: Vec<_> = sent.buffered(BATCHES_AT_ONCE).try_concat().await?;
-        for (batch, state) in due.into_iter().zip(states) {
-            campaign.batches[batch as usize] = state;
+        // The last batch goes first and alone, so the ledger always shows where a campaign ends.
+        let (others, last) = due.split_at(due.len().saturating_sub(1));
+        for due in [last, others] {
+            let sent =
+                stream::iter(due.to_vec()).map(|batch| self.send_batch(campaign, batch, terms));
+            let states: Vec<_> = sent.buffered(BATCHES_AT_ONCE).try_concat().await?;
+            for (batch, state) in due.iter().zip(states) {
+                campaign.batches[*batch as usize] = state;
+            }
         }
         self.date(campaign);
         if self.has_notes() {

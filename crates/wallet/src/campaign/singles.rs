@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use tollgate_protocol::{AccountId, Action, Amount, Query, Transaction, TxResult};
+use tollgate_protocol::{AccountId, Amount, Query, Transaction, TxResult};
 use tollgate_uplink::CallError;
 
 use super::{Gifts, Row, State};
@@ -91,7 +91,7 @@ impl Wallet {
         let mut payments = BTreeMap::<Amount, BTreeMap<AccountId, Outcome>>::new();
         for entry in self.driver.outbox.lock().entries() {
             if let (Event::Gave { amount }, Some(order)) = (entry.event, &entry.order)
-                && let Action::Transfer { to, .. } = order.unverified().action
+                && let Some((to, _)) = order.unverified().action.transfer()
                 && (entry.outcome != Outcome::NotDone || entry.is_lost)
             {
                 let outcome =

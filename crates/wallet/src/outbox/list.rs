@@ -30,6 +30,28 @@ pub struct Run {
     pub requests: Vec<RequestId>,
     /// The amounts of the lines that have not been paid.
     pub unpaid: Vec<Amount>,
+    /// The lines that have no transaction which ran or may run.
+    pub(crate) unsigned: Vec<Transfer>,
+}
+
+impl Run {
+    pub(crate) fn is_resumed(&self) -> bool {
+        self.unsigned.len() < self.requests.len()
+    }
+}
+
+/// Names the lines for which the ledger has a payment that the history lacks.
+pub(crate) fn refuse_unrecorded(lines: &[Transfer], is_resumed: bool) -> PaymentError {
+    let advice = match is_resumed {
+        true => {
+            "remove them to finish this list, and send them afterwards if they are to be paid twice"
+        }
+        false => "remove them, or add --again to pay them twice",
+    };
+    PaymentError::MayRepeat(format!(
+        "these lines were already sent from another copy of this key, or before it was restored: {}; {advice}",
+        numbers(lines.iter().map(|line| &line.line))
+    ))
 }
 
 impl Outbox {
@@ -52,28 +74,28 @@ impl Outbox {
         let last = runs.checked_sub(1).map(requests).unwrap_or_default();
         let of_last = || last.iter().filter_map(|request| self.get(*request));
         let is_unfinished = of_last().filter(|entry| is_over(entry)).count() < last.len();
-        let can_go_on = is_unfinished
-            && of_last().any(is_recent)
-            && of_last().all(|entry| entry.outcome != Outcome::Unknown);
-        let number = begun.unwrap_or(runs - u32::from(can_go_on));
+        let number = begun.unwrap_or(runs - u32::from(is_unfinished));
         let requests = requests(number);
-        self.take_over_runs(lines, &requests, now);
+        self.take_over_runs(lines, &requests);
+        self.check_resumption(lines, &requests, again, now)?;
         let is_paid = |request| self.get(request).is_some_and(|it| it.outcome == Outcome::Done);
         let unpaid = lines.iter().zip(&requests).filter(|(_, request)| !is_paid(**request));
         let unpaid: Vec<_> = unpaid.map(|(line, _)| *line).collect();
 
         let own = BTreeSet::from_iter(&requests);
-        let cut_short = BTreeSet::from_iter(last.iter().filter(|_| is_unfinished));
-        let earlier =
-            || self.entries().filter(|it| is_recent(it) || cut_short.contains(&it.request));
+        let earlier = || self.entries().filter(|it| is_recent(it) || self.is_cut_short(it));
         let others = || earlier().filter(|entry| !own.contains(&entry.request));
-        if !again && !Matches::of(&unpaid, others()).payments.is_empty() {
+        // The `--again` of a command that was cut short was not meant for what that same command paid.
+        let counts = |entry: &&Entry| !again || self.is_cut_short(entry) && !entry.is_named;
+        if !Matches::of(&unpaid, others().filter(counts)).payments.is_empty() {
             let matches = Matches::of(lines, earlier());
             let is_all_recent = matches.payments.iter().all(|entry| is_recent(entry));
             let reason = matches.reason(is_all_recent);
             let named =
                 matches.payments.iter().filter(|it| it.is_unreported && !self.is_awaited(it));
-            for id in Vec::from_iter(named.map(|entry| entry.id)) {
+            let cut_short =
+                Matches::of(lines, others().filter(|it| self.is_cut_short(it) && !it.is_named));
+            for id in Vec::from_iter(named.chain(&cut_short.payments).map(|entry| entry.id)) {
                 self.change(id, |entry| entry.is_named = true);
             }
             return Err(PaymentError::MayRepeat(reason));
@@ -89,17 +111,79 @@ impl Outbox {
             self.change(id, |entry| entry.is_named = true);
             return Err(PaymentError::MayRepeat(format!("of line {line}: {doubt}")));
         }
-        Ok(Run { number, requests, unpaid: unpaid.iter().map(|line| line.amount).collect() })
+        let is_signed =
+            |request| self.get(request).is_some_and(|it| it.outcome != Outcome::NotDone);
+        let unsigned = lines.iter().zip(&requests).filter(|(_, request)| !is_signed(**request));
+        let unsigned = unsigned.map(|(line, _)| *line).collect();
+        Ok(Run {
+            number,
+            requests,
+            unpaid: unpaid.iter().map(|line| line.amount).collect(),
+            unsigned,
+        })
     }
 
-    /// Gives these requests the payments of each other run that was cut short in the last day, if all of them fit.
-    fn take_over_runs(&mut self, lines: &[Transfer], requests: &[RequestId], now: Timestamp) {
+    /// Asks before a run goes on if one of its lines is in doubt, or if it is so old that a new run may be meant.
+    fn check_resumption(
+        &mut self,
+        lines: &[Transfer],
+        requests: &[RequestId],
+        again: bool,
+        now: Timestamp,
+    ) -> Result<(), PaymentError> {
+        let mut sent = BTreeMap::new();
+        let mut doubtful = BTreeMap::new();
+        let mut must_ask = false;
+        for (line, request) in lines.iter().zip(requests) {
+            let Some(entry) = self.get(*request) else { continue };
+            if entry.outcome == Outcome::Done {
+                sent.insert(line.line, entry.id);
+                must_ask |= !entry.is_named && now.ms_since(entry.time) > DAY_MS;
+            } else if entry.outcome == Outcome::Unknown {
+                doubtful.insert(line.line, entry.id);
+                must_ask |= !entry.is_named || !again;
+            }
+        }
+        if !must_ask {
+            for id in doubtful.into_values() {
+                self.change(id, |entry| {
+                    entry.request = RequestId(id);
+                    entry.list_end = None;
+                    entry.is_unreported = false;
+                });
+            }
+            return Ok(());
+        }
+        for id in sent.values().chain(doubtful.values()) {
+            self.change(*id, |entry| entry.is_named = true);
+        }
+        let mut reasons = Vec::new();
+        if !sent.is_empty() {
+            reasons.push(format!(
+                "these lines were already sent before this list was cut short: {}; run this again to pay only the \
+                 others, and send these afterwards if they are to be paid twice",
+                numbers(sent.keys())
+            ));
+        }
+        if !doubtful.is_empty() {
+            reasons.push(doubt_about(doubtful.keys()));
+        }
+        Err(PaymentError::MayRepeat(reasons.join(". Also, ")))
+    }
+
+    /// Whether it pays a line of a run whose last line is not over.
+    fn is_cut_short(&self, entry: &Entry) -> bool {
+        entry.list_end.is_some_and(|end| !self.get(end).is_some_and(is_over))
+    }
+
+    /// Gives these requests the payments of each other run that was cut short, if all of them fit.
+    fn take_over_runs(&mut self, lines: &[Transfer], requests: &[RequestId]) {
         let own_end = requests.last().copied();
         let is_live = |entry: &&Entry| entry.outcome != Outcome::NotDone;
         let mut runs = BTreeMap::<_, Vec<&Entry>>::new();
         for entry in self.entries().filter(is_live).filter(|entry| entry.list_end != own_end) {
-            if let Some(end) = entry.list_end.filter(|end| !self.get(*end).is_some_and(is_over)) {
-                runs.entry(end).or_default().push(entry);
+            if self.is_cut_short(entry) {
+                runs.entry(entry.list_end).or_default().push(entry);
             }
         }
         let mut unpaid = BTreeMap::<_, VecDeque<_>>::new();
@@ -109,8 +193,7 @@ impl Outbox {
             }
         }
         let mut taken = Vec::new();
-        for run in runs.values().filter(|run| run.iter().any(|it| now.ms_since(it.time) <= DAY_MS))
-        {
+        for run in runs.values() {
             let mut left = unpaid.clone();
             let mut matched = Vec::new();
             let fits = run.iter().all(|entry| {
@@ -118,8 +201,7 @@ impl Outbox {
                 let request = left.get_mut(&(to, amount)).and_then(VecDeque::pop_front);
                 matched.extend(request.map(|request| (entry.id, request)));
                 // The next payment takes the nonce of one that is pending.
-                entry.outcome == Outcome::Pending
-                    || entry.outcome == Outcome::Done && request.is_some()
+                entry.outcome != Outcome::Done || request.is_some()
             });
             if fits {
                 unpaid = left;
@@ -134,6 +216,18 @@ impl Outbox {
             });
         }
     }
+}
+
+fn numbers<'a>(lines: impl IntoIterator<Item = &'a usize>) -> String {
+    Vec::from_iter(lines.into_iter().map(usize::to_string)).join(", ")
+}
+
+fn doubt_about<'a>(lines: impl IntoIterator<Item = &'a usize>) -> String {
+    format!(
+        "these lines may have been paid, and the ledger no longer remembers: {}; \
+         ask their payees, and remove those that were paid, since --again pays them anyway",
+        numbers(lines)
+    )
 }
 
 fn is_over(entry: &Entry) -> bool {
@@ -184,8 +278,6 @@ impl<'a> Matches<'a> {
 
     /// It names them all, since the `--again` that it advises lifts the check for every line.
     fn reason(&self, is_all_recent: bool) -> String {
-        let numbers =
-            |lines: &BTreeSet<usize>| Vec::from_iter(lines.iter().map(usize::to_string)).join(", ");
         let when = if is_all_recent { "in the last day" } else { "before this list was cut short" };
         let mut reasons = Vec::new();
         if !self.sent.is_empty() {
@@ -195,11 +287,7 @@ impl<'a> Matches<'a> {
             ));
         }
         if !self.doubtful.is_empty() {
-            reasons.push(format!(
-                "these lines may have been paid, and the ledger no longer remembers: {}; \
-                 ask their payees, and remove those that were paid, since --again pays them anyway",
-                numbers(&self.doubtful)
-            ));
+            reasons.push(doubt_about(&self.doubtful));
         }
         let mut reason = reasons.join(". Also, ");
         if !self.overpaid.is_empty() {

@@ -290,3 +290,17 @@ async fn a_gift_is_listed_once_after_a_refusal_under_its_id_and_a_line_that_was_
     world.wallet().await.give(&GiftRequest { amount: AMOUNT, ..refused }).await.unwrap();
     assert_eq!(states(&world, SINGLES).await, [State::Waiting]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_name_costs_nothing_more_on_a_second_machine() {
+    for (kind, count, second_count) in [(Kind::Invitation, 4, 4), (Kind::Gift, 1024, 1030)] {
+        let mut world = World::new(2).await;
+        give(world.wallet().await, named(kind, count)).await.unwrap();
+        let spent = world.spent();
+        world.folder = tempfile::tempdir().unwrap();
+        for _ in 0..2 {
+            give(world.wallet().await, named(kind, second_count)).await.unwrap_err();
+        }
+        assert_eq!(world.spent(), spent);
+    }
+}

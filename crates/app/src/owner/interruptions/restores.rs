@@ -1,0 +1,140 @@
+//! Payments that are asked for again after a long absence, or by a wallet that has lost its history.
+
+use super::*;
+
+const THIRD: AccountId = AccountId([3; 32]);
+const PAYEES: [AccountId; 3] = [OTHER, FRIEND, THIRD];
+
+impl World {
+    pub(super) fn back_up(&self) -> Vec<u8> {
+        std::fs::read(self.key_file().with_extension("history")).unwrap_or_default()
+    }
+
+    pub(super) fn restore(&self, history: &[u8]) {
+        std::fs::write(self.key_file().with_extension("history"), history).unwrap();
+    }
+
+    pub(super) fn times_paid(&self, payee: AccountId) -> u64 {
+        self.balance(payee).0 / AMOUNT.0
+    }
+}
+
+fn rent(amount: Amount) -> Request {
+    Request::Send { request: RequestId::named("rent"), to: FRIEND, amount, origin: Origin::KeepsId }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_id_is_known_to_be_paid_after_a_restore_though_the_account_is_now_short() {
+    let world = World::new();
+    let most = FUNDS - AMOUNT;
+    world.command(Fate::Answered, rent(most)).await.unwrap();
+    world.restore(&[]);
+    let (_, reports) = world.command(Fate::Answered, rent(most)).await.unwrap();
+    assert!(matches!(reports[..], [Report::Sent { is_repeat: true, .. }]));
+    let told = world.command(Fate::Answered, rent(Amount(5))).await.err().unwrap().to_string();
+    assert!(told.contains("used for another payment"), "{told}");
+    assert_eq!(world.balance(FRIEND), most);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_id_whose_transfer_expired_unanswered_is_paid_exactly_once() {
+    for fate in [Fate::RequestLost, Fate::AnswerLost, Fate::Suspended] {
+        let world = World::new();
+        world.command(fate, rent(AMOUNT)).await.ok();
+        world.outlive_transactions();
+        world.command(Fate::Answered, rent(AMOUNT)).await.unwrap();
+        world.replay();
+        assert_eq!(world.balance(FRIEND), AMOUNT);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_id_that_a_restart_undid_is_paid_however_late_it_is_asked_for() {
+    let world = World::new();
+    let backup = world.chain.backup();
+    world.command(Fate::Answered, rent(AMOUNT)).await.unwrap();
+    world.chain.restart_from(&backup);
+    world.replay();
+    world.outlive_transactions();
+    world.command(Fate::Answered, rent(AMOUNT)).await.unwrap();
+    assert_eq!(world.balance(FRIEND), AMOUNT);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restored_wallet_names_the_lines_that_were_paid_in_any_list_or_alone() {
+    let world = World::new();
+    world.send_list(&[OTHER], false).await.unwrap();
+    world.send(Fate::Answered, THIRD, AMOUNT).await.unwrap();
+    world.restore(&[]);
+    for _ in 0..2 {
+        let told = world.send_list(&PAYEES, false).await.unwrap_err().to_string();
+        assert!(told.contains("before it was restored: 1, 3;"), "{told}");
+    }
+    world.kill_a_list(&PAYEES, true, 2).await;
+    world.send_list(&PAYEES, true).await.unwrap();
+    assert_eq!(PAYEES.map(|payee| world.times_paid(payee)), [2, 1, 2]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_from_the_middle_of_a_list_does_not_pay_the_rest_again() {
+    let world = World::new();
+    world.kill_a_list(&PAYEES, true, 1).await;
+    let backup = world.back_up();
+    world.send_list(&PAYEES, true).await.unwrap();
+    world.restore(&backup);
+    let told = world.send_list(&PAYEES, true).await.unwrap_err().to_string();
+    assert!(told.contains("before it was restored: 2, 3;"), "{told}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_list_on_two_machines_at_once_is_paid_once() {
+    let world = World::new();
+    let send = |name| run(world.command_as(Fate::Answered, name, &world.key), list(&PAYEES, false));
+    let (one, other) = tokio::join!(send("one.key"), send("other.key"));
+    assert!(one.is_ok() != other.is_ok());
+    assert_eq!(PAYEES.map(|payee| world.times_paid(payee)), [1; 3]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_second_run_of_a_list_that_is_resumed_late_pays_no_finished_line_again() {
+    for (world, is_in_doubt) in [(World::new(), false), (World::without_names(), true)] {
+        world.send_list(&PAYEES, false).await.unwrap();
+        world.kill_a_list(&PAYEES, true, 1).await;
+        world.look_at_history().await;
+        assert!(world.command(Fate::RequestLost, list(&PAYEES, true)).await.is_err());
+        world.outlive_transactions();
+        if is_in_doubt {
+            let told = world.send_list(&PAYEES, true).await.unwrap_err().to_string();
+            assert!(told.contains("no longer remembers: 2;"), "{told}");
+        }
+        world.send_list(&PAYEES, true).await.unwrap();
+        assert_eq!(PAYEES.map(|payee| world.times_paid(payee)), [2; 3]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_list_that_was_killed_days_ago_asks_and_is_then_finished_even_if_corrected() {
+    for again in [false, true] {
+        for corrected in [PAYEES, [OTHER, FRIEND, AccountId([4; 32])]] {
+            let world = World::new();
+            world.kill_a_list(&PAYEES, again, 2).await;
+            world.look_at_history().await;
+            world.redate(days_ago(3));
+            let told = world.send_list(&corrected, again).await.unwrap_err().to_string();
+            assert!(told.contains("was cut short: 1, 2;"), "{told}");
+            world.send_list(&corrected, again).await.unwrap();
+            assert_eq!(corrected.map(|payee| world.times_paid(payee)), [1; 3]);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_list_whose_wrong_line_was_paid_after_all_names_its_other_paid_lines() {
+    for again in [false, true] {
+        let world = World::new();
+        world.kill_a_list(&PAYEES, again, 2).await;
+        world.redate(days_ago(3));
+        let told = world.send_list(&[OTHER, THIRD], again).await.unwrap_err().to_string();
+        assert!(told.contains("was cut short: 1;"), "{told}");
+    }
+}

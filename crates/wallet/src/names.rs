@@ -1,0 +1,142 @@
+//! The names under which the ledger remembers payments, so that no lost or old file and no second device pays twice.
+//!
+//! A payment with an id, and a gift, is named after its request. Any other is the nth of its amount to its payee,
+//! counted by its *serial*. So a wallet that finds its next serial used knows that it has missed an equal payment,
+//! whatever list that was a line of. Names follow from the key, and tell nobody else anything.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tollgate_protocol::{
+    AccountId, AccountTx, Action, Amount, Digest, Query, Transaction, TxResult, Version,
+};
+use tollgate_uplink::CallError;
+
+use crate::driver::Driver;
+use crate::outbox::Entry;
+use crate::{Event, Origin, PaymentError, RequestId, Transfer, WalletError};
+
+/// What a request that has no live transaction needs.
+pub(crate) enum Naming {
+    Sign {
+        action: Action,
+        serial: Option<u32>,
+    },
+    /// The ledger has made this payment, though the history lacks it.
+    Paid,
+    Refuse(PaymentError),
+}
+
+impl Driver {
+    /// Gives a transfer its name, where the ledger takes names. `is_behind` says that its last name was in use.
+    pub(crate) async fn name(
+        &self,
+        request: RequestId,
+        action: &Action,
+        event: Event,
+        origin: Origin,
+        is_behind: bool,
+    ) -> Result<Naming, WalletError> {
+        let Some((to, amount)) = action.transfer().filter(|_| self.has_names()) else {
+            return Ok(Naming::Sign { action: action.clone(), serial: None });
+        };
+        let sign = |name, serial| Naming::Sign {
+            action: Action::NamedTransfer { to, amount, name },
+            serial,
+        };
+        if origin == Origin::KeepsId || matches!(event, Event::Gave { .. }) {
+            let name = Digest(self.keys.account.derive("tollgate/payment-name/1", &request.0));
+            let name_id = AccountTx::name_id(self.keys.id(), name);
+            let ids = [name_id, AccountTx::payment_id(name_id, to, amount)];
+            return Ok(match self.have_executed(&ids).await?[..] {
+                [_, true] => Naming::Paid,
+                [true, _] => Naming::Refuse(PaymentError::ReusedId),
+                _ => sign(name, None),
+            });
+        }
+        if is_behind {
+            if origin != Origin::Command {
+                return Ok(Naming::Refuse(PaymentError::MayRepeat(
+                    "another copy of this key has just paid the same".into(),
+                )));
+            }
+            self.skip_used_serials(to, amount).await?;
+        }
+        let serial = self.outbox.lock().next_serial(to, amount);
+        Ok(sign(self.serial_name(to, amount, serial), Some(serial)))
+    }
+
+    /// Those of these unsigned lines for which the ledger has an equal payment that the history lacks.
+    pub(crate) async fn paid_elsewhere(
+        &self,
+        lines: &[Transfer],
+    ) -> Result<Vec<Transfer>, WalletError> {
+        if !self.has_names() {
+            return Ok(Vec::new());
+        }
+        let mut ids = Vec::new();
+        {
+            let outbox = self.outbox.lock();
+            let pending = BTreeSet::from_iter(outbox.pending().filter_map(Entry::place_in_series));
+            let mut serials = BTreeMap::new();
+            for &Transfer { to, amount, .. } in lines {
+                let serial =
+                    serials.entry((to, amount)).or_insert_with(|| outbox.next_serial(to, amount));
+                while pending.contains(&(to, amount, *serial)) {
+                    *serial += 1;
+                }
+                ids.push(self.serial_id(to, amount, *serial));
+                *serial += 1;
+            }
+        }
+        let lines = lines.iter().zip(self.have_executed(&ids).await?);
+        Ok(lines.filter_map(|(line, is_paid)| is_paid.then_some(*line)).collect())
+    }
+
+    /// Records how many equal payments the ledger has made.
+    pub(crate) async fn skip_used_serials(
+        &self,
+        to: AccountId,
+        amount: Amount,
+    ) -> Result<(), WalletError> {
+        const AT_ONCE: u32 = 128;
+        loop {
+            let first = self.outbox.lock().next_serial(to, amount);
+            let ids = Vec::from_iter(
+                (first..first + AT_ONCE).map(|serial| self.serial_id(to, amount, serial)),
+            );
+            let used = self.have_executed(&ids).await?;
+            if let Some(last) = used.iter().rposition(|is_used| *is_used) {
+                self.outbox.lock().handle_used_serial(to, amount, first + last as u32);
+            }
+            if used.last() == Some(&false) {
+                return Ok(());
+            }
+        }
+    }
+
+    pub(crate) async fn have_executed(&self, ids: &[Digest]) -> Result<Vec<bool>, CallError> {
+        let mut answers = Vec::new();
+        for ids in ids.chunks(Transaction::MAX_ITEMS) {
+            let query = Transaction::query(Query::Executed(ids.to_vec()));
+            match self.ways.account.submit(query).await?.result {
+                TxResult::Executed(more) if more.len() == ids.len() => answers.extend(more),
+                _ => return Err(CallError::Forged),
+            }
+        }
+        Ok(answers)
+    }
+
+    /// The account must have been read.
+    fn has_names(&self) -> bool {
+        let running = self.ways.account.latest().map(|tip| tip.version);
+        running.unwrap_or(self.ways.account.network().genesis().version) >= Version::THIRD
+    }
+
+    fn serial_name(&self, to: AccountId, amount: Amount, serial: u32) -> Digest {
+        Digest(self.keys.account.derive("tollgate/payment-serial/1", &(to, amount, serial)))
+    }
+
+    fn serial_id(&self, to: AccountId, amount: Amount, serial: u32) -> Digest {
+        AccountTx::name_id(self.keys.id(), self.serial_name(to, amount, serial))
+    }
+}
