@@ -20,6 +20,8 @@ mod config;
 mod disclosure;
 mod epoch;
 mod error;
+mod fault;
+mod first_hops;
 mod hooks;
 mod host;
 #[cfg(test)]

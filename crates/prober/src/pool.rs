@@ -4,14 +4,16 @@
 //! here before it starts, and waits if there is none.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use parking_lot::Mutex;
+use futures::future::join_all;
 use rand::seq::SliceRandom;
 use tokio::sync::{Semaphore, SemaphorePermit};
-use tokio::time::{Duration, Instant};
+use tokio::time::sleep;
 use tollgate_protocol::{Rate, Reports};
 
 use crate::measurer::Measurer;
+use crate::timers;
 
 /// All the machines of one prober.
 pub struct MeasurerPool(Vec<Machine>);
@@ -23,7 +25,7 @@ pub struct Machine {
     pub measurer: Arc<dyn Measurer>,
     /// In kilobits a second.
     free: Semaphore,
-    lost: Mutex<Option<Instant>>,
+    is_up: AtomicBool,
 }
 
 /// The machines that make one probe, in the pool's order.
@@ -51,8 +53,33 @@ impl MeasurerPool {
         self.0.iter().map(|machine| machine.link).fold(Rate::ZERO, Rate::saturating_add)
     }
 
+    /// Keeps trying the machines that are lost, so that no probe has to.
+    pub async fn watch(&self) {
+        loop {
+            sleep(timers::MEASURER_RETRY).await;
+            join_all(self.0.iter().filter(|machine| !machine.is_up()).map(Machine::check)).await;
+        }
+    }
+
+    /// The machines that answer now.
+    pub async fn answering(&self) -> Vec<&Machine> {
+        let up = || self.0.iter().filter(|machine| machine.is_up());
+        join_all(up().map(Machine::check)).await;
+        up().collect()
+    }
+
+    /// Chooses machines for a probe that needs so much room. All of them have just answered.
+    pub async fn select(&self, room: Rate) -> SelectedMeasurers<'_> {
+        loop {
+            let selection = self.choose(room);
+            if !join_all(selection.0.iter().map(|machine| machine.check())).await.contains(&false) {
+                return selection;
+            }
+        }
+    }
+
     /// One machine if any has the `room`, since each flow costs a channel; or else the fastest few.
-    pub fn select(&self, room: Rate) -> SelectedMeasurers<'_> {
+    fn choose(&self, room: Rate) -> SelectedMeasurers<'_> {
         let mut places: Vec<_> = (0..self.0.len()).filter(|&place| self.0[place].is_up()).collect();
         places.shuffle(&mut tollgate_runtime::rng());
         places.sort_by_key(|&place| std::cmp::Reverse(self.0[place].link.min(room)));
@@ -70,20 +97,24 @@ impl MeasurerPool {
 }
 
 impl Machine {
-    /// How long a machine that did not answer is left alone.
-    const REST: Duration = Duration::from_secs(10);
-
     pub fn new(name: String, link: Rate, measurer: Arc<dyn Measurer>) -> Self {
         let free = Semaphore::new(kbps(link) as usize);
-        Self { name, link, measurer, free, lost: Mutex::new(None) }
+        Self { name, link, measurer, free, is_up: AtomicBool::new(true) }
     }
 
     pub fn is_up(&self) -> bool {
-        self.lost.lock().is_none_or(|lost| lost.elapsed() > Self::REST)
+        self.is_up.load(Relaxed)
     }
 
     pub fn note_lost(&self) {
-        *self.lost.lock() = Some(Instant::now());
+        self.is_up.store(false, Relaxed);
+    }
+
+    /// Asks whether it is up, and remembers the answer.
+    async fn check(&self) -> bool {
+        let answers = self.measurer.answers().await;
+        self.is_up.store(answers, Relaxed);
+        answers
     }
 
     /// Takes the whole link, for as long as it is polled.
@@ -127,12 +158,17 @@ mod tests {
     use futures::FutureExt;
 
     use super::*;
-    use crate::measurer::{Flow, MeasurerLost, ProbeJob};
+    use crate::fault::MeasurerLost;
+    use crate::measurer::{Flow, ProbeJob};
 
     struct Absent;
 
     #[async_trait::async_trait]
     impl Measurer for Absent {
+        async fn answers(&self) -> bool {
+            false
+        }
+
         async fn sink(&self, _: crate::SinkJob) -> Result<crate::SinkOutcome, MeasurerLost> {
             Err(MeasurerLost)
         }
@@ -148,7 +184,7 @@ mod tests {
     }
 
     fn shares(pool: &MeasurerPool, mbps: u64) -> Vec<u64> {
-        let selection = pool.select(Rate::mbps(mbps));
+        let selection = pool.choose(Rate::mbps(mbps));
         let _reserved = selection.reserve(Rate::mbps(mbps)).now_or_never().unwrap();
         selection.0.iter().map(|machine| machine.busy().0 / 1_000_000).collect()
     }
@@ -166,7 +202,7 @@ mod tests {
     #[tokio::test]
     async fn a_fetch_waits_until_the_link_has_room_for_it() {
         let pool = pool(&[100]);
-        let selection = pool.select(Rate::mbps(60));
+        let selection = pool.choose(Rate::mbps(60));
         let wanted = Rate::mbps(60);
         let room = selection.reserve(wanted).await;
         assert_eq!(room.ceiling, Rate::mbps(100));

@@ -56,6 +56,8 @@ async fn measure<'a>(
     for (relay, located) in probe.relays.iter().zip(round.locate(&probe.relays).await) {
         match located.map(|descriptor| check(round.prober.uplink.network(), relay, descriptor)) {
             Some(Ok(descriptor)) => found.push((*relay, descriptor)),
+            // A restart empties the directory and changes every tag, which is no relay's fault.
+            Some(Err(_)) if round.straddles_restart() => {}
             Some(Err(status)) => {
                 let pull_bps = probe.pull.map(|_| Rate::ZERO);
                 reports.push(Report { pull_bps, ..Report::failed(relay.id, status) });
@@ -65,10 +67,9 @@ async fn measure<'a>(
     }
     // Anyone can register under another's tag. Such a relay is not in this prefix, and takes no room.
     let relays: Vec<_> = found.iter().map(|(relay, _)| *relay).collect();
-    let selection = round.prober.pool.select(plan::room(&relays));
+    let selection = round.prober.pool.select(plan::room(&relays)).await;
     let open = |(relay, descriptor)| ProbeTarget::open(round, probe, &selection, relay, descriptor);
     targets.extend(join_all(found.into_iter().map(open)).await);
-    join_all(targets.iter_mut().map(ProbeTarget::connect)).await;
     if probe.pull.is_some() {
         join_all(targets.iter_mut().map(|target| target.fund_pull(round))).await;
     }

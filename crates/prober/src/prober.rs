@@ -13,6 +13,7 @@ use tollgate_uplink::{Backoff, CallError, Uplink};
 use tollgate_wallet::{PaymentError, RequestId, Wallet, WalletError};
 
 use crate::config::rate;
+use crate::first_hops::FirstHops;
 use crate::host::address_of;
 use crate::measurer::Local;
 use crate::measurer::remote::Remote;
@@ -72,12 +73,8 @@ fn launch(
         return Err(StartError::NoLink);
     }
 
-    let first_hops: Vec<_> = config
-        .first_hops
-        .iter()
-        .flat_map(|invitation| &invitation.relays)
-        .map(|hop| hop.contact.clone())
-        .collect();
+    let hops = config.first_hops.iter().flat_map(|invitation| &invitation.relays);
+    let first_hops = FirstHops::new(hops.map(|hop| hop.contact.clone()));
     let wallet = open_wallet()?;
     let stop = CancellationToken::new();
     let status = Status::default();
@@ -98,6 +95,8 @@ fn launch(
     if let Some(api) = api {
         tokio::spawn(tollgate_web::serve(api, page::routes(state.clone()), state.stop.clone()));
     }
+    let watched = state.clone();
+    state.spawn(async move { watched.pool.watch().await });
     state.spawn(state.clone().run(config.stake.unwrap_or_default()));
     Ok(Prober { _running: state.stop.clone().drop_guard(), state, api: api_address, _host: host })
 }

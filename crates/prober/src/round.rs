@@ -73,6 +73,12 @@ impl ProbeRound {
         self.draw.roster().epoch
     }
 
+    /// Whether its roster may be older than the network's last restart, or than relays' news of it.
+    pub fn straddles_restart(&self) -> bool {
+        let earlier = self.prober.uplink.network().genesis().predecessors.last();
+        earlier.is_some_and(|earlier| self.epoch() <= earlier.undrawn)
+    }
+
     pub fn params(&self) -> &Params {
         self.prober.uplink.network().params()
     }

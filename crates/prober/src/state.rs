@@ -5,11 +5,12 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
-use tollgate_protocol::{ChannelId, Contact, ProberId, SecretKey};
+use tollgate_protocol::{ChannelId, ProberId, SecretKey};
 use tollgate_uplink::Uplink;
 use tollgate_wallet::{Lane, Wallet};
 
 use crate::Conduct;
+use crate::first_hops::FirstHops;
 use crate::pool::MeasurerPool;
 use crate::status::Status;
 
@@ -23,7 +24,7 @@ pub(crate) struct ProberState {
     /// run, or they are too old.
     pub disclosed: Mutex<BTreeSet<ChannelId>>,
     pub pool: MeasurerPool,
-    pub first_hops: Vec<Contact>,
+    pub first_hops: FirstHops,
     pub conduct: Arc<dyn Conduct>,
     pub status: Status,
     pub stop: CancellationToken,

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use rand::seq::IteratorRandom;
 use tokio::time::{Instant, timeout};
 use tollgate_protocol::{
     ByteCount, ChannelId, Contact, Descriptor, Params, PriorityClaim, ProbeStatus, Rate, Report,
@@ -12,9 +11,8 @@ use tollgate_protocol::{
 use tollgate_transport::Funding;
 use tollgate_wallet::ChannelSize;
 
-use crate::measurer::{
-    ChannelUsage, ClaimWhen, Fetched, Flow, Limits, MeasurerLost, ProbeJob, RelayChannel,
-};
+use crate::fault::Fault;
+use crate::measurer::{ChannelUsage, ClaimWhen, Fetched, Flow, Limits, ProbeJob, RelayChannel};
 use crate::pool::{Machine, SelectedMeasurers};
 use crate::round::ProbeRound;
 use crate::short_probe::{self, ShortProbe};
@@ -33,6 +31,8 @@ pub struct ProbeTarget<'a> {
     largest: ByteCount,
     /// A channel for the pull could not be opened.
     lacks_money: bool,
+    /// A machine of the selection has no flow, so the others fetch too little.
+    lacks_flow: bool,
 }
 
 struct PaidFlow<'a> {
@@ -47,11 +47,11 @@ struct PaidFlow<'a> {
     /// The channel for a pull, until the relay is shown it.
     top_up: Option<RelayChannel>,
     /// The shortest round trip so far, or why it is not connected.
-    round_trip: Result<Duration, ProbeStatus>,
+    round_trip: Result<Duration, Fault>,
 }
 
 impl<'a> ProbeTarget<'a> {
-    /// Opens the first channels, and gives each machine its job.
+    /// Opens the first channels, gives each machine its job, and connects.
     pub async fn open(
         round: &ProbeRound,
         probe: &PlannedProbe,
@@ -66,8 +66,10 @@ impl<'a> ProbeTarget<'a> {
         let selection_link = selection.link();
         let open =
             |&machine| Self::open_flow(round, probe, &relay, &descriptor, machine, selection_link);
-        let flows = join_all(selection.0.iter().map(open)).await.into_iter().flatten().collect();
-        Self { relay, flows, selection_link, largest, lacks_money: false }
+        let flows =
+            Vec::from_iter(join_all(selection.0.iter().map(open)).await.into_iter().flatten());
+        let lacks_flow = flows.is_empty() || flows.len() < selection.0.len();
+        Self { relay, flows, selection_link, largest, lacks_money: false, lacks_flow }
     }
 
     async fn open_flow(
@@ -86,13 +88,6 @@ impl<'a> ProbeTarget<'a> {
         let (payment, funds) =
             pay(round, &descriptor.contact, need(false), ChannelUse::Probe).await?;
         let channel = ChannelUsage::new(payment.key.clone());
-        let hops = prober.first_hops.iter().filter(|hop| hop.relay != relay.id);
-        let mut first_hop = None;
-        if let Some(hop) = hops.choose(&mut tollgate_runtime::rng()) {
-            let paid = pay(round, hop, need(probe.pull.is_some()), ChannelUse::FirstHop).await;
-            first_hop = paid.map(|(payment, _)| payment);
-        }
-        let hop_channel = first_hop.as_ref().map(|payment| payment.key.id());
         prober.conduct.before_probe(&ProbeNotice {
             epoch: round.epoch(),
             relay: relay.id,
@@ -100,12 +95,11 @@ impl<'a> ProbeTarget<'a> {
         });
         let claim = PriorityClaim { epoch: round.epoch(), channel: channel.key.id() };
         let claim = Signed::new(prober.uplink.network().id(), &prober.key, claim);
-        let job = ProbeJob { relay: payment, exit: descriptor.exit.is_some(), first_hop, claim };
-        let Ok(flow) = machine.measurer.begin(job).await else {
-            machine.note_lost();
-            if let Some(id) = hop_channel {
-                prober.wallet.give_back(id);
-            }
+        let job =
+            ProbeJob { relay: payment, exit: descriptor.exit.is_some(), first_hop: None, claim };
+        let Some(Begun { flow, hop_channel, round_trip }) =
+            begin(round, machine, job, need(probe.pull.is_some())).await
+        else {
             channel.disclose(&round.undisclosed);
             return None;
         };
@@ -117,7 +111,7 @@ impl<'a> ProbeTarget<'a> {
             hop_channel,
             funds,
             top_up: None,
-            round_trip: Err(ProbeStatus::Unreachable),
+            round_trip,
         })
     }
 
@@ -171,8 +165,8 @@ impl<'a> ProbeTarget<'a> {
                     claim: ClaimWhen::Never,
                 })
                 .await;
-            if !opened.is_whole {
-                paid.round_trip = Err(opened.status);
+            if let Some(fault) = opened.fault {
+                paid.round_trip = Err(fault);
             }
         });
         join_all(opening).await;
@@ -185,30 +179,32 @@ impl<'a> ProbeTarget<'a> {
         }
         let link = self.flows.iter().map(|paid| paid.machine.link).sum();
         let mut probe = ShortProbe::new(round.params(), &self.relay, link, self.round_trip());
-        let mut status = ProbeStatus::Measured;
+        let mut fault = None;
         let mut claim = self.claim_if_slow(round.params());
-        while let Some(size) = probe.next_size().filter(|_| status == ProbeStatus::Measured) {
+        while let Some(size) = probe.next_size().filter(|_| fault.is_none()) {
             let timeout = timers::PROBE.min(round.ends.saturating_duration_since(Instant::now()));
             let fetched = self.fetch(round, size, timeout, claim).await;
             claim = ClaimWhen::Now;
-            status = fetched.status;
+            fault = fetched.fault;
             if fetched.is_whole {
                 probe.record(size, fetched.trace.peak_rate(self.relay.expected));
             } else if Instant::now() >= round.ends {
                 // The epoch ended. A score is better withheld than made of such figures.
-                status = ProbeStatus::ProberLimited;
+                fault = Some(Fault::Prober);
             } else {
                 probe.record(size, fetched.trace.mean_rate(timeout));
                 break;
             }
         }
-        match (status, probe.reading().min(self.relay.ceiling())) {
-            (ProbeStatus::ProberLimited, Rate::ZERO) => None,
-            (ProbeStatus::Measured | ProbeStatus::ProberLimited, bps) => {
-                Some(Report { relay: self.relay.id, bps, status, pull_bps: None })
-            }
-            (failure, _) => Some(Report::failed(self.relay.id, failure)),
-        }
+        let bps = probe.reading().min(self.relay.ceiling());
+        let status = match fault {
+            None => ProbeStatus::Measured,
+            Some(Fault::Relay(status)) => return Some(Report::failed(self.relay.id, status)),
+            Some(_) if bps == Rate::ZERO => return None,
+            // A floor does the relay more good than silence, which counts as zero.
+            Some(_) => ProbeStatus::ProberLimited,
+        };
+        Some(Report { relay: self.relay.id, bps, status, pull_bps: None })
     }
 
     /// Fetches a byte now and then. A relay takes a pause of 2 s for the end of a download, so a slow
@@ -224,7 +220,7 @@ impl<'a> ProbeTarget<'a> {
         }
     }
 
-    /// Makes a long pull. It gives no figure if the prober lost a measurer or had no money.
+    /// Makes a long pull. It gives no figure if a fault of the prober's own spoiled it.
     pub async fn pull(&mut self, round: &ProbeRound) -> Option<Rate> {
         let params = round.params();
         if self.lacks_money {
@@ -233,10 +229,10 @@ impl<'a> ProbeTarget<'a> {
         let size = self.relay.pull_bytes(params).min(self.affordable());
         let fetched =
             self.fetch(round, size, pull_window(params), self.claim_if_slow(params)).await;
-        match fetched.status {
-            ProbeStatus::ProberLimited => None,
-            ProbeStatus::Measured => Some(fetched.trace.sustained_rate(params, size)),
-            _ => Some(Rate::ZERO),
+        match fetched.fault {
+            None => Some(fetched.trace.sustained_rate(params, size)),
+            Some(Fault::Relay(_)) => Some(Rate::ZERO),
+            Some(_) => None,
         }
     }
 
@@ -294,11 +290,11 @@ impl<'a> ProbeTarget<'a> {
         let flows = join_all(fetches).await;
         let trace = Trace::sum(flows.iter().map(|flow| &flow.trace));
         round.prober.status.fetched(round.epoch(), trace.bytes());
-        let status =
-            flows.iter().map(|flow| flow.status).max().unwrap_or(ProbeStatus::ProberLimited);
-        tracing::trace!(target: "traces", relay = %self.relay.id, size = size.0, ?status, ?trace);
+        let faults = flows.iter().filter_map(|flow| flow.fault);
+        let fault = faults.chain(self.lacks_flow.then_some(Fault::Prober)).max();
+        tracing::trace!(target: "traces", relay = %self.relay.id, size = size.0, ?fault, ?trace);
         let is_whole = !flows.is_empty() && flows.iter().all(|flow| flow.is_whole);
-        Fetched { trace, status, is_whole }
+        Fetched { trace, fault, is_whole }
     }
 
     /// Ends the fetching, and notes how far its channels are used.
@@ -325,20 +321,23 @@ impl<'a> ProbeTarget<'a> {
 
 impl PaidFlow<'_> {
     async fn connect(&mut self) {
-        self.round_trip = match self.flow.connect(self.top_up.take()).await {
-            Ok(now) => now.map(|now| self.round_trip.unwrap_or(now).min(now)),
-            Err(MeasurerLost) => Err(self.lose()),
-        };
+        let measured = self.flow.connect(self.top_up.take()).await;
+        self.round_trip = measured.map(|now| self.round_trip.unwrap_or(now).min(now));
+        if measured == Err(Fault::Machine) {
+            self.machine.note_lost();
+        }
     }
 
     async fn fetch(&mut self, limits: Limits) -> Fetched {
-        if let Err(status) = self.round_trip {
-            return Fetched::nothing(status);
+        if let Err(fault) = self.round_trip {
+            return Fetched::nothing(fault);
         }
-        self.flow.fetch(limits).await.unwrap_or_else(|MeasurerLost| {
-            self.round_trip = Err(self.lose());
-            Fetched::nothing(ProbeStatus::ProberLimited)
-        })
+        let fetched = self.flow.fetch(limits).await;
+        if fetched.fault == Some(Fault::Machine) {
+            self.round_trip = Err(Fault::Machine);
+            self.machine.note_lost();
+        }
+        fetched
     }
 
     async fn finish(&mut self, round: &ProbeRound) {
@@ -349,11 +348,56 @@ impl PaidFlow<'_> {
             *known = now;
         }
     }
+}
 
-    fn lose(&self) -> ProbeStatus {
-        self.machine.note_lost();
-        ProbeStatus::ProberLimited
+/// A flow after its first try to connect.
+struct Begun {
+    flow: Box<dyn Flow>,
+    hop_channel: Option<ChannelId>,
+    round_trip: Result<Duration, Fault>,
+}
+
+/// Gives a machine its job, by way of the first hop that works, which is paid for `hop_bytes`.
+async fn begin(
+    round: &ProbeRound,
+    machine: &Machine,
+    job: ProbeJob,
+    hop_bytes: ByteCount,
+) -> Option<Begun> {
+    let attempt = async |first_hop: Option<RelayChannel>| {
+        let hop_channel = first_hop.as_ref().map(|payment| payment.key.id());
+        let mut flow = machine.measurer.begin(ProbeJob { first_hop, ..job.clone() }).await?;
+        match flow.connect(None).await {
+            Err(fault @ (Fault::FirstHop | Fault::Machine)) => Err(fault),
+            round_trip => Ok(Begun { flow, hop_channel, round_trip }),
+        }
+    };
+    let hops = round.prober.first_hops.towards(job.relay.contact.relay);
+    let mut has_paid_a_hop = false;
+    for hop in &hops {
+        let Some((payment, _)) = pay(round, &hop.contact, hop_bytes, ChannelUse::FirstHop).await
+        else {
+            continue;
+        };
+        has_paid_a_hop = true;
+        let channel = payment.key.id();
+        let outcome = attempt(Some(payment)).await;
+        if outcome.is_err() {
+            round.prober.wallet.give_back(channel);
+        }
+        let has_worked = !matches!(outcome, Err(Fault::FirstHop));
+        hop.note(has_worked);
+        if has_worked {
+            return outcome.ok();
+        }
     }
+    if has_paid_a_hop {
+        return None;
+    }
+    if !hops.is_empty() {
+        tracing::warn!("none of `first_hops` can be paid, so a probe goes directly");
+    }
+    attempt(None).await.ok()
 }
 
 /// Opens a channel of a usual size for so many bytes, or the largest, and says what it can pay for.

@@ -11,12 +11,21 @@ pub const CONNECT: Duration = Duration::from_secs(6);
 /// For opening a stream, or one try of a short probe. A user would have gone elsewhere by then too.
 pub const PROBE: Duration = Duration::from_secs(8);
 
+/// Between the tries of a stream that a relay may grant once it has checked a claim of priority.
+pub const CLAIM_CHECK: Duration = Duration::from_millis(200);
+
 // Its own machines.
 
 /// For reaching a measurer, and for an answer that takes it no work.
 pub const MEASURER_ANSWER: Duration = Duration::from_secs(3);
 /// For one that does, beyond the job's own limit. The measurer may connect to a first hop and to a relay.
 pub const MEASURER_JOB: Duration = CONNECT.saturating_mul(2).saturating_add(MEASURER_ANSWER);
+/// Between two tries of a machine that has been lost.
+pub const MEASURER_RETRY: Duration = Duration::from_secs(10);
+/// For a stream to one origin, before the next is tried beside it.
+pub const NEXT_ORIGIN: Duration = Duration::from_secs(2);
+/// A fetch that ends after so long a silence has failed. One that ends so much too late was suspended.
+pub const STALL: Duration = Duration::from_secs(1);
 /// A measurer takes a prober that has said nothing for longer than any epoch to be gone.
 pub const SILENT_PROBER: Duration = Duration::from_secs(3_600);
 /// For a connection to a host to show the password.

@@ -5,16 +5,20 @@
 //! and what it is for; without the password it gets nothing.
 
 use std::io;
+use std::net::{IpAddr, SocketAddr};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tollgate_protocol::{Digest, SecretKey, codec};
+use tokio::time::timeout;
+use tollgate_protocol::{ByteCount, Digest, SecretKey, codec};
 use tollgate_runtime::net::TcpStream;
 use tollgate_transport::monitor::Monitored;
 use tollgate_transport::tls::TlsIdentity;
-use tollgate_transport::{Transport, tcp};
+use tollgate_transport::{Transport, tcp, tls};
 
-const VERSION: u8 = 6;
+use crate::timers;
+
+const VERSION: u8 = 7;
 
 /// What a prober's hosts know each other by.
 #[derive(Clone)]
@@ -30,6 +34,28 @@ impl HostCredential {
     pub fn of(host_key: &SecretKey) -> Self {
         let password = host_key.derive("tollgate/host-password/1", &());
         Self { identity: TlsIdentity::of(host_key), password }
+    }
+
+    /// Connects directly to a host.
+    pub async fn connect(
+        &self,
+        address: SocketAddr,
+        source: Option<IpAddr>,
+        purpose: Purpose,
+    ) -> io::Result<impl Transport + use<>> {
+        let stream = TcpStream::connect(address, source).await?;
+        let (mut host, _) = tls::connect(stream, self.identity.info).await?;
+        greet(&mut host, self.password, purpose).await.map(|()| host)
+    }
+
+    /// Whether a host serves a byte when it is asked directly.
+    pub async fn answers(&self, address: SocketAddr, source: Option<IpAddr>) -> bool {
+        let exchange = async {
+            let mut host = self.connect(address, source, Purpose::Download).await?;
+            send(&mut host, &ByteCount(1)).await?;
+            host.read_u8().await
+        };
+        matches!(timeout(timers::MEASURER_ANSWER, exchange).await, Ok(Ok(_)))
     }
 }
 

@@ -280,6 +280,25 @@ fn a_relay_with_no_way_to_the_ledger_is_counted_by_rented_hosts_and_a_ping_sees_
     });
 }
 
+#[test]
+fn probers_with_a_dead_host_each_count_with_their_other_machines() {
+    simulate(|world| {
+        let relays = world.honest_relays(2);
+        let address = SocketAddr::new(world.machine(20.0).1, 443);
+        for index in 0..5 {
+            let config = Config {
+                hosts: vec![RemoteMeasurer { address, link_mbps: 20.0 }],
+                measurer: MeasurerConfig { link_mbps: 20.0, ..MeasurerConfig::default() },
+                ..Config::default()
+            };
+            world.start_prober(LIAR + index, 20.0, config, Witness::Honest);
+        }
+        let rows = world.census();
+        assert_eq!(rows[0].census.status.void, None);
+        assert_whole(&rows, &relays);
+    });
+}
+
 /// Asserts that these relays are scored, and dealt by their whole scores.
 #[track_caller]
 fn assert_whole(rows: &[Measurement], relays: &[RelayId]) {

@@ -58,15 +58,17 @@ impl Part {
                 .saturating_sub(lead.mul_f32(tollgate_runtime::random_range(1.2..6.0))),
         )
         .await;
-        let duties = uplink.until_settled(epoch, || self.duties(self.draw.roster())).await?;
+        let locating = uplink.until_settled(epoch, || self.duties(self.draw.roster()));
+        let (duties, machines) = tokio::join!(locating, pool.answering());
+        let duties = duties?;
         if self.until_open() < lead / 4 {
             // An outage has left no time to connect. A prober that is late would read everyone low.
             status.counted(epoch, SinkState::CutOff);
             return Ok(());
         }
         let credentials = SinkCredentials::new(uplink.network().id(), key, epoch, proof);
-        let shares = divide(duties, pool.machines());
-        let jobs = pool.machines().iter().zip(&shares);
+        let shares = divide(duties, &machines);
+        let jobs = machines.iter().zip(&shares);
         let outcomes =
             join_all(jobs.map(|(machine, duties)| self.run(machine, &credentials, duties))).await;
 
@@ -137,7 +139,7 @@ impl Part {
 }
 
 /// Gives each relay, fastest first, to the machine that would then be least full.
-fn divide(mut duties: Vec<Duty>, machines: &[Machine]) -> Vec<Vec<Duty>> {
+fn divide(mut duties: Vec<Duty>, machines: &[&Machine]) -> Vec<Vec<Duty>> {
     let load = |(_, target): &Duty| u128::from(target.expected.0) * u128::from(target.places);
     duties.sort_by_key(|duty| Reverse(load(duty)));
     let mut shares = vec![Vec::new(); machines.len()];

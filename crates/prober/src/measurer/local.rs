@@ -8,16 +8,16 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use rand::seq::SliceRandom;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use tollgate_protocol::{
     ByteCount, Contact, Network, PriorityClaim, ProbeStatus, SecretKey, Signed,
 };
+use tollgate_runtime::net::has_lost_address;
 use tollgate_transport::wire::Rejection;
 use tollgate_transport::{Funding, ReceiptObserver, Target, Tunnel, TunnelError, TunnelOptions};
 
-use super::{
-    ChannelUsage, ClaimWhen, Fetched, Flow, Limits, Measurer, MeasurerLost, ProbeJob, RelayChannel,
-};
+use super::{ChannelUsage, ClaimWhen, Fetched, Flow, Limits, Measurer, ProbeJob, RelayChannel};
+use crate::fault::{Fault, MeasurerLost};
 use crate::origin::{OwnHosts, WebFiles};
 use crate::timers;
 use crate::{Download, MeasurerConfig, Origin, SinkJob, SinkOutcome, StartError, Trace};
@@ -67,19 +67,31 @@ impl Local {
             observer,
         })
     }
+
+    /// The source addresses that the machine still has. With none left it must fail, and not show another.
+    fn usable_sources(&self) -> Vec<IpAddr> {
+        let mut usable = self.sources.clone();
+        usable.retain(|&source| !has_lost_address(source));
+        if usable.is_empty() { self.sources.clone() } else { usable }
+    }
 }
 
 #[async_trait]
 impl Measurer for Local {
+    async fn answers(&self) -> bool {
+        !self.usable_sources().into_iter().any(has_lost_address)
+    }
+
     async fn sink(&self, job: SinkJob) -> Result<SinkOutcome, MeasurerLost> {
         // A sink says who it is, so it always gives the same address away.
-        Ok(job.run(&self.network, self.sources.iter().min().copied()).await)
+        Ok(job.run(&self.network, self.usable_sources().into_iter().min()).await)
     }
 
     async fn begin(&self, job: ProbeJob) -> Result<Box<dyn Flow>, MeasurerLost> {
         let ProbeJob { relay, exit, first_hop, claim } = job;
-        let next = self.probes.fetch_add(1, Ordering::Relaxed).checked_rem(self.sources.len());
-        let source = next.map(|index| self.sources[index]);
+        let sources = self.usable_sources();
+        let next = self.probes.fetch_add(1, Ordering::Relaxed).checked_rem(sources.len());
+        let source = next.map(|index| sources[index]);
         Ok(Box::new(LocalFlow {
             network: self.network.clone(),
             relay: relay.into(),
@@ -174,73 +186,139 @@ impl Hop {
     }
 }
 
+impl LocalFlow {
+    fn has_lost_source(&self) -> bool {
+        self.options.source.is_some_and(has_lost_address)
+    }
+
+    /// What has failed at the prober's end of the way to the relay, if anything.
+    async fn own_fault(&mut self) -> Option<Fault> {
+        if self.has_lost_source() {
+            return Some(Fault::Prober);
+        }
+        let hop = self.first_hop.as_ref()?.tunnel()?;
+        let pinged = timeout(timers::MEASURER_ANSWER, hop.ping()).await;
+        (!matches!(pinged, Ok(Ok(_)))).then_some(Fault::FirstHop)
+    }
+
+    /// Opens a stream to the origin. A relay that denies the origin's address forwards to it only for its
+    /// committee, so one that refuses is shown the claim, and has a moment to check it.
+    async fn open_download(
+        &mut self,
+        largest: ByteCount,
+    ) -> Result<Box<dyn Download>, ProbeStatus> {
+        const RETRIES: usize = 3;
+        let tunnel = self.relay.tunnel().ok_or(ProbeStatus::Unreachable)?;
+        let mut retries = 0;
+        loop {
+            match self.origin.connect(tunnel, largest).await {
+                Err(ProbeStatus::Refused) if retries < RETRIES => retries += 1,
+                outcome => return outcome,
+            }
+            show_claim(&mut self.claim, tunnel);
+            sleep(timers::CLAIM_CHECK).await;
+        }
+    }
+
+    /// Fetches on an open stream until the `deadline`. It gives `None` if all came.
+    async fn download(
+        &mut self,
+        download: &mut dyn Download,
+        limits: Limits,
+        deadline: Instant,
+        arrived: &mut (dyn FnMut(usize) + Send),
+    ) -> Option<ProbeStatus> {
+        if limits.size == ByteCount::ZERO {
+            return None;
+        }
+        let received = AtomicU64::new(0);
+        let claiming = async {
+            until_due(limits.claim, &received).await;
+            if let Some(tunnel) = self.relay.tunnel() {
+                show_claim(&mut self.claim, tunnel);
+            }
+            pending().await
+        };
+        let mut count = |bytes| {
+            received.fetch_add(bytes as u64, Ordering::Relaxed);
+            arrived(bytes);
+        };
+        tokio::select! {
+            biased;
+            never = claiming => never,
+            outcome = download.fetch(limits.size, &mut count) => outcome.err(),
+            () = sleep_until(deadline) => Some(ProbeStatus::Measured),
+        }
+    }
+}
+
 #[async_trait]
 impl Flow for LocalFlow {
-    async fn connect(
-        &mut self,
-        top_up: Option<RelayChannel>,
-    ) -> Result<Result<Duration, ProbeStatus>, MeasurerLost> {
+    async fn connect(&mut self, top_up: Option<RelayChannel>) -> Result<Duration, Fault> {
         let Self { network, options, relay, first_hop, claim, .. } = self;
         if let Some(payment) = top_up {
             relay.add(payment);
         }
         if let Some(hop) = first_hop {
-            // The prober chose this hop, so its failure is the prober's.
             let pinged =
                 timeout(timers::CONNECT, hop.ping(network, options, None, &mut None)).await;
-            pinged.or(Err(MeasurerLost))?.or(Err(MeasurerLost))?;
+            if !matches!(pinged, Ok(Ok(_))) {
+                return Err(if self.has_lost_source() { Fault::Prober } else { Fault::FirstHop });
+            }
         }
         let through = first_hop.as_ref().and_then(Hop::tunnel);
-        Ok(match timeout(timers::CONNECT, relay.ping(network, options, through, claim)).await {
-            Ok(Ok(round_trip)) => Ok(round_trip),
-            Ok(Err(TunnelError::Rejected(_) | TunnelError::Ended(_))) => Err(ProbeStatus::Refused),
-            _ => Err(ProbeStatus::Unreachable),
-        })
+        let deadline = Instant::now() + timers::CONNECT;
+        let status = match timeout_at(deadline, relay.ping(network, options, through, claim)).await
+        {
+            Ok(Ok(round_trip)) => return Ok(round_trip),
+            _ if was_suspended(deadline) => return Err(Fault::Prober),
+            Ok(Err(TunnelError::Rejected(_) | TunnelError::Ended(_))) => ProbeStatus::Refused,
+            _ => ProbeStatus::Unreachable,
+        };
+        Err(self.own_fault().await.unwrap_or(Fault::Relay(status)))
     }
 
-    async fn fetch(&mut self, limits: Limits) -> Result<Fetched, MeasurerLost> {
-        let Some(tunnel) = self.relay.tunnel() else {
-            return Ok(Fetched::nothing(ProbeStatus::Unreachable));
-        };
+    async fn fetch(&mut self, limits: Limits) -> Fetched {
         let began = Instant::now();
+        let deadline = began + Duration::from_millis(limits.timeout_ms);
+        let opened = match self.download.take() {
+            Some(download) => Ok(download),
+            None => {
+                let opening = timeout_at(deadline, self.open_download(limits.largest));
+                opening.await.unwrap_or(Err(ProbeStatus::Stalled))
+            }
+        };
+        let mut download = match opened {
+            Ok(download) => download,
+            Err(status) => {
+                if was_suspended(deadline) || self.origin.is_down().await {
+                    return Fetched::nothing(Fault::Prober);
+                }
+                return Fetched::nothing(self.own_fault().await.unwrap_or(Fault::Relay(status)));
+            }
+        };
         let mut trace = Trace::default();
-        let received = AtomicU64::new(0);
-        let claiming = async {
-            until_due(limits.claim, &received).await;
-            if let Some(claim) = self.claim.take() {
-                // If the tunnel is gone, the fetch says so.
-                let _ = tunnel.claim_priority(claim);
-            }
-            pending().await
-        };
+        let mut last_arrival = began;
         let mut arrived = |bytes| {
-            received.fetch_add(bytes as u64, Ordering::Relaxed);
-            trace.push(began.elapsed(), bytes);
+            last_arrival = Instant::now();
+            trace.push(last_arrival - began, bytes);
         };
-        let fetching = async {
-            let mut download = match self.download.take() {
-                Some(download) => download,
-                None => self.origin.connect(tunnel, limits.largest).await?,
-            };
-            if limits.size > ByteCount::ZERO {
-                download.fetch(limits.size, &mut arrived).await?;
+        let status = match self.download(&mut *download, limits, deadline, &mut arrived).await {
+            None => {
+                self.download = Some(download);
+                return Fetched { trace, fault: None, is_whole: true };
             }
-            self.download = Some(download);
-            Ok(())
+            Some(ProbeStatus::Measured) if trace.bytes() == ByteCount::ZERO => ProbeStatus::Stalled,
+            Some(status) => status,
         };
-        let fetching = async {
-            tokio::select! {
-                biased;
-                never = claiming => never,
-                outcome = fetching => outcome,
-            }
-        };
-        let status = match timeout(Duration::from_millis(limits.timeout_ms), fetching).await {
-            Ok(Err(status)) => status,
-            Err(_) if trace.bytes() == ByteCount::ZERO => ProbeStatus::Stalled,
-            Ok(Ok(())) | Err(_) => ProbeStatus::Measured,
-        };
-        Ok(Fetched { trace, status, is_whole: self.download.is_some() })
+        let mut fault = (status != ProbeStatus::Measured).then_some(Fault::Relay(status));
+        let has_stopped = fault.is_some() || last_arrival.elapsed() > timers::STALL;
+        if was_suspended(deadline) || has_stopped && download.is_origin_down().await {
+            fault = Some(Fault::Prober);
+        } else if has_stopped {
+            fault = self.own_fault().await.or(fault);
+        }
+        Fetched { trace, fault, is_whole: false }
     }
 
     async fn finish(&mut self) -> Result<Vec<ChannelUsage>, MeasurerLost> {
@@ -260,6 +338,18 @@ impl Flow for LocalFlow {
         for hop in std::iter::once(&mut self.relay).chain(&mut self.first_hop) {
             hop.leave().await;
         }
+    }
+}
+
+/// Whether this machine stood still past a deadline, so that the relay never had its time.
+fn was_suspended(deadline: Instant) -> bool {
+    deadline.elapsed() > timers::STALL
+}
+
+fn show_claim(claim: &mut Option<Signed<PriorityClaim>>, tunnel: &Tunnel) {
+    if let Some(claim) = claim.take() {
+        // If the tunnel is gone, the fetch says so.
+        let _ = tunnel.claim_priority(claim);
     }
 }
 

@@ -8,15 +8,19 @@ use std::time::Duration;
 use async_trait::async_trait;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::{
-    ByteCount, Contact, Delivery, PriorityClaim, ProbeStatus, Proof, Rate, SecretKey, Signed,
+    ByteCount, Contact, Delivery, PriorityClaim, Proof, Rate, SecretKey, Signed,
 };
 
 pub use self::local::Local;
+use crate::fault::{Fault, MeasurerLost};
 use crate::{SinkJob, SinkOutcome, Trace, UndisclosedChannels};
 
 /// A machine that can be sent to a relay.
 #[async_trait]
 pub trait Measurer: Send + Sync {
+    /// Whether it is running, and within reach.
+    async fn answers(&self) -> bool;
+
     /// Takes on a job, without touching the relay yet.
     async fn begin(&self, job: ProbeJob) -> Result<Box<dyn Flow>, MeasurerLost>;
 
@@ -28,13 +32,10 @@ pub trait Measurer: Send + Sync {
 #[async_trait]
 pub trait Flow: Send {
     /// Connects, unless it is connected, attaches a further channel if given one, and times a round trip.
-    async fn connect(
-        &mut self,
-        top_up: Option<RelayChannel>,
-    ) -> Result<Result<Duration, ProbeStatus>, MeasurerLost>;
+    async fn connect(&mut self, top_up: Option<RelayChannel>) -> Result<Duration, Fault>;
 
     /// Downloads, on the same stream as the last time if that fetch came whole.
-    async fn fetch(&mut self, limits: Limits) -> Result<Fetched, MeasurerLost>;
+    async fn fetch(&mut self, limits: Limits) -> Fetched;
 
     /// Closes the stream, signs for all that came, and says how far each channel to the relay is used.
     async fn finish(&mut self) -> Result<Vec<ChannelUsage>, MeasurerLost>;
@@ -42,10 +43,6 @@ pub trait Flow: Send {
     /// Has the relay close the channels, and hangs up.
     async fn leave(&mut self);
 }
-
-/// The prober lost touch with its own measurer, which says nothing about the relay.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct MeasurerLost;
 
 /// Whom to probe, and by what way.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -93,8 +90,8 @@ pub enum ClaimWhen {
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Fetched {
     pub trace: Trace,
-    /// [`ProbeStatus::Measured`] if the bytes were right, however few.
-    pub status: ProbeStatus,
+    /// There is none if the bytes were right, however few.
+    pub fault: Option<Fault>,
     /// Whether all came in time.
     pub is_whole: bool,
 }
@@ -110,8 +107,8 @@ pub struct ChannelUsage {
 
 impl Fetched {
     /// A fetch that could not begin.
-    pub fn nothing(status: ProbeStatus) -> Self {
-        Self { trace: Trace::default(), status, is_whole: false }
+    pub fn nothing(fault: Fault) -> Self {
+        Self { trace: Trace::default(), fault: Some(fault), is_whole: false }
     }
 }
 

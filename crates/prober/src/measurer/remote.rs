@@ -10,15 +10,12 @@ use std::time::Duration;
 use async_trait::async_trait;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tokio::time::{Instant, timeout, timeout_at};
-use tollgate_protocol::ProbeStatus;
-use tollgate_runtime::net::TcpStream;
-use tollgate_transport::{Transport, tls};
+use tollgate_transport::Transport;
 
-use super::{
-    ChannelUsage, Fetched, Flow, Limits, Local, Measurer, MeasurerLost, ProbeJob, RelayChannel,
-};
+use super::{ChannelUsage, Fetched, Flow, Limits, Local, Measurer, ProbeJob, RelayChannel};
+use crate::fault::{Fault, MeasurerLost};
 use crate::timers;
-use crate::wire::{HostCredential, Purpose, greet, receive, send};
+use crate::wire::{HostCredential, Purpose, receive, send};
 use crate::{SinkJob, SinkOutcome};
 
 /// Another of the prober's hosts.
@@ -36,13 +33,12 @@ pub async fn serve_job(mut prober: impl Transport, local: &Local) -> io::Result<
     loop {
         match timeout(timers::SILENT_PROBER, receive(&mut prober, MAX_BYTES)).await {
             Ok(Ok(Command::Connect(top_up))) => {
-                let round_trip =
-                    flow.connect(top_up.map(|payment| *payment)).await.map_err(lost)?;
+                let round_trip = flow.connect(top_up.map(|payment| *payment)).await;
                 send(&mut prober, &round_trip.map(|time| time.as_micros() as u64)).await?;
             }
             Ok(Ok(Command::Fetch(limits))) => {
                 let began = Instant::now();
-                let fetched = flow.fetch(limits).await.map_err(lost)?;
+                let fetched = flow.fetch(limits).await;
                 send(&mut prober, &(fetched, began.elapsed().as_micros() as u64)).await?;
             }
             Ok(Ok(Command::Finish)) => {
@@ -82,14 +78,16 @@ const MAX_SINK_BYTES: usize = 64 << 20;
 
 impl Remote {
     async fn connect(&self, purpose: Purpose) -> io::Result<impl Transport + use<>> {
-        let stream = TcpStream::connect(self.address, self.source).await?;
-        let (mut host, _) = tls::connect(stream, self.credential.identity.info).await?;
-        greet(&mut host, self.credential.password, purpose).await.map(|()| host)
+        self.credential.connect(self.address, self.source, purpose).await
     }
 }
 
 #[async_trait]
 impl Measurer for Remote {
+    async fn answers(&self) -> bool {
+        self.credential.answers(self.address, self.source).await
+    }
+
     async fn sink(&self, mut job: SinkJob) -> Result<SinkOutcome, MeasurerLost> {
         let opens = Instant::now() + Duration::from_millis(job.opens_in_ms);
         let exchange = async {
@@ -143,21 +141,19 @@ impl<T: Transport> RemoteFlow<T> {
 
 #[async_trait]
 impl<T: Transport> Flow for RemoteFlow<T> {
-    async fn connect(
-        &mut self,
-        top_up: Option<RelayChannel>,
-    ) -> Result<Result<Duration, ProbeStatus>, MeasurerLost> {
-        let round_trip: Result<u64, ProbeStatus> =
+    async fn connect(&mut self, top_up: Option<RelayChannel>) -> Result<Duration, Fault> {
+        let round_trip: Result<u64, Fault> =
             self.ask(Command::Connect(top_up.map(Box::new)), timers::MEASURER_JOB).await?;
-        Ok(round_trip.map(Duration::from_micros))
+        round_trip.map(Duration::from_micros)
     }
 
-    async fn fetch(&mut self, limits: Limits) -> Result<Fetched, MeasurerLost> {
+    async fn fetch(&mut self, limits: Limits) -> Fetched {
         let began = Instant::now();
         let within = Duration::from_millis(limits.timeout_ms) + timers::MEASURER_JOB;
-        let (fetched, there_us): (Fetched, u64) = self.ask(Command::Fetch(limits), within).await?;
+        let answer = self.ask::<(Fetched, u64)>(Command::Fetch(limits), within).await;
+        let Ok((fetched, there_us)) = answer else { return Fetched::nothing(Fault::Machine) };
         let on_the_way = began.elapsed().saturating_sub(Duration::from_micros(there_us));
-        Ok(Fetched { trace: fetched.trace.delayed(on_the_way / 2), ..fetched })
+        Fetched { trace: fetched.trace.delayed(on_the_way / 2), ..fetched }
     }
 
     async fn finish(&mut self) -> Result<Vec<ChannelUsage>, MeasurerLost> {

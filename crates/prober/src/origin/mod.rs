@@ -10,15 +10,22 @@ mod web;
 
 use std::io::ErrorKind;
 use std::net::SocketAddr;
+use std::sync::Arc;
 
 use async_trait::async_trait;
-use rand::seq::IndexedRandom;
+use futures::StreamExt;
+use futures::future::join_all;
+use futures::stream::FuturesUnordered;
+use rand::seq::SliceRandom;
 use tokio::io::AsyncReadExt;
-use tollgate_protocol::{ByteCount, ProbeStatus, SecretKey};
+use tokio::sync::OnceCell;
+use tokio::time::timeout;
+use tollgate_protocol::{ByteCount, Contact, ProbeStatus, SecretKey};
 use tollgate_transport::tls;
 use tollgate_transport::{Stream, Target, Transport, Tunnel};
 
 pub(crate) use self::web::WebFiles;
+use crate::timers;
 use crate::wire::{HostCredential, Purpose, greet, send};
 
 /// Something to download through a relay.
@@ -30,6 +37,11 @@ pub trait Origin: Send + Sync + 'static {
         tunnel: &Tunnel,
         largest: ByteCount,
     ) -> Result<Box<dyn Download>, ProbeStatus>;
+
+    /// Whether all its servers are known to be down, so that no relay could have reached one.
+    async fn is_down(&self) -> bool {
+        false
+    }
 }
 
 /// An open stream to an origin, for one fetch after another.
@@ -42,46 +54,86 @@ pub trait Download: Send {
         size: ByteCount,
         arrived: &mut (dyn FnMut(usize) + Send),
     ) -> Result<(), ProbeStatus>;
+
+    /// Whether its server is known to be down, so that a failed fetch says nothing of the relay.
+    async fn is_origin_down(&mut self) -> bool {
+        false
+    }
 }
 
 /// A prober's own hosts, as an origin.
 #[derive(Clone)]
 pub(crate) struct OwnHosts {
-    key: SecretKey,
-    credential: HostCredential,
-    addresses: Vec<SocketAddr>,
+    hosts: Vec<Arc<OwnHost>>,
     as_relay: bool,
+}
+
+struct OwnHost {
+    contact: Contact,
+    credential: HostCredential,
+    /// Whether this machine could reach it when a relay first did. Behind NAT, it may never reach its own address.
+    is_checkable: OnceCell<bool>,
 }
 
 impl OwnHosts {
     pub fn new(key: &SecretKey, addresses: Vec<SocketAddr>) -> Self {
-        Self { key: key.clone(), credential: HostCredential::of(key), addresses, as_relay: false }
+        let credential = HostCredential::of(key);
+        let host = |address| {
+            Arc::new(OwnHost {
+                contact: credential.identity.info.contact(key.id(), address),
+                credential: credential.clone(),
+                is_checkable: OnceCell::new(),
+            })
+        };
+        Self { hosts: addresses.into_iter().map(host).collect(), as_relay: false }
     }
 
     /// The same hosts, asked for as second hops.
     pub fn as_relays(&self) -> Self {
         Self { as_relay: true, ..self.clone() }
     }
-
-    fn target(&self) -> Option<Target> {
-        let &address = self.addresses.choose(&mut tollgate_runtime::rng())?;
-        let contact = self.credential.identity.info.contact(self.key.id(), address);
-        Some(if self.as_relay { Target::Relay(contact) } else { address.into() })
-    }
 }
 
 #[async_trait]
 impl Origin for OwnHosts {
+    /// Tries the hosts in a random order, each once the one before has failed or is slow.
     async fn connect(
         &self,
         tunnel: &Tunnel,
-        largest: ByteCount,
+        _: ByteCount,
     ) -> Result<Box<dyn Download>, ProbeStatus> {
-        let target = self.target().ok_or(ProbeStatus::Refused)?;
-        let stream = match open(tunnel, &target).await {
+        let mut untried = self.hosts.clone();
+        untried.shuffle(&mut tollgate_runtime::rng());
+        let mut tries = FuturesUnordered::new();
+        let mut failure = ProbeStatus::Refused;
+        loop {
+            tries.extend(untried.pop().map(|host| host.connect(tunnel, self.as_relay)));
+            match timeout(timers::NEXT_ORIGIN, tries.next()).await {
+                Ok(Some(Ok(download))) => return Ok(download),
+                Ok(Some(Err(status))) => failure = failure.max(status),
+                Ok(None) => return Err(failure),
+                Err(_) => {}
+            }
+        }
+    }
+
+    async fn is_down(&self) -> bool {
+        !join_all(self.hosts.iter().map(|host| host.is_down())).await.contains(&false)
+    }
+}
+
+impl OwnHost {
+    async fn connect(
+        self: Arc<Self>,
+        tunnel: &Tunnel,
+        as_relay: bool,
+    ) -> Result<Box<dyn Download>, ProbeStatus> {
+        let as_site =
+            if as_relay { None } else { open(tunnel, &self.contact.address.into()).await.ok() };
+        let stream = match as_site {
+            Some(stream) => stream,
             // An exit whose policy forbids this host still forwards to it as a second hop.
-            Err(_) if !self.as_relay => return self.as_relays().connect(tunnel, largest).await,
-            opened => opened?,
+            None => open(tunnel, &Target::Relay(self.contact.clone())).await?,
         };
         let (mut stream, _) = tls::connect(stream, self.credential.identity.info)
             .await
@@ -89,21 +141,40 @@ impl Origin for OwnHosts {
         greet(&mut stream, self.credential.password, Purpose::Download)
             .await
             .or(Err(ProbeStatus::Stalled))?;
-        Ok(Box::new(HostDownload(stream)))
+        if !self.is_checkable.initialized() {
+            let host = self.clone();
+            tokio::spawn(async move { *host.is_checkable.get_or_init(|| host.answers()).await });
+        }
+        Ok(Box::new(HostDownload { stream, host: self }))
+    }
+
+    async fn answers(&self) -> bool {
+        self.credential.answers(self.contact.address, None).await
+    }
+
+    async fn is_down(&self) -> bool {
+        self.is_checkable.get() != Some(&false) && !self.answers().await
     }
 }
 
-struct HostDownload<T>(T);
+struct HostDownload<T> {
+    stream: T,
+    host: Arc<OwnHost>,
+}
 
 #[async_trait]
 impl<T: Transport> Download for HostDownload<T> {
+    async fn is_origin_down(&mut self) -> bool {
+        self.host.is_down().await
+    }
+
     async fn fetch(
         &mut self,
         size: ByteCount,
         arrived: &mut (dyn FnMut(usize) + Send),
     ) -> Result<(), ProbeStatus> {
-        send(&mut self.0, &size).await.or(Err(ProbeStatus::Stalled))?;
-        download(&mut self.0, size, arrived).await
+        send(&mut self.stream, &size).await.or(Err(ProbeStatus::Stalled))?;
+        download(&mut self.stream, size, arrived).await
     }
 }
 

@@ -64,6 +64,10 @@ impl Origin for WebFiles {
             None => self.otherwise.connect(tunnel, largest).await,
         }
     }
+
+    async fn is_down(&self) -> bool {
+        self.otherwise.is_down().await
+    }
 }
 
 impl File {

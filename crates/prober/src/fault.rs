@@ -1,0 +1,27 @@
+//! Whose fault it is that a probe got nothing.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tollgate_protocol::ProbeStatus;
+
+/// Why a flow failed. Only the relay's fault is ever reported, and among several flows' faults it is the greatest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum Fault {
+    /// The prober lacked time or money, or lost its source address or its origin.
+    Prober,
+    /// The first hop that the prober chose has failed.
+    FirstHop,
+    /// The prober lost touch with the machine that made the flow.
+    Machine,
+    /// The relay failed in this way.
+    Relay(ProbeStatus),
+}
+
+/// The prober lost touch with its own measurer, which says nothing about the relay.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct MeasurerLost;
+
+impl From<MeasurerLost> for Fault {
+    fn from(_: MeasurerLost) -> Self {
+        Self::Machine
+    }
+}
