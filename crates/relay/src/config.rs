@@ -120,15 +120,19 @@ impl Config {
     }
 
     /// The speed that it registers. Probes are sized by it, so under a monthly quota it is low enough
-    /// for them to take a tenth of that.
+    /// for them to take a tenth of that. Their overhead alone never takes it under 0.1 Mbps.
     pub fn claim_within_quota(&self, params: &Params) -> Rate {
-        const MONTH_MS: u128 = 31 * 24 * 3_600_000;
-        let Some(quota_gb) = self.monthly_quota_gb else { return self.claim() };
-        let probe_bits = u128::from(quota_gb) * 8_000_000_000 / 10;
-        let probed_ms =
-            MONTH_MS * u128::from(params.probe_budget_ms()) / u128::from(params.epoch_ms);
-        let highest = u64::try_from(probe_bits * 1_000 / probed_ms.max(1)).unwrap_or(u64::MAX);
-        self.claim().min(Rate(highest))
+        let Some(quota) = self.quota() else { return self.claim() };
+        let cost = ProbeCost::of(params);
+        let budget = ByteCount(quota.0 / 10);
+        let floor = cost.claim_for(budget).min(Self::SLOWEST);
+        self.claim().min(cost.claim_for(budget.saturating_sub(cost.overhead)).max(floor))
+    }
+
+    /// About what probes take of its quota in a month.
+    pub(crate) fn monthly_probe_bytes(&self, params: &Params) -> ByteCount {
+        let cost = ProbeCost::of(params);
+        self.claim_within_quota(params).over_ms(cost.payload_ms).saturating_add(cost.overhead)
     }
 
     pub(crate) fn quota(&self) -> Option<ByteCount> {
@@ -219,6 +223,35 @@ impl Config {
     }
 }
 
+/// What a month of routine probes costs a relay.
+struct ProbeCost {
+    /// Their payload, in time at the claimed rate.
+    payload_ms: u64,
+    /// Their handshakes, proofs and framing, which no claim changes.
+    overhead: ByteCount,
+}
+
+impl ProbeCost {
+    /// Measured: nine probes of a relay that claims next to nothing take about 250 kB.
+    const OVERHEAD_PER_PROBE: u64 = 28_000;
+
+    fn of(params: &Params) -> Self {
+        const MONTH_MS: u64 = 31 * 24 * 3_600_000;
+        let epochs = MONTH_MS.div_ceil(params.epoch_ms);
+        let probes = epochs.saturating_mul(params.committee_size.into());
+        Self {
+            payload_ms: epochs.saturating_mul(params.probe_budget_ms()),
+            overhead: ByteCount(probes.saturating_mul(Self::OVERHEAD_PER_PROBE)),
+        }
+    }
+
+    /// The claim at which their payload is so large.
+    fn claim_for(&self, payload: ByteCount) -> Rate {
+        let bps = u128::from(payload.0) * 8_000 / u128::from(self.payload_ms.max(1));
+        Rate(u64::try_from(bps).unwrap_or(u64::MAX))
+    }
+}
+
 fn rate(mbps: f64) -> Rate {
     Rate((mbps * 1e6).round() as u64)
 }
@@ -249,6 +282,26 @@ mod tests {
         };
         assert_eq!([claim(None), claim(Some(5_000))], [Rate::mbps(50); 2]);
         let month_bytes = claim(Some(500)).over_ms(31 * 144 * params.probe_budget_ms());
-        assert!((49_000_000_000..=50_000_000_000).contains(&month_bytes.0));
+        let with_overhead = month_bytes.0 + 31 * 144 * 250_000;
+        assert!((49_000_000_000..=50_000_000_000).contains(&with_overhead));
+    }
+
+    #[test]
+    fn probes_take_a_tenth_of_a_small_quota_with_their_handshakes() {
+        assert_probes_take_a_tenth(15);
+    }
+
+    /// Open: journal/bugs/bug-pay-11-small-quota.md.
+    #[test]
+    #[should_panic(expected = "probes take")]
+    fn probes_take_a_tenth_of_a_quota_of_5_gb() {
+        assert_probes_take_a_tenth(5);
+    }
+
+    fn assert_probes_take_a_tenth(quota_gb: u64) {
+        let config =
+            Config { claim_mbps: 50.0, monthly_quota_gb: Some(quota_gb), ..Config::default() };
+        let taken = config.monthly_probe_bytes(&Params::for_epoch_ms(600_000));
+        assert!(taken.0 <= quota_gb * 100_000_000, "probes take {taken} of {quota_gb} GB");
     }
 }

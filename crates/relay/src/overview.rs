@@ -222,7 +222,14 @@ impl Overview {
     /// Settings that do not have the effect that they seem to.
     fn add_settings_notices(&mut self, Sources { config, uplink, .. }: &Sources) {
         let claim = config.claim_within_quota(uplink.network().params());
-        if claim < config.claim() {
+        let probes = config.monthly_probe_bytes(uplink.network().params());
+        if config.quota().is_some_and(|quota| probes.0 > quota.0 / 10) {
+            let what = format!(
+                "The relay claims {claim}, and probes still take about {probes} a month, which is \
+                 over a tenth of its quota."
+            );
+            self.add_notice(false, what, "Raise `monthly_quota_gb`.");
+        } else if claim < config.claim() {
             let what = format!(
                 "The relay claims {claim} of its {}, so that probes take only a tenth of its quota.",
                 config.claim()

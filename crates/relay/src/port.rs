@@ -49,11 +49,12 @@ fn candidates(config: &Config, key: &SecretKey) -> Vec<u16> {
     if config.listen.port() != 0 {
         return vec![config.listen.port()];
     }
-    if !config.listen.ip().is_unspecified() {
-        return vec![0; ATTEMPTS];
-    }
     if let Some((_, forwarded)) = config.public_address.as_deref().and_then(split_port) {
         return vec![forwarded];
+    }
+    // Nobody else can reach it there, so any port will do.
+    if config.listen.ip().is_loopback() {
+        return vec![0; ATTEMPTS];
     }
     // Behind NAT a low port is a handicap, since most routers refuse to map one.
     let https = is_public(own_ip(config)).then_some(Contact::HTTPS_PORT);
@@ -125,6 +126,17 @@ mod tests {
         drop(first);
         let (second, udp) = listen(&config, &key).unwrap();
         assert!(udp.is_some() && second.local_addr().unwrap() != taken);
+    }
+
+    #[test]
+    fn port_zero_means_the_same_on_one_address_as_on_all() {
+        let key = SecretKey::generate();
+        for rest in ["public_address = '203.0.113.1:8443'", "source = '192.168.1.2'"] {
+            let ports = |ip| {
+                candidates(&toml::from_str(&format!("listen = '{ip}:0'\n{rest}")).unwrap(), &key)
+            };
+            assert_eq!(ports("192.168.1.2"), ports("0.0.0.0"));
+        }
     }
 
     #[test]

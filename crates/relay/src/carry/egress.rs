@@ -137,10 +137,19 @@ impl Internet {
 
     /// The relay shakes hands with the next hop itself, before it passes on a byte of the client's.
     /// Otherwise calling any server a relay would make this one an exit.
-    async fn forward(&self, next: &Contact) -> Result<Box<dyn Transport>, Denial> {
+    async fn forward(
+        &self,
+        client: PayingClient,
+        next: &Contact,
+    ) -> Result<Box<dyn Transport>, Denial> {
         let first_stop = next.via.map_or(next.address, |rendezvous| rendezvous.address);
-        self.guard.check(first_stop.ip()).await?;
-        self.guard.check(next.address.ip()).await?;
+        if client.is_prober && next.via.is_none() {
+            // Exit rules must not cost the relay its score, so they do not keep a prober from its own host.
+            self.guard.check_outside(next.address.ip()).await?;
+        } else {
+            self.guard.check(first_stop.ip()).await?;
+            self.guard.check(next.address.ip()).await?;
+        }
         let forwarder = Forwarder {
             network: self.uplink.network().id(),
             validators: self.uplink.validators(),
@@ -177,7 +186,7 @@ impl Dial for Internet {
             Target::Datagrams { host, port } => {
                 Ok(Box::new(self.exit_udp(client.channel, host, *port).await?))
             }
-            Target::Relay(next) => self.forward(next).await,
+            Target::Relay(next) => self.forward(client, next).await,
         }
     }
 }

@@ -37,6 +37,8 @@ pub struct PayingClient {
     pub address: IpAddr,
     /// Whether that channel had never been paid on.
     pub is_new: bool,
+    /// Whether it has proved to be on the relay's committee.
+    pub is_prober: bool,
 }
 
 /// One connection's session, which is closed when this is dropped.
@@ -114,7 +116,8 @@ impl Meter {
 
     /// The connection has proved that it is a probe, and has priority for this window.
     pub fn handle_claim(&self, window: Range<Instant>) {
-        if let Some(scheduled) = &*self.scheduled.lock() {
+        if let Some(scheduled) = &mut *self.scheduled.lock() {
+            scheduled.client.is_prober = true;
             scheduled.flow.handle_claim(window);
         }
         self.with(|sessions, id| sessions.handle_probe(id));

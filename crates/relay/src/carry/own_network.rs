@@ -12,7 +12,7 @@ use ipnet::IpNet;
 use tokio::sync::Mutex;
 use tokio::time::Instant;
 use tollgate_platform::files::{self, FileError};
-use tollgate_protocol::{IpPrefix, embedded_ipv4_or_same};
+use tollgate_protocol::{IpPrefix, embedded_ipv4_or_same, is_public};
 use tollgate_transport::Denial;
 
 use crate::{Config, ExitConfig};
@@ -46,9 +46,17 @@ impl AddressGuard {
 
     /// It gives `Busy` while it cannot tell which addresses are the operator's.
     pub async fn check(&self, address: IpAddr) -> Result<(), Denial> {
-        let is_allowed = self.policy.may_contact(address)
-            && (self.policy.allow_private
-                || !self.own_network.get().await.ok_or(Denial::Busy)?.contains(address));
+        if !self.policy.may_contact(address) {
+            return Err(Denial::Forbidden);
+        }
+        self.check_outside(address).await
+    }
+
+    /// The same check without `deny_hosts`: it refuses only private addresses and the operator's own.
+    pub async fn check_outside(&self, address: IpAddr) -> Result<(), Denial> {
+        let is_allowed = self.policy.allow_private
+            || is_public(address)
+                && !self.own_network.get().await.ok_or(Denial::Busy)?.contains(address);
         if is_allowed { Ok(()) } else { Err(Denial::Forbidden) }
     }
 }

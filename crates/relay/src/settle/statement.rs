@@ -49,6 +49,9 @@ pub struct Statement {
     pub fee: Amount,
     /// Paid, and named as probes afterwards. What they earned has gone back from its account.
     pub returned_bytes: ByteCount,
+    /// What it has `earned`, less what has gone back for those.
+    #[serde(default)]
+    pub kept: Amount,
 }
 
 /// One line of a [`Statement`], as people read it.
@@ -56,7 +59,7 @@ pub struct Statement {
 pub struct StatementLine {
     /// `+` or `-`, or `=` before a total.
     pub sign: char,
-    /// The field of the statement.
+    /// Its name, which is that of the statement's field if it has one.
     pub name: &'static str,
     /// What it is.
     pub label: &'static str,
@@ -77,6 +80,7 @@ impl Statement {
         let always = true;
         let rare = false;
         let in_flight = self.unsigned_bytes.saturating_sub(self.unknown_bytes + self.lost_bytes);
+        let has_returned = self.returned_bytes > ByteCount::ZERO;
         let lines = [
             ('+', "carried_bytes", "Carried", self.carried_bytes.0, always),
             ('+', "unrecorded_bytes", "Count lost in a crash", self.unrecorded_bytes.0, rare),
@@ -94,10 +98,22 @@ impl Statement {
             ('-', "burned_bytes", "Held too long", self.burned_bytes.0, rare),
             ('=', "paid_bytes", "Paid", self.paid_bytes.0, always),
             ('-', "fee", "The network's fee", self.fee.0, always),
-            ('=', "earned", "Earned", self.earned.0, always),
-            ('-', "returned_bytes", "Named as probes later", self.returned_bytes.0, rare),
+            (
+                '=',
+                "earned",
+                if has_returned { "Paid out" } else { "Earned" },
+                self.earned.0,
+                always,
+            ),
         ];
-        let shown = lines.into_iter().filter(|&(.., value, always)| always || value > 0);
+        let returned_fee = (self.kept + self.returned_bytes.price()).saturating_sub(self.earned);
+        let returns = [
+            ('+', "returned_fee", "The fee on late probes", returned_fee.0, always),
+            ('-', "returned_bytes", "Named as probes later", self.returned_bytes.0, always),
+            ('=', "kept", "Earned", self.kept.0, always),
+        ];
+        let lines = lines.into_iter().chain(returns.into_iter().filter(|_| has_returned));
+        let shown = lines.filter(|&(.., value, always)| always || value > 0);
         shown
             .map(|(sign, name, label, value, _)| StatementLine { sign, name, label, value })
             .collect()

@@ -30,7 +30,7 @@ impl Collector for Metrics {
             ("saved_bytes", "Payload that the ledger has acknowledged", statement.saved_bytes.0),
             ("probe_bytes", "Payload that was probes", statement.probe_bytes.0),
             ("paid_bytes", "Payload paid for", statement.paid_bytes.0),
-            ("earned", "Money earned, after the fee", statement.earned.0),
+            ("earned", "Money paid out, after the fee", statement.earned.0),
         ] {
             let metric = encoder.encode_descriptor(name, help, None, MetricType::Counter)?;
             ConstCounter::new(value).encode(metric)?;
@@ -56,6 +56,7 @@ impl Collector for Metrics {
             ("streams", "Open streams", overview.streams as u64),
             ("unsaved_bytes", "Signed for and not yet acknowledged", statement.unsaved_bytes.0),
             ("held_bytes", "Saved and waiting for cap", statement.held_bytes.0),
+            ("kept", "Money paid out, less what went back to probers", statement.kept.0),
             ("month_bytes", "Carried in this calendar month", overview.month_bytes.0),
             ("claim_bps", "The speed that the relay claims", overview.claim_bps.0),
             ("score_bps", "Its score, or 0 if withheld", overview.score_bps.unwrap_or_default().0),

@@ -55,7 +55,7 @@ pub(super) fn render(relay: &Sources) -> Html<String> {
 }
 
 fn tiles(overview: &Overview) -> Markup {
-    let Statement { earned, held_bytes, .. } = overview.statement;
+    let Statement { kept: earned, held_bytes, .. } = overview.statement;
     let speed = overview.traffic_bps.last().copied().unwrap_or_default();
     // Until an epoch settles nobody knows which of its bytes were probes, so none is shown as pay.
     let score = match overview.score_bps {
