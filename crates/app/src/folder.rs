@@ -26,8 +26,7 @@ pub struct NodeFiles {
     pub role: &'static str,
     pub key: PathBuf,
     pub network: PathBuf,
-    /// The folder with a prober's notes and channels. A relay has none.
-    pub wallet: Option<PathBuf>,
+    pub data: PathBuf,
 }
 
 impl Home {
@@ -75,8 +74,8 @@ impl Home {
                     let key = key.unwrap_or_else(|| format!("{role}.key").into());
                     let network = self.network.clone().or(network);
                     let network = network.unwrap_or_else(|| "network.toml".into());
-                    let wallet = (role == "prober").then(|| data.unwrap_or_else(|| "data".into()));
-                    return Ok(Some(NodeFiles { role, key, network, wallet }));
+                    let data = data.unwrap_or_else(|| "data".into());
+                    return Ok(Some(NodeFiles { role, key, network, data }));
                 }
             }
         }

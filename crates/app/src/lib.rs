@@ -9,6 +9,7 @@ mod embedded;
 mod folder;
 pub mod output;
 pub mod owner;
+pub mod pass_on;
 pub mod restarts;
 mod sheet;
 pub mod site;

@@ -267,21 +267,23 @@ async fn execute(arguments: Arguments, output: Output) -> anyhow::Result<()> {
 fn find_files(home: &Home, key: Option<PathBuf>) -> anyhow::Result<Files> {
     let mut client = home.load()?;
     let mut network = home.network.clone();
-    let (key, probers_data, clients_data) = if let Some(key) = key {
+    let (key, node, clients_data) = if let Some(key) = key {
         let is_named = |node: &NodeFiles| node.key.canonicalize().ok() == key.canonicalize().ok();
-        let data = home.node_here().ok().flatten().filter(is_named).and_then(|node| node.wallet);
-        (key, data, None)
+        let node = home.node_here().ok().flatten().filter(is_named);
+        (key, node, None)
     } else if let Some(node) = home.node_here()? {
         error_line(format_args!("Using the key of the {} in this folder.", node.role));
-        network = Some(node.network);
+        network = Some(node.network.clone());
         client.network = network.clone();
-        (node.key, node.wallet, None)
+        (node.key.clone(), Some(node), None)
     } else {
         (client.key.clone(), None, Some(client.data.clone()))
     };
-    let is_prober = probers_data.is_some();
-    let data = probers_data.or(clients_data).map(std::path::absolute).transpose()?;
-    Ok(Files { key, data, is_prober, client, network })
+    let is_prober = node.as_ref().is_some_and(|node| node.role == "prober");
+    let nodes_data = node.map(|node| std::path::absolute(node.data)).transpose()?;
+    let probers_data = nodes_data.clone().filter(|_| is_prober);
+    let data = probers_data.or(clients_data.map(std::path::absolute).transpose()?);
+    Ok(Files { key, data, nodes_data, is_prober, client, network })
 }
 
 fn read_key(path: &Path) -> anyhow::Result<SecretKey> {

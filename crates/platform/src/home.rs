@@ -21,6 +21,8 @@ pub struct Home {
     key: PathBuf,
     /// The paths after which those files may be named, best first.
     names: Vec<PathBuf>,
+    /// The one of them in the data folder, unless the key is there.
+    fallback: Option<PathBuf>,
 }
 
 /// The sole right to write a [`Home`]'s files. It ends when its last clone is dropped, or the process dies.
@@ -74,12 +76,13 @@ impl Home {
         let pointed = pointed.filter(|name| name.canonicalize().ok() == target);
         let in_data = data.zip(key.file_name()).map(|(data, name)| data.join(name));
         let mut names = Vec::new();
-        for name in [pointed, Some(key.to_owned()), target, in_data].into_iter().flatten() {
+        for name in [pointed, Some(key.to_owned()), target, in_data.clone()].into_iter().flatten() {
             if !names.iter().any(|known: &PathBuf| in_real_folder(known) == in_real_folder(&name)) {
                 names.push(name);
             }
         }
-        Self { key: key.into(), names }
+        let fallback = in_data.filter(|name| name != key && !name.exists() && names.contains(name));
+        Self { key: key.into(), names, fallback }
     }
 
     /// That of a key which is in no file.
@@ -92,9 +95,38 @@ impl Home {
         &self.key
     }
 
-    /// The [file](Ownership::file) with this extension, for one that has a lock of its own.
-    pub fn file(&self, extension: &str) -> PathBuf {
-        self.writable_name().ok().flatten().unwrap_or(&self.key).with_extension(extension)
+    /// The folder with this extension for a relay or a client to write. It has a lock of its own.
+    pub fn choose_folder(&self, extension: &str) -> PathBuf {
+        if let Some(folder) = self.folder_in_data(extension) {
+            return folder;
+        }
+        let name = self.writable_name().ok().flatten().unwrap_or(&self.key);
+        let folder = name.with_extension(extension);
+        if Some(name) == self.fallback.as_ref() {
+            // Commands that can write beside the key find it by its being there.
+            files::create_folder(&folder).ok();
+        }
+        folder
+    }
+
+    /// The folder that a relay or a client has [chosen](Self::choose_folder), whatever this process can write.
+    pub fn find_folder(&self, extension: &str) -> PathBuf {
+        let mut ranked = self.ranked_names().unwrap_or_default().into_iter();
+        let first = ranked
+            .find_map(|name| Some(name.with_extension(extension)).filter(|folder| folder.is_dir()));
+        self.folder_in_data(extension).or(first).unwrap_or_else(|| self.choose_folder(extension))
+    }
+
+    /// Every file with this extension that exists, under any name of the key.
+    pub fn files(&self, extension: &str) -> Vec<PathBuf> {
+        let mut paths = Vec::<PathBuf>::new();
+        for path in self.names.iter().map(|name| name.with_extension(extension)) {
+            let is_listed = paths.iter().any(|it| in_real_folder(it) == in_real_folder(&path));
+            if path.exists() && !is_listed {
+                paths.push(path);
+            }
+        }
+        paths
     }
 
     /// Becomes the owner, or fails with [`Problem::InUse`]. Where nothing can be written, the owner can still read.
@@ -153,6 +185,10 @@ impl Home {
             }
         }
         None
+    }
+
+    fn folder_in_data(&self, extension: &str) -> Option<PathBuf> {
+        Some(self.fallback.as_ref()?.with_extension(extension)).filter(|folder| folder.is_dir())
     }
 
     fn writable_name(&self) -> Result<Option<&PathBuf>, FileError> {
@@ -229,14 +265,7 @@ impl Ownership {
 
     /// Every file with this extension that exists. The others were written under another name of the key.
     pub fn files(&self, extension: &str) -> Vec<PathBuf> {
-        let mut paths = Vec::<PathBuf>::new();
-        for path in self.0.home.names.iter().map(|name| name.with_extension(extension)) {
-            let is_listed = paths.iter().any(|it| in_real_folder(it) == in_real_folder(&path));
-            if path.exists() && !is_listed {
-                paths.push(path);
-            }
-        }
-        paths
+        self.0.home.files(extension)
     }
 
     /// Has `write` write the [file](Self::file) with this extension, which then belongs to the key's owner.

@@ -10,7 +10,7 @@ use tollgate_protocol::rpc::RpcError;
 use tollgate_protocol::{ListedOffer, Refusal, SecretKey, SwapAction};
 use tollgate_uplink::{CallError, Uplink};
 
-use crate::chain::{Call, ChainError, Depth, Node};
+use crate::chain::{Call, ChainError, Depth, Node, Readings};
 use crate::machine::{Action, ChainView, LedgerView, RefundRule, View};
 use crate::store::Store;
 use crate::{Message, Order, Side, Stage, Swap, SwapError, ledger, price};
@@ -26,19 +26,23 @@ const BOARD_ROUNDS: u64 = 4;
 
 const READS_AT_ONCE: usize = 8;
 
+const READINGS: &str = "readings";
+
 pub struct Driver {
     store: Store,
     key: SecretKey,
     uplink: Uplink,
     posted: Vec<(Message, Instant)>,
     rounds: u64,
+    /// Loaded at the first look at a chain.
+    readings: Option<Readings>,
     /// The first thing to have gone wrong in this round, unless a claim has.
     trouble: Option<SwapError>,
 }
 
 impl Driver {
     pub fn new(key: SecretKey, uplink: Uplink, store: Store) -> Self {
-        Self { store, key, uplink, posted: Vec::new(), rounds: 0, trouble: None }
+        Self { store, key, uplink, posted: Vec::new(), rounds: 0, readings: None, trouble: None }
     }
 
     pub fn is_due(&self, swap: &Swap) -> bool {
@@ -93,11 +97,18 @@ impl Driver {
         let claiming = swaps.iter().zip(&views).filter(|(swap, view)| swap.is_claiming(view));
         let mut promised = claiming.count() as u128;
         let mut actions = Vec::new();
-        for (place, (swap, mut view)) in swaps.iter_mut().zip(views).enumerate() {
-            view.chain = view.chain.map(|chain| ChainView { has_gas: covered > promised, ..chain });
-            let mut next = *swap;
-            let wanted = next.step(&self.key, self.uplink.network().params(), &view);
-            let takes_gas = wanted.iter().any(|action| matches!(action, Action::Call(_)));
+        let mut waiting_for_gas = 0;
+        for (place, (swap, view)) in swaps.iter_mut().zip(views).enumerate() {
+            let step = |has_gas| {
+                let chain = view.chain.map(|chain| ChainView { has_gas, ..chain });
+                let mut next = *swap;
+                let wanted =
+                    next.step(&self.key, self.uplink.network().params(), &View { chain, ..view });
+                (next, wanted.iter().any(|action| matches!(action, Action::Call(_))), wanted)
+            };
+            let has_gas = covered > promised;
+            let (next, takes_gas, wanted) = step(has_gas);
+            waiting_for_gas += u128::from(!has_gas && !takes_gas && step(true).1);
             promised += u128::from(takes_gas && !swap.is_claiming(&view));
             // A first claim is saved only at the moment that it can be sent.
             let is_first_claim = next.has_revealed() && !swap.has_revealed();
@@ -137,6 +148,9 @@ impl Driver {
                 break;
             }
         }
+        if let Some(node) = node.filter(|_| waiting_for_gas > 0) {
+            self.note(node.ensure_gas_for(promised + waiting_for_gas).await);
+        }
     }
 
     /// Returns whether the swap is now `next`.
@@ -162,11 +176,17 @@ impl Driver {
         }
         let newest = node.block("latest").await?;
         let all = stream::iter(Vec::from_iter(orders.iter().map(Order::terms)));
-        Ok(all
-            .map(|terms| node.look(terms, newest, last_final))
-            .buffered(READS_AT_ONCE)
-            .collect()
-            .await)
+        let load = || self.store.load(READINGS).unwrap_or_default();
+        let readings = parking_lot::Mutex::new(self.readings.get_or_insert_with(load).clone());
+        let looks = all.map(|terms| node.look(terms, newest, last_final, &readings));
+        let vaults = looks.buffered(READS_AT_ONCE).collect().await;
+        let readings = readings.into_inner();
+        // A command that takes one step has ended by the time that the blocks it read are final.
+        if self.readings.replace(readings.clone()).as_ref() != Some(&readings) {
+            let saved = async { self.store.writer().await?.save(READINGS, readings).await }.await;
+            self.note(saved);
+        }
+        Ok(vaults)
     }
 
     /// Adds what the board says to the views of this party's unpaid purchases.

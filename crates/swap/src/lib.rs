@@ -33,7 +33,9 @@ mod price;
 mod report;
 mod store;
 
-pub use self::customer::{Choice, Customer, Destination, Sale, StandingOrder};
+pub use self::customer::{
+    Choice, Customer, Destination, Sale, StandingOrder, Transfer, TransferError,
+};
 pub use self::error::SwapError;
 pub use self::exchange::Exchange;
 pub use self::machine::{Stage, Swap};

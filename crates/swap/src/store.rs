@@ -106,7 +106,7 @@ impl Store {
         remove_ended(&self.0, &name_of(swap));
     }
 
-    fn find(&self, swap: &Swap) -> Result<Option<Swap>, FileError> {
+    pub fn find(&self, swap: &Swap) -> Result<Option<Swap>, FileError> {
         let mut folders = [self.0.clone()].into_iter().chain(list(&self.0, ENDED)?);
         Ok(folders.find_map(|folder| or_copy(&folder.join(name_of(swap)), load_swap).ok()?))
     }
@@ -213,4 +213,43 @@ fn ended_in(folder: &Path, log: NetworkId) -> PathBuf {
 
 fn name_of(swap: &Swap) -> String {
     format!("{}.{SWAP}", swap.order.id())
+}
+
+#[cfg(test)]
+mod tests {
+    use tollgate_protocol::codec;
+
+    use super::*;
+    use crate::machine::Notes;
+    use crate::{Side, Stage};
+
+    /// Release c20f3a7e wrote these folders, and was killed once it had sent the claims of a purchase and a sale.
+    #[tokio::test]
+    async fn the_swap_files_of_format_1_open_whole_and_can_be_changed() {
+        for (party, sells_in) in [("customer", Side::Sell), ("exchange", Side::Buy)] {
+            let folder = tempfile::tempdir().unwrap();
+            let store = Store(folder.path().into());
+            let old = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/format1").join(party);
+            for file in list(&old, SWAP).unwrap() {
+                fs::copy(&file, store.0.join(file.file_name().unwrap())).unwrap();
+            }
+            let mut swaps = store.swaps(None).unwrap().swaps;
+            assert_eq!(swaps.len(), 2);
+            for swap in &mut swaps {
+                assert_eq!(swap.has_revealed(), swap.order.side() == sells_in);
+                let file = fs::read(old.join(name_of(swap))).unwrap();
+                let (format, rest) = file.split_at(4);
+                let fields = &rest[..rest.len() - 32];
+                assert_eq!(format, 1u32.to_le_bytes());
+                assert_eq!(
+                    codec::encode(swap),
+                    [fields, &codec::encode(&Notes::default())].concat()
+                );
+                let mut done = *swap;
+                done.stage = Stage::Done;
+                assert!(store.replace_swap(swap, done).await.unwrap());
+            }
+            assert_eq!(store.swaps(None).unwrap().swaps, swaps);
+        }
+    }
 }

@@ -25,6 +25,7 @@ use tollgate_platform::{files, process};
 use tollgate_protocol::Amount;
 use tollgate_relay::{Config, Relay};
 use tollgate_swap::Customer;
+use tollgate_uplink::Uplink;
 use tollgate_wallet::RequestId;
 
 /// Carry users' traffic, and be paid for it.
@@ -110,15 +111,9 @@ pub fn run(Arguments { command, config: path }: Arguments, output: Output) -> an
             let config = config()?;
             let stop = process::stop_signal()?;
             let relay = start(config.clone(), overrides)?;
-            let folder = Home::of(&config.key, Some(&config.data)).file(Customer::FOLDER);
-            let customer = Arc::new(Customer::new(
-                files::read_key(&config.key)?,
-                relay.uplink().clone(),
-                folder,
-            ));
+            let customer = trade(&config, relay.uplink())?;
             let current = current.get_or_insert_with(|| watch::Sender::new(customer.clone()));
             current.send_replace(customer.clone());
-            tokio::spawn(async move { customer.run().await });
             if let Some(path) = unserved.take_if(|_| config.api.is_some()) {
                 let network = relay.network().genesis().name.clone();
                 match site::start(path, &config, network, restart.clone(), current.subscribe()) {
@@ -147,6 +142,18 @@ pub fn run(Arguments { command, config: path }: Arguments, output: Output) -> an
             Command::Explain { epoch } => report::explain(&config()?, epoch, output).await,
         }
     })
+}
+
+/// Sees the relay's swaps through, and carries out its standing order.
+fn trade(config: &Config, uplink: &Uplink) -> anyhow::Result<Arc<Customer>> {
+    let home = Home::of(&config.key, Some(&config.data));
+    let key = files::read_key(&config.key)?;
+    let customer = Arc::new(Customer::of_daemon(key, uplink.clone(), &home));
+    let running = customer.clone();
+    let uplink = uplink.clone();
+    let send = move |transfer| tollgate_app::pass_on::send(home.clone(), uplink.clone(), transfer);
+    tokio::spawn(async move { tokio::join!(running.run(), running.run_standing_order(send)) });
+    Ok(customer)
 }
 
 fn rotate(path: &Path, output: Output) -> anyhow::Result<()> {

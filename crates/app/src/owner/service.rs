@@ -89,11 +89,10 @@ impl Service {
         });
         self.customer.get_or_init(|| {
             let wallet = client.wallet();
-            let folder = self.ownership.file(Customer::FOLDER);
-            let customer = Arc::new(Customer::new(
+            let customer = Arc::new(Customer::of_daemon(
                 wallet.key().clone(),
                 wallet.account_uplink().clone(),
-                folder,
+                self.ownership.home(),
             ));
             let running = customer.clone();
             tokio::spawn(

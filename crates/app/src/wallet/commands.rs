@@ -29,6 +29,8 @@ pub struct Files {
     pub key: PathBuf,
     /// The client's or the prober's folder, whose record has the key's notes and channels.
     pub data: Option<PathBuf>,
+    /// The relay's or the prober's data folder, which has the key's files if that node cannot write beside the key.
+    pub nodes_data: Option<PathBuf>,
     pub is_prober: bool,
     /// The client's configuration. Its key may be another.
     pub client: Config,
@@ -54,7 +56,8 @@ impl Files {
 
     fn home(&self) -> Home {
         let clients_data = self.is_clients_key().then_some(&self.client.data);
-        Home::of(&self.key, self.data.as_ref().or(clients_data).map(PathBuf::as_path))
+        let data = self.data.as_ref().or(self.nodes_data.as_ref()).or(clients_data);
+        Home::of(&self.key, data.map(PathBuf::as_path))
     }
 }
 
@@ -194,8 +197,8 @@ impl Session {
     }
 
     pub async fn trade(&self, command: super::trade::Command) -> anyhow::Result<()> {
-        let folder = self.files.home().file(Customer::FOLDER);
-        let customer = Customer::new(self.key.clone(), self.uplink.clone(), folder);
+        let home = self.files.home();
+        let customer = Customer::of_command(self.key.clone(), self.uplink.clone(), &home).await?;
         super::trade::run(command, &customer, (&self.key, &self.uplink), self.output).await
     }
 

@@ -14,4 +14,4 @@ pub use self::contract::{CONTRACT, Call, Condition, Terms};
 pub use self::key::{ChainKey, ChainSignature};
 pub use self::node::Node;
 pub use self::rpc::{ChainError, Rpc};
-pub(crate) use self::vaults::Depth;
+pub(crate) use self::vaults::{Depth, Readings};

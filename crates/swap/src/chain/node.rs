@@ -8,7 +8,6 @@ use tollgate_protocol::{ChainAddress, Timestamp};
 use super::contract::{Word, encode, number_in, word};
 use super::nonces::Nonces;
 use super::rpc::{Data, Quantity};
-use super::vaults::Readings;
 use super::{CONTRACT, ChainError, ChainKey, Rpc};
 use crate::Order;
 
@@ -20,7 +19,6 @@ pub struct Node {
     address: ChainAddress,
     pub(super) nonces: tokio::sync::Mutex<Nonces>,
     pub(super) last_gas_price: Mutex<Option<u128>>,
-    pub(super) readings: Mutex<Readings>,
 }
 
 #[derive(Clone, Copy, Deserialize)]
@@ -43,7 +41,6 @@ impl Node {
             key,
             nonces: Default::default(),
             last_gas_price: Mutex::default(),
-            readings: Mutex::default(),
         })
     }
 

@@ -29,7 +29,13 @@ impl Node {
 
     /// Fails unless the party could pay for a claim at the highest price that it would offer.
     pub async fn ensure_gas(&self) -> Result<(), SwapError> {
-        match self.claim_reserve().await?.saturating_sub(self.balance().await?) {
+        self.ensure_gas_for(1).await
+    }
+
+    /// The same, for so many claims.
+    pub(crate) async fn ensure_gas_for(&self, claims: u128) -> Result<(), SwapError> {
+        let needed = self.claim_reserve().await?.saturating_mul(claims);
+        match needed.saturating_sub(self.balance().await?) {
             0 => Ok(()),
             missing => {
                 // The price will have moved by the time that it is sent.

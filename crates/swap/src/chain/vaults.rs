@@ -5,16 +5,19 @@
 
 use std::collections::BTreeMap;
 
-use tollgate_protocol::{LockId, Preimage, Timestamp};
+use parking_lot::Mutex;
+use tollgate_protocol::{LockId, Preimage};
 
 use super::contract::{Word, number_in};
 use super::node::Block;
 use super::{CONTRACT, ChainError, Node, Terms};
-use crate::Order;
 use crate::machine::{ChainView, Vault};
 
 /// A vault changes 3 times in a swap: it is paid, claimed or closed, and refunded.
 const MAX_READINGS: usize = 8;
+const DAY_MS: u64 = 86_400_000;
+/// How long the readings of a vault are kept after the last look at it.
+const KEPT_DAYS: u64 = 7;
 
 /// Which blocks a look needs.
 #[derive(Clone, Copy, PartialEq)]
@@ -23,16 +26,26 @@ pub enum Depth {
     Final,
 }
 
-/// What is kept of the vaults whose final state the node has not served.
-#[derive(Default)]
-pub(super) struct Readings(BTreeMap<LockId, History>);
+record! {
+    /// What is kept of the vaults whose final state a node has not served.
+    #[derive(Default)]
+    pub struct Readings(BTreeMap<LockId, History>);
 
-#[derive(Default)]
-struct History {
-    finalized: Option<Vault>,
-    /// The first reading of each later state, oldest first.
-    later: Vec<(Block, Vault)>,
-    last_used: Timestamp,
+    #[derive(Default)]
+    struct History {
+        finalized: Option<Vault>,
+        /// The first reading of each later state, oldest first.
+        later: Vec<Reading>,
+        /// Counted from 1970. It is this coarse so that most looks change nothing.
+        last_used_day: u64,
+    }
+
+    #[derive(Copy)]
+    struct Reading {
+        height: u64,
+        hash: Word,
+        vault: Vault,
+    }
 }
 
 impl Node {
@@ -42,6 +55,7 @@ impl Node {
         terms: Terms,
         newest: Block,
         last_final: Option<Block>,
+        readings: &Mutex<Readings>,
     ) -> Result<ChainView, ChainError> {
         let (latest, is_exact) = match self.vault(&terms, newest, &newest.tag()).await {
             Ok(vault) => (vault, true),
@@ -59,7 +73,7 @@ impl Node {
             Ok(None) if latest.is_none() => Some(empty(last_final)),
             _ => {
                 let reading = is_exact.then_some(view.latest);
-                self.recall(&terms, (newest, reading), last_final).await
+                self.recall(&terms, (newest, reading), last_final, readings).await
             }
         };
         Ok(view)
@@ -71,29 +85,31 @@ impl Node {
         terms: &Terms,
         (newest, reading): (Block, Option<Vault>),
         last_final: Block,
+        readings: &Mutex<Readings>,
     ) -> Option<Vault> {
-        let mut history = self.readings.lock().0.remove(&terms.lock).unwrap_or_default();
-        while let Some(&(block, vault)) = history.later.first()
-            && block.height() <= last_final.height()
-            && let Ok(canonical) = self.block(&block.tag()).await
+        let mut history = readings.lock().0.remove(&terms.lock).unwrap_or_default();
+        while let Some(&Reading { height, hash, vault }) = history.later.first()
+            && height <= last_final.height()
+            && let Ok(canonical) = self.block(&format!("{height:#x}")).await
         {
             history.later.remove(0);
-            if canonical.hash == block.hash {
+            if canonical.hash == hash {
                 history.finalized = Some(vault);
             }
         }
         let state =
             |vault: Vault| (vault.balance, vault.preimage, vault.time.0 / 1000 >= terms.deadline_s);
-        let last = history.later.last().map(|(_, vault)| *vault).or(history.finalized);
+        let last = history.later.last().map(|reading| reading.vault).or(history.finalized);
         if let Some(vault) = reading
             && last.map(state) != Some(state(vault))
             && history.later.len() < MAX_READINGS
         {
-            history.later.push((newest, vault));
+            history.later.push(Reading { height: newest.height(), hash: newest.hash, vault });
         }
-        history.last_used = newest.time();
-        let Readings(all) = &mut *self.readings.lock();
-        all.retain(|_, other| newest.time().ms_since(other.last_used) < Order::UNLOCK_MS);
+        let today = newest.time().0 / DAY_MS;
+        history.last_used_day = today;
+        let Readings(all) = &mut *readings.lock();
+        all.retain(|_, other| today <= other.last_used_day + KEPT_DAYS);
         all.entry(terms.lock).or_insert(history).finalized
     }
 

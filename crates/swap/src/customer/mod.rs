@@ -3,23 +3,27 @@
 //! All of it is in one folder. A command, a client and a relay may each see it through, a round at a time under the
 //! folder's lock, so a swap that one began goes on in whichever is running.
 
+mod earnings;
+mod folder;
 mod orders;
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::convert::Infallible;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 use tollgate_platform::files::{FileError, Problem};
+use tollgate_platform::home::Home;
 use tollgate_protocol::{
-    AccountId, Action, Amount, ChainAddress, LockId, LockStatus, NetworkId, Preimage, Role,
-    SecretKey,
+    AccountId, Amount, ChainAddress, LockId, LockStatus, NetworkId, Preimage, SecretKey,
 };
 use tollgate_uplink::Uplink;
 
+pub use self::earnings::{Destination, StandingOrder, Transfer, TransferError};
 use crate::chain::{ChainKey, Node};
 use crate::driver::Driver;
 use crate::machine::LedgerView;
@@ -27,6 +31,8 @@ use crate::store::{Loaded, Store};
 use crate::{Decimal, Quote, Report, Side, Swap, SwapError, ledger};
 
 const SETTINGS: &str = "settings";
+/// The file that says when the standing order was last set or stopped.
+const ORDERED_AT: &str = "ordered-at";
 
 record! {
     /// Which offers will do. The best of them is taken.
@@ -54,26 +60,6 @@ record! {
         pub exchange: Option<AccountId>,
     }
 
-    /// What a running relay does with its earnings.
-    #[derive(Copy, Serialize, Deserialize)]
-    #[serde(deny_unknown_fields)]
-    pub struct StandingOrder {
-        /// It acts whenever the account has this much, and a fee.
-        pub every: Amount,
-        /// Where all of the balance then goes.
-        pub to: Destination,
-    }
-
-    /// See [`StandingOrder`].
-    #[derive(Copy, Serialize, Deserialize)]
-    #[serde(rename_all = "snake_case")]
-    pub enum Destination {
-        /// To another account.
-        Account(AccountId),
-        /// To an exchange.
-        Sale(Sale),
-    }
-
     #[derive(Default)]
     struct Settings {
         /// The address of a trusted node of each chain.
@@ -90,16 +76,20 @@ pub struct Customer {
     key: SecretKey,
     uplink: Uplink,
     store: Store,
+    /// Where the key may have other folders, which it [adopts](Self::adopt).
+    home: Option<Home>,
     round: Mutex<(Driver, BTreeMap<String, Node>)>,
-    trouble: parking_lot::Mutex<Option<String>>,
+    swaps_trouble: Trouble,
+    earnings_trouble: Trouble,
 }
+
+/// What went wrong in a loop's last round.
+#[derive(Default)]
+struct Trouble(parking_lot::Mutex<Option<String>>);
 
 impl Customer {
     /// The pause between two rounds.
     pub const POLL: Duration = Duration::from_secs(2);
-
-    /// The extension of the folder, which is beside the wallet's key since the terms of a swap cannot be rebuilt.
-    pub const FOLDER: &str = "swaps";
 
     /// An id that no swap has.
     pub fn new_id() -> String {
@@ -111,7 +101,15 @@ impl Customer {
         let store = Store(folder);
         let round =
             Mutex::new((Driver::new(key.clone(), uplink.clone(), store.clone()), BTreeMap::new()));
-        Self { key, uplink, store, round, trouble: Default::default() }
+        Self {
+            key,
+            uplink,
+            store,
+            home: None,
+            round,
+            swaps_trouble: Trouble::default(),
+            earnings_trouble: Trouble::default(),
+        }
     }
 
     /// The address that pays for this wallet's gas.
@@ -143,7 +141,7 @@ impl Customer {
 
     /// What is holding up the swaps or the standing order, while this [runs](Self::run).
     pub fn trouble(&self) -> Option<String> {
-        self.trouble.lock().clone()
+        self.swaps_trouble.get().or_else(|| self.earnings_trouble.get())
     }
 
     /// Trusts the node at this address from now on, for its chain, and sells on that chain.
@@ -177,32 +175,6 @@ impl Customer {
             }
         }
         newest
-    }
-
-    /// What becomes of the earnings.
-    pub fn standing_order(&self) -> Result<Option<StandingOrder>, SwapError> {
-        Ok(self.settings()?.standing_order.map(|(order, _)| order))
-    }
-
-    /// Replaces that.
-    pub async fn set_standing_order(&self, order: Option<StandingOrder>) -> Result<(), SwapError> {
-        /// So that fees take at most a hundredth.
-        const LEAST_FEES: u64 = 100;
-        let chain = self.settings().unwrap_or_default().chain;
-        let fee = self.uplink.network().params().transfer_fee();
-        match order {
-            Some(order) if order.every.0 / LEAST_FEES < fee.0 => {
-                return Err(SwapError::TooOften(Amount(fee.0 * LEAST_FEES)));
-            }
-            Some(StandingOrder { to: Destination::Account(to), .. }) if to == self.key.id() => {
-                return Err(SwapError::Invalid("that account is the relay's own"));
-            }
-            Some(StandingOrder { to: Destination::Sale(sale), .. }) => {
-                self.check_sale(chain, sale).await?;
-            }
-            _ => {}
-        }
-        self.change_settings(|settings| settings.standing_order = order.zip(Some(chain))).await
     }
 
     /// Takes every unfinished swap one step on.
@@ -241,69 +213,15 @@ impl Customer {
         driver.end_round()
     }
 
-    /// Carries out the standing order, if it is due.
-    pub async fn pass_on(&self) -> Result<(), SwapError> {
-        let Some((order, chain)) = self.settings()?.standing_order else { return Ok(()) };
-        // This comes first, since a lock that is made between the two reads then counts twice, and not never.
-        let owed = self.credit_owed().await?;
-        let account = ledger::in_time(self.uplink.account(self.key.id())).await?;
-        let fee = self.uplink.network().params().transfer_fee();
-        let amount = account.balance.saturating_sub(owed).saturating_sub(fee);
-        // Until the relay has bonded its stake, the balance is not earnings.
-        let is_bonded =
-            account.bonds.iter().any(|bond| bond.role == Role::Relay && bond.returns.is_none());
-        if !is_bonded || amount < order.every {
-            return Ok(());
+    /// Sees swaps through, for ever. With none, it sends nothing.
+    pub async fn run(&self) -> Infallible {
+        if let Err(error) = self.adopt().await {
+            tracing::warn!("swaps in this key's other folder are not seen through: {error}");
         }
-        match order.to {
-            Destination::Account(to) => {
-                ledger::act(&self.uplink, &self.key, Action::Transfer { to, amount }).await?;
-                tracing::info!("passed {amount} of earnings on to {}", to.to_bech32m());
-            }
-            // One at a time, so that an exchange which never pays ties up only one lot.
-            Destination::Sale(_)
-                if self.unfinished()?.swaps.iter().any(|swap| !swap.stage.is_decided()) => {}
-            Destination::Sale(sale) => {
-                let id = Self::new_id();
-                let report = match self.sell_on(chain, Some(&id), amount, sale).await {
-                    Err(SwapError::NoOffer(_)) => {
-                        self.sell_on(chain, Some(&id), order.every, sale).await?
-                    }
-                    report => report?,
-                };
-                tracing::info!(
-                    "selling {} of earnings for {} {}",
-                    report.credit,
-                    report.tokens,
-                    report.symbol
-                );
-            }
-        }
-        Ok(())
-    }
-
-    /// Sees swaps through and carries out the standing order, for ever. With neither, it sends nothing.
-    pub async fn run(&self) -> std::convert::Infallible {
-        // Earnings arrive once an epoch.
-        let pause = Duration::from_millis(self.uplink.network().params().epoch_ms / 2);
-        let mut due = Instant::now();
-        let mut passed_on = None;
         loop {
-            if Instant::now() >= due {
-                passed_on = self
-                    .pass_on()
-                    .await
-                    .err()
-                    .map(|error| format!("earnings are not passed on: {error}"));
-                due = Instant::now() + pause;
-            }
-            let advanced =
-                self.advance().await.err().map(|error| format!("a swap is held up: {error}"));
-            let trouble = advanced.or(passed_on.clone());
-            let earlier = std::mem::replace(&mut *self.trouble.lock(), trouble.clone());
-            if let Some(trouble) = trouble.filter(|trouble| Some(trouble) != earlier.as_ref()) {
-                tracing::warn!("{trouble}");
-            }
+            let advanced = self.advance().await;
+            self.swaps_trouble
+                .set(advanced.err().map(|error| format!("a swap is held up: {error}")));
             sleep(Self::POLL).await;
         }
     }
@@ -352,6 +270,20 @@ impl Customer {
         };
         change(&mut settings);
         Ok(disk.save(SETTINGS, settings).await?)
+    }
+}
+
+impl Trouble {
+    fn get(&self) -> Option<String> {
+        self.0.lock().clone()
+    }
+
+    /// Logs it if it is new.
+    fn set(&self, trouble: Option<String>) {
+        let earlier = std::mem::replace(&mut *self.0.lock(), trouble.clone());
+        if let Some(trouble) = trouble.filter(|trouble| Some(trouble) != earlier.as_ref()) {
+            tracing::warn!("{trouble}");
+        }
     }
 }
 

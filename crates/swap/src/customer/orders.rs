@@ -1,6 +1,5 @@
 //! Beginning a swap: which offer to take, and whether a request is one that was made before.
 
-use tollgate_platform::clock;
 use tollgate_protocol::{AccountId, Amount, ChainAddress, Denomination, Digest, ListedOffer};
 
 use super::{Choice, Customer, Sale, label_name};
@@ -52,6 +51,8 @@ impl Customer {
     /// The same for a command with no id, which may be one that was cut short. It goes on with an equal sale that is
     /// under way, and refuses to sell an amount twice in a day.
     pub async fn sell_once(&self, credit: Amount, sale: Sale) -> Result<Report, SwapError> {
+        // A deadline is in the ledger's time, which this brings up to date.
+        ledger::in_time(self.uplink.tip()).await.ok();
         self.sell_on(self.settings()?.chain, None, credit, sale).await
     }
 
@@ -200,9 +201,10 @@ impl Customer {
             named.is_none_or(|swap| is_same(&swap)).then_some(named).ok_or(SwapError::ReusedId)?
         } else {
             swaps.retain(is_equal);
+            let now = self.uplink.latest().map(|block| block.time).unwrap_or_default();
             let is_just_made = |swap: &Swap| {
                 swap.stage == Stage::Done
-                    && clock::now() < swap.order.deadline().plus_ms(REPEAT_MS - Order::LIFE_MS)
+                    && now < swap.order.deadline().plus_ms(REPEAT_MS - Order::LIFE_MS)
             };
             let under_way = swaps.iter().filter(|swap| !swap.stage.is_decided());
             match under_way.max_by_key(|swap| is_same(swap)) {

@@ -82,9 +82,11 @@ impl Inbox {
         }
         let is_own = (order.exchange, order.exchanges_address) == (own, offer.address)
             && order.customer != own;
-        // The order's writer chooses its size, so a ten-thousandth of a token is dust in any order.
-        let dust = (order.tokens / 100).max(10u128.saturating_pow(offer.decimals.into()) / 10_000);
         let is_covered = price::covers(offer, &order);
+        // An order that the offer does not cover has whatever size its writer likes.
+        let floor =
+            if is_covered { 0 } else { 10u128.saturating_pow(offer.decimals.into()) / 10_000 };
+        let dust = (order.tokens / 100).max(floor);
         self.make_room(now);
         self.restore(Watched { order, is_own, is_covered, dust, is_paid: false }, now);
         self.unsaved.insert(order.id());

@@ -41,15 +41,17 @@ pub struct ChainView {
     pub has_gas: bool,
 }
 
-/// A swap's vault in one block.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Vault {
-    /// The block's time.
-    pub time: Timestamp,
-    /// Its tokens.
-    pub balance: u128,
-    /// What it was claimed with.
-    pub preimage: Option<Preimage>,
+record! {
+    /// A swap's vault in one block.
+    #[derive(Copy, Default)]
+    pub struct Vault {
+        /// The block's time.
+        pub time: Timestamp,
+        /// Its tokens.
+        pub balance: u128,
+        /// What it was claimed with.
+        pub preimage: Option<Preimage>,
+    }
 }
 
 impl View {

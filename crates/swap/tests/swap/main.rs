@@ -4,10 +4,12 @@
 
 mod contract;
 mod faults;
+mod inbox;
 mod model;
 mod nodes;
 mod proxy;
 mod refunds;
+mod repeats;
 mod rig;
 mod trades;
 mod wallets;

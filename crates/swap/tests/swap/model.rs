@@ -43,7 +43,7 @@ pub struct World {
     pub network: Network,
     pub ledger: Ledger,
     pub log: NetworkId,
-    offer: Offer,
+    pub offer: Offer,
     /// The vault in each block, and whether that block has the customer's own payment.
     blocks: Vec<(Vault, bool)>,
     finalized: usize,

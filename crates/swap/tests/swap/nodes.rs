@@ -107,11 +107,13 @@ async fn on_anvil_an_exchange_reveals_only_as_many_preimages_as_it_has_gas_to_cl
     rig.evm.rpc("anvil_setBalance", json!([address("exchange"), for_two]));
     rig.evm.finalize();
     rig.evm.rpc("evm_setAutomine", json!([false]));
-    for _ in 0..4 {
-        exchange.advance().await.unwrap();
+    exchange.advance().await.unwrap();
+    for _ in 0..3 {
         rig.advance("user").await;
+        exchange.advance().await.ok();
     }
     assert_eq!(pooled(&rig), 2);
+    assert!(exchange.status().problem.unwrap().contains("for gas"));
     rig.until("the rest", async || {
         exchange.advance().await.ok();
         rig.credit("user") == Amount(20 * GB)

@@ -129,6 +129,13 @@ impl Rig {
         uplink.submit(uplink.sign_order(&key(name), action).await.unwrap()).await.unwrap();
     }
 
+    /// A round of the "volunteer"'s standing order.
+    pub async fn pass_on(&self) {
+        if let Some(due) = self.customer("volunteer").pass_on().await.unwrap() {
+            self.act("volunteer", Action::Transfer { to: due.to, amount: due.amount }).await;
+        }
+    }
+
     pub fn pass_epochs(&self, count: u64) {
         let epoch = || self.ledger.ledger(|ledger| ledger.checkpoint().map(|block| block.epoch));
         self.skip(0);

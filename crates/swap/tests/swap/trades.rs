@@ -220,7 +220,7 @@ async fn on_anvil_a_standing_order_spares_the_stake_and_then_sells_or_sends_what
         .set_standing_order(Some(StandingOrder { every, to: Destination::Sale(rig.sale()) }))
         .await
         .unwrap();
-    volunteer.pass_on().await.unwrap();
+    rig.pass_on().await;
     assert_eq!(volunteer.swaps().unwrap().len(), 0);
 
     act(
@@ -229,7 +229,7 @@ async fn on_anvil_a_standing_order_spares_the_stake_and_then_sells_or_sends_what
     )
     .await;
     for _ in 0..2 {
-        volunteer.pass_on().await.unwrap();
+        rig.pass_on().await;
     }
     assert_eq!(volunteer.swaps().unwrap().len(), 1);
     finish(&rig, &mut exchange, "volunteer").await;
@@ -243,7 +243,7 @@ async fn on_anvil_a_standing_order_spares_the_stake_and_then_sells_or_sends_what
     volunteer.set_standing_order(Some(StandingOrder { every, to })).await.unwrap();
     for passed_on in [0, 6 * GB - (1 << 20)] {
         act("rival", Action::Transfer { to: key("volunteer").id(), amount: Amount(3 * GB) }).await;
-        volunteer.pass_on().await.unwrap();
+        rig.pass_on().await;
         assert_eq!(rig.credit("charity"), Amount(passed_on));
     }
 }
@@ -271,4 +271,19 @@ async fn on_anvil_a_finished_sale_whose_blocks_a_restart_has_lost_is_made_good_f
     }
     assert!(rig.credit("exchange") > STOCK + Amount(9 * GB));
     assert_eq!((volunteer.swaps().unwrap().len(), rig.evm.tokens(SAVINGS)), (1, 200_000));
+}
+
+#[tokio::test]
+async fn on_anvil_an_exchange_pays_only_for_its_locks_and_for_each_change_of_its_offer() {
+    let rig = Rig::start();
+    let mut exchange = rig.exchange("exchange").await;
+    let before = rig.credit("exchange");
+    rig.evm.pay(rig.order().await.vault, PRICE);
+    finish(&rig, &mut exchange, "user").await;
+    rig.sell_through(&rig.evm.url()).await;
+    finish(&rig, &mut exchange, "volunteer").await;
+    // Each of the two trades changes the budget that its offer states.
+    let params = rig.ledger.network().params();
+    let fees = params.transfer_fee() + params.renewal_fee() + params.renewal_fee();
+    assert_eq!(rig.credit("exchange"), before + Amount(5 * GB) - fees);
 }

@@ -169,7 +169,7 @@ async fn on_anvil_earnings_are_not_passed_on_while_a_restart_has_left_a_paid_sal
         rig.ledger.restart_from(&backup);
         rig.pass_epochs(epochs_away);
         for _ in 0..3 {
-            rig.customer("volunteer").pass_on().await.unwrap();
+            rig.pass_on().await;
             rig.advance("volunteer").await;
         }
         assert_eq!(["exchange", "savings"].map(|name| rig.credit(name).0 / GB), [109, 88]);
@@ -223,4 +223,28 @@ async fn on_anvil_with_no_contract_a_sale_is_refused_and_one_that_was_begun_come
     rig.pass_epochs(8);
     rig.advance("volunteer").await;
     assert_eq!((rig.advance("volunteer").await, rig.locked()), (Stage::Cancelled, Amount::ZERO));
+}
+
+#[tokio::test]
+async fn on_anvil_a_buyer_is_not_asked_to_pay_again_after_a_restart_has_lost_her_purchase() {
+    let rig = Rig::start();
+    let mut exchange = rig.exchange("exchange").await;
+    let backup = rig.ledger.backup();
+    rig.evm.pay(rig.order().await.vault, PRICE);
+    finish(&rig, &mut exchange, "user").await;
+    rig.ledger.restart_from(&backup);
+    assert_eq!(rig.advance("user").await, Stage::Settling);
+}
+
+#[tokio::test]
+async fn on_anvil_an_exchange_with_no_credit_left_to_renew_its_offer_still_reads_a_consent() {
+    let rig = Rig::start();
+    let mut exchange = rig.exchange("exchange").await;
+    rig.evm.pay(rig.order().await.vault, PRICE);
+    rig.evm.finalize();
+    exchange.advance().await.unwrap();
+    let amount = rig.credit("exchange") - rig.ledger.network().params().transfer_fee();
+    rig.act("exchange", Action::Transfer { to: key("rival").id(), amount }).await;
+    rig.skip(HOUR_MS / 2);
+    finish(&rig, &mut exchange, "user").await;
 }

@@ -59,6 +59,18 @@ fn open_exchange(net: &mut Devnet, evm: &Evm, founder: &Home) -> Node {
     node
 }
 
+/// Runs a command in a relay's folder, and returns all that it prints.
+fn run_beside(net: &Devnet, relay: &Node, line: &str) -> String {
+    let mut command = Command::new("timeout");
+    command.args(["170", env!("CARGO_BIN_EXE_tollgate")]);
+    let done = command
+        .args(line.split(' '))
+        .current_dir(net.path(&relay.name))
+        .env("HOME", net.path(""))
+        .output();
+    done.map(|done| String::from_utf8([done.stdout, done.stderr].concat()).unwrap()).unwrap()
+}
+
 /// Calls the JSON behind a page's link, and returns the status and the answer.
 fn call(link: &str, action: &str, body: Option<Value>) -> (u16, Value) {
     let mut curl = Command::new("curl");
@@ -153,16 +165,7 @@ fn on_anvil_a_volunteer_sells_by_command_and_through_the_page_and_has_earnings_p
     let founder = friend(&net);
     open_exchange(&mut net, &evm, &founder);
     let relay = net.all("relay").remove(0);
-    let run = |line: &str| {
-        let mut command = Command::new("timeout");
-        command.args(["170", env!("CARGO_BIN_EXE_tollgate")]);
-        let done = command
-            .args(line.split(' '))
-            .current_dir(net.path(&relay.name))
-            .env("HOME", net.path(""))
-            .output();
-        done.map(|done| String::from_utf8([done.stdout, done.stderr].concat()).unwrap()).unwrap()
-    };
+    let run = |line: &str| run_beside(&net, &relay, line);
     wallet(&founder, &["send", &relay.id, "8GB"]);
     let sell = format!(
         "wallet sell 2GB --rpc {} --token {} --min-price 0.02 --to {SAVINGS}",
@@ -214,4 +217,48 @@ fn on_anvil_a_volunteer_sells_by_command_and_through_the_page_and_has_earnings_p
     wait("the earnings to be sent on", || {
         fs::read_to_string(&relay.log).ok().filter(|log| log.contains("of earnings on to"))
     });
+}
+
+#[test]
+fn commands_and_a_relay_that_cannot_write_beside_its_key_share_one_standing_order() {
+    let mut net = Devnet::start(&["--probers", "0", "--relays", "1"]);
+    let founder = friend(&net);
+    let mut relay = net.all("relay").remove(0);
+    net.stop(&relay, Signal::KILL);
+    net.forget(&relay);
+    let keys = net.path("etc").display().to_string();
+    let config = net.path(&relay.name).join("relay.toml");
+    fs::create_dir(&keys).unwrap();
+    fs::rename(config.with_extension("key"), format!("{keys}/relay.key")).unwrap();
+    let moved =
+        fs::read_to_string(&config).unwrap().replace("relay.key", &format!("{keys}/relay.key"));
+    fs::write(&config, moved).unwrap();
+    let link = relay.data.join("page.link");
+    fs::remove_file(&link).ok();
+    let charity = AccountId([9; 32]).to_bech32m();
+    // The relay has yet to find that it cannot write there, so this is saved beside the key.
+    run_beside(&net, &relay, &format!("wallet pass-on {charity}"));
+    let read_only = r#"mount --bind -o ro "$0" "$0" && exec "$@""#;
+    relay.command.splice(..0, ["unshare", "-m", "sh", "-c", read_only, &keys].map(String::from));
+    net.add(relay.clone());
+    let in_force = || {
+        let page = wait("the page", || fs::read_to_string(&link).ok());
+        wait("the relay", || relay.get("/v1/status"));
+        let (status, answer) = call(page.trim(), "pass-on", None);
+        assert_eq!(status, 200);
+        answer["standing_order"].clone()
+    };
+
+    wallet(&founder, &["send", &relay.id, "2GB"]);
+    wait("the transfer", || {
+        fs::read_to_string(&relay.log).ok().filter(|log| log.contains("of earnings on to"))
+    });
+    assert!(run_beside(&net, &relay, "wallet history").contains(&format!("sent to {charity}")));
+    assert_ne!(in_force(), Value::Null);
+    assert!(run_beside(&net, &relay, "wallet pass-on --stop").contains("Earnings stay"));
+    assert_eq!(in_force(), Value::Null);
+    net.stop(&relay, Signal::KILL);
+    fs::remove_file(&link).unwrap();
+    net.restart(&relay);
+    assert_eq!(in_force(), Value::Null);
 }

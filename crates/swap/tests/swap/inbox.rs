@@ -1,0 +1,106 @@
+//! Which of many orders an exchange refunds, and when.
+
+use std::collections::BTreeMap;
+
+use tollgate_protocol::{AccountId, LockId, Timestamp};
+use tollgate_swap::exchange::Inbox;
+use tollgate_swap::machine::{ChainView, Vault, View};
+use tollgate_swap::{Order, Side};
+
+use crate::model::World;
+use crate::rig::HOUR_MS;
+
+const OTHER_EXCHANGE: AccountId = AccountId([9; 32]);
+
+/// One exchange's inbox, and the tokens that are in vaults.
+struct Desk {
+    world: World,
+    inbox: Inbox,
+    vaults: BTreeMap<LockId, u128>,
+    orders: u128,
+}
+
+impl Desk {
+    fn new() -> Self {
+        Self {
+            world: World::new(Side::Buy),
+            inbox: Inbox::default(),
+            vaults: BTreeMap::new(),
+            orders: 0,
+        }
+    }
+
+    /// It learns of an order to this exchange for so many tokens, of which so many are paid.
+    fn add(&mut self, exchange: AccountId, tokens: u128, paid: u128) -> LockId {
+        self.orders += 1;
+        let order =
+            Order { nonce: self.orders.to_le_bytes(), exchange, tokens, ..self.world.order };
+        self.inbox.watch(order, self.world.order.exchange, &self.world.offer, Timestamp(0));
+        self.vaults.extend((paid > 0).then_some((order.id(), paid)));
+        order.id()
+    }
+
+    /// Takes every look that is due so many hours after the orders, and returns how many vaults it refunds.
+    fn refund_at(&mut self, hours: u64) -> usize {
+        let now = Timestamp(hours * HOUR_MS);
+        let ledger = self.world.read_lock();
+        let before = self.vaults.len();
+        while let batch @ [_, ..] = &self.inbox.next_batch(now)[..] {
+            for &order in batch {
+                let balance = self.vaults.get(&order.id()).copied().unwrap_or(0);
+                let latest = Vault { time: now, balance, preimage: None };
+                let chain = Some(ChainView { latest, finalized: Some(latest), has_gas: true });
+                let view = View { now, ledger, chain, is_offered: None };
+                if self.inbox.handle_view(order, &view, None).is_some() {
+                    self.vaults.remove(&order.id());
+                }
+            }
+        }
+        before - self.vaults.len()
+    }
+}
+
+#[test]
+fn refunds_beyond_a_days_100_are_made_on_the_next_days() {
+    let mut desk = Desk::new();
+    for _ in 0..201 {
+        desk.add(OTHER_EXCHANGE, 150_000, 150_000);
+    }
+    assert_eq!([7, 30, 31, 55].map(|hours| desk.refund_at(hours)), [100, 0, 100, 1]);
+}
+
+#[test]
+fn dust_in_many_tiny_orders_costs_little_gas_and_delays_no_real_refund() {
+    let mut desk = Desk::new();
+    for _ in 0..200 {
+        desk.add(OTHER_EXCHANGE, 1, 1);
+    }
+    assert_eq!(desk.refund_at(7), 10);
+    let real = desk.add(OTHER_EXCHANGE, 150_000, 150_000);
+    assert_eq!((desk.refund_at(8), desk.vaults.get(&real)), (1, None));
+}
+
+#[test]
+fn an_exchange_refunds_all_its_own_customers_short_payments_however_dear_the_token() {
+    for decimals in [6, 18] {
+        let mut desk = Desk::new();
+        desk.world.offer.decimals = decimals;
+        for _ in 0..150 {
+            desk.add(desk.world.order.exchange, 150_000, 75_000);
+        }
+        assert_eq!(desk.refund_at(6), 150);
+    }
+}
+
+// J59. An order costs its writer nothing, and until it is paid nothing tells it from a flood's.
+#[test]
+#[should_panic(expected = "a flood has pushed out orders")]
+fn orders_that_are_paid_after_a_flood_and_never_posted_again_are_refunded() {
+    let mut desk = Desk::new();
+    let real = Vec::from_iter((0..2000).map(|_| desk.add(desk.world.order.exchange, 150_000, 0)));
+    for _ in 0..15_000 {
+        desk.add(OTHER_EXCHANGE, 150_000, 0);
+    }
+    desk.vaults.extend(real.iter().map(|id| (*id, 150_000)));
+    assert_eq!(desk.refund_at(7), real.len(), "a flood has pushed out orders");
+}
