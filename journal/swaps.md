@@ -29,7 +29,7 @@ After 15 claims the exchange was killed and started again, and two validators we
 ## What is left
 
 - No real chain, HTTPS node or outside audit. An exchange has not been run with more than 20 swaps at once, or with a flooded mailbox.
-- Exchanges now watch each other's orders, for [a buyer who loses her folder](walk-through.md#a-buyer-who-loses-her-folder). They keep those only in memory.
+- Exchanges now watch each other's orders, for [a buyer who loses her folder](walk-through.md#a-buyer-who-loses-her-folder). They save those, but [a flood can push an unpaid one out](bugs/bug-j59-orders-only-in-memory.md).
 - A recipient cannot release a lock early, so a declined sale waits for 30 hours.
-- Swaps and passed-on earnings are not in `wallet history`.
+- Swaps are in `wallet swaps`, and not in `wallet history`.
 - A halt of the chain for over 3 hours, just after a claim is sent, lets a dishonest buyer keep both halves. A deadline in blocks as well as time would stretch that to about a day.

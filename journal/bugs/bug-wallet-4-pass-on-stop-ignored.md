@@ -1,0 +1,11 @@
+# wallet 4: `pass-on --stop` does not stop a relay that cannot write beside its key
+
+**Fixed.**
+
+- **Found by.** An outside test.
+- **How it showed.** The command said that earnings stay, and the next 5 GB were sent away.
+- **Cause.** Each process took the first folder that it could write. The relay's was in `data`, and its owner's was beside the key. Commands did not know a relay's `data`. A client's swaps could split in the same way.
+- **Fix.** A relay or a client chooses, and makes the folder at once if it is in `data`. Commands take that one. What another folder of the key has is copied in, and the later standing order holds. The order is read again after the ledger has answered.
+- **Tests.** `commands_and_a_relay_that_cannot_write_beside_its_key_share_one_standing_order`, `a_relay_whose_folder_is_in_its_data_obeys_a_command_that_is_given_only_its_key`.
+- **Cost.** One more file, `ordered-at`. A command that is run elsewhere with only `--key` cannot see the relay's folder, and reaches the relay only if that can read what it writes.
+- **What failed, and wrong guesses.** Telling the command about `data` is not enough, since it still prefers the folder that it can write. Preferring `data` alone would hide the sales that commands had begun beside the key. The files' own dates cannot say which order is later, since `--rpc` rewrites the same file, and would revive an order that was stopped.
