@@ -60,7 +60,6 @@ pub struct Session {
     fallback: Fallback,
     frugality: Frugality,
     heard_at: Time,
-    unanswered_since: Option<Time>,
     /// Since when there has been bulk, and none has left.
     bulk_waits_since: Option<Time>,
     pauses: PauseWatch,
@@ -82,7 +81,6 @@ impl Session {
             fallback: Fallback::default(),
             frugality: Frugality::default(),
             heard_at: now,
-            unanswered_since: None,
             bulk_waits_since: None,
             pauses: PauseWatch::new(now),
             is_nudging: false,
@@ -172,11 +170,6 @@ impl Session {
         self.heard_at
     }
 
-    /// When the oldest packet was sent since which nothing has arrived.
-    pub fn unanswered_since(&self) -> Option<Time> {
-        self.unanswered_since
-    }
-
     /// Has both ends send as few packets as they can for some seconds, because the way between them crawls.
     pub fn ask_frugality(&mut self, now: Time) {
         self.frugality.ask(now);
@@ -213,7 +206,6 @@ impl Session {
         }
         self.heard_at = now;
         lane.heard_at = now;
-        self.unanswered_since = None;
         let whole = packet.clone();
         let header = Header::decode(&mut packet)?;
         if header.asks_frugality {
@@ -395,7 +387,6 @@ impl Session {
         if is_ping {
             Header::mark_ping(&mut out[start..]);
         }
-        self.unanswered_since.get_or_insert(now);
         let number = lane.handle_sent(bytes, items, is_express, is_ping, now);
         if is_unhurried {
             lane.handle_unhurried(number);

@@ -16,7 +16,6 @@
 mod cancelled;
 mod client;
 mod delivery;
-mod flow;
 mod jitter;
 pub mod lanes;
 mod liveness;
@@ -26,7 +25,6 @@ pub mod relay;
 pub mod wire;
 
 pub use client::{ClientSession, Offer, Output, SessionError};
-pub use flow::{FlowWatch, Halt};
 pub use jitter::Jitter;
 pub use liveness::{Liveness, Responsiveness};
 pub use payer::{ChannelUse, Payer};

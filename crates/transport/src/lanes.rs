@@ -10,12 +10,11 @@ use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
-use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 use tollgate_protocol::{ByteCount, Contact, RelayId};
 use tollgate_runtime::net;
 use tollgate_session::lanes::{ExtraLane, LanePlan, Ways};
-use tollgate_session::{FlowWatch, Halt, Liveness, Target};
+use tollgate_session::{Liveness, Target};
 
 use crate::connection::{Leg, RelayConnection};
 use crate::error::TunnelError;
@@ -30,7 +29,6 @@ const PERIOD: Duration = Duration::from_millis(100);
 pub(crate) struct Traffic {
     /// Its payload so far.
     pub total: ByteCount,
-    pub round_trip: Duration,
     pub is_silent: bool,
     pub is_overloaded: bool,
 }
@@ -39,7 +37,6 @@ pub(crate) struct LaneKeeper {
     contact: Contact,
     source: Option<IpAddr>,
     way: Mutex<Way>,
-    pub halt: watch::Sender<Option<Halt>>,
 }
 
 /// How the tunnel's first lane runs.
@@ -86,12 +83,8 @@ type Dials<'a> = FuturesUnordered<BoxFuture<'a, (ExtraLane, Result<Leg, TunnelEr
 
 impl LaneKeeper {
     pub fn new(contact: &Contact, source: Option<IpAddr>, is_forwarded: bool) -> Self {
-        let keeper = Self {
-            contact: contact.clone(),
-            source,
-            way: Mutex::new(Way::Through(Vec::new())),
-            halt: watch::Sender::default(),
-        };
+        let keeper =
+            Self { contact: contact.clone(), source, way: Mutex::new(Way::Through(Vec::new())) };
         keeper.handle_first_lane(is_forwarded);
         keeper
     }
@@ -117,18 +110,15 @@ impl LaneKeeper {
         changed: impl Fn() -> Changed,
     ) {
         let mut plan = LanePlan::new(Instant::now());
-        let mut flow = FlowWatch::new(Instant::now());
         let mut jams = Jams::new(connection.link());
         let mut kept = Vec::<Kept>::new();
         let mut dials = Dials::new();
         // The extra lane that has become the first, if one has.
         let mut heir = None::<Kept>;
         loop {
-            let Traffic { total, round_trip, is_silent, is_overloaded } = traffic();
+            let Traffic { total, is_silent, is_overloaded } = traffic();
             let now = Instant::now();
             let link = connection.link();
-            let halt = flow.update(link.arrivals(), link.unanswered_since(), round_trip, now);
-            self.halt.send_if_modified(|old| std::mem::replace(old, halt) != halt);
             let way = self.way.lock().clone();
             jams.clear(link, way.first_hops());
             let lanes = connection.link().lanes();

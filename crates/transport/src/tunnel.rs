@@ -19,7 +19,7 @@ use tollgate_protocol::{
 };
 use tollgate_session::wire::{Attach, Deframer};
 use tollgate_session::{
-    ChannelUse, ClientSession, Halt, Jitter, Offer, Output, Rejection, Responsiveness,
+    ChannelUse, ClientSession, Jitter, Offer, Output, Rejection, Responsiveness,
 };
 
 use crate::connection::{Leg, RelayConnection};
@@ -76,8 +76,6 @@ pub struct TunnelStatus {
     pub broken: bool,
     /// How promptly the relay answers.
     pub responsiveness: Responsiveness,
-    /// A steady flow from it has stopped dead.
-    pub halt: Option<Halt>,
     /// The newest protocol version that both ends know. It is the first until the relay has answered.
     pub version: Version,
     /// Why it is over, if it is.
@@ -288,7 +286,6 @@ impl Tunnel {
             overloaded: session.is_overloaded(),
             broken: self.link().is_broken(),
             responsiveness: session.responsiveness(),
-            halt: *self.driver.lanes.halt.borrow(),
             version: *version,
             ended: ended.clone(),
         }
@@ -397,7 +394,6 @@ impl Driver {
             let is_silent = session.responsiveness().missed > 0;
             Traffic {
                 total: session.payer().counted(),
-                round_trip: session.responsiveness().round_trip.unwrap_or_default(),
                 is_silent,
                 is_overloaded: session.is_overloaded(),
             }
@@ -432,18 +428,13 @@ impl Driver {
     async fn watch_link(&self) -> Result<(), TunnelError> {
         let link = self.connection.link();
         let mut was_broken = false;
-        let mut halts = self.lanes.halt.subscribe();
         loop {
             let changed = link.changed();
             if !std::mem::replace(&mut was_broken, link.is_broken()) && was_broken {
                 self.drive(|state, now| state.session.handle_leg_change(true, now, link.heard()))?;
             }
             self.changes.send_replace(());
-            tokio::select! {
-                biased;
-                () = changed => {}
-                _ = halts.changed() => {}
-            }
+            changed.await;
         }
     }
 

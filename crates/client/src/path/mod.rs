@@ -5,7 +5,6 @@
 
 pub(crate) mod budget;
 mod fund;
-mod knock;
 mod supervisor;
 
 use std::collections::{BTreeMap, BTreeSet};

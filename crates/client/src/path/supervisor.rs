@@ -10,15 +10,12 @@ use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::task::TaskTracker;
 use tollgate_protocol::{ByteCount, ChannelId, Contact, RelayId};
 use tollgate_session::Liveness;
-use tollgate_session::paths::{
-    Action, ChannelSummary, Closing, Funds, Knocking, SessionId, SessionStatus,
-};
+use tollgate_session::paths::{Action, ChannelSummary, Closing, Funds, SessionId, SessionStatus};
 use tollgate_transport::{Ending, Leg, Target, Tunnel, TunnelError, TunnelOptions, TunnelStatus};
 use tollgate_wallet::Lane;
 use tracing::{Instrument, debug_span};
 
 use super::fund::{self, ChannelFunder};
-use super::knock::Knocker;
 use super::{Command, FirstHop, Hop, Paths, State, Way};
 use crate::error::ConnectError;
 use crate::relays::FailureReason;
@@ -173,7 +170,7 @@ impl Supervisor {
     fn perform(
         self: &Arc<Self>,
         action: Action,
-        State { pool, hops, .. }: &mut State,
+        State { hops, .. }: &mut State,
     ) -> Option<(RelayId, FailureReason)> {
         tracing::debug!(?action);
         match action {
@@ -191,10 +188,6 @@ impl Supervisor {
             Action::OpenChannel(id) => hops.get_mut(&id)?.may_open = true,
             Action::Ping(id) => {
                 drop(hops.get(&id)?.session.as_ref()?.tunnel().ping().now_or_never())
-            }
-            Action::Knock(id) => self.knock(id, pool.knocking(id, Instant::now())?, hops)?,
-            Action::ResetConnections { session, younger_than } => {
-                hops.get(&session)?.session.as_ref()?.tunnel().link().evict_young(younger_than);
             }
             Action::AbandonChannels(relay) => {
                 let channels = self.treasury.wallet.channels();
@@ -221,41 +214,6 @@ impl Supervisor {
             }
         }
         None
-    }
-
-    /// Knocks at a session's exit for as long as its halt lasts.
-    fn knock(
-        &self,
-        id: SessionId,
-        knocking: Knocking,
-        hops: &BTreeMap<SessionId, Hop>,
-    ) -> Option<()> {
-        let tunnel = |id: &SessionId| Some(hops.get(id)?.session.as_ref()?.tunnel().clone());
-        let exit = tunnel(&id)?;
-        let way = |way: &Option<_>| way.as_ref().map_or(Some(None), |id| tunnel(id).map(Some));
-        let knocker = Knocker {
-            exit: self.paths.roster.lock().known.relays.get(&exit.relay())?.contact.clone(),
-            source: self.options.source,
-            links: self.access.links.clone(),
-            ways: knocking.ways.iter().map(way).collect::<Option<_>>()?,
-            witnesses: knocking.witnesses.iter().filter_map(tunnel).collect(),
-            until: knocking.until,
-        };
-        let paths = self.paths.clone();
-        self.tasks.serve(async move {
-            let heard = exit.heard();
-            let is_unanswered = tokio::select! {
-                biased;
-                _ = exit.wait_for(|_| exit.heard() != heard) => false,
-                is_unanswered = knocker.goes_unanswered() => is_unanswered,
-            };
-            tracing::debug!(?id, is_unanswered, "knocked");
-            if is_unanswered && exit.heard() == heard {
-                paths.state.lock().pool.handle_unanswered(id, &knocking, Instant::now());
-                paths.wake();
-            }
-        });
-        Some(())
     }
 
     /// Copies into the roster what has to outlive the process.
@@ -474,7 +432,7 @@ impl SessionTask {
                 status.overloaded,
                 status.unconfirmed_end,
             ];
-            (status.responsiveness, status.halt, flags)
+            (status.responsiveness, flags)
         };
         let mut seen = None;
         loop {
@@ -532,7 +490,6 @@ impl State {
 fn summary(status: &TunnelStatus, received: u64) -> SessionStatus {
     SessionStatus {
         responsiveness: status.responsiveness,
-        halt: status.halt,
         remaining: status.remaining,
         is_attaching: status.attaching,
         received: ByteCount(received),

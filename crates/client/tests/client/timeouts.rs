@@ -72,9 +72,9 @@ async fn time_to_give_up(first_hops: Act) -> Duration {
 }
 
 #[simulated]
-async fn an_exit_that_no_first_hop_reaches_any_more_is_left_within_three_seconds() {
+async fn an_exit_that_no_first_hop_reaches_any_more_is_left_once_the_dials_have_timed_out() {
     let took = time_to_give_up(Act::Hesitate).await;
-    assert!(took < Duration::from_secs(3), "{took:?}");
+    assert!((10..26).contains(&took.as_secs()), "{took:?}");
 }
 
 #[simulated]

@@ -79,7 +79,6 @@ pub enum Stall {
 #[derive(Debug)]
 pub(super) struct Connection {
     site: String,
-    pub opened: Instant,
     /// When it was opened, or last timed.
     active: Instant,
     pub is_unanswered: bool,
@@ -176,7 +175,7 @@ impl Pool {
         }
         let id = self.take_id();
         let site = to.site.clone();
-        let connection = Connection { site, opened: now, active: now, is_unanswered: false };
+        let connection = Connection { site, active: now, is_unanswered: false };
         self.sessions.get_mut(&path)?.connections.insert(id, connection);
         Some(Assignment { path, connection: id })
     }

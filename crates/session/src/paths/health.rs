@@ -206,7 +206,6 @@ impl Pool {
                 if self.is_responsive(id) {
                     self.update(id, Session::forget_failed_ways);
                 }
-                self.consider_knocking(id, clock.now);
                 self.reroute(id, clock);
             }
         }

@@ -27,7 +27,6 @@ mod delivery;
 mod demand;
 mod funds;
 mod health;
-mod knock;
 mod length;
 mod passes;
 mod plan;
@@ -55,10 +54,9 @@ pub use self::delivery::{ServiceRecord, Stopwatch, Transfer};
 use self::demand::Demand;
 pub use self::funds::{ChannelSummary, Funds};
 pub use self::health::{Health, PathView};
-pub use self::knock::Knocking;
 pub use self::passes::PassPolicy;
 use self::waste::Waste;
-use crate::{Halt, Liveness, Responsiveness};
+use crate::{Liveness, Responsiveness};
 
 /// A client's sessions, and the decisions about them.
 ///
@@ -185,8 +183,6 @@ pub struct SessionId(u64);
 pub struct SessionStatus {
     /// How promptly its relay answers.
     pub responsiveness: Responsiveness,
-    /// Its flow has stopped dead.
-    pub halt: Option<Halt>,
     /// What its attached channels can still pay for.
     pub remaining: ByteCount,
     /// A channel has been offered, and the relay has not answered for it yet.
@@ -254,15 +250,6 @@ pub enum Action {
     OpenChannel(SessionId),
     /// Check that the relay is still there.
     Ping(SessionId),
-    /// Do what [`Pool::knocking`] says, and report [`Pool::handle_unanswered`] if nothing answers.
-    Knock(SessionId),
-    /// Reset a silent session's UDP flows and newer connections, so that applications make them again elsewhere.
-    ResetConnections {
-        /// It stays, for the rest.
-        session: SessionId,
-        /// The age under which a connection is reset.
-        younger_than: Duration,
-    },
     /// Use none of a relay's channels again. It is changing between exit and first hop, and they
     /// would let it join the client's address to its destinations.
     AbandonChannels(RelayId),
@@ -342,12 +329,9 @@ struct Session {
     failed_ways: Vec<Option<SessionId>>,
     /// One of those attempts timed out, which a lossy link explains as well as a dead relay does.
     has_timed_out: bool,
-    knocked_for: Option<Halt>,
     /// When it last came back from a silence, or its relay was overloaded, or any
     /// direct session was resumed.
     last_trouble: Option<Instant>,
-    /// When it last came back from a silence that could have been taken for a death.
-    last_outage: Option<Instant>,
     /// When it was lately resumed by the way that it already had.
     redials: Vec<Instant>,
     /// Its direct connections have gone silent one after another.
@@ -495,9 +479,6 @@ impl Pool {
         let was_silent = before.responsiveness.missed > 0 || before.is_broken;
         if status.is_overloaded || was_silent && !session.is_silent() {
             session.last_trouble = Some(now);
-        }
-        if !session.is_silent() {
-            session.handle_return(before.responsiveness.missed, now);
         }
         let has_gone_silent = !was_silent && session.is_silent();
         if has_gone_silent && self.has_traffic(id) {
@@ -675,9 +656,7 @@ impl Pool {
             resumes,
             failed_ways: Vec::new(),
             has_timed_out: false,
-            knocked_for: None,
             last_trouble: None,
-            last_outage: None,
             redials: Vec::new(),
             keeps_freezing: false,
             is_shortcut: false,

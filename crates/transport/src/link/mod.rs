@@ -68,7 +68,6 @@ struct Shared {
     start: Time,
     state: Mutex<State>,
     heard: AtomicU64,
-    arrivals: AtomicU64,
     openings: StreamOpenings,
     changed: Notify,
 }
@@ -99,7 +98,6 @@ struct Entry {
     /// Each [`wire::datagram`] is sent by itself, and this is the start of the next.
     partial_datagram: Option<Vec<u8>>,
     gone: CancellationToken,
-    opened_at: Option<Instant>,
     /// Since when the reader has been waiting, and since when the upload has been delivered.
     waiting_since: Option<Instant>,
     delivered_at: Option<Instant>,
@@ -137,7 +135,6 @@ impl Link {
             start,
             state: Mutex::new(state),
             heard: AtomicU64::new(0),
-            arrivals: AtomicU64::new(0),
             openings: StreamOpenings::default(),
             changed: Notify::new(),
         }));
@@ -267,26 +264,8 @@ impl Link {
         self.0.heard.load(Relaxed)
     }
 
-    /// About how many of the network's packets have arrived at a client.
-    pub fn arrivals(&self) -> u64 {
-        self.0.arrivals.load(Relaxed)
-    }
-
-    /// When the oldest packet was sent since which none has arrived.
-    pub fn unanswered_since(&self) -> Option<Instant> {
-        let since = self.0.state.lock().mux.unanswered_since()?;
-        Some(self.0.origin + since.saturating_sub(self.0.start))
-    }
-
-    /// Counts bytes that have come from the network.
+    /// Counts bytes that have arrived.
     pub fn handle_heard(&self, bytes: usize) {
-        const FULL_PACKET: usize = 1500;
-        self.0.arrivals.fetch_add(bytes.div_ceil(FULL_PACKET) as u64, Relaxed);
-        self.handle_read(bytes);
-    }
-
-    /// Counts bytes that have come from a lane's connection.
-    fn handle_read(&self, bytes: usize) {
         self.0.heard.fetch_add(bytes as u64, Relaxed);
     }
 
@@ -422,18 +401,6 @@ impl Link {
     /// Has a stream's reader fail, so that its owner gives it up.
     pub fn evict(&self, id: StreamId) {
         self.0.state.lock().entries.get_mut(&id).map(Entry::evict);
-    }
-
-    /// The same for every stream under this age, and every flow of datagrams, unless it is about to end by itself.
-    pub fn evict_young(&self, age: std::time::Duration) {
-        let State { mux, entries, finishing, .. } = &mut *self.0.state.lock();
-        for (id, entry) in entries {
-            let is_young = entry.opened_at.is_some_and(|at| at.elapsed() < age);
-            let is_ending = finishing.contains(id) || mux.streams.end_code(*id).is_some();
-            if *id != CONTROL && !is_ending && (is_young || entry.partial_datagram.is_some()) {
-                entry.evict();
-            }
-        }
     }
 
     /// The session's clock.

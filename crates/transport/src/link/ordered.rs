@@ -177,7 +177,7 @@ impl OrderedLane {
         cx: &mut Context<'_>,
     ) -> Poll<Result<(u8, Bytes), LaneEnd>> {
         let count = |bytes| {
-            link.handle_read(bytes);
+            link.handle_heard(bytes);
             if bytes > 0 { Ok(bytes) } else { Err(LaneEnd::Broken) }
         };
         let mut connection = Pin::new(&mut self.connection);

@@ -43,7 +43,7 @@ impl RawStream {
     pub const CONTROL: StreamId = tollgate_mux::CONTROL;
 
     pub(super) fn new(link: Link, id: StreamId, state: &mut State) -> Self {
-        state.entries.insert(id, Entry { opened_at: Some(Instant::now()), ..Entry::default() });
+        state.entries.insert(id, Entry::default());
         Self(Arc::new(Handle { link, id }))
     }
 
@@ -327,28 +327,6 @@ mod tests {
         far_end.take_end();
         sleep(Duration::from_secs(1)).await;
         assert_eq!(link.half_closed(), [(ended_at, upload.id())]);
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn young_streams_and_calls_are_evicted_but_not_old_streams_or_ended_uploads() {
-        let (link, _driver) = Link::new(Side::Client);
-        let open =
-            || poll_fn(|cx| link.poll_open(&Request::Ledger, cx)).now_or_never().unwrap().unwrap();
-        let old = open();
-        let call = open();
-        call.carry_datagrams();
-        sleep(Duration::from_secs(30)).await;
-        let young = open();
-        let ended = open();
-        ended.finish();
-        let control = link.open_control(&Request::Session);
-        link.evict_young(Duration::from_secs(20));
-        let is_evicted =
-            |stream: RawStream| stream.data().now_or_never() == Some(Err(LinkError::Evicted));
-        assert_eq!(
-            [call, young, old, ended, control].map(is_evicted),
-            [true, true, false, false, false]
-        );
     }
 
     #[tokio::test]

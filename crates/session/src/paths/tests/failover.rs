@@ -1,4 +1,4 @@
-//! An exit that dies in mid-flow is given up in seconds, and nothing else is taken for that.
+//! A connection outlasts its exit's short outage, and is given up only once a dial has timed out.
 
 use super::*;
 
@@ -27,60 +27,35 @@ fn seconds_until_it_begins_again(mut world: World) -> f64 {
 }
 
 #[test]
-fn an_exit_that_dies_in_mid_flow_is_left_within_three_seconds() {
+fn a_download_of_any_age_outlasts_its_exits_outage_while_a_new_one_begins_elsewhere() {
     for relays in RELAYS {
-        let seconds = seconds_until_it_begins_again(downloading(relays, 20.0));
-        assert!((2.0..2.7).contains(&seconds), "{relays:?}: {seconds} s");
-    }
-}
-
-#[test]
-fn a_long_download_outlasts_its_exits_outage_while_a_new_one_begins_again_elsewhere() {
-    for relays in RELAYS {
-        for seconds in [4, 8] {
-            let mut world = downloading(relays, 20.0);
-            world.download("video.example", 200 * MB);
-            world.run(25 * SECOND);
+        for (age, seconds) in [(0, 4), (0, 8), (25, 4), (25, 8)] {
+            let mut world = downloading(relays, 10.0);
+            world.run(age * SECOND);
             let relay = world.last_exit();
-            world.routes.clear();
-            world.download("video.example", 50 * MB);
-            world.run(3 * SECOND);
-            assert_eq!(world.last_exit(), relay);
             world.relays[relay].state = State::Dead;
-            world.run(3 * SECOND);
+            world.run(5 * SECOND / 2);
+            world.download("video.example", MB);
+            world.run(SECOND / 2);
             assert_ne!(world.last_exit(), relay, "{relays:?}");
             world.run((seconds - 3) * SECOND);
             world.relays[relay].state = State::Up;
             assert!(world.finish(HOUR).is_some());
-            assert_eq!(world.routes.len(), 2, "{relays:?}, {seconds} s");
+            assert_eq!(world.routes.len(), 2, "{relays:?}, {seconds} s after {age} s");
         }
     }
 }
 
 #[test]
-fn a_long_download_leaves_a_dead_exit_once_a_dial_has_timed_out() {
+fn a_download_leaves_a_dead_exit_once_a_dial_has_timed_out() {
     for relays in RELAYS {
-        let mut world = downloading(relays, 10.0);
-        world.run(20 * SECOND);
-        let seconds = seconds_until_it_begins_again(world);
-        assert!((10.0..15.0).contains(&seconds), "{relays:?}: {seconds} s");
+        for age in [0, 20] {
+            let mut world = downloading(relays, 10.0);
+            world.run(age * SECOND);
+            let seconds = seconds_until_it_begins_again(world);
+            assert!((10.0..15.0).contains(&seconds), "{relays:?}: {seconds} s");
+        }
     }
-}
-
-#[test]
-fn a_thinner_flow_must_be_silent_for_longer() {
-    let seconds = seconds_until_it_begins_again(downloading(RELAYS[0], 0.3));
-    assert!((4.0..8.0).contains(&seconds), "{seconds} s");
-}
-
-#[test]
-fn an_exit_that_has_lately_been_overloaded_gets_twice_as_long() {
-    let mut world = downloading(RELAYS[0], 20.0);
-    for is_overloaded in [true, false] {
-        world.relays.iter_mut().for_each(|relay| relay.is_overloaded = is_overloaded);
-        world.run(SECOND);
-    }
-    assert!((4.0..5.0).contains(&seconds_until_it_begins_again(world)));
 }
 
 #[test]

@@ -7,7 +7,7 @@ use tollgate_protocol::{Amount, ByteCount, Epoch, ExitPolicy, Params, Rate, Rela
 use tollgate_runtime::Instant;
 
 use crate::paths::*;
-use crate::{FlowWatch, Liveness, Responsiveness};
+use crate::{Liveness, Responsiveness};
 
 pub const SECOND: Duration = Duration::from_secs(1);
 const ROUND_TRIP: Duration = Duration::from_millis(100);
@@ -93,10 +93,6 @@ struct Link {
     /// When the ledger will answer its opening.
     opening: Option<Instant>,
     received: u64,
-    flow: FlowWatch,
-    packets: u64,
-    /// With how many rounds have passed.
-    knocking: Option<(Knocking, u32)>,
 }
 
 struct Download {
@@ -107,7 +103,6 @@ struct Download {
     is_deferred: Option<bool>,
     waiter: Option<WaiterId>,
     place: Option<(Assignment, Stopwatch)>,
-    placed_at: Instant,
 }
 
 pub struct World {
@@ -226,7 +221,6 @@ impl World {
             is_deferred: None,
             waiter: None,
             place: None,
-            placed_at: self.now,
         });
     }
 
@@ -325,7 +319,6 @@ impl World {
         }
         for session in self.links.keys().copied().collect::<Vec<_>>() {
             self.step_link(session);
-            self.step_knocks(session);
         }
         let known: Vec<_> = self.known().collect();
         while let Some(action) = self.pool.poll_action() {
@@ -376,9 +369,6 @@ impl World {
                     heard: self.now,
                     opening: None,
                     received: 0,
-                    flow: FlowWatch::new(self.now),
-                    packets: 0,
-                    knocking: None,
                 };
                 self.links.insert(session, link);
             }
@@ -409,19 +399,6 @@ impl World {
                 }
             }
             Action::Ping(_) => {}
-            Action::ResetConnections { session, younger_than } => {
-                for download in &mut self.downloads {
-                    if self.now < download.placed_at + younger_than
-                        && let Some((at, _)) = download.place.take_if(|(at, _)| at.path == session)
-                    {
-                        self.pool.handle_connection(at, ConnectionEvent::Closed, self.now);
-                    }
-                }
-            }
-            Action::Knock(session) => {
-                let knocking = self.pool.knocking(session, self.now).map(|knocking| (knocking, 0));
-                self.links.entry(session).and_modify(|link| link.knocking = knocking);
-            }
             Action::Close(session, why) => {
                 self.closings.extend(self.links.remove(&session).map(|link| (link.relay, why)));
             }
@@ -453,25 +430,6 @@ impl World {
         };
         let forwards = |first: &Link| first.is_funded && self.relays[first.relay].reaches_relays;
         is_own_hop_open && via.is_none_or(|via| self.passes(via) && forwards(&self.links[&via]))
-    }
-
-    fn step_knocks(&mut self, session: SessionId) {
-        let Some(link) = self.links.get_mut(&session) else { return };
-        let relay = link.relay;
-        let Some((knocking, rounds)) = link.knocking.take() else { return };
-        if knocking.ways.iter().any(|&way| self.reaches(relay, way)) {
-            return;
-        }
-        let has_pong = |way: &Option<SessionId>| match *way {
-            Some(first) => self.passes(first),
-            None => knocking.witnesses.iter().any(|&witness| self.passes(witness)),
-        };
-        let rounds = rounds + u32::from(knocking.ways.iter().all(has_pong));
-        if rounds >= Knocking::ROUNDS && self.now >= knocking.until {
-            self.pool.handle_unanswered(session, &knocking, self.now);
-        } else {
-            self.links.get_mut(&session).unwrap().knocking = Some((knocking, rounds));
-        }
     }
 
     fn step_link(&mut self, session: SessionId) {
@@ -526,10 +484,7 @@ impl World {
         // Nothing is sent on an idle session until its next keepalive, so it cannot be missed sooner.
         let unnoticed = if is_stranded { Liveness::KEEPALIVE } else { SECOND };
         let missed = (now - link.heard).saturating_sub(unnoticed).as_secs() as u32;
-        link.packets += u64::from(passes);
-        let unanswered_since = (!passes).then_some(link.heard + ROUND_TRIP);
         let status = SessionStatus {
-            halt: link.flow.update(link.packets, unanswered_since, ROUND_TRIP, now),
             responsiveness: Responsiveness {
                 round_trip: Some(ROUND_TRIP),
                 timeout: SECOND,
@@ -610,7 +565,6 @@ impl World {
         let mut stopwatch = Stopwatch::default();
         stopwatch.handle_write(self.now, ByteCount(link.received));
         download.place = Some((at, stopwatch));
-        download.placed_at = self.now;
     }
 
     fn carry(&mut self, at: Assignment, stopwatch: &mut Stopwatch, bytes: u64, is_last: bool) {
@@ -620,7 +574,6 @@ impl World {
         }
         let link = self.links.get_mut(&at.path).unwrap();
         link.received += bytes;
-        link.packets += bytes / 1500;
         *self.delivered.entry(link.relay).or_default() += bytes;
         stopwatch.handle_wait(self.now - ROUND_TRIP);
         let lap = stopwatch.handle_data(ByteCount(bytes), self.now, ByteCount(link.received));
