@@ -227,7 +227,7 @@ impl Payer {
     /// Signs for what is owed, if it is due.
     pub fn poll_payment(&mut self, now: Instant) -> Option<Payment> {
         self.poll_timeout().filter(|due| *due <= now)?;
-        if self.urgent {
+        if self.urgent && !self.has_full_step() {
             self.urgent_until =
                 Some(self.urgent_until.map_or(now, |until| until.max(now)) + Self::PAUSE);
         } else if !self.has_full_step() {
@@ -329,14 +329,33 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn a_paced_download_takes_few_receipts_and_no_byte_waits_long() {
+    fn funded() -> Payer {
         let key = SecretKey::from_seed([1; 32]);
         let deposit = ByteCount(1 << 30);
         let terms =
             ChannelTerms { id: key.id(), relay: RelayId([1; 32]), deposit, expires: Epoch(9) };
         let mut payer = Payer::default();
         payer.attach(NetworkId([7; 32]), key, terms, ByteCount::ZERO);
+        payer
+    }
+
+    #[test]
+    fn the_end_of_a_fast_upload_is_signed_for_at_once() {
+        let mut payer = funded();
+        let mut now = Instant::now();
+        let mut total = ByteCount::ZERO;
+        for bytes in [5 << 20; 200].into_iter().chain([1000]).map(ByteCount) {
+            now += Duration::from_millis(10);
+            total += bytes;
+            payer.handle_sent(bytes);
+            payer.handle_forwarded(total, now).unwrap();
+            assert!(payer.poll_payment(now).is_some(), "after {total}");
+        }
+    }
+
+    #[test]
+    fn a_paced_download_takes_few_receipts_and_no_byte_waits_long() {
+        let mut payer = funded();
         let start = Instant::now();
         let mut unpaid_since = None;
         let mut receipts = 0;
