@@ -11,6 +11,7 @@
 mod black_hole;
 mod clean;
 mod congestion;
+mod datagrams;
 mod delivery;
 mod duty;
 mod echo;

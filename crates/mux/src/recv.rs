@@ -1,11 +1,12 @@
 //! The receiving half of a stream.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
 
 use crate::Violation;
+use crate::datagrams::DatagramQueue;
 use crate::ranges::Ranges;
 
 /// A shorter piece is copied and joined to the one before, so that it pins no packet's memory.
@@ -47,7 +48,7 @@ pub(crate) struct Recv {
     pieces: BTreeMap<u64, Piece>,
     /// It has datagrams, and these are whole and unread.
     is_unordered: bool,
-    datagrams: VecDeque<Range<u64>>,
+    datagrams: DatagramQueue,
     arrived: Ranges,
     pub arrived_bytes: u64,
     /// The highest offset that the peer is known to have reached.
@@ -88,9 +89,12 @@ impl Recv {
             rest.start = gap.end;
             self.arrived.insert(gap);
         }
-        if self.arrived_bytes > before && self.abandoned.is_none() {
-            self.datagrams
-                .extend(datagram.filter(|all| self.arrived.first_gap(all.clone()).is_none()));
+        if self.arrived_bytes > before
+            && let Some(whole) =
+                datagram.filter(|all| self.arrived.first_gap(all.clone()).is_none())
+        {
+            let pieces = self.pieces.extract_if(whole, |_, _| true);
+            self.datagrams.push(pieces.map(|(_, piece)| piece.into()));
         }
         Ok(self.arrived_bytes - before)
     }
@@ -130,7 +134,7 @@ impl Recv {
     pub fn abandon(&mut self, code: u64) {
         self.abandoned.get_or_insert(code);
         self.pieces.clear();
-        self.datagrams.clear();
+        self.datagrams = DatagramQueue::default();
     }
 
     /// The bytes that no longer take up any of the session's buffer.
@@ -143,7 +147,8 @@ impl Recv {
         if self.abandoned.is_some() {
             return 0;
         }
-        (self.pieces.len() + self.arrived.len().saturating_sub(1)) as u64
+        (self.pieces.len() + self.arrived.len().saturating_sub(1) + self.datagrams.fragments())
+            as u64
     }
 
     pub fn read(&mut self) -> Read {
@@ -151,7 +156,7 @@ impl Recv {
             return Read::Reset(code);
         }
         if let Some(bytes) =
-            if self.is_unordered { self.next_datagram() } else { self.next_piece() }
+            if self.is_unordered { self.datagrams.pop() } else { self.next_piece() }
         {
             self.read += bytes.len() as u64;
             return Read::Data(bytes);
@@ -164,18 +169,6 @@ impl Recv {
 
     fn next_piece(&mut self) -> Option<Bytes> {
         Some(self.pieces.first_entry().filter(|next| *next.key() == self.read)?.remove().into())
-    }
-
-    fn next_datagram(&mut self) -> Option<Bytes> {
-        loop {
-            let pieces = self.pieces.extract_if(self.datagrams.pop_front()?, |_, _| true);
-            let mut pieces: Vec<Bytes> = pieces.map(|(_, piece)| piece.into()).collect();
-            match pieces.len() {
-                0 => {}
-                1 => return pieces.pop(),
-                _ => return Some(pieces.concat().into()),
-            }
-        }
     }
 
     pub fn is_over(&self) -> bool {

@@ -195,3 +195,26 @@ fn a_frame_beyond_the_limit_is_refused_before_it_is_counted() {
         }
     }
 }
+
+#[test]
+fn a_peer_may_fill_all_that_it_is_allowed_with_the_shortest_datagrams() {
+    let mut pair = Pair::new(Carrier::Ordered);
+    let flows = [(); 8].map(|()| pair.client.streams.open(Bytes::new()).unwrap());
+    let datagram = |number: u32| Bytes::from((number as u16).to_be_bytes().to_vec());
+    let mut sent = [0; 8];
+    for _ in 0..400 {
+        for (&flow, sent) in flows.iter().zip(&mut sent) {
+            while pair.client.streams.room(flow) >= 2 {
+                pair.client.streams.write_datagram(flow, datagram(*sent));
+                *sent += 1;
+            }
+        }
+        pair.talk(1);
+    }
+    assert!(u64::from(sent.iter().sum::<u32>()) > BUFFER / 8, "{sent:?}");
+    for (flow, sent) in flows.into_iter().zip(sent) {
+        for number in 0..sent / 2 {
+            assert_eq!(pair.relay.streams.read(flow), Read::Data(datagram(number)));
+        }
+    }
+}
