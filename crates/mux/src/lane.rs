@@ -91,7 +91,7 @@ pub struct LaneStats {
     pub stalled_since: Option<Time>,
     /// Since when the acknowledgement of its oldest packet has been owed, even if others have come since.
     pub owed_since: Option<Time>,
-    /// When the peer last said that it holds far more than it passes.
+    /// When either end last found that it holds far more than it passes.
     pub jammed_at: Option<Time>,
     /// When a packet last arrived on it.
     pub heard_at: Time,

@@ -599,8 +599,14 @@ impl Session {
             }
         }
         let has_heir = |id| self.lanes.iter().any(|(&other, lane)| other != id && lane.is_clear());
-        if self.side == Side::Relay && jammed.is_some_and(has_heir) {
-            self.jammed = jammed;
+        if let Some(id) = jammed.filter(|&id| has_heir(id)) {
+            // It is the client that closes lanes.
+            match self.side {
+                Side::Relay => self.jammed = Some(id),
+                Side::Client => {
+                    self.lanes.entry(id).and_modify(|lane| lane.jammed_at = Some(now));
+                }
+            }
         }
         self.fallback.update(&mut self.lanes, now);
         self.echoes.handle_timeout(now);

@@ -2,6 +2,7 @@
 //!
 //! Only the relay knows how much the lane holds, and it can say so only on another. Only the client can have a
 //! first hop drop those bytes. So the client adds a lane when answers are late, and closes the first when told.
+//! A lane that an upload has jammed needs no telling.
 
 use std::time::Duration;
 

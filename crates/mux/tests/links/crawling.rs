@@ -147,3 +147,18 @@ fn a_peer_that_never_acknowledges_has_little_kept_for_it() {
     }
     assert!((16_000..100_000).contains(&written), "{written}");
 }
+
+#[test]
+fn a_main_lane_that_dies_beside_a_spare_one_is_jammed_whichever_way_its_bytes_go() {
+    for (up, down) in [(ENDLESS, 0), (0, ENDLESS)] {
+        let mut world = World::new(0, &[Conditions::new(10.0, 100, 0.0); 2]);
+        world.add_user(&[(Carrier::Ordered, Role::Main, 0), (Carrier::Ordered, Role::Spare, 1)]);
+        world.run(1.0);
+        world.open(0, up, down);
+        world.run(5.0);
+        assert!(!is_jammed(&mut world));
+        world.change(0, |link| *link = Conditions::new(10.0, 120_000, 0.0));
+        world.run(4.0);
+        assert!(is_jammed(&mut world), "{up} up, {down} down");
+    }
+}
