@@ -982,3 +982,20 @@ async fn an_application_that_reads_too_slowly_to_open_its_window_is_not_reset() 
     let lasted = timeout(Duration::from_secs(300), reading).await.is_err();
     assert!(lasted, "it was reset while it was reading");
 }
+
+#[simulated]
+async fn a_refusal_arrives_whole_at_an_application_that_stops_its_upload_and_half_closes() {
+    let world = World::new(&[true]).await;
+    let client = world.client(world.config(), 1).await;
+    let (mut application, mut site, _) = ask(&client, "POST", "Content-Length: 1000\r\n").await;
+    let (head, content) = OK.split_at(OK.len() - 2);
+    site.write_all(head).await.unwrap();
+    read_head(&mut application).await;
+    application.shutdown().await.unwrap();
+    assert_eq!(site.read(&mut [0]).await.unwrap(), 0);
+    site.write_all(content).await.unwrap();
+    let mut answer = Vec::new();
+    drop(site);
+    application.read_to_end(&mut answer).await.unwrap();
+    assert_eq!(answer, content);
+}

@@ -78,7 +78,8 @@ impl<'a> Exchange<'a> {
             ready!(Pin::new(&mut *self.application).poll_read(cx, buffer))?;
         }
         let read = &buffer.filled()[start..];
-        if read.is_empty() && self.request.content != Content::UntilClose {
+        // An application that has been answered may stop its upload, and read on (RFC 9112, 9.5).
+        if read.is_empty() && self.request.content != Content::UntilClose && !self.is_answered {
             let cut = io::Error::new(io::ErrorKind::UnexpectedEof, "the request was cut short");
             return Poll::Ready(Err(cut));
         }
