@@ -6,9 +6,10 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use futures::FutureExt;
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_util::task::TaskTracker;
 use tollgate_protocol::{ByteCount, ChannelId, Contact, RelayId};
+use tollgate_runtime::net;
 use tollgate_session::Liveness;
 use tollgate_session::paths::{Action, ChannelSummary, Closing, Funds, SessionId, SessionStatus};
 use tollgate_transport::{Ending, Leg, Target, Tunnel, TunnelError, TunnelOptions, TunnelStatus};
@@ -360,6 +361,8 @@ impl SessionTask {
             }
             None => {
                 self.supervisor.access.links.record(contact).await?;
+                // Between two networks a dial fails at once, which would pass for the relay's refusal.
+                timeout(Liveness::DIAL_TIMEOUT, net::route_to(contact.address)).await.ok();
                 tunnel.dial_leg(contact, self.supervisor.options.source).await
             }
         }
