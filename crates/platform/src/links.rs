@@ -27,7 +27,7 @@ pub(crate) fn pin(path: &Path) -> io::Result<Pinned> {
         }
     }
     std::fs::metadata(path)?;
-    Ok(Pinned { path: std::path::absolute(path)?, _open: None })
+    Ok(Pinned { path: path.to_owned(), _open: None })
 }
 
 #[cfg(target_os = "linux")]
@@ -89,5 +89,18 @@ mod linux {
             }
             Ok(target)
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Its user may be unable to search the folders above the current one.
+    #[test]
+    fn a_relative_path_is_not_opened_from_the_top() {
+        let pinned = pin(Path::new("src")).unwrap();
+        assert!(pinned.path.is_dir());
+        assert!(!pinned.path.starts_with(std::env::current_dir().unwrap()));
     }
 }
