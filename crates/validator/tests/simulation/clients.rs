@@ -35,6 +35,11 @@ fn unless_retired<T>(verified: Result<T, BadCertificate>) -> Option<T> {
 }
 
 impl<'a> Clients<'a> {
+    /// A read whose nonce follows from the seed, so that every block's digest does.
+    pub fn read(&self, query: Query) -> Transaction {
+        Transaction::Query { nonce: self.cluster.simulation.host().uptime().as_nanos(), query }
+    }
+
     pub fn new(cluster: &'a Cluster) -> Self {
         let last_epoch = Default::default();
         let acknowledgements = Default::default();
@@ -90,7 +95,7 @@ impl<'a> Clients<'a> {
                     _ => None,
                 });
             let minted = minted.await;
-            let (_, tip) = self.submit(Transaction::query(Query::Accounts(Vec::new()))).await;
+            let (_, tip) = self.submit(self.read(Query::Accounts(Vec::new()))).await;
             if network.era() == era {
                 let signed = minted.expect("a paid note was called unpaid");
                 break (blinded_note.unblind(&signed).unwrap(), tip.epoch);

@@ -12,7 +12,7 @@ use tollgate_engine::wire::{Interceptor, Topic, Transport};
 use tollgate_protocol::rpc::{Request, Response, RpcError};
 use tollgate_protocol::{
     Action, BadCertificate, Checkpoint, Digest, Epoch, EpochSummary, EraNumber, Genesis, Network,
-    Params, Query, Role, RoutedPrefix, Transaction, ValidatorId, Witnesses,
+    Params, Query, Role, RoutedPrefix, ValidatorId, Witnesses,
 };
 use tollgate_validator::Standing;
 
@@ -72,7 +72,7 @@ fn a_wholly_replaced_committee_certifies_nothing_that_a_following_node_accepts()
         (4..8).for_each(|number| cluster.add(number, false));
         let clients = soon(&simulation, "customers", customers(&cluster)).await;
         let channel = clients.channel_key().id();
-        let query = Request::Submit(Transaction::query(Query::Channels(vec![channel])));
+        let query = Request::Submit(clients.read(Query::Channels(vec![channel])));
         let Response::Proof(proof) = ask(&cluster, query).await else { panic!() };
         let stake = cluster.network.params().validator_stake;
         let replace = async {

@@ -141,7 +141,8 @@ fn a_validator_that_a_busy_log_has_outrun_sends_its_callers_elsewhere_until_it_h
         // Only the laggard gets these, so they stay in its mempool.
         let status = peer.status();
         for epoch in 0..40 {
-            let costly = codec::encode(&Transaction::query(Query::Roots(Epoch(epoch))));
+            let query = Query::Roots(Epoch(epoch));
+            let costly = codec::encode(&Transaction::Query { nonce: epoch.into(), query });
             let bytes = Batch::new(status.id, laggard.status().height, &[costly]).bytes.into();
             peer.send(&[withheld.from], &PeerMessage::Batch { eager: false, bytes });
         }
