@@ -1,0 +1,375 @@
+# A verdict for every known bug
+
+This table has every bug that was known at c20f3a7e, or has been found since. Of 364 entries, 69 are fixed, 18 partly fixed and 211 open. 58 repeat another, 3 are not bugs, and 5 cannot be fixed.
+210 of the open and partly fixed ones have no test that is expected to fail.
+
+A bug is named by the test that found it, and a number. `J` rows are faults that this journal admitted, and `manual` rows are those in the manual,
+the source and the tests' history. Both kinds were read and not run, so some of the open ones may no longer happen. Where an open row links to an
+entry that says "Fixed", the row is what that fix left. A fixed bug's entry names its tests.
+
+| Bug | What happens | Verdict |
+| --- | --- | --- |
+| core 1 | Validators leak files while witnesses are down | Fixed: [entry](bug-core-1-witness-outage.md) |
+| core 2 | Backups older than the witnesses' appointment fork the log | Fixed: [entry](bug-core-2-backup-before-witnesses.md) |
+| core 3 | An absent nominee blocks every new era | Open |
+| core 4 | Claim windows run out while validators reappoint | Fixed: [entry](bug-core-4-reappointing-runs-on.md) |
+| core 5 | A cut-off validator serves a wrong `/v1/blocked` | Open |
+| core 6 | A lost cache folder stops a validator from starting | Open |
+| core 7 | A slowly read answer is cut after 120 s | Open |
+| core 8 | A leaver that stops promptly can halt the ledger | Open |
+| operator 1 | Claim windows run out in a halt | Same as core 4 |
+| operator 2 | A rolled-back disk is exported with no declared loss | Partly fixed: [entry](bug-operator-2-export-ignores-known-height.md) |
+| operator 3 | Old backups fork beside live witnesses | Same as core 2 |
+| operator 4 | Backups from before a restart's first start fork | Partly fixed: [entry](bug-operator-4-restored-first-start.md) |
+| operator 5 | A flipped bit silently shortens an export | Fixed: [entry](bug-operator-5-short-export.md) |
+| operator 6 | A relay with a restart's network file admits no invited user | Open |
+| operator 7 | A restart that replaces a witness certifies nothing | Partly fixed: [entry](bug-operator-7-restart-with-other-witnesses.md) |
+| operator 8 | A validator waits for witnesses that are no longer appointed | Fixed: [entry](bug-operator-8-stale-witness-list.md) |
+| operator 9 | Appointing dismissed witnesses again halts the ledger | Open |
+| operator 10 | An absent nominee holds up a change of witnesses | Same as core 3 |
+| operator 11 | Probers idle for epochs after a restart | Open |
+| operator 12 | A relay shows payouts that a declared loss undid | Open |
+| operator 13 | A restart withholds every relay's score | Fixed: [entry](bug-operator-13-restart-withholds-scores.md) |
+| record 1 | An exit gives one user's datagrams to another | Fixed: [entry](bug-record-1-udp-to-another-user.md) |
+| record 2 | One silent lane stops all uploads for nearly a minute | Open |
+| record 3 | A client signs for bytes that no application moved | Open |
+| record 4 | A client prepays over a fifth of its wallet | Open |
+| record 5 | Downloads from other sites move a site to another exit | Open |
+| record 6 | The ledger never resumes after a quorum is restored | Open |
+| pay 1 | A prober takes back a former first hop's pay | Fixed: [entry](bug-pay-1-first-hop-clawback.md) |
+| pay 2 | A sponsored relay leaves with a prober's money | Fixed: [entry](bug-pay-2-sponsored-relay-keeps-probes.md) |
+| pay 3 | A full relay refuses its probers, and earns nothing | Fixed: [entry](bug-pay-3-full-relay.md) |
+| pay 4 | One dead host makes a prober absent from censuses | Fixed: [entry](bug-pay-4-5-6-a-probers-own-faults.md) |
+| pay 5 | A prober blames the relay for its own dead origin | Fixed: [entry](bug-pay-4-5-6-a-probers-own-faults.md) |
+| pay 6 | Retries of a dead host waste real probes | Fixed: [entry](bug-pay-4-5-6-a-probers-own-faults.md) |
+| pay 7 | A fast, busy relay is pulled in every epoch | Fixed: [entry](bug-pay-7-endless-pulls.md) |
+| pay 8 | Small datagrams take an exit over its speed limit | Fixed: [entry](bug-pay-8-small-datagrams.md) |
+| pay 9 | `exit.deny_hosts` can take a relay's score | Fixed: [entry](bug-pay-9-deny-hosts.md) |
+| pay 10 | Lifting a quota does not raise the score | Fixed: [entry](bug-pay-10-raised-claim.md) |
+| pay 11 | Probes use over a tenth of a small quota | Partly fixed: [entry](bug-pay-11-small-quota.md). Left: quotas under about 11 GB. Expected to fail: `probes_take_a_tenth_of_a_quota_of_5_gb` |
+| pay 12 | A census outlives its 48 epochs | Fixed: [entry](bug-pay-12-census-outlives.md) |
+| pay 13 | Listening on port 0 ignores `public_address` | Fixed: [entry](bug-pay-13-listen-port-zero.md) |
+| pay 14 | `relay status` counts pay that was taken back | Fixed: [entry](bug-pay-14-earned-overstated.md) |
+| wallet 1 | Parallel commands give two people one gift link | Open |
+| wallet 2 | `send-list --again`, resumed late, pays twice | Open |
+| wallet 3 | A corrected list pays its finished lines again | Open |
+| wallet 4 | `pass-on --stop` does not stop | Fixed: [entry](bug-wallet-4-pass-on-stop-ignored.md) |
+| wallet 5 | `/v1/invite` answers 503 for ever for a paid gift | Open |
+| wallet 6 | A killed reclaim shows a returned gift as taken | Open |
+| wallet 7 | A gift that finds no relay costs 25 MiB | Open |
+| wallet 8 | An interrupted gift is paid for twice | Open |
+| wallet 9 | The balance counts notes twice after a new era | Open |
+| wallet 10 | A transfer of `pass-on` is in no log | Fixed: [entry](bug-wallet-10-pass-on-unlogged.md) |
+| wallet 11 | A reclaim takes another key's gifts | Open |
+| wallet 12 | A refused invitation is listed as taken | Open |
+| wallet 13 | A second machine pays a named payment again | Open |
+| wallet 14 | A flipped bit in the history makes `send --id` pay twice | Open |
+| wallet 15 | The gift after a full disk is never listed | Open |
+| wallet 16 | `send-list` silently skips a row of `#N/A` | Open |
+| wallet 17 | Prepaid credit comes back late, and some never | Open |
+| wallet 18 | The stated bounds on fees and prepayment fail | Open |
+| wallet 19 | Two devices with one phrase stall each other | Open |
+| swaps 1 | A second payment stays in the vault | Fixed: [entry](bug-swaps-1-second-payment-stays.md) |
+| swaps 2 | An unpaid order makes later purchases dearer | Fixed: [entry](bug-swaps-2-unpaid-order-dearer.md) |
+| swaps 3 | A new price silently voids open orders | Fixed: [entry](bug-swaps-3-price-change-voids-orders.md) |
+| swaps 4 | A purchase is called off an hour early | Fixed: [entry](bug-swaps-4-called-off-too-early.md) |
+| swaps 5 | A corrected `--to` still pays the old address | Fixed: [entry](bug-swaps-5-sale-to-old-address.md) |
+| swaps 6 | A repeated `wallet sell` sells twice | Fixed: [entry](bug-swaps-6-sells-twice.md) |
+| swaps 7 | No order completes behind a rate-limited node | Fixed: [entry](bug-swaps-7-limited-node.md) |
+| swaps 8 | Failed sends raise the gas price beyond the balance | Fixed: [entry](bug-swaps-8-gas-ratchet.md) |
+| swaps 9 | Many preimages are revealed with gas for one claim | Fixed: [entry](bug-swaps-9-gas-for-one-claim.md) |
+| swaps 10 | `wallet buy` says "Done" with no credit | Fixed: [entry](bug-swaps-10-done-without-credit.md) |
+| swaps 11 | `swaps --secret` does nothing for a reused hash | Fixed: [entry](bug-swaps-11-secret-opens-only-first.md) |
+| swaps 12 | Credit is unlocked for a claim that is not final | Fixed: [entry](bug-swaps-12-unlock-before-final.md) |
+| swaps 13 | `pass-on` sends away credit that was sold | Fixed: [entry](bug-swaps-13-pass-on-sends-sold-credit.md) |
+| swaps 14 | Orders are forgotten after 100 refunds in a day | Fixed: [entry](bug-swaps-14-refunds-beyond-100.md) |
+| swaps 15 | An exchange that loses its disk forgets a funded sale | Fixed: [entry](bug-swaps-15-lost-disk-funded-sale.md) |
+| swaps 16 | A claimed purchase is shown as called off | Fixed: [entry](bug-swaps-16-called-off-though-claimed.md) |
+| swaps 17 | An exchange with no gas reports good health | Fixed: [entry](bug-swaps-17-watcher-without-gas.md) |
+| swaps 18 | A node's short log range stops every claim | Fixed: [entry](bug-swaps-18-short-log-range.md) |
+| swaps 19 | A preimage is revealed just before the deadline | Fixed: [entry](bug-swaps-19-late-first-reveal.md) |
+| swaps 20 | A suspended command stops the relay's swaps | Fixed: [entry](bug-swaps-20-suspended-command.md) |
+| swaps 21 | Credit is locked for a payment that is not final | Fixed: [entry](bug-swaps-12-unlock-before-final.md) |
+| swaps 22 | A stopped exchange leaves its prices listed | Fixed: [entry](bug-swaps-22-stop-keeps-prices.md) |
+| swaps 23 | An old, completed purchase is shown as called off | Fixed: [entry](bug-swaps-16-called-off-though-claimed.md) |
+| swaps 24 | A buyer is asked to pay for credit that is gone | Fixed: [entry](bug-swaps-3-price-change-voids-orders.md) |
+| swaps 25 | A sale on a chain with no contract locks credit | Fixed: [entry](bug-swaps-25-sale-without-contract.md) |
+| traffic 1 | Under the TUN, an upload silently loses its end | Fixed: [entry](bug-traffic-1-tun-upload-loses-its-end.md) |
+| traffic 2 | The TUN's switch loops the tunnel through itself | Fixed: [entry](bug-traffic-2-tun-switch-loops.md) |
+| traffic 3 | Under the TUN, a closed UDP socket is paid for | Partly fixed: [entry](bug-traffic-3-tun-pays-for-a-closed-socket.md). Left: device 2 |
+| traffic 4 | Under the TUN, sites' names reach the local resolver | Partly fixed: [entry](bug-traffic-4-tun-leaks-names.md). Left: device 7 |
+| traffic 5 | Under the TUN, a paused download hangs | Fixed: [entry](bug-traffic-5-tun-download-hangs.md) |
+| traffic 6 | With one hop, a change of network resets connections | Open |
+| traffic 7 | Small datagrams make an exit end an honest session | Open |
+| traffic 8 | A long poll moves a site, and blames its exit | Open |
+| traffic 9 | An exit is paid for datagrams that it drops | Fixed: [entry](bug-traffic-9-dropped-datagrams-are-paid.md) |
+| traffic 10 | Turning the TUN off cuts an acknowledged upload | Partly fixed: [entry](bug-traffic-10-tun-switch-cuts-an-upload.md). Left: device 5 |
+| traffic 11 | A dial from a listening port goes round the TUN | Fixed: [entry](bug-traffic-11-tun-leaks-from-listening-ports.md) |
+| traffic 12 | An exit sends over its speed limit | Same as pay 8 |
+| traffic 13 | A bypassed site's early answer is lost | Fixed: [entry](bug-traffic-13-bypass-loses-an-answer.md) |
+| traffic 14 | UDP to a name goes only to its first address | Open |
+| traffic 15 | After a fast upload, the session stalls unsigned | Open |
+| traffic 16 | The HTTP proxy cuts a site's refusal of an upload | Open |
+| known 1 | Witnesses cannot give back a large block | Open |
+| known 2 | With no witnesses, restored validators fork | Partly fixed: [entry](bug-known-2-no-witnesses-fork.md) |
+| known 3 | A restored wallet pays twice | Open |
+| known 4 | A restart from one survivor silently loses a transfer | Fixed: [entry](bug-known-4-lone-survivor.md) |
+| known 5 | One lost file of notes prevents a restart | Partly fixed: [entry](bug-known-5-lost-notes-file.md). Left: a lost file of idle channels still stops the export |
+| known 6 | Root writes through a planted link | Partly fixed: [entry](bug-known-6-root-writes-through-a-link.md). Left: validators' and witnesses' own files |
+| known 7 | Five unpaid links crash a relay | Fixed: [entry](bug-known-7-far-offsets-crash-a-relay.md) |
+| known 8 | An outage of 4 s resets a young connection | Open |
+| known 9 | After a crash under the TUN, traffic goes directly | Fixed: [entry](bug-known-9-tun-crash-goes-direct.md) |
+| field 1 | A dial from a listening port leaks | Same as traffic 11 |
+| field 2 | A kept fake IP leads to another site | Fixed: [entry](bug-field-kept-fake-ip.md) |
+| field 3 | The TUN cuts off a local detour | Open: the tool's server must be put in `bypass` by hand |
+| field 4 | The router's own domain goes to the exit | Fixed: [entry](bug-field-tun-guesses-what-is-local.md) |
+| field 5 | DNS over TCP skips the rules | Fixed: [entry](bug-field-tun-guesses-what-is-local.md) |
+| field 6 | A query that no exit takes hangs | Fixed: [entry](bug-field-tun-guesses-what-is-local.md) |
+| field 7 | The proxy refuses the TUN's fake IPs | Fixed: [entry](bug-field-kept-fake-ip.md) |
+| field 8 | The home's IPv6 neighbours go to the exit | Fixed: [entry](bug-field-tun-guesses-what-is-local.md) |
+| field 9 | A hand-written `client.toml` turns the proxies off | Open |
+| field 10 | Settings below a table are silently dropped | Open |
+| field 11 | A pay list skips a spreadsheet's errors | Same as wallet 16 |
+| field 12 | Reverse lookups, and dead or link-local resolvers, under the TUN | Partly fixed: [entry](bug-field-tun-guesses-what-is-local.md). Expected to fail: `names_resolve_under_the_tun_with_only_a_link_local_resolver` |
+| field 13 | The HTTP proxy refuses a query with a quotation mark | Open |
+| field 14 | UDP to a name with two families | Same as traffic 14 |
+| field 15 | An invitation inside a copied chat is called damaged | Open |
+| field 16 | Label lists and empty paths are misread | Open |
+| eras 1 | Settled epochs change their certificate after a restore | Open |
+| pages 1 | A reload of "Invite a friend" pays twice | Open |
+| pages 2 | A paid invitation is lost | Open |
+| pages 3 | A stale invitation is shown as current | Open |
+| pages 4 | "Add credit" says "Done" when nothing was added | Open |
+| pages 5 | Joining during a halt shows nothing for minutes | Open |
+| pages 6 | "Invite many" refuses ordinary names | Open |
+| pages 7 | One mistyped word erases a phrase; a saved detour gives no sign | Open |
+| pages 8 | A paused relay reports a halt that is over | Open |
+| pages 9 | A frozen node's open page stays green | Open |
+| pages 10 | After a save in a halt, a relay shows no stake | Open |
+| pages 11 | Saving unchanged limits restarts the relay | Open |
+| pages 12 | In a halt, an invitation blocks the page, and its error is false | Open |
+| pages 13 | The pass-on form shows wrong figures | Open |
+| pages 14 | The limits' form loses or accepts bad input; unclear totals and errors | Open |
+| walk 1 | A restart drops seeds and mirrors from the network file | Open |
+| walk 2 | A single invitation cannot be listed or refreshed | Open |
+| walk 3 | A refused gift counts as made | Open |
+| walk 4 | A starting validator says that it has no witnesses | Open |
+| review 1 | A stranger crashes a relay | Same as known 7 |
+| review 2 | Root follows a planted link | Same as known 6 |
+| review 3 | A revealed claim is not resent while finality stalls | Fixed: [entry](bug-swaps-7-limited-node.md) |
+| review 4 | The search list leaks names | Same as traffic 4 |
+| review 5 | The library cannot lock its folder on Android | Partly fixed: locks use `flock`, but that has not run on Android ([entry](bug-known-6-root-writes-through-a-link.md)) |
+| review 6 | One refused `eth_getLogs` stops claims | Same as swaps 18 |
+| review 7 | Dust switches off refunds for a day | Fixed: [entry](bug-swaps-14-refunds-beyond-100.md) |
+| review 8 | systemd-networkd deletes the TUN's rules | Partly fixed: [entry](bug-review-8-tun-rules-deleted.md). Left: device 6 |
+| review 9 | The local resolver is read only once | Fixed: [entry](bug-field-tun-guesses-what-is-local.md) |
+| review 10 | Alerts miss halted witnesses and stuck exchanges | Open |
+| review 11 | `init` writes a path that the units cannot read | Open |
+| review 12 | The UDP replay window reopens | Open |
+| review 13 | Read errors pass for absence in two rollback guards | Partly fixed: [entry](bug-review-13-remembered.md). Left: a relay still takes an unreadable folder of old receipts for an empty one |
+| review 14 | A node's address with a password cannot work | Fixed: [entry](bug-review-14-node-password.md) |
+| clients 1 | A detour that is set during a join is erased | Open ([entry](bug-clients-1-detour-lost-during-a-join.md)) |
+| clients 2 | Clients call a mirror in a mere halt | Open ([entry](bug-clients-2-mirror-called-in-a-halt.md)) |
+| clients 3 | `--json` prints no `page` line until the client connects | Open ([entry](bug-clients-3-no-page-line.md)) |
+| clients 4 | `--json` before a command is misread | Open ([entry](bug-clients-4-json-before-a-command.md)) |
+| clients 5 | A rendezvous's reboot breaks invitations | Open ([entry](bug-clients-5-rendezvous-reboot.md)) |
+| draws 1 | One prober stops a contested score for two epochs | Open ([entry](bug-draws-1-contested-score-withheld-twice.md)). Expected to fail: `under_other_draws_too_one_prober_stops_a_contested_score_for_one_epoch_only` |
+| device 1 | A vanished container's downloads leave in the clear, and are paid for | Open |
+| device 2 | A UDP flow whose address has gone is paid for | Open |
+| device 3 | Turning the TUN on cuts accepted connections on high ports | Open |
+| device 4 | One user's short UDP flows shut others out of a destination | Open |
+| device 5 | The switch cuts an upload to a bypassed domain | Open |
+| device 6 | The TUN's routes and address are not put back | Open |
+| device 7 | A few names still reach the router by the search list | Open |
+| device 8 | Through SOCKS5, datagrams to a closed socket are paid for | Open |
+| upgrade 1 | `verify` accuses validators after an epoch with no committee | Open |
+| upgrade 2 | A node exits if it may not enter a folder above its own | Open |
+| upgrade 3 | A rebuilt witness does not cosign | Open |
+| J1 | Five times the target load overloads the ledger, with no recovery | Open |
+| J2 | Witnesses keep only small blocks | Same as known 1 |
+| J3 | Old disks begin a second log | Same as known 2 |
+| J4 | With no witnesses, the real log is not revived once relays follow a fork | Open ([entry](bug-n148-fork-adopted.md)) |
+| J5 | A lost file of notes | Same as known 5 |
+| J6 | Disks lost in an era's first moments halt the log | Open ([entry](bug-n310-rolled-back-as-an-era-begins.md)) |
+| J7 | A validator's memory was never seen to level off | Open |
+| J8 | Free withdrawals grow the permanent record | Open ([entry](bug-n168-notes-are-kept-for-ever.md)) |
+| J9 | Memos, batches and summaries stay in memory for ever | Open |
+| J10 | One unexplained halt after a freeze | Open |
+| J11 | Two lying validators make a relay's pay an epoch late | Open |
+| J12 | Claims have no priority on a full link | Open |
+| J13 | Payouts miss 2.5 s under overload, liars or slow disks | Open |
+| J14 | Repeated outages delay a backlog | Open ([entry](bug-n47-backlog-behind-later-outages.md)). Expected to fail: `a_backlog_is_paid_within_an_epoch_though_more_outages_follow` |
+| J15 | Founders with no survivor can restart from a false state | Open ([entry](bug-k14-restart-trusts-one-file.md)) |
+| J16 | A restart from few or lying survivors may be short or false | Open |
+| J17 | 2^60 hashes find two notes with one fingerprint | Open |
+| J18 | Thousands of prefixes and a GPU crowd out users' requests | Open |
+| J19 | One lying validator wastes the others' threads and disk | Open |
+| J20 | Nothing is final while every sync takes 4 s | Open |
+| J21 | The log waits for an absent member in three cases | Open |
+| J22 | Wrong clocks leave the ledger's time wrong | Open ([entry](bug-k9-clocks-ahead.md)) |
+| J23 | A backfill gives up an epoch whose holder is away | Open ([entry](bug-v7-slow-backfill.md)) |
+| J24 | A start reads every idle channel before some blocks can run | Open |
+| J25 | Unexplained alarms on starved cores | Open |
+| J26 | Probers with too little bandwidth void every census | Open ([entry](bug-n43-inflated-scores.md)). Expected to fail: `identities_in_different_prefixes_on_one_link_together_score_only_that_link` |
+| J27 | A ring keeps rented figures by voiding censuses | Open ([entry](bug-n270-rented-figures-last.md)). Expected to fail: `a_ring_that_rents_links_for_one_census_loses_their_figures_in_the_next_two` |
+| J28 | A minority of the probers' stake can void every census | Open |
+| J29 | One link in many prefixes counts about 1.5 times | Open ([entry](bug-n43-inflated-scores.md)) |
+| J30 | Fresh identities take the newcomers' room | Open |
+| J31 | A client leaves with its credit window unpaid | Open ([entry](bug-n45-credit-window-discount.md)). Expected to fail: `a_client_that_widens_its_window_and_runs_has_paid_for_all_that_it_took` |
+| J32 | Neighbours that take turns cut a score | Open ([entry](bug-l7-neighbours-take-turns.md)). Expected to fail: `one_false_pull_lets_neighbours_that_take_turns_take_nothing_from_a_steady_relay` |
+| J33 | A short pause in a census costs a relay its users | Open |
+| J34 | A relay's crash or lost disk loses unclaimed receipts | Open |
+| J35 | A relay cut off beyond the claim window loses receipts | Open ([entry](bug-k4-long-halt.md)) |
+| J36 | An overloaded or unmeasured relay's held pay is burned | Open |
+| J37 | A relay with a tiny quota is never paid in full | Open ([entry](bug-n142-quota-is-never-paid.md)) |
+| J38 | Honest relays score too low | Open |
+| J39 | Neighbours lower or delay a newcomer's score | Open |
+| J40 | A ring keeps a prefix contested | Open ([entry](bug-n138-narrowed-committee-needs-one-prober.md)) |
+| J41 | Nothing keeps a ring under a tenth of the probers' stake | Open |
+| J42 | An absent prober loses what its probes paid | Open ([entry](bug-n107-unstaked-prober-and-pruned-epoch.md)) |
+| J43 | A prober takes a relay's unsigned bytes at no cost | Open |
+| J44 | A stranger takes an eighth of a relay's speed, and its quota | Open ([entry](bug-r11-stranger-exceeds-the-limit.md)) |
+| J45 | An era's last leader chooses between two beacons | Open |
+| J46 | A client paid 12 kB too much | Same as record 3 |
+| J47 | An old history pays again | Same as known 3 |
+| J48 | A payment that a declared loss undid is never made again | Open ([entry](bug-n231-outbox-after-a-declared-loss.md)) |
+| J49 | After 6 epochs, nobody knows whether a payment ran | Open ([entry](bug-w4-list-pays-twice.md)) |
+| J50 | A validator and a relay link a purse's channels to an address | Open |
+| J51 | Timing links an account to its purses | Open ([entry](bug-n130-restore-shows-live-notes.md)) |
+| J52 | Two hops exceed the allowance of fees | Open |
+| J53 | A sponsor cannot call back a vanished relay's stake | Open |
+| J54 | Campaigns misread titles, miscount and buy passes again | Open |
+| J55 | A damaged link beside a whole one is ignored; `redeem` drops relays | Open ([entry](bug-n219-two-links-in-a-message.md)) |
+| J56 | A recovery never ends if eras last seconds | Open ([entry](bug-n198-recovery-begins-again.md)) |
+| J57 | The wallet's random histories have run too few seeds | Open |
+| J58 | A halt of the token's chain gives a buyer both halves | Open ([entry](bug-j58-chain-halts-after-claim.md)). Expected to fail: `a_halt_of_the_chain_from_the_claim_until_the_deadline_does_not_give_the_buyer_both_halves` |
+| J59 | Exchanges forget the orders that they watch | Partly fixed: [entry](bug-j59-orders-only-in-memory.md). Left: a flood can push orders out. Expected to fail: `orders_that_are_paid_after_a_flood_and_never_posted_again_are_refunded` |
+| J60 | A declined sale waits 30 hours; the history lacks swaps | Partly fixed: [entry](bug-j60-declined-sale-and-history.md) |
+| J61 | An exchange paid beyond its locks' fees | Not a bug: those were the fees of its offers ([entry](bug-j61-exchanges-extra-fees.md)) |
+| J62 | A stray datagram reached an application | Same as record 1 |
+| J63 | Users of a crowded, crawling relay stall for over 30 s | Open ([entry](bug-s5-shrinking-link.md)). Expected to fail: `directed_cancelled_downloads_behind_a_crawling_and_lossy_first_hop_stall_no_user` |
+| J64 | A short outage resets connections | Same as known 8 |
+| J65 | A two-hop stall of 47 s, whose fix is unconfirmed | Open ([entry](bug-n290-bulk-stops-with-the-other-first-hop.md)) |
+| J66 | An idle session with a worn window is closed | Open ([entry](bug-n234-a-session-short-of-credit-is-closed.md)) |
+| J67 | Repeated cuts wear out a funded channel's window | Open ([entry](bug-s1-cancelled-downloads.md)) |
+| J68 | Small requests starve downloads on a slow lane | Open ([entry](bug-n250-short-chunks-starve-downloads.md)) |
+| J69 | First hops that lead nowhere stall a user for a minute | Open |
+| J70 | A two-hop user can run out of usable exits | Open ([entry](bug-n26-locked-out-beside-prepaid-exits.md)) |
+| J71 | In a halt, a relay that moves is not found | Open ([entry](bug-n105-restart-in-a-halt.md)). Expected to fail: `a_validator_that_loses_its_disk_in_a_halt_serves_its_directory`, `a_validator_with_an_old_disk_serves_no_relay_that_has_left` |
+| J72 | A moved relay is lost after 8 passes; one blocked rendezvous cuts off a relay | Open |
+| J73 | Without the ledger, a download stops at its own path's deposit | Open ([entry](bug-n50-nearly-spent-path.md)) |
+| J74 | Many dead destinations shut out a live one | Open ([entry](bug-n147-dead-destinations.md)). Expected to fail: `a_scan_of_the_web_shuts_out_no_new_web_site`, `retries_of_a_dead_site_shut_out_no_site_that_has_restarted` |
+| J75 | Unexplained pauses of about 5 s | Open |
+| J76 | Unexplained crawls after a link was mended | Open ([entry](bug-n120-crawling-exit.md)) |
+| J77 | With one relay, connections beyond 240 fail | Open ([entry](bug-n125-full-paths-ask-for-no-other.md)) |
+| J78 | A clean stop or a drain gives up a slow upload | Open ([entry](bug-n202-a-stop-cuts-an-answered-upload.md)) |
+| J79 | A client stays with an exit that drops uploads or sends some junk | Open ([entry](bug-n44-junk-and-dropped-uploads.md)) |
+| J80 | A site that leaves TLS after a padded alert is reset | Open ([entry](bug-n89-leaving-tls.md)) |
+| J81 | A vanished device's UDP flows are paid for 150 s more | Open ([entry](bug-n222-a-vanished-device.md)) |
+| J82 | A classifier recognises connections | Open |
+| J83 | A censor with credit lists most relays | Open |
+| J84 | Era 0 names no witnesses | Open |
+| J85 | On an upgraded network, a later quorum can pose as the founders | Open ([entry](bug-k13-past-keys.md)) |
+| J86 | A retired quorum's keys keep secrets and some power | Open ([entry](bug-k13-past-keys.md)) |
+| J87 | Active probing tells a relay from its cover site | Open |
+| J88 | A false network file takes a wallet's credit | Open ([entry](bug-w21-false-invitation.md)) |
+| J89 | Old sightings and forged checks aim a relay's datagrams | Open ([entry](bug-r7-next-hop-reaches-home.md)) |
+| J90 | Cheap floods slow a relay, or shut out newcomers | Open |
+| J91 | Mirrors see users, and applications can follow the client round the TUN | Partly fixed: [entry](bug-j91-mirror-round-the-tun.md). Left: mirrors are public, and are called with no disguise |
+| J92 | The TUN's switch is forgotten; an exit may later be dialled directly | Partly fixed: [entry](bug-j92-tun-switch-forgotten.md). Left: with `hops = "auto"`, an exit may later see the address |
+| J93 | A relay behind NAT can cost a two-hop user an exit | Open ([entry](bug-n102-rendezvous-with-a-new-key.md)) |
+| J94 | Another local user can put up a false page | Open ([entry](bug-w9-page-key.md)) |
+| J95 | A channel makes an exit send 256 unanswered datagrams a second | Open |
+| J96 | The upgrade from format 1 mishandles lost epochs | Open |
+| J97 | The upgrade from format 1 stops traffic, and adds fields to old epochs | Open |
+| J98 | After that upgrade, a relay's statement can count too little | Open |
+| J99 | A relay needs more memory than its guide said; a benchmark fails | Open |
+| J100 | A relay does not notice that a firewall closed its port | Open |
+| J101 | A restored relay can bring back a retired secret | Open ([entry](bug-n104-restored-relay-loses-its-secret.md)) |
+| J102 | A large genesis uses up the validators' allowance | Open |
+| J103 | The default rate limits are untried with 40,000 relays | Open |
+| J104 | New limits restart a relay, and cut long streams | Open |
+| J105 | A relay that favours probes inflates its score | Open ([entry](bug-n43-inflated-scores.md)). Expected to fail: `a_relay_that_favours_probes_scores_only_what_it_offers_users`, `a_fast_link_on_call_scores_within_a_quarter_of_the_mean_link` |
+| J106 | An exit is paid for junk, and for uploads that it drops | Open ([entry](bug-n44-junk-and-dropped-uploads.md)) |
+| J107 | The record of spent notes grows for ever | Open ([entry](bug-n168-notes-are-kept-for-ever.md)) |
+| J108 | A past quorum misleads a node that hears only it | No fix possible: both histories pass the same checks, so only newer outside knowledge tells them apart ([entry](bug-k13-past-keys.md)) |
+| J109 | A token bucket scores over its lasting rate | No fix possible: for the length of a pull it sends what a faster link would, and longer pulls only move the limit |
+| J110 | After a restore, an exit may have seen the user's address | Open ([entry](bug-p8-forgotten-dials.md)). Expected to fail: `a_relay_that_a_lost_device_only_dialled_is_not_the_exit` |
+| J111 | Former validators read a returning user's passes | Open ([entry](bug-k16-old-keys-and-lists.md)). Expected to fail: `half_of_a_past_committee_that_replays_an_old_checkpoint_reads_no_pass`, `a_former_validator_reads_no_request_of_a_client_whose_clock_is_behind` |
+| J112 | One relay and one validator confine a newcomer | Open ([entry](bug-k15-one-validator-deals.md)). Expected to fail: `a_newcomer_whose_only_relay_forwards_to_a_lying_validator_learns_of_others` |
+| J113 | A balance is too high after a kill, or beside a second device | Open ([entry](bug-n193-a-running-copy-counts-spent-credit.md)) |
+| J114 | A relay that loses its disk exceeds its quota | Open ([entry](bug-n67-quota-after-a-lost-disk.md)) |
+| J115 | An application that has closed is not told of a cut upload | Open ([entry](bug-n202-a-stop-cuts-an-answered-upload.md)) |
+| J116 | An epoch with no copy left cannot be checked | No fix possible: no copy exists. `verify` names the epoch ([entry](bug-n164-damaged-before-a-restart.md)) |
+| J117 | A hostile rendezvous aims a relay's datagrams | Open ([entry](bug-r7-next-hop-reaches-home.md)). Expected to fail: `a_relay_behind_nat_sends_nothing_to_a_caller_that_its_rendezvous_made_up` |
+| J118 | A restore shows a note that another device may then spend | Open ([entry](bug-n130-restore-shows-live-notes.md)) |
+| J119 | A delayed record marks a relay's handshake | Open ([entry](bug-k19-padding-and-cover-site.md)). Expected to fail: `someone_on_the_way_to_the_site_cannot_make_an_early_record_a_late_one` |
+| J120 | A third of the validators, lying or on old disks, halt or fork the log | No fix possible: no partially synchronous consensus tolerates a third of faulty members |
+| manual 1.1 | No witnesses, and a fork | Same as known 2 |
+| manual 1.2 | A crash under the TUN | Same as known 9 |
+| manual 1.3 | A purse is a pseudonym | Same as J50 |
+| manual 1.4 | Favouring probes | Same as J105 |
+| manual 1.5 | A ring voids censuses | Same as J28 |
+| manual 1.6 | Lost disks as an era begins | Same as J6 |
+| manual 1.7 | A restart from few survivors | Same as known 4 |
+| manual 1.8 | `send --id` from another device | Same as known 3 |
+| manual 1.9 | Stranded tokens | Same as J59 |
+| manual 1.10 | A short silence resets connections | Same as known 8 |
+| manual 1.11 | A cut upload | Same as J115 |
+| manual 1.12 | Overload | Same as J1 |
+| manual 1.13 | Growing memory | Same as J7 |
+| manual 1.14 | Funded users stall | Same as J63, J71 and J74 |
+| manual 1.15 | Forgotten dials | Same as J110 |
+| manual 1.16 | A validator with a colluding relay reads requests, and makes a client dial any address | Open. Its other parts are J111 and J112 |
+| manual 1.17 | A high balance | Same as J113 |
+| manual 1.18 | A stray datagram, and the allowance of fees | Same as record 1 and J52 |
+| manual 1.19 | A few fees use up a relay's slots or an exit's DNS | Open. Its other part is J44 |
+| manual 1.20 | Notes are kept for ever | Same as J8 and J107 |
+| manual 1.21 | A lost file of notes | Same as known 5 |
+| manual 1.22 | A side of a swap that stops watching forfeits | No fix possible: a hash lock needs deadlines, or one side could lock the other's money for ever |
+| manual 1.23 | What a censor sees and lists | Same as J82 and J83 |
+| manual 1.24 | Unpaid windows, and paid junk | Same as J31 and J106 |
+| manual 1.25 | Held pay is burned | Same as J36 and J37 |
+| manual 1.26 | Low honest scores | Same as J32, J33 and J38 |
+| manual 1.27 | A witness that was long offline refuses the true log | Open |
+| manual 1.28 | A hostile rendezvous; a marked handshake | Same as J117 and J119 |
+| manual 1.29 | An open proxy with no password runs after a warning | Open |
+| manual 1.30 | A new quota; a late backlog | Same as J114 and J14 |
+| manual 1.31 | `verify` succeeds though an epoch was lost | Open |
+| manual 1.32 | The amnesia guard is model-checked only for small committees | Not a bug: no failure is known. It is a gap in the evidence |
+| manual 2.1 | N43 had no expected failure | Same as manual 3.1 |
+| manual 2.2 | P8's expected failure | Same as J110 |
+| manual 2.3 | K16's expected failures | Same as J111 |
+| manual 2.4 | K15's expected failure | Same as J112 |
+| manual 2.5 | N270's expected failure | Same as J27 |
+| manual 2.6 | N105's expected failures | Same as J71 |
+| manual 2.7 | S5's expected failure | Same as J63 |
+| manual 2.8 | N45's expected failure | Same as J31 |
+| manual 2.9 | L7's expected failure | Same as J32 |
+| manual 2.10 | R7's and K19's expected failures | Same as J117 and J119 |
+| manual 2.11 | N147's and N47's expected failures | Same as J74 and J14 |
+| manual 2.12 | Five faults had no test | Same as known 2, J6, J52, record 1 and J65 |
+| manual 2.13 | Plain `scripts/test` leaves out the slow tests | Not a bug: CI runs them all, and the script names what it skips for want of root |
+| manual 3.1 | N43's three expected failures were removed | Fixed: they are back, at their first targets ([entry](bug-n43-inflated-scores.md)) |
+| manual 3.2 | The test of a restored quorum was given witnesses | Open |
+| manual 3.3 | Six expected failures became tests of the bad behaviour | Open |
+| manual 3.4 | A known stall could hide other violations | Open |
+| manual 3.5 | A relay loses UDP for good, or gives up on STUN after 1 s | Open |
+| manual 3.6 | An overloaded exit is left sooner | Same as known 8 |
+| manual 3.7 | The simulation lets any relay be paid for an unanswered download | Open |
+| manual 3.8 | Three tests of wallets were deleted | Open |
+| manual 3.9 | A payout's bound was raised over the promise | Open |
+| manual 3.10 | A floor in the census's test became a mean | Open |
+| manual 3.11 | A test of proofs of work tries five times | Open |
+| manual 3.12 | Three tests wait before their fault | Open |
+| manual 3.13 | Tests run in memory, and against a stand-in for validators | Open |
+| manual 3.14 | A test lets 16 shards grow at once | Open |
+| manual 3.15 | A piece's bound rose from 1/2 to 3/5 | Open |
+| manual 4.1 | A swap with a damaged file is skipped | Fixed: [entry](bug-manual-4.1-damaged-swap-file.md) |
+| manual 4.2 | A two-hop client goes on with a damaged log of dials | Open |
+| manual 4.3 | A refused transaction can still run later | Open |
+| manual 4.4 | `verify` cannot check the books across a lost or pruned epoch | Open |
+| manual 4.5 | A relay loses unsaved receipts | Same as J34 |
+| manual 4.6 | A node that cannot save new validators' keys only warns | Open |
+| manual 4.7 | A tiny payment is never refunded | Fixed: [entry](bug-manual-4.7-dust-not-refunded.md) |
+| manual 4.8 | A prober that cannot disclose loses its probes' cost | Same as J42 |
