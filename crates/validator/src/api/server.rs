@@ -37,8 +37,9 @@ use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Notify;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_rustls::TlsAcceptor;
+use tokio_util::io::InspectWriter;
 use tollgate_limit::connections::ConnectionCap;
 use tollgate_limit::cpu::{ChargedReader, CpuAccount, CpuLimit};
 use tollgate_protocol::rpc::{self, Reply, Request, RpcError, Trailer};
@@ -227,6 +228,9 @@ async fn converse(
 ) {
     let routes = TowerToHyperService::new(routes);
     let asked = Notify::new();
+    let written_at = Arc::new(Mutex::new(Instant::now()));
+    let noted = written_at.clone();
+    let stream = InspectWriter::new(stream, move |_| *noted.lock() = Instant::now());
     let is_regular = IsRegular::default();
     let unread = Arc::new(Mutex::new(unread));
     let service = service_fn(|mut request: hyper::Request<hyper::body::Incoming>| {
@@ -273,13 +277,14 @@ async fn converse(
                 }
                 Some(())
             };
-            match timeout(timers::IDLE_CALLER, kept.enter(address).during(next_request))
-                .await
-                .map(Option::flatten)
-            {
-                Ok(Some(())) => {}
-                Ok(None) => return true,
-                Err(_) => return false,
+            tokio::select! {
+                biased;
+                next = kept.enter(address).during(next_request) => {
+                    if next.flatten().is_none() {
+                        return true;
+                    }
+                }
+                () = until_idle(&written_at) => return false,
             }
         }
     };
@@ -292,6 +297,15 @@ async fn converse(
         // A GOAWAY (RFC 9113, section 6.8) loses no request, even one that is already on its way.
         connection.as_mut().graceful_shutdown();
         let _ = timeout(timers::LINGER, connection).await;
+    }
+}
+
+/// Waits from a request until the connection is idle. One whose answer is still being read is not.
+async fn until_idle(written_at: &Mutex<Instant>) {
+    let mut deadline = Instant::now() + timers::IDLE_CALLER;
+    while Instant::now() < deadline {
+        sleep_until(deadline).await;
+        deadline = *written_at.lock() + timers::IDLE_CALLER;
     }
 }
 
@@ -385,4 +399,41 @@ async fn read(
         bytes.extend_from_slice(&data);
     }
     rpc::decode_with_trailer(&bytes).map_err(|error| malformed(&error))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const TABLE_BYTES: usize = 100_000;
+
+    /// How much of a table arrives at a caller who pauses so long after each kilobyte.
+    async fn read_slowly(pause: Duration) -> usize {
+        let address = IpAddr::from([192, 0, 2, 1]);
+        let prefix = IpPrefix::of(address);
+        let caller = Caller {
+            prefix,
+            account: CpuLimit::new(1_000_000, 1_000_000).enter(prefix).unwrap(),
+            unread: Quota::new(UNREAD_BYTES).open(prefix),
+            address,
+            kept: ConnectionCap::new(100),
+        };
+        let routes = Router::new().fallback(async || "#".repeat(TABLE_BYTES));
+        let (mut near, far) = tokio::io::duplex(1000);
+        tokio::spawn(converse(far, None, caller, routes));
+        near.write_all(b"GET / HTTP/1.1\r\nHost: validator\r\n\r\n").await.unwrap();
+        let mut arrived = 0;
+        let mut piece = [0; 1000];
+        while let Ok(length @ 1..) = near.read(&mut piece).await {
+            arrived += String::from_utf8_lossy(&piece[..length]).matches('#').count();
+            sleep(pause).await;
+        }
+        arrived
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_reader_gets_the_whole_answer_and_one_who_has_stopped_is_dropped() {
+        assert_eq!(read_slowly(timers::IDLE_CALLER / 10).await, TABLE_BYTES);
+        assert!(read_slowly(2 * timers::IDLE_CALLER).await < TABLE_BYTES);
+    }
 }
