@@ -26,6 +26,16 @@ impl BlockRun<'_> {
         Ok(TxResult::Accounts(vec![self.state.account(id)]))
     }
 
+    /// Carries out the members' votes that a smaller committee has made a quorum.
+    pub(crate) fn recount_votes(&mut self) {
+        if self.state.upgrades.version() >= tollgate_protocol::Version::THIRD {
+            for (voter, vote) in self.state.validators.carried() {
+                // One that is refused stays on record, as it would if it were cast again.
+                self.act(voter.account(), &vote).ok();
+            }
+        }
+    }
+
     fn act(&mut self, id: AccountId, action: &Action) -> Result<(), Refusal> {
         let returns = self.unbonding_ends();
         let now = self.now;
@@ -67,7 +77,7 @@ impl BlockRun<'_> {
             }
             Action::Unbond(Role::Validator) => {
                 state.stakes.bond(Role::Validator, id).ok_or(Refusal::NotBonded)?;
-                state.validators.resign(id.key().into())?;
+                state.validators.resign(id.key().into(), state.upgrades.version())?;
                 state.stakes.leave(Role::Validator, id, returns)
             }
             Action::Unbond(role) => state.stakes.leave(role, id, returns),

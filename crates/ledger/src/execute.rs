@@ -56,6 +56,7 @@ impl Ledger {
             events: Vec::new(),
             paid: Amount::ZERO,
         };
+        run.recount_votes();
         let mut outcomes = Vec::with_capacity(block.transactions.len());
         let mut paid = Vec::with_capacity(block.transactions.len());
         for transaction in block.transactions {

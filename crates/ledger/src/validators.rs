@@ -13,7 +13,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tollgate_protocol::{Amount, Endpoint, Genesis, Refusal, Role, Timestamp, ValidatorId};
+use tollgate_protocol::{
+    Action, Amount, Endpoint, Genesis, Refusal, Role, Timestamp, ValidatorId, Version,
+};
 
 use crate::stakes::Stakes;
 
@@ -150,12 +152,30 @@ impl Validators {
         Ok(is_evicted)
     }
 
+    /// Votes that have become a quorum because the committee has shrunk, each with one of its voters.
+    pub fn carried(&self) -> Vec<(ValidatorId, Action)> {
+        let mut carried = Vec::new();
+        for (&subject, voters) in &self.votes {
+            if voters.len() >= quorum(self.committee.len())
+                && let Some(&voter) = voters.first()
+            {
+                let action =
+                    if self.approved.contains(&subject) { Action::Evict } else { Action::Approve };
+                carried.push((voter, action(subject)));
+            }
+        }
+        carried
+    }
+
     /// Gives up a validator's approval, unless the committee cannot spare it. Bonding again does not
     /// bring that back, or one member could keep restarting every dealing by changing its mind.
-    pub fn resign(&mut self, id: ValidatorId) -> Result<(), Refusal> {
-        let is_kept = self.staying().any(|member| member == id);
-        let staying = self.staying().count();
-        if is_kept && staying <= least_size(staying) {
+    pub fn resign(&mut self, id: ValidatorId, version: Version) -> Result<(), Refusal> {
+        let mut staying = Vec::from_iter(self.staying());
+        // A leaver that is approved again has no shares among those that have been dealt.
+        if version >= Version::THIRD && !self.incoming.is_empty() {
+            staying.retain(|member| self.incoming.contains(member));
+        }
+        if staying.contains(&id) && staying.len() <= least_size(staying.len()) {
             return Err(Refusal::TooFewValidators);
         }
         self.disapprove(id);
