@@ -40,6 +40,13 @@ pub fn anchor<'a>(file: &Path, paths: impl IntoIterator<Item = &'a mut PathBuf>)
     }
 }
 
+/// How a configuration `file` should name a path: from its own folder if it is in there, so that the folder can move.
+pub fn path_from(file: &Path, path: &Path) -> std::io::Result<PathBuf> {
+    let path = std::path::absolute(path)?;
+    let folder = std::path::absolute(file)?.with_file_name("");
+    Ok(path.strip_prefix(folder).unwrap_or(&path).to_owned())
+}
+
 /// Writes a configuration.
 pub fn save<T: Serialize>(path: &Path, config: &T) -> Result<(), FileError> {
     files::write(path, toml::to_string(config).map_err(invalid(path))?.as_bytes())

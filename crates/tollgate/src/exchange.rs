@@ -106,7 +106,7 @@ async fn init(arguments: Init, path: &Path, output: Output) -> anyhow::Result<()
     ensure!(!path.exists(), "{} already exists; edit it, or name another", path.display());
     tollgate_config::load_network(&network)?;
     let config = Config {
-        network: std::path::absolute(network)?,
+        network: tollgate_config::path_from(path, &network)?,
         api: Some(([127, 0, 0, 1], 8085).into()),
         token: Some(token),
         name,

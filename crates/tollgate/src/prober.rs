@@ -129,7 +129,7 @@ fn init(
     let stake = tollgate_config::load_network(&network)?.0.params().prober_stake;
     let anywhere = if origin.is_ipv4() { [0u8; 4].into() } else { [0u8; 16].into() };
     let config = Config {
-        network: std::path::absolute(network)?,
+        network: tollgate_config::path_from(&path, &network)?,
         api: Some(([127, 0, 0, 1], 8082).into()),
         listen: Some(SocketAddr::new(anywhere, origin.port())),
         measurer: MeasurerConfig { link_mbps, origins: vec![origin], ..MeasurerConfig::default() },

@@ -54,7 +54,7 @@ pub fn run(Arguments { command }: Arguments, output: Output) -> anyhow::Result<(
                 tollgate_config::load_network(&network)?;
             }
             let config = Config {
-                network: std::path::absolute(network)?,
+                network: tollgate_config::path_from(&path, &network)?,
                 api: Some(([127, 0, 0, 1], 8083).into()),
                 ..Config::default()
             };

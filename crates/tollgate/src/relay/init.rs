@@ -70,7 +70,7 @@ pub async fn run(arguments: Arguments, path: &Path, output: Output) -> anyhow::R
     let mbps =
         mbps.context("give your upload speed: --mbps is in megabits a second, from 0.1 to 100000")?;
     let folder = std::path::absolute(path)?.parent().map(Path::to_owned).unwrap_or_default();
-    let file = arguments.network.map(std::path::absolute).transpose()?;
+    let file = arguments.network.map(|file| tollgate_config::path_from(path, &file)).transpose()?;
     let file = file.unwrap_or(Config::default().network);
     if let Some(link) = link.as_ref().filter(|_| !folder.join(&file).exists()) {
         let _progress = spinner("fetching the network's file");
