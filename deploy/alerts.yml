@@ -43,7 +43,11 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is not serving the ledger. Its /health says why."
       - alert: WitnessBehind
-        expr: min by (witness) (tollgate_validator_witness_lag_blocks) > 100
+        # Witnesses that halt the ledger fall no further behind.
+        expr: >
+          min by (witness) (tollgate_validator_witness_lag_blocks) > 100
+          or min by (witness) (tollgate_validator_witness_lag_blocks) > 0
+          and on () max(changes(tollgate_validator_height[2m])) == 0
         for: 5m
         labels: { severity: warning }
         annotations:

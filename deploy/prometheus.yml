@@ -1,4 +1,5 @@
 # List each node's `api` address, and run: prometheus --config.file prometheus.yml
+# Only validators answer to a host name. Give any other node by its IP address.
 global:
   scrape_interval: 15s
   evaluation_interval: 15s

@@ -76,6 +76,11 @@ fn each_alert_fires_for_its_own_fault() {
     ] {
         assert_firing(series, &[alert]);
     }
+    let unwitnessed = [
+        ("tollgate_validator_witness_lag_blocks", "12x60"),
+        ("tollgate_validator_height", "99x60"),
+    ];
+    assert_firing(&unwitnessed, &["LedgerHalted", "WitnessBehind"]);
     let resting = [("tollgate_relay_healthy", "0x60"), ("tollgate_relay_resting", "1x60")];
     assert_firing(&[low_score, resting].concat(), &[]);
 }
