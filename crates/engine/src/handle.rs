@@ -41,6 +41,8 @@ pub struct Status {
     pub standstill: Option<Standstill>,
     /// This validator is in the committee, and sure that it will not contradict itself.
     pub voting: bool,
+    /// How many members have lately said so of themselves, this one included.
+    pub voters: usize,
     /// The next block is said to be gone. Look for a certified snapshot, and [`Log::jump`] to it.
     pub needs_snapshot: bool,
     /// The height of the last block that the application acknowledged.

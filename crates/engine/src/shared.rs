@@ -69,6 +69,8 @@ pub(crate) struct Progress {
     pub finalized: u64,
     /// The highest block that at least one honest member says is final.
     pub heard: u64,
+    /// How many other members say that they are voting.
+    pub other_voters: usize,
     /// The first block seen with this run's recovery nonce in it.
     pub recovered: Option<u64>,
     pub standstill: Option<Standstill>,
@@ -162,6 +164,7 @@ impl Shared {
             has_rejoined: progress.recovered.is_some(),
             standstill: progress.standstill,
             voting: progress.voting,
+            voters: progress.other_voters + usize::from(progress.voting),
             needs_snapshot: progress.needs_snapshot,
             acknowledged: at.height(),
             finalized,

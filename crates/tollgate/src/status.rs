@@ -156,6 +156,7 @@ fn describe_validator(status: ValidatorStatus) -> String {
     let is_current =
         |witness: &&Cosigner| witness.height > 0 && witness.height + LAG_BLOCKS >= height;
     let witnesses = match status.witnesses.len() {
+        0 if height == 0 => "unknown until it has caught up".into(),
         0 => "none is appointed".into(),
         all => format!(
             "{} of {all} keep up, and a quorum has cosigned block {}",

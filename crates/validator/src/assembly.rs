@@ -19,6 +19,7 @@ use crate::context::{Context, Progress, Versions};
 use crate::execution::beacon::Draws;
 use crate::execution::executor::{self, Executor};
 use crate::execution::restart::{Carried, InitialState};
+use crate::execution::write_off::WriteOffs;
 use crate::head::appointment::WitnessChoice;
 use crate::head::chain::Chain;
 use crate::head::hearing::{Hearing, Prior};
@@ -157,11 +158,12 @@ impl Validator {
             context.clone(),
             peers.clone(),
             archive.clone(),
-            store,
+            store.clone(),
             nullifiers.clone(),
             kept,
         );
         let validator = Arc::new(Self {
+            write_offs: WriteOffs::open(context.clone(), peers.clone(), store),
             heads: Heads::start(context.clone(), peers.clone(), mempool.clone()),
             grace: Grace::start(&context, admission.clone(), mempool.clone()),
             draws: Draws::start(&context, admission.clone()),
@@ -170,7 +172,7 @@ impl Validator {
             list_signer: ListSigner::start(context.clone()),
             mint: Mint::start(context.clone(), nullifiers.clone()),
             barrier: ReadBarrier::start(context.clone(), admission.clone()),
-            blocking: Blocking::new(context.clone(), mirrors),
+            blocking: Blocking::start(context.clone(), mirrors),
             limits: ReadLimits::new(rate_limits),
             context: context.clone(),
             endpoints,
@@ -198,6 +200,7 @@ impl Validator {
             idle: validator.idle.clone(),
             snapshots: validator.snapshots.clone(),
             draws: validator.draws.clone(),
+            write_offs: validator.write_offs.clone(),
             heads: validator.heads.clone(),
             mint: validator.mint.clone(),
             awaits_snapshot: is_placeholder,

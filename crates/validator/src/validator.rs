@@ -15,6 +15,7 @@ use crate::admission::read_barrier::ReadBarrier;
 use crate::admission::service::Admission;
 use crate::context::Context;
 use crate::execution::beacon::Draws;
+use crate::execution::write_off::WriteOffs;
 use crate::head::chain::Chain;
 use crate::head::service::Heads;
 use crate::mempool::dissemination::Mempool;
@@ -44,10 +45,11 @@ pub struct Validator {
     pub(crate) nullifiers: Arc<NullifierStore>,
     pub(crate) idle: Arc<IdleStore>,
     pub(crate) snapshots: Arc<Snapshots>,
+    pub(crate) write_offs: Arc<WriteOffs>,
     pub(crate) heads: Arc<Heads>,
     pub(crate) draws: Arc<Draws>,
     pub(crate) directory: Arc<DirectoryService>,
-    pub(crate) blocking: Blocking,
+    pub(crate) blocking: Arc<Blocking>,
     pub(crate) gateway: Arc<GatewayKeys>,
     pub(crate) list_signer: Arc<ListSigner>,
     pub(crate) mint: Arc<Mint>,

@@ -226,6 +226,7 @@ fn fetch(
 /// Works out how far behind this validator is, and whether the log can still take it forward.
 fn assess(run: &Run, at: &EngineState, reports: &[(ValidatorId, PeerStatus)], stalled: Duration) {
     let members = reports.iter().filter(|(peer, _)| at.committee().contains(*peer));
+    let voters = members.clone().filter(|(_, report)| report.voting).count();
     let mut heights: Vec<_> = members.map(|(_, report)| report.finalized).collect();
     heights.sort_unstable_by(|a, b| b.cmp(a));
     let ahead = || reports.iter().filter(|(_, report)| report.finalized > at.height());
@@ -235,6 +236,7 @@ fn assess(run: &Run, at: &EngineState, reports: &[(ValidatorId, PeerStatus)], st
     let is_far_behind = pruners().filter(|(peer, _)| at.committee().contains(*peer)).count()
         > at.committee().max_faults();
     run.shared.progress.update(|progress| {
+        progress.other_voters = voters;
         progress.heard = heights.get(at.committee().max_faults()).copied().unwrap_or_default();
         let certain = progress.heard > at.height() && pruned == ahead().count();
         let is_stranded = progress.stored <= at.height()

@@ -53,6 +53,7 @@ async fn blocked(
     api: State<ApiState>,
     Extension(from): Extension<IpPrefix>,
 ) -> Result<Response, Failure> {
+    api.validator.freshen().await?;
     api.validator.charge_rows(from, api.validator.blocking.reports().max(1))?;
     let rows = serde_json::to_vec(&api.validator.blocking.table()).expect("rows are JSON");
     Ok(([(header::CONTENT_TYPE, "application/json")], api.charge(from, rows)?).into_response())

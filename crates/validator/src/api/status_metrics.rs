@@ -19,6 +19,9 @@ impl Collector for StatusMetrics {
         let is_heard = |id: &ValidatorId| *id == status.id || status.reachable.contains(id);
         let unheard = status.committee.iter().filter(|id| !is_heard(id)).count() as i64;
         let faults = status.committee.len().saturating_sub(1) as i64 / 3;
+        // A member that is heard may be waiting with an old disk.
+        let silent = status.committee.len() as i64 - self.0.engine().status().voters as i64;
+        let spare = faults - unheard.max(silent);
         for (name, help, value) in [
             (
                 "healthy",
@@ -31,7 +34,7 @@ impl Collector for StatusMetrics {
                 "Members of the committee that it has not heard lately",
                 unheard,
             ),
-            ("spare_faults", "How many more may fail before the ledger halts", faults - unheard),
+            ("spare_faults", "How many more may fail before the ledger halts", spare),
         ] {
             let metric = encoder.encode_descriptor(name, help, None, MetricType::Gauge)?;
             ConstGauge::new(value).encode(metric)?;

@@ -24,6 +24,7 @@ use crate::context::{Context, Progress};
 use crate::execution::beacon::Draws;
 use crate::execution::era;
 use crate::execution::uncertified::Uncertified;
+use crate::execution::write_off::{self, WriteOffs};
 use crate::head::appointment::HeadState;
 use crate::head::chain::LedgerTip;
 use crate::head::service::Heads;
@@ -58,6 +59,7 @@ pub struct Executor {
     pub idle: Arc<IdleStore>,
     pub snapshots: Arc<Snapshots>,
     pub draws: Arc<Draws>,
+    pub write_offs: Arc<WriteOffs>,
     pub heads: Arc<Heads>,
     pub mint: Arc<Mint>,
     /// Whether the ledger is a placeholder, which the log does not follow.
@@ -171,21 +173,20 @@ impl Cursor<'_> {
             executor.context.require(executor.context.tip().version).await;
             let next = async {
                 let block = self.log.next().await?;
-                let payload = Payload::decode(&block.payload).expect("an honest voter passed it");
-                let batches = executor.mempool.gather(&block, &payload).await;
+                let (digest, payload, batches) = gather(executor, &block, self.log.digest()).await;
                 let lookup_results =
                     futures::join!(look_up(executor, &batches), executor.idle.for_block(&batches));
-                Ok((block, payload, batches, lookup_results))
+                Ok((block, digest, payload, batches, lookup_results))
             };
             tokio::select! {
                 biased;
                 next = next => match next {
-                    Ok((block, payload, batches, lookup_results)) => {
+                    Ok((block, digest, payload, batches, lookup_results)) => {
                         // The log has got there first, and will write that snapshot itself.
                         if executor.snapshots.fetching().is_some_and(|height| height <= block.height) {
                             rescuing = Box::pin(rescue(executor));
                         }
-                        self.execute(block, payload, batches, lookup_results).await;
+                        self.execute(block, digest, payload, batches, lookup_results).await;
                     }
                     Err(stop) => return stop,
                 },
@@ -220,6 +221,7 @@ impl Cursor<'_> {
     async fn execute(
         &mut self,
         block: Block,
+        digest: Digest,
         payload: Payload,
         batches: Vec<Transactions>,
         (lookup_results, idle_channels): (LookupResults, IdleAnswers),
@@ -275,7 +277,7 @@ impl Cursor<'_> {
         let Executed { outcomes, paid, tree, checkpoint, events } = executed;
         context.metrics.executed(&ledger, &checkpoint, outcomes.len(), context.now() - began);
 
-        self.extend_chain(proposer, &payload, &ledger);
+        self.extend_chain(digest, proposer, &payload, &ledger);
         let digests = outcomes.iter().map(|outcome| outcome.transaction);
         admission.refund(digests.clone().zip(paid));
         let replies = admission.claim(digests);
@@ -327,9 +329,14 @@ impl Cursor<'_> {
     }
 
     /// This comes before all else that follows from a block, which must wait for the block's cosignatures.
-    fn extend_chain(&self, proposer: ValidatorId, payload: &Payload, ledger: &Ledger) {
+    fn extend_chain(
+        &self,
+        digest: Digest,
+        proposer: ValidatorId,
+        payload: &Payload,
+        ledger: &Ledger,
+    ) {
         let Executor { context, heads, .. } = self.executor;
-        let digest = self.log.digest();
         let (before, mut state) =
             context.chain.read(|chain| (chain.tip().clone(), chain.state().clone()));
         let named = payload.witnesses.clone().map(|named| (proposer, named));
@@ -432,6 +439,22 @@ fn log_upgrade(context: &Context, before: &Checkpoint, after: &Checkpoint) {
         (_, upgrade_at) if upgrade_at == before.upgrade_at => {}
         (_, Some(epoch)) => tracing::info!("protocol version {next} is due in epoch {epoch}"),
         (_, None) => tracing::info!("protocol version {next} has lost its quorum, and is put off"),
+    }
+}
+
+/// A final block's link in the hash chain, its payload, and its batches.
+async fn gather(
+    executor: &Executor,
+    block: &Block,
+    digest: Digest,
+) -> (Digest, Payload, Vec<Transactions>) {
+    let payload = Payload::decode(&block.payload).expect("an honest voter passed it");
+    let gather = executor.mempool.gather(block, &payload);
+    match executor.write_offs.unless_lost(block, &payload.batches, gather).await {
+        Some(batches) => (digest, payload, batches),
+        None => {
+            (write_off::in_chain(digest), Payload { batches: Vec::new(), ..payload }, Vec::new())
+        }
     }
 }
 

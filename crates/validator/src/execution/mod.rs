@@ -5,3 +5,4 @@ pub mod era;
 pub mod executor;
 pub mod restart;
 pub mod uncertified;
+pub mod write_off;

@@ -2,19 +2,25 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::Serialize;
+use tokio::sync::Notify;
 use tollgate_protocol::rpc::RpcError;
-use tollgate_protocol::{Blocked, BlockingReport, Mirror, MirrorList, RelayId, Signed};
+use tollgate_protocol::{Blocked, BlockingReport, Mirror, MirrorList, RelayId, Signed, codec};
 
 use crate::context::Context;
+
+/// Relays repeat their reports only after several epochs.
+const FILE: &str = "committee/blocked";
+const SAVE_EVERY: Duration = Duration::from_secs(1);
 
 pub struct Blocking {
     context: Arc<Context>,
     mirrors: Vec<Mirror>,
-    /// Relays repeat these, so they are not saved.
     reports: Mutex<BTreeMap<RelayId, BlockingReport>>,
+    has_changed: Notify,
 }
 
 /// A row of the table of blocked relays.
@@ -26,8 +32,13 @@ pub struct BlockedRelay {
 }
 
 impl Blocking {
-    pub fn new(context: Arc<Context>, mirrors: Vec<Mirror>) -> Self {
-        Self { context, mirrors, reports: Mutex::default() }
+    /// It blocks.
+    pub fn start(context: Arc<Context>, mirrors: Vec<Mirror>) -> Arc<Self> {
+        let saved = context.disk.read(FILE, 0, usize::MAX).unwrap_or_default();
+        let reports = Mutex::new(codec::decode(&saved, saved.len()).unwrap_or_default());
+        let this = Arc::new(Self { context, mirrors, reports, has_changed: Notify::new() });
+        this.context.spawn(this.clone().save());
+        this
     }
 
     pub fn mirrors(&self) -> Signed<MirrorList> {
@@ -46,6 +57,7 @@ impl Blocking {
         if known.time < report.time {
             *known = report;
         }
+        self.has_changed.notify_one();
         Ok(())
     }
 
@@ -65,6 +77,16 @@ impl Blocking {
         drop(reports);
         rows.sort_by_key(|row| std::cmp::Reverse(row.blocked.since));
         rows
+    }
+
+    async fn save(self: Arc<Self>) {
+        loop {
+            self.has_changed.notified().await;
+            let bytes = codec::encode(&*self.reports.lock());
+            let disk = self.context.disk.clone();
+            self.context.host.compute(move || disk.write(FILE, &bytes)).await;
+            self.context.host.sleep(SAVE_EVERY).await;
+        }
     }
 
     fn forget_old(&self, reports: &mut BTreeMap<RelayId, BlockingReport>) {

@@ -68,6 +68,8 @@ pub enum Fetch {
     Deal(Question),
     /// The eras after this one, as many as fit in a message.
     Eras(EraNumber),
+    /// What it lacks of a final block, and who has pledged to write that off. From protocol version 3.
+    WriteOff(Digest),
 }
 
 /// Names a segment: the nullifiers of the epochs from `start` until just before `end`, all of one era.

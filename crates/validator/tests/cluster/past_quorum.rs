@@ -357,3 +357,12 @@ async fn a_whole_committee_with_damaged_lists_goes_on_after_a_power_cut_and_mend
     eventually("a height", async || (height() > 0).then_some(())).await;
     rig.finish().await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_export_knows_of_the_height_in_the_list_beside_the_network_file() {
+    let rig = Rig::new(2_000, 0);
+    let config = rig.config(0);
+    let listed = LocalNetwork::load(&config.network, None).unwrap();
+    listed.save_endpoints(listed.epoch, 255, &listed.endpoints).unwrap();
+    assert_eq!(tollgate_validator::remembered(&config).unwrap().1, 255);
+}

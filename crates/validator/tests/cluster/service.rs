@@ -6,9 +6,9 @@ use tokio::net::TcpStream;
 use tollgate_engine::{Application, Subject};
 use tollgate_protocol::rpc::{self, Request, Response, RpcError};
 use tollgate_protocol::{
-    AccountTx, Action, BlindedMessage, BlindedNote, ByteCount, Consent, Denomination, Epoch,
-    EraNumber, IpPrefix, Note, NoteRequest, Query, Receipt, Refusal, SecretKey, Signed,
-    Transaction, TxResult, Withdrawal,
+    AccountTx, Action, BlindedMessage, BlindedNote, Blocked, BlockingReport, ByteCount, Consent,
+    Denomination, Epoch, EraNumber, IpPrefix, Note, NoteRequest, Query, Receipt, Refusal,
+    SecretKey, Signed, Transaction, TxResult, Withdrawal,
 };
 use tollgate_uplink::{CallError, Direct, Route};
 use tollgate_validator::{Hooks, RateLimits, Status};
@@ -309,5 +309,38 @@ async fn one_request_takes_a_gift_and_returns_signed_notes_and_so_does_its_repea
             [true]
         );
     }
+    rig.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_list_of_blocked_relays_outlasts_a_restart_and_is_not_shown_without_a_quorum() {
+    let mut rig = Rig::started(60_000).await;
+    rig.get(0, "/v1/supply").await;
+    let time = rig.validator(0).status().time_ms;
+    let report = BlockingReport { time, blocked: Some(Blocked { since: time, complaints: 3 }) };
+    let report = Request::ReportBlocking(Signed::new(rig.network.id(), &rig.relay, report));
+    rig.through(0).ask_all(&report).await.unwrap();
+    let listed = rig.get(0, "/v1/blocked").await.unwrap();
+    assert_eq!(listed[0]["complaints"], 3);
+
+    for validator in 0..4 {
+        rig.stop(validator).await;
+    }
+    rig.start(0);
+    assert_eq!(rig.http(0, "GET /v1/blocked", &[]).await.0, 503);
+    (1..4).for_each(|validator| rig.start(validator));
+    assert_eq!(rig.get(0, "/v1/blocked").await, Some(listed));
+    rig.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn members_that_are_heard_and_do_not_vote_leave_no_fault_to_spare() {
+    let mut rig = Rig::new(2_000, 0);
+    rig.await_log();
+    (0..4).for_each(|validator| rig.start(validator));
+    let hears_all = async || (rig.validator(0).status().reachable.len() >= 3).then_some(());
+    eventually("every member", hears_all).await;
+    let metrics = String::from_utf8(rig.http(0, "GET /metrics", &[]).await.1).unwrap();
+    assert!(metrics.contains("spare_faults -3"), "{metrics}");
     rig.finish().await;
 }

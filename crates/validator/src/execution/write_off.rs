@@ -1,0 +1,224 @@
+//! Final blocks whose batches no member has any more.
+//!
+//! A quorum has a block's batches before it is final. If that quorum is restored from backups, a member that had
+//! only the block gives it back to them, and nobody can execute it. Unless witnesses have cosigned it, nothing that
+//! follows from it was ever shown to anyone. So the members *write it off*, and execute it with no batches.
+//!
+//! That takes a pledge from every member. One that has pledged never executes the batches, even if they turn up, so
+//! no two members execute a block differently.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use futures::future::join_all;
+use parking_lot::Mutex;
+use tollgate_engine::{Block, Committee};
+use tollgate_protocol::{Digest, Network, Signed, Statement, ValidatorId, Version, codec};
+
+use crate::context::Context;
+use crate::head::hearing::Heard;
+use crate::storage::batches::BatchStore;
+use crate::storage::disk::Disk;
+use crate::sync::peers::Peers;
+use crate::wire::batch::Entry;
+use crate::wire::message::Fetch;
+
+const FILE: &str = "committee/write-offs";
+/// Far longer than a batch takes to arrive. Asking too soon costs only the messages.
+const ASK_EVERY: Duration = Duration::from_secs(1);
+
+pub struct WriteOffs {
+    context: Arc<Context>,
+    peers: Arc<Peers>,
+    store: Arc<BatchStore>,
+    pledges: Mutex<Pledges>,
+    /// The name, height and batches of the last block that the executor had to wait for.
+    awaited: Mutex<Option<(Digest, u64, Vec<Entry>)>>,
+}
+
+/// Genuine pledges, by block and signer.
+#[derive(Clone, Default)]
+pub struct Pledges(BTreeMap<(Digest, ValidatorId), Signed<Pledge>>);
+
+/// A member's word that it executes the block of this [name](name_of) with no batches, or not at all.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct Pledge(Digest);
+
+/// What a member says of one block.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+struct Report {
+    /// The batches that it waits for, and would give up.
+    missing: Vec<Digest>,
+    pledges: Vec<Signed<Pledge>>,
+}
+
+impl Statement for Pledge {
+    const DOMAIN: &'static str = "tollgate/write-off/1";
+}
+
+fn name_of(network: &Network, block: &Block) -> Digest {
+    Digest::of("tollgate/lost-block/1", &(network.log(), block.height, &block.payload[..]))
+}
+
+/// What stands for a block that was written off in the hash chain, so that witnesses tell it from the whole one.
+pub fn in_chain(block: Digest) -> Digest {
+    Digest::of("tollgate/written-off/1", &block)
+}
+
+impl Pledges {
+    /// Those on a disk. It blocks.
+    pub fn load(network: &Network, disk: &dyn Disk) -> Self {
+        let bytes = disk.read(FILE, 0, usize::MAX).unwrap_or_default();
+        let saved: Vec<_> = codec::decode(&bytes, bytes.len()).unwrap_or_default();
+        let mut pledges = Self::default();
+        for pledge in &saved {
+            pledges.add(network, pledge);
+        }
+        pledges
+    }
+
+    /// Whether the committee that ordered a block has written it off.
+    pub fn write_off(&self, network: &Network, block: &Block, committee: &Committee) -> bool {
+        let name = name_of(network, block);
+        committee.members().iter().all(|&member| self.0.contains_key(&(name, member)))
+    }
+
+    fn add(&mut self, network: &Network, signed: &Signed<Pledge>) {
+        if let Ok(Pledge(name)) = signed.verify(network.id()) {
+            self.0.insert((*name, signed.signer()), signed.clone());
+        }
+    }
+}
+
+impl WriteOffs {
+    /// It blocks.
+    pub fn open(context: Arc<Context>, peers: Arc<Peers>, store: Arc<BatchStore>) -> Arc<Self> {
+        let pledges = Mutex::new(Pledges::load(&context.network, &*context.disk));
+        Arc::new(Self { context, peers, store, pledges, awaited: Mutex::default() })
+    }
+
+    /// What comes of gathering the next block's batches, unless the block is written off.
+    pub async fn unless_lost<T>(
+        &self,
+        block: &Block,
+        batches: &[Entry],
+        gather: impl Future<Output = T>,
+    ) -> Option<T> {
+        let Context { network, host, me, .. } = &*self.context;
+        let name = name_of(network, block);
+        if !self.pledges.lock().0.contains_key(&(name, *me)) {
+            tokio::select! {
+                biased;
+                gathered = gather => return Some(gathered),
+                () = self.until_lost(name, block, batches) => {}
+            }
+            self.keep(name, &[Signed::new(network.id(), &self.context.key, Pledge(name))]).await;
+        }
+        while !self.is_written_off(block) {
+            host.sleep(ASK_EVERY / 4).await;
+            self.ask_members(name).await;
+        }
+        tracing::warn!(
+            height = block.height,
+            "no member has this block's transactions, and none was confirmed, so it is executed without them"
+        );
+        None
+    }
+
+    /// Answers [`Fetch::WriteOff`].
+    pub fn serve(&self, name: Digest) -> Vec<u8> {
+        let mut pledges = Vec::from_iter(self.pledges.lock().0.values().cloned());
+        pledges.retain(|pledge| *pledge.unverified() == Pledge(name));
+        codec::encode(&Report { missing: self.missing(name), pledges })
+    }
+
+    fn is_written_off(&self, block: &Block) -> bool {
+        self.pledges.lock().write_off(&self.context.network, block, &self.context.committee())
+    }
+
+    /// Waits until every member would give up the same batch, or has given up the block.
+    async fn until_lost(&self, name: Digest, block: &Block, batches: &[Entry]) {
+        let context = &self.context;
+        if context.tip().version < Version::THIRD {
+            return std::future::pending().await;
+        }
+        *self.awaited.lock() = Some((name, block.height, batches.to_vec()));
+        loop {
+            context.host.sleep(ASK_EVERY).await;
+            let reports = self.ask_members(name).await;
+            let is_lost = |batch: &Digest| {
+                reports.iter().all(|(member, missing)| {
+                    missing.contains(batch) || self.pledges.lock().0.contains_key(&(name, *member))
+                })
+            };
+            if self.is_written_off(block) || self.missing(name).iter().any(is_lost) {
+                return;
+            }
+        }
+    }
+
+    /// The batches that this validator lacks of the block that it waits for, if that was never cosigned.
+    fn missing(&self, name: Digest) -> Vec<Digest> {
+        let Some((awaited, height, batches)) = self.awaited.lock().clone() else {
+            return Vec::new();
+        };
+        if awaited != name || height <= self.context.tip().height || !self.is_unconfirmed(height) {
+            return Vec::new();
+        }
+        let digests = batches.iter().map(|entry| entry.digest);
+        digests.filter(|&digest| self.store.get(digest).is_none()).collect()
+    }
+
+    /// A member that has run all along takes no testimony. Those that were restored do, and must pledge too.
+    fn is_unconfirmed(&self, height: u64) -> bool {
+        let Context { chain, engine, hearing, network, .. } = &*self.context;
+        let witnesses = chain.read(|chain| chain.tip().witnesses.clone());
+        let is_unknown_to_witnesses = hearing.read(|hearing| {
+            hearing.of_witnesses(&witnesses) == Heard::Enough
+                && hearing.known_height(network) < height
+        });
+        !witnesses.is_empty() && (engine.status().has_rejoined || is_unknown_to_witnesses)
+    }
+
+    /// Takes the other members' pledges, and returns what each says that it lacks.
+    async fn ask_members(&self, name: Digest) -> Vec<(ValidatorId, Vec<Digest>)> {
+        let committee = self.context.committee();
+        let mut others = committee.members().to_vec();
+        others.retain(|member| *member != self.context.me);
+        let ask = async |member| {
+            let answer = self.peers.ask(member, Fetch::WriteOff(name)).await?;
+            codec::decode::<Report>(&answer, answer.len()).ok()
+        };
+        let reports = join_all(others.iter().copied().map(ask)).await;
+        let mut lacking = Vec::new();
+        for (member, report) in others.into_iter().zip(reports) {
+            let Report { missing, mut pledges } = report.unwrap_or_default();
+            pledges.retain(|pledge| committee.contains(pledge.signer()));
+            pledges.truncate(committee.members().len());
+            self.keep(name, &pledges).await;
+            lacking.push((member, missing));
+        }
+        lacking
+    }
+
+    /// Takes those of these pledges that are new, genuine and of this block. None counts until it is on disk.
+    async fn keep(&self, name: Digest, offered: &[Signed<Pledge>]) {
+        let mut pledges = self.pledges.lock().clone();
+        let known = pledges.0.len();
+        for pledge in offered {
+            if *pledge.unverified() == Pledge(name)
+                && !pledges.0.contains_key(&(name, pledge.signer()))
+            {
+                pledges.add(&self.context.network, pledge);
+            }
+        }
+        if pledges.0.len() > known {
+            let bytes = codec::encode(&Vec::from_iter(pledges.0.values()));
+            let disk = self.context.disk.clone();
+            self.context.host.compute(move || disk.write(FILE, &bytes)).await;
+            *self.pledges.lock() = pledges;
+        }
+    }
+}

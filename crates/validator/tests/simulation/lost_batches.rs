@@ -1,0 +1,90 @@
+//! A block is final, and every disk that had its batches is restored from a backup.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use bytes::Bytes;
+use tollgate_engine::simulation::{Image, Simulation};
+use tollgate_engine::wire::{Interceptor, Topic, Transport};
+use tollgate_protocol::rpc::Request;
+use tollgate_protocol::{Query, Transaction, ValidatorId};
+
+use crate::clients::Clients;
+use crate::cluster::{Cluster, key};
+use crate::restores::{assert_nothing_is_lost, back_up, call_until_they_vote, customers, restore};
+use crate::witnesses::{Witness, ids, witnessed, witnesses};
+
+/// While it is set, the fourth validator gets blocks and no batches.
+#[derive(Default)]
+struct NoBatches(AtomicBool);
+
+impl Interceptor for NoBatches {
+    fn outgoing(&self, topic: Topic, to: &[ValidatorId], body: Bytes, wire: &Arc<dyn Transport>) {
+        let mut to = to.to_vec();
+        if topic == Topic::Application && self.0.load(Relaxed) {
+            to.retain(|id| *id != key(3).id());
+        }
+        wire.send(topic, &to, body);
+    }
+}
+
+/// Tells what follows once three validators are killed, with final blocks whose batches the fourth lacks.
+fn after_the_loss(
+    were_cosigned: bool,
+    story: impl AsyncFnOnce(&Cluster, &Clients, &[Witness], Vec<Image>),
+) {
+    Simulation::run(0, async |simulation| {
+        let all = witnesses([0, 1, 2, 3]);
+        let cut = Arc::new(NoBatches::default());
+        let mut cluster = Cluster::new(&simulation, 4);
+        cluster.witnesses = ids(&all);
+        cluster.interceptor = Some(cut.clone());
+        (0..4).for_each(|number| cluster.add(number, false));
+        let (three, [fourth]) = cluster.hosts.split_at(3) else { unreachable!() };
+        let lose = async {
+            let clients = customers(&cluster).await;
+            let mut images = back_up(&cluster, &clients).await;
+            images.truncate(3);
+            all.iter().for_each(|witness| witness.is_down.set(!were_cosigned));
+            cut.0.store(true, Relaxed);
+            for nonce in 0..2 {
+                let query = Transaction::Query { nonce, query: Query::Accounts(Vec::new()) };
+                let answer = three[0].ask(Request::Submit(query));
+                simulation.host().within(Duration::from_secs(1), answer).await;
+                simulation.wait(Duration::from_millis(500)).await;
+            }
+            assert!(fourth.status().height < fourth.status().known_height);
+            three.iter().for_each(|site| site.machine.kill());
+            all.iter().for_each(|witness| witness.is_down.set(true));
+            cut.0.store(false, Relaxed);
+            simulation.wait(Duration::from_secs(1)).await;
+            story(&cluster, &clients, &all, images).await;
+        };
+        witnessed(&cluster, &all, lose).await;
+    });
+}
+
+#[test]
+fn the_log_goes_on_past_batches_that_nobody_has_and_no_witness_cosigned() {
+    after_the_loss(false, async |cluster, clients, all, images| {
+        restore(cluster, images.clone());
+        all.iter().for_each(|witness| witness.is_down.set(false));
+        assert_nothing_is_lost(cluster, clients, &cluster.hosts).await;
+        restore(cluster, images.into_iter().take(1));
+        assert_nothing_is_lost(cluster, clients, &cluster.hosts).await;
+    });
+}
+
+#[test]
+fn no_batch_is_written_off_while_the_witnesses_that_have_it_are_away() {
+    after_the_loss(true, async |cluster, clients, all, images| {
+        let height = cluster.hosts[3].status().height;
+        restore(cluster, images);
+        cluster.simulation.wait(Duration::from_secs(60)).await;
+        assert!(cluster.hosts.iter().all(|site| site.status().height == height));
+        all.iter().for_each(|witness| witness.is_down.set(false));
+        call_until_they_vote(cluster, &cluster.hosts).await;
+        assert_nothing_is_lost(cluster, clients, &cluster.hosts).await;
+    });
+}
