@@ -36,6 +36,7 @@ impl WitnessKeys {
                 key: network.with_file_name(format!("witness-{place}.key")),
                 data: network.with_file_name(format!("witness-{place}")),
                 api: None,
+                ..Default::default()
             };
             // An earlier run may have used the same folder.
             std::fs::remove_file(&config.key).ok();

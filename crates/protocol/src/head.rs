@@ -72,7 +72,7 @@ message! {
         pub blocks: Vec<Digest>,
         /// A quorum's, on that way, for a witness whose own head is before it.
         pub cosignatures: Vec<Signed<Ancestry>>,
-        /// Encrypted copies of those blocks that are small, by height.
+        /// An [`OfferedCopy`](crate::OfferedCopy) of each of those blocks, by height.
         pub copies: Vec<(u64, Vec<u8>)>,
     }
 }
@@ -179,9 +179,9 @@ impl Remembered {
 impl Extension {
     /// The longest way. Validators keep no more.
     pub const MAX_BLOCKS: usize = 1 << 14;
-    /// The most copies. A witness that is further behind has a gap, which the others cover.
+    /// The most copies of blocks that a quorum has cosigned already. A witness that is further behind has a gap, which the others cover.
     pub const MAX_COPIES: usize = 64;
-    /// The longest copy.
+    /// The longest copy, without its parts.
     pub const MAX_COPY_BYTES: usize = 64 << 10;
 
     /// Each block from `from` on.

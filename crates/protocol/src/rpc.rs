@@ -97,6 +97,10 @@ message! {
         Mirrors,
         /// Says whether a relay is blocked. It is answered like `Announce`.
         ReportBlocking(Signed<BlockingReport>),
+        /// A [part](crate::OfferedCopy::parts) of a block's copy. Only witnesses are told its digest.
+        CopyPart(Digest),
+        /// Gives a validator the copies that its `Behind` asked for. The last piece is answered like `Testify`.
+        ReturnCopies(Box<Signed<crate::ReturnedCopies>>),
     }
 
     /// What a validator answers. The variants follow those of [`Request`].
@@ -140,6 +144,7 @@ message! {
         /// With no signatures if it was refused, or the mint is behind. Then ask with [`Request::Mint`].
         Withdrawn(Proof, Vec<BlindSignature>),
         Mirrors(Signed<MirrorList>),
+        CopyPart(Vec<u8>),
     }
 
     /// Why one validator, or the relay in between, gave no answer. Nothing certifies it.
@@ -223,6 +228,7 @@ impl Response {
             | Self::Behind(_)
             | Self::Clock(_)
             | Self::Mirrors(_)
+            | Self::CopyPart(_)
             | Self::Eras(_) => EraNumber::GENESIS,
         }
     }

@@ -18,6 +18,8 @@ pub struct Config {
     pub data: PathBuf,
     /// Where to serve its page, status and metrics.
     pub api: Option<SocketAddr>,
+    /// How much of the log it keeps, beyond the last 16 MiB. Validators' backups from before that are of no use alone.
+    pub max_copy_bytes: u64,
 }
 
 impl Default for Config {
@@ -27,6 +29,7 @@ impl Default for Config {
             key: "witness.key".into(),
             data: "data".into(),
             api: None,
+            max_copy_bytes: 4_000_000_000,
         }
     }
 }

@@ -1,4 +1,4 @@
-//! A witness's data folder: two files, to which entries are appended in turn.
+//! A witness's data folder: two files, to which entries are appended in turn. A full one goes to the [`archive`].
 //!
 //! Each entry has its length before it and a checksum after it. One that was torn by a power cut was never cosigned.
 
@@ -9,55 +9,119 @@ use std::path::{Path, PathBuf};
 use tollgate_platform::files::{self, FileError, FolderLock};
 use tollgate_protocol::{Digest, NetworkId, codec};
 
+use crate::archive::{self, Span};
+use crate::copies::copies_from;
 use crate::record::{Entry, Record};
 
+/// A start reads two files of about this size.
+const FILE_BYTES: usize = 16 << 20;
+
 pub struct Journal {
+    folder: PathBuf,
+    log: NetworkId,
     /// The first is the one that is being written.
     paths: [PathBuf; 2],
+    /// Those two files', and then the archive's, newest first.
+    spans: Vec<Span>,
     file: File,
     length: usize,
+    archive_bytes: u64,
     _lock: FolderLock,
+}
+
+/// The copies to give back, from this height on. A journal may be written meanwhile. It blocks.
+pub fn read_copies(folder: &Path, log: NetworkId, first: u64) -> Vec<Vec<u8>> {
+    let entries = |path: PathBuf| read(&path).unwrap_or_default().0;
+    let archived = archive::list(folder, log).unwrap_or_default().into_iter();
+    let archived = archived.filter(|file| file.span.last >= first.max(1));
+    let newest = std::iter::once_with(|| {
+        let mut halves = paths(folder, log).map(entries);
+        halves.sort_by_key(|half| half.last().map(Entry::height));
+        halves
+    });
+    copies_from(archived.map(|file| entries(file.path)).chain(newest.flatten()).flatten(), first)
 }
 
 impl Journal {
     /// Each [log](tollgate_protocol::Network::log) has files of its own.
     pub fn open(folder: &Path, log: NetworkId) -> Result<(Self, Record), FileError> {
         let lock = FolderLock::take(folder)?;
-        let [first, second] = ["a", "b"].map(|half| folder.join(format!("heads-{log:.12}-{half}")));
+        let [first, second] = paths(folder, log);
         let mut halves = [(read(&first)?, first), (read(&second)?, second)];
-        halves.sort_by_key(|((entries, _), _)| {
-            entries.last().map(|last| last.head.unverified().height())
-        });
+        halves.sort_by_key(|((entries, _), _)| entries.last().map(Entry::height));
         let [((older, _), idle), ((newer, length), active)] = halves;
         let mut record = Record::default();
-        older.into_iter().chain(newer).for_each(|entry| record.add(entry));
-        let file = open_at(&active, length)?;
-        Ok((Self { paths: [active, idle], file, length, _lock: lock }, record))
+        older.iter().chain(&newer).for_each(|entry| record.add(entry));
+        let mut spans =
+            Vec::from([newer, older].map(|half| half.iter().fold(Span::default(), Span::with)));
+        let archived = archive::list(folder, log).map_err(FileError::at(folder))?;
+        spans.extend(archived.iter().rev().map(|file| file.span));
+        let journal = Self {
+            folder: folder.to_owned(),
+            log,
+            file: open_at(&active, length)?,
+            paths: [active, idle],
+            spans,
+            length,
+            archive_bytes: u64::MAX,
+            _lock: lock,
+        };
+        Ok((journal, record))
+    }
+
+    /// Limits the archive's size.
+    pub fn keeping(self, archive_bytes: u64) -> Self {
+        Self { archive_bytes, ..self }
+    }
+
+    /// How many blocks it could give back, counted from its head.
+    pub fn restorable_blocks(&self) -> u64 {
+        let head = self.spans[0].last;
+        let join = |after, span: &Span| if span.last == after { span.after } else { after };
+        head.saturating_sub(self.spans.iter().fold(head, join))
+    }
+
+    /// Archives the older file, and begins a new one in its place.
+    fn turn(&mut self) -> Result<(), FileError> {
+        let Self { folder, log, paths, spans, .. } = self;
+        paths.reverse();
+        if paths[0].exists() {
+            fs::rename(&paths[0], spans[1].file(folder, *log)).map_err(FileError::at(&paths[0]))?;
+        }
+        let kept =
+            archive::prune(folder, *log, self.archive_bytes).map_err(FileError::at(folder))?;
+        *spans = [vec![Span::default(), spans[0]], kept].concat();
+        self.file = open_at(&paths[0], 0)?;
+        self.length = 0;
+        Ok(())
     }
 
     /// Makes entries durable, with one sync. It blocks.
     pub fn append(&mut self, entries: &[Entry]) -> Result<(), FileError> {
-        if self.length > Record::COPY_BYTES {
-            self.paths.reverse();
-            self.file = open_at(&self.paths[0], 0)?;
-            self.length = 0;
+        if self.length > FILE_BYTES {
+            self.turn()?;
         }
         let frame = |entry| {
             let bytes = codec::encode(entry);
             codec::encode(&(&bytes, checksum(&bytes)))
         };
-        let bytes = Vec::from_iter(entries.iter().flat_map(frame));
+        let bytes = Vec::from_iter(entries.iter().map(frame)).concat();
         self.length += bytes.len();
+        self.spans[0] = entries.iter().fold(self.spans[0], Span::with);
         let written = self.file.write_all(&bytes).and_then(|()| self.file.sync_data());
         written.map_err(FileError::at(&self.paths[0]))
     }
+}
+
+fn paths(folder: &Path, log: NetworkId) -> [PathBuf; 2] {
+    ["a", "b"].map(|half| folder.join(format!("heads-{log:.12}-{half}")))
 }
 
 /// It syncs, since a run that was killed may have left entries that it had not.
 fn open_at(path: &Path, length: usize) -> Result<File, FileError> {
     files::append(path, &[])?;
     let open = || {
-        let file = File::options().append(true).open(path)?;
+        let file = files::open(path, File::options().append(true))?;
         file.set_len(length as u64)?;
         file.sync_all()?;
         io::Result::Ok(file)
@@ -136,15 +200,19 @@ mod tests {
     }
 
     #[test]
-    fn the_files_take_turns_and_stay_bounded() {
-        const COPY: usize = Record::COPY_BYTES / 4;
+    fn the_files_take_turns_and_stay_bounded_and_every_copy_in_them_is_given_back() {
+        const COPY: usize = FILE_BYTES / 4;
         let folder = tempfile::tempdir().unwrap();
-        for height in 1..=13 {
-            let (mut journal, record) = Journal::open(folder.path(), GENESIS).unwrap();
+        for height in 1..=21 {
+            let (journal, record) = Journal::open(folder.path(), GENESIS).unwrap();
             assert_eq!(record.head().map_or(0, Head::height), height - 1);
-            assert_eq!(record.restorable_blocks() as u64, (height - 1).min(3));
+            let mut journal = journal.keeping(FILE_BYTES as u64 * 3 / 2);
             journal.append(&[entry(height, COPY)]).unwrap();
-            assert!(journal.length < Record::COPY_BYTES + 2 * COPY);
+            assert!(journal.length < FILE_BYTES + 2 * COPY);
+            let kept = height.min(9 + (height - 1) % 4);
+            assert_eq!(journal.restorable_blocks(), kept);
+            assert_eq!(read_copies(folder.path(), GENESIS, height - kept + 1).len() as u64, kept);
+            assert!(read_copies(folder.path(), GENESIS, height - kept).is_empty());
         }
     }
 }

@@ -6,7 +6,9 @@
 //! [`Record`] is the rule, with no clock or sockets. [`start`] runs it on a real machine.
 //! `docs/design/validators.md` has the design.
 
+mod archive;
 mod config;
+mod copies;
 mod journal;
 mod page;
 mod record;
@@ -15,5 +17,6 @@ mod status;
 mod witness;
 
 pub use config::Config;
+pub use copies::{Backed, copies_from, give_back};
 pub use record::{Entry, Record};
 pub use witness::{StartError, WAITING_REQUESTS, Witness, start, start_with};

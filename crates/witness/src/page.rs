@@ -36,7 +36,7 @@ async fn home(witness: State<Arc<Shared>>) -> Html<String> {
         }
         (tiles([
             ("Block", exact("height", view.height.unwrap_or_default()), view.time_ms.map_or_else(|| text("none yet"), page::time)),
-            ("Copies", exact("restorable_blocks", view.restorable_blocks as u64), text("blocks that it could give back")),
+            ("Copies", exact("restorable_blocks", view.restorable_blocks), text("blocks that it could give back")),
             ("Validators", exact("validators", view.validators as u64), html! { "answer witness " (page::id(view.id)) }),
         ]))
         (section(

@@ -1,90 +1,129 @@
 //! What a witness remembers, and what it says.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::{
-    Ancestry, BadExtension, Certified, Extension, Head, Network, NetworkId, Remembered, SecretKey,
-    Signed, Testimony, ValidatorId, WitnessId, rpc,
+    Ancestry, BadExtension, Certified, Digest, Extension, Head, Network, NetworkId, OfferedCopy,
+    Remembered, SecretKey, Signed, Testimony, ValidatorId, WitnessId, rpc,
 };
 
-/// A witness's head, and its copies of the last blocks.
+use crate::copies::{Backed, Part};
+
+/// A witness's head, and the offers of a next one.
 #[derive(Clone, Debug, Default)]
 pub struct Record {
     /// The newest head that it has accepted, which may not be on disk yet.
     accepted: Option<Head>,
     saved: Option<Certified<Head>>,
-    /// Each validator's last offer, while that is above `accepted` and leads on from it, with its way.
-    offers: BTreeMap<ValidatorId, (Entry, Vec<Ancestry>)>,
-    copies: BTreeMap<u64, Vec<u8>>,
-    copy_bytes: usize,
+    /// Each validator's last offer, while that is above `accepted` and leads on from it.
+    offers: BTreeMap<ValidatorId, Offer>,
+}
+
+#[derive(Clone, Debug)]
+struct Offer {
+    head: Certified<Head>,
+    way: Vec<Ancestry>,
+    copies: BTreeMap<u64, OfferedCopy>,
 }
 
 /// What must be on disk before a head is cosigned.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Entry {
     pub(crate) head: Certified<Head>,
+    /// In order of height. A block may have several.
     pub(crate) copies: Vec<(u64, Vec<u8>)>,
 }
 
-impl Record {
-    /// Hours of a quiet network's blocks.
-    pub const COPY_BYTES: usize = 16 << 20;
+impl Entry {
+    pub(crate) fn height(&self) -> u64 {
+        self.head.unverified().height()
+    }
+}
 
-    /// Judges a validator's offer. If a new head comes of it, the caller makes the entry durable and passes it to
-    /// [`Self::add`].
-    ///
-    /// A retired quorum's keys can certify anything, so a head must also be on the ways of more validators than may lie.
-    pub fn accept(
+impl Record {
+    /// Judges a validator's offer, after which another head may be [backed](Self::backed).
+    pub fn offer(
         &mut self,
         network: &Network,
         me: WitnessId,
         from: ValidatorId,
         extension: Extension,
-        max_liars: usize,
-    ) -> Result<Option<Entry>, BadExtension> {
+    ) -> Result<(), BadExtension> {
         let own = self.accepted.as_ref().map(|own| own.ancestry);
-        let after = own.map_or(0, |own| own.height);
         let height = extension.head.unverified().height();
-        if height <= after {
-            return Ok(None);
+        if height <= own.map_or(0, |own| own.height) {
+            return Ok(());
         }
         extension.verify(network, me, own)?;
         let way = extension.way();
-        let Extension { head, mut copies, .. } = extension;
-        copies.retain(|(of, copy)| *of <= height && copy.len() <= Extension::MAX_COPY_BYTES);
-        copies.truncate(Extension::MAX_COPIES);
-        self.offers.insert(from, (Entry { head, copies }, way));
+        let mut copies = BTreeMap::new();
+        for (of, copy) in extension.copies {
+            if (way[0].height + 1..=height).contains(&of) && copy.len() <= Extension::MAX_COPY_BYTES
+            {
+                copies.extend(OfferedCopy::from_bytes(copy).map(|copy| (of, copy)));
+            }
+        }
+        self.offers.insert(from, Offer { head: extension.head, way, copies });
+        Ok(())
+    }
 
-        let is_backed = |entry: &&Entry| {
-            let end = entry.head.unverified().ancestry;
-            self.offers.values().filter(|(_, way)| way.contains(&end)).count() > max_liars
-        };
-        let backed = self.offers.values().map(|(entry, _)| entry).filter(is_backed);
-        let best =
-            backed.max_by_key(|entry| (entry.head.unverified().height(), entry.copies.len()));
-        let Some(mut entry) = best.cloned() else { return Ok(None) };
+    /// The head to cosign next. The caller [fetches](Backed::fetch) its parts, and then [accepts](Self::accept) it,
+    /// one head at a time.
+    ///
+    /// A retired quorum's keys can certify anything, so a head must be on the ways of more validators than may lie.
+    /// So many must also name the same parts for each block, and what each of them sent of it is kept.
+    pub fn backed(&self, max_liars: usize) -> Option<Backed> {
+        let mut heads = Vec::from_iter(self.offers.values().map(|offer| &offer.head));
+        heads.sort_by_key(|head| std::cmp::Reverse(head.unverified().height()));
+        heads.dedup();
+        heads.into_iter().find_map(|head| self.back(head, max_liars))
+    }
+
+    fn back(&self, head: &Certified<Head>, max_liars: usize) -> Option<Backed> {
+        let end = head.unverified().ancestry;
+        let backers =
+            Vec::from_iter(self.offers.iter().filter(|(_, offer)| offer.way.contains(&end)));
+        if backers.len() <= max_liars {
+            return None;
+        }
+        let new = self.accepted.as_ref().map_or(0, Head::height) + 1..=end.height;
+        let offered = backers.iter().flat_map(|(_, offer)| offer.copies.range(new.clone()));
+        let mut entry = Entry { head: head.clone(), copies: Vec::new() };
+        let mut wanted = Vec::new();
+        for height in BTreeSet::from_iter(offered.map(|(&height, _)| height)) {
+            // An honest validator sends no copy of a block that a quorum of witnesses has had for a while.
+            let mut named = BTreeMap::<&[Digest], Vec<ValidatorId>>::new();
+            for &(&validator, offer) in &backers {
+                let parts = offer.copies.get(&height).map(|copy| &copy.parts[..]);
+                named.entry(parts.unwrap_or_default()).or_default().push(validator);
+            }
+            let (parts, holders) =
+                named.into_iter().rfind(|(_, holders)| holders.len() > max_liars)?;
+            let sent = holders.iter().filter_map(|holder| self.offers[holder].copies.get(&height));
+            let distinct = BTreeSet::from_iter(sent.take(max_liars + 1).map(|copy| &copy.sealed));
+            entry.copies.extend(distinct.into_iter().map(|sealed| (height, sealed.clone())));
+            wanted.extend(parts.iter().map(|&digest| Part {
+                height,
+                digest,
+                holders: holders.clone(),
+            }));
+        }
+        Some(Backed { entry, parts: wanted })
+    }
+
+    /// Commits to a head. The caller makes its entry durable, and then passes it to [`Self::add`].
+    pub fn accept(&mut self, entry: &Entry) {
         let head = self.accepted.insert(entry.head.unverified().clone());
-        self.offers.retain(|_, (_, way)| way[..way.len() - 1].contains(&head.ancestry));
-        entry.copies.retain(|(of, _)| *of > after);
-        Ok(Some(entry))
+        self.offers.retain(|_, Offer { way, .. }| way[..way.len() - 1].contains(&head.ancestry));
     }
 
     /// Takes an entry that is on disk. They must come in order.
-    pub fn add(&mut self, Entry { head, copies }: Entry) {
-        if self.accepted.as_ref().is_none_or(|own| own.height() < head.unverified().height()) {
-            self.accepted = Some(head.unverified().clone());
+    pub fn add(&mut self, entry: &Entry) {
+        if self.accepted.as_ref().is_none_or(|own| own.height() < entry.height()) {
+            self.accept(entry);
         }
-        self.saved = Some(head);
-        for (height, copy) in copies {
-            self.copy_bytes += cost(&copy);
-            self.copy_bytes -= self.copies.insert(height, copy).map_or(0, |old| cost(&old));
-        }
-        while self.copy_bytes > Self::COPY_BYTES
-            && let Some((_, oldest)) = self.copies.pop_first()
-        {
-            self.copy_bytes -= cost(&oldest);
-        }
+        self.saved = Some(entry.head.clone());
     }
 
     /// The head that it cosigns.
@@ -92,26 +131,18 @@ impl Record {
         self.saved.as_ref().map(Certified::unverified)
     }
 
-    /// How many blocks it could give back, counted from its head.
-    pub fn restorable_blocks(&self) -> usize {
-        let heights = (0..=self.head().map_or(0, Head::height)).rev();
-        self.copies.keys().rev().zip(heights).take_while(|(kept, next)| *kept == next).count()
-    }
-
-    /// Its request to a validator, with as many copies as fit from the height that the validator has `wanted`.
+    /// Its request to a validator, with as many of these copies as fit.
     pub fn testify(
         &self,
         network: NetworkId,
         key: &SecretKey,
         (to, nonce): (ValidatorId, u128),
-        wanted: Option<u64>,
+        copies: Vec<Vec<u8>>,
     ) -> rpc::Request {
-        let run = wanted.into_iter().flat_map(|first| first..u64::MAX);
         let mut room = rpc::MAX_REQUEST_BYTES / 2;
-        let copies = run.map_while(|height| {
-            let copy = self.copies.get(&height)?;
-            room = room.checked_sub(cost(copy))?;
-            Some(copy.clone())
+        let copies = copies.into_iter().map_while(|copy| {
+            room = room.checked_sub(size_of::<u32>() + copy.len())?;
+            Some(copy)
         });
         let testimony = Testimony {
             to,
@@ -124,15 +155,10 @@ impl Record {
     }
 }
 
-/// An empty copy takes memory too.
-fn cost(copy: &[u8]) -> usize {
-    copy.len() + 64
-}
-
 #[cfg(test)]
 mod tests {
+    use tollgate_protocol::Timestamp;
     use tollgate_protocol::testing::Authority;
-    use tollgate_protocol::{Digest, Timestamp};
 
     use super::*;
 
@@ -156,8 +182,9 @@ mod tests {
     /// The height that is accepted when one of four validators offers these blocks.
     fn offer(record: &mut Record, from: u8, blocks: &[u8]) -> Result<Option<u64>, BadExtension> {
         let network = Authority::default().network().clone();
-        let entry = record.accept(&network, me(), ValidatorId([from; 32]), extension(blocks), 1)?;
-        Ok(entry.map(|entry| entry.head.unverified().height()))
+        record.offer(&network, me(), ValidatorId([from; 32]), extension(blocks))?;
+        let backed = record.backed(1).inspect(|backed| record.accept(&backed.entry));
+        Ok(backed.map(|backed| backed.entry.height()))
     }
 
     #[test]
@@ -168,6 +195,29 @@ mod tests {
         assert_eq!(offer(&mut record, 1, &[1, 2]), Ok(Some(2)));
         assert_eq!(record.head(), None);
         assert_eq!(offer(&mut record, 3, &[1, 9, 3]), Err(BadExtension::Unlinked));
+    }
+
+    #[test]
+    fn a_liar_that_comes_first_can_neither_spoil_a_copy_nor_leave_it_out() {
+        let copy = |parts: &[u8], sealed| {
+            let parts = parts.iter().map(|&part| Digest([part; 32])).collect();
+            vec![(1, OfferedCopy { parts, sealed: vec![sealed] }.into_bytes())]
+        };
+        let network = Authority::default().network().clone();
+        for lie in [Vec::new(), copy(&[], 6), copy(&[6], 6)] {
+            for parts in [&[][..], &[1, 2]] {
+                let mut record = Record::default();
+                let mut offers = (0..).zip([lie.clone(), copy(parts, 1), copy(parts, 1)]);
+                let backed = offers.find_map(|(from, copies)| {
+                    let extension = Extension { copies, ..extension(&[1]) };
+                    record.offer(&network, me(), ValidatorId([from; 32]), extension).unwrap();
+                    record.backed(1)
+                });
+                let backed = backed.unwrap();
+                assert!(backed.entry.copies.contains(&(1, vec![1])));
+                assert_eq!(Vec::from_iter(backed.parts.iter().map(|part| part.digest.0[0])), parts);
+            }
+        }
     }
 
     #[test]

@@ -51,7 +51,7 @@ pub struct View {
     pub problem: Option<String>,
     pub height: Option<u64>,
     pub time_ms: Option<Timestamp>,
-    pub restorable_blocks: usize,
+    pub restorable_blocks: u64,
     /// How many have lately answered.
     pub validators: usize,
 }
@@ -114,7 +114,7 @@ impl Status {
         self.events.lock().by_minute.iter().copied().unzip()
     }
 
-    pub fn view(&self, id: WitnessId, record: &Record) -> View {
+    pub fn view(&self, id: WitnessId, record: &Record, restorable_blocks: u64) -> View {
         let mut events = self.events.lock();
         events.answers.retain(|_, (_, at)| at.elapsed() < LATELY);
         let is_idle = events.cosigned.is_none_or(|at| at.elapsed() > LATELY);
@@ -123,7 +123,7 @@ impl Status {
             problem: is_idle.then(|| events.why_idle().into()),
             height: record.head().map(Head::height),
             time_ms: record.head().map(|head| head.time),
-            restorable_blocks: record.restorable_blocks(),
+            restorable_blocks,
             validators: events.answers.len(),
         }
     }

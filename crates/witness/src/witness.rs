@@ -1,11 +1,13 @@
 //! A running witness: it keeps a few requests waiting at every validator, and writes what they bring.
 
+use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use parking_lot::Mutex;
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
@@ -17,7 +19,8 @@ use tollgate_protocol::{
 use tollgate_uplink::{CallError, Route, Uplink, exchange};
 use tollgate_web::ListenError;
 
-use crate::journal::Journal;
+use crate::copies::give_back;
+use crate::journal::{self, Journal};
 use crate::record::{Entry, Record};
 use crate::status::{Answer, Status, View};
 use crate::{Config, page, restart};
@@ -60,9 +63,12 @@ pub(crate) struct Shared {
     log: NetworkId,
     /// A restart with its approval, for every validator.
     approved: Option<EraProof>,
+    data: PathBuf,
     record: Mutex<Record>,
-    /// Entries come no faster than blocks, and the writer takes all at once.
-    unsaved: mpsc::UnboundedSender<Entry>,
+    offered: Notify,
+    restorable_blocks: AtomicU64,
+    /// The writer takes all at once.
+    unsaved: mpsc::Sender<Entry>,
     saved_height: watch::Sender<u64>,
 }
 
@@ -78,8 +84,9 @@ pub fn start_with(config: &Config, uplink: Uplink) -> Result<Witness, StartError
     let log = network.log();
     let approved = restart::approve(&config.data, &network, &key)?;
     let (journal, record) = Journal::open(&config.data, log)?;
+    let journal = journal.keeping(config.max_copy_bytes);
     let api = config.api.map(tollgate_web::listen).transpose()?;
-    let (unsaved, entries) = mpsc::unbounded_channel();
+    let (unsaved, entries) = mpsc::channel(WAITING_REQUESTS);
     let shared = Arc::new(Shared {
         uplink,
         status: Status::default(),
@@ -87,7 +94,10 @@ pub fn start_with(config: &Config, uplink: Uplink) -> Result<Witness, StartError
         log,
         approved,
         saved_height: watch::Sender::new(record.head().map_or(0, Head::height)),
+        data: config.data.clone(),
         record: Mutex::new(record),
+        offered: Notify::new(),
+        restorable_blocks: journal.restorable_blocks().into(),
         unsaved,
     });
     let stop = CancellationToken::new();
@@ -96,6 +106,7 @@ pub fn start_with(config: &Config, uplink: Uplink) -> Result<Witness, StartError
     }
     tokio::spawn(stop.clone().run_until_cancelled_owned(shared.clone().follow_validators()));
     tokio::spawn(stop.clone().run_until_cancelled_owned(shared.clone().log_problems()));
+    tokio::spawn(stop.clone().run_until_cancelled_owned(shared.clone().accept_heads()));
     let id = shared.key.id();
     let writer = tokio::spawn(shared.write(journal, entries, stop.clone()));
     Ok(Witness { id, network, log, writer, alive: stop.drop_guard() })
@@ -127,7 +138,8 @@ impl Witness {
 
 impl Shared {
     pub fn view(&self) -> View {
-        let mut view = self.status.view(self.key.id(), &self.record.lock());
+        let restorable = self.restorable_blocks.load(Relaxed);
+        let mut view = self.status.view(self.key.id(), &self.record.lock(), restorable);
         if let Some(rivals) = self.uplink.network().rivals() {
             view.problem = Some(format!("{rivals} {}", Rivals::ADVICE));
         }
@@ -140,8 +152,9 @@ impl Shared {
             let mut requests = Vec::new();
             for route in routes.iter() {
                 let validator = route.validator().expect("a witness dials validators itself");
-                requests
-                    .extend((0..WAITING_REQUESTS).map(|_| self.attend(route.clone(), validator)));
+                for place in 0..WAITING_REQUESTS {
+                    requests.push(self.attend(route.clone(), validator, place == 0));
+                }
             }
             let changed = async {
                 while Arc::ptr_eq(&routes, &self.uplink.routes()) {
@@ -156,15 +169,23 @@ impl Shared {
     }
 
     /// Each request brings the validator a cosignature, and waits there for the next head.
-    async fn attend(&self, route: Arc<dyn Route>, validator: ValidatorId) {
+    async fn attend(&self, route: Arc<dyn Route>, validator: ValidatorId, gives_back: bool) {
         let network = self.uplink.network().id();
         let mut nonce = 0;
         let mut wanted = None;
         // The validator's nonce when it was last shown the approval. It has another after each start.
         let mut shown = None;
         loop {
+            let mut copies = Vec::new();
+            // While the log runs, a validator has its peers to ask.
+            if let Some((first, head)) = wanted.take()
+                && gives_back
+                && head == *self.saved_height.borrow()
+            {
+                copies = self.return_copies((validator, nonce), first).await;
+            }
             let request =
-                self.record.lock().testify(network, &self.key, (validator, nonce), wanted.take());
+                self.record.lock().testify(network, &self.key, (validator, nonce), copies);
             let next = tokio::time::Instant::now() + PAUSE;
             if let Some(restart) = self.approved.as_ref().filter(|_| shown != Some(nonce)) {
                 let show = rpc::encode(&Request::ShowEras(vec![restart.clone()]));
@@ -181,7 +202,7 @@ impl Shared {
                 Ok(Response::Nonce(new)) => nonce = new,
                 Ok(Response::Behind(height)) => {
                     self.status.answered(validator, Answer::Behind);
-                    wanted = height;
+                    wanted = height.map(|first| (first, *self.saved_height.borrow()));
                 }
                 Ok(_) => self.status.answered(validator, Answer::Fine),
                 Err(CallError::Unanswered(RpcError::Forbidden)) => {
@@ -193,6 +214,48 @@ impl Shared {
         }
     }
 
+    /// Gives a validator the copies from this height on. If it takes none in pieces, as before protocol 3, they are
+    /// returned for the next testimony.
+    async fn return_copies(&self, to: (ValidatorId, u128), first: u64) -> Vec<Vec<u8>> {
+        let data = self.data.clone();
+        let log = self.log;
+        let read = tokio::task::spawn_blocking(move || journal::read_copies(&data, log, first));
+        let copies = read.await.expect("it does not panic");
+        let network = self.uplink.network().id();
+        let ask = |request| self.ask(to.0, request);
+        let is_done = copies.is_empty() || give_back(network, &self.key, to, &copies, ask).await;
+        if is_done { Vec::new() } else { copies }
+    }
+
+    async fn ask(&self, validator: ValidatorId, request: Request) -> Option<Response> {
+        let routes = self.uplink.routes();
+        let route = routes.iter().find(|route| route.validator() == Some(validator))?;
+        exchange(&**route, rpc::encode(&request).into()).await.ok()
+    }
+
+    async fn accept_heads(self: Arc<Self>) {
+        loop {
+            self.offered.notified().await;
+            self.accept_backed().await;
+        }
+    }
+
+    /// Has the highest backed head written, once the copies of all its blocks are here.
+    async fn accept_backed(&self) -> Option<()> {
+        let backed = self.record.lock().backed(self.uplink.max_liars())?;
+        let ask = |delay: Duration, validator, request| async move {
+            if !delay.is_zero() {
+                sleep(delay).await;
+            }
+            self.ask(validator, request).await
+        };
+        let entry = backed.fetch(ask).await?;
+        let writer = self.unsaved.reserve().await.ok()?;
+        self.record.lock().accept(&entry);
+        writer.send(entry);
+        Some(())
+    }
+
     /// Returns once the head is on disk, even if another request brought it first.
     async fn cosign(&self, from: ValidatorId, extension: Extension) -> Answer {
         // Its record is of another log, and it is about to start again.
@@ -200,16 +263,12 @@ impl Shared {
             return Answer::Fine;
         }
         let height = extension.head.unverified().height();
-        {
-            let mut record = self.record.lock();
-            let max_liars = self.uplink.max_liars();
-            match record.accept(self.uplink.network(), self.key.id(), from, extension, max_liars) {
-                // Under the lock, so that entries are written in order.
-                Ok(Some(entry)) => drop(self.unsaved.send(entry)),
-                Ok(None) => {}
-                Err(refusal) => return Answer::Refused(refusal),
-            }
+        let offered =
+            self.record.lock().offer(self.uplink.network(), self.key.id(), from, extension);
+        if let Err(refusal) = offered {
+            return Answer::Refused(refusal);
         }
+        self.offered.notify_one();
         let mut saved = self.saved_height.subscribe();
         timeout(BACKED_WITHIN, saved.wait_for(|saved| *saved >= height)).await.ok();
         Answer::Fine
@@ -219,7 +278,7 @@ impl Shared {
     async fn write(
         self: Arc<Self>,
         mut journal: Journal,
-        mut unsaved: mpsc::UnboundedReceiver<Entry>,
+        mut unsaved: mpsc::Receiver<Entry>,
         stop: CancellationToken,
     ) -> Result<(), FileError> {
         let mut entries = Vec::new();
@@ -230,7 +289,8 @@ impl Shared {
             (journal, entries) =
                 tokio::task::spawn_blocking(append).await.expect("it does not panic")?;
             let mut record = self.record.lock();
-            entries.drain(..).for_each(|entry| record.add(entry));
+            entries.drain(..).for_each(|entry| record.add(&entry));
+            self.restorable_blocks.store(journal.restorable_blocks(), Relaxed);
             let head = record.head().expect("an entry was just added");
             self.status.cosigned(head, began.elapsed());
             self.saved_height.send_replace(head.height());

@@ -1,5 +1,7 @@
 //! Final blocks on their way to and from a keeper that is no validator.
 
+use std::collections::BTreeMap;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use commonware_codec::{Decode, DecodeExt, Encode};
 use commonware_consensus::simplex::types::Activity;
@@ -14,12 +16,29 @@ use super::archive::Committees;
 use crate::block::Framed;
 use crate::{Block, Engine, MAX_VALIDATORS};
 
-/// A final block, with the votes that made it so.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+/// A final block, or the votes that made it so, or both.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct BlockCopy {
     block: Vec<u8>,
     /// `None` if it became final through a later block.
     finalization: Option<Vec<u8>>,
+}
+
+impl BlockCopy {
+    /// The block's length.
+    pub fn size(&self) -> usize {
+        self.block.len()
+    }
+
+    /// Whether it has the votes.
+    pub fn is_proved(&self) -> bool {
+        self.finalization.is_some()
+    }
+
+    /// Splits the votes off. What is left is the same on every validator.
+    pub fn take_votes(&mut self) -> Self {
+        Self { block: Vec::new(), finalization: self.finalization.take() }
+    }
 }
 
 impl Engine {
@@ -36,30 +55,33 @@ impl Engine {
     }
 
     /// Adds to the log as many of these blocks as lead on from it, and are proved final. Returns those.
+    /// Some may be repeated or false.
     pub async fn restore_blocks(&self, copies: Vec<BlockCopy>) -> Vec<Block> {
         let mut restored = Vec::new();
         let Some(mut marshal) = self.0.marshal.get() else { return restored };
         let at = self.0.position.get();
         let mut parent = at.digest();
-        let mut unproved = Vec::new();
-        for BlockCopy { block, finalization } in copies {
-            let Ok(framed) = Framed::decode(block) else { break };
-            if framed.block.height <= at.height() {
+        let decoded = copies.iter().filter_map(|copy| Framed::decode(copy.block.clone()).ok());
+        let later = decoded.filter(|framed| framed.block.height > at.height());
+        let blocks = BTreeMap::from_iter(later.map(|framed| (framed.digest(), framed)));
+        let committees = Committees(self.0.clone());
+        for votes in copies.into_iter().filter_map(|copy| copy.finalization) {
+            let claimed = Finalization::decode_cfg(votes.clone(), &MAX_VALIDATORS).ok();
+            let last = claimed.and_then(|claimed| blocks.get(&claimed.proposal.payload));
+            let reached = at.height() + restored.len() as u64;
+            let ancestors = std::iter::successors(last, |framed| blocks.get(&framed.parent));
+            let way = Vec::from_iter(ancestors.take_while(|framed| framed.block.height > reached));
+            if way.last().is_none_or(|first| first.parent != parent) {
                 continue;
-            } else if framed.parent != parent {
-                break;
             }
-            parent = framed.digest();
-            unproved.push(Digested::precomputed(framed.clone(), parent));
-            let Some(finalization) = finalization else { continue };
-            let committees = Committees(self.0.clone());
-            let Some(finalization) = committees.check(finalization, &framed) else { break };
-            for block in unproved.drain(..) {
-                let content = block.inner().block.clone();
+            let Some(finalization) = committees.check(votes, way[0]) else { continue };
+            for framed in way.into_iter().rev() {
+                parent = framed.digest();
+                restored.push(framed.block.clone());
+                let block = Digested::precomputed(framed.clone(), parent);
                 if !marshal.verified(finalization.round(), block).await {
                     return restored;
                 }
-                restored.push(content);
             }
             marshal.report(Activity::Finalization(finalization));
         }

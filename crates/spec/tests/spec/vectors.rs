@@ -346,6 +346,8 @@ fn requests(examples: &Examples) -> Vec<Request> {
         Request::Withdraw(examples.withdrawal()),
         Request::Mirrors,
         Request::ReportBlocking(examples.blocking_report()),
+        Request::CopyPart(Digest([17; 32])),
+        Request::ReturnCopies(examples.sign(&examples.relay, returned_copies(examples)).into()),
     ]
 }
 
@@ -382,6 +384,17 @@ fn head(examples: &Examples) -> Certified<Head> {
         settled: Some((EPOCH, examples.summary().unverified().root())),
         witnesses: vec![examples.relay.id()].try_into().unwrap(),
     })
+}
+
+fn returned_copies(examples: &Examples) -> tollgate_protocol::ReturnedCopies {
+    let to = examples.endpoint().id;
+    tollgate_protocol::ReturnedCopies {
+        to,
+        nonce: 15,
+        offset: 16,
+        bytes: vec![17; 4],
+        is_last: true,
+    }
 }
 
 fn testimony(examples: &Examples) -> Testimony {
@@ -468,6 +481,7 @@ fn responses(examples: &Examples) -> Vec<Response> {
             vec![authority.mint(examples.note_request(0))],
         ),
         Response::Mirrors(examples.mirror_list()),
+        Response::CopyPart(vec![17; 4]),
     ]
 }
 

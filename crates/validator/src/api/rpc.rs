@@ -133,6 +133,8 @@ impl Validator {
             }
             Request::Head(own) => Box::pin(self.heads.show(own.as_deref())).await?,
             Request::Testify(testimony) => Box::pin(self.heads.take_testimony(&testimony)).await?,
+            Request::CopyPart(digest) => Box::pin(self.heads.copy_part(digest)).await?,
+            Request::ReturnCopies(piece) => Box::pin(self.heads.take_copies(&piece)).await?,
             Request::Tip => Response::Tip(self.certifier.newest().await),
             Request::Clock => Response::Clock(self.context.host.now()),
             Request::Submit(sent) => {
@@ -414,6 +416,8 @@ fn service(request: &Request) -> Service {
         | Request::Validators
         | Request::Head(_)
         | Request::Testify(_)
+        | Request::CopyPart(_)
+        | Request::ReturnCopies(_)
         | Request::Eras(_)
         | Request::ShowEras(_) => Service::Recovery,
         Request::Sighting(_) => Service::Sightings,

@@ -1,24 +1,32 @@
-//! Copies of small blocks, which witnesses keep and cannot read.
+//! Copies of blocks, which witnesses keep and cannot read, and give back if no validator's disk has them.
 //!
-//! The one disk that survives a bad day is often a few blocks short of the head, because that validator went
-//! down first. Witnesses would then halt the log for good, if they could not give those blocks back.
+//! Every validator sends a small block with its head. Of a large one it sends only the votes, and the digests of its
+//! parts, each of which a witness fetches from one validator. Sealing is deterministic, so those digests agree.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 use tollgate_directory::DirectorySecret;
 use tollgate_engine::{BlockCopy, Watch};
-use tollgate_protocol::{Certified, Digest, Extension};
+use tollgate_protocol::{
+    Certified, Digest, Extension, OfferedCopy, ReturnedCopies, WitnessId, codec,
+};
 
 use crate::context::Context;
+use crate::head::chain::Chain;
 use crate::mempool::dissemination::Mempool;
 use crate::storage::secrets;
 use crate::wire::batch::{Batch, Payload};
 
-/// Every member sends each witness its own copy of a block. Together they send at most this.
-const COMMITTEE_BYTES: usize = 256 << 10;
+/// Every member sends each witness its own copy of a small block. Together they send about this at most.
+const COMMITTEE_BYTES: usize = 128 << 10;
+/// Batches are added until a part is this long.
+const PART_BYTES: usize = 256 << 10;
+/// A witness that lags is offered this much of what a quorum of the others has already.
+const COSIGNED_BYTES: usize = 2 * Payload::MAX_BYTES;
 
 type Content = (BlockCopy, Vec<Vec<u8>>);
 
@@ -28,17 +36,32 @@ pub struct Copies {
     /// It follows from the directory's secret, which every committee has.
     key: Watch<Option<[u8; 32]>>,
     recent: Mutex<BTreeMap<u64, Arc<Recent>>>,
+    /// What each witness has so far given back in pieces.
+    returned: Mutex<BTreeMap<WitnessId, Vec<u8>>>,
 }
 
 struct Recent {
-    batches: Vec<Digest>,
-    sealed: OnceCell<Option<Vec<u8>>>,
+    /// The batches of each part. The first has the block too.
+    parts: Vec<Vec<Digest>>,
+    /// Of all its batches.
+    size: usize,
+    sealed: OnceCell<Sealed>,
+}
+
+struct Sealed {
+    copy: OfferedCopy,
+    is_proved: bool,
 }
 
 impl Copies {
     pub fn start(context: Arc<Context>, mempool: Arc<Mempool>) -> Arc<Self> {
-        let copies =
-            Arc::new(Self { context, mempool, key: Watch::default(), recent: Mutex::default() });
+        let copies = Arc::new(Self {
+            context,
+            mempool,
+            key: Watch::default(),
+            recent: Mutex::default(),
+            returned: Mutex::default(),
+        });
         let this = copies.clone();
         let saved = secrets::load(&this.context, secrets::DIRECTORY);
         copies.context.spawn(async move {
@@ -53,35 +76,83 @@ impl Copies {
 
     /// Takes note of a block that has been executed.
     pub fn add(&self, height: u64, payload: &Payload) {
-        if payload.size() <= self.max_bytes() {
-            let batches = payload.batches.iter().map(|entry| entry.digest).collect();
-            let mut recent = self.recent.lock();
-            recent.insert(height, Arc::new(Recent { batches, sealed: OnceCell::new() }));
-            if recent.len() > Extension::MAX_COPIES {
-                recent.pop_first();
+        let mut parts = vec![Vec::new()];
+        let mut filled = 0;
+        for entry in &payload.batches {
+            if filled >= PART_BYTES {
+                parts.push(Vec::new());
+                filled = 0;
             }
+            parts.last_mut().expect("there is one").push(entry.digest);
+            filled += entry.size as usize;
         }
+        let cosigned = self.context.chain.read(Chain::cosigned);
+        let mut recent = self.recent.lock();
+        recent.insert(
+            height,
+            Arc::new(Recent { parts, size: payload.size(), sealed: OnceCell::new() }),
+        );
+        forget_cosigned(&mut recent, cosigned);
+    }
+
+    /// Seals a block's copy, and says whether that lacks the votes, which only a later block's has.
+    pub async fn is_unproved(&self, height: u64) -> bool {
+        let Some(block) = self.recent.lock().get(&height).cloned() else { return false };
+        self.sealed(height, &block).await.is_some_and(|sealed| !sealed.is_proved)
     }
 
     /// The copies of the blocks after one height, up to another.
     pub async fn between(&self, after: u64, last: u64) -> Vec<(u64, Vec<u8>)> {
         let mut wanted = self.recent.lock().clone();
+        forget_cosigned(&mut wanted, self.context.chain.read(Chain::cosigned));
         wanted.retain(|height, _| (after + 1..=last).contains(height));
         let mut copies = Vec::new();
         for (height, block) in wanted {
-            let sealed = block.sealed.get_or_init(|| self.seal(height, &block.batches)).await;
-            copies.extend(sealed.clone().map(|sealed| (height, sealed)));
+            let sealed = self.sealed(height, &block).await;
+            copies.extend(sealed.map(|sealed| (height, sealed.copy.clone().into_bytes())));
         }
         copies
     }
 
+    /// Answers [`Request::CopyPart`](tollgate_protocol::rpc::Request::CopyPart).
+    pub async fn part(&self, digest: Digest) -> Option<Vec<u8>> {
+        let (height, block, place) =
+            self.recent.lock().iter().rev().find_map(|(&height, block)| {
+                let place =
+                    block.sealed.get()?.copy.parts.iter().position(|part| *part == digest)?;
+                Some((height, block.clone(), place))
+            })?;
+        self.seal_part(height, &block, place).await
+    }
+
+    /// Takes a piece of what a witness gives back, and returns the copies if it completes them.
+    pub fn assemble(&self, witness: WitnessId, piece: &ReturnedCopies) -> Option<Vec<Vec<u8>>> {
+        let mut returned = self.returned.lock();
+        let mut bytes = returned.remove(&witness).filter(|_| piece.offset > 0).unwrap_or_default();
+        let length = bytes.len() + piece.bytes.len();
+        if piece.offset != bytes.len() as u64 || length > ReturnedCopies::MAX_BYTES {
+            return None;
+        }
+        bytes.extend(&piece.bytes);
+        if piece.is_last {
+            return codec::decode(&bytes, length).ok();
+        }
+        returned.insert(witness, bytes);
+        None
+    }
+
     /// Puts back what leads on from the log, and returns the last height of that.
-    pub async fn restore(&self, copies: &[Vec<u8>]) -> Option<u64> {
+    pub async fn restore(&self, copies: Vec<Vec<u8>>) -> Option<u64> {
         let key = self.key.get()?;
-        let opened = copies.iter().map_while(|sealed| secrets::open::<Content>(key, sealed));
-        let (blocks, batches): (Vec<_>, Vec<_>) = opened.unzip();
-        let batches = batches.into_iter().flatten().filter_map(|bytes| Batch::parse(bytes.into()));
-        let mut batches = BTreeMap::from_iter(batches.map(|batch| (batch.digest, batch)));
+        let open = move || {
+            let opened =
+                copies.into_iter().filter_map(|sealed| secrets::open::<Content>(key, &sealed));
+            let (blocks, batches): (Vec<_>, Vec<_>) = opened.unzip();
+            let batches =
+                batches.into_iter().flatten().filter_map(|bytes| Batch::parse(bytes.into()));
+            (blocks, BTreeMap::from_iter(batches.map(|batch| (batch.digest, batch))))
+        };
+        let (blocks, mut batches) = self.context.host.compute(open).await;
         let blocks = self.context.engine.restore_blocks(blocks).await;
         let payloads = blocks.iter().filter_map(|block| Payload::decode(&block.payload));
         let named = payloads.flat_map(|payload| payload.batches);
@@ -89,18 +160,60 @@ impl Copies {
         Some(blocks.last()?.height)
     }
 
-    fn max_bytes(&self) -> usize {
-        let members = self.context.committee().members().len();
-        (COMMITTEE_BYTES / members).min(Extension::MAX_COPY_BYTES)
+    async fn sealed<'a>(&self, height: u64, block: &'a Recent) -> Option<&'a Sealed> {
+        let seal = async || self.seal_block(height, block).await.ok_or(());
+        block.sealed.get_or_try_init(seal).await.ok()
     }
 
-    async fn seal(&self, height: u64, digests: &[Digest]) -> Option<Vec<u8>> {
-        let mut batches = Vec::new();
-        for &digest in digests {
-            batches.push(self.mempool.read(digest, 0).await.pop()?.bytes.into());
+    async fn seal_block(&self, height: u64, block: &Recent) -> Option<Sealed> {
+        let mut framed = self.context.engine.copy_block(height).await?;
+        let is_proved = framed.is_proved();
+        let members = self.context.committee().members().len();
+        // The other half is for the votes.
+        let small = (COMMITTEE_BYTES / members).min(Extension::MAX_COPY_BYTES / 2);
+        let copy = if framed.size() + block.size <= small {
+            OfferedCopy { parts: Vec::new(), sealed: self.seal(framed, &block.parts[0]).await? }
+        } else {
+            let name = async |place| {
+                Some(OfferedCopy::digest_of(&self.seal_part(height, block, place).await?))
+            };
+            let parts = join_all((0..block.parts.len()).map(name)).await;
+            let parts = parts.into_iter().collect::<Option<_>>()?;
+            OfferedCopy { parts, sealed: self.seal(framed.take_votes(), &[]).await? }
+        };
+        Some(Sealed { copy, is_proved })
+    }
+
+    async fn seal_part(&self, height: u64, block: &Recent, place: usize) -> Option<Vec<u8>> {
+        let mut framed = BlockCopy::default();
+        if place == 0 {
+            framed = self.context.engine.copy_block(height).await?;
+            framed.take_votes();
         }
-        let content: Content = (self.context.engine.copy_block(height).await?, batches);
-        let sealed = secrets::seal(self.key.get()?, self.context.host.random(), &content);
-        (sealed.len() <= self.max_bytes()).then_some(sealed)
+        self.seal(framed, &block.parts[place]).await
+    }
+
+    async fn seal(&self, framed: BlockCopy, digests: &[Digest]) -> Option<Vec<u8>> {
+        let key = self.key.get()?;
+        // The digests fix the batches, so a nonce is only ever used for one content.
+        let nonce = Digest::of("tollgate/copy-nonce/1", &(key, &framed, digests));
+        let mut batches = Vec::new();
+        for mut read in join_all(digests.iter().map(|&digest| self.mempool.read(digest, 0))).await {
+            batches.push(read.pop()?.bytes.into());
+        }
+        let content: Content = (framed, batches);
+        Some(self.context.host.compute(move || secrets::seal(key, nonce.0, &content)).await)
+    }
+}
+
+/// Keeps every block that no quorum of witnesses has, and the last few of the rest.
+fn forget_cosigned(recent: &mut BTreeMap<u64, Arc<Recent>>, cosigned: u64) {
+    let mut bytes = 0;
+    let surplus = recent.range(..=cosigned).rev().enumerate().find(|(count, (_, block))| {
+        bytes += block.size;
+        *count >= Extension::MAX_COPIES || bytes > COSIGNED_BYTES
+    });
+    if let Some((_, (&height, _))) = surplus {
+        *recent = recent.split_off(&(height + 1));
     }
 }

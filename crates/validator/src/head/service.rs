@@ -7,8 +7,8 @@ use std::time::Duration;
 use tollgate_engine::Watch;
 use tollgate_protocol::rpc::{self, Reply, Response, RpcError};
 use tollgate_protocol::{
-    Ancestry, Certified, Disowned, Extension, Head, PublicKey, Remembered, Role, Signed, Testimony,
-    WitnessId, Witnesses, codec,
+    Ancestry, Certified, Digest, Disowned, Extension, Head, PublicKey, Remembered, ReturnedCopies,
+    Role, Signed, Testimony, WitnessId, Witnesses, codec,
 };
 
 use crate::context::Context;
@@ -84,16 +84,18 @@ impl Heads {
         let head = self.context.chain.read(|chain| chain.tip().clone());
         let height = head.height();
         let is_witnessed = !head.witnesses.is_empty();
-        if is_witnessed {
-            self.copies.add(height, payload);
-        }
+        self.copies.add(height, payload);
         let is_due = is_witnessed || before.time.0 / 1000 != head.time.0 / 1000;
         if is_due && self.context.engine.status().caught_up {
             let this = self.clone();
             self.context.spawn(async move {
                 let limit = Duration::from_millis(rpc::WAIT_MS);
-                let certified = this.context.host.within(limit, this.certify(head));
-                futures::join!(certified, this.copies.between(height - 1, height));
+                let certified = this.context.host.within(limit, this.context.engine.sign(head));
+                let is_unproved = async { is_witnessed && this.copies.is_unproved(height).await };
+                // A witness could not give such a block back. The next is final already, and is offered in its place.
+                if let (Some(certified), false) = futures::join!(certified, is_unproved) {
+                    this.publish(certified);
+                }
             });
         }
     }
@@ -165,11 +167,10 @@ impl Heads {
         }
         if !has_rejoined {
             // An old disk does not know who has bonded or been appointed since.
-            let is_later_witness = self.note(key, is_known, &testimony.remembered)?;
-            if (is_witness || is_later_witness)
-                && context.tip().height < testimony.remembered.height()
+            self.note(key, is_known, &testimony.remembered)?;
+            if self.may_restore(key.into()) && context.tip().height < testimony.remembered.height()
             {
-                return Ok(Response::Behind(self.restore(&testimony.copies).await));
+                return Ok(Response::Behind(self.restore(testimony.copies.clone()).await));
             }
         }
         if !is_witness {
@@ -210,13 +211,13 @@ impl Heads {
         Some(chain.read(|chain| chain.release(own.ancestry, head)))
     }
 
-    /// Takes a caller's certificates. Returns whether the furthest head of all names her as a witness.
+    /// Takes a caller's certificates.
     fn note(
         &self,
         key: PublicKey,
         is_known: bool,
         remembered: &Remembered,
-    ) -> Result<bool, RpcError> {
+    ) -> Result<(), RpcError> {
         let Context { hearing, network, .. } = &*self.context;
         if remembered.era() > network.era() {
             return Err(RpcError::LacksEras(network.era()));
@@ -231,13 +232,43 @@ impl Heads {
             if is_known {
                 hearing.heard.insert(key);
             }
-            let furthest = hearing.remembered.head.as_ref();
-            Ok(furthest.is_some_and(|head| head.unverified().witnesses.contains(key.into())))
+        });
+        Ok(())
+    }
+
+    /// Answers [`rpc::Request::CopyPart`].
+    pub async fn copy_part(&self, digest: Digest) -> Reply {
+        self.copies.part(digest).await.map(Response::CopyPart).ok_or(RpcError::NotFound)
+    }
+
+    /// Answers [`rpc::Request::ReturnCopies`].
+    pub async fn take_copies(&self, signed: &Signed<ReturnedCopies>) -> Reply {
+        let context = &self.context;
+        let witness: WitnessId = signed.signer();
+        if (signed.unverified().to, signed.unverified().nonce) != (context.me, self.nonce) {
+            return Ok(Response::Nonce(self.nonce));
+        } else if context.engine.status().has_rejoined || !self.may_restore(witness) {
+            return Err(RpcError::Forbidden);
+        }
+        let piece = signed.verify(context.network.id()).or(Err(RpcError::Forbidden))?;
+        Ok(match self.copies.assemble(witness, piece) {
+            Some(copies) => Response::Behind(self.restore(copies).await),
+            None => Response::Shown,
         })
     }
 
+    /// Whether this disk names a witness, or else the furthest head of all does.
+    fn may_restore(&self, witness: WitnessId) -> bool {
+        let names = |head: &Certified<Head>| head.unverified().witnesses.contains(witness);
+        self.context.chain.read(|chain| chain.knows(witness))
+            || self
+                .context
+                .hearing
+                .read(|hearing| hearing.remembered.head.as_ref().is_some_and(names))
+    }
+
     /// Takes back a witness's copies, and returns the height from which it should send more.
-    async fn restore(&self, copies: &[Vec<u8>]) -> Option<u64> {
+    async fn restore(&self, copies: Vec<Vec<u8>>) -> Option<u64> {
         let context = &self.context;
         if !copies.is_empty() {
             let _turn = self.restoring.try_lock().ok()?;
@@ -286,8 +317,11 @@ impl Heads {
     }
 
     async fn certify(&self, head: Head) {
-        let height = head.height();
-        let certified = self.context.engine.sign(head).await;
+        self.publish(self.context.engine.sign(head).await);
+    }
+
+    fn publish(&self, certified: Certified<Head>) {
+        let height = certified.unverified().height();
         let cosigned = self.context.chain.read(Chain::cosigned);
         self.offers.update(|Offers { certified: all, .. }| {
             all.insert(height, certified);

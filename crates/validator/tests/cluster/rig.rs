@@ -149,6 +149,7 @@ impl Rig {
             key: self.file(&format!("witness-{number}.key")),
             data: self.file(&format!("witness-{number}")),
             api: None,
+            ..Default::default()
         });
         std::fs::copy(&self.configs[0].network, &configs[0].network).unwrap();
         let ids = configs.iter().map(|config| files::read_or_create_key(&config.key).unwrap().id());

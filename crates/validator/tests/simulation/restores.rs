@@ -104,9 +104,14 @@ pub async fn assert_nothing_is_lost(cluster: &Cluster, clients: &Clients<'_>, si
     }
 }
 
-/// Logs a block that is too large for witnesses to keep a copy of.
+/// Logs a block that is too large to be sent to witnesses with its head.
 async fn log_a_large_block(cluster: &Cluster, clients: &Clients<'_>) {
-    let receipts = vec![clients.receipt(1); Transaction::MAX_ITEMS];
+    log_large_claims(cluster, clients, 0).await;
+}
+
+/// Each `number` gives another transaction.
+async fn log_large_claims(cluster: &Cluster, clients: &Clients<'_>, number: usize) {
+    let receipts = vec![clients.receipt(1); Transaction::MAX_ITEMS - number];
     let claims = tollgate_protocol::Claims { receipts, close: Vec::new() };
     let claims = Transaction::Claims(Signed::new(cluster.network.id(), &key(RELAY), claims));
     soon(&cluster.simulation, "large claims", clients.submit(claims)).await;
@@ -170,13 +175,34 @@ fn a_certificate_that_only_a_switched_off_wallet_saw_outlives_a_restore_of_every
 }
 
 #[test]
+fn witnesses_give_back_large_blocks_even_from_while_they_were_away() {
+    with_witnesses(async |cluster, clients, all| {
+        let images = back_up(cluster, clients).await;
+        log_a_large_block(cluster, clients).await;
+        all.iter().for_each(|witness| witness.is_down.set(true));
+        let come_back = async {
+            cluster.simulation.wait(Duration::from_secs(3)).await;
+            all.iter().for_each(|witness| witness.is_down.set(false));
+        };
+        let large = (1..=10).map(|number| log_large_claims(cluster, clients, number));
+        futures::join!(futures::future::join_all(large), come_back);
+        soon(&cluster.simulation, "a payment", clients.pay()).await;
+        restore(cluster, images);
+        cluster.simulation.wait(Duration::from_secs(60)).await;
+        assert_nothing_is_lost(cluster, clients, &cluster.hosts).await;
+    });
+}
+
+#[test]
 fn old_disks_wait_for_the_true_one_when_witnesses_cannot_give_the_blocks_back() {
-    with_witnesses(async |cluster, clients, _| {
+    with_witnesses(async |cluster, clients, all| {
         let old_head = newest_head(&cluster.hosts[0]).await;
         let images = back_up(cluster, clients).await;
         log_a_large_block(cluster, clients).await;
         soon(&cluster.simulation, "a payment", clients.pay()).await;
         let true_disk = cluster.hosts[0].machine.image();
+        // The backups are older than the oldest copies.
+        all.iter().for_each(|witness| witness.journal.borrow_mut().clear());
         restore(cluster, images);
         for site in &cluster.hosts {
             testify(cluster, site, &key(RELAY), &old_head).await.ok();
@@ -190,9 +216,10 @@ fn old_disks_wait_for_the_true_one_when_witnesses_cannot_give_the_blocks_back() 
 
 #[test]
 fn witnesses_give_back_what_the_one_true_disk_missed_by_going_down_first() {
-    with_witnesses(async |cluster, clients, _| {
+    with_witnesses(async |cluster, clients, all| {
         let images = back_up(cluster, clients).await;
         log_a_large_block(cluster, clients).await;
+        all.iter().for_each(|witness| witness.journal.borrow_mut().clear());
         cluster.simulation.wait(Duration::from_secs(1)).await;
         cluster.hosts[3].machine.kill();
         // For more than a term.

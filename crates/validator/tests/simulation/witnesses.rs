@@ -10,7 +10,7 @@ use tollgate_protocol::{
     Ancestry, Certified, Digest, Extension, Head, Remembered, SecretKey, Signed, Testimony,
     Witnesses,
 };
-use tollgate_witness::{Record, WAITING_REQUESTS};
+use tollgate_witness::{Entry, Record, WAITING_REQUESTS, copies_from, give_back};
 
 use crate::cluster::{Cluster, Site, key};
 
@@ -19,6 +19,8 @@ const PAUSE: Duration = Duration::from_millis(500);
 pub struct Witness {
     key: SecretKey,
     pub record: RefCell<Record>,
+    pub journal: RefCell<Vec<Entry>>,
+    offered: Watch<bool>,
     /// One way, to every validator.
     pub delay: Cell<Duration>,
     saved: Watch<()>,
@@ -32,6 +34,8 @@ pub fn witnesses<const N: usize>(numbers: [usize; N]) -> [Witness; N] {
     numbers.map(|number| Witness {
         key: key(50 + number),
         record: RefCell::default(),
+        journal: RefCell::default(),
+        offered: Watch::default(),
         delay: Cell::default(),
         saved: Watch::default(),
         is_down: Cell::default(),
@@ -48,12 +52,15 @@ pub async fn witnessed<T>(cluster: &Cluster, all: &[Witness], story: impl Future
     let mut requests = Vec::new();
     for witness in all {
         for site in &cluster.hosts {
-            requests.extend((0..WAITING_REQUESTS).map(|_| witness.attend(cluster, site)));
+            requests.extend(
+                (0..WAITING_REQUESTS).map(|place| witness.attend(cluster, site, place == 0)),
+            );
         }
     }
     tokio::select! {
         biased;
         end = Box::pin(story) => end,
+        _ = join_all(all.iter().map(|witness| witness.accept_heads(cluster))) => unreachable!("witnesses never stop"),
         _ = join_all(requests) => unreachable!("witnesses never stop"),
     }
 }
@@ -63,7 +70,7 @@ impl Witness {
         self.record.borrow().head().map_or(0, Head::height)
     }
 
-    async fn attend(&self, cluster: &Cluster, site: &Site) {
+    async fn attend(&self, cluster: &Cluster, site: &Site, gives_back: bool) {
         let network = &cluster.network;
         let mut nonce = 0;
         let mut wanted = None;
@@ -71,13 +78,15 @@ impl Witness {
             let mut answer = None;
             if !self.is_down.get() {
                 let to = (site.machine.id(), nonce);
-                let request =
-                    self.record.borrow().testify(network.id(), &self.key, to, wanted.take());
-                cluster.simulation.wait(self.delay.get()).await;
-                answer = site.ask(self.distort(cluster, request)).await;
-                cluster.simulation.wait(self.delay.get()).await;
+                if let Some(first) = wanted.take().filter(|_| gives_back && !self.lies.get()) {
+                    let copies = copies_from(self.journal.borrow().iter().cloned(), first);
+                    let ask = |request| self.ask(cluster, site, request);
+                    give_back(network.id(), &self.key, to, &copies, ask).await;
+                }
+                let request = self.record.borrow().testify(network.id(), &self.key, to, Vec::new());
+                answer = self.ask(cluster, site, request).await;
             }
-            match answer.filter(|_| !self.is_down.get()) {
+            match answer {
                 Some(Response::Extension(extension)) => {
                     let is_sound = self.cosign(cluster, site, *extension).await;
                     if is_sound && !self.lies.get() {
@@ -92,20 +101,38 @@ impl Witness {
         }
     }
 
+    async fn ask(&self, cluster: &Cluster, site: &Site, request: Request) -> Option<Response> {
+        cluster.simulation.wait(self.delay.get()).await;
+        let answer = site.ask(self.distort(cluster, request)).await;
+        cluster.simulation.wait(self.delay.get()).await;
+        answer.filter(|_| !self.is_down.get())
+    }
+
+    async fn accept_heads(&self, cluster: &Cluster) {
+        let max_liars = (cluster.network.genesis().validators.len() - 1) / 3;
+        let ask = |delay, validator, request| async move {
+            cluster.simulation.wait(delay).await;
+            let site = cluster.hosts.iter().find(|site| site.machine.id() == validator)?;
+            self.ask(cluster, site, request).await
+        };
+        loop {
+            self.offered.until(|offered| *offered).await;
+            self.offered.set(false);
+            let Some(backed) = self.record.borrow().backed(max_liars) else { continue };
+            let Some(entry) = backed.fetch(ask).await else { continue };
+            self.saved.update(|()| self.record.borrow_mut().add(&entry));
+            self.journal.borrow_mut().push(entry);
+        }
+    }
+
     async fn cosign(&self, cluster: &Cluster, site: &Site, extension: Extension) -> bool {
         let height = extension.head.unverified().height();
-        let max_liars = (cluster.network.genesis().validators.len() - 1) / 3;
         let from = site.machine.id();
-        let accepted = self.record.borrow_mut().accept(
-            &cluster.network,
-            self.key.id(),
-            from,
-            extension,
-            max_liars,
-        );
-        let Ok(entry) = accepted else { return false };
-        self.saved
-            .update(|()| entry.into_iter().for_each(|entry| self.record.borrow_mut().add(entry)));
+        if self.record.borrow_mut().offer(&cluster.network, self.key.id(), from, extension).is_err()
+        {
+            return false;
+        }
+        self.offered.set(true);
         let saved = self.saved.until(|()| self.height() >= height);
         cluster.simulation.host().within(4 * PAUSE, saved).await;
         true
