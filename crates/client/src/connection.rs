@@ -14,6 +14,7 @@ use tollgate_transport::{Stream, Target, TunnelError};
 use tracing::{Span, debug};
 
 use crate::path::{Route, Slot};
+use crate::proxy::framing::is_hello;
 use crate::proxy::upload::Upload;
 use crate::tasks::Tasks;
 
@@ -151,7 +152,7 @@ impl AsyncWrite for Connection {
     ) -> Poll<io::Result<usize>> {
         if self.phase == Phase::Unused {
             self.phase = Phase::Asked;
-            self.slot.report(ConnectionEvent::Asked);
+            self.slot.report(ConnectionEvent::Asked { is_handshake: is_hello(bytes) });
         }
         let received = ByteCount(self.slot.received.load(Relaxed));
         let transfer = self.stopwatch.handle_write(Instant::now(), received);

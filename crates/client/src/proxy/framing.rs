@@ -104,7 +104,7 @@ pub(crate) fn is_only_a_hello(bytes: &[u8]) -> bool {
     is_hello(bytes) && length.is_some_and(|length| bytes.len() <= HEADER + length)
 }
 
-fn is_hello(bytes: &[u8]) -> bool {
+pub(crate) fn is_hello(bytes: &[u8]) -> bool {
     matches!(bytes, [HANDSHAKE, 3, 0..=4, _, _, 1, ..])
 }
 

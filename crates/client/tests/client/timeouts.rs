@@ -136,10 +136,7 @@ async fn a_relay_that_says_it_is_overloaded_has_longer_to_bring_an_answer() {
 async fn a_black_hole_that_says_it_is_overloaded_still_gets_no_more() {
     let world = World::new(&[true, true]).await;
     let (client, relay) = with_a_strained_relay(&world, Act::Swallow).await;
-    tokio::select! {
-        fetched = world.fetch(&client, 1000) => panic!("{fetched:?}"),
-        () = world.until_poor(&client, relay) => {}
-    }
+    world.await_a_handshake_until_poor(&client, relay).await;
     world.fetch(&client, 1000).await.unwrap();
 }
 

@@ -1,7 +1,7 @@
 //! Which path carries a new connection, and what its fate says of that path.
 //!
-//! A site stays on its exit while that path is good, since logins are often tied to an address. A new
-//! site goes where it can expect the most: `quality / (1 + other sites that are downloading there)`.
+//! A site stays on its exit while that path is good, or is only slow and the site downloads little, since logins
+//! are often tied to an address. A new site goes where it can expect the most: `quality / (1 + other sites that are downloading there)`.
 //! A path that has not been timed wins a tie, so each is tried without any being favoured by its score.
 //! Ties among the rest are drawn at random, and are common, since speed counts only up to a point
 //! (`demand.rs`). Two hops are taken only if they are worth their price (`length.rs`).
@@ -15,6 +15,7 @@ use rand::seq::IndexedRandom;
 use tollgate_protocol::{ByteCount, RelayId};
 use tollgate_runtime::Instant;
 
+use super::backoff::Clock;
 use super::{Opening, Pool, Relay, ServiceRecord, SessionId, Stopwatch, Transfer};
 use crate::wire;
 
@@ -47,7 +48,10 @@ pub enum ConnectionEvent {
     /// The exit has reached a destination that another failed to, so its site now belongs here.
     Rescued,
     /// The application has written its first bytes, and received none.
-    Asked,
+    Asked {
+        /// They begin a TLS handshake, which a site answers at once. Any other request may be a long poll.
+        is_handshake: bool,
+    },
     /// It has received its first.
     Answered,
     /// Its [`Stopwatch`] has timed a download.
@@ -81,7 +85,16 @@ pub(super) struct Connection {
     site: String,
     /// When it was opened, or last timed.
     active: Instant,
-    pub is_unanswered: bool,
+    pub unanswered: Option<Unanswered>,
+}
+
+/// What a connection has sent, and had no byte in return for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Unanswered {
+    Handshake,
+    Request,
+    /// A request, whose whole path stood still from this time. That is a failure if the application gives up.
+    Overdue(Instant),
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -89,6 +102,8 @@ pub(super) struct Pin {
     exit: RelayId,
     placed: Instant,
     used: Instant,
+    /// One of its downloads has been long enough to time.
+    needs_speed: bool,
     /// One of its downloads has lasted a whole lap.
     is_bulk: bool,
     /// A slow site makes every path look slow, and must not be chased from exit to exit.
@@ -175,7 +190,7 @@ impl Pool {
         }
         let id = self.take_id();
         let site = to.site.clone();
-        let connection = Connection { site, active: now, is_unanswered: false };
+        let connection = Connection { site, active: now, unanswered: None };
         self.sessions.get_mut(&path)?.connections.insert(id, connection);
         Some(Assignment { path, connection: id })
     }
@@ -203,12 +218,16 @@ impl Pool {
                 let site = connection.site.clone();
                 self.pin(&site, at.path, now);
             }
-            ConnectionEvent::Asked => connection.is_unanswered = true,
-            ConnectionEvent::Answered => connection.is_unanswered = false,
+            ConnectionEvent::Asked { is_handshake } => {
+                connection.unanswered =
+                    Some(if is_handshake { Unanswered::Handshake } else { Unanswered::Request });
+            }
+            ConnectionEvent::Answered => connection.unanswered = None,
             ConnectionEvent::Timed(transfer) => {
                 connection.active = now;
                 self.demand.record(transfer);
                 if let Some(pin) = self.pins.get_mut(&connection.site) {
+                    pin.needs_speed = true;
                     pin.is_bulk |= transfer.duration >= Stopwatch::LAP;
                 }
                 // Either hop may be the slow one.
@@ -223,6 +242,7 @@ impl Pool {
                 self.relay_mut(relay).waste.record_spoiled(&site, received, now, day);
             }
             ConnectionEvent::Succeeded(_) | ConnectionEvent::Closed => {
+                let unanswered = connection.unanswered;
                 session.connections.remove(&at.connection);
                 if session.connections.is_empty() && session.status.remaining.0 > 0 {
                     session.since = now;
@@ -231,6 +251,8 @@ impl Pool {
                     let relay = session.relay;
                     self.relay_mut(relay).waste.record_success(received);
                     self.relay_mut(relay).history.delivery.record_outcome(true, epoch);
+                } else if let Some(Unanswered::Overdue(since)) = unanswered {
+                    self.handle_failure(at.path, Stall::Unanswered, since, now);
                 }
             }
         }
@@ -373,7 +395,18 @@ impl Pool {
         let length = |path| self.hops(path).count();
         let has_wrong_length = length(best) != length(home)
             && (self.class(best), length(best)) < (self.class(home), length(home));
-        self.is_good(home) && (is_in_use || !(is_crowded_out || has_wrong_length))
+        let is_adequate = self.is_good(home) || !pin.needs_speed && self.is_sound(home);
+        is_adequate && (is_in_use || !(is_crowded_out || has_wrong_length))
+    }
+
+    /// Whether a path, however slow, still serves a site that has been used in the last epoch.
+    pub(super) fn keeps_a_site(&self, path: SessionId, clock: &Clock) -> bool {
+        let exit = self.sessions[&path].relay;
+        let kept = self.pins.values().filter(|pin| pin.exit == exit && !pin.needs_speed);
+        let used = kept.map(|pin| pin.used).max();
+        self.is_exit(path)
+            && self.is_sound(path)
+            && used.is_some_and(|used| !clock.has_reached(used + self.epoch()))
     }
 
     fn pin(&mut self, site: &str, path: SessionId, now: Instant) {
@@ -396,7 +429,14 @@ impl Pool {
         }
         self.pins.insert(
             site.to_owned(),
-            Pin { exit, placed: now, used: now, is_bulk: false, settled_until: now },
+            Pin {
+                exit,
+                placed: now,
+                used: now,
+                needs_speed: false,
+                is_bulk: false,
+                settled_until: now,
+            },
         );
     }
 }

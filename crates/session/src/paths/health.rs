@@ -8,7 +8,7 @@ use std::time::Duration;
 use serde::Serialize;
 use tollgate_protocol::{ByteCount, Rate};
 
-use super::assign::Connection;
+use super::assign::{Connection, Unanswered};
 use super::backoff::Clock;
 use super::delivery::MODEST_SPEED;
 use super::{Action, Closing, Hops, Pool, Relay, ServiceRecord, Session, SessionId, Stall};
@@ -144,12 +144,21 @@ impl Pool {
     pub(super) fn quality(&self, path: SessionId, read: ReadSpeed) -> f64 {
         let scores = self.hops(path).map(|hop| self.relay_of(hop).candidate.score);
         let speed = self.relative(self.speed(path, read), scores.min().flatten(), read);
+        speed * self.soundness(path)
+    }
+
+    /// Whether nothing but its speed could keep an open path from being good.
+    pub(super) fn is_sound(&self, path: SessionId) -> bool {
+        self.soundness(path) > POOR
+    }
+
+    fn soundness(&self, path: SessionId) -> f64 {
         let reliability = self.relay_of(path).history.delivery.reliability();
         let is_to_be_left = self.is_displaced(path)
             || self.is_draining(path)
             || self.is_wasteful(path)
             || self.is_credit_blocked(path);
-        speed * reliability * if is_to_be_left { POOR } else { 1.0 }
+        reliability * if is_to_be_left { POOR } else { 1.0 }
     }
 
     /// Whether a relay's record is that of a poor path, so that it is not worth connecting to.
@@ -211,11 +220,12 @@ impl Pool {
         }
     }
 
-    /// Counts a failure for every two timeouts in which a relay answers pings, connections wait for
-    /// their first answer, and not one byte moves.
+    /// Counts a failure for every two timeouts in which a relay answers pings, a handshake waits for
+    /// its answer, and not one byte moves. Other requests only become overdue.
     fn watch_for_stall(&mut self, id: SessionId, clock: &Clock) {
         let session = &self.sessions[&id];
-        let is_waited_on = session.connections.values().any(|connection| connection.is_unanswered);
+        let is_waited_on =
+            session.connections.values().any(|connection| connection.unanswered.is_some());
         let since =
             (is_waited_on && self.is_open(id)).then(|| session.stalled_since.unwrap_or(clock.now));
         // An upload may be held up by its destination, and an overloaded link holds up everything.
@@ -226,7 +236,17 @@ impl Pool {
         if let Some(since) = since
             && clock.has_reached(since + allowed)
         {
-            self.handle_failure(id, Stall::Unanswered, since, clock.now);
+            let mut connections = self.sessions[&id].connections.values();
+            if connections.any(|connection| connection.unanswered == Some(Unanswered::Handshake)) {
+                self.handle_failure(id, Stall::Unanswered, since, clock.now);
+            }
+            self.update(id, |session| {
+                for connection in session.connections.values_mut() {
+                    if connection.unanswered == Some(Unanswered::Request) {
+                        connection.unanswered = Some(Unanswered::Overdue(since));
+                    }
+                }
+            });
             // The last pong is old by now, and the way may have gone silent since.
             self.actions.push_back(Action::Ping(id));
             self.update(id, |session| session.stalled_since = Some(clock.now));

@@ -995,3 +995,17 @@ fn full_paths_are_no_reason_to_give_exits_up_while_the_ledger_is_away() {
     };
     assert_eq!(exposed(300), exposed(200));
 }
+
+#[test]
+fn a_site_that_needs_no_speed_keeps_a_slow_exit_while_others_download() {
+    let mut world = busy(Hops::One, &[exit(50.0); 4], 0);
+    world.fetch("bank.example", 20);
+    let home = world.last_exit();
+    world.relays[home].mbps = 3.0;
+    for other in 0..30 {
+        world.fetch(&format!("{other}.example"), 4 * MB);
+        world.run(20 * SECOND);
+        world.fetch("bank.example", 20);
+        assert_eq!(world.last_exit(), home, "after {other} downloads");
+    }
+}
