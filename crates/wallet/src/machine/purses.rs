@@ -165,7 +165,9 @@ impl Machine {
     fn plan_rereading(&mut self) {
         let record = &mut self.record;
         let doubts = &mut record.doubts;
-        if doubts.all_purses && !doubts.account && doubts.notes == NoteDoubt::None {
+        // With no notes left no answer about them will come, so nothing would plan again.
+        let are_notes_known = doubts.notes == NoteDoubt::None || record.notes.is_empty();
+        if doubts.all_purses && !doubts.account && are_notes_known {
             doubts.all_purses = false;
             record.may_lack_credit = true;
             let outline = record.outline;

@@ -7,9 +7,9 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use tokio::time::sleep;
 use tollgate_protocol::rpc::{self, Reply, Request, Response, RpcError};
-use tollgate_protocol::{Amount, Params};
+use tollgate_protocol::{Action, Amount, Params};
 use tollgate_uplink::{Route, Uplink};
-use tollgate_wallet::Usage;
+use tollgate_wallet::{RequestId, Usage};
 
 use crate::accounting::{CLIENT, EPOCH, FUNDS, SIZE, World};
 
@@ -88,4 +88,40 @@ async fn a_wallet_whose_notes_the_mint_never_signed_in_their_era_has_them_back_i
     mint.is_busy.store(false, Relaxed);
     world.open(&wallet).await.unwrap();
     assert_eq!(world.audit(&wallet).await, world.fee(1));
+}
+
+/// A validator that is slow over one request, which comes after so many others.
+struct SlowOnce(Arc<tollgate_testkit::Chain>, AtomicUsize);
+
+#[async_trait]
+impl Route for SlowOnce {
+    async fn exchange(&self, request: Bytes) -> Result<Bytes, RpcError> {
+        if self.1.fetch_sub(1, Relaxed) == 0 {
+            sleep(EPOCH / 50).await;
+        }
+        self.0.exchange(request).await
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_probers_wallet_catches_up_after_a_restart_whichever_answer_comes_last() {
+    for slow in 0..16 {
+        let world = World::new(FUNDS).await;
+        let wallet = world.wallet().await;
+        wallet.expect(Usage::Prober(Amount(4 * SIZE.value().0)));
+        sleep(EPOCH).await;
+        wallet.stop().await.unwrap();
+        drop(wallet);
+        sleep(EPOCH).await;
+        world.chain.restart_from(&world.chain.backup());
+        let uplink =
+            world.chain.uplink_over(vec![Arc::new(SlowOnce(world.chain.clone(), slow.into()))]);
+        let began = tokio::time::Instant::now();
+        let wallet = world.wallet_in(world.folder.path(), uplink).await;
+        // A prober renews its bond first.
+        let action = Action::Transfer { to: wallet.account(), amount: Amount(1) };
+        wallet.payment(RequestId::random()).act(action).await.unwrap();
+        wallet.catch_up().await.unwrap();
+        assert!(began.elapsed() < EPOCH / 2, "it took {:?}", began.elapsed());
+    }
 }
