@@ -6,6 +6,6 @@
 - **How it showed.** With all of `max_clients` taken, the score was withheld in 9 epochs of 9.
 - **Cause.** A prober could show its claim of priority only after it had attached a channel.
 - **Fix.** A prober that is told `Full` shows its claim and attaches again. The committee has places beyond `max_clients`. No message is new, and an older relay just refuses twice.
-- **Tests.** `a_full_relay_makes_room_for_its_committee_and_for_nobody_else` covers the relay's half.
+- **Tests.** `a_full_relay_makes_room_for_its_committee_and_for_nobody_else` covers the relay's half, and `a_prober_shows_its_claim_to_a_relay_whose_only_place_is_taken` the prober's.
 - **Cost.** A relay that answers `Full` learns at once which connection is a probe.
 - **Rejected.** Spare places for anyone, which users would take too.

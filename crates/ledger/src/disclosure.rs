@@ -149,11 +149,11 @@ impl BlockRun<'_> {
                 debt.bytes -= bytes;
                 debt.bytes > ByteCount::ZERO
             });
-            let may_earn =
-                row.held_bytes.0 > 0 || stakes.bond(Role::Relay, relay.account()).is_some();
-            if let Some(mut left) = guarantees.get(&relay).copied().filter(|_| !may_earn) {
-                for (&(_, prober), debt) in debts.iter() {
-                    let bytes = debt.bytes.min(left);
+            let is_bonded = stakes.bond(Role::Relay, relay.account()).is_some();
+            if let Some(mut left) = guarantees.get(&relay).copied().filter(|_| !is_bonded) {
+                for (&(_, prober), debt) in debts.iter_mut() {
+                    let bytes = debt.bytes.saturating_sub(debt.held).min(left);
+                    debt.bytes -= bytes;
                     accounts.credit(
                         now,
                         prober.account(),
@@ -163,7 +163,7 @@ impl BlockRun<'_> {
                     row.returned_bytes += bytes;
                 }
             }
-            may_earn && !debts.is_empty()
+            (is_bonded || row.held_bytes.0 > 0) && !debts.is_empty()
         });
         places
     }

@@ -335,3 +335,11 @@ fn a_census_lapses_on_time_though_that_epoch_has_no_census() {
         assert_eq!(world.end()[0].census.status.in_force.is_some(), age < 48);
     }
 }
+
+/// Open: journal/bugs/bug-j33-paused-in-a-census.md.
+#[test]
+#[should_panic(expected = "it is dealt nothing")]
+fn an_honest_relay_that_is_paused_for_one_window_is_still_dealt_users() {
+    let rows = World::counted(10).census(|relay| if relay == 0 { 0 } else { 90 });
+    assert!(dealt(&rows)[0] > Some(0), "it is dealt nothing");
+}

@@ -156,3 +156,16 @@ fn a_new_tag_is_no_move_just_after_a_restart_and_is_one_later() {
         assert_eq!(world.row(true).and_then(|row| row.capacity_bps), due);
     }
 }
+
+/// Open: journal/bugs/bug-j36-pay-beyond-the-caps.md.
+#[test]
+#[should_panic(expected = "its pay was burned")]
+fn a_relay_that_probers_missed_in_an_outage_is_paid_for_those_hours_though_it_soon_leaves() {
+    let mut world = after_an_outage();
+    world.measure_at(Rate::ZERO);
+    world.settle();
+    world.act(&relay(0), Action::Unbond(Role::Relay));
+    world.row(true);
+    world.skip(params().unbond_epochs + params().hold_epochs + 2);
+    assert_eq!(world.ledger.supply().burned, Amount::ZERO, "its pay was burned");
+}

@@ -165,14 +165,22 @@ fn a_sponsored_relays_pay_waits_in_its_bond_only_while_a_prober_could_take_it_ba
 }
 
 /// A sponsored relay is paid for a probe, spends that and leaves. Then the prober discloses it.
-fn assert_a_late_prober_is_repaid_and_the_sponsor_too(params: Params) {
+fn assert_a_late_prober_is_repaid_and_the_sponsor_too(params: Params, leaves_held_pay: bool) {
     let mut world = with_a_sponsored_relay(&params);
     let (volunteer, stake) = (relay(0), params.relay_stake);
     let key = crate::probes::unnamed(&mut world, PROBE);
+    let (users, _) = world.open();
+    if leaves_held_pay {
+        world.claim(&users, CAP - PROBE).unwrap();
+        world.settle();
+    }
     let amount = world.balance(&volunteer);
     world.act(&volunteer, Action::Transfer { to: user(1).id(), amount });
     world.draw();
     world.submit(world.report(0, 0, SPEED, &[(&key, PROBE)]));
+    if leaves_held_pay {
+        world.claim(&users, CAP).unwrap();
+    }
     let [probers, sponsors] = [prober(0), user(0)].map(|owner| world.balance(&owner));
     world.act(&volunteer, Action::Unbond(Role::Relay));
     world.skip(params.unbond_epochs + 2);
@@ -188,11 +196,16 @@ fn assert_a_late_prober_is_repaid_and_the_sponsor_too(params: Params) {
 
 #[test]
 fn the_fees_repay_a_probe_that_a_sponsored_relay_has_spent() {
-    assert_a_late_prober_is_repaid_and_the_sponsor_too(params());
+    assert_a_late_prober_is_repaid_and_the_sponsor_too(params(), false);
+}
+
+#[test]
+fn the_fees_repay_it_though_the_relay_leaves_with_pay_held() {
+    assert_a_late_prober_is_repaid_and_the_sponsor_too(params(), true);
 }
 
 #[test]
 fn a_probe_that_a_sponsored_relay_has_spent_is_repaid_though_it_cost_a_tenth_of_the_stake() {
     let relay_stake = Amount(1 << 20);
-    assert_a_late_prober_is_repaid_and_the_sponsor_too(Params { relay_stake, ..params() });
+    assert_a_late_prober_is_repaid_and_the_sponsor_too(Params { relay_stake, ..params() }, false);
 }
