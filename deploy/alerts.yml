@@ -101,3 +101,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} has planned no epoch for half an hour. Its /health says why."
+
+  - name: tollgate-exchanges
+    rules:
+      - alert: ExchangeHeldUp
+        expr: tollgate_exchange_healthy == 0
+        for: 10m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} is held up, and can lose money within 3 hours. Its /health says why."

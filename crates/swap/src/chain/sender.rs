@@ -39,7 +39,9 @@ impl Node {
             0 => Ok(()),
             missing => {
                 // The price will have moved by the time that it is sent.
-                let rounded = 10u128.saturating_pow(missing.saturating_mul(2).ilog10() + 1);
+                let wanted = missing.saturating_add(needed);
+                let digit = 10u128.pow(wanted.ilog10());
+                let rounded = wanted.div_ceil(digit).saturating_mul(digit);
                 Err(SwapError::NoGas {
                     address: self.address(),
                     missing: Decimal::from_units(rounded, COIN_DECIMALS),

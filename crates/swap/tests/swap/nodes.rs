@@ -113,7 +113,8 @@ async fn on_anvil_an_exchange_reveals_only_as_many_preimages_as_it_has_gas_to_cl
         exchange.advance().await.ok();
     }
     assert_eq!(pooled(&rig), 2);
-    assert!(exchange.status().problem.unwrap().contains("for gas"));
+    // It has 0.1, and 4 claims take 0.32 if the price doubles.
+    assert!(exchange.status().problem.unwrap().starts_with("send 0.3 of the chain's own coin"));
     rig.until("the rest", async || {
         exchange.advance().await.ok();
         rig.credit("user") == Amount(20 * GB)

@@ -83,6 +83,7 @@ impl Collector for Metrics {
                 "The credit in its account",
                 status.offer.as_ref().map_or(0, |offer| offer.credit.0),
             ),
+            ("healthy", "1 if its last round had no problem", status.problem.is_none().into()),
             ("open_swaps", "Swaps under way", status.open_swaps as u64),
             ("unpaid_orders", "Orders that nobody has paid for", status.unpaid_orders as u64),
         ] {

@@ -5,6 +5,8 @@ use std::process::Command;
 
 use rustix::process::Signal;
 use serde_json::json;
+use tollgate_platform::files;
+use tollgate_platform::testing::spare_address;
 
 use crate::devnet::{Devnet, Node, wait};
 
@@ -53,6 +55,26 @@ fn scrape(node: &Node) -> Vec<(String, f64)> {
     text.lines().filter(|line| line.starts_with("tollgate_")).map(sample).collect()
 }
 
+fn start_exchange_with_no_chain(net: &mut Devnet) -> Node {
+    let [api, chain] = [(); 2].map(|()| spare_address());
+    let config = net.path("exchange.toml").display().to_string();
+    let token = "11".repeat(20);
+    let settings = format!("api = '{api}'\nrpc = 'http://{chain}'\ntoken = '0x{token}'\n");
+    std::fs::write(&config, settings).unwrap();
+    files::read_or_create_key(&net.path("exchange.key")).unwrap();
+    let command = [env!("CARGO_BIN_EXE_tollgate"), "exchange", "run", "--config", &config];
+    let node = Node {
+        name: "exchange".into(),
+        command: command.map(String::from).into(),
+        data: net.path("data"),
+        log: net.path("exchange.log"),
+        api: format!("http://{api}"),
+        ..Node::default()
+    };
+    net.add(node.clone());
+    node
+}
+
 #[test]
 fn each_alert_fires_for_its_own_fault() {
     promtool(&["check", "config", &format!("{DEPLOY}/prometheus.yml")]);
@@ -73,6 +95,7 @@ fn each_alert_fires_for_its_own_fault() {
         (&[("tollgate_relay_blocked", "1x60")], "RelayBlocked"),
         (&low_score, "RelayScoreLow"),
         (&[("tollgate_prober_epoch", "7x60")], "ProberIdle"),
+        (&[("tollgate_exchange_healthy", "0x60")], "ExchangeHeldUp"),
     ] {
         assert_firing(series, &[alert]);
     }
@@ -87,8 +110,12 @@ fn each_alert_fires_for_its_own_fault() {
 
 #[test]
 fn nodes_export_what_the_alerts_read_and_a_dead_validator_is_noticed_by_the_others() {
-    let net = Devnet::start(&["--relays", "1", "--probers", "1"]);
-    let nodes = ["validator", "relay", "prober"].map(|role| net.all(role)).concat();
+    let mut net = Devnet::start(&["--relays", "1", "--probers", "1"]);
+    let mut nodes = ["validator", "relay", "prober"].map(|role| net.all(role)).concat();
+    let exchange = start_exchange_with_no_chain(&mut net);
+    let held = scrape(&exchange).into_iter().map(|(series, value)| (series, format!("{value}x60")));
+    assert_firing(&Vec::from_iter(held), &["ExchangeHeldUp"]);
+    nodes.push(exchange);
     let exported = Vec::from_iter(nodes.iter().flat_map(scrape));
     let names =
         BTreeSet::from_iter(exported.iter().filter_map(|(series, _)| series.split('{').next()));
