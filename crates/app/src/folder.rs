@@ -38,16 +38,11 @@ impl Home {
             None => {
                 let folder =
                     self.dir.clone().or_else(usual).context("no home folder; use --dir")?;
-                let local = |port| Some(SocketAddr::from(([127, 0, 0, 1], port)));
-                let socks = local(1080);
-                let http = local(1081);
-                let api = local(1082);
-                match tollgate_config::load(&folder.join(FILE)) {
-                    Err(error) if error.is_missing() => {
-                        (folder, Config { socks, http, api, ..Config::default() })
-                    }
-                    config => (folder, config?),
-                }
+                let config = match tollgate_config::load(&folder.join(FILE)) {
+                    Err(error) if error.is_missing() => Config::default(),
+                    config => config?,
+                };
+                (folder, with_usual_ports(config))
             }
         };
         config.network =
@@ -96,3 +91,48 @@ impl Home {
 
 /// The configuration's name in a folder.
 pub const FILE: &str = "client.toml";
+
+/// Fills in each address that is not set, unless another has been given its port.
+fn with_usual_ports(mut config: Config) -> Config {
+    let taken = [config.socks, config.http, config.api].map(|address| Some(address?.port()));
+    for (address, port) in
+        [(&mut config.socks, 1080), (&mut config.http, 1081), (&mut config.api, 1082)]
+    {
+        if !taken.contains(&Some(port)) {
+            address.get_or_insert(SocketAddr::from(([127, 0, 0, 1], port)));
+        }
+    }
+    config
+}
+
+#[cfg(test)]
+mod tests {
+    use tollgate_protocol::{Allocation, Endpoint, SecretKey};
+
+    use super::*;
+
+    #[test]
+    fn a_file_that_a_user_wrote_keeps_the_ports_that_it_does_not_set() {
+        let folder = tempfile::tempdir().unwrap();
+        std::fs::write(folder.path().join(FILE), "http = '127.0.0.1:8080'").unwrap();
+        let home = Home { dir: Some(folder.path().into()), config: None, network: None };
+        let Config { socks, http, api, .. } = home.load().unwrap();
+        assert_eq!([socks, http, api].map(|address| address.unwrap().port()), [1080, 8080, 1082]);
+    }
+
+    #[test]
+    fn a_setting_that_falls_into_the_table_above_it_is_refused_by_name() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("table.toml");
+        let id: tollgate_protocol::AccountId = SecretKey::generate().id();
+        std::fs::write(&path, format!("account = '{id}'\namount = 1\nseeds = []")).unwrap();
+        assert!(
+            tollgate_config::load::<Allocation>(&path).unwrap_err().to_string().contains("seeds")
+        );
+        std::fs::write(&path, format!("id = '{id}'\npeers = 'a:1'\napi = 'a:2'\nseeds = []"))
+            .unwrap();
+        assert!(
+            tollgate_config::load::<Endpoint>(&path).unwrap_err().to_string().contains("seeds")
+        );
+    }
+}

@@ -16,6 +16,16 @@ pub fn labels(text: &str) -> anyhow::Result<Vec<String>> {
     let mut labels = Vec::new();
     for (number, line) in (1..).zip(text.replace("\r\n", "\n").split(['\n', '\r'])) {
         let line = line.trim_matches(is_padding);
+        ensure!(
+            !line.strip_prefix("# ").is_some_and(|rest| rest.starts_with(char::is_numeric)),
+            bad(format!(
+                "line {number} may be a comment or a label; remove it, or put it in quotes"
+            ))
+        );
+        ensure!(
+            !is_error_cell(line.trim_matches('"')),
+            bad(format!("line {number} is a spreadsheet's error, `{line}`"))
+        );
         if line.starts_with("# ") || line.starts_with("```") {
             continue;
         }
@@ -38,6 +48,17 @@ pub fn labels(text: &str) -> anyhow::Result<Vec<String>> {
     }
     ensure!(!labels.is_empty(), bad("no line has a label".into()));
     Ok(labels)
+}
+
+/// Whether a cell is like `#N/A`, `#REF!` or `#NAME?`. Spreadsheets translate these, so they are known by their shape.
+pub fn is_error_cell(cell: &str) -> bool {
+    let is_capitals =
+        !cell.contains(|letter: char| letter.is_lowercase() || letter.is_whitespace());
+    cell == "#NV"
+        || cell.starts_with('#')
+            && is_capitals
+            && cell.contains(char::is_alphabetic)
+            && cell.contains(['/', '!', '?'])
 }
 
 /// One line of a table. An apostrophe keeps a spreadsheet from running a label as a formula, also where it would
@@ -74,6 +95,10 @@ mod tests {
             assert!(labels(table).unwrap_err().to_string().contains("line 2 has several columns"));
         }
         assert!(labels(",\n").is_err());
+        for unclear in ["a\n#N/A", "a\n\"#REF!\"", "a\n# 12"] {
+            assert!(labels(unclear).unwrap_err().to_string().contains("line 2"));
+        }
+        assert_eq!(labels("#12\n\"# 13\"\n#VIP").unwrap(), ["#12", "# 13", "#VIP"]);
     }
 
     #[test]

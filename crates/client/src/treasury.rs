@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 use tollgate_protocol::{Amount, ByteCount};
 use tollgate_session::paths::Hops;
 use tollgate_uplink::Backoff;
-use tollgate_wallet::{ChannelSize, Gift, Lane, Usage, Wallet, WalletError};
+use tollgate_wallet::{Balance, ChannelSize, Gift, Lane, Usage, Wallet, WalletError};
 
 use crate::path::budget::TopUpPolicy;
 
@@ -21,6 +22,17 @@ pub struct Treasury {
     is_open: CancellationToken,
     /// Makes sessions that start together read the account once.
     counting: tokio::sync::Mutex<()>,
+    /// The deposits of the channels that are being opened.
+    reserved: Mutex<Amount>,
+}
+
+/// Counts a deposit as prepaid, until it is dropped.
+pub struct Reservation<'a>(&'a Treasury, Amount);
+
+impl Drop for Reservation<'_> {
+    fn drop(&mut self) {
+        *self.0.reserved.lock() -= self.1;
+    }
 }
 
 impl Treasury {
@@ -32,6 +44,7 @@ impl Treasury {
             has_two_lanes: hops == Hops::Two,
             is_open: CancellationToken::new(),
             counting: Default::default(),
+            reserved: Mutex::default(),
         }
     }
 
@@ -58,9 +71,27 @@ impl Treasury {
         if self.wallet.balance().free() < self.wallet.least_size().value() {
             self.wallet.refresh().await?;
         }
-        let balance = self.wallet.balance();
-        let most = balance.free().min(TopUpPolicy::room(balance));
+        let most = self.wallet.balance().free().min(TopUpPolicy::room(self.balance()));
         Ok(self.first_size().min(ChannelSize::within(most).unwrap_or(ChannelSize::SMALLEST)))
+    }
+
+    /// Keeps sessions that open channels together from each taking all that may be prepaid.
+    pub fn reserve(&self, size: ChannelSize) -> Reservation<'_> {
+        *self.reserved.lock() += size.value();
+        Reservation(self, size.value())
+    }
+
+    /// The balance once the channels that are being opened are open.
+    pub fn balance(&self) -> Balance {
+        let balance = self.wallet.balance();
+        let reserved = balance.free().min(*self.reserved.lock());
+        let from_notes = reserved.min(balance.notes);
+        Balance {
+            account: balance.account - (reserved - from_notes),
+            notes: balance.notes - from_notes,
+            channels: balance.channels + reserved,
+            ..balance
+        }
     }
 
     fn size_for(&self, funds: Amount) -> ChannelSize {

@@ -46,11 +46,7 @@ pub enum Call {
     /// Reads one channel alone, since its proof will be shown to its relay.
     Prove(ChannelId),
     /// Reads a purse's channels, looks for others among these epochs and nonces, and then reads the purse.
-    Check {
-        purse: PurseId,
-        known: Vec<ChannelId>,
-        search: Option<(RangeInclusive<u64>, Range<u64>)>,
-    },
+    Check { purse: PurseId, known: Vec<ChannelId>, search: Vec<(RangeInclusive<u64>, Range<u64>)> },
     /// Moves a purse's balance to the account.
     Empty(PurseId),
     /// Takes a step of a purse's refund, in this era or a later one.
@@ -214,11 +210,11 @@ async fn check(
     uplink: &Uplink,
     purse: &SecretKey,
     known: &[ChannelId],
-    search: Option<(RangeInclusive<u64>, Range<u64>)>,
+    search: Vec<(RangeInclusive<u64>, Range<u64>)>,
 ) -> Result<Answer, CallError> {
     let mut ids = known.to_vec();
     let mut tickets = Vec::new();
-    if let Some((epochs, nonces)) = search {
+    for (epochs, nonces) in search {
         for valid_through in epochs.map(Epoch) {
             for nonce in nonces.clone() {
                 tickets.push(Ticket { valid_through, nonce });

@@ -128,19 +128,27 @@ impl FromStr for Link {
     fn from_str(text: &str) -> Result<Self, BadLink> {
         const MAX_LINKS: usize = 8;
         let link = Self::first_in(text);
-        let lowercase = text.to_ascii_lowercase();
+        let text = &text.replace(is_invisible, "");
         let mut bounds: Vec<_> = [Invitation::PREFIX, Gift::PREFIX]
             .into_iter()
-            .flat_map(|prefix| lowercase.match_indices(prefix).take(MAX_LINKS))
-            .map(|(start, _)| start)
+            .flat_map(|prefix| link::starts(prefix, text).into_iter().take(MAX_LINKS))
             .chain([text.len()])
             .collect();
         bounds.sort_unstable();
         let parts = bounds.windows(2).map(|part| Self::first_in(&text[part[0]..part[1]]));
         let mut found: Vec<_> = parts.chain([link.clone()]).flatten().collect();
         found.dedup();
-        if found.len() > 1 { Err(BadLink::Several) } else { link }
+        // A link that is cut short counts too, unless it is a preview of the whole one.
+        let mut openings =
+            Vec::from_iter(bounds.iter().filter_map(|start| link::opening(&text[*start..])));
+        openings.dedup();
+        if found.len() > 1 || openings.len() > 1 { Err(BadLink::Several) } else { link }
     }
+}
+
+/// Soft hyphens, joiners and marks of direction, which messengers insert.
+fn is_invisible(character: char) -> bool {
+    matches!(character, '\u{ad}' | '\u{200b}'..='\u{200f}' | '\u{202a}'..='\u{202e}' | '\u{2060}'..='\u{2069}' | '\u{feff}')
 }
 
 impl fmt::Display for Invitation {
@@ -221,6 +229,15 @@ mod tests {
     }
 
     #[test]
+    fn a_second_link_is_noticed_though_it_is_cut_short_or_has_a_mark_in_its_prefix() {
+        let [whole, other] = [1, 2].map(|amount| Gift::new(Amount(amount)).to_string());
+        for other in [other[..40].to_owned(), other.replacen("toll", "toll\u{200b}", 1)] {
+            assert_eq!(format!("{whole} {other}").parse::<Link>(), Err(BadLink::Several));
+        }
+        assert!(format!("{}... {whole}", &whole[..40]).parse::<Link>().is_ok());
+    }
+
+    #[test]
     fn three_relays_and_a_gift_fit_in_a_chat_message_and_survive_line_wrapping() {
         let invitation = invitation();
         let mut link = invitation.to_string();
@@ -237,6 +254,7 @@ mod tests {
             format!("\u{200f}\u{202a}{link}\u{202c}"),
             link.replacen('t', "T", 1),
             format!("{link}."),
+            "[12:01] Tollgate: hello\n".repeat(300) + &link,
             format!("Here is Tollgate: open \"{link}\" and enjoy"),
             format!("سلام {link}، موفق باشی"),
             format!("邀请：{link}，里面有2GB流量"),

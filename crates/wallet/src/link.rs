@@ -36,16 +36,31 @@ pub(crate) fn decode<T: BorshDeserialize>(prefix: &'static str, text: &str) -> R
         .or_else(|failure| find(prefix, spaced).map_err(|_| failure))
 }
 
+/// Where a prefix is in a text. The places at which it is only a word, as in a copied chat, come last.
+pub(crate) fn starts(prefix: &str, text: &str) -> Vec<usize> {
+    let mut starts =
+        Vec::from_iter(text.to_ascii_lowercase().match_indices(prefix).map(|(start, _)| start));
+    starts.sort_by_cached_key(|start| opening(&text[*start..]).is_none());
+    starts
+}
+
+/// The first digits of what begins with a prefix, if they are too many for a word.
+pub(crate) fn opening(text: &str) -> Option<&str> {
+    const DIGITS: usize = 20;
+    let digits = text.split_once(':')?.1.get(..DIGITS)?;
+    digits.bytes().all(|digit| BASE58.contains(&digit)).then_some(digits)
+}
+
 fn find<T: BorshDeserialize>(
     prefix: &'static str,
     ascii: impl Iterator<Item = char>,
 ) -> Result<T, BadLink> {
-    let text: String = ascii.take(LONGEST).collect();
-    let lowercase = text.to_ascii_lowercase();
+    let text: String = ascii.collect();
     let mut failure = BadLink::Prefix(prefix);
-    for (start, _) in lowercase.match_indices(prefix).take(MAX_PREFIXES) {
+    for start in starts(prefix, &text).into_iter().take(MAX_PREFIXES) {
         failure = BadLink::Damaged;
-        let pieces = text[start + prefix.len()..].split(|c: char| !c.is_ascii_alphanumeric());
+        let pieces = text[start + prefix.len()..text.len().min(start + LONGEST)]
+            .split(|c: char| !c.is_ascii_alphanumeric());
         // Nothing marks the link's end, so its pieces are joined until the checksum holds.
         let mut digits = String::new();
         for piece in pieces.filter(|piece| !piece.is_empty()).take(MAX_PIECES) {

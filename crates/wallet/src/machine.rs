@@ -523,7 +523,8 @@ impl Machine {
                 Answer::Checked { known: states, found, state },
             ) => {
                 let known = known.into_iter().zip(states).collect();
-                if !self.handle_checked(purse, known, search.map(|_| found), state) {
+                if !self.handle_checked(purse, known, (!search.is_empty()).then_some(found), state)
+                {
                     self.retries.extend(retry.map(|retry| (job, retry)));
                     self.back_off(job);
                 }

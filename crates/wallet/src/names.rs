@@ -65,6 +65,14 @@ impl Driver {
         Ok(sign(self.serial_name(to, amount, serial), Some(serial)))
     }
 
+    /// A transfer whose name only makes the ledger remember whether it ran.
+    pub(crate) fn remembered_transfer(&self, to: AccountId, amount: Amount) -> Action {
+        match self.has_names() {
+            true => Action::NamedTransfer { to, amount, name: RequestId::random().0 },
+            false => Action::Transfer { to, amount },
+        }
+    }
+
     /// Those of these unsigned lines for which the ledger has an equal payment that the history lacks.
     pub(crate) async fn paid_elsewhere(
         &self,

@@ -64,6 +64,13 @@ impl Wallet {
         self.driver.outbox.lock().get(RequestId::of_gift(gift.account())).is_some()
     }
 
+    /// Whether this wallet has taken a gift, and its user has been told so.
+    pub fn has_redeemed(&self, gift: Gift) -> bool {
+        let outbox = self.driver.outbox.lock();
+        let entry = outbox.get(RequestId::of_gift(gift.account()));
+        entry.is_some_and(|entry| entry.outcome == Outcome::Done && !entry.is_unreported)
+    }
+
     /// Gives the requests for a list's lines. They are those of the run numbered `begun`, or of one that was cut
     /// short, or else new. Other lines that were paid in the last day, or at a time that the history does not have, are
     /// refused unless they are wanted `again`.
@@ -93,7 +100,8 @@ impl Wallet {
 
     /// Learns what became of the transactions that nobody waits for, without making any run.
     pub async fn settle(&self) -> Result<(), WalletError> {
-        self.driver.settle().await
+        self.driver.settle().await?;
+        self.driver.settle_gifts().await
     }
 }
 
@@ -159,7 +167,7 @@ impl Payment<'_> {
             outcome
         };
         let outcome = retry(attempt).await;
-        let outcome = outcome.unwrap_or_else(|error| Err(self.explain(error)));
+        let outcome = outcome.unwrap_or_else(|error| Err(self.explain(error, event, origin)));
         // One that is about to be acknowledged is saved with that.
         if (outcome.is_err() || origin == Origin::KeepsId)
             && let Err(error) = driver.save_outbox().await
@@ -259,10 +267,17 @@ impl Payment<'_> {
     }
 
     /// Says whether a request that has failed may take effect all the same.
-    fn explain(&self, error: WalletError) -> PaymentError {
+    fn explain(&self, error: WalletError, event: Event, origin: Origin) -> PaymentError {
         let entry = self.driver.outbox.lock().get(self.request).cloned();
         let order = entry.filter(|it| it.outcome != Outcome::NotDone).and_then(|it| it.order);
-        let Some(order) = order else { return PaymentError::Unsent(error) };
+        let Some(order) = order else {
+            if origin == Origin::KeepsId || self.driver.outbox.lock().unreported(event).is_empty() {
+                return PaymentError::Unsent(error);
+            }
+            return PaymentError::Unconfirmed(format!(
+                "{error}; an earlier command began the same payment, and `tollgate wallet history` will say how it ended"
+            ));
+        };
         let end = self.driver.ways.anonymous.start_of(order.unverified().valid_through.next());
         let until = end.map(|end| format!(" until about {}", end.utc())).unwrap_or_default();
         PaymentError::Unconfirmed(if error.refusal().is_some() {

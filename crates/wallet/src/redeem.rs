@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use tollgate_platform::clock;
-use tollgate_protocol::{Action, Amount, Refusal, Timestamp};
+use tollgate_protocol::{Amount, Refusal, Timestamp, Transaction};
 use tollgate_uplink::CallError;
 
 use crate::driver::Driver;
@@ -45,6 +45,23 @@ impl Driver {
                 Err(error) => tracing::debug!("a gift will be tried again: {error}"),
             }
         }
+    }
+
+    /// Learns who got each gift whose transfer was cut short, and which is now empty.
+    pub(crate) async fn settle_gifts(self: &Arc<Self>) -> Result<(), WalletError> {
+        let signed = |entry: &Entry| entry.gift.filter(|_| entry.order.is_some());
+        let gifts = Vec::from_iter(self.outbox.lock().pending().filter_map(signed));
+        for gift in gifts {
+            let _gifts = self.gift_lock.lock().await;
+            if self.entry_of(gift).is_some_and(|entry| entry.outcome == Outcome::Pending)
+                && self.read_account(gift.account()).await?.0.balance == Amount::ZERO
+                && let Err(error) = self.take(gift).await
+                && !error.is_empty_gift()
+            {
+                return Err(error);
+            }
+        }
+        Ok(())
     }
 
     async fn take(self: &Arc<Self>, gift: Gift) -> Result<Amount, WalletError> {
@@ -108,11 +125,22 @@ impl Driver {
             let balance = reading.0.balance;
             let is_charged = charged_balance == Some(balance);
             let fee = if is_charged { network.params().transfer_fee() } else { Amount::ZERO };
-            let rest = Action::Transfer { to: self.keys.id(), amount: balance.saturating_sub(fee) };
-            let live = sent.take().and_then(|entry| entry.live_order(reading.1).cloned());
+            let rest = self.remembered_transfer(self.keys.id(), balance.saturating_sub(fee));
+            let earlier = sent.take();
+            let live = earlier.as_ref().and_then(|entry| entry.live_order(reading.1).cloned());
+            if let Some(Entry { order: Some(order), event: Event::Redeemed { amount }, .. }) =
+                earlier
+                && live.is_none()
+                && outbox::is_remembered(&order)
+            {
+                if self.have_executed(&[Transaction::Account(order).digest()]).await? == [true] {
+                    return Ok((amount, balance));
+                }
+                self.change_entry_of(gift, |entry| entry.order = None);
+            }
             let order = live.unwrap_or_else(|| outbox::sign(network.id(), &key, &reading, rest));
-            let amount = match order.unverified().action {
-                Action::Transfer { amount, .. } if amount > Amount::ZERO => amount,
+            let amount = match order.unverified().action.transfer() {
+                Some((_, amount)) if amount > Amount::ZERO => amount,
                 _ => return Ok((Amount::ZERO, balance)),
             };
             self.change_entry_of(gift, |entry| {

@@ -156,7 +156,12 @@ impl Wallet {
         let Driver { keys, ways, is_new_key, .. } = &*self.driver;
         let outline = account.memo.and_then(|memo| keys.open(&memo)).unwrap_or_default();
         let is_own_order = record.ordered.as_ref().is_some_and(|it| Some(it.memo) == account.memo);
+        // Another device's reclaim moves a past era's notes to the account, and changes no memo.
+        let may_count_twice = record.outline.era < self.network().era()
+            && !record.notes.is_empty()
+            && account.balance > record.in_account();
         let is_whole = (outline == record.outline || is_own_order)
+            && !may_count_twice
             && !record.sweep.may_lack_notes(keys, ways, is_new_key.load(Relaxed)).await?;
         Ok(is_whole.then_some(record))
     }

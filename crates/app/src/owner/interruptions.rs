@@ -452,7 +452,7 @@ async fn a_gift_that_a_killed_command_took_is_not_called_spent_after_another_com
 
 #[tokio::test(start_paused = true)]
 async fn a_gift_that_a_killed_command_took_long_ago_is_not_blamed_on_another() {
-    let world = World::new();
+    let world = World::without_names();
     let gift = Gift::new(AMOUNT);
     world.send(Fate::Answered, gift.account(), AMOUNT).await.unwrap();
     timeout(Duration::from_secs(5), world.redeem(Fate::AnswerLost, gift)).await.unwrap_err();

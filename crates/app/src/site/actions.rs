@@ -14,7 +14,9 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout};
 use tollgate_client::Client;
 use tollgate_protocol::{AccountId, Amount, SecretKey};
-use tollgate_wallet::{Balance, GiftRequest, Invitation, Origin, RequestId, WalletError, key_of};
+use tollgate_wallet::{
+    Balance, GiftRequest, Invitation, Link, Origin, RequestId, WalletError, key_of,
+};
 use tollgate_web::page::{self, Markup, Tone, html, section};
 
 use super::failure::{self, BadAmount};
@@ -36,15 +38,16 @@ pub struct Fields {
     nonce: String,
 }
 
-pub fn join_page(visitor: &Visitor, link: &str, error: Option<&anyhow::Error>) -> Page {
+pub fn join_page(visitor: &Visitor, typed: &Fields, error: Option<&anyhow::Error>) -> Page {
+    let Fields { link, phrase, .. } = typed;
     let form = html! {
         form method="post" action=(visitor.link("/")) {
             label { (visitor.text("join-link")) (link_field(link)) }
-            details {
+            details open[!phrase.is_empty()] {
                 summary { (visitor.text("join-restore")) }
                 label {
                     (visitor.text("join-phrase"))
-                    textarea name="phrase" rows="3" dir="ltr" autocomplete="off" spellcheck="false" {}
+                    textarea name="phrase" rows="3" dir="ltr" autocomplete="off" spellcheck="false" { (phrase) }
                 }
             }
             button.main { (visitor.text("join-button")) }
@@ -70,7 +73,7 @@ pub async fn join(
     let phrase = Some(fields.phrase.trim()).filter(|phrase| !phrase.is_empty());
     match try_to_join(&site, &fields.link, phrase).await {
         Ok(()) => Ok(Redirect::to(&visitor.link("/"))),
-        Err(error) => Err(join_page(&visitor, &fields.link, Some(&error))),
+        Err(error) => Err(join_page(&visitor, &fields, Some(&error))),
     }
 }
 
@@ -106,14 +109,28 @@ pub async fn redeem(
     Running(client): Running,
     Form(fields): Form<Fields>,
 ) -> Page {
+    let gift = fields.link.parse().ok().and_then(|link: Link| link.gift());
+    let was_taken = gift.is_some_and(|gift| client.wallet().has_redeemed(gift));
     match finish(take(site.clone(), fields.link.clone())).await {
+        Ok(()) if was_taken => {
+            let notice = page::notice(
+                Tone::Warning,
+                visitor.text("redeem-none"),
+                visitor.text("redeem-own"),
+            );
+            redeem_page(&visitor, &client, "", notice)
+        }
         Ok(()) => {
             // A gift that has just arrived is often being turned into notes.
             let done = match client.wallet().known_balance_within(Duration::from_secs(3)).await {
                 Some(balance) => visitor.format("redeem-done", &[("amount", &balance.total())]),
                 None => visitor.text("redeem-done-unknown"),
             };
-            redeem_page(&visitor, &client, "", page::notice(Tone::Good, done, ""))
+            let notice = match gift {
+                Some(_) => page::notice(Tone::Good, done, ""),
+                None => page::notice(Tone::Warning, visitor.text("redeem-relays-only"), done),
+            };
+            redeem_page(&visitor, &client, "", notice)
         }
         Err(error) => {
             redeem_page(&visitor, &client, &fields.link, failure::notice(&visitor, &error))

@@ -22,6 +22,10 @@ pub enum BadAmount {
 }
 
 pub fn notice(visitor: &Visitor, error: &anyhow::Error) -> Markup {
+    if let Some(BadPhrase::UnknownWord(place)) = error.downcast_ref() {
+        let advice = visitor.format("error-phrase-word", &[("place", place)]);
+        return page::notice(Tone::Bad, visitor.text("failed"), advice);
+    }
     let id = message(error);
     let advice = visitor.format(id, &[("reason", &format_args!("{error:#}"))]);
     if id == UNCONFIRMED {

@@ -218,6 +218,7 @@ async fn render(
 ) -> Html<String> {
     let made = match summaries(site).await {
         Ok(all) => table(visitor, &all),
+        Err(_) if error.is_some() => html! {},
         Err(error) => failure::notice(visitor, &error),
     };
     let fee = client.wallet().network().params().transfer_fee();
@@ -232,7 +233,7 @@ async fn render(
 
 fn table(visitor: &Visitor, all: &[Summary]) -> Markup {
     let rows = all.iter().rev().map(|summary| {
-        let path = format!("/gifts/{}", summary.name);
+        let path = format!("/gifts/{}", summary.name.replace(' ', "%20"));
         let button = |action, label| {
             html! {
                 form method="post" action=(visitor.link(&format!("{path}/{action}"))) {

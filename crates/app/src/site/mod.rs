@@ -114,7 +114,7 @@ impl Drop for Server {
 fn routes(site: &Arc<Site>) -> Router {
     let home = async |State(site): State<Arc<Site>>, visitor: Visitor| match site.client.get() {
         Some(client) => home::render(&visitor, client, site.tun.setting().enabled),
-        None => actions::join_page(&visitor, "", None),
+        None => actions::join_page(&visitor, &Default::default(), None),
     };
     Router::new()
         .route("/", get(home).post(actions::join))

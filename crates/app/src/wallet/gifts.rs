@@ -188,6 +188,7 @@ fn describe(
             format!("links for volunteers. Each lends one relay {amount} as its stake.")
         }
     };
+    let name = if name.contains(' ') { format!("\"{name}\"") } else { name.clone() };
     let expiry = expires_ms.map(|time| format!(" They expire at about {}.", time.utc()));
     format!(
         "\nMade {count} {what}{}\n\

@@ -5,6 +5,7 @@ use tollgate_protocol::Amount;
 use tollgate_wallet::Transfer;
 
 use super::recipient::Recipient;
+use crate::sheet::is_error_cell;
 
 /// Reads an account and an amount from each line, as an editor or a spreadsheet saves them. `#` starts a comment.
 /// One bad line fails them all.
@@ -47,15 +48,15 @@ pub(super) fn parse(text: &str) -> anyhow::Result<Vec<(Recipient, Transfer)>> {
     Ok(transfers)
 }
 
-/// A first cell such as `#N/A`, `#REF!` or `#NV`. Spreadsheets translate these, so they are known by their shape.
+/// A first cell that is an error in any language, or that begins like one and is followed by an amount.
 fn spreadsheet_error(line: &str) -> Option<&str> {
     let mut cells = line.split(is_separator).filter(|cell| !cell.is_empty());
     let first = cells.next()?;
     let word = first.strip_prefix('#')?;
     let is_capitals = word.starts_with(char::is_alphabetic) && !word.contains(char::is_lowercase);
     let is_row =
-        word.contains(['/', '!', '?']) || String::from_iter(cells).parse::<Amount>().is_ok();
-    (is_capitals && is_row && Recipient::parse(word).is_err()).then_some(first)
+        String::from_iter(cells).parse::<Amount>().is_ok() && Recipient::parse(word).is_err();
+    (is_error_cell(first) || is_capitals && is_row).then_some(first)
 }
 
 /// Quotes and the marks that right-to-left editors add count too.

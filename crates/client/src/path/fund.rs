@@ -177,7 +177,7 @@ impl<'a> ChannelFunder<'a> {
 
     fn means(&self, status: &TunnelStatus) -> Means {
         let sessions = self.paths.funded_sessions();
-        Means::new(self.wallet.balance(), sessions, status.remaining, self.wallet.least_size())
+        Means::new(self.treasury.balance(), sessions, status.remaining, self.wallet.least_size())
     }
 
     /// Whether to replace a channel when the ledger allows. Taking turns with a clone is slow.
@@ -298,6 +298,7 @@ impl<'a> ChannelFunder<'a> {
     }
 
     async fn open_channel(&self, size: ChannelSize) -> Result<Funding, WalletError> {
+        let _reserved = self.treasury.reserve(size);
         let relay = self.session.relay();
         if self.lane == Lane::Hidden {
             let log = self.paths.roster.lock().dial_log.clone();

@@ -78,10 +78,13 @@ impl Order {
         let bad = |why: String| Err(CampaignError::BadOrder(why));
         let name = &self.name;
         let is_plain = name.starts_with(char::is_alphanumeric)
-            && name.chars().all(|letter| letter.is_alphanumeric() || "-_.".contains(letter));
+            && !name.ends_with(' ')
+            && name
+                .chars()
+                .all(|letter| letter.is_alphanumeric() || "-_. \u{200c}".contains(letter));
         if !is_plain || name.chars().count() > Self::MAX_NAME || name == SINGLES {
             return bad(format!(
-                "a name has up to {} letters, digits and `-_.`, and is not `{SINGLES}`",
+                "a name has up to {} letters, digits, spaces and `-_.`, and is not `{SINGLES}`",
                 Self::MAX_NAME
             ));
         }

@@ -62,11 +62,15 @@ impl Wallet {
         saved.record(self, Step::Buying(tickets)).await?;
         let mirrors = self.account_uplink().mirrors(&BTreeSet::new()).await;
         let mirrors = &Vec::from_iter(mirrors.unwrap_or_default());
-        let deals = stream::iter(wanted).map(|deal| self.buy_deal(tickets, deal, mirrors));
-        let mut deals = deals.buffer_unordered(AT_ONCE).ready_chunks(AT_ONCE);
-        while let Some(deals) = deals.next().await {
-            saved.record(self, Step::Dealt(deals.iter().flatten().cloned().collect())).await?;
-            deals.into_iter().try_for_each(|deal| deal.map(drop))?;
+        // Only a pass shows whether any relay is listed, so the first is bought alone.
+        let wanted = Vec::from_iter(wanted);
+        for wanted in [wanted[..1].to_vec(), wanted[1..].to_vec()] {
+            let deals = stream::iter(wanted).map(|deal| self.buy_deal(tickets, deal, mirrors));
+            let mut deals = deals.buffer_unordered(AT_ONCE).ready_chunks(AT_ONCE);
+            while let Some(deals) = deals.next().await {
+                saved.record(self, Step::Dealt(deals.iter().flatten().cloned().collect())).await?;
+                deals.into_iter().try_for_each(|deal| deal.map(drop))?;
+            }
         }
         Ok(())
     }

@@ -2,10 +2,11 @@
 //! purses that are spent.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
 use tollgate_protocol::{
-    AccountTx, Amount, ChannelId, ChannelState, Denomination, Proof, PurseState, Transaction,
+    AccountTx, Amount, ChannelId, ChannelState, Denomination, Epoch, Proof, PurseState, Transaction,
 };
 
 use super::{Job, Machine, RETRY, Request, Usage};
@@ -227,7 +228,7 @@ impl Machine {
             return;
         }
         let Some(epoch) = self.now.certified else { return self.start(Job::Tip, Call::Tip) };
-        let search = round.checked_ilog2().map(|pass| {
+        let block = round.checked_ilog2().map(|pass| {
             let block = u64::from(round - (1 << pass));
             let life =
                 self.params.channel_epochs + self.params.claim_epochs + AccountTx::LIFE_EPOCHS;
@@ -235,9 +236,31 @@ impl Machine {
             (epoch.0.saturating_sub(life)..=newest.0, block * NONCES..(block + 1) * NONCES)
         });
         if self.may_start(job) {
+            let mut search = Vec::from_iter(block);
+            if round > 0 {
+                search.extend(self.next_tickets(id, epoch));
+            }
             self.overtake(Job::Channels(id));
             self.start(job, Call::Check { purse: id, known, search });
         }
+    }
+
+    /// Where a busy rival's newest channels are: after the last known ticket of each epoch that has filled a block,
+    /// and whose tickets are still valid. The range doubles with each search that fills it.
+    fn next_tickets(&self, id: PurseId, now: Epoch) -> Vec<(RangeInclusive<u64>, Range<u64>)> {
+        let mut ends = BTreeMap::<u64, u64>::new();
+        for channel in self.record.channels.values() {
+            if let Source::Purse(purse, Ticket { valid_through, nonce }) = channel.source
+                && purse == id
+                && valid_through >= now
+                && nonce + 1 >= NONCES
+            {
+                let end = ends.entry(valid_through.0).or_default();
+                *end = (nonce + 1).max(*end);
+            }
+        }
+        let most = Transaction::MAX_ITEMS as u64 / 16;
+        ends.into_iter().map(|(epoch, end)| (epoch..=epoch, end..end + end.min(most))).collect()
     }
 
     /// Says whether the purse is now settled. It is once its channels, which were read first, are as many as it counts.

@@ -304,3 +304,30 @@ async fn a_name_costs_nothing_more_on_a_second_machine() {
         assert_eq!(world.spent(), spent);
     }
 }
+
+async fn cost_of_finding_no_relay() -> u64 {
+    let world = World::new(0).await;
+    give(world.wallet().await, named(Kind::Invitation, 1000)).await.unwrap_err();
+    world.spent()
+}
+
+#[tokio::test(start_paused = true)]
+async fn finding_no_relay_costs_at_most_one_pass() {
+    assert!(cost_of_finding_no_relay().await <= FEE);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a pass was bought")]
+async fn finding_no_relay_costs_nothing() {
+    assert_eq!(cost_of_finding_no_relay().await, 0, "a pass was bought");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_name_may_have_spaces_and_half_spaces() {
+    let world = World::new(0).await;
+    for name in ["My family", "هم\u{200c}کلاسی"] {
+        give(world.wallet().await, Order { name: name.into(), ..named(Kind::Gift, 1) })
+            .await
+            .unwrap();
+    }
+}

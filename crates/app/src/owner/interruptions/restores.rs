@@ -1,6 +1,9 @@
 //! Payments that are asked for again after a long absence, or by a wallet that has lost its history.
 
+use tollgate_wallet::SINGLES;
+
 use super::*;
+use crate::owner::GiftsAction;
 
 const THIRD: AccountId = AccountId([3; 32]);
 const PAYEES: [AccountId; 3] = [OTHER, FRIEND, THIRD];
@@ -136,5 +139,21 @@ async fn a_list_whose_wrong_line_was_paid_after_all_names_its_other_paid_lines()
         world.redate(days_ago(3));
         let told = world.send_list(&[OTHER, THIRD], again).await.unwrap_err().to_string();
         assert!(told.contains("was cut short: 1;"), "{told}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_gift_that_a_killed_reclaim_took_is_listed_as_returned_however_late() {
+    for is_late in [false, true] {
+        let world = World::new();
+        let singles = |action| Request::Gifts { name: SINGLES.into(), action };
+        world.command(Fate::Answered, gift()).await.unwrap();
+        let reclaim = world.command(Fate::AnswerLost, singles(GiftsAction::Reclaim));
+        assert!(timeout(Duration::from_secs(5), reclaim).await.is_err());
+        if is_late {
+            world.outlive_transactions();
+        }
+        let (reply, _) = world.command(Fate::Answered, singles(GiftsAction::Read)).await.unwrap();
+        assert!(matches!(reply, Reply::Gifts(gifts) if gifts.summary().returned == 1));
     }
 }
