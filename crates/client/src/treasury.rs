@@ -145,3 +145,26 @@ impl Treasury {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tollgate_protocol::{Params, SecretKey};
+    use tollgate_testkit::Chain;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn sessions_that_start_together_prepay_a_fifth_between_them() {
+        const FUNDS: Amount = Amount(550_000_000);
+        let key = SecretKey::generate();
+        let chain = Chain::start(Params::for_epoch_ms(600_000), &[(key.id(), FUNDS)]);
+        let folder = tempfile::tempdir().unwrap();
+        let wallet = Wallet::open(key, folder.path(), chain.uplink()).unwrap();
+        let treasury = Treasury::new(wallet, ChannelSize::FIRST.value().buys(), Hops::Auto);
+        treasury.open();
+        let first = treasury.ready().await.unwrap();
+        let _opening = treasury.reserve(first);
+        let second = treasury.ready().await.unwrap();
+        assert!((first.value() + second.value()).0 <= FUNDS.0 / 5);
+    }
+}

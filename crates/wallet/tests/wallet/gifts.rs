@@ -9,7 +9,7 @@ use tollgate_protocol::rpc::Request;
 use tollgate_protocol::*;
 use tollgate_testkit::Fate;
 use tollgate_uplink::Uplink;
-use tollgate_wallet::Outcome::{Done, Unknown};
+use tollgate_wallet::Outcome::Done;
 use tollgate_wallet::{ChannelSize, Event, Gift, Movement, WalletError};
 
 use crate::accounting::{CLIENT, EPOCH, World};
@@ -102,10 +102,10 @@ async fn a_gift_that_arrived_just_before_a_long_absence_is_listed_and_not_blamed
     assert_eq!(wallet.balance().total(), world.gift.amount());
     let listed = wallet.history(&[]);
     assert!(
-        matches!(listed[..], [Movement { event: Event::Redeemed { amount }, outcome: Unknown, .. }] if amount == world.gift.amount()),
+        matches!(listed[..], [Movement { event: Event::Redeemed { amount }, outcome: Done, .. }] if amount == world.gift.amount()),
         "{listed:?}"
     );
-    assert!(matches!(wallet.redeem(world.gift).await, Err(WalletError::UnconfirmedGift)));
+    assert_eq!(wallet.redeem(world.gift).await.unwrap(), world.gift.amount());
 }
 
 #[tokio::test(start_paused = true)]

@@ -163,3 +163,41 @@ async fn change_that_another_device_has_put_back_unseen_is_not_taken_for_spent()
     sleep(10 * EPOCH).await;
     assert_eq!(wallet.known_balance().unwrap().account, FUNDS - world.fee(1));
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the stock has grown")]
+async fn notes_and_purses_stay_under_the_limit_during_a_large_download() {
+    let (world, wallet) = start().await;
+    for _ in 0..3 {
+        download(&world, &wallet, SIZE.grown().grown(), 1000).await;
+    }
+    sleep(EPOCH).await;
+    assert!(in_notes_and_purses(&world) <= LIMIT, "the stock has grown");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the deposit is still out")]
+async fn collecting_brings_back_what_a_stopped_client_had_prepaid() {
+    let (world, wallet) = start().await;
+    world.open(&wallet).await.unwrap();
+    wallet.stop().await.unwrap();
+    drop(wallet);
+    sleep(30 * EPOCH).await;
+    let wallet = world.wallet().await;
+    wallet.collect().await.unwrap();
+    assert_eq!(wallet.balance().channels, Amount::ZERO, "the deposit is still out");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the last receipts are not counted")]
+async fn the_saved_balance_of_a_client_that_was_killed_counts_all_that_it_signed() {
+    let (world, wallet) = start().await;
+    let channel = world.open(&wallet).await.unwrap();
+    sleep(EPOCH).await;
+    wallet.save().await.unwrap();
+    let terms = channel.proof.unverified().result.channel(channel.key.id()).unwrap().terms;
+    wallet.observer(None)(&terms, ByteCount(MIB));
+    let at_the_kill = world.copy_of_folder();
+    let saved = world.saved_balance(at_the_kill.path(), &world.chain.uplink()).await.unwrap();
+    assert_eq!(saved.channels, wallet.balance().channels, "the last receipts are not counted");
+}

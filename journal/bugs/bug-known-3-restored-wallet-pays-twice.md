@@ -1,0 +1,12 @@
+# known 3: A restored wallet pays twice
+
+**Fixed.**
+
+- **Found by** an outside test.
+- **How it showed.** After a restore from a backup or the phrase, `send --id` and `send-list` paid again, with status 0. One flipped bit in `wallet.history` did the same (wallet 14). A payment that expired unanswered could never be finished, so `/v1/invite` answered 503 for ever (wallet 5; J47 to J49).
+- **Cause.** Only a local file knew that a payment had been made. The ledger forgot it after 6 epochs.
+- **Fix.** Version 3 has `NamedTransfer`. The ledger runs one for each of an account's names, and keeps three digests for ever: the name, the name with its terms, and the transaction. An id or a gift is named after its request. Any other payment is the nth of that amount to that payee, so a wallet that finds its next number used has missed an equal payment, and a list then refuses and names those lines. History lines have a checksum.
+- **Tests.** `owner/interruptions/restores.rs`; `whatever_is_repeated_until_it_succeeds_is_paid_exactly_once`, which drives seven ways of paying through kills, lost messages, replays, absences and restores; `a_flipped_bit_that_leaves_valid_json_is_damage`.
+- **Cost.** 96 bytes and three index entries in every validator's memory, for ever, for each payment or redemption by transfer. One more round trip for an id, a gift or a list. A list that another device has paid needs `--again` once, however long ago that was.
+- **What failed, and wrong guesses.** The first plan named a line after its whole list and its place. An edited list would have got new names, and paid again after a restore. A table with each payment's time would have spared that `--again`, but needed a new snapshot format, where digests fit the table of executed transactions. The name alone cannot settle a pending transaction, since another device may have used it, hence the third digest. A first attempt spent all its time on a design to replace the outbox, and produced nothing.
+- **What is left.** Payments that were made under version 2 have no names, so only the history guards them. Without `--id`, the first equal `send` after a killed one is still taken for its repeat.
