@@ -4,6 +4,7 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -38,7 +39,7 @@ impl Claimed {
             let path = self.folder.join(epoch.0.to_string());
             if !path.exists() {
                 files::create_folder(&self.folder)?;
-                for (_, old) in self.files().filter(|(old, _)| old.plus(self.kept_epochs) < *epoch)
+                for (_, old) in self.files()?.filter(|(old, _)| old.plus(self.kept_epochs) < *epoch)
                 {
                     fs::remove_file(&old).map_err(FileError::at(&old))?;
                 }
@@ -73,15 +74,18 @@ impl Claimed {
     }
 
     fn all(&self) -> Result<Vec<Receipt>, FileError> {
-        let files: Result<Vec<_>, _> = self.files().map(|(_, path)| read(&path)).collect();
+        let files: Result<Vec<_>, _> = self.files()?.map(|(_, path)| read(&path)).collect();
         Ok(highest(files?.into_iter().flatten()))
     }
 
-    fn files(&self) -> impl Iterator<Item = (Epoch, PathBuf)> {
-        let entries = fs::read_dir(&self.folder).into_iter().flatten().flatten();
-        entries.filter_map(|entry| {
+    fn files(&self) -> Result<impl Iterator<Item = (Epoch, PathBuf)>, FileError> {
+        let entries: Vec<_> = match fs::read_dir(&self.folder).and_then(Iterator::collect) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
+            listed => listed.map_err(FileError::at(&self.folder))?,
+        };
+        Ok(entries.into_iter().filter_map(|entry: fs::DirEntry| {
             Some((Epoch(entry.file_name().to_str()?.parse().ok()?), entry.path()))
-        })
+        }))
     }
 }
 
@@ -123,6 +127,15 @@ mod tests {
     use tollgate_protocol::{ByteCount, NetworkId};
 
     use super::*;
+
+    #[test]
+    fn a_folder_that_cannot_be_listed_does_not_pass_for_an_empty_one() {
+        let folder = tempfile::tempdir().unwrap();
+        let claimed = Claimed::new(folder.path(), &Params::for_epoch_ms(600_000));
+        assert!(claimed.all().unwrap().is_empty());
+        fs::write(&claimed.folder, "").unwrap();
+        assert!(claimed.all().is_err());
+    }
 
     #[test]
     fn a_channels_highest_receipt_is_kept_until_its_claim_window_has_ended() {
