@@ -38,11 +38,7 @@ pub(crate) fn listen(
         }
         fallback = fallback.filter(Result::is_ok).or(Some(listener));
     }
-    let listener = fallback.expect("there is always a candidate")?;
-    tracing::warn!(
-        "the port is taken for UDP, so users get only TCP, and this is a poor rendezvous"
-    );
-    Ok((listener, None))
+    Ok((fallback.expect("there is always a candidate")?, None))
 }
 
 fn candidates(config: &Config, key: &SecretKey) -> Vec<u16> {

@@ -193,7 +193,7 @@ pub fn start_with(
         status.subscribe(),
         registration,
     ));
-    tasks.spawn(server.services.udp.clone().run(identity.clone()));
+    tasks.spawn(server.services.udp.clone().run(address, identity.clone()));
     if let Some(api) = api {
         tokio::spawn(tollgate_web::serve(api, crate::web::routes(&sources), tasks.killed.clone()));
     }

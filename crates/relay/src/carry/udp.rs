@@ -4,6 +4,7 @@
 //! A lane passes for HTTP/3 to that site, so none is offered unless the site has it.
 
 use std::collections::{BTreeSet, HashMap};
+use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,6 +15,7 @@ use tokio::time::{Instant, sleep, timeout};
 use tollgate_limit::connections::ConnectionCap;
 use tollgate_limit::rate::Limit;
 use tollgate_protocol::{IpPrefix, codec};
+use tollgate_runtime::net;
 use tollgate_transport::http3::{FirstId, HANDSHAKE_TIMEOUT, LongHeader, StandInSite};
 use tollgate_transport::link::{
     Addresses, PendingLane, USUAL_DATAGRAM_PACKET, UdpAccount, UdpPort,
@@ -43,10 +45,13 @@ const VISITS_PER_S: [u32; 2] = [100, 1000];
 const QUEUED_DATAGRAMS: usize = 32;
 /// The site's HTTP/3 is tried when its TLS is measured, but no more often than this.
 const CHECK_PAUSE: Duration = Duration::from_secs(60);
+/// Between tries to open the port.
+const BIND_PAUSE: Duration = Duration::from_secs(1);
 
 /// Serves the port.
 pub(crate) struct UdpService {
-    port: Option<Arc<UdpPort>>,
+    /// Empty until it can be opened.
+    port: OnceCell<Arc<UdpPort>>,
     offers_lanes: bool,
     source: Option<IpAddr>,
     cover: Arc<Cover>,
@@ -70,6 +75,22 @@ struct Account {
     scheduler: Scheduler,
 }
 
+/// Fails only on a system that has no UDP.
+async fn open_when_free(address: SocketAddr) -> io::Result<Arc<UdpPort>> {
+    let mut reported = None;
+    loop {
+        match net::bind_udp_now(address).and_then(UdpPort::new) {
+            Err(error) if error.kind() != io::ErrorKind::Unsupported => {
+                if reported.replace(error.kind()) != Some(error.kind()) {
+                    tracing::warn!(%error, "users get only TCP until the UDP port can be opened");
+                }
+                sleep(BIND_PAUSE).await;
+            }
+            opened => return opened,
+        }
+    }
+}
+
 impl UdpService {
     pub fn new(
         port: Option<Arc<UdpPort>>,
@@ -80,7 +101,7 @@ impl UdpService {
         tasks: Tasks,
     ) -> Self {
         Self {
-            port,
+            port: OnceCell::new_with(port),
             offers_lanes: config.udp,
             source: config.source,
             cover,
@@ -98,8 +119,8 @@ impl UdpService {
     }
 
     /// Receives for ever.
-    pub async fn run(self: Arc<Self>, identity: Arc<RotatingIdentity>) {
-        let Some(port) = &self.port else { return };
+    pub async fn run(self: Arc<Self>, address: SocketAddr, identity: Arc<RotatingIdentity>) {
+        let Ok(port) = self.port.get_or_try_init(|| open_when_free(address)).await else { return };
         let receive = port.run(|datagram, from| {
             let reflection = (datagram.len() <= stun::LONGEST_MESSAGE).then(|| {
                 stun::answer_masked(
@@ -119,7 +140,7 @@ impl UdpService {
 
     /// Offers a paying session a new UDP lane, and returns what its client needs.
     pub(super) async fn offer(self: &Arc<Self>, peer: &Peer) -> Result<Vec<u8>, Denial> {
-        self.port.as_ref().filter(|_| self.offers_lanes).ok_or(Denial::Forbidden)?;
+        self.port.get().filter(|_| self.offers_lanes).ok_or(Denial::Forbidden)?;
         peer.meter.client().ok_or(Denial::Unpaid)?;
         let site_keys = match &self.stand_in {
             Some(site) => Vec::from_iter(

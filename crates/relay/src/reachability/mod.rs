@@ -276,21 +276,22 @@ impl Ingress {
         if !is_direct_first && let Some(ingress) = try_direct().await {
             return Ok(ingress);
         }
-        let retest_after = Some(match previous {
-            Some(old) if old.way.via.is_none() => Self::FIRST_RETEST,
-            Some(Self { retest_after: Some(last), .. }) => Self::LONGEST_RETEST.min(*last * 2),
-            _ => Self::LONGEST_RETEST,
-        });
-        if let Some(previous) = punched
-            && previous.is_open().await
+        if let Some(old) = punched
+            && old.is_open().await
         {
-            return Ok(Self {
-                retest_after,
-                ..Self::new(relay, previous.way, previous.holder.clone())
-            });
+            let mut way = old.way;
+            // Invitations name the rendezvous, so only the verdict changes.
+            if way.reachability == Reachability::Untested
+                && let Some((_, reachability)) = classify_nat(config, helpers).await
+            {
+                way.reachability = reachability;
+            }
+            let retest_after = Some(Self::next_retest(previous, way.reachability));
+            return Ok(Self { retest_after, ..Self::new(relay, way, old.holder.clone()) });
         }
         let (candidates, reachability) =
             classify_nat(config, helpers).await.unwrap_or((Vec::new(), Reachability::Punched));
+        let retest_after = Some(Self::next_retest(previous, reachability));
         for rendezvous in candidates {
             match standby::start(relay.clone(), rendezvous).await {
                 Ok(standby) => {
@@ -333,6 +334,20 @@ impl Ingress {
     pub fn save(&self, config: &Config) {
         if let Err(error) = files::save(&config.data.join(Way::FILE), Way::FORMAT, &self.way) {
             tracing::warn!(%error, "the way to the relay was not saved");
+        }
+    }
+
+    /// How long a punched way is kept before all are tried again.
+    fn next_retest(previous: Option<&Self>, found: Reachability) -> Duration {
+        let is_untested = |reachability| reachability == Reachability::Untested;
+        let last = previous
+            .filter(|old| is_untested(old.way.reachability) || !is_untested(found))
+            .and_then(|old| old.retest_after);
+        match last {
+            _ if previous.is_some_and(|old| old.way.via.is_none()) => Self::FIRST_RETEST,
+            Some(last) => Self::LONGEST_RETEST.min(last * 2),
+            None if is_untested(found) => Self::FIRST_RETEST,
+            None => Self::LONGEST_RETEST,
         }
     }
 
@@ -415,10 +430,7 @@ async fn classify_nat(
     helpers: Vec<Rendezvous>,
 ) -> Option<(Vec<Rendezvous>, Reachability)> {
     let socket = punch::bind_toward(helpers.first()?.address, config.source).await.ok()?;
-    let mut seen = Vec::new();
-    for helper in helpers {
-        seen.push((stun::ask(&socket, helper).await, helper));
-    }
+    let mut seen = Vec::from_iter(stun::ask_all(&socket, &helpers).await.into_iter().zip(helpers));
     seen.sort_by_key(|(address, _)| address.is_none());
     let mut ports: Vec<_> =
         seen.iter().filter_map(|(address, _)| Some((*address)?.port())).collect();

@@ -1,8 +1,10 @@
 //! Relays that take no connections. One that listens on 127.0.0.2 is seen at 127.0.0.1, where nothing
 //! answers, just as if it were behind NAT. The lab has the tests with real routers.
 
-use tollgate_protocol::{BridgeSecret, Contact};
+use tokio::net::UdpSocket;
+use tollgate_protocol::{BridgeSecret, Contact, Params};
 use tollgate_relay::{Config, Reachability, Relay, RelayHooks};
+use tollgate_transport::punch::stun;
 use tollgate_transport::{Target, Tunnel, TunnelError, TunnelOptions};
 
 use crate::world::*;
@@ -69,4 +71,42 @@ async fn a_hidden_relay_says_why_it_is_unlisted_and_finds_a_meeting_point_whenev
     until("the move", || relay.contact().via.filter(|via| via.address == second.contact().address))
         .await;
     world.download(&world.user(&relay, 3 * MB).await.0, 1000).await;
+}
+
+/// A rendezvous relay, and another program's socket on its UDP port.
+async fn without_its_udp_port(world: &World) -> (Relay, UdpSocket) {
+    let squatter = UdpSocket::bind("127.0.0.1:0").await.unwrap();
+    (world.relay_with(1, |config| config.listen = squatter.local_addr().unwrap()).await, squatter)
+}
+
+#[tokio::test]
+async fn a_relay_takes_its_udp_port_once_that_is_free_and_a_hidden_one_tests_its_nat_again() {
+    let world = World::with(Params::for_epoch_ms(20_000)).await;
+    let (_rendezvous, squatter) = without_its_udp_port(&world).await;
+    let relay = start_hidden(&world).await;
+    assert_eq!(relay.overview().reachability, Some(Reachability::Untested));
+    let contact = relay.contact();
+    drop(squatter);
+    let punched = || relay.overview().reachability.filter(|way| *way == Reachability::Punched);
+    until("another test", punched).await;
+    assert_eq!(relay.contact(), contact);
+}
+
+#[tokio::test]
+async fn a_hidden_relay_classifies_its_nat_though_its_first_requests_are_lost() {
+    let world = World::new().await;
+    let (rendezvous, lossy) = without_its_udp_port(&world).await;
+    let secret = rendezvous.contact().bridge_secret;
+    tokio::spawn(async move {
+        let mut datagram = [0; stun::LONGEST_MESSAGE];
+        for number in 1.. {
+            let (size, from) = lossy.recv_from(&mut datagram).await.unwrap();
+            if number > 3
+                && let Some(answer) = stun::answer_masked(&mut datagram[..size], from, secret)
+            {
+                lossy.send_to(&answer, from).await.unwrap();
+            }
+        }
+    });
+    assert_eq!(start_hidden(&world).await.overview().reachability, Some(Reachability::Punched));
 }
