@@ -350,7 +350,7 @@ mod tests {
             }
         }
         assert_eq!(grown_in_step.values().sum::<usize>(), SHARDS);
-        assert!(grown_in_step.values().all(|&grown| grown <= SHARDS / 16), "{grown_in_step:?}");
+        assert!(grown_in_step.values().all(|&grown| grown <= 9), "{grown_in_step:?}");
     }
 
     proptest! {

@@ -380,6 +380,23 @@ mod tests {
 
     #[cfg(unix)]
     #[test]
+    fn a_key_that_is_moved_and_leaves_a_link_keeps_its_history() {
+        for moved in ["safe.key", "wallet.real"] {
+            let folder = tempfile::tempdir().unwrap();
+            let path = |name: &str| folder.path().join(name);
+            let history = |name| Home::of(&path(name), None).take().unwrap().file("history");
+            fs::write(path("wallet.key"), "").unwrap();
+            fs::write(history("wallet.key"), "paid").unwrap();
+            fs::rename(path("wallet.key"), path(moved)).unwrap();
+            os::symlink(path(moved), path("wallet.key")).unwrap();
+            for name in ["wallet.key", moved] {
+                assert_eq!(fs::read(history(name)).unwrap(), b"paid", "{name}");
+            }
+        }
+    }
+
+    #[cfg(unix)]
+    #[test]
     fn a_link_that_is_removed_takes_no_record_with_it_unnoticed() {
         let folder = tempfile::tempdir().unwrap();
         let path = |name: &str| folder.path().canonicalize().unwrap().join(name);

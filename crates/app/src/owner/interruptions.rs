@@ -640,6 +640,21 @@ async fn a_gift_whose_answer_is_lost_has_its_link_in_the_error() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_running_client_does_not_show_credit_that_a_killed_command_pays_late() {
+    let world = World::new();
+    let (wallet, _owner) = world.start_owner(Fate::Answered).await;
+    assert_eq!(wallet.refresh().await.unwrap().total(), FUNDS);
+    world.kill_a_send(Fate::RequestLost).await;
+    world.replay();
+    assert_eq!(world.balance(FRIEND), AMOUNT);
+    let shown = wallet.known_balance().map(|balance| balance.total());
+    assert!(shown.is_none_or(|shown| shown <= FUNDS - AMOUNT), "{shown:?}");
+    *world.fate.lock() = Fate::Answered;
+    sleep(Duration::from_millis(EPOCH_MS)).await;
+    assert_eq!(wallet.known_balance().unwrap().total(), world.balance(world.key.id()));
+}
+
+#[tokio::test(start_paused = true)]
 async fn nothing_is_sent_that_could_not_be_recorded() {
     let world = World::new();
     let _owner = world.start_owner(Fate::Answered).await;

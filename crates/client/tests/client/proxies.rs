@@ -849,7 +849,22 @@ async fn an_endless_upload_does_not_hold_a_stop_and_both_its_ends_see_an_error()
     assert!(sent.is_err() && read.is_err(), "{sent:?}, {read:?}");
 }
 
-// A limit: journal/bugs/bug-n202-a-stop-cuts-an-answered-upload.md.
+/// Open: see `journal/bugs/bug-n202-a-stop-cuts-an-answered-upload.md`.
+#[simulated]
+#[should_panic(expected = "the application was not told")]
+async fn an_application_that_has_had_a_whole_answer_learns_that_a_kill_has_cut_its_upload() {
+    let mut world = World::new(&[true]).await;
+    let client = world.client(world.config(), 1).await;
+    let (mut application, mut site) = answered_early(&client, false).await;
+    world.relays[0].wire.is_deaf.send_replace(true);
+    application.write_all(&content(100_000)).await.unwrap();
+    application.shutdown().await.unwrap();
+    drop(client);
+    world.kill(0).await;
+    site.read_to_end(&mut Vec::new()).await.unwrap_err();
+    assert!(application.read(&mut [0]).await.is_err(), "the application was not told");
+}
+
 #[simulated]
 async fn an_answered_upload_that_a_kill_cuts_is_an_error_to_its_site_and_to_any_further_write() {
     for has_finished in [true, false] {

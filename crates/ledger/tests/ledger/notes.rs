@@ -142,6 +142,31 @@ fn a_past_eras_note_buys_nothing_and_comes_back_whole_after_any_absence() {
     assert_eq!(world.balance(&purse(0)), size(5).value() - params().pass_fee);
 }
 
+/// Open: see `journal/bugs/bug-n168-notes-are-kept-for-ever.md`.
+#[test]
+#[should_panic(expected = "is still kept")]
+fn a_spent_note_is_forgotten_in_the_end() {
+    let mut world = World::new();
+    let note = [world.note(size(5))];
+    world.buy(&purse(0), &note, Purchase::Pass);
+    for _ in 0..160 {
+        world.begin_era();
+        world.skip(2);
+    }
+    assert_eq!(world.ledger.record_counts().nullifiers, 0, "its nullifier is still kept");
+}
+
+/// Open: see `journal/bugs/bug-n168-notes-are-kept-for-ever.md`.
+#[test]
+#[should_panic(expected = "the record grew for free")]
+fn nobody_adds_to_the_permanent_record_for_free() {
+    let mut world = World::new();
+    let note = [world.note(size(5))];
+    world.submit(world.reclaim(&user(0), &note));
+    let has_grown = world.ledger.record_counts().nullifiers > 0;
+    assert!(!has_grown || world.balance(&user(0)) < RICH, "the record grew for free");
+}
+
 #[test]
 fn a_mint_that_signs_unpaid_notes_cannot_add_to_the_supply() {
     let mut world = World::new();

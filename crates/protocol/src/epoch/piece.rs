@@ -175,12 +175,12 @@ mod tests {
     }
 
     #[test]
-    fn a_piece_of_measurements_reads_back_from_under_three_fifths_of_the_bytes_of_its_rows() {
+    fn a_piece_of_measurements_reads_back_from_under_51_percent_of_the_bytes_of_its_rows() {
         let rows = measurements(PIECE_ROWS, 2_000);
         let (tree, summary) = summary(&rows, Version::FIRST);
         let piece = Piece::of(&rows, &tree, 0).unwrap();
         let bytes = codec::encode(&piece);
-        assert!(5 * bytes.len() < 3 * codec::encode(&rows).len(), "{}", bytes.len());
+        assert!(100 * bytes.len() < 51 * codec::encode(&rows).len(), "{}", bytes.len());
         let read: Piece<Measurement> = codec::decode(&bytes, bytes.len()).unwrap();
         assert!(read == piece && read.verify(&summary, 0).is_some());
     }

@@ -87,6 +87,14 @@ mod tests {
         }
     }
 
+    /// Open: see `journal/bugs/bug-n142-quota-is-never-paid.md`.
+    #[test]
+    #[should_panic(expected = "users are slowed after")]
+    fn users_with_no_other_relay_get_the_full_speed_for_nine_tenths_of_a_quota() {
+        let [_, _, at_full_speed] = month(100, 1000.0, false);
+        assert!(at_full_speed >= 90, "users are slowed after {at_full_speed}% of the quota");
+    }
+
     #[test]
     fn users_get_the_full_speed_for_all_of_a_quota_that_probes_leave() {
         let [paid, held, at_full_speed] = month(100, 1000.0, true);

@@ -459,7 +459,8 @@ async fn a_receipt_that_was_saved_before_is_shown_once_though_no_channel_can_be_
 }
 
 /// A relay with a quota carries 5 MB, and comes back so many epochs later without its count of them.
-async fn recount_the_month(has_backup: bool, epochs_away: u64, is_cut_off: bool) {
+/// Returns how much of the month the relay had forgotten while it served its next user.
+async fn recount_the_month(has_backup: bool, epochs_away: u64, is_cut_off: bool) -> u64 {
     let world = World::with(Params::for_epoch_ms(20_000)).await;
     let start = || world.relay_with(0, |config| config.monthly_quota_gb = Some(100_000));
     start().await.stop().await.unwrap();
@@ -489,9 +490,11 @@ async fn recount_the_month(has_backup: bool, epochs_away: u64, is_cut_off: bool)
     }
     let (tunnel, _) = world.attach(&relay, &spare).await.unwrap();
     let since = world.download(&tunnel, MB).await;
+    let forgotten = before.saturating_sub(counted());
     world.chain.cut(false);
     until("the month's count", || (counted() >= before + since).then_some(())).await;
     assert!(counted() < 2 * before, "{before} and {since} were counted as {}", counted());
+    forgotten
 }
 
 #[simulated]
@@ -507,6 +510,13 @@ async fn an_old_disk_gives_a_relay_no_new_quota() {
 #[simulated]
 async fn an_empty_disk_gives_a_new_quota_only_until_the_relay_reaches_the_ledger() {
     recount_the_month(false, 2, true).await;
+}
+
+/// Open: see `journal/bugs/bug-n67-quota-after-a-lost-disk.md`.
+#[simulated]
+#[should_panic(expected = "it has a new quota")]
+async fn an_empty_disk_gives_no_new_quota_to_a_relay_that_cannot_reach_the_ledger() {
+    assert_eq!(recount_the_month(false, 2, true).await, 0, "it has a new quota");
 }
 
 #[simulated]

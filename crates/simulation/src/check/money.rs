@@ -17,6 +17,13 @@ const DISK_LAG: Duration = Duration::from_secs(5);
 /// The most that a client pays an exit for a download that it has hung up on.
 const PAID_OF_A_CANCELLED: u64 = 128 << 10;
 
+/// The most that may be paid for what these transfers' applications hung up on.
+fn paid_unread<'a>(transfers: impl Iterator<Item = &'a Transfer>) -> u64 {
+    let dropped = Vec::from_iter(transfers.filter(|transfer| transfer.was_dropped()));
+    let unread: u64 = dropped.iter().map(|transfer| transfer.written.1 - transfer.read()).sum();
+    unread.min(dropped.len() as u64 * PAID_OF_A_CANCELLED)
+}
+
 pub struct Channel {
     pub relay: usize,
     /// `None` for a prober's, and until its owner has been seen with it.
@@ -265,22 +272,21 @@ impl Record {
         // A proxy sends an application's first bytes before any exit has answered, and none may.
         let unanswered = || transfers().filter(|transfer| transfer.exit().is_none());
         let early: u64 = unanswered().map(|transfer| transfer.written.0.min(32 << 10)).sum();
+        // One exit carried each download that was dropped before its answer, but the record cannot say which.
+        let mut unplaced = paid_unread(unanswered().filter(|transfer| transfer.written.1 > 0));
         let mut signed_in_all = 0;
         for relay in 0..self.relays.len() {
             // An exit is paid for what applications moved, and for a part of what they hung up on.
             let exited = || transfers().filter(|transfer| transfer.exit() == Some(relay));
-            let begun = || unanswered().filter(|transfer| transfer.written.1 > 0);
-            let dropped = || exited().chain(begun()).filter(|transfer| transfer.was_dropped());
-            let unread: u64 = dropped().map(|transfer| transfer.written.1 - transfer.read()).sum();
-            let as_exit = exited().map(moved).sum::<u64>()
-                + unread.min(dropped().count() as u64 * PAID_OF_A_CANCELLED);
+            let as_exit = exited().map(moved).sum::<u64>() + paid_unread(exited());
             let as_first_hop = (hops - 1) * exchanged(relay);
             let most = as_exit + early + as_first_hop;
             let signed = self
                 .sum_at(relay, |channel| channel.signed * u64::from(channel.user == Some(place)));
-            if signed > most {
+            if signed > most + unplaced {
                 return Some(format!("signed {signed} to Relay({relay}), and not at most {most}"));
             }
+            unplaced -= signed.saturating_sub(most);
             signed_in_all += signed;
         }
         // A first hop also carries the second's TLS, HTTP/2 and receipts. A connection that

@@ -227,12 +227,16 @@ fn with_a_third_of_the_validators_gone_relays_have_time_to_find_a_live_one() {
 fn leaders_who_bring_early_signatures_and_no_claims_shut_none_out() {
     tell(async |world| {
         world.haste.is_on.store(true, Relaxed);
+        let claims_ms = [200, 350, 420, 490];
+        for _ in 0..3 {
+            assert!(world.wait_ms("most are hasty", 0, &claims_ms, || ()).await <= 2_000);
+        }
+        world.haste.has_tried.store(false, Relaxed);
         // Claims are then proposed before the cutoff, and executed after it.
         world.cluster.hosts.iter().for_each(|it| it.machine.disk().set_sync_time(ms(20)));
-        for _ in 0..12 {
-            let claims_ms = [200, 350, 420, 490];
-            assert!(world.wait_ms("most are hasty", 0, &claims_ms, || ()).await <= 3_000);
-            if world.haste.has_tried.load(Relaxed) {
+        for epochs in 1..=12 {
+            assert!(world.wait_ms("slow disks too", 0, &claims_ms, || ()).await <= 2_500);
+            if epochs >= 3 && world.haste.has_tried.load(Relaxed) {
                 return;
             }
         }
