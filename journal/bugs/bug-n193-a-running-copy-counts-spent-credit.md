@@ -1,6 +1,6 @@
 # N193: A running wallet shows credit that a copy of it has spent
 
-**Fixed** by [one owner for each key](../one-owner.md). No wallet can know the figure without linking its notes to its account, so the page, `status` and `wallet balance` now say "at most". The bound is tested by the random histories, and by `what_a_copy_spends_on_a_shared_channel_is_counted_by_the_time_that_the_channel_ends`. The figure itself is no fresher than it was.
+**Open.** [One owner for each key](../one-owner.md) changed only the wording. No wallet can know the figure without linking its notes to its account, so the page, `status` and `wallet balance` now say "at most". The bound is tested by the random histories, and by `what_a_copy_spends_on_a_shared_channel_is_counted_by_the_time_that_the_channel_ends`. The figure itself is no fresher than it was.
 
 The rest tells how it stood before. While two devices run with one seed phrase, each can show a balance that is too high by what the other has spent since: on a channel that this one has recovered since its start, for about 10 s after the ledger has it if its page is open, and for up to 6 epochs if not; on any other, until it next spends, restarts or sees the other withdraw. It also counts twice the notes that the other has returned to the account. A lone client that was killed can likewise count its last 20 s of traffic as unspent, until that channel closes. No credit is lost.
 

@@ -1,6 +1,6 @@
 # N202: A stop cuts an upload whose application has had a whole answer
 
-**Fixed for a clean stop; the rest is a limit.** An application that has closed, or has read a whole answer and written its last byte, cannot be told that its upload was cut by a kill, a lost exit, or a stop that gave up after 5 minutes or after 80 s without progress. The site sees a reset.
+**Partly fixed.** A clean stop delivers it. An application that has closed, or has read a whole answer and written its last byte, cannot be told that its upload was cut by a kill, a lost exit, or a stop that gave up after 5 minutes or after 80 s without progress. The site sees a reset.
 
 - **Found by** a tester of [N68's fix](bug-n68-session-closed-under-an-upload.md).
 - **How it showed.** A site ended its side, or answered a plain request, and then read 700 kB at 64 kB/s. The application wrote it all and saw a clean end. The client got SIGTERM, and the site was reset at 130 to 160 kB.
@@ -13,7 +13,7 @@
   An exit acknowledges a session's uploads together, and never the rest of one that was reset. Subtracting the backlog that stood when the connection opened was considered, and dropped: that backlog may be in flight, and the end of the upload would then be cut.
   Acknowledgements for each stream would make the wait exact, and were not built.
 - **Tests.** `a_stop_waits_for_an_upload_whose_application_has_had_a_whole_answer`, `a_stop_waits_for_an_answered_upload_whose_site_has_paused`, `a_stop_delivers_the_upload_of_an_application_that_has_closed`, `an_endless_upload_does_not_hold_a_stop_and_both_its_ends_see_an_error`.
-  For the limit: `an_answered_upload_that_a_kill_cuts_is_an_error_to_its_site_and_to_any_further_write`.
+  Expected to fail: `an_application_that_has_had_a_whole_answer_learns_that_a_kill_has_cut_its_upload`. Its bound: `an_answered_upload_that_a_kill_cuts_is_an_error_to_its_site_and_to_any_further_write`.
   Run again, the 700 kB arrived whole by SOCKS and as a plain request, and so did 3 MB at 300 kB/s over two hops. Those stops took 4 to 11 s.
 - **Cost.** A stop during a slow upload takes up to 5 minutes. One that follows an upload can wait 80 s needlessly, if its session has ever had another upload reset. A second signal ends either wait.
 - **Tries at breaking it.** Of the first fix, by its author: 2 MB at 20 kB/s was cut after 30 s, with the warning, and a second signal stopped the client at once. With a site that had not answered, the stop took 0.1 s and both ends were reset. No site saw a clean end of a cut upload.

@@ -1,6 +1,6 @@
 # N44: An exit is paid for junk, and for uploads that it drops
 
-**A limit.** An exit that contacts no site is still paid for junk that an application reads before it hangs up, and for an upload that the exit acknowledges and drops.
+**Open.** An exit that contacts no site is still paid for junk that an application reads before it hangs up, and for an upload that the exit acknowledges and drops.
 
 - **Found by.** The check of the promises, row 56. The documents had admitted it.
 - **How it showed.** A client signed for junk, and for an upload, at an exit that contacted no site. In the lab such a cheat was paid [1.003 to 1.016 times](../lab-fairness.md) what it delivered.
@@ -8,7 +8,7 @@
 - **Fix.** None beyond what was there: the client [follows TLS framing](../relay-choice.md#junk), pays only for what the application takes, and leaves a relay after three quick hang-ups.
   No rule can do the rest. Take an honest exit whose user hangs up after the first answer, or whose site reads an upload and says nothing. A cheat that sends random records of the same sizes, or drops the upload, shows the client the same.
   A client that paid neither would leave the honest exit unpaid, and that debt [wears the credit window](bug-s1-cancelled-downloads.md) until the channel stalls. Telling them apart takes the application's keys, or a site that signs what it receives.
-- **Tests.** Of the bound: `junk_earns_an_exit_only_what_the_application_reads_of_it`, `a_dropped_upload_earns_an_exit_no_more_than_was_sent_and_acknowledged`.
+- **Tests.** Expected to fail: `junk_that_an_application_reads_is_not_paid_for`, `an_upload_that_an_exit_acknowledges_and_drops_is_not_paid_for`. Of the bound: `junk_earns_an_exit_only_what_the_application_reads_of_it`, `a_dropped_upload_earns_an_exit_no_more_than_was_sent_and_acknowledged`.
 - **Cost.** None.
 - **Tries at breaking it.** By reading only. Paying for an upload only once an answer comes does not help, since the exit can make the answer up.
   A tester checked the argument, and found it sound.

@@ -1,7 +1,7 @@
 # A verdict for every known bug
 
-This table has every bug that was known at c20f3a7e, or has been found since. Of 364 entries, 69 are fixed, 18 partly fixed and 211 open. 58 repeat another, 3 are not bugs, and 5 cannot be fixed.
-210 of the open and partly fixed ones have no test that is expected to fail.
+This table has every bug that was known at c20f3a7e, or has been found since. Of 364 entries, 87 are fixed, 19 partly fixed and 191 open. 58 repeat another, 4 are not bugs, and 5 cannot be fixed.
+182 of the open and partly fixed ones have no test that is expected to fail.
 
 A bug is named by the test that found it, and a number. `J` rows are faults that this journal admitted, and `manual` rows are those in the manual,
 the source and the tests' history. Both kinds were read and not run, so some of the open ones may no longer happen. Where an open row links to an
@@ -27,14 +27,14 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | operator 8 | A validator waits for witnesses that are no longer appointed | Fixed: [entry](bug-operator-8-stale-witness-list.md) |
 | operator 9 | Appointing dismissed witnesses again halts the ledger | Open |
 | operator 10 | An absent nominee holds up a change of witnesses | Same as core 3 |
-| operator 11 | Probers idle for epochs after a restart | Open |
+| operator 11 | Probers idle for epochs after a restart | Fixed: [entry](bug-operator-11-probers-idle-after-restart.md) |
 | operator 12 | A relay shows payouts that a declared loss undid | Open |
 | operator 13 | A restart withholds every relay's score | Fixed: [entry](bug-operator-13-restart-withholds-scores.md) |
 | record 1 | An exit gives one user's datagrams to another | Fixed: [entry](bug-record-1-udp-to-another-user.md) |
-| record 2 | One silent lane stops all uploads for nearly a minute | Open |
+| record 2 | One silent lane stops all uploads for nearly a minute | Fixed: [entry](bug-record-2-dead-main-lane.md) |
 | record 3 | A client signs for bytes that no application moved | Open |
 | record 4 | A client prepays over a fifth of its wallet | Open |
-| record 5 | Downloads from other sites move a site to another exit | Open |
+| record 5 | Downloads from other sites move a site to another exit | Partly fixed: [entry](bug-record-5-site-loses-its-exit.md) |
 | record 6 | The ledger never resumes after a quorum is restored | Open |
 | pay 1 | A prober takes back a former first hop's pay | Fixed: [entry](bug-pay-1-first-hop-clawback.md) |
 | pay 2 | A sponsored relay leaves with a prober's money | Fixed: [entry](bug-pay-2-sponsored-relay-keeps-probes.md) |
@@ -99,25 +99,25 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | traffic 3 | Under the TUN, a closed UDP socket is paid for | Partly fixed: [entry](bug-traffic-3-tun-pays-for-a-closed-socket.md). Left: device 2 |
 | traffic 4 | Under the TUN, sites' names reach the local resolver | Partly fixed: [entry](bug-traffic-4-tun-leaks-names.md). Left: device 7 |
 | traffic 5 | Under the TUN, a paused download hangs | Fixed: [entry](bug-traffic-5-tun-download-hangs.md) |
-| traffic 6 | With one hop, a change of network resets connections | Open |
-| traffic 7 | Small datagrams make an exit end an honest session | Open |
-| traffic 8 | A long poll moves a site, and blames its exit | Open |
+| traffic 6 | With one hop, a change of network resets connections | Fixed: [entry](bug-traffic-6-change-of-network.md) |
+| traffic 7 | Small datagrams make an exit end an honest session | Fixed: [entry](bug-traffic-7-small-datagrams.md) |
+| traffic 8 | A long poll moves a site, and blames its exit | Fixed: [entry](bug-traffic-8-slow-answer-moves-sites.md) |
 | traffic 9 | An exit is paid for datagrams that it drops | Fixed: [entry](bug-traffic-9-dropped-datagrams-are-paid.md) |
 | traffic 10 | Turning the TUN off cuts an acknowledged upload | Partly fixed: [entry](bug-traffic-10-tun-switch-cuts-an-upload.md). Left: device 5 |
 | traffic 11 | A dial from a listening port goes round the TUN | Fixed: [entry](bug-traffic-11-tun-leaks-from-listening-ports.md) |
 | traffic 12 | An exit sends over its speed limit | Same as pay 8 |
 | traffic 13 | A bypassed site's early answer is lost | Fixed: [entry](bug-traffic-13-bypass-loses-an-answer.md) |
 | traffic 14 | UDP to a name goes only to its first address | Open |
-| traffic 15 | After a fast upload, the session stalls unsigned | Open |
-| traffic 16 | The HTTP proxy cuts a site's refusal of an upload | Open |
-| known 1 | Witnesses cannot give back a large block | Open |
+| traffic 15 | After a fast upload, the session stalls unsigned | Fixed: [entry](bug-traffic-15-stall-after-a-fast-upload.md) |
+| traffic 16 | The HTTP proxy cuts a site's refusal of an upload | Fixed: [entry](bug-traffic-16-http-refusal-is-cut.md) |
+| known 1 | Witnesses cannot give back a large block | Fixed: [entry](bug-known-1-large-blocks-not-copied.md) |
 | known 2 | With no witnesses, restored validators fork | Partly fixed: [entry](bug-known-2-no-witnesses-fork.md) |
 | known 3 | A restored wallet pays twice | Open |
 | known 4 | A restart from one survivor silently loses a transfer | Fixed: [entry](bug-known-4-lone-survivor.md) |
 | known 5 | One lost file of notes prevents a restart | Partly fixed: [entry](bug-known-5-lost-notes-file.md). Left: a lost file of idle channels still stops the export |
 | known 6 | Root writes through a planted link | Partly fixed: [entry](bug-known-6-root-writes-through-a-link.md). Left: validators' and witnesses' own files |
 | known 7 | Five unpaid links crash a relay | Fixed: [entry](bug-known-7-far-offsets-crash-a-relay.md) |
-| known 8 | An outage of 4 s resets a young connection | Open |
+| known 8 | An outage of 4 s resets a young connection | Fixed: [entry](bug-known-8-short-outage-resets.md) |
 | known 9 | After a crash under the TUN, traffic goes directly | Fixed: [entry](bug-known-9-tun-crash-goes-direct.md) |
 | field 1 | A dial from a listening port leaks | Same as traffic 11 |
 | field 2 | A kept fake IP leads to another site | Fixed: [entry](bug-field-kept-fake-ip.md) |
@@ -166,7 +166,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | review 10 | Alerts miss halted witnesses and stuck exchanges | Open |
 | review 11 | `init` writes a path that the units cannot read | Open |
 | review 12 | The UDP replay window reopens | Open |
-| review 13 | Read errors pass for absence in two rollback guards | Partly fixed: [entry](bug-review-13-remembered.md). Left: a relay still takes an unreadable folder of old receipts for an empty one |
+| review 13 | Read errors pass for absence in two rollback guards | Fixed: [entry](bug-review-13-old-receipts.md), [entry](bug-review-13-remembered.md) |
 | review 14 | A node's address with a password cannot work | Fixed: [entry](bug-review-14-node-password.md) |
 | clients 1 | A detour that is set during a join is erased | Open ([entry](bug-clients-1-detour-lost-during-a-join.md)) |
 | clients 2 | Clients call a mirror in a mere halt | Open ([entry](bug-clients-2-mirror-called-in-a-halt.md)) |
@@ -183,7 +183,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | device 7 | A few names still reach the router by the search list | Open |
 | device 8 | Through SOCKS5, datagrams to a closed socket are paid for | Open |
 | upgrade 1 | `verify` accuses validators after an epoch with no committee | Open |
-| upgrade 2 | A node exits if it may not enter a folder above its own | Open |
+| upgrade 2 | A node exits if it may not enter a folder above its own | Fixed: [entry](bug-upgrade-2-closed-parent.md) |
 | upgrade 3 | A rebuilt witness does not cosign | Open |
 | J1 | Five times the target load overloads the ledger, with no recovery | Open |
 | J2 | Witnesses keep only small blocks | Same as known 1 |
@@ -192,7 +192,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | J5 | A lost file of notes | Same as known 5 |
 | J6 | Disks lost in an era's first moments halt the log | Open ([entry](bug-n310-rolled-back-as-an-era-begins.md)) |
 | J7 | A validator's memory was never seen to level off | Open |
-| J8 | Free withdrawals grow the permanent record | Open ([entry](bug-n168-notes-are-kept-for-ever.md)) |
+| J8 | Free withdrawals grow the permanent record | Open ([entry](bug-n168-notes-are-kept-for-ever.md)). Expected to fail: `nobody_adds_to_the_permanent_record_for_free` |
 | J9 | Memos, batches and summaries stay in memory for ever | Open |
 | J10 | One unexplained halt after a freeze | Open |
 | J11 | Two lying validators make a relay's pay an epoch late | Open |
@@ -217,11 +217,11 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | J30 | Fresh identities take the newcomers' room | Open |
 | J31 | A client leaves with its credit window unpaid | Open ([entry](bug-n45-credit-window-discount.md)). Expected to fail: `a_client_that_widens_its_window_and_runs_has_paid_for_all_that_it_took` |
 | J32 | Neighbours that take turns cut a score | Open ([entry](bug-l7-neighbours-take-turns.md)). Expected to fail: `one_false_pull_lets_neighbours_that_take_turns_take_nothing_from_a_steady_relay` |
-| J33 | A short pause in a census costs a relay its users | Open |
+| J33 | A short pause in a census costs a relay its users | Open ([entry](bug-j33-paused-in-a-census.md)). Expected to fail: `an_honest_relay_that_is_paused_for_one_window_is_still_dealt_users` |
 | J34 | A relay's crash or lost disk loses unclaimed receipts | Open |
 | J35 | A relay cut off beyond the claim window loses receipts | Open ([entry](bug-k4-long-halt.md)) |
-| J36 | An overloaded or unmeasured relay's held pay is burned | Open |
-| J37 | A relay with a tiny quota is never paid in full | Open ([entry](bug-n142-quota-is-never-paid.md)) |
+| J36 | An overloaded or unmeasured relay's held pay is burned | Open ([entry](bug-j36-pay-beyond-the-caps.md)). Expected to fail: `a_relay_that_probers_missed_in_an_outage_is_paid_for_those_hours_though_it_soon_leaves` |
+| J37 | A relay with a tiny quota is never paid in full | Open ([entry](bug-n142-quota-is-never-paid.md)). Expected to fail: `users_with_no_other_relay_get_the_full_speed_for_nine_tenths_of_a_quota` |
 | J38 | Honest relays score too low | Open |
 | J39 | Neighbours lower or delay a newcomer's score | Open |
 | J40 | A ring keeps a prefix contested | Open ([entry](bug-n138-narrowed-committee-needs-one-prober.md)) |
@@ -290,16 +290,16 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | J103 | The default rate limits are untried with 40,000 relays | Open |
 | J104 | New limits restart a relay, and cut long streams | Open |
 | J105 | A relay that favours probes inflates its score | Open ([entry](bug-n43-inflated-scores.md)). Expected to fail: `a_relay_that_favours_probes_scores_only_what_it_offers_users`, `a_fast_link_on_call_scores_within_a_quarter_of_the_mean_link` |
-| J106 | An exit is paid for junk, and for uploads that it drops | Open ([entry](bug-n44-junk-and-dropped-uploads.md)) |
-| J107 | The record of spent notes grows for ever | Open ([entry](bug-n168-notes-are-kept-for-ever.md)) |
+| J106 | An exit is paid for junk, and for uploads that it drops | Open ([entry](bug-n44-junk-and-dropped-uploads.md)). Expected to fail: `junk_that_an_application_reads_is_not_paid_for`, `an_upload_that_an_exit_acknowledges_and_drops_is_not_paid_for` |
+| J107 | The record of spent notes grows for ever | Open ([entry](bug-n168-notes-are-kept-for-ever.md)). Expected to fail: `a_spent_note_is_forgotten_in_the_end` |
 | J108 | A past quorum misleads a node that hears only it | No fix possible: both histories pass the same checks, so only newer outside knowledge tells them apart ([entry](bug-k13-past-keys.md)) |
 | J109 | A token bucket scores over its lasting rate | No fix possible: for the length of a pull it sends what a faster link would, and longer pulls only move the limit |
 | J110 | After a restore, an exit may have seen the user's address | Open ([entry](bug-p8-forgotten-dials.md)). Expected to fail: `a_relay_that_a_lost_device_only_dialled_is_not_the_exit` |
 | J111 | Former validators read a returning user's passes | Open ([entry](bug-k16-old-keys-and-lists.md)). Expected to fail: `half_of_a_past_committee_that_replays_an_old_checkpoint_reads_no_pass`, `a_former_validator_reads_no_request_of_a_client_whose_clock_is_behind` |
 | J112 | One relay and one validator confine a newcomer | Open ([entry](bug-k15-one-validator-deals.md)). Expected to fail: `a_newcomer_whose_only_relay_forwards_to_a_lying_validator_learns_of_others` |
-| J113 | A balance is too high after a kill, or beside a second device | Open ([entry](bug-n193-a-running-copy-counts-spent-credit.md)) |
-| J114 | A relay that loses its disk exceeds its quota | Open ([entry](bug-n67-quota-after-a-lost-disk.md)) |
-| J115 | An application that has closed is not told of a cut upload | Open ([entry](bug-n202-a-stop-cuts-an-answered-upload.md)) |
+| J113 | A balance is too high after a kill, or beside a second device | Open ([entry](bug-n193-a-running-copy-counts-spent-credit.md)). Expected to fail: `a_running_wallet_does_not_show_what_a_copy_has_spent_on_their_channel` |
+| J114 | A relay that loses its disk exceeds its quota | Open ([entry](bug-n67-quota-after-a-lost-disk.md)). Expected to fail: `an_empty_disk_gives_no_new_quota_to_a_relay_that_cannot_reach_the_ledger` |
+| J115 | An application that has closed is not told of a cut upload | Open ([entry](bug-n202-a-stop-cuts-an-answered-upload.md)). Expected to fail: `an_application_that_has_had_a_whole_answer_learns_that_a_kill_has_cut_its_upload` |
 | J116 | An epoch with no copy left cannot be checked | No fix possible: no copy exists. `verify` names the epoch ([entry](bug-n164-damaged-before-a-restart.md)) |
 | J117 | A hostile rendezvous aims a relay's datagrams | Open ([entry](bug-r7-next-hop-reaches-home.md)). Expected to fail: `a_relay_behind_nat_sends_nothing_to_a_caller_that_its_rendezvous_made_up` |
 | J118 | A restore shows a note that another device may then spend | Open ([entry](bug-n130-restore-shows-live-notes.md)) |
@@ -352,19 +352,19 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | manual 2.13 | Plain `scripts/test` leaves out the slow tests | Not a bug: CI runs them all, and the script names what it skips for want of root |
 | manual 3.1 | N43's three expected failures were removed | Fixed: they are back, at their first targets ([entry](bug-n43-inflated-scores.md)) |
 | manual 3.2 | The test of a restored quorum was given witnesses | Open |
-| manual 3.3 | Six expected failures became tests of the bad behaviour | Open |
-| manual 3.4 | A known stall could hide other violations | Open |
-| manual 3.5 | A relay loses UDP for good, or gives up on STUN after 1 s | Open |
+| manual 3.3 | Six expected failures became tests of the bad behaviour | Fixed: [entry](bug-manual-3-weakened-tests.md) |
+| manual 3.4 | A known stall could hide other violations | Fixed: [entry](bug-manual-3-weakened-tests.md) |
+| manual 3.5 | A relay loses UDP for good, or gives up on STUN after 1 s | Fixed: [entry](bug-manual-3.5-udp-port-and-stun.md) |
 | manual 3.6 | An overloaded exit is left sooner | Same as known 8 |
-| manual 3.7 | The simulation lets any relay be paid for an unanswered download | Open |
-| manual 3.8 | Three tests of wallets were deleted | Open |
-| manual 3.9 | A payout's bound was raised over the promise | Open |
-| manual 3.10 | A floor in the census's test became a mean | Open |
+| manual 3.7 | The simulation lets any relay be paid for an unanswered download | Fixed: [entry](bug-manual-3-weakened-tests.md) |
+| manual 3.8 | Three tests of wallets were deleted | Fixed: [entry](bug-manual-3-weakened-tests.md) |
+| manual 3.9 | A payout's bound was raised over the promise | Fixed: [entry](bug-manual-3-weakened-tests.md) |
+| manual 3.10 | A floor in the census's test became a mean | Not a bug: a mean over the floor puts one link over it, as before, and three are now held to the cap ([entry](bug-manual-3-weakened-tests.md)) |
 | manual 3.11 | A test of proofs of work tries five times | Open |
 | manual 3.12 | Three tests wait before their fault | Open |
 | manual 3.13 | Tests run in memory, and against a stand-in for validators | Open |
-| manual 3.14 | A test lets 16 shards grow at once | Open |
-| manual 3.15 | A piece's bound rose from 1/2 to 3/5 | Open |
+| manual 3.14 | A test lets 16 shards grow at once | Fixed: [entry](bug-manual-3-weakened-tests.md) |
+| manual 3.15 | A piece's bound rose from 1/2 to 3/5 | Partly fixed: the bound is 51%, since half needs a new format ([entry](bug-manual-3-weakened-tests.md)) |
 | manual 4.1 | A swap with a damaged file is skipped | Fixed: [entry](bug-manual-4.1-damaged-swap-file.md) |
 | manual 4.2 | A two-hop client goes on with a damaged log of dials | Open |
 | manual 4.3 | A refused transaction can still run later | Open |
