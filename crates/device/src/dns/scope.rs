@@ -7,8 +7,12 @@ use tollgate_protocol::HostRule;
 /// Domains that only private networks have (RFC 6762 and its appendix G, RFC 8375).
 const PRIVATE_DOMAINS: [&str; 9] =
     ["local", "lan", "home", "internal", "intranet", "private", "corp", "localdomain", "home.arpa"];
-/// Top-level domains of sites that the public suffix list may lack (RFC 2606, RFC 7686).
-const UNLISTED_DOMAINS: [&str; 5] = ["example", "test", "invalid", "onion", "i2p"];
+/// Top-level domains of sites that the public suffix list may lack: reserved ones (RFC 2606, RFC 7686, RFC 9476),
+/// those of other naming systems, and the one country that it lists only by second levels.
+const UNLISTED_DOMAINS: [&str; 12] = [
+    "example", "test", "invalid", "onion", "alt", "i2p", "eth", "bit", "crypto", "loki", "ygg",
+    "za",
+];
 
 /// Who may hear a name.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -89,7 +93,14 @@ mod tests {
 
     #[test]
     fn a_sites_name_with_any_search_domain_after_it_is_not_asked_directly() {
-        for site in ["news.example", "www.bbc.co.uk", "_xmpp._tcp.chat.org", "news.com.np"] {
+        for site in [
+            "news.example",
+            "www.bbc.co.uk",
+            "_xmpp._tcp.chat.org",
+            "news.com.np",
+            "a.nom.za",
+            "a.eth",
+        ] {
             for domain in ["lan", "home.arpa", "attic.lan"] {
                 assert_eq!(scope(&format!("{site}.{domain}"), domain), Scope::Void);
                 assert_eq!(scope(&format!("{site}.{domain}"), ""), Scope::Void);

@@ -14,17 +14,14 @@ use tollgate_runtime::protect::{protect_with, resolve_with};
 
 use self::command::run;
 use self::rules::{MARK, NAME};
-use self::upkeep::{Upkeep, Wanted, has_filter};
+use self::upkeep::{Upkeep, has_filter};
 use crate::device::Settings;
 use crate::dns::Resolvers;
-use crate::tun::MTU;
 
 /// The interface `tollgate0`. It fails closed: unless it is [released](Self::release), the machine stays offline
 /// after it is dropped or its process is killed.
 pub struct Interface {
-    /// Until the routes are added.
-    wanted: Option<Wanted>,
-    upkeep: Option<Upkeep>,
+    upkeep: Upkeep,
     descriptor: OwnedFd,
 }
 
@@ -70,31 +67,28 @@ impl Interface {
             io::ErrorKind::ResourceBusy | io::ErrorKind::AlreadyExists => SetupError::InUse,
             _ => SetupError::Interface(error),
         })?;
-        run("ip", &["link", "set", NAME, "mtu", &MTU.to_string(), "up"], "")?;
         // Strict reverse-path filtering would drop the answers to forwarded packets. The looser setting wins.
         std::fs::write(format!("/proc/sys/net/ipv4/conf/{NAME}/rp_filter"), "2").ok();
         let bypassed = settings.bypass.iter().filter_map(|rule| match rule {
             HostRule::Range(range) => Some(*range),
             HostRule::Domain(_) => None,
         });
-        let wanted = Wanted::block(bypassed.collect())?;
+        let upkeep = Upkeep::block(bypassed.collect())?;
         Self::exempt_own_sockets();
         Resolvers::install(settings.clone());
-        Ok(Self { wanted: Some(wanted), upkeep: None, descriptor })
+        Ok(Self { upkeep, descriptor })
     }
 
     /// Routes what is blocked into it, and returns a descriptor for [`carry`](crate::carry). A second call changes
     /// no route.
     pub fn capture(&mut self) -> Result<OwnedFd, SetupError> {
-        if let Some(wanted) = self.wanted.take() {
-            self.upkeep = Some(wanted.route()?);
-        }
+        self.upkeep.route()?;
         self.descriptor.try_clone().map_err(SetupError::Interface)
     }
 
     /// Gives the machine its own routes back.
-    pub fn release(mut self) -> Result<(), SetupError> {
-        self.upkeep = None;
+    pub fn release(self) -> Result<(), SetupError> {
+        drop(self.upkeep);
         resolve_with(None);
         run("sh", &["-c", &rules::route_removal()], "")?;
         run("nft", &["-f", "-"], rules::FILTER_REMOVAL).map(drop)

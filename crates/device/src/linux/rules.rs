@@ -3,6 +3,7 @@
 //! No route that the machine has is changed. Policy rules send sockets that have no address yet to tables of our
 //! own, and they then take the interface's address. Any other socket could leave by its own route, so the filter
 //! refuses it. Packets that the machine forwards, as for a container, are marked and sent to the same tables.
+//! Their answers may leave only by the link that the guest spoke on, and never by a default route.
 
 use std::fmt::Write;
 use std::net::Ipv6Addr;
@@ -12,6 +13,7 @@ use ipnet::IpNet;
 use super::servers::Servers;
 use crate::dns::OWN_ADDRESS;
 use crate::machine;
+use crate::tun::MTU;
 
 pub(super) const NAME: &str = "tollgate0";
 /// On the client's own sockets. It is "toll" in ASCII.
@@ -25,6 +27,8 @@ const ALL: u32 = MARK;
 const MOST: u32 = MARK + 1;
 const FIRST_RULE: u32 = 9100;
 const LAST_RULE: u32 = FIRST_RULE + 9;
+/// A route with this prefix or a shorter one is a default route, or a part of one as VPNs add.
+const DEFAULT_PREFIX: u8 = 7;
 /// For `nft -f`. The first line lets the second succeed.
 pub(super) const FILTER_REMOVAL: &str = "table inet tollgate\ndelete table inet tollgate\n";
 
@@ -59,7 +63,8 @@ impl Ranges {
 
     /// For `ip -batch`: the tables, in place of those for the `old` ranges. It may be repeated.
     pub fn routes(&self, family: Family, old: &Self) -> String {
-        let mut text = format!("address replace {} dev {NAME}\n", family.own_address());
+        let mut text = format!("link set {NAME} mtu {MTU} up\n");
+        let _ = writeln!(text, "address replace {} dev {NAME}", family.own_address());
         // With the scope of a link, a new network's gateway would be taken to be behind this interface.
         for table in [ALL, MOST] {
             let _ = writeln!(text, "route replace default dev {NAME} scope global table {table}");
@@ -75,7 +80,16 @@ impl Ranges {
         text
     }
 
-    /// For `nft -f`. It replaces any earlier filter in one step.
+    /// Whether this output of [`route_query`] has all that [`Self::routes`] adds.
+    pub fn are_routed(&self, family: Family, listing: &str) -> bool {
+        let is_route = |line: &&str| line.starts_with("default ") || line.starts_with("throw ");
+        let throws = self.of(family).filter(|range| range.prefix_len() > 0).count();
+        listing.contains(&format!(" {}/", family.own_address()))
+            && listing.lines().filter(is_route).count() >= [ALL, MOST].len() + throws
+    }
+
+    /// For `nft -f`. It replaces any earlier rules in one step. Guests are remembered for as long as conntrack
+    /// keeps an idle connection.
     pub fn filter(&self, servers: &Servers) -> String {
         let list = |family| Vec::from_iter(self.of(family).map(IpNet::to_string)).join(", ");
         let ipv4 = list(Family::V4);
@@ -90,13 +104,15 @@ impl Ranges {
             let _ = writeln!(answers, "tcp sport {port} tcp flags & (syn | ack) != syn accept");
         }
         format!(
-            "{FILTER_REMOVAL}table inet tollgate {{
-            set direct4 {{ type ipv4_addr; flags interval; elements = {{ {ipv4} }}; }}
-            set direct6 {{ type ipv6_addr; flags interval; elements = {{ {ipv6} }}; }}
+            "table inet tollgate
+            flush table inet tollgate
+            table inet tollgate {{
+            set guests4 {{ type ipv4_addr . ifname; flags dynamic, timeout; timeout 5d; size 65535; }}
+            set guests6 {{ type ipv6_addr . ifname; flags dynamic, timeout; timeout 5d; size 65535; }}
             chain direct {{
                 meta l4proto {{ tcp, udp }} th dport 53 return
-                ip daddr @direct4 accept
-                ip6 daddr @direct6 accept
+                ip daddr {{ {ipv4} }} accept
+                ip6 daddr {{ {ipv6} }} accept
             }}
             chain output {{
                 type filter hook output priority filter
@@ -120,10 +136,20 @@ impl Ranges {
             chain forward {{
                 type filter hook forward priority filter
                 meta mark {FORWARDED} oifname != {NAME} reject
+                oifname {NAME} update @guests4 {{ ip saddr . iifname }}
+                oifname {NAME} update @guests6 {{ ip6 saddr . iifname }}
+                iifname {NAME} ip daddr . oifname @guests4 accept
+                iifname {NAME} ip6 daddr . oifname @guests6 accept
+                iifname {NAME} reject
             }}
             }}\n"
         )
     }
+}
+
+/// For `ip -batch`: lists the interface's addresses, and the tables.
+pub(super) fn route_query() -> String {
+    format!("address show dev {NAME} up\nroute show table {ALL}\nroute show table {MOST}\n")
 }
 
 /// For `ip -batch`: the policy rules that are not in this listing by `ip rule`.
@@ -131,6 +157,8 @@ pub(super) fn policy(family: Family, listing: &str) -> String {
     let mut rules = vec![
         format!("from {} lookup {ALL}", family.own_address()),
         format!("fwmark {FORWARDED} lookup {ALL}"),
+        format!("iif {NAME} lookup main suppress_prefixlength {DEFAULT_PREFIX}"),
+        format!("iif {NAME} unreachable"),
     ];
     let unbound = match family {
         Family::V4 => {

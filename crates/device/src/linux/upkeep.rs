@@ -1,10 +1,12 @@
 //! Keeps the rules right while the machine changes networks, and while other programs delete them.
 
+use std::sync::Arc;
 use std::sync::mpsc::{RecvTimeoutError, Sender, channel};
 use std::thread::JoinHandle;
 use std::time::Duration;
 
 use ipnet::IpNet;
+use parking_lot::Mutex;
 
 use super::SetupError;
 use super::command::run;
@@ -16,82 +18,106 @@ const LOOK_INTERVAL: Duration = Duration::from_secs(1);
 /// Where systemd-resolved lists the resolvers of all links.
 const RESOLVED_LIST: &str = "/run/systemd/resolve/resolv.conf";
 
-/// The rules that the machine should have.
-pub(super) struct Wanted {
-    bypassed: Vec<IpNet>,
-    ranges: Ranges,
-    servers: Servers,
-}
-
 /// Stops when it is dropped, and leaves the rules as they are.
 pub(super) struct Upkeep {
+    wanted: Arc<Mutex<Wanted>>,
     stop: Sender<()>,
     thread: Option<JoinHandle<()>>,
 }
 
-impl Wanted {
+/// The rules that the machine should have.
+struct Wanted {
+    bypassed: Vec<IpNet>,
+    ranges: Ranges,
+    servers: Servers,
+    /// How `nft` lists the whole filter.
+    filter: Option<String>,
+    /// Those that are routed into the interface.
+    families: Vec<Family>,
+}
+
+impl Upkeep {
     /// Sets the filter, in place of any that an earlier run has left.
     pub fn block(bypassed: Vec<IpNet>) -> Result<Self, SetupError> {
-        let mut wanted =
-            Self { ranges: Ranges::now(&bypassed), bypassed, servers: Servers::read()? };
+        let mut wanted = Wanted {
+            ranges: Ranges::now(&bypassed),
+            bypassed,
+            servers: Servers::read()?,
+            filter: None,
+            families: Vec::new(),
+        };
         wanted.set_filter()?;
         // A connection may have been dialled just before the filter.
         wanted.servers.dialled.extend(Servers::read()?.dialled);
         wanted.set_filter()?;
-        Ok(wanted)
-    }
-
-    /// Adds the routes, and keeps everything up.
-    pub fn route(mut self) -> Result<Upkeep, SetupError> {
-        run("sh", &["-c", &rules::route_removal()], "")?;
-        self.add_routes(Family::V4)?;
-        // Where IPv6 is off, the filter is enough.
-        let mut families = vec![Family::V4];
-        match self.add_routes(Family::V6) {
-            Ok(()) => families.push(Family::V6),
-            Err(error) => tracing::info!("IPv6 addresses will not be reachable: {error}"),
-        }
-        if let Err(error) = tell_resolved() {
-            tracing::warn!("names may not resolve: {error}");
-        }
+        let wanted = Arc::new(Mutex::new(wanted));
+        let kept = wanted.clone();
         let (stop, stopped) = channel();
         let thread = std::thread::spawn(move || {
             let mut has_failed = false;
             while stopped.recv_timeout(LOOK_INTERVAL) == Err(RecvTimeoutError::Timeout) {
-                let outcome = self.repair(&families);
+                let outcome = kept.lock().repair();
                 if let (Err(error), false) = (&outcome, has_failed) {
                     tracing::warn!("the TUN's rules cannot be kept up: {error}");
                 }
                 has_failed = outcome.is_err();
             }
         });
-        Ok(Upkeep { stop, thread: Some(thread) })
+        Ok(Self { wanted, stop, thread: Some(thread) })
     }
 
-    fn repair(&mut self, families: &[Family]) -> Result<(), SetupError> {
-        if !has_filter() {
+    /// Adds the routes, unless it has done so before.
+    pub fn route(&self) -> Result<(), SetupError> {
+        let mut wanted = self.wanted.lock();
+        if !wanted.families.is_empty() {
+            return Ok(());
+        }
+        run("sh", &["-c", &rules::route_removal()], "")?;
+        wanted.add_routes(Family::V4)?;
+        wanted.families.push(Family::V4);
+        // Where IPv6 is off, the filter is enough.
+        match wanted.add_routes(Family::V6) {
+            Ok(()) => wanted.families.push(Family::V6),
+            Err(error) => tracing::info!("IPv6 addresses will not be reachable: {error}"),
+        }
+        if let Err(error) = tell_resolved() {
+            tracing::warn!("names may not resolve: {error}");
+        }
+        Ok(())
+    }
+}
+
+impl Wanted {
+    fn repair(&mut self) -> Result<(), SetupError> {
+        if self.filter.is_none() || listed_filter() != self.filter {
             self.set_filter()?;
-            tracing::warn!("another program removed the TUN's filter; it is back");
+            tracing::warn!("another program changed the TUN's filter; it is back");
         }
         let ranges = Ranges::now(&self.bypassed);
         if ranges != self.ranges {
-            run("nft", &["-f", "-"], &ranges.filter(&self.servers))?;
-            for &family in families {
+            self.filter = load_filter(&ranges.filter(&self.servers))?;
+            for &family in &self.families {
                 run("ip", &[family.flag(), "-batch", "-"], &ranges.routes(family, &self.ranges))?;
             }
             self.ranges = ranges;
         }
-        for &family in families {
-            if !missing_rules(family)?.is_empty() {
+        for &family in &self.families {
+            if !(self.has_routes(family) && missing_rules(family)?.is_empty()) {
                 self.add_routes(family)?;
-                tracing::warn!("another program removed the TUN's routing rules; they are back");
+                tracing::warn!("another program removed the TUN's routes; they are back");
             }
         }
-        tell_resolved()
+        if self.families.is_empty() { Ok(()) } else { tell_resolved() }
     }
 
-    fn set_filter(&self) -> Result<(), SetupError> {
-        run("nft", &["-f", "-"], &self.ranges.filter(&self.servers)).map(drop)
+    fn set_filter(&mut self) -> Result<(), SetupError> {
+        self.filter = load_filter(&self.ranges.filter(&self.servers))?;
+        Ok(())
+    }
+
+    fn has_routes(&self, family: Family) -> bool {
+        run("ip", &[family.flag(), "-batch", "-"], &rules::route_query())
+            .is_ok_and(|listing| self.ranges.are_routed(family, &listing))
     }
 
     fn add_routes(&self, family: Family) -> Result<(), SetupError> {
@@ -108,8 +134,19 @@ impl Drop for Upkeep {
 }
 
 pub(super) fn has_filter() -> bool {
-    run("nft", &["list", "chain", "inet", "tollgate", "output"], "")
-        .is_ok_and(|chain| chain.contains("reject"))
+    listed_filter().is_some_and(|filter| filter.contains("reject"))
+}
+
+/// Without the guests, who come and go.
+fn listed_filter() -> Option<String> {
+    run("nft", &["--terse", "list", "table", "inet", "tollgate"], "").ok()
+}
+
+/// Returns its listing. Another program may change it before it is listed, so two tries must agree.
+fn load_filter(filter: &str) -> Result<Option<String>, SetupError> {
+    let load = || run("nft", &["-f", "-"], filter).map(|_| listed_filter());
+    let first = load()?;
+    Ok(if load()? == first { first } else { None })
 }
 
 fn missing_rules(family: Family) -> Result<String, SetupError> {

@@ -22,6 +22,8 @@ const LARGEST_SEGMENT: u16 = MTU as u16 - 60;
 /// Linux's least retransmission timeout, which outlasts its delayed acknowledgements.
 const LEAST_RTO: Duration = Duration::from_millis(200);
 const LONGEST_RTO: Duration = LEAST_RTO.saturating_mul(16);
+/// After this many timeouts in silence, about 2 minutes, the application's address or device has gone.
+const MAX_TIMEOUTS: u8 = 41;
 
 pub(super) struct Socket {
     state: State,
@@ -30,6 +32,8 @@ pub(super) struct Socket {
     /// The application's window scale, if it offered one.
     peer_shift: Option<u8>,
     segment_bytes: usize,
+    /// Since the application's last segment.
+    timeouts: u8,
     upload: Upload,
     download: Download,
 }
@@ -80,6 +84,7 @@ impl Socket {
             first: syn.seq_number,
             peer_shift: syn.window_scale.map(|shift| shift.min(14)),
             segment_bytes: syn.max_seg_size.unwrap_or(536).clamp(48, LARGEST_SEGMENT).into(),
+            timeouts: 0,
             upload: Upload {
                 unread: VecDeque::new(),
                 next: syn.seq_number + 1,
@@ -120,6 +125,7 @@ impl Socket {
             _ if !is_near => {}
             (TcpControl::Rst, _) => self.state = State::Reset,
             (_, Some(ack)) => {
+                self.timeouts = 0;
                 if self.state == State::Accepted && ack == self.download.oldest + 1 {
                     self.state = State::Open;
                     self.download.advance(1);
@@ -183,7 +189,10 @@ impl Socket {
     /// Sends all that is due, and returns when more will be.
     pub fn transmit(&mut self, now: Instant, mut send: impl FnMut(TcpRepr<'_>)) -> Option<Instant> {
         let is_late = self.download.deadline.take_if(|deadline| *deadline <= now).is_some();
-        if is_late {
+        if is_late && self.timeouts == MAX_TIMEOUTS {
+            self.abort(&mut send);
+        } else if is_late {
+            self.timeouts += 1;
             self.download.sent = 0;
             self.download.rto = LONGEST_RTO.min(2 * self.download.rto);
         }
@@ -429,5 +438,33 @@ mod tests {
             opened += usize::from(socket.state == State::Open);
         }
         assert!(opened > 500, "{opened}");
+    }
+
+    /// How long a download lasts, up to an hour, if its application takes none of it.
+    fn lifetime(answers_probes: bool) -> Duration {
+        let mut socket =
+            Socket::new(&bare(TcpControl::Syn, TcpSeqNumber(0), None), TcpSeqNumber(0));
+        let ack = bare(TcpControl::None, TcpSeqNumber(1), Some(TcpSeqNumber(1)));
+        socket.accept();
+        socket.handle_segment(&ack);
+        assert!(socket.write(b"page").is_ready());
+        let began = Instant::now();
+        let mut now = began;
+        while now - began < Duration::from_secs(3600)
+            && let Some(due) = socket.transmit(now, |_| {})
+        {
+            now = due;
+            if answers_probes {
+                socket.handle_segment(&ack);
+            }
+        }
+        assert_eq!(socket.is_over(), !answers_probes);
+        now - began
+    }
+
+    #[test]
+    fn a_download_ends_if_its_application_has_gone_but_not_if_it_has_paused() {
+        assert!((120..130).contains(&lifetime(false).as_secs()));
+        assert!(lifetime(true).as_secs() >= 3600);
     }
 }

@@ -106,6 +106,26 @@ fn a_containers_traffic_goes_through_the_tun() {
     run("device_cases.sh", Some("container"));
 }
 
+#[test]
+fn each_of_the_tuns_chains_routes_and_addresses_comes_back() {
+    run("device_cases.sh", Some("deleted_parts"));
+}
+
+#[test]
+fn the_tuns_filter_comes_back_while_the_client_joins() {
+    run("device_cases.sh", Some("reload_during_a_join"));
+}
+
+#[test]
+fn a_removed_containers_stream_ends_and_does_not_leave_by_the_uplink() {
+    run("device_cases.sh", Some("gone_container"));
+}
+
+#[test]
+fn a_guests_stream_does_not_leave_by_a_hotspots_link_that_has_become_the_uplink() {
+    run("device_cases.sh", Some("hotspot_becomes_uplink"));
+}
+
 /// Open: see `journal/bugs/bug-field-tun-guesses-what-is-local.md`.
 #[test]
 #[should_panic(expected = "no name resolves")]

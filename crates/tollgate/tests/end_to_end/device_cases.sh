@@ -183,13 +183,17 @@ deleted_rules() {
   eventually ask escape $foreign 192.168.3.2
 }
 
-container() {
+seen_by() { ip netns exec box python3 "$programs" address "$1"; }
+add_container() {
   ip netns add box
   ip -n user link add inner type veth peer eth netns box
   user sh -c 'ip address add 172.17.0.1/24 dev inner; ip link set inner up; sysctl -qw net.ipv4.ip_forward=1'
   user nft 'table ip boxes { chain out { type nat hook postrouting priority 100; iifname inner masquerade; }; }'
   ip netns exec box sh -c 'ip address add 172.17.0.2/24 dev eth; ip link set eth up; ip route add default via 172.17.0.1'
-  seen_by() { ip netns exec box python3 "$programs" address "$1"; }
+}
+
+container() {
+  add_container
   [ "$(seen_by $foreign)" = 203.0.113.3 ]
   start --invite "$invitation"
   [ "$(seen_by $foreign)" = $world ]
@@ -197,6 +201,58 @@ container() {
   ip netns exec box python3 "$programs" transfer $foreign
   stop KILL
   fails seen_by $foreign
+}
+
+deleted_parts() {
+  add_container
+  start --invite "$invitation"
+  is_covered() {
+    [ "$filter" = "$(user nft -t list table inet tollgate)" ] && is_tunnelled $foreign && ask address 2001:db8::20 &&
+      [ "$(seen_by $foreign)" = $world ] && ip -n user route get 192.168.3.1 | grep -q 'dev eth'
+  }
+  filter=$(user nft -t list table inet tollgate)
+  is_covered
+  sleep 2
+  fails grep 'another program' user.log
+  for damage in 'nft flush chain inet tollgate '{prerouting,forward,direct} 'ip link set tollgate0 down' \
+    'ip address flush dev tollgate0' 'ip '{-4,-6}' route flush table '{1953459308,1953459309}; do
+    user sh -c "$damage"
+    eventually is_covered || { echo "after $damage" >&2 && false; }
+  done
+}
+
+reload_during_a_join() {
+  router nft add rule ip home through ip daddr $world drop
+  "${as_user[@]}" "$tollgate" client --dir user --tun --invite "$invitation" >user.log 2>&1 &
+  eventually user nft list table inet tollgate
+  sleep 2
+  user nft flush ruleset
+  eventually user nft list table inet tollgate
+  fails ask address $foreign
+}
+
+# The argument is what removes the container's network.
+lose_container() {
+  add_container
+  start --invite "$invitation"
+  user nft "table ip watch { counter leaks {}; chain out { type filter hook postrouting priority 0; ip saddr $foreign rt ip nexthop != 172.17.0.2 counter name leaks; }; }"
+  ip netns exec box python3 "$programs" leave_stream $foreign 1000000 >stream.log 2>&1 &
+  eventually grep begun stream.log
+  user sh -c "$1"
+  sleep 2
+  user nft list counter ip watch leaks | grep -q 'packets 0 '
+  eventually grep "$foreign has left" sites.log
+}
+
+gone_container() {
+  # Some providers give routes to private ranges.
+  ip -n user route add 172.16.0.0/12 via 192.168.3.1
+  lose_container 'ip link delete inner'
+}
+
+hotspot_becomes_uplink() {
+  ip -n user route add $world via 192.168.3.1
+  lose_container 'ip address add 10.9.0.2/24 dev inner; ip route replace default via 10.9.0.1; ip address del 172.17.0.1/24 dev inner'
 }
 
 "$3"

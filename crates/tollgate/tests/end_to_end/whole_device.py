@@ -192,12 +192,15 @@ def refused_upload(host):
         assert stream.recv(100) == b"too large"
 
 
-def leave_stream(host):
+def leave_stream(host, more=0):
     family, _, _, _, site = socket.getaddrinfo(host, PORT + 2)[0]
     datagrams = socket.socket(family, socket.SOCK_DGRAM)
     datagrams.settimeout(30)
     datagrams.sendto(host.encode(), site)
     datagrams.recv(2000)
+    print("begun", flush=True)
+    for _ in range(int(more)):
+        datagrams.recv(2000)
 
 
 def peer(site, own, log):
