@@ -10,6 +10,7 @@ use std::task::{Context, Poll, ready};
 
 use bytes::{Buf, Bytes};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tollgate_protocol::ChannelId;
 use tollgate_transport::wire;
 
 use super::udp_ports::{UdpPort, UdpPorts};
@@ -23,15 +24,16 @@ pub(super) struct UdpFlow {
 }
 
 impl UdpFlow {
-    pub async fn open(
+    pub fn open(
         ports: &UdpPorts,
+        user: ChannelId,
         to: SocketAddr,
         source: Option<IpAddr>,
     ) -> io::Result<Self> {
         let any: IpAddr =
             if to.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
         let source = source.filter(|source| source.is_ipv4() == to.is_ipv4());
-        let port = ports.connect(source.unwrap_or(any), to).await?;
+        let port = ports.connect(user, source.unwrap_or(any), to)?;
         Ok(Self { port, outgoing: Vec::new(), incoming: Bytes::new() })
     }
 }
@@ -128,8 +130,13 @@ mod tests {
         let bind = || std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
         let victim = bind();
         victim.set_read_timeout(Some(Duration::from_millis(200))).unwrap();
-        let mut flow =
-            UdpFlow::open(&UdpPorts::default(), victim.local_addr().unwrap(), None).await.unwrap();
+        let mut flow = UdpFlow::open(
+            &UdpPorts::default(),
+            ChannelId([0; 32]),
+            victim.local_addr().unwrap(),
+            None,
+        )
+        .unwrap();
         let mut consent = Consent::new();
         let exit = flow.port.socket.local_addr().unwrap();
         assert_eq!(flood(&mut flow, &mut consent, &victim).await, 17);

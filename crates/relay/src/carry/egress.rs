@@ -103,7 +103,7 @@ impl Internet {
 
     async fn exit_udp(&self, asker: ChannelId, host: &str, port: u16) -> Result<UdpFlow, Denial> {
         for address in self.allowed(asker, host, port).await? {
-            if let Ok(flow) = UdpFlow::open(&self.udp_ports, address, self.source).await {
+            if let Ok(flow) = UdpFlow::open(&self.udp_ports, asker, address, self.source) {
                 return Ok(flow);
             }
         }

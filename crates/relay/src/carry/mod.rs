@@ -18,6 +18,7 @@ mod overhead;
 mod own_network;
 mod pipe;
 mod priority;
+mod quarantine;
 mod rendezvous;
 mod resolver;
 mod server;

@@ -1,8 +1,9 @@
 //! What an exit's UDP flows cost its users, and its own link.
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::UdpSocket;
 use tokio::time::Instant;
 use tollgate_transport::{Target, wire};
@@ -44,6 +45,46 @@ async fn datagrams_that_an_exit_drops_are_not_paid_for() {
     assert!((17_000..=arrived).contains(&signed(&tunnel)), "{} for {arrived}", signed(&tunnel));
 }
 
+/// Sends 50 datagrams, and returns how many arrive and from where.
+async fn flood(
+    flow: &mut (impl AsyncWrite + Unpin),
+    site: &UdpSocket,
+    round: u8,
+) -> (u64, SocketAddr) {
+    flow.write_all(&wire::datagram(b"hello").repeat(50)).await.unwrap();
+    let mut arrived = 0;
+    let mut datagram = [0; 8];
+    loop {
+        match tokio::time::timeout(Duration::from_millis(200), site.recv_from(&mut datagram)).await
+        {
+            Ok(Ok((1, exit))) if datagram[0] == round => return (arrived, exit),
+            Ok(received) => arrived += u64::from(&datagram[..received.unwrap().0] == b"hello"),
+            Err(_) => flow.write_all(&wire::datagram(&[round])).await.unwrap(),
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_sites_answer_gives_consent_and_a_strangers_does_not() {
+    let world = World::new().await;
+    let relay = world.relay().await;
+    let (tunnel, _) = world.user(&relay, 63 * MB).await;
+    let (stranger, _) = site().await;
+    let (site, target) = site().await;
+    let began = Instant::now();
+    let mut flow = tunnel.open(&target).await.unwrap();
+    let (first, exit) = flood(&mut flow, &site, 1).await;
+    stranger.send_to(b"stray", exit).await.unwrap();
+    let unanswered = first + flood(&mut flow, &site, 2).await.0;
+    assert!((17..=17 + began.elapsed().as_secs()).contains(&unanswered), "{unanswered}");
+
+    site.send_to(b"yes", exit).await.unwrap();
+    let mut frame = [0; 5];
+    flow.read_exact(&mut frame).await.unwrap();
+    assert_eq!(&frame, b"\0\x03yes");
+    assert_eq!(flood(&mut flow, &site, 3).await.0, 50);
+}
+
 #[tokio::test]
 async fn the_headers_of_small_datagrams_count_against_the_speed_limit() {
     const COUNT: usize = 10_000;
@@ -55,7 +96,7 @@ async fn the_headers_of_small_datagrams_count_against_the_speed_limit() {
     let began = Instant::now();
     let send = async {
         flow.write_all(&wire::datagram(&[7; 8])).await.unwrap();
-        tokio::io::AsyncReadExt::read_u16(&mut flow).await.unwrap();
+        flow.read_u16().await.unwrap();
         flow.write_all(&wire::datagram(&[7; 8]).repeat(COUNT)).await.unwrap();
         loop {
             flow.write_all(&wire::datagram(b"")).await.unwrap();
