@@ -47,6 +47,7 @@ pub use path::budget::{Means, TopUp, TopUpPolicy};
 pub use proxy::Accepted;
 pub use proxy::flows::{Flow, Flows};
 pub use proxy::password::ProxyPassword;
+pub use proxy::recipient::Recipient;
 pub use proxy::uploads::Uploads;
 pub use relays::FailureReason;
 pub use relays::access::Access;

@@ -37,6 +37,8 @@ pub const REQUEST: Duration = Duration::from_secs(30);
 pub const UDP_IDLE: Duration = Duration::from_secs(120);
 /// A resolver takes a new port for each query, and has retried or given up by now.
 pub const DNS_IDLE: Duration = Duration::from_secs(5);
+/// Between checks that a stream's UDP socket is still open. Each costs 3 system calls.
+pub const SOCKET_CHECK: Duration = Duration::from_millis(20);
 /// Between probes of an application on another device.
 pub const DEVICE_PROBE: Duration = Duration::from_secs(15);
 /// That device may be away for as long as a flow may be idle. One interval passes before the first probe,

@@ -9,7 +9,7 @@ use std::sync::{Arc, Weak};
 use smoltcp::wire::TcpRepr;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
-use tollgate_client::{Client, Flow, Flows, Uploads};
+use tollgate_client::{Client, Flow, Flows, Recipient, Uploads};
 use tollgate_protocol::HostRule;
 
 use crate::direct::{self, Direct};
@@ -133,7 +133,13 @@ impl Device {
         match self.way_to(ends.destination) {
             Some(Way::Tollgate(host, port)) => {
                 let association = ends.application.port();
-                self.flows.send(ends, payload, || Flow { host, port, association, deliver });
+                self.flows.send(ends, payload, || Flow {
+                    host,
+                    port,
+                    association,
+                    application: Some(ends.application),
+                    deliver,
+                });
             }
             Some(Way::Direct(direct)) => {
                 if self.direct_flows.get(&ends).is_none_or(mpsc::Sender::is_closed)
@@ -142,7 +148,9 @@ impl Device {
                     let (queue, sent) = mpsc::channel(QUEUE);
                     self.direct_flows.insert(ends, queue);
                     self.tasks.spawn(async move {
-                        direct.carry(sent, deliver).await.ok();
+                        let recipient =
+                            Recipient::new(Some(ends.application), ends.destination.port());
+                        direct.carry(sent, &recipient, deliver).await.ok();
                         ends
                     });
                 }

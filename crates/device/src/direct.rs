@@ -6,19 +6,18 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::UdpSocket;
 use tokio::sync::{SetOnce, mpsc};
 use tokio::time::{sleep, timeout};
-use tollgate_client::Uploads;
+use tollgate_client::{Recipient, Uploads};
 use tollgate_runtime::net::{self, TcpStream};
 
 use crate::dns::Resolvers;
 use crate::tcp::{Connection, PAUSED_READER};
 use crate::tun::MTU;
 
-/// As long as a NAT must keep a mapping (RFC 4787, REQ-5).
-const UDP_IDLE: Duration = Duration::from_secs(120);
 const COPY_BYTES: usize = 16 << 10;
 /// An application that has sent nothing for this long has no upload waiting in its socket.
 const UPLOAD_PAUSE: Duration = Duration::from_millis(500);
@@ -41,10 +40,11 @@ impl Direct {
         Ok(site)
     }
 
-    /// Carries one flow until it is idle, or its sender is dropped.
+    /// Carries one flow until its recipient has gone, or its sender is dropped.
     pub async fn carry(
         self,
         mut sent: mpsc::Receiver<Vec<u8>>,
+        recipient: &Recipient,
         deliver: impl Fn(&[u8]),
     ) -> io::Result<()> {
         let to = *self.addresses().await?.first().ok_or(io::ErrorKind::NotFound)?;
@@ -52,11 +52,16 @@ impl Direct {
         let mut answer = vec![0; MTU];
         loop {
             tokio::select! {
-                payload = sent.recv() => match payload {
-                    Some(payload) => drop(socket.send(&payload).await?),
-                    None => return Ok(()),
-                },
-                size = timeout(UDP_IDLE, socket.recv(&mut answer)) => deliver(&answer[..size??]),
+                payload = sent.recv() => {
+                    let Some(payload) = payload else { return Ok(()) };
+                    socket.send(&payload).await?;
+                    recipient.handle_upload();
+                }
+                size = socket.recv(&mut answer) => {
+                    recipient.handle_download();
+                    deliver(&answer[..size?]);
+                }
+                () = recipient.gone() => return Ok(()),
             }
         }
     }
@@ -93,13 +98,21 @@ pub(crate) async fn copy(
                     continue;
                 }
             };
-            if size == COPY_BYTES && hold.is_none() {
-                hold = Some(uploads.hold());
+            let mut send = pin!(async {
+                if size == 0 {
+                    to_site.shutdown().await
+                } else {
+                    to_site.write_all(&buffer[..size]).await
+                }
+            });
+            let at_once = send.as_mut().now_or_never();
+            // A stop must wait for whatever the site's socket has not taken.
+            if size == COPY_BYTES || at_once.is_none() {
+                hold.get_or_insert_with(|| uploads.hold());
             }
-            let sent = if size == 0 {
-                to_site.shutdown().await
-            } else {
-                to_site.write_all(&buffer[..size]).await
+            let sent = match at_once {
+                Some(sent) => sent,
+                None => send.await,
             };
             if let Err(error) = sent {
                 refusal.set(error.kind()).ok();

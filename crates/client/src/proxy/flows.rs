@@ -5,22 +5,21 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
-use tokio::time::sleep_until;
 use tollgate_transport::{Target, wire};
 
 use super::flow_limit::Place;
+use super::recipient::Recipient;
 use crate::dial::{Dialer, EarlyData};
-use crate::timers;
 
 /// Datagrams that may wait for a flow's stream. More are dropped.
 const QUEUE: usize = 128;
-const DNS_PORT: u16 = 53;
 
 /// Some flows, each under a key. Dropping it ends them.
 pub struct Flows<Key> {
@@ -37,6 +36,8 @@ pub struct Flow<Deliver> {
     pub port: u16,
     /// Flows with the same number belong to one program, and are the first to give way to each other.
     pub association: u16,
+    /// The application's socket, whose close ends the flow.
+    pub application: Option<SocketAddr>,
     /// Takes each answer.
     pub deliver: Deliver,
 }
@@ -87,15 +88,17 @@ impl<Deliver: Fn(&[u8])> Flow<Deliver> {
         first: Bytes,
         mut frames: mpsc::Receiver<Bytes>,
     ) {
-        let Self { host, port, deliver, .. } = self;
+        let Self { host, port, application, deliver, .. } = self;
         let mut first = EarlyData::repeatable(first.into());
         let target = Target::Datagrams { host, port };
         let Ok(connection) = dialer.dial(&target, &mut first).await else { return };
         let (mut from_exit, mut to_exit) = tokio::io::split(connection);
         place.handle_datagram();
+        let recipient = Recipient::new(application, port);
         let upload = async {
             while let Some(frame) = frames.recv().await {
                 to_exit.write_all(&frame).await?;
+                recipient.handle_upload();
                 place.handle_datagram();
             }
             io::Result::Ok(())
@@ -104,22 +107,17 @@ impl<Deliver: Fn(&[u8])> Flow<Deliver> {
             while let Ok(size) = from_exit.read_u16().await {
                 let mut datagram = vec![0; size.into()];
                 from_exit.read_exact(&mut datagram).await?;
+                recipient.handle_download();
                 deliver(&datagram);
                 place.handle_datagram();
             }
             io::Result::Ok(())
         };
-        let idle = async {
-            let timeout = if port == DNS_PORT { timers::DNS_IDLE } else { timers::UDP_IDLE };
-            while place.active().elapsed() < timeout {
-                sleep_until(place.active() + timeout).await;
-            }
-        };
         tokio::select! {
             biased;
             _ = download => {}
             _ = upload => {}
-            () = idle => {}
+            () = recipient.gone() => {}
         }
     }
 }

@@ -66,7 +66,7 @@ pub(super) async fn associate(
             let deliver = move |answer: &[u8]| {
                 let _ = socket.try_send_to(&[&header, answer].concat(), application);
             };
-            Flow { host, port, association, deliver }
+            Flow { host, port, association, application: Some(application), deliver }
         });
     }
 }

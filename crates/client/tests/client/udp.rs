@@ -98,6 +98,25 @@ async fn a_program_with_more_flows_than_fit_does_not_shut_out_another() {
     until("the idlest flows to end", || client.status().paths[0].streams == 128).await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stream_ends_with_its_socket_though_the_association_stays_open() {
+    let world = World::new(&[true]).await;
+    let client = world.client(world.config(), 1).await;
+    let (_control, socket) = associate(&client).await;
+    let site = UdpSocket::bind("127.0.0.1:0").await.unwrap();
+    socket.send(&datagram(site.local_addr().unwrap(), b"play")).await.unwrap();
+    let (_, exit) = site.recv_from(&mut [0; 4]).await.unwrap();
+    tokio::spawn(async move {
+        loop {
+            site.send_to(b"frame", exit).await.unwrap();
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    });
+    socket.recv(&mut [0; 64]).await.unwrap();
+    drop(socket);
+    until("the flow to end", || client.status().paths[0].streams == 0).await;
+}
+
 /// It takes 15 s.
 #[cfg(target_os = "linux")]
 #[tokio::test(flavor = "multi_thread")]

@@ -166,7 +166,13 @@ impl Dns {
         let (sender, mut answers) = mpsc::channel(1);
         let deliver = move |answer: &[u8]| drop(sender.try_send(answer.to_vec()));
         let mut flows = self.client.flows();
-        flows.send((), query, || Flow { host, port: DNS_PORT, association: DNS_PORT, deliver });
+        flows.send((), query, || Flow {
+            host,
+            port: DNS_PORT,
+            association: DNS_PORT,
+            application: None,
+            deliver,
+        });
         answers.recv().await
     }
 }

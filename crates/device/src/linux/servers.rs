@@ -2,9 +2,13 @@
 //!
 //! A peer-to-peer program also dials from the port that it listens on. Conntrack cannot tell who began a connection
 //! that is older than it is, but the socket's counters can: only the side that dialled counts its SYN as acknowledged.
+//! A send that has failed spoils that count. What is left to go by is whether the listener shares its port at all.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
 use std::net::{IpAddr, SocketAddr};
+
+use socket2::{Domain, Socket, Type};
 
 use super::SetupError;
 use super::command::run;
@@ -18,12 +22,18 @@ pub(super) struct Servers {
 
 impl Servers {
     pub fn read() -> Result<Self, SetupError> {
-        Ok(Self::parse(&run("ss", &["--tcp", "--all", "--numeric", "--info", "--no-header"], "")?))
+        Ok(Self::parse(&run(
+            "ss",
+            &["--tcp", "--all", "--numeric", "--info", "--extended", "--no-header"],
+            "",
+        )?))
     }
 
     fn parse(listing: &str) -> Self {
         let listing = listing.replace("\n\t", " ");
         let mut servers = Self::default();
+        let mut owners = BTreeMap::new();
+        let mut unclear = Vec::new();
         for line in listing.lines() {
             let words = Vec::from_iter(line.split_whitespace());
             let [state, _, queued, own, peer, ref counters @ ..] = words[..] else { continue };
@@ -32,9 +42,21 @@ impl Servers {
             };
             if state == "LISTEN" {
                 servers.ports.insert(port);
-            // A send that failed spoils the count. Only the system's own servers then get the benefit of the doubt.
-            } else if was_dialled(state, queued, counters).unwrap_or(port >= 1024) {
-                servers.dialled.extend(address(peer).map(|peer| (port, peer)));
+                owners.insert(port, counter(counters, "uid:") as u32);
+            } else if let Some((own, peer)) = address(own).zip(address(peer)) {
+                match was_dialled(state, queued, counters) {
+                    Some(true) => servers.dialled.push((port, peer)),
+                    Some(false) => {}
+                    None => unclear.push((own, peer)),
+                }
+            }
+        }
+        for (own, peer) in unclear {
+            // The system's own servers get the benefit of the doubt.
+            if own.port() >= 1024
+                && owners.get(&own.port()).is_some_and(|&owner| !is_exclusive(own, owner))
+            {
+                servers.dialled.push((own.port(), peer));
             }
         }
         servers.dialled.retain(|(port, _)| servers.ports.contains(port));
@@ -42,10 +64,25 @@ impl Servers {
     }
 }
 
-fn was_dialled(state: &str, queued: &str, counters: &[&str]) -> Option<bool> {
-    let counter = |name| {
-        counters.iter().find_map(|word| word.strip_prefix(name)?.parse::<i64>().ok()).unwrap_or(0)
+/// Whether not even the listener's owner can bind another socket to this address, as a dial from it needs.
+fn is_exclusive(address: SocketAddr, owner: u32) -> bool {
+    let bind = || {
+        let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+        std::os::unix::fs::fchown(&socket, Some(owner), None)?;
+        socket.set_reuse_address(true)?;
+        socket.set_reuse_port(true)?;
+        socket.bind(&address.into())
     };
+    bind().is_err_and(|error| error.kind() == io::ErrorKind::AddrInUse)
+}
+
+/// `ss` leaves out those that are 0.
+fn counter(counters: &[&str], name: &str) -> i64 {
+    counters.iter().find_map(|word| word.strip_prefix(name)?.parse().ok()).unwrap_or(0)
+}
+
+fn was_dialled(state: &str, queued: &str, counters: &[&str]) -> Option<bool> {
+    let counter = |name| counter(counters, name);
     let unsent = counter("notsent:");
     let has_sent_fin =
         unsent == 0 && matches!(state, "FIN-WAIT-1" | "FIN-WAIT-2" | "CLOSING" | "LAST-ACK");

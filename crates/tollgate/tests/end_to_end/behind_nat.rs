@@ -126,6 +126,26 @@ fn a_guests_stream_does_not_leave_by_a_hotspots_link_that_has_become_the_uplink(
     run("device_cases.sh", Some("hotspot_becomes_uplink"));
 }
 
+#[test]
+fn turning_the_tun_off_delivers_an_upload_in_small_pieces_to_a_paused_bypassed_site() {
+    run("device_cases.sh", Some("switch_during_a_trickle"));
+}
+
+#[test]
+fn a_flow_through_the_tun_ends_with_its_sockets_address() {
+    run("device_cases.sh", Some("lost_address"));
+}
+
+#[test]
+fn a_login_whose_send_has_failed_survives_the_tun_and_such_a_dial_does_not() {
+    run("device_cases.sh", Some("failed_sends"));
+}
+
+#[test]
+fn a_site_has_one_fake_ip_in_any_case_of_letters_and_no_record_that_leads_round_it() {
+    run("device_cases.sh", Some("address_records"));
+}
+
 /// Open: see `journal/bugs/bug-field-tun-guesses-what-is-local.md`.
 #[test]
 #[should_panic(expected = "no name resolves")]

@@ -255,4 +255,60 @@ hotspot_becomes_uplink() {
   lose_container 'ip address add 10.9.0.2/24 dev inner; ip route replace default via 10.9.0.1; ip address del 172.17.0.1/24 dev inner'
 }
 
+switch_during_a_trickle() {
+  user sysctl -qw net.ipv4.tcp_wmem='4096 65536 65536'
+  start --invite "$invitation" --api 127.0.0.1:1082
+  sent=$(ask trickle domestic.example $domestic)
+  (sleep 3 && echo go >go) &
+  [ "$(switch '{"enabled": false}')" = 200 ]
+  eventually grep 'reader got' sites.log
+  grep -q "reader got $sent" sites.log
+}
+
+lost_address() {
+  ip -n user address add 192.168.3.9/24 dev eth
+  start --invite "$invitation"
+  ask leave_stream blocked.example 1000000 192.168.3.9 >stream.log 2>&1 &
+  eventually grep begun stream.log
+  ip -n user address del 192.168.3.9/24 dev eth
+  eventually grep 'blocked.example has left' sites.log
+}
+
+failed_sends() {
+  mkfifo steps
+  exec 3<>steps
+  ask busy_peer $foreign 192.168.3.2 <steps >peer.log 2>&1 &
+  peer=$!
+  eventually grep listening peer.log
+  router ip address add 198.51.100.7/32 dev lo
+  router python3 "$programs" log_in 198.51.100.7 192.168.3.2 >login.log 2>&1 &
+  login=$!
+  eventually grep accepted peer.log
+  user tc qdisc add dev eth root pfifo limit 0
+  echo >&3
+  eventually grep sent peer.log
+  user tc qdisc del dev eth root
+  start --invite "$invitation"
+  echo >&3
+  wait $peer
+  wait $login
+}
+
+address_records() {
+  start --invite "$invitation"
+  for name in Blocked.Example www.DOMESTIC.example; do
+    found=$(ask records 192.168.3.1 $name)
+    [[ $found = '1 0 0 0 198.19.'* ]]
+    [ "$found" = "$(ask records 192.168.3.1 "${name,,}")" ]
+  done
+  fails grep -i 'blocked\|domestic' resolver.log abroad.log
+  for name in Printer NAS.Lan router.home.arpa; do
+    [ "$(ask records 192.168.3.1 $name)" = "1 1 1 1 $domestic" ]
+  done
+  for name in Blocked.Example www.DOMESTIC.example; do ask mail 192.168.3.1 $name; done
+  [ "$(cat abroad.log)" = .Blocked.Example ]
+  grep -q DOMESTIC resolver.log
+  fails grep -i blocked resolver.log
+}
+
 "$3"

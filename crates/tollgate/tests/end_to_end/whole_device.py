@@ -2,10 +2,12 @@
 
 import contextlib
 import hashlib
+import os
 import pathlib
 import random
 import socket
 import struct
+import subprocess
 import sys
 import threading
 import time
@@ -22,6 +24,11 @@ def in_background(function, *arguments):
 
 def read_all(stream):
     return b"".join(iter(lambda: stream.recv(1 << 20), b""))
+
+
+def wait_for(file, text):
+    while not pathlib.Path(file).exists() or text not in pathlib.Path(file).read_text():
+        time.sleep(0.1)
 
 
 def serve(*addresses):
@@ -44,6 +51,12 @@ def serve(*addresses):
                     with contextlib.suppress(OSError):
                         size = len(read_all(stream))
                     print(name, "got", size, flush=True)
+                case b"w":
+                    wait_for("go", "go")
+                    size = "a reset"
+                    with contextlib.suppress(OSError):
+                        size = len(read_all(stream))
+                    print("the late reader got", size, flush=True)
                 case b"G":
                     stream.recv(1 << 16)
                     stream.sendall(b"HTTP/1.0 200 OK\r\nContent-Type: text/html\r\n\r\n" + PAGE)
@@ -148,13 +161,27 @@ def call(host, largest=60_000):
         assert datagrams.recv(1 << 16) == CONTENT[:size]
 
 
-def mail(resolver, name, code=0):
+def query(resolver, name, kind, code=0):
     labels = b"".join(bytes([len(label)]) + label.encode() for label in name.split("."))
+    question = labels + struct.pack(">BHH", 0, kind, 1)
     datagrams = socket.socket(type=socket.SOCK_DGRAM)
     datagrams.settimeout(30)
     datagrams.connect((resolver, 53))
-    datagrams.send(struct.pack(">6H", 7, 0x100, 1, 0, 0, 0) + labels + struct.pack(">BHH", 0, 15, 1))
-    assert datagrams.recv(512)[:4] == struct.pack(">HH", 7, 0x8180 + int(code))
+    datagrams.send(struct.pack(">6H", 7, 0x100, 1, 0, 0, 0) + question)
+    answer = datagrams.recv(512)
+    assert answer[:4] == struct.pack(">HH", 7, 0x8180 + code)
+    assert answer[12:].startswith(question)
+    return answer
+
+
+def mail(resolver, name, code=0):
+    query(resolver, name, 15, int(code))
+
+
+def records(resolver, name):
+    """Prints how many A, AAAA, SVCB and HTTPS records a name has, and then its address."""
+    answers = [query(resolver, name, kind) for kind in (1, 28, 64, 65)]
+    print(*(answer[7] for answer in answers), socket.inet_ntoa(answers[0][-4:]))
 
 
 def escape(site, own):
@@ -184,6 +211,23 @@ def upload(host, size):
     connect(host, b"u" + host.ljust(20).encode() + CONTENT[: int(size)]).close()
 
 
+def trickle(host, site):
+    """Uploads in small pieces until the client's socket to the site takes no more, and prints how much."""
+
+    def queued():
+        return subprocess.check_output(["ss", "-Htn", "state", "established", "dst", site]).split()[1]
+
+    stream = connect(host, b"w")
+    stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    queues = []
+    while len(queues) < 20 or queues[-1] != queues[-20] or int(queues[-1]) < 10_000:
+        stream.sendall(bytes(2000))
+        time.sleep(0.01)
+        queues.append(queued())
+    stream.close()
+    print(2000 * len(queues))
+
+
 def refused_upload(host):
     for _ in range(20):
         stream = connect(host, b"")
@@ -192,10 +236,11 @@ def refused_upload(host):
         assert stream.recv(100) == b"too large"
 
 
-def leave_stream(host, more=0):
+def leave_stream(host, more=0, own=""):
     family, _, _, _, site = socket.getaddrinfo(host, PORT + 2)[0]
     datagrams = socket.socket(family, socket.SOCK_DGRAM)
     datagrams.settimeout(30)
+    datagrams.bind((own, 0))
     datagrams.sendto(host.encode(), site)
     datagrams.recv(2000)
     print("begun", flush=True)
@@ -220,13 +265,35 @@ def peer(site, own, log):
     login = listener.accept()[0]
     login.sendall(b"before, ")
     print("accepted", flush=True)
-    while not pathlib.Path(log).exists() or "Every program" not in pathlib.Path(log).read_text():
-        time.sleep(0.1)
+    wait_for(log, "Every program")
     login.sendall(b"and after")
     assert from_own_port().connect_ex((site, PORT)), "a new connection got out"
     with contextlib.suppress(ConnectionError):
         dialled.sendall(b"a")
         assert not dialled.recv(100), "an old connection got out"
+
+
+def busy_peer(site, own):
+    """Sends on an accepted connection, and on one that it dialled from another port that it listens on."""
+    os.setuid(1000)
+    server = socket.create_server((own, 22000))
+    with socket.create_server((own, 22001), reuse_port=True):
+        dialled = socket.socket()
+        dialled.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEPORT, 1)
+        dialled.bind((own, 22001))
+        dialled.connect((site, PORT))
+        print("listening", flush=True)
+        login = server.accept()[0]
+        print("accepted", flush=True)
+        input()
+        login.sendall(b"before, ")
+        dialled.sendall(b"t, and more")
+        print("sent", flush=True)
+        input()
+        login.sendall(b"and after")
+        with contextlib.suppress(OSError):
+            dialled.shutdown(socket.SHUT_WR)
+            assert not dialled.recv(100), "an old connection got out"
 
 
 def log_in(own, server):

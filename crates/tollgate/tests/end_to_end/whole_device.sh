@@ -109,10 +109,21 @@ is_as_before
 
 echo "A lost interface" >&2
 start
+router nft reset counter inet watch leaks >/dev/null
 ip -n user link delete tollgate0
 wait $client && exit 1
 grep -q 'no longer covered' user.log
-router nft delete table inet watch
 ask address $foreign 2>/dev/null && exit 1
+ask escape $foreign 192.168.3.2
+router nft list counter inet watch leaks | tee /dev/stderr | grep -q 'packets 0 '
+router nft delete table inet watch
+# The policy rules that this leaves lead nowhere, and the next clean stop removes them.
 user nft delete table inet tollgate
 [ "$(ask address $foreign)" = 203.0.113.3 ]
+ask call $foreign 1200
+ask mail 192.168.3.1 direct.example
+rm user.log
+start
+kill $client
+wait $client
+is_as_before
