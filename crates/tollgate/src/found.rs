@@ -2,6 +2,7 @@
 
 pub mod restart;
 
+use std::io::Write;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -135,6 +136,14 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
             "the plan names no witnesses, so only relays and probers guard against restored disks"
         );
     }
+    for (name, is_empty) in [("seeds", plan.seeds.is_empty()), ("mirrors", plan.mirrors.is_empty())]
+    {
+        if restart.is_some() && is_empty {
+            error_line(format_args!(
+                "The plan has no `{name}`. If the old network file has that line, copy it to the top of the new one."
+            ));
+        }
+    }
     let founders = Vec::from_iter(plan.founders.iter().map(|founder| founder.id));
     let era = restart.as_ref().map(Restart::draft);
     let label = Digest::of("tollgate/plan/4", &(&draft, &plan.witnesses, era));
@@ -250,11 +259,28 @@ pub fn first_start_note(key: &Path) -> PathBuf {
 
 /// Lets the log of this founding begin.
 pub fn note_first_start(key: &Path, founding: Digest) -> Result<(), files::FileError> {
-    files::write(&first_start_note(key), &[founding.0, stamp_of(key)?.0].concat())
+    let note = first_start_note(key);
+    files::write(&note, &founding.0)?;
+    let stamp = stamp_of(&note)?;
+    let append = || std::fs::File::options().append(true).open(&note)?.write_all(&stamp.0);
+    append().map_err(FileError::at(&note))
 }
 
-/// What tells a file from its copies, and so from one that has come back from a backup.
-pub fn stamp_of(file: &Path) -> Result<Digest, files::FileError> {
+/// Whether a note is its founders' word that their log has not begun: it is the very file that a ceremony has lately
+/// written, or its operator's own empty one. Any other may have come back from a backup.
+pub fn is_fresh(note: &Path) -> bool {
+    /// As long as founders wait for each other. A volume's snapshot brings back the very file.
+    const FRESH_FOR: std::time::Duration = std::time::Duration::from_secs(3600);
+    let check = || {
+        let age = std::fs::metadata(note).ok()?.modified().ok()?.elapsed().ok()?;
+        let content = std::fs::read(note).ok()?;
+        Some(age < FRESH_FOR && (content.is_empty() || content.ends_with(&stamp_of(note).ok()?.0)))
+    };
+    check().unwrap_or(false)
+}
+
+/// What tells a file from its copies.
+fn stamp_of(file: &Path) -> Result<Digest, files::FileError> {
     use std::os::unix::fs::MetadataExt;
     let metadata = std::fs::metadata(file).map_err(files::FileError::at(file))?;
     let born = metadata.created().ok().and_then(|at| at.duration_since(std::time::UNIX_EPOCH).ok());

@@ -14,6 +14,8 @@ use tollgate_protocol::{Checkpoint, Digest};
 use tollgate_uplink::find_validators;
 use tollgate_validator::{Config, Handle, Hooks, Validator};
 
+/// Where a founder's note goes if its key's folder is read-only.
+const NOTE_IN_DATA: &str = "first-start";
 /// Long enough to have fetched a small snapshot.
 const EXPLAIN_AFTER: Duration = Duration::from_secs(15);
 
@@ -136,8 +138,8 @@ async fn export(
 }
 
 async fn serve(config: Config) -> anyhow::Result<()> {
+    let is_note_copied = !crate::found::is_fresh(&note_of(&config));
     let (note, is_first_start) = first_start(&config)?;
-    let is_note_copied = is_first_start && is_copied(&note, &config.key)?;
     let config = Config { awaits_log: !is_first_start, is_note_copied, ..config };
     let signal = process::stop_signal()?;
     // These keep the list of validators beside the network file current, which is how a validator
@@ -185,9 +187,7 @@ fn end_export(key: &Path, began_from: Option<Digest>) -> anyhow::Result<Option<D
 
 /// Where a founder's note is, and whether it lets this log begin. An empty one is its operator's word for that.
 fn first_start(config: &Config) -> anyhow::Result<(PathBuf, bool)> {
-    let beside_key = crate::found::first_start_note(&config.key);
-    let in_data = config.data.join("first-start");
-    let note = if beside_key.exists() { beside_key } else { in_data.clone() };
+    let note = note_of(config);
     if !note.exists() {
         return Ok((note, false));
     }
@@ -200,17 +200,16 @@ fn first_start(config: &Config) -> anyhow::Result<(PathBuf, bool)> {
         format!(
             "this validator could not delete {} at the first block; move it to {}, or delete it if the network has run",
             note.display(),
-            in_data.display()
+            config.data.join(NOTE_IN_DATA).display()
         )
     })?;
     let founding = fs::read(&config.founding).map_err(FileError::at(&config.founding))?;
     Ok((note, named.is_empty() || named.starts_with(&crate::found::founding_digest(&founding).0)))
 }
 
-/// Whether a ceremony wrote this note for another copy of the key's file.
-fn is_copied(note: &Path, key: &Path) -> Result<bool, FileError> {
-    let named = fs::read(note).map_err(FileError::at(note))?;
-    Ok(!named.is_empty() && !named.ends_with(&crate::found::stamp_of(key)?.0))
+fn note_of(config: &Config) -> PathBuf {
+    let beside_key = crate::found::first_start_note(&config.key);
+    if beside_key.exists() { beside_key } else { config.data.join(NOTE_IN_DATA) }
 }
 
 /// Deletes a founder's note once the log has begun. A validator that has neither says what it waits for.
@@ -248,7 +247,7 @@ async fn await_first_block(
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::found::{first_start_note, founding_digest};
+    use crate::found::{first_start_note, founding_digest, is_fresh, note_first_start};
 
     fn founder(folder: &Path) -> Config {
         let anywhere = SocketAddr::from(([127, 0, 0, 1], 0));
@@ -295,14 +294,20 @@ mod tests {
     fn a_note_that_comes_back_from_a_backup_is_told_from_the_ceremonys_own() {
         let folder = tempfile::tempdir().unwrap();
         let config = founder(folder.path());
-        fs::write(&config.key, b"a key").unwrap();
-        crate::found::note_first_start(&config.key, founding_digest(b"this ceremony")).unwrap();
-        let (note, begins) = first_start(&config).unwrap();
-        assert!(begins && !is_copied(&note, &config.key).unwrap());
+        let note = first_start_note(&config.key);
+        let hold_ceremony = || note_first_start(&config.key, founding_digest(b"this ceremony"));
+        hold_ceremony().unwrap();
+        assert!(is_fresh(&note));
         let backup = folder.path().join("backup");
-        fs::copy(&config.key, &backup).unwrap();
-        fs::rename(&backup, &config.key).unwrap();
-        assert!(is_copied(&note, &config.key).unwrap());
+        fs::copy(&note, &backup).unwrap();
+        fs::rename(&backup, &note).unwrap();
+        assert!(!is_fresh(&note) && first_start(&config).unwrap().1);
+
+        // As from yesterday's snapshot of the volume.
+        hold_ceremony().unwrap();
+        let yesterday = std::time::SystemTime::now() - Duration::from_secs(86_400);
+        fs::File::open(&note).unwrap().set_modified(yesterday).unwrap();
+        assert!(!is_fresh(&note));
     }
 
     #[test]

@@ -620,6 +620,20 @@ fn a_survivor_whose_old_log_has_gone_on_since_the_ceremony_does_not_begin_the_ne
 }
 
 #[test]
+fn a_survivor_whose_old_setting_would_overrule_the_plans_witnesses_is_told_to_delete_it() {
+    let (net, _, handover) = halted();
+    let validators = net.all("validator");
+    refound(&validators, handover.to_str().unwrap());
+    let path = config_file(&validators[1]);
+    let witnesses = vec![tollgate_protocol::SecretKey::generate().id()].try_into().ok();
+    tollgate_config::save(path, &Config { witnesses, ..Config::load(path).unwrap() }).unwrap();
+    let mut run = Command::new("timeout");
+    run.args(["60", &validators[1].command[0], "validator", "run", "--config"]).arg(path);
+    let error = String::from_utf8(run.output().unwrap().stderr).unwrap();
+    assert!(error.contains("delete the `witnesses` line"), "{error}");
+}
+
+#[test]
 fn a_start_on_the_old_network_keeps_the_note_that_lets_its_successor_begin() {
     let (mut net, ..) = halted();
     let validators = net.all("validator");
