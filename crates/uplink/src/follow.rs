@@ -27,6 +27,8 @@ use crate::{Direct, Route, Uplink};
 const TIMEOUT: Duration = Duration::from_secs(5);
 /// Polls come at least half an epoch apart, so a live network gives a newer list within this many.
 const POLLS_PER_LIST: u32 = 3;
+/// Over [`POLLS_PER_LIST`] polls, this gives validators that are starting too half a minute to answer.
+const DOUBT_PAUSE: Duration = Duration::from_secs(10);
 /// While the committee stays as it is, a poll asks only so many at random, since relays are many.
 const SAMPLE: usize = 3;
 /// Then everyone is asked again, in case one has moved without telling the ledger.
@@ -54,6 +56,10 @@ struct Follower {
     known: BTreeMap<Endpoint, Arc<dyn Route>>,
     /// How many polls in a row have brought no newer list, or only from as few as may lie.
     polls_without_news: u32,
+    /// Whether it has taken up a list since its start.
+    has_list: bool,
+    /// Whether the last poll brought a genuine list.
+    was_answered: bool,
     /// How many more samples may stand in for a poll.
     samples_left: u32,
 }
@@ -126,7 +132,6 @@ impl Uplink {
     }
 
     fn steered_by(mut follower: Follower, file: LocalNetwork, source: Option<IpAddr>) -> Self {
-        let epoch = Duration::from_millis(file.network.params().epoch_ms);
         let uplink = Self::new(file.network.clone(), Vec::new());
         follower.steer(&uplink);
         let steered = uplink.clone();
@@ -136,8 +141,7 @@ impl Uplink {
                 if follower.update(&file, source).await {
                     follower.steer(&steered);
                 }
-                let pause = epoch.mul_f32(tollgate_runtime::random_range(0.5..1.0));
-                timeout(pause, file.network.reach(next_era)).await.ok();
+                timeout(follower.pause(), file.network.reach(next_era)).await.ok();
             }
         });
         uplink
@@ -160,6 +164,8 @@ impl Follower {
             seats,
             known,
             polls_without_news: 0,
+            has_list: false,
+            was_answered: false,
             samples_left: 0,
         }
     }
@@ -186,6 +192,15 @@ impl Follower {
 
     fn route(&self, endpoint: &Endpoint) -> Arc<dyn Route> {
         self.known.get(endpoint).cloned().unwrap_or_else(|| (self.dial)(endpoint))
+    }
+
+    /// Until the next poll. A node that has so far set every list aside may know too few validators to work.
+    fn pause(&self) -> Duration {
+        let epoch = Duration::from_millis(self.network.params().epoch_ms);
+        let pause = epoch.mul_f32(tollgate_runtime::random_range(0.5..1.0));
+        let is_in_doubt =
+            self.was_answered && !self.has_list && self.polls_without_news <= POLLS_PER_LIST;
+        if is_in_doubt { pause.min(DOUBT_PAUSE) } else { pause }
     }
 
     async fn sitting(mut self) -> (Vec<Endpoint>, usize) {
@@ -242,6 +257,7 @@ impl Follower {
     async fn poll(&mut self, elsewhere: impl Future<Output = Vec<Endpoint>>) {
         self.samples_left = 0;
         let mut answers = self.ask(self.endpoints()).await;
+        self.was_answered = !answers.is_empty();
         if std::mem::replace(&mut self.log, self.network.log()) != self.log {
             self.epoch = Epoch(0);
             self.height = 0;
@@ -276,6 +292,7 @@ impl Follower {
         let age = |list: &&ValidatorList| (list.epoch, list.height);
         let newest = lists.filter(|list| age(list) >= (self.epoch, self.height)).max_by_key(age);
         let Some(list) = newest.cloned() else { return };
+        self.has_list = true;
         self.height = self.height.max(list.height);
         if list.epoch > self.epoch {
             // A liar may have kept many old lists, and give them out one by one.
