@@ -64,6 +64,23 @@ fn with_no_witnesses_old_disks_wait_for_the_relay_however_long_it_is_away() {
     });
 }
 
+/// See journal/bugs/bug-known-2-no-witnesses-fork.md.
+#[test]
+#[should_panic(expected = "an old disk is voting")]
+fn with_no_witnesses_old_disks_wait_though_the_relay_has_seen_nothing_since_the_backup() {
+    without_witnesses(async |cluster, clients| {
+        let head = newest_head(&cluster.hosts[3]).await;
+        let images = back_up(cluster, clients).await;
+        cluster.hosts[3].machine.kill();
+        restore(cluster, images.into_iter().take(3));
+        cluster.simulation.wait(Duration::from_secs(2)).await;
+        for site in &cluster.hosts[..3] {
+            testify(cluster, site, &key(RELAY), &head).await.unwrap();
+        }
+        assert_wait(cluster, &cluster.hosts[..3], Standing::AwaitingMembers).await;
+    });
+}
+
 #[test]
 fn with_nobody_outside_to_ask_old_disks_wait_for_every_member() {
     Simulation::run(0, async |simulation| {
