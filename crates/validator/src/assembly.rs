@@ -125,6 +125,7 @@ impl Validator {
         let context = Arc::new(Context {
             chain: Watch::new(chain),
             hearing: Watch::new(Hearing::open(prior, &network, &*disk)),
+            notices: Default::default(),
             progress: Watch::new(progress),
             ledger: Arc::new(RwLock::new(ledger)),
             workers: Semaphore::new(workers.max(1)),

@@ -14,6 +14,7 @@ use tollgate_protocol::{
 
 use crate::head::chain::Chain;
 use crate::head::hearing::Hearing;
+use crate::head::notices::Notices;
 use crate::metrics::Metrics;
 use crate::standing::{Facts, Standing};
 use crate::storage::disk::Disk;
@@ -35,6 +36,7 @@ pub struct Context {
     /// It is a moment ahead of `progress`.
     pub chain: Watch<Chain>,
     pub hearing: Watch<Hearing>,
+    pub notices: parking_lot::Mutex<Notices>,
     /// A permit for each thread that may check signatures.
     pub workers: Semaphore,
     pub metrics: Metrics,

@@ -26,6 +26,7 @@ use tollgate_protocol::{
 
 use crate::execution::executor;
 use crate::execution::uncertified::Uncertified;
+use crate::execution::write_off::Pledges;
 use crate::head::appointment::HeadState;
 use crate::head::hearing;
 use crate::storage::batches::BatchStore;
@@ -287,10 +288,14 @@ pub(crate) fn export(
         );
     }
     let store = BatchStore::open(disk.clone());
+    let pledges = Pledges::load(network, &**disk);
     let mut idle = IdleFiles::default();
     while let Some(block) = log.peek() {
         ledger.version().check_known(Version::NEWEST)?;
-        let payload = Payload::decode(&block.payload).expect("an honest voter passed it");
+        let mut payload = Payload::decode(&block.payload).expect("an honest voter passed it");
+        if pledges.write_off(network, block, log.engine_state().committee()) {
+            payload.batches.clear();
+        }
         let batches = payload.batches.iter().map(|entry| store.read(entry.digest, 0).pop());
         let Some(batches) = batches.collect::<Option<Vec<_>>>() else {
             lack(Shortfall::Batch(block.height))?;

@@ -120,6 +120,9 @@ impl WriteOffs {
             host.sleep(ASK_EVERY / 4).await;
             self.ask_members(name).await;
         }
+        for pledge in self.pledges_of(name) {
+            self.context.notices.lock().send(name, &pledge);
+        }
         tracing::warn!(
             height = block.height,
             "no member has this block's transactions, and none was confirmed, so it is executed without them"
@@ -129,9 +132,13 @@ impl WriteOffs {
 
     /// Answers [`Fetch::WriteOff`].
     pub fn serve(&self, name: Digest) -> Vec<u8> {
+        codec::encode(&Report { missing: self.missing(name), pledges: self.pledges_of(name) })
+    }
+
+    fn pledges_of(&self, name: Digest) -> Vec<Signed<Pledge>> {
         let mut pledges = Vec::from_iter(self.pledges.lock().0.values().cloned());
         pledges.retain(|pledge| *pledge.unverified() == Pledge(name));
-        codec::encode(&Report { missing: self.missing(name), pledges })
+        pledges
     }
 
     fn is_written_off(&self, block: &Block) -> bool {
@@ -185,6 +192,8 @@ impl WriteOffs {
     /// Takes the other members' pledges, and returns what each says that it lacks.
     async fn ask_members(&self, name: Digest) -> Vec<(ValidatorId, Vec<Digest>)> {
         let committee = self.context.committee();
+        let returned = self.context.notices.lock().returned(name);
+        self.keep(name, &returned).await;
         let mut others = committee.members().to_vec();
         others.retain(|member| *member != self.context.me);
         let ask = async |member| {

@@ -28,6 +28,7 @@ const PART_BYTES: usize = 256 << 10;
 /// A witness that lags is offered this much of what a quorum of the others has already.
 const COSIGNED_BYTES: usize = 2 * Payload::MAX_BYTES;
 
+/// A block, and a list of its batches and of [notices](super::notices).
 type Content = (BlockCopy, Vec<Vec<u8>>);
 
 pub struct Copies {
@@ -45,6 +46,8 @@ struct Recent {
     parts: Vec<Vec<Digest>>,
     /// Of all its batches.
     size: usize,
+    /// They differ between validators, and so go with the votes.
+    notices: Vec<Vec<u8>>,
     sealed: OnceCell<Sealed>,
 }
 
@@ -87,10 +90,11 @@ impl Copies {
             filled += entry.size as usize;
         }
         let cosigned = self.context.chain.read(Chain::cosigned);
+        let notices = self.context.notices.lock().for_copy();
         let mut recent = self.recent.lock();
         recent.insert(
             height,
-            Arc::new(Recent { parts, size: payload.size(), sealed: OnceCell::new() }),
+            Arc::new(Recent { parts, size: payload.size(), notices, sealed: OnceCell::new() }),
         );
         forget_cosigned(&mut recent, cosigned);
     }
@@ -144,10 +148,14 @@ impl Copies {
     /// Puts back what leads on from the log, and returns the last height of that.
     pub async fn restore(&self, copies: Vec<Vec<u8>>) -> Option<u64> {
         let key = self.key.get()?;
+        let context = self.context.clone();
         let open = move || {
             let opened =
                 copies.into_iter().filter_map(|sealed| secrets::open::<Content>(key, &sealed));
             let (blocks, batches): (Vec<_>, Vec<_>) = opened.unzip();
+            for item in batches.iter().flatten() {
+                context.notices.lock().take_back(item);
+            }
             let batches =
                 batches.into_iter().flatten().filter_map(|bytes| Batch::parse(bytes.into()));
             (blocks, BTreeMap::from_iter(batches.map(|batch| (batch.digest, batch))))
@@ -172,14 +180,20 @@ impl Copies {
         // The other half is for the votes.
         let small = (COMMITTEE_BYTES / members).min(Extension::MAX_COPY_BYTES / 2);
         let copy = if framed.size() + block.size <= small {
-            OfferedCopy { parts: Vec::new(), sealed: self.seal(framed, &block.parts[0]).await? }
+            OfferedCopy {
+                parts: Vec::new(),
+                sealed: self.seal(framed, &block.parts[0], &block.notices).await?,
+            }
         } else {
             let name = async |place| {
                 Some(OfferedCopy::digest_of(&self.seal_part(height, block, place).await?))
             };
             let parts = join_all((0..block.parts.len()).map(name)).await;
             let parts = parts.into_iter().collect::<Option<_>>()?;
-            OfferedCopy { parts, sealed: self.seal(framed.take_votes(), &[]).await? }
+            OfferedCopy {
+                parts,
+                sealed: self.seal(framed.take_votes(), &[], &block.notices).await?,
+            }
         };
         Some(Sealed { copy, is_proved })
     }
@@ -190,14 +204,19 @@ impl Copies {
             framed = self.context.engine.copy_block(height).await?;
             framed.take_votes();
         }
-        self.seal(framed, &block.parts[place]).await
+        self.seal(framed, &block.parts[place], &[]).await
     }
 
-    async fn seal(&self, framed: BlockCopy, digests: &[Digest]) -> Option<Vec<u8>> {
+    async fn seal(
+        &self,
+        framed: BlockCopy,
+        digests: &[Digest],
+        notices: &[Vec<u8>],
+    ) -> Option<Vec<u8>> {
         let key = self.key.get()?;
         // The digests fix the batches, so a nonce is only ever used for one content.
-        let nonce = Digest::of("tollgate/copy-nonce/1", &(key, &framed, digests));
-        let mut batches = Vec::new();
+        let nonce = Digest::of("tollgate/copy-nonce/1", &(key, &framed, digests, notices));
+        let mut batches = notices.to_vec();
         for mut read in join_all(digests.iter().map(|&digest| self.mempool.read(digest, 0))).await {
             batches.push(read.pop()?.bytes.into());
         }

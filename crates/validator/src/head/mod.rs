@@ -5,4 +5,5 @@ pub mod chain;
 mod copies;
 pub mod cosignatures;
 pub mod hearing;
+pub mod notices;
 pub mod service;

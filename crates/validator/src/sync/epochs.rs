@@ -147,6 +147,7 @@ impl Archive {
                     fetched = this.fetch_certificate(&summary) => fetched,
                 },
             };
+            context.notices.lock().send(topic_of(summary.unverified().epoch), &summary);
             // Relays need not wait for the file: until it is written, the log is kept.
             let settled = Arc::new(Settled { summary, payouts, probes, draw });
             this.update(|index| index.publish(settled.clone()));
@@ -270,7 +271,11 @@ impl Archive {
     /// Answers [`Fetch::Summaries`].
     pub fn summaries(&self, first: Epoch, count: u8) -> Vec<Summary> {
         let epochs = (first.0..first.0.saturating_add(count.into())).map(Epoch);
-        self.index.read(|index| epochs.filter_map(|epoch| index.summary(epoch).cloned()).collect())
+        let find = |epoch| {
+            let own = self.index.read(|index| index.summary(epoch).cloned());
+            own.or_else(|| self.returned_certificate(epoch))
+        };
+        epochs.filter_map(find).collect()
     }
 
     pub fn holdings(&self) -> Holdings {
@@ -312,25 +317,41 @@ impl Archive {
     async fn fetch_certificate(&self, summary: &EpochSummary) -> Summary {
         loop {
             self.context.host.sleep(timers::EPOCH_CERTIFICATE).await;
-            if let Some(fetched) = self.ask_certificate(summary).await {
+            if let Some(fetched) = self.find_certificate(summary, EraNumber(u64::MAX)).await {
                 return fetched;
             }
         }
     }
 
-    /// An epoch that settles as its era ends can be certified in the next one too. All should show the same.
+    /// An epoch that settles as its era ends can be certified in the next one too, and so can one that is
+    /// replayed after a restore. All should show its first certificate.
     async fn earliest(&self, signed: Summary) -> Summary {
         let era = self.context.network.era_at(signed.era()).filter(|era| era.restart.is_none());
         if era.is_none_or(|era| signed.unverified().epoch >= era.start.unsettled) {
             return signed;
         }
-        self.ask_certificate(signed.unverified()).await.unwrap_or(signed)
+        self.find_certificate(signed.unverified(), signed.era()).await.unwrap_or(signed)
     }
 
-    async fn ask_certificate(&self, summary: &EpochSummary) -> Option<Summary> {
+    /// The earliest that witnesses have given back.
+    fn returned_certificate(&self, epoch: Epoch) -> Option<Summary> {
+        let mut returned = self.context.notices.lock().returned::<Summary>(topic_of(epoch));
+        returned.sort_by_key(Summary::era);
+        returned.into_iter().find(|returned| {
+            returned.unverified().epoch == epoch
+                && epoch_files::is_signed(&self.context.network, returned)
+        })
+    }
+
+    /// A witness's or a peer's, from before this era.
+    async fn find_certificate(&self, summary: &EpochSummary, before: EraNumber) -> Option<Summary> {
+        let fits = |found: &Summary| found.unverified() == summary && found.era() < before;
+        if let Some(returned) = self.returned_certificate(summary.epoch).filter(fits) {
+            return Some(returned);
+        }
         for peer in self.peers.shuffled() {
             let mut answer = self.ask_summaries(peer, summary.epoch, 1).await;
-            if let Some(fetched) = answer.pop_if(|fetched| fetched.unverified() == summary) {
+            if let Some(fetched) = answer.pop_if(|fetched| fits(fetched)) {
                 return Some(fetched);
             }
         }
@@ -430,4 +451,9 @@ impl Archive {
             result
         })
     }
+}
+
+/// Of the [notice](crate::head::notices) that has an epoch's certificate.
+fn topic_of(epoch: Epoch) -> Digest {
+    Digest::of("tollgate/epoch-notice/1", &epoch)
 }

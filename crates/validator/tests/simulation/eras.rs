@@ -253,6 +253,44 @@ fn disks_from_an_earlier_era_wait_once_they_are_shown_the_next_and_a_retired_key
     });
 }
 
+#[test]
+fn epochs_keep_their_certificates_when_every_disk_is_restored_from_an_earlier_era() {
+    Simulation::run(0, async |simulation| {
+        let all = witnesses([0, 1, 2, 3]);
+        let cluster = short_eras(&simulation, ids(&all));
+        let certificates = async |site: &Site, last: Epoch| {
+            let mut certificates = Vec::new();
+            for epoch in (0..=last.0).map(Epoch) {
+                let Some(Response::Epoch(shown)) = site.ask(Request::Epoch(epoch)).await else {
+                    panic!("{epoch} is not shown")
+                };
+                certificates.push(shown.signature());
+            }
+            certificates
+        };
+        witnessed(&cluster, &all, async {
+            reach(&cluster, &cluster.hosts, 1).await;
+            let images = Vec::from_iter(cluster.hosts.iter().map(|site| site.machine.image()));
+            reach(&cluster, &cluster.hosts, 2).await;
+            simulation.wait(Duration::from_secs(1)).await;
+            let last = cluster.hosts[0].status().settled_epoch.unwrap();
+            let before = certificates(&cluster.hosts[0], last).await;
+
+            restore(&cluster, images);
+            for site in &cluster.hosts {
+                let eras = cluster.network.eras_after(EraNumber::GENESIS);
+                site.ask(Request::ShowEras(eras)).await.unwrap();
+            }
+            reach(&cluster, &cluster.hosts, 2).await;
+            simulation.wait(Duration::from_secs(10)).await;
+            for site in &cluster.hosts {
+                assert!(certificates(site, last).await == before, "a certificate has changed");
+            }
+        })
+        .await;
+    });
+}
+
 /// While it is set, nothing can be certified.
 #[derive(Default)]
 struct LateSignatures(AtomicBool);

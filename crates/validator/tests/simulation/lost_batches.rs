@@ -44,8 +44,7 @@ fn after_the_loss(
         let (three, [fourth]) = cluster.hosts.split_at(3) else { unreachable!() };
         let lose = async {
             let clients = customers(&cluster).await;
-            let mut images = back_up(&cluster, &clients).await;
-            images.truncate(3);
+            let images = back_up(&cluster, &clients).await;
             all.iter().for_each(|witness| witness.is_down.set(!were_cosigned));
             cut.0.store(true, Relaxed);
             for nonce in 0..2 {
@@ -68,11 +67,14 @@ fn after_the_loss(
 #[test]
 fn the_log_goes_on_past_batches_that_nobody_has_and_no_witness_cosigned() {
     after_the_loss(false, async |cluster, clients, all, images| {
-        restore(cluster, images.clone());
+        restore(cluster, images.iter().take(3).cloned());
         all.iter().for_each(|witness| witness.is_down.set(false));
         assert_nothing_is_lost(cluster, clients, &cluster.hosts).await;
-        restore(cluster, images.into_iter().take(1));
-        assert_nothing_is_lost(cluster, clients, &cluster.hosts).await;
+        // One learns of the write-off again from its peers, and then all from the witnesses.
+        for count in [1, 4] {
+            restore(cluster, images.iter().take(count).cloned());
+            assert_nothing_is_lost(cluster, clients, &cluster.hosts).await;
+        }
     });
 }
 
@@ -80,7 +82,7 @@ fn the_log_goes_on_past_batches_that_nobody_has_and_no_witness_cosigned() {
 fn no_batch_is_written_off_while_the_witnesses_that_have_it_are_away() {
     after_the_loss(true, async |cluster, clients, all, images| {
         let height = cluster.hosts[3].status().height;
-        restore(cluster, images);
+        restore(cluster, images.into_iter().take(3));
         cluster.simulation.wait(Duration::from_secs(60)).await;
         assert!(cluster.hosts.iter().all(|site| site.status().height == height));
         all.iter().for_each(|witness| witness.is_down.set(false));

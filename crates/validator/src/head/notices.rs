@@ -1,0 +1,66 @@
+//! Signatures that are made beside the log, and that replaying it would not make again.
+//!
+//! They go to the witnesses inside the copies of the next blocks, and come back with those. Any member can put
+//! anything in a copy, so whoever uses a notice checks its signature.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tollgate_protocol::{Digest, codec};
+
+/// A witness keeps one validator's copy of each block, and validators get a signature a few blocks apart.
+const REPEATS: usize = 8;
+/// Of notices in one copy: a pledge from each of the most members.
+const BYTES_PER_COPY: usize = 12 << 10;
+/// Months of epochs' certificates.
+const MAX_RETURNED_BYTES: usize = 16 << 20;
+/// No batch begins with this, so a release that knows no notices passes over them.
+const TAG: u8 = 0;
+
+#[derive(Default)]
+pub struct Notices {
+    /// Oldest first, each with the number of copies that it is yet to go in.
+    outgoing: VecDeque<(Vec<u8>, usize)>,
+    returned: BTreeSet<Vec<u8>>,
+    returned_bytes: usize,
+}
+
+impl Notices {
+    pub fn send(&mut self, topic: Digest, notice: &impl BorshSerialize) {
+        self.outgoing.push_back((codec::encode(&(TAG, topic, notice)), REPEATS));
+        while self.outgoing.iter().map(|(bytes, _)| bytes.len()).sum::<usize>() > BYTES_PER_COPY {
+            self.outgoing.pop_front();
+        }
+    }
+
+    /// What goes in the next copy.
+    pub fn for_copy(&mut self) -> Vec<Vec<u8>> {
+        let mut notices = Vec::new();
+        for (bytes, left) in &mut self.outgoing {
+            notices.push(bytes.clone());
+            *left -= 1;
+        }
+        self.outgoing.retain(|(_, left)| *left > 0);
+        notices
+    }
+
+    /// Takes an item of a copy that has come back, if it is a notice.
+    pub fn take_back(&mut self, item: &[u8]) {
+        if item.first() == Some(&TAG)
+            && self.returned_bytes + item.len() <= MAX_RETURNED_BYTES
+            && self.returned.insert(item.to_vec())
+        {
+            self.returned_bytes += item.len();
+        }
+    }
+
+    /// Those on a topic that have come back, unchecked.
+    pub fn returned<T: BorshDeserialize>(&self, topic: Digest) -> Vec<T> {
+        let prefix = codec::encode(&(TAG, topic));
+        let on_topic = self
+            .returned
+            .range(prefix.clone()..)
+            .map_while(|bytes| bytes.strip_prefix(&prefix[..]));
+        on_topic.filter_map(|bytes| codec::decode(bytes, bytes.len()).ok()).collect()
+    }
+}
