@@ -2,10 +2,10 @@
 
 pub mod restart;
 
-use std::io::Write;
 use std::net::SocketAddr;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
@@ -247,7 +247,7 @@ pub fn may_take(key: &Path, handover: Digest) -> Result<bool, FileError> {
     Ok(exported.is_none_or(|own| own == handover))
 }
 
-/// What a first start's note begins with, for a founding file of these bytes.
+/// What a first start's note holds, for a founding file of these bytes.
 pub fn founding_digest(bytes: &[u8]) -> Digest {
     Digest::of("tollgate/first-start/1", bytes)
 }
@@ -261,30 +261,31 @@ pub fn first_start_note(key: &Path) -> PathBuf {
 pub fn note_first_start(key: &Path, founding: Digest) -> Result<(), files::FileError> {
     let note = first_start_note(key);
     files::write(&note, &founding.0)?;
-    let stamp = stamp_of(&note)?;
-    let append = || std::fs::File::options().append(true).open(&note)?.write_all(&stamp.0);
-    append().map_err(FileError::at(&note))
+    let stamp = || {
+        let file = std::fs::File::open(&note)?;
+        let metadata = file.metadata()?;
+        let last_second = (metadata.mtime() as u64).saturating_sub(1);
+        file.set_modified(UNIX_EPOCH + Duration::new(last_second, stamp_of(&metadata)))
+    };
+    stamp().map_err(FileError::at(&note))
 }
 
 /// Whether a note is its founders' word that their log has not begun: it is the very file that a ceremony has lately
 /// written, or its operator's own empty one. Any other may have come back from a backup.
 pub fn is_fresh(note: &Path) -> bool {
     /// As long as founders wait for each other. A volume's snapshot brings back the very file.
-    const FRESH_FOR: std::time::Duration = std::time::Duration::from_secs(3600);
-    let check = || {
-        let age = std::fs::metadata(note).ok()?.modified().ok()?.elapsed().ok()?;
-        let content = std::fs::read(note).ok()?;
-        Some(age < FRESH_FOR && (content.is_empty() || content.ends_with(&stamp_of(note).ok()?.0)))
-    };
-    check().unwrap_or(false)
+    const FRESH_FOR: Duration = Duration::from_secs(3600);
+    let Ok(metadata) = std::fs::metadata(note) else { return false };
+    let age = metadata.modified().ok().and_then(|at| at.elapsed().ok());
+    age.is_some_and(|age| age < FRESH_FOR)
+        && (metadata.len() == 0 || metadata.mtime_nsec() == i64::from(stamp_of(&metadata)))
 }
 
-/// What tells a file from its copies.
-fn stamp_of(file: &Path) -> Result<Digest, files::FileError> {
-    use std::os::unix::fs::MetadataExt;
-    let metadata = std::fs::metadata(file).map_err(files::FileError::at(file))?;
-    let born = metadata.created().ok().and_then(|at| at.duration_since(std::time::UNIX_EPOCH).ok());
-    Ok(Digest::of("tollgate/file-stamp/1", &(metadata.ino(), born.map(|at| at.as_nanos()))))
+/// What tells a file from its copies. A note has it as the nanoseconds of its modification time.
+fn stamp_of(file: &std::fs::Metadata) -> u32 {
+    let born = file.created().ok().and_then(|at| at.duration_since(UNIX_EPOCH).ok());
+    let digest = Digest::of("tollgate/file-stamp/1", &(file.ino(), born.map(|at| at.as_nanos())));
+    u32::from_le_bytes(*digest.0.first_chunk().expect("32 bytes hold 4")) % 1_000_000_000
 }
 
 fn export_note(key: &Path) -> PathBuf {

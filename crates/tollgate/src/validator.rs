@@ -204,7 +204,7 @@ fn first_start(config: &Config) -> anyhow::Result<(PathBuf, bool)> {
         )
     })?;
     let founding = fs::read(&config.founding).map_err(FileError::at(&config.founding))?;
-    Ok((note, named.is_empty() || named.starts_with(&crate::found::founding_digest(&founding).0)))
+    Ok((note, named.is_empty() || named == crate::found::founding_digest(&founding).0))
 }
 
 fn note_of(config: &Config) -> PathBuf {
