@@ -3,6 +3,8 @@
 //! A log is set aside only on this evidence. A bug would strike every validator at once, and if they all
 //! set their logs aside, the blocks since the last snapshot would be on nobody's disk.
 
+use std::collections::BTreeSet;
+
 use bytes::BufMut;
 use commonware_codec::{Buf, EncodeSize, Read, Write};
 use commonware_cryptography::blake3::Digest;
@@ -27,11 +29,17 @@ pub(crate) async fn scrub<E: Runtime>(
     for name in ["finalizations", "blocks"] {
         read_all(&context, archive_config(&pages, &shared.position.get(), name, ())).await?;
     }
+    // Any of a cache's three folders may be the one that is left.
+    let caches = partitions.iter().filter_map(|name| {
+        let (cache, _) = name.rsplit_once('-')?;
+        cache.contains("-cache-cache-").then_some(cache)
+    });
+    for cache in BTreeSet::from_iter(caches) {
+        read_all(&context, cache_config(shared, &pages, cache)).await?;
+    }
     for partition in partitions {
         if partition.starts_with(&format!("{FORMAT}-votes-")) {
             replay(&context, &pages, partition.clone(), drop).await?;
-        } else if let Some(cache) = partition.strip_suffix("-key") {
-            read_all(&context, cache_config(shared, &pages, cache)).await?;
         } else if partition.ends_with("-metadata") {
             // Such a store keeps two copies and mends itself, unless a file's header is bad.
             for file in context.scan(partition).await.map_err(Failure::of_storage)? {
