@@ -9,4 +9,5 @@
 - **Tests.** `what_root_writes_never_goes_through_a_link_that_a_service_has_planted`.
 - **Cost.** Two system calls for each name in a path, for root only. Root needs `/proc` to write in another user's folder.
 - **Rejected.** `O_NOFOLLOW` alone, which leaves a linked `data` folder open. Acting as the folder's owner with `setfsuid`, which fails for a folder of root's inside a user's home.
-- **What is left.** A validator's appends, its export, the engine's files and the witness's journal do not go through `files` yet. This has no test. Run `validator export` and `validator upgrade` as the service's user.
+- **Validators and witnesses.** Their appends, renames and deletions, and the upgrade's, go through `files` too. Commonware opens the engine's files by name, so a start, an export and an upgrade first look through the whole data folder for such a link. Tests: `what_root_writes_or_deletes_never_goes_through_a_link_that_the_validator_has_planted`, `what_root_writes_in_a_start_or_an_export_is_refused_if_the_validator_has_planted_a_link`.
+- **What is left.** While root *runs* a validator in another user's folder, that user can still plant a link under `data/engine`. That has no test. Run it as the folder's owner.

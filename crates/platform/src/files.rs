@@ -162,6 +162,32 @@ pub fn append(path: &Path, content: &[u8]) -> Result<(), FileError> {
     attempt().map_err(FileError::at(path))
 }
 
+/// Gives a file another name, durably. Root follows links as in [`open`].
+pub fn rename(from: &Path, to: &Path) -> io::Result<()> {
+    in_folder(from, |from| {
+        in_folder(to, |to| fs::rename(from, to))?;
+        sync_parent(from)
+    })
+}
+
+/// Deletes a file. Root follows links as in [`open`].
+pub fn remove(path: &Path) -> io::Result<()> {
+    in_folder(path, |name| fs::remove_file(name))
+}
+
+/// Fails if there is a link under this folder that [`open`] would not follow. It is for a folder in which a library
+/// opens files by name, and cannot stop a link that is planted later.
+pub fn check_links(folder: &Path) -> Result<(), FileError> {
+    for entry in fs::read_dir(folder).into_iter().flatten().flatten() {
+        let path = entry.path();
+        if path.is_symlink() {
+            pin(&path).map_err(FileError::at(&path))?;
+        }
+        check_links(&path)?;
+    }
+    Ok(())
+}
+
 /// Makes a folder and any that are missing above it, durably.
 pub fn create_folder(path: &Path) -> Result<(), FileError> {
     let missing: Vec<_> = path.ancestors().take_while(|folder| !folder.is_dir()).collect();

@@ -155,15 +155,7 @@ impl Upgrade {
         let aside = self.folder.path(ASIDE);
         files::create_folder(&aside)?;
         if let Some(Converted { handover, ledger, .. }) = &self.converted {
-            let path = self.folder.path(BASE);
-            let write = || {
-                let file = File::create(&path)?;
-                handover.write(ledger, &file)?;
-                file.sync_all()?;
-                sync_parent(&path)
-            };
-            write().map_err(FileError::at(&path))?;
-            files::give_to_owner_of(&aside, &path);
+            files::write_with(&self.folder.path(BASE), |file| handover.write(ledger, file))?;
         }
         let before = fs::read(&self.founding_file).map_err(FileError::at(&self.founding_file))?;
         let after = self.founding.to_bytes();
@@ -174,16 +166,11 @@ impl Upgrade {
         for part in [SNAPSHOTS_DIR, BATCHES_DIR, "committee", ENGINE] {
             let path = self.folder.path(part);
             if path.exists() {
-                let moved = fs::rename(&path, aside.join(part)).and_then(|()| sync_parent(&path));
-                moved.map_err(FileError::at(&path))?;
+                files::rename(&path, &aside.join(part)).map_err(FileError::at(&path))?;
             }
         }
         Ok(())
     }
-}
-
-fn sync_parent(path: &Path) -> io::Result<()> {
-    File::open(path.parent().expect("it is in the data folder"))?.sync_all()
 }
 
 /// The head of an export in format 1.

@@ -88,6 +88,7 @@ impl Folder {
     /// The same, if it belongs to this genesis or to none yet, and every file in it can be opened. From here
     /// on, a file that fails a check is taken for damaged, so an operator's mistake must be caught now.
     pub(crate) fn open(network: &Network, path: &Path) -> Result<Self, FileError> {
+        files::check_links(path)?;
         let folder = Self::of(network, path);
         for dir in [GENESIS_DIR, COMMITTEE_DIR, SNAPSHOTS_DIR, BATCHES_DIR, EPOCHS_DIR, NOTES_DIR] {
             let dir = folder.path(dir);
@@ -133,13 +134,11 @@ impl Disk for Folder {
     fn append(&self, name: &str, bytes: &[u8]) {
         self.change(name, |dir, path| {
             let attempt = || {
-                let mut file = OpenOptions::new().append(true).create(true).open(path)?;
+                let mut file = files::open(path, OpenOptions::new().append(true).create(true))?;
                 let is_new = file.metadata()?.len() == 0;
                 file.write_all(bytes)?;
                 file.sync_data()?;
                 if is_new {
-                    // An export may be run as root.
-                    files::give_to_owner_of(dir, path);
                     File::open(dir)?.sync_all()?;
                 }
                 io::Result::Ok(())
@@ -175,14 +174,13 @@ impl Disk for Folder {
     }
 
     fn rename(&self, from: &str, to: &str) {
-        self.change(to, |dir, path| {
-            let renamed = fs::rename(self.path(from), path);
-            renamed.and_then(|()| File::open(dir)?.sync_all()).map_err(FileError::at(path))
+        self.change(to, |_, path| {
+            files::rename(&self.path(from), path).map_err(FileError::at(path))
         });
     }
 
     fn remove(&self, name: &str) {
-        if let Err(error) = fs::remove_file(self.path(name))
+        if let Err(error) = files::remove(&self.path(name))
             && error.kind() != io::ErrorKind::NotFound
         {
             tracing::warn!(name, %error, "cannot delete a file that is no longer needed");
@@ -237,6 +235,18 @@ mod tests {
     use std::os::unix::fs::{MetadataExt, chown};
 
     use super::*;
+
+    #[test]
+    fn what_root_writes_or_deletes_never_goes_through_a_link_that_the_validator_has_planted() {
+        const SERVICE: Option<u32> = Some(65534);
+        let [data, roots] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        chown(data.path(), SERVICE, SERVICE).expect("this test needs root");
+        fs::write(roots.path().join("0-8"), b"root's").unwrap();
+        std::os::unix::fs::symlink(roots.path(), data.path().join(NOTES_DIR)).unwrap();
+        std::os::unix::fs::lchown(data.path().join(NOTES_DIR), SERVICE, SERVICE).unwrap();
+        Folder::new(data.path()).remove("notes/0-8");
+        assert!(roots.path().join("0-8").exists());
+    }
 
     #[test]
     fn what_root_writes_in_a_validators_folder_belongs_to_the_validator() {
