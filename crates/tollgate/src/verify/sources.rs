@@ -8,12 +8,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
+use futures::StreamExt;
 use futures::future::join_all;
+use futures::stream::FuturesUnordered;
 use tokio::time::timeout;
+use tollgate_protocol::rpc::{self, Request, Response, RpcError};
 use tollgate_protocol::{
-    Digest, Draw, Endpoint, Epoch, EpochSummary, Holdings, Measurement, Network, Payout,
+    Digest, Draw, DrawProof, Endpoint, Epoch, EpochSummary, Holdings, Measurement, Network, Payout,
 };
-use tollgate_uplink::{Backoff, CallError, Direct, Route, Uplink};
+use tollgate_uplink::{Backoff, CallError, Direct, Route, Uplink, exchange};
 
 const SURVEY_TIMEOUT: Duration = Duration::from_secs(5);
 /// With [`Backoff`]'s pauses, enough to outlast a rate limit or a validator's restart: about 10 s.
@@ -64,14 +67,45 @@ impl Sources {
     pub async fn tables(&self, summary: &EpochSummary) -> anyhow::Result<Option<Tables>> {
         let ask = async |uplink: &Uplink| {
             let (payouts, measurements) = uplink.tables(summary).await?;
-            let mut draw = None;
-            if measurements.iter().any(|row| !row.committee.is_empty()) {
-                let proof = uplink.draw(summary.epoch).await?;
-                draw = Some(proof.verify(&self.network).or(Err(CallError::Forged))?);
-            }
+            let proof = if measurements.iter().any(|row| !row.committee.is_empty()) {
+                Some(uplink.draw(summary.epoch).await?)
+            } else {
+                self.draw_if_any(uplink, summary.epoch).await?
+            };
+            let draw = proof.map(|proof| proof.verify(&self.network));
+            let draw = draw.transpose().or(Err(CallError::Forged))?;
             Ok(Tables { payouts, measurements, draw })
         };
         self.fetch(summary.epoch, Holdings::lacks_rows, ask).await
+    }
+
+    /// Rows with no committee do not show whether their epoch had a draw, and the census depends on that.
+    async fn draw_if_any(
+        &self,
+        uplink: &Uplink,
+        epoch: Epoch,
+    ) -> Result<Option<DrawProof>, CallError> {
+        let routes = uplink.routes();
+        let request = rpc::encode(&Request::Draw(epoch, None));
+        let asked = routes.iter().map(|route| exchange(&**route, request.clone().into()));
+        let mut answers = FuturesUnordered::from_iter(asked);
+        let mut denials = 0;
+        while let Some(answer) = answers.next().await {
+            match answer {
+                Ok(Response::Draw(proof))
+                    if proof.roster.epoch == epoch
+                        && proof.clone().verify(&self.network).is_ok() =>
+                {
+                    return Ok(Some(proof));
+                }
+                Err(CallError::Unanswered(RpcError::NotFound)) => denials += 1,
+                _ => {}
+            }
+            if denials > self.max_liars || denials == routes.len() {
+                return Ok(None);
+            }
+        }
+        Err(CallError::Unanswered(RpcError::Unreachable))
     }
 
     async fn over(network: &Network, routes: Vec<Arc<dyn Route>>, max_liars: usize) -> Self {
@@ -139,9 +173,9 @@ mod tests {
     use async_trait::async_trait;
     use bytes::Bytes;
     use tokio::time::Instant;
-    use tollgate_protocol::rpc::{self, Reply, Request, Response, RpcError};
+    use tollgate_protocol::rpc::Reply;
     use tollgate_protocol::testing::Authority;
-    use tollgate_protocol::{Row, Supply, Timestamp, Version};
+    use tollgate_protocol::{Roster, Row, Supply, Timestamp, Version};
 
     use super::*;
 
@@ -150,6 +184,8 @@ mod tests {
     #[derive(Clone, Copy, PartialEq)]
     enum Conduct {
         Keeps,
+        /// Has a draw for each epoch too.
+        Drew,
         Pruned,
         Silent,
         /// Says that it has the rows, and never sends them.
@@ -194,6 +230,10 @@ mod tests {
                 (Request::Measurements(epoch, _), _) => {
                     Response::Measurements(certified(epoch), tollgate_protocol::testing::piece(&[]))
                 }
+                (Request::Draw(epoch, _), Drew) => {
+                    let roster = Roster { epoch, relays: Vec::new(), probers: Vec::new() };
+                    Response::Draw(DrawProof { beacon: self.0.certify(roster.beacon()), roster })
+                }
                 _ => return Err(RpcError::NotFound),
             });
             Ok(rpc::encode(&reply).into())
@@ -227,6 +267,16 @@ mod tests {
             }
             assert_eq!(began.elapsed(), Duration::ZERO);
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_draw_that_gave_no_committee_is_fetched_and_one_validator_alone_cannot_deny_it() {
+        let has_draw = async |conducts| {
+            let tables = sources(conducts).await.tables(&summary(Epoch(3), Keeps)).await;
+            Some(tables.ok()??.draw.is_some())
+        };
+        assert_eq!(has_draw([Keeps, Drew, Drew, Drew]).await, Some(true));
+        assert_eq!(has_draw([Keeps, Keeps, Keeps, Silent]).await, Some(false));
     }
 
     #[tokio::test(start_paused = true)]
