@@ -132,6 +132,46 @@ impl Uplink {
         timeout(2 * RIVALS_WITHIN, Box::pin(look)).await.ok();
     }
 
+    /// The eras to show a node that knows this one. A restart's network file is written before its witnesses approve,
+    /// so their approvals may have to be fetched first.
+    pub async fn eras_after(&self, known: EraNumber) -> Vec<EraProof> {
+        let network = self.network();
+        let is_approved = |proof: &EraProof| {
+            let last =
+                network.era_at(EraNumber(proof.era.number.0 - 1)).expect("eras form a chain");
+            let witnesses = proof
+                .approvals
+                .iter()
+                .filter(|approval| last.witnesses.contains(approval.signer.into()));
+            proof.era.restart.is_none() || witnesses.count() >= last.witnesses.quorum()
+        };
+        let gather = async {
+            let mut asked = self.keeper().hearsay.lock().await;
+            if asked.is_some_and(|at| at.elapsed() < HEARSAY_EVERY) {
+                return;
+            }
+            *asked = Some(Instant::now());
+            let routes = self.routes();
+            let mut pages = FuturesUnordered::new();
+            pages.extend(routes.iter().map(|route| ask(&**route, known)));
+            while let Some(mut page) = pages.next().await {
+                // A later era is taken only after a look for its rivals.
+                page.retain(|proof| proof.era.number <= network.era());
+                if EraProof::is_page(&page) {
+                    let following = network.clone();
+                    tollgate_runtime::spawn_blocking(move || following.follow(&page)).await.ok();
+                }
+                if network.eras_after(known).iter().all(is_approved) {
+                    return;
+                }
+            }
+        };
+        if !network.eras_after(known).iter().all(is_approved) {
+            timeout(RIVALS_WITHIN, Box::pin(gather)).await.ok();
+        }
+        network.eras_after(known)
+    }
+
     /// Returns whether the request is worth sending again. A relay's route speaks for this node itself.
     async fn share_eras(&self, route: &dyn Route, theirs: EraNumber) -> bool {
         let network = self.network();

@@ -144,7 +144,7 @@ pub async fn forward_request(uplink: &Uplink, request: &[u8]) -> Reply {
             let file = NetworkFile { genesis: network.genesis().clone(), endpoints: Vec::new() };
             Ok(Response::Network(Box::new(file)))
         }
-        Request::Eras(after) => Ok(Response::Eras(network.eras_after(after))),
+        Request::Eras(after) => Ok(Response::Eras(uplink.eras_after(after).await)),
         // The user checks these too. Checking here keeps one lying validator from blocking it.
         Request::Tip | Request::GatewayKey => {
             let epoch = uplink.latest().map(|checkpoint| checkpoint.epoch).unwrap_or_default();

@@ -93,3 +93,42 @@ async fn a_user_behind_a_relay_goes_on_in_the_next_era_with_no_failed_call() {
         validators.begin_era(Boundary::ORIGIN);
     }
 }
+
+/// Answers every request with these eras.
+struct Shows(Vec<EraProof>);
+
+#[async_trait]
+impl Route for Shows {
+    async fn exchange(&self, _: Bytes) -> Result<Bytes, RpcError> {
+        Ok(rpc::encode(&rpc::Reply::Ok(Response::Eras(self.0.clone()))).into())
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_with_a_restarts_own_file_shows_others_the_witnesses_approvals_too() {
+    use tollgate_protocol::{Era, Restart, SecretKey};
+    let [member, witness] = [1, 2].map(|seed| SecretKey::from_seed([seed; 32]));
+    let validators = Authority::default();
+    let mut last = validators.next_era(Boundary::ORIGIN);
+    last.era.members = vec![member.id()];
+    last.era.witnesses = vec![witness.id()].try_into().unwrap();
+    let era = Era {
+        number: last.era.number.next(),
+        previous: last.era.digest(),
+        restart: Some(Restart { handover: Digest::ZERO, lost: None }),
+        ..last.era.clone()
+    };
+    let approved_by = |keys: &[&SecretKey]| {
+        let approvals =
+            keys.iter().map(|key| era.approve(validators.network().id(), key)).collect();
+        EraProof { era: era.clone(), certificate: None, approvals }
+    };
+    let network = |eras: &[EraProof]| {
+        Network::with_eras(validators.network().genesis().clone(), eras).unwrap()
+    };
+    let validator = Arc::new(Shows(vec![approved_by(&[&member, &witness])]));
+    let relay = Uplink::new(network(&[last.clone(), approved_by(&[&member])]), vec![validator]);
+    let user = network(&[last]);
+    user.follow(&relay.eras_after(user.era()).await);
+    assert_eq!(user.era(), era.number);
+}
