@@ -9,6 +9,7 @@ mod workload;
 
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
@@ -23,8 +24,9 @@ use tollgate_uplink::Uplink;
 use self::workload::{Workload, verify_us};
 use crate::measures::quantile;
 use crate::report::Report;
-use crate::rig::{Connections, GenesisSpec, Paths, Placement, Rig, retry};
+use crate::rig::{Connections, GenesisSpec, Paths, Placement, Rig, RoundTrip, retry};
 use crate::scenario::Targets;
+use crate::witnesses::WitnessKeys;
 
 /// What to flood with.
 #[derive(Clone, Debug, clap::Args)]
@@ -42,6 +44,9 @@ pub struct Flood {
     /// How many validators to start on this host.
     #[arg(long, default_value_t = 4)]
     validators: usize,
+    /// How many witnesses cosign their log, in this process.
+    #[arg(long, default_value_t = 0)]
+    witnesses: usize,
     /// The epoch's length. It must leave the validators time to start.
     #[arg(long, default_value_t = 30)]
     epoch_s: u64,
@@ -79,6 +84,8 @@ impl Flood {
         let mut rig = Rig::found(&self.out, &self.placement, &keys, genesis_spec, |preload| {
             workload.fill(preload)
         })?;
+        let witnesses = keys.witnesses(self.witnesses);
+        rig.appoint(&witnesses)?;
         let paths =
             Paths::uniform(&rig.endpoints, Duration::from_millis(self.validator_rtt_ms), None);
         if let Some(place) = self.placement.serve {
@@ -92,6 +99,7 @@ impl Flood {
             &mut rig,
             &paths,
             &workload,
+            &witnesses,
             &mut report,
         ))?;
         report.conclude(&Targets::default(), &self.out)
@@ -102,11 +110,15 @@ async fn flood(
     rig: &mut Rig,
     paths: &Paths,
     workload: &Workload,
+    witnesses: &WitnessKeys,
     report: &mut Report,
 ) -> anyhow::Result<()> {
     let recorder = Recorder::in_memory();
     let claims = workload.sign(rig.network.id(), &recorder);
     (0..rig.endpoints.len()).try_for_each(|place| rig.start(place, paths))?;
+    let unrecorded = Connections::unrecorded(rig);
+    let reach: RoundTrip = Arc::new(|_| Some(Duration::ZERO));
+    let _witnesses = witnesses.start(&rig.network_file(), |_| unrecorded.own_uplink(&reach))?;
     rig.ready().await?;
     let connections = Connections::to(rig, &recorder);
     let observer = connections.uplink(0);
