@@ -10,7 +10,7 @@ use tollgate_protocol::{
     ByteCount, ChannelId, Epoch, EpochSummary, Measurement, Params, Payout, Rate, RelayId,
     Transaction,
 };
-use tollgate_uplink::{CallError, Followed, Uplink};
+use tollgate_uplink::{Backoff, CallError, Followed, Uplink};
 
 use super::settled::Settled;
 use super::{Accounts, Earnings, EpochRecord, ledger_time};
@@ -80,6 +80,7 @@ impl Payouts {
     async fn follow_rows(&self, missed_row: &Notify) {
         let polling = PayoutPolling::new(self.uplink.network().params());
         let uplink = self.uplink.with_hedge_delay(polling.hedge_delay);
+        self.forget_undone_rows().await;
         let mut oldest = Epoch(0);
         loop {
             let epoch = self.next_ended(oldest).await;
@@ -118,6 +119,35 @@ impl Payouts {
             }
             self.update_limits();
             self.earnings.archive_soon();
+        }
+    }
+
+    /// A restart of the network may have undone epochs that were read. Their rows are dropped, back to one that the
+    /// ledger still has.
+    async fn forget_undone_rows(&self) {
+        if self.uplink.network().origin().restart.is_none() {
+            return;
+        }
+        let mut backoff = Backoff::default();
+        let settled = loop {
+            match self.uplink.tip().await {
+                Ok(tip) => break tip.settled,
+                Err(_) => backoff.pause().await,
+            }
+        };
+        let newest = || self.earnings.accounts.lock().epochs().back().cloned();
+        while let Some(own) = newest() {
+            if Some(own.epoch) <= settled {
+                let row = match self.uplink.follow_payout(own.epoch, self.id, |_| {}).await {
+                    Followed::Row(row, summary) => (Some(row), summary.end_ms),
+                    Followed::Absent(summary) => (None, summary.end_ms),
+                    Followed::Unavailable => return,
+                };
+                if row == (own.payout, own.end_ms) {
+                    return;
+                }
+            }
+            self.earnings.accounts.lock().forget_last_epoch();
         }
     }
 
