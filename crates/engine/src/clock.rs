@@ -15,7 +15,8 @@ use crate::{Block, Host};
 
 /// How far ahead of a voter's clock a block may be, so that small errors cost no time.
 pub(crate) const TOLERANCE_MS: u64 = 500;
-const ABSURD_MS: u64 = 24 * 3_600_000;
+/// A clock that is 10 years behind the log was never set.
+const ABSURD_MS: u64 = 10 * 365 * 24 * 3_600_000;
 /// A log that is ahead loses 1 ms in so many.
 const SLEW: u64 = 10;
 /// One block can fail in an outage, and the first after that must bear the true time.
