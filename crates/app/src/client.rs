@@ -342,10 +342,11 @@ fn open_in_browser(link: &str, data: &Path) {
 async fn announce(client: &Client, server: Option<&Server>, tun: &Switch, output: Output) {
     let page = server.map(Server::link);
     // The log says what is wrong meanwhile. The cure may be a gift, which the page takes only by this link.
-    let mut untold = page.as_ref().filter(|_| !output.json);
+    let mut untold = page.as_ref();
     while client.ready().await.is_err() {
         if let Some(link) = untold.take() {
-            crate::output::line(format_args!("Not connected yet.\n  Your page     {link}")).ok();
+            let text = format!("Not connected yet.\n  Your page     {link}");
+            output.show(&json!({ "page": link, "waiting_for": "connection" }), text).ok();
         }
         sleep(Duration::from_secs(1)).await;
     }

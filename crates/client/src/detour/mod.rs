@@ -137,6 +137,8 @@ impl Detours {
     /// It blocks.
     pub fn save(&self) -> Result<(), FileError> {
         let mut written = self.written.lock();
+        let found = Saved::load(&self.folder);
+        self.saved.lock().merge(&written, found);
         let saved = self.saved.lock().clone();
         if saved != *written {
             saved.save(&self.folder)?;

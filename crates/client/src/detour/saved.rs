@@ -79,6 +79,17 @@ impl Saved {
         files::save(&data.join(Self::FILE), Self::FORMAT, self)
     }
 
+    /// Takes what [`Detour::save_in`] has added to the file, which held `before` when a join began.
+    pub fn merge(&mut self, before: &Self, found: Self) {
+        for mirror in found.given.into_iter().rev().filter(|mirror| !before.given.contains(mirror))
+        {
+            self.add(Detour::Mirror(mirror));
+        }
+        if found.proxy.is_some() && self.proxy == before.proxy {
+            self.proxy = found.proxy;
+        }
+    }
+
     pub fn add(&mut self, detour: Detour) {
         match detour {
             Detour::Mirror(mirror) if self.given.contains(&mirror) => {}

@@ -8,7 +8,7 @@ use std::time::Duration;
 use base64::prelude::*;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, copy_bidirectional};
 use tokio::time::{Instant, sleep};
-use tollgate_client::{Client, Config};
+use tollgate_client::{Client, Config, Detour};
 use tollgate_protocol::Mirror;
 use tollgate_protocol::rpc::Request;
 use tollgate_relay::{MirrorCertificate, serve_mirror};
@@ -189,4 +189,19 @@ async fn a_relay_that_connects_and_forwards_nothing_does_not_keep_a_newcomer_fro
     let since = Instant::now();
     let client = world.try_client(config).await.unwrap();
     assert_online_within_a_minute(&world, &client, since).await;
+}
+
+#[simulated]
+async fn a_detour_that_is_saved_during_a_join_is_kept() {
+    let world = World::new(&[true]).await;
+    let mut config = world.config();
+    config.invite.as_mut().unwrap().mirrors.push(start_mirror(&world, true).0);
+    let data = config.data.clone();
+    *world.relays[0].wire.hiccup.lock() = Duration::from_secs(2);
+    let post = async {
+        sleep(Duration::from_millis(500)).await;
+        "socks5://127.0.0.1:9050".parse::<Detour>().unwrap().save_in(&data).unwrap();
+    };
+    let (client, ()) = tokio::join!(world.client(config, 1), post);
+    assert!(client.has_local_detour());
 }

@@ -1076,7 +1076,10 @@ impl User {
     }
 
     pub fn await_connection(&mut self) {
-        let addresses = self.next_line();
+        let mut addresses = self.next_line();
+        if addresses["waiting_for"] == "connection" {
+            addresses = self.next_line();
+        }
         self.node.api = format!("http://{}", text(&addresses["api"]));
         self.node.socks = Some(text(&addresses["socks"]));
         self.node.http = Some(text(&addresses["http"]));
@@ -1140,4 +1143,16 @@ fn failure(arguments: &[&str]) -> String {
 
 pub fn text(value: &Value) -> String {
     value.as_str().unwrap().to_owned()
+}
+
+#[test]
+fn a_client_that_cannot_connect_gives_an_app_its_page() {
+    let mut net = Devnet::without_validators(2);
+    let link = &text(&wallet(&friend(&net), &["gift", "2GB", "--invite"])["link"]);
+    let phone = home(&net, "phone");
+    drop(User::start(&net, &phone, &["--invite", link]));
+    net.all("relay").iter().for_each(|relay| net.stop(relay, Signal::KILL));
+    let line = User::launch(&net, &phone, &[]).next_line();
+    assert_eq!(line["waiting_for"], "connection");
+    assert!(text(&line["page"]).contains("?key="));
 }
