@@ -1,7 +1,7 @@
 //! Which path carries a new connection, and what its fate says of that path.
 //!
-//! A site stays on its exit while that path is good, or is only slow and the site downloads little, since logins
-//! are often tied to an address. A new site goes where it can expect the most: `quality / (1 + other sites that are downloading there)`.
+//! A site stays on its exit while that path is good, since logins are often tied to an address. A new
+//! site goes where it can expect the most: `quality / (1 + other sites that are downloading there)`.
 //! A path that has not been timed wins a tie, so each is tried without any being favoured by its score.
 //! Ties among the rest are drawn at random, and are common, since speed counts only up to a point
 //! (`demand.rs`). Two hops are taken only if they are worth their price (`length.rs`).
@@ -15,7 +15,6 @@ use rand::seq::IndexedRandom;
 use tollgate_protocol::{ByteCount, RelayId};
 use tollgate_runtime::Instant;
 
-use super::backoff::Clock;
 use super::{Opening, Pool, Relay, ServiceRecord, SessionId, Stopwatch, Transfer};
 use crate::wire;
 
@@ -102,8 +101,6 @@ pub(super) struct Pin {
     exit: RelayId,
     placed: Instant,
     used: Instant,
-    /// One of its downloads has been long enough to time.
-    needs_speed: bool,
     /// One of its downloads has lasted a whole lap.
     is_bulk: bool,
     /// A slow site makes every path look slow, and must not be chased from exit to exit.
@@ -227,7 +224,6 @@ impl Pool {
                 connection.active = now;
                 self.demand.record(transfer);
                 if let Some(pin) = self.pins.get_mut(&connection.site) {
-                    pin.needs_speed = true;
                     pin.is_bulk |= transfer.duration >= Stopwatch::LAP;
                 }
                 // Either hop may be the slow one.
@@ -395,18 +391,7 @@ impl Pool {
         let length = |path| self.hops(path).count();
         let has_wrong_length = length(best) != length(home)
             && (self.class(best), length(best)) < (self.class(home), length(home));
-        let is_adequate = self.is_good(home) || !pin.needs_speed && self.is_sound(home);
-        is_adequate && (is_in_use || !(is_crowded_out || has_wrong_length))
-    }
-
-    /// Whether a path, however slow, still serves a site that has been used in the last epoch.
-    pub(super) fn keeps_a_site(&self, path: SessionId, clock: &Clock) -> bool {
-        let exit = self.sessions[&path].relay;
-        let kept = self.pins.values().filter(|pin| pin.exit == exit && !pin.needs_speed);
-        let used = kept.map(|pin| pin.used).max();
-        self.is_exit(path)
-            && self.is_sound(path)
-            && used.is_some_and(|used| !clock.has_reached(used + self.epoch()))
+        self.is_good(home) && (is_in_use || !(is_crowded_out || has_wrong_length))
     }
 
     fn pin(&mut self, site: &str, path: SessionId, now: Instant) {
@@ -429,14 +414,7 @@ impl Pool {
         }
         self.pins.insert(
             site.to_owned(),
-            Pin {
-                exit,
-                placed: now,
-                used: now,
-                needs_speed: false,
-                is_bulk: false,
-                settled_until: now,
-            },
+            Pin { exit, placed: now, used: now, is_bulk: false, settled_until: now },
         );
     }
 }

@@ -144,21 +144,12 @@ impl Pool {
     pub(super) fn quality(&self, path: SessionId, read: ReadSpeed) -> f64 {
         let scores = self.hops(path).map(|hop| self.relay_of(hop).candidate.score);
         let speed = self.relative(self.speed(path, read), scores.min().flatten(), read);
-        speed * self.soundness(path)
-    }
-
-    /// Whether nothing but its speed could keep an open path from being good.
-    pub(super) fn is_sound(&self, path: SessionId) -> bool {
-        self.soundness(path) > POOR
-    }
-
-    fn soundness(&self, path: SessionId) -> f64 {
         let reliability = self.relay_of(path).history.delivery.reliability();
         let is_to_be_left = self.is_displaced(path)
             || self.is_draining(path)
             || self.is_wasteful(path)
             || self.is_credit_blocked(path);
-        reliability * if is_to_be_left { POOR } else { 1.0 }
+        speed * reliability * if is_to_be_left { POOR } else { 1.0 }
     }
 
     /// Whether a relay's record is that of a poor path, so that it is not worth connecting to.

@@ -763,9 +763,7 @@ impl Pool {
             } else if good < standing.wanted {
                 continue;
             } else if !self.is_good(id) {
-                if !self.keeps_a_site(id, clock) {
-                    self.close(id, self.verdict(id), clock.now);
-                }
+                self.close(id, self.verdict(id), clock.now);
             } else if (!is_standing || good > self.settings.paths.max(2))
                 && clock.has_reached(idle_until)
             {
