@@ -1147,7 +1147,7 @@ pub fn text(value: &Value) -> String {
 
 #[test]
 fn a_client_that_cannot_connect_gives_an_app_its_page() {
-    let mut net = Devnet::without_validators(2);
+    let net = Devnet::without_validators(2);
     let link = &text(&wallet(&friend(&net), &["gift", "2GB", "--invite"])["link"]);
     let phone = home(&net, "phone");
     drop(User::start(&net, &phone, &["--invite", link]));
