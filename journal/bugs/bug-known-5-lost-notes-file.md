@@ -1,6 +1,6 @@
 # known 5: One lost file of notes makes a restart impossible
 
-**Fixed.** A lost file of idle channels (`notes/channels-N`) still stops the export.
+**Partly fixed.** A lost file of idle channels (`notes/channels-N`) still stops the export. Expected to fail: `a_network_restarts_without_a_file_of_idle_channels_that_every_survivor_has_lost`.
 
 - **Found by** an outside test. [N152](bug-n152-damaged-nullifiers.md) had left it as a limit.
 - **How it showed.** Two of four validators were lost, and `notes/0-4` was gone from every disk. No export succeeded, even with `--declare-loss`, so 8 kB took every balance with it.

@@ -7,7 +7,7 @@
 
 | Row | What had changed | Now |
 | --- | --- | --- |
-| 3.3 | Expected failures became tests of the bad behaviour. | Those of [N193](bug-n193-a-running-copy-counts-spent-credit.md), [N202](bug-n202-a-stop-cuts-an-answered-upload.md), [N67](bug-n67-quota-after-a-lost-disk.md), [N44](bug-n44-junk-and-dropped-uploads.md), [N168](bug-n168-notes-are-kept-for-ever.md) and [N142](bug-n142-quota-is-never-paid.md) are back, and each still fails. The tests of their bounds stay, so that they get no worse. N152's case is [fixed](bug-known-5-lost-notes-file.md). |
+| 3.3 | Expected failures became tests of the bad behaviour. | Those of [N193](bug-n193-a-running-copy-counts-spent-credit.md), [N202](bug-n202-a-stop-cuts-an-answered-upload.md), [N67](bug-n67-quota-after-a-lost-disk.md), [N44](bug-n44-junk-and-dropped-uploads.md), [N168](bug-n168-notes-are-kept-for-ever.md) and [N142](bug-n142-quota-is-never-paid.md) are back, and each still fails. The tests of their bounds stay, so that they get no worse. N152's case is fixed, and [its remainder](bug-known-5-lost-notes-file.md) has one. |
 | 3.4 | S5's expected stall could hide wrong bytes or pay. | Any other violation in its world fails the test. There was none. |
 | 3.7 | Every relay might be paid for a download that no exit was seen to answer. | All relays share that allowance, so it is paid once. The record cannot say which exit it was. |
 | 3.8 | Three tests of wallets were deleted. | `a_key_that_is_moved_and_leaves_a_link_keeps_its_history` and `a_running_client_does_not_show_credit_that_a_killed_command_pays_late` are rewritten for one owner of a key. The third had been replaced, by `no_other_client_can_use_a_key_that_a_failing_join_will_set_aside`. |
@@ -16,7 +16,9 @@
 
 We expected the tighter bounds of 3.4, 3.7 and 3.9 to uncover faults, and none did.
 
-Two rows were not put back:
+These were not put back:
 
 - **3.15.** We guessed that the census's record had pushed a piece over half of its rows' size. Without it the piece is still 50.2%. Half needs a new format, so the bound is now 51%, down from 60%.
 - **3.10.** The floor of 1.1 shows only that the attack was strong. It was asked of one link, and is now asked of the mean of three, so at least one still meets it, and all three are held to the cap. The sister test's ring now scores over 2.5 links, where it scored over 1.5, under the same cap.
+- **3.11.** The test tries again only if its own search took 9 s, so a timely proof that is refused still fails it. No test has a device that is always that slow, which is 150 times a desktop's time.
+- **3.12 and 3.13** stay open. Nothing tests a slow restart's directory, a halt just after a start, or an idle client's notice of a loss. Most tests still sync to memory, and most commands meet only a stand-in for the validators.
