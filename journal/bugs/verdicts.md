@@ -1,7 +1,7 @@
 # A verdict for every known bug
 
-This table has every bug that was known at c20f3a7e, or has been found since. Of 364 entries, 87 are fixed, 19 partly fixed and 191 open. 58 repeat another, 4 are not bugs, and 5 cannot be fixed.
-182 of the open and partly fixed ones have no test that is expected to fail.
+This table has every bug that was known at c20f3a7e, or has been found since. Of 375 entries, 136 are fixed, 32 partly fixed and 138 open. 59 repeat another, 5 are not bugs, and 5 cannot be fixed.
+136 of the open and partly fixed ones have no test that is expected to fail.
 
 A bug is named by the test that found it, and a number. `J` rows are faults that this journal admitted, and `manual` rows are those in the manual,
 the source and the tests' history. Both kinds were read and not run, so some of the open ones may no longer happen. Where an open row links to an
@@ -11,31 +11,31 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | --- | --- | --- |
 | core 1 | Validators leak files while witnesses are down | Fixed: [entry](bug-core-1-witness-outage.md) |
 | core 2 | Backups older than the witnesses' appointment fork the log | Fixed: [entry](bug-core-2-backup-before-witnesses.md) |
-| core 3 | An absent nominee blocks every new era | Open |
-| core 4 | Claim windows run out while validators reappoint | Fixed: [entry](bug-core-4-reappointing-runs-on.md) |
-| core 5 | A cut-off validator serves a wrong `/v1/blocked` | Open |
-| core 6 | A lost cache folder stops a validator from starting | Open |
-| core 7 | A slowly read answer is cut after 120 s | Open |
-| core 8 | A leaver that stops promptly can halt the ledger | Open |
+| core 3 | An absent nominee blocks every new era | Fixed: [entry](bug-core-3-absent-nominee.md) |
+| core 4 | Claim windows run out while validators reappoint | Partly fixed: [entry](bug-core-4-reappointing-runs-on.md). Left: an era can still be certified with no cosignature meanwhile |
+| core 5 | A cut-off validator serves a wrong `/v1/blocked` | Partly fixed: [entry](bug-core-5-stale-blocked.md) |
+| core 6 | A lost cache folder stops a validator from starting | Fixed: [entry](bug-core-6-lost-cache-folder.md) |
+| core 7 | A slowly read answer is cut after 120 s | Fixed: [entry](bug-core-7-slow-table.md) |
+| core 8 | A leaver that stops promptly can halt the ledger | Fixed: [entry](bug-core-8-early-leaver.md) |
 | operator 1 | Claim windows run out in a halt | Same as core 4 |
-| operator 2 | A rolled-back disk is exported with no declared loss | Partly fixed: [entry](bug-operator-2-export-ignores-known-height.md) |
+| operator 2 | A rolled-back disk is exported with no declared loss | Fixed: [entry](bug-operator-2-export-ignores-known-height.md) |
 | operator 3 | Old backups fork beside live witnesses | Same as core 2 |
 | operator 4 | Backups from before a restart's first start fork | Partly fixed: [entry](bug-operator-4-restored-first-start.md) |
 | operator 5 | A flipped bit silently shortens an export | Fixed: [entry](bug-operator-5-short-export.md) |
-| operator 6 | A relay with a restart's network file admits no invited user | Open |
-| operator 7 | A restart that replaces a witness certifies nothing | Partly fixed: [entry](bug-operator-7-restart-with-other-witnesses.md) |
+| operator 6 | A relay with a restart's network file admits no invited user | Fixed: [entry](bug-operator-6-restart-file-lacks-approvals.md) |
+| operator 7 | A restart that replaces a witness certifies nothing | Fixed: [entry](bug-operator-7-restart-with-other-witnesses.md) |
 | operator 8 | A validator waits for witnesses that are no longer appointed | Fixed: [entry](bug-operator-8-stale-witness-list.md) |
-| operator 9 | Appointing dismissed witnesses again halts the ledger | Open |
+| operator 9 | Appointing dismissed witnesses again halts the ledger | Fixed: [entry](bug-operator-9-dismissed-witnesses.md) |
 | operator 10 | An absent nominee holds up a change of witnesses | Same as core 3 |
 | operator 11 | Probers idle for epochs after a restart | Fixed: [entry](bug-operator-11-probers-idle-after-restart.md) |
-| operator 12 | A relay shows payouts that a declared loss undid | Open |
+| operator 12 | A relay shows payouts that a declared loss undid | Fixed: [entry](bug-operator-12-undone-payouts.md) |
 | operator 13 | A restart withholds every relay's score | Fixed: [entry](bug-operator-13-restart-withholds-scores.md) |
 | record 1 | An exit gives one user's datagrams to another | Fixed: [entry](bug-record-1-udp-to-another-user.md) |
 | record 2 | One silent lane stops all uploads for nearly a minute | Fixed: [entry](bug-record-2-dead-main-lane.md) |
 | record 3 | A client signs for bytes that no application moved | Open |
-| record 4 | A client prepays over a fifth of its wallet | Open |
-| record 5 | Downloads from other sites move a site to another exit | Partly fixed: [entry](bug-record-5-site-loses-its-exit.md) |
-| record 6 | The ledger never resumes after a quorum is restored | Open |
+| record 4 | A client prepays over a fifth of its wallet | Same as wallet 18 |
+| record 5 | Downloads from other sites move a site to another exit | Open ([entry](bug-record-5-site-loses-its-exit.md)). Expected to fail: `a_site_that_needs_no_speed_keeps_a_slow_exit_while_others_download` |
+| record 6 | The ledger never resumes after a quorum is restored | Partly fixed: [entry](bug-record-6-lost-batches.md) |
 | pay 1 | A prober takes back a former first hop's pay | Fixed: [entry](bug-pay-1-first-hop-clawback.md) |
 | pay 2 | A sponsored relay leaves with a prober's money | Fixed: [entry](bug-pay-2-sponsored-relay-keeps-probes.md) |
 | pay 3 | A full relay refuses its probers, and earns nothing | Fixed: [entry](bug-pay-3-full-relay.md) |
@@ -50,30 +50,30 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | pay 12 | A census outlives its 48 epochs | Fixed: [entry](bug-pay-12-census-outlives.md) |
 | pay 13 | Listening on port 0 ignores `public_address` | Fixed: [entry](bug-pay-13-listen-port-zero.md) |
 | pay 14 | `relay status` counts pay that was taken back | Fixed: [entry](bug-pay-14-earned-overstated.md) |
-| wallet 1 | Parallel commands give two people one gift link | Open |
-| wallet 2 | `send-list --again`, resumed late, pays twice | Open |
-| wallet 3 | A corrected list pays its finished lines again | Open |
-| wallet 4 | `pass-on --stop` does not stop | Fixed: [entry](bug-wallet-4-pass-on-stop-ignored.md) |
-| wallet 5 | `/v1/invite` answers 503 for ever for a paid gift | Open |
-| wallet 6 | A killed reclaim shows a returned gift as taken | Open |
-| wallet 7 | A gift that finds no relay costs 25 MiB | Open |
-| wallet 8 | An interrupted gift is paid for twice | Open |
-| wallet 9 | The balance counts notes twice after a new era | Open |
+| wallet 1 | Parallel commands give two people one gift link | Fixed: [entry](bug-wallet-1-parallel-commands-share-links.md) |
+| wallet 2 | `send-list --again`, resumed late, pays twice | Partly fixed: [entry](bug-wallet-2-resumed-list-pays-twice.md). Left: money 1 |
+| wallet 3 | A corrected list pays its finished lines again | Fixed: [entry](bug-wallet-2-resumed-list-pays-twice.md) |
+| wallet 4 | `pass-on --stop` does not stop | Partly fixed: [entry](bug-wallet-4-pass-on-stop-ignored.md). Left: money 3 |
+| wallet 5 | `/v1/invite` answers 503 for ever for a paid gift | Fixed: [entry](bug-known-3-restored-wallet-pays-twice.md) |
+| wallet 6 | A killed reclaim shows a returned gift as taken | Fixed: [entry](bug-wallet-6-killed-reclaim-says-taken.md) |
+| wallet 7 | A gift that finds no relay costs 25 MiB | Partly fixed: [entry](bug-wallet-7-no-relay-costs-credit.md). Expected to fail: `finding_no_relay_costs_nothing` |
+| wallet 8 | An interrupted gift is paid for twice | Partly fixed: [entry](bug-wallet-8-interrupted-gift-pays-twice.md). Left: money 8 |
+| wallet 9 | The balance counts notes twice after a new era | Fixed: [entry](bug-wallet-9-notes-counted-twice.md) |
 | wallet 10 | A transfer of `pass-on` is in no log | Fixed: [entry](bug-wallet-10-pass-on-unlogged.md) |
-| wallet 11 | A reclaim takes another key's gifts | Open |
-| wallet 12 | A refused invitation is listed as taken | Open |
-| wallet 13 | A second machine pays a named payment again | Open |
-| wallet 14 | A flipped bit in the history makes `send --id` pay twice | Open |
-| wallet 15 | The gift after a full disk is never listed | Open |
-| wallet 16 | `send-list` silently skips a row of `#N/A` | Open |
-| wallet 17 | Prepaid credit comes back late, and some never | Open |
-| wallet 18 | The stated bounds on fees and prepayment fail | Open |
-| wallet 19 | Two devices with one phrase stall each other | Open |
+| wallet 11 | A reclaim takes another key's gifts | Fixed: [entry](bug-wallet-11-gifts-file-names-no-giver.md) |
+| wallet 12 | A refused invitation is listed as taken | Fixed: [entry](bug-wallet-11-gifts-file-names-no-giver.md) |
+| wallet 13 | A second machine pays a named payment again | Fixed: [entry](bug-wallet-13-name-paid-again.md) |
+| wallet 14 | A flipped bit in the history makes `send --id` pay twice | Fixed: [entry](bug-known-3-restored-wallet-pays-twice.md) |
+| wallet 15 | The gift after a full disk is never listed | Fixed: [entry](bug-wallet-11-gifts-file-names-no-giver.md) |
+| wallet 16 | `send-list` silently skips a row of `#N/A` | Partly fixed: [entry](bug-wallet-16-spreadsheet-error-skipped.md). Left: money 10 |
+| wallet 17 | Prepaid credit comes back late, and some never | Open ([entry](bug-wallet-17-prepaid-stays-out.md)). Expected to fail: `collecting_brings_back_what_a_stopped_client_had_prepaid` |
+| wallet 18 | The stated bounds on fees and prepayment fail | Partly fixed: [entry](bug-wallet-18-stated-bounds.md). Expected to fail: `notes_and_purses_stay_under_the_limit_during_a_large_download` |
+| wallet 19 | Two devices with one phrase stall each other | Fixed: [entry](bug-wallet-19-two-devices-stall.md) |
 | swaps 1 | A second payment stays in the vault | Fixed: [entry](bug-swaps-1-second-payment-stays.md) |
 | swaps 2 | An unpaid order makes later purchases dearer | Fixed: [entry](bug-swaps-2-unpaid-order-dearer.md) |
 | swaps 3 | A new price silently voids open orders | Fixed: [entry](bug-swaps-3-price-change-voids-orders.md) |
 | swaps 4 | A purchase is called off an hour early | Fixed: [entry](bug-swaps-4-called-off-too-early.md) |
-| swaps 5 | A corrected `--to` still pays the old address | Fixed: [entry](bug-swaps-5-sale-to-old-address.md) |
+| swaps 5 | A corrected `--to` still pays the old address | Partly fixed: [entry](bug-swaps-5-sale-to-old-address.md). Left: money 2 |
 | swaps 6 | A repeated `wallet sell` sells twice | Fixed: [entry](bug-swaps-6-sells-twice.md) |
 | swaps 7 | No order completes behind a rate-limited node | Fixed: [entry](bug-swaps-7-limited-node.md) |
 | swaps 8 | Failed sends raise the gas price beyond the balance | Fixed: [entry](bug-swaps-8-gas-ratchet.md) |
@@ -96,14 +96,14 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | swaps 25 | A sale on a chain with no contract locks credit | Fixed: [entry](bug-swaps-25-sale-without-contract.md) |
 | traffic 1 | Under the TUN, an upload silently loses its end | Fixed: [entry](bug-traffic-1-tun-upload-loses-its-end.md) |
 | traffic 2 | The TUN's switch loops the tunnel through itself | Fixed: [entry](bug-traffic-2-tun-switch-loops.md) |
-| traffic 3 | Under the TUN, a closed UDP socket is paid for | Partly fixed: [entry](bug-traffic-3-tun-pays-for-a-closed-socket.md). Left: device 2 |
+| traffic 3 | Under the TUN, a closed UDP socket is paid for | Fixed: [entry](bug-traffic-3-tun-pays-for-a-closed-socket.md) |
 | traffic 4 | Under the TUN, sites' names reach the local resolver | Partly fixed: [entry](bug-traffic-4-tun-leaks-names.md). Left: device 7 |
 | traffic 5 | Under the TUN, a paused download hangs | Fixed: [entry](bug-traffic-5-tun-download-hangs.md) |
 | traffic 6 | With one hop, a change of network resets connections | Fixed: [entry](bug-traffic-6-change-of-network.md) |
 | traffic 7 | Small datagrams make an exit end an honest session | Fixed: [entry](bug-traffic-7-small-datagrams.md) |
 | traffic 8 | A long poll moves a site, and blames its exit | Fixed: [entry](bug-traffic-8-slow-answer-moves-sites.md) |
 | traffic 9 | An exit is paid for datagrams that it drops | Fixed: [entry](bug-traffic-9-dropped-datagrams-are-paid.md) |
-| traffic 10 | Turning the TUN off cuts an acknowledged upload | Partly fixed: [entry](bug-traffic-10-tun-switch-cuts-an-upload.md). Left: device 5 |
+| traffic 10 | Turning the TUN off cuts an acknowledged upload | Fixed: [entry](bug-traffic-10-tun-switch-cuts-an-upload.md) |
 | traffic 11 | A dial from a listening port goes round the TUN | Fixed: [entry](bug-traffic-11-tun-leaks-from-listening-ports.md) |
 | traffic 12 | An exit sends over its speed limit | Same as pay 8 |
 | traffic 13 | A bypassed site's early answer is lost | Fixed: [entry](bug-traffic-13-bypass-loses-an-answer.md) |
@@ -111,10 +111,10 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | traffic 15 | After a fast upload, the session stalls unsigned | Fixed: [entry](bug-traffic-15-stall-after-a-fast-upload.md) |
 | traffic 16 | The HTTP proxy cuts a site's refusal of an upload | Fixed: [entry](bug-traffic-16-http-refusal-is-cut.md) |
 | known 1 | Witnesses cannot give back a large block | Fixed: [entry](bug-known-1-large-blocks-not-copied.md) |
-| known 2 | With no witnesses, restored validators fork | Partly fixed: [entry](bug-known-2-no-witnesses-fork.md) |
-| known 3 | A restored wallet pays twice | Open |
+| known 2 | With no witnesses, restored validators fork | Partly fixed: [entry](bug-known-2-no-witnesses-fork.md). Expected to fail: `with_no_witnesses_old_disks_wait_though_the_relay_has_seen_nothing_since_the_backup` |
+| known 3 | A restored wallet pays twice | Partly fixed: [entry](bug-known-3-restored-wallet-pays-twice.md). Left: money 5 |
 | known 4 | A restart from one survivor silently loses a transfer | Fixed: [entry](bug-known-4-lone-survivor.md) |
-| known 5 | One lost file of notes prevents a restart | Partly fixed: [entry](bug-known-5-lost-notes-file.md). Left: a lost file of idle channels still stops the export |
+| known 5 | One lost file of notes prevents a restart | Partly fixed: [entry](bug-known-5-lost-notes-file.md). Left: a lost file of idle channels still stops the export. Expected to fail: `a_network_restarts_without_a_file_of_idle_channels_that_every_survivor_has_lost` |
 | known 6 | Root writes through a planted link | Partly fixed: [entry](bug-known-6-root-writes-through-a-link.md). Left: validators' and witnesses' own files |
 | known 7 | Five unpaid links crash a relay | Fixed: [entry](bug-known-7-far-offsets-crash-a-relay.md) |
 | known 8 | An outage of 4 s resets a young connection | Fixed: [entry](bug-known-8-short-outage-resets.md) |
@@ -127,18 +127,18 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | field 6 | A query that no exit takes hangs | Fixed: [entry](bug-field-tun-guesses-what-is-local.md) |
 | field 7 | The proxy refuses the TUN's fake IPs | Fixed: [entry](bug-field-kept-fake-ip.md) |
 | field 8 | The home's IPv6 neighbours go to the exit | Fixed: [entry](bug-field-tun-guesses-what-is-local.md) |
-| field 9 | A hand-written `client.toml` turns the proxies off | Open |
-| field 10 | Settings below a table are silently dropped | Open |
+| field 9 | A hand-written `client.toml` turns the proxies off | Fixed: [entry](bug-field-settings-dropped.md) |
+| field 10 | Settings below a table are silently dropped | Fixed: [entry](bug-field-settings-dropped.md) |
 | field 11 | A pay list skips a spreadsheet's errors | Same as wallet 16 |
 | field 12 | Reverse lookups, and dead or link-local resolvers, under the TUN | Partly fixed: [entry](bug-field-tun-guesses-what-is-local.md). Expected to fail: `names_resolve_under_the_tun_with_only_a_link_local_resolver` |
 | field 13 | The HTTP proxy refuses a query with a quotation mark | Open |
 | field 14 | UDP to a name with two families | Same as traffic 14 |
-| field 15 | An invitation inside a copied chat is called damaged | Open |
+| field 15 | An invitation inside a copied chat is called damaged | Fixed: [entry](bug-field-link-within-a-message.md) |
 | field 16 | Label lists and empty paths are misread | Open |
-| eras 1 | Settled epochs change their certificate after a restore | Open |
-| pages 1 | A reload of "Invite a friend" pays twice | Open |
-| pages 2 | A paid invitation is lost | Open |
-| pages 3 | A stale invitation is shown as current | Open |
+| eras 1 | Settled epochs change their certificate after a restore | Fixed: [entry](bug-eras-1-epoch-certified-twice.md) |
+| pages 1 | A reload of "Invite a friend" pays twice | Fixed: [entry](bug-wallet-8-interrupted-gift-pays-twice.md) |
+| pages 2 | A paid invitation is lost | Fixed: [entry](bug-wallet-11-gifts-file-names-no-giver.md) |
+| pages 3 | A stale invitation is shown as current | Fixed: [entry](bug-wallet-8-interrupted-gift-pays-twice.md) |
 | pages 4 | "Add credit" says "Done" when nothing was added | Open |
 | pages 5 | Joining during a halt shows nothing for minutes | Open |
 | pages 6 | "Invite many" refuses ordinary names | Open |
@@ -150,10 +150,10 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | pages 12 | In a halt, an invitation blocks the page, and its error is false | Open |
 | pages 13 | The pass-on form shows wrong figures | Open |
 | pages 14 | The limits' form loses or accepts bad input; unclear totals and errors | Open |
-| walk 1 | A restart drops seeds and mirrors from the network file | Open |
-| walk 2 | A single invitation cannot be listed or refreshed | Open |
-| walk 3 | A refused gift counts as made | Open |
-| walk 4 | A starting validator says that it has no witnesses | Open |
+| walk 1 | A restart drops seeds and mirrors from the network file | Fixed: [entry](bug-review-10-alerts.md) |
+| walk 2 | A single invitation cannot be listed or refreshed | Fixed: [entry](bug-wallet-11-gifts-file-names-no-giver.md) |
+| walk 3 | A refused gift counts as made | Fixed: [entry](bug-wallet-11-gifts-file-names-no-giver.md) |
+| walk 4 | A starting validator says that it has no witnesses | Fixed: [entry](bug-review-10-alerts.md) |
 | review 1 | A stranger crashes a relay | Same as known 7 |
 | review 2 | Root follows a planted link | Same as known 6 |
 | review 3 | A revealed claim is not resent while finality stalls | Fixed: [entry](bug-swaps-7-limited-node.md) |
@@ -161,36 +161,47 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | review 5 | The library cannot lock its folder on Android | Partly fixed: locks use `flock`, but that has not run on Android ([entry](bug-known-6-root-writes-through-a-link.md)) |
 | review 6 | One refused `eth_getLogs` stops claims | Same as swaps 18 |
 | review 7 | Dust switches off refunds for a day | Fixed: [entry](bug-swaps-14-refunds-beyond-100.md) |
-| review 8 | systemd-networkd deletes the TUN's rules | Partly fixed: [entry](bug-review-8-tun-rules-deleted.md). Left: device 6 |
+| review 8 | systemd-networkd deletes the TUN's rules | Fixed: [entry](bug-review-8-tun-rules-deleted.md) |
 | review 9 | The local resolver is read only once | Fixed: [entry](bug-field-tun-guesses-what-is-local.md) |
-| review 10 | Alerts miss halted witnesses and stuck exchanges | Open |
-| review 11 | `init` writes a path that the units cannot read | Open |
+| review 10 | Alerts miss halted witnesses and stuck exchanges | Fixed: [entry](bug-review-10-alerts.md), [entry](bug-review-10-no-alert-for-an-exchange.md) |
+| review 11 | `init` writes a path that the units cannot read | Fixed: [entry](bug-review-10-alerts.md) |
 | review 12 | The UDP replay window reopens | Open |
 | review 13 | Read errors pass for absence in two rollback guards | Fixed: [entry](bug-review-13-old-receipts.md), [entry](bug-review-13-remembered.md) |
 | review 14 | A node's address with a password cannot work | Fixed: [entry](bug-review-14-node-password.md) |
-| clients 1 | A detour that is set during a join is erased | Open ([entry](bug-clients-1-detour-lost-during-a-join.md)) |
+| clients 1 | A detour that is set during a join is erased | Fixed: [entry](bug-clients-1-detour-lost-during-a-join.md) |
 | clients 2 | Clients call a mirror in a mere halt | Open ([entry](bug-clients-2-mirror-called-in-a-halt.md)) |
-| clients 3 | `--json` prints no `page` line until the client connects | Open ([entry](bug-clients-3-no-page-line.md)) |
-| clients 4 | `--json` before a command is misread | Open ([entry](bug-clients-4-json-before-a-command.md)) |
+| clients 3 | `--json` prints no `page` line until the client connects | Fixed: [entry](bug-clients-3-no-page-line.md) |
+| clients 4 | `--json` before a command is misread | Fixed: [entry](bug-clients-4-json-before-a-command.md) |
 | clients 5 | A rendezvous's reboot breaks invitations | Open ([entry](bug-clients-5-rendezvous-reboot.md)) |
 | draws 1 | One prober stops a contested score for two epochs | Open ([entry](bug-draws-1-contested-score-withheld-twice.md)). Expected to fail: `under_other_draws_too_one_prober_stops_a_contested_score_for_one_epoch_only` |
-| device 1 | A vanished container's downloads leave in the clear, and are paid for | Open |
-| device 2 | A UDP flow whose address has gone is paid for | Open |
-| device 3 | Turning the TUN on cuts accepted connections on high ports | Open |
-| device 4 | One user's short UDP flows shut others out of a destination | Open |
-| device 5 | The switch cuts an upload to a bypassed domain | Open |
-| device 6 | The TUN's routes and address are not put back | Open |
-| device 7 | A few names still reach the router by the search list | Open |
-| device 8 | Through SOCKS5, datagrams to a closed socket are paid for | Open |
-| upgrade 1 | `verify` accuses validators after an epoch with no committee | Open |
+| device 1 | A vanished container's downloads leave in the clear, and are paid for | Fixed: [entry](bug-device-1-gone-guest-leaks.md) |
+| device 2 | A UDP flow whose address has gone is paid for | Fixed: [entry](bug-device-2-stream-outlives-its-socket.md) |
+| device 3 | Turning the TUN on cuts accepted connections on high ports | Partly fixed: [entry](bug-device-3-tun-cuts-a-busy-login.md) |
+| device 4 | One user's short UDP flows shut others out of a destination | Fixed: [entry](bug-device-4-quarantine-shuts-users-out.md) |
+| device 5 | The switch cuts an upload to a bypassed domain | Fixed: [entry](bug-device-5-switch-cuts-a-trickle.md) |
+| device 6 | The TUN's routes and address are not put back | Fixed: [entry](bug-device-6-upkeep-misses.md) |
+| device 7 | A few names still reach the router by the search list | Partly fixed: [entry](bug-device-7-unlisted-domains.md) |
+| device 8 | Through SOCKS5, datagrams to a closed socket are paid for | Fixed: [entry](bug-device-2-stream-outlives-its-socket.md) |
+| upgrade 1 | `verify` accuses validators after an epoch with no committee | Fixed: [entry](bug-upgrade-1-verify-lacks-a-draw.md) |
 | upgrade 2 | A node exits if it may not enter a folder above its own | Fixed: [entry](bug-upgrade-2-closed-parent.md) |
-| upgrade 3 | A rebuilt witness does not cosign | Open |
+| upgrade 3 | A rebuilt witness does not cosign | Fixed: [entry](bug-upgrade-3-rebuilt-witness.md) |
+| money 1 | A new list skips lines that an earlier, interrupted one paid | Open |
+| money 2 | A sale that was called off still pays the wrong address | Open |
+| money 3 | `pass-on --stop` is ignored if the relay has its own user | Open |
+| money 4 | A gift's printed link is handed out again days later | Open |
+| money 5 | A second device pays a list's line again, unasked | Open |
+| money 6 | The last release's unfinished campaign is stuck on another machine | Open |
+| money 7 | The last release's single gifts are not listed without their history | Open |
+| money 8 | An interrupted `relay invite` pays twice | Open |
+| money 9 | On a second device, unpaid equal lines are called sent | Open |
+| money 10 | Spanish spreadsheet errors are skipped as comments | Open |
+| core leads | Votes and resignations are miscounted as the committee shrinks | Fixed: [entry](bug-core-leads-shrinking-committee.md) |
 | J1 | Five times the target load overloads the ledger, with no recovery | Open |
 | J2 | Witnesses keep only small blocks | Same as known 1 |
 | J3 | Old disks begin a second log | Same as known 2 |
 | J4 | With no witnesses, the real log is not revived once relays follow a fork | Open ([entry](bug-n148-fork-adopted.md)) |
 | J5 | A lost file of notes | Same as known 5 |
-| J6 | Disks lost in an era's first moments halt the log | Open ([entry](bug-n310-rolled-back-as-an-era-begins.md)) |
+| J6 | Disks lost in an era's first moments halt the log | Fixed: [entry](bug-j6-first-snapshot-of-an-era.md) |
 | J7 | A validator's memory was never seen to level off | Open |
 | J8 | Free withdrawals grow the permanent record | Open ([entry](bug-n168-notes-are-kept-for-ever.md)). Expected to fail: `nobody_adds_to_the_permanent_record_for_free` |
 | J9 | Memos, batches and summaries stay in memory for ever | Open |
@@ -204,11 +215,11 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | J17 | 2^60 hashes find two notes with one fingerprint | Open |
 | J18 | Thousands of prefixes and a GPU crowd out users' requests | Open |
 | J19 | One lying validator wastes the others' threads and disk | Open |
-| J20 | Nothing is final while every sync takes 4 s | Open |
-| J21 | The log waits for an absent member in three cases | Open |
-| J22 | Wrong clocks leave the ledger's time wrong | Open ([entry](bug-k9-clocks-ahead.md)) |
-| J23 | A backfill gives up an epoch whose holder is away | Open ([entry](bug-v7-slow-backfill.md)) |
-| J24 | A start reads every idle channel before some blocks can run | Open |
+| J20 | Nothing is final while every sync takes 4 s | Partly fixed: [entry](bug-j20-to-j24-halts-and-clocks.md) |
+| J21 | The log waits for an absent member in three cases | Partly fixed: [entry](bug-j20-to-j24-halts-and-clocks.md) |
+| J22 | Wrong clocks leave the ledger's time wrong | Partly fixed: [entry](bug-j20-to-j24-halts-and-clocks.md) |
+| J23 | A backfill gives up an epoch whose holder is away | Partly fixed: [entry](bug-j20-to-j24-halts-and-clocks.md) |
+| J24 | A start reads every idle channel before some blocks can run | Partly fixed: [entry](bug-j20-to-j24-halts-and-clocks.md) |
 | J25 | Unexplained alarms on starved cores | Open |
 | J26 | Probers with too little bandwidth void every census | Open ([entry](bug-n43-inflated-scores.md)). Expected to fail: `identities_in_different_prefixes_on_one_link_together_score_only_that_link` |
 | J27 | A ring keeps rented figures by voiding censuses | Open ([entry](bug-n270-rented-figures-last.md)). Expected to fail: `a_ring_that_rents_links_for_one_census_loses_their_figures_in_the_next_two` |
@@ -232,14 +243,14 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | J45 | An era's last leader chooses between two beacons | Open |
 | J46 | A client paid 12 kB too much | Same as record 3 |
 | J47 | An old history pays again | Same as known 3 |
-| J48 | A payment that a declared loss undid is never made again | Open ([entry](bug-n231-outbox-after-a-declared-loss.md)) |
-| J49 | After 6 epochs, nobody knows whether a payment ran | Open ([entry](bug-w4-list-pays-twice.md)) |
+| J48 | A payment that a declared loss undid is never made again | Fixed: [entry](bug-known-3-restored-wallet-pays-twice.md) |
+| J49 | After 6 epochs, nobody knows whether a payment ran | Fixed: [entry](bug-known-3-restored-wallet-pays-twice.md) |
 | J50 | A validator and a relay link a purse's channels to an address | Open |
 | J51 | Timing links an account to its purses | Open ([entry](bug-n130-restore-shows-live-notes.md)) |
 | J52 | Two hops exceed the allowance of fees | Open |
 | J53 | A sponsor cannot call back a vanished relay's stake | Open |
 | J54 | Campaigns misread titles, miscount and buy passes again | Open |
-| J55 | A damaged link beside a whole one is ignored; `redeem` drops relays | Open ([entry](bug-n219-two-links-in-a-message.md)) |
+| J55 | A damaged link beside a whole one is ignored; `redeem` drops relays | Partly fixed: [entry](bug-field-link-within-a-message.md). Left: an invitation that is cut short, and `redeem` |
 | J56 | A recovery never ends if eras last seconds | Open ([entry](bug-n198-recovery-begins-again.md)) |
 | J57 | The wallet's random histories have run too few seeds | Open |
 | J58 | A halt of the token's chain gives a buyer both halves | Open ([entry](bug-j58-chain-halts-after-claim.md)). Expected to fail: `a_halt_of_the_chain_from_the_claim_until_the_deadline_does_not_give_the_buyer_both_halves` |
@@ -297,7 +308,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | J110 | After a restore, an exit may have seen the user's address | Open ([entry](bug-p8-forgotten-dials.md)). Expected to fail: `a_relay_that_a_lost_device_only_dialled_is_not_the_exit` |
 | J111 | Former validators read a returning user's passes | Open ([entry](bug-k16-old-keys-and-lists.md)). Expected to fail: `half_of_a_past_committee_that_replays_an_old_checkpoint_reads_no_pass`, `a_former_validator_reads_no_request_of_a_client_whose_clock_is_behind` |
 | J112 | One relay and one validator confine a newcomer | Open ([entry](bug-k15-one-validator-deals.md)). Expected to fail: `a_newcomer_whose_only_relay_forwards_to_a_lying_validator_learns_of_others` |
-| J113 | A balance is too high after a kill, or beside a second device | Open ([entry](bug-n193-a-running-copy-counts-spent-credit.md)). Expected to fail: `a_running_wallet_does_not_show_what_a_copy_has_spent_on_their_channel` |
+| J113 | A balance is too high after a kill, or beside a second device | Open ([entry](bug-j113-killed-client-shows-too-much.md)). Expected to fail: `the_saved_balance_of_a_client_that_was_killed_counts_all_that_it_signed`, `a_running_wallet_does_not_show_what_a_copy_has_spent_on_their_channel` |
 | J114 | A relay that loses its disk exceeds its quota | Open ([entry](bug-n67-quota-after-a-lost-disk.md)). Expected to fail: `an_empty_disk_gives_no_new_quota_to_a_relay_that_cannot_reach_the_ledger` |
 | J115 | An application that has closed is not told of a cut upload | Open ([entry](bug-n202-a-stop-cuts-an-answered-upload.md)). Expected to fail: `an_application_that_has_had_a_whole_answer_learns_that_a_kill_has_cut_its_upload` |
 | J116 | An epoch with no copy left cannot be checked | No fix possible: no copy exists. `verify` names the epoch ([entry](bug-n164-damaged-before-a-restart.md)) |
@@ -331,7 +342,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | manual 1.24 | Unpaid windows, and paid junk | Same as J31 and J106 |
 | manual 1.25 | Held pay is burned | Same as J36 and J37 |
 | manual 1.26 | Low honest scores | Same as J32, J33 and J38 |
-| manual 1.27 | A witness that was long offline refuses the true log | Open |
+| manual 1.27 | A witness that was long offline refuses the true log | Fixed: [entry](bug-operator-9-dismissed-witnesses.md) |
 | manual 1.28 | A hostile rendezvous; a marked handshake | Same as J117 and J119 |
 | manual 1.29 | An open proxy with no password runs after a warning | Open |
 | manual 1.30 | A new quota; a late backlog | Same as J114 and J14 |
@@ -360,9 +371,9 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | manual 3.8 | Three tests of wallets were deleted | Fixed: [entry](bug-manual-3-weakened-tests.md) |
 | manual 3.9 | A payout's bound was raised over the promise | Fixed: [entry](bug-manual-3-weakened-tests.md) |
 | manual 3.10 | A floor in the census's test became a mean | Not a bug: a mean over the floor puts one link over it, as before, and three are now held to the cap ([entry](bug-manual-3-weakened-tests.md)) |
-| manual 3.11 | A test of proofs of work tries five times | Open |
-| manual 3.12 | Three tests wait before their fault | Open |
-| manual 3.13 | Tests run in memory, and against a stand-in for validators | Open |
+| manual 3.11 | A test of proofs of work tries five times | Not a bug: it tries again only after its own late search, and a refused timely proof still fails it ([entry](bug-manual-3-weakened-tests.md)) |
+| manual 3.12 | Three tests wait before their fault | Open ([entry](bug-manual-3-weakened-tests.md)) |
+| manual 3.13 | Tests run in memory, and against a stand-in for validators | Open ([entry](bug-manual-3-weakened-tests.md)) |
 | manual 3.14 | A test lets 16 shards grow at once | Fixed: [entry](bug-manual-3-weakened-tests.md) |
 | manual 3.15 | A piece's bound rose from 1/2 to 3/5 | Partly fixed: the bound is 51%, since half needs a new format ([entry](bug-manual-3-weakened-tests.md)) |
 | manual 4.1 | A swap with a damaged file is skipped | Fixed: [entry](bug-manual-4.1-damaged-swap-file.md) |
