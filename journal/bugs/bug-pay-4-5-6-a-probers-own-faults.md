@@ -9,4 +9,5 @@
 - **Tests.** `probers_with_a_dead_host_each_count_with_their_other_machines`, `a_relay_is_not_blamed_once_the_probers_only_origin_has_died`, and four named `…_costs_no_probe_…`.
 - **Cost.** One more handshake with each remote machine for each probe. The hosts' protocol has a new version, so a prober and its hosts are upgraded together. A dead first hop locks up a channel at each try, about once in 10 minutes.
 - **Rejected.** Checking each origin directly before using it: behind NAT a machine often cannot reach its own public address, and would then probe nobody. So the direct check only assigns blame, and is not believed for an address that failed it while relays got through.
-- **What is left.** A machine that dies after it was chosen still loses that probe or that census. A machine whose whole share of a census is dead relays still counts as cut off.
+- **What is left.** A machine that dies after it was chosen still loses that probe, or its share of that census.
+- **Two siblings, from the same tester's leads.** A machine whose share of a census was all dead relays made its prober absent. Now such machines must have had most of its relays (`a_machine_whose_only_relay_is_down_does_not_make_its_prober_absent`). And addresses were read once an epoch, so a relay that changed its port was called unreachable. Now the prober asks again first (`a_relay_that_has_changed_its_port_since_the_epoch_began_is_probed_at_the_new_one`), which costs validators one read for each probe of a dead relay.

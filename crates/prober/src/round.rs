@@ -9,8 +9,8 @@ use parking_lot::Mutex;
 use tokio::sync::{Barrier, OnceCell};
 use tokio::time::{Instant, timeout, timeout_at};
 use tollgate_protocol::{
-    Descriptor, Draw, Epoch, Locate, Lottery, LotteryTicket, Params, RelayId, RosterRelay, Signed,
-    Transaction,
+    Contact, Descriptor, Draw, Epoch, Locate, Lottery, LotteryTicket, Params, RelayId, RosterRelay,
+    Signed, Transaction,
 };
 use tollgate_transport::Funding;
 use tollgate_uplink::{Backoff, CallError};
@@ -18,7 +18,7 @@ use tollgate_wallet::{ChannelSize, WalletError};
 
 use crate::state::{ChannelUse, ProberState};
 use crate::timers;
-use crate::{Plan, PullKind, UndisclosedChannels};
+use crate::{Plan, PullKind, UndisclosedChannels, probe};
 
 /// One pass over a prober's assignments. An epoch that an outage stretches gets another, for what is left.
 pub struct ProbeRound {
@@ -110,6 +110,14 @@ impl ProbeRound {
             None => late.as_ref().ok().map(|late| late.get(&id).cloned()),
         };
         relays.iter().map(|relay| find(relay.id)).collect()
+    }
+
+    /// Where a relay is now, if that is in its prefix. It may have changed its port, secret or rendezvous.
+    pub async fn relocate(&self, relay: &RosterRelay) -> Option<Contact> {
+        let found =
+            timeout(timers::LEDGER_ALIVE, self.prober.locate(self.epoch(), &[relay.id])).await;
+        let descriptor = found.ok()?.ok()?.remove(&relay.id);
+        Some(probe::check(self.prober.uplink.network(), relay, descriptor).ok()?.contact)
     }
 
     /// Whether the ledger answers now. If it does not, a relay that failed may just be across a partition.

@@ -95,18 +95,30 @@ impl<'a> ProbeTarget<'a> {
         });
         let claim = PriorityClaim { epoch: round.epoch(), channel: channel.key.id() };
         let claim = Signed::new(prober.uplink.network().id(), &prober.key, claim);
-        let job =
+        let mut job =
             ProbeJob { relay: payment, exit: descriptor.exit.is_some(), first_hop: None, claim };
-        let Some(Begun { flow, hop_channel, round_trip }) =
-            begin(round, machine, job, need(probe.pull.is_some())).await
-        else {
+        let hop_bytes = need(probe.pull.is_some());
+        let mut begun = begin(round, machine, &job, hop_bytes).await;
+        if let Some(failed) = &mut begun
+            && failed.round_trip == Err(Fault::Relay(ProbeStatus::Unreachable))
+            && let Some(contact) =
+                round.relocate(relay).await.filter(|now| *now != job.relay.contact)
+        {
+            failed.flow.leave().await;
+            if let Some(id) = failed.hop_channel {
+                prober.wallet.give_back(id);
+            }
+            job.relay.contact = contact;
+            begun = begin(round, machine, &job, hop_bytes).await;
+        }
+        let Some(Begun { flow, hop_channel, round_trip }) = begun else {
             channel.disclose(&round.undisclosed);
             return None;
         };
         Some(PaidFlow {
             flow,
             machine,
-            contact: descriptor.contact.clone(),
+            contact: job.relay.contact,
             channels: vec![channel],
             hop_channel,
             funds,
@@ -361,7 +373,7 @@ struct Begun {
 async fn begin(
     round: &ProbeRound,
     machine: &Machine,
-    job: ProbeJob,
+    job: &ProbeJob,
     hop_bytes: ByteCount,
 ) -> Option<Begun> {
     let attempt = async |first_hop: Option<RelayChannel>| {

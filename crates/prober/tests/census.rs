@@ -299,6 +299,20 @@ fn probers_with_a_dead_host_each_count_with_their_other_machines() {
     });
 }
 
+#[test]
+fn a_machine_whose_only_relay_is_down_does_not_make_its_prober_absent() {
+    simulate(|world| {
+        world.honest_relays(2);
+        let down = world.machines.last().unwrap().id;
+        (0..5).for_each(|index| world.prober_with_hosts(LIAR + index));
+        let epoch = world.until_drawn().epoch;
+        for machine in &world.machines {
+            world.network.lock().add_filter(down, machine.id, Filter::Drop);
+        }
+        assert_eq!(world.rows(epoch)[0].census.turnout.unwrap().shortfall(), None);
+    });
+}
+
 /// Asserts that these relays are scored, and dealt by their whole scores.
 #[track_caller]
 fn assert_whole(rows: &[Measurement], relays: &[RelayId]) {

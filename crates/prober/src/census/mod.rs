@@ -72,7 +72,7 @@ impl Part {
         let outcomes =
             join_all(jobs.map(|(machine, duties)| self.run(machine, &credentials, duties))).await;
 
-        let state = outcomes.iter().map(|outcome| outcome.state).max().unwrap_or(SinkState::CutOff);
+        let state = state_of_all(&shares, &outcomes);
         status.counted(epoch, state);
         let mut places_bps = Vec::new();
         for (duties, outcome) in shares.iter().zip(outcomes) {
@@ -136,6 +136,19 @@ impl Part {
         let (outcome, _) = tokio::join!(machine.measurer.sink(job), hold);
         outcome.unwrap_or(SinkOutcome::failed(SinkState::CutOff))
     }
+}
+
+/// The worst machine's state. One that got nothing may only have had dead relays, so that counts only if such
+/// machines had most of the relays.
+fn state_of_all(shares: &[Vec<Duty>], outcomes: &[SinkOutcome]) -> SinkState {
+    let states = || outcomes.iter().map(|outcome| outcome.state);
+    let silent = shares.iter().zip(states()).filter(|(_, state)| *state == SinkState::CutOff);
+    let unheard: usize = silent.map(|(duties, _)| duties.len()).sum();
+    let is_cut_off = 2 * unheard > shares.iter().map(Vec::len).sum();
+    states()
+        .filter(|&state| is_cut_off || state != SinkState::CutOff)
+        .max()
+        .unwrap_or(SinkState::CutOff)
 }
 
 /// Gives each relay, fastest first, to the machine that would then be least full.
