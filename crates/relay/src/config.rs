@@ -48,6 +48,9 @@ pub struct Config {
     // Off by default, since the relay then carries and earns nothing. Its owner's page turns it on when she needs
     // her link for herself. See journal/campaigns.md.
     pub paused: bool,
+    /// This process has registered the relay before. So a missing bond is its owner's wish, and is not renewed.
+    #[serde(skip)]
+    pub has_registered: bool,
     /// A sponsored stake, which `relay init` takes from a volunteer's link.
     pub voucher: Option<Voucher>,
     /// The most paying connections at once.
@@ -93,6 +96,7 @@ impl Default for Config {
             monthly_quota_gb: None,
             hours: None,
             paused: false,
+            has_registered: false,
             voucher: None,
             max_clients: 4096,
             unpaid_cpu_ms_per_s: 200,

@@ -70,6 +70,9 @@ pub struct Overview {
     pub month_bytes: ByteCount,
     /// Its bond.
     pub stake: Amount,
+    /// The ledger has not answered since the start, so `stake` says nothing.
+    #[serde(default)]
+    pub stake_unknown: bool,
     /// Where every byte has got to.
     pub statement: Statement,
     /// The newest settled epoch.
@@ -139,6 +142,7 @@ impl Overview {
             unsaved_channels,
             month_bytes,
             stake: bonds.filter(|bond| bond.role == Role::Relay).map(|bond| bond.stake).sum(),
+            stake_unknown: registration.account.is_none(),
             statement,
             latest,
         };
@@ -206,8 +210,19 @@ impl Overview {
             Some(_) => "resting",
             None if self.health().is_ok() && self.blocked.is_some() => "blocked",
             None if self.health().is_ok() => "relaying",
+            None if self.statement.earned > Amount::ZERO
+                && self.notices.iter().any(|notice| notice.is_fault) =>
+            {
+                "needs attention"
+            }
+            None if self.statement.earned > Amount::ZERO => "rejoining",
             None => "not earning yet",
         }
+    }
+
+    /// Its stake, as people read it.
+    pub fn stake_in_words(&self) -> String {
+        if self.stake_unknown { "an unknown amount".into() } else { self.stake.to_string() }
     }
 
     /// What is wrong, for a health check.

@@ -68,6 +68,12 @@ pub(crate) async fn run(
     let patience = Backoff::between(pause / 64, pause / 2);
     let mut unanswered = patience.clone();
     loop {
+        if status.borrow().drain_reason.is_some() {
+            // It does not try again while it rests, so this would outlast the outage.
+            registrar.registration.send_modify(|registration| {
+                registration.error.take_if(|error| matches!(error, RegistrationError::NoLedger(_)));
+            });
+        }
         let _ = status.wait_for(|status| status.drain_reason.is_none()).await;
         let claimed = *claim.borrow();
         let error = registrar.renew(claimed).await.err();
@@ -154,7 +160,8 @@ impl Registrar {
                         None => certify(host, ip_prefix).await?,
                     };
                     if *registered != Some((claim, certificate.tag())) {
-                        register(host, registration, claim, certificate.tag()).await?;
+                        let is_first = registered.is_none() && !host.config.has_registered;
+                        register(host, registration, claim, certificate.tag(), is_first).await?;
                     }
                     Ok(certificate)
                 });
@@ -185,11 +192,17 @@ impl Registrar {
     async fn departure(&self) -> Result<Option<RegistrationError>, CallError> {
         let Host { uplink, key, .. } = &self.host;
         let account = uplink.account(key.id()).await?;
-        let bond = account.bonds.iter().find(|bond| bond.role == Role::Relay).copied();
+        let departure = departure(uplink, &account);
         self.registration.send_modify(|registration| registration.account = Some(account));
-        let Some(bond) = bond else { return Ok(Some(RegistrationError::Left)) };
-        Ok(bond.returns.and_then(|epoch| uplink.start_of(epoch)).map(RegistrationError::Leaving))
+        Ok(departure)
     }
+}
+
+fn departure(uplink: &Uplink, account: &AccountState) -> Option<RegistrationError> {
+    let Some(bond) = account.bonds.iter().find(|bond| bond.role == Role::Relay) else {
+        return Some(RegistrationError::Left);
+    };
+    bond.returns.and_then(|epoch| uplink.start_of(epoch)).map(RegistrationError::Leaving)
 }
 
 impl Listing {
@@ -361,6 +374,7 @@ async fn register(
     registration: &watch::Sender<Registration>,
     claim: Rate,
     tag: AddressTag,
+    may_bond: bool,
 ) -> Result<(), RegistrationError> {
     let Host { uplink, key, config, .. } = host;
     let account = uplink.account(key.id()).await?;
@@ -373,7 +387,11 @@ async fn register(
     let bonded = bonded.map_or(Amount::ZERO, |bond| bond.stake);
     let stake = bonded.max(uplink.network().params().relay_stake);
     let available = bonded + account.balance;
+    let departure = departure(uplink, &account).filter(|_| !may_bond);
     registration.send_modify(|registration| registration.account = Some(account));
+    if let Some(departure) = departure {
+        return Err(departure);
+    }
     let action = match voucher {
         Some(voucher) => Action::SponsoredRelay { voucher, claim, tag },
         None if available >= stake => Action::Relay { stake, claim, tag },

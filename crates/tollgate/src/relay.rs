@@ -107,8 +107,9 @@ pub fn run(Arguments { command, config: path }: Arguments, output: Output) -> an
         let restart = Arc::new(Notify::new());
         let mut unserved = Some(path.clone());
         let mut current = None;
+        let mut has_registered = false;
         return restarts::run_across(runtime, async || {
-            let config = config()?;
+            let config = Config { has_registered, ..config()? };
             let stop = process::stop_signal()?;
             let relay = start(config.clone(), overrides)?;
             let customer = trade(&config, relay.uplink())?;
@@ -124,7 +125,7 @@ pub fn run(Arguments { command, config: path }: Arguments, output: Output) -> an
                     Err(error) => tracing::warn!("the owner's page is not served: {error:#}"),
                 }
             }
-            serve(relay, stop, &restart).await
+            serve(relay, stop, &restart, &mut has_registered).await
         });
     }
     runtime()?.block_on(async {
@@ -183,15 +184,21 @@ async fn serve(
     relay: Relay,
     stop: impl Future<Output = ()>,
     restart: &Notify,
+    has_registered: &mut bool,
 ) -> anyhow::Result<Ended> {
     let mut stop = std::pin::pin!(stop.fuse());
     let ended = tokio::select! {
         ended = restarts::until_ended(&mut stop, relay.network(), relay.network().log()) => {
             tracing::info!("letting streams finish, and claiming the last receipts");
+            // The network's new log may have lost its bond.
+            *has_registered = false;
             ended
         }
         () = relay.failed() => Ended::ForGood,
-        () = restart.notified() => Ended::ByRestart,
+        () = restart.notified() => {
+            *has_registered |= relay.overview().listed;
+            Ended::ByRestart
+        }
     };
     relay.stop().await.context("the relay stopped because it cannot write its data")?;
     // The signal may have come while it was draining for a restart.

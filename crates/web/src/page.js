@@ -4,7 +4,7 @@ const EVERY_MS = 2000;
 async function refresh() {
   const status = document.getElementById("status");
   try {
-    const answer = await fetch(location.href);
+    const answer = await fetch(location.href, { signal: AbortSignal.timeout(5 * EVERY_MS) });
     const fresh = new DOMParser().parseFromString(await answer.text(), "text/html");
     localise(fresh);
     status.innerHTML = fresh.getElementById("status").innerHTML;

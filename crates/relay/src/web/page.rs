@@ -74,7 +74,11 @@ fn tiles(overview: &Overview) -> Markup {
             html! { "users: " (overview.clients) ", streams: " (overview.streams) },
         ),
         ("Score", score, html! { "of " (overview.claim_bps) " claimed" }),
-        ("This month", page::text(overview.month_bytes), html! { (overview.stake) " at stake" }),
+        (
+            "This month",
+            page::text(overview.month_bytes),
+            html! { (overview.stake_in_words()) " at stake" },
+        ),
     ])
 }
 

@@ -12,8 +12,8 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use tollgate_protocol::rpc::{self, Reply, Request, Response, RpcError};
 use tollgate_protocol::{
-    ByteCount, Claims, Descriptor, Epoch, Listing, Params, ProbeChannel, ProbeDisclosure, Query,
-    Receipt, Reports, Signed, Timestamp, Transaction,
+    Action, ByteCount, Claims, Descriptor, Epoch, Listing, Params, ProbeChannel, ProbeDisclosure,
+    Query, Receipt, Reports, Role, Signed, Timestamp, Transaction,
 };
 use tollgate_relay::{Config, Relay, RelayHooks};
 use tollgate_testkit::{Chain, simulated};
@@ -818,4 +818,44 @@ async fn goes_on_to_the_newest(route: fn(Arc<Chain>) -> Arc<dyn Route>) {
     };
     let relay = until("the relay to start", start).await;
     until("the newest row", || has_read(&relay, 3)).await;
+}
+
+#[simulated]
+async fn new_limits_do_not_bond_a_relay_that_has_left_again() {
+    let world = World::new().await;
+    world.relay().await.stop().await.unwrap();
+    let uplink = world.chain.uplink();
+    let order = uplink.sign_order(&key(0), Action::Unbond(Role::Relay)).await.unwrap();
+    uplink.submit(order).await.unwrap();
+    let config = Config { has_registered: true, ..world.config(0) };
+    let relay = world.start(0, config, RelayHooks::default()).await;
+    until("the notice", || {
+        relay.overview().health().err().filter(|what| what.contains("has left"))
+    })
+    .await;
+    assert!(uplink.account(relay.id().account()).await.unwrap().bonds[0].returns.is_some());
+}
+
+#[simulated]
+async fn a_relay_that_starts_in_a_halt_does_not_say_that_it_has_no_stake() {
+    let world = World::new().await;
+    world.relay().await.stop().await.unwrap();
+    world.chain.cut(true);
+    let config = Config { paused: true, ..world.config(0) };
+    let relay = world.start(0, config, RelayHooks::default()).await;
+    sleep(Duration::from_secs(60)).await;
+    assert_eq!(relay.overview().stake_in_words(), "an unknown amount");
+}
+
+#[simulated]
+async fn a_relay_that_was_paused_in_a_halt_does_not_report_it_once_it_is_over() {
+    let world = World::new().await;
+    world.chain.cut(true);
+    let config = Config { paused: true, ..world.config(0) };
+    let relay = world.start(0, config, RelayHooks::default()).await;
+    sleep(Duration::from_secs(120)).await;
+    world.chain.cut(false);
+    sleep(Duration::from_secs(120)).await;
+    let notices = relay.overview().notices;
+    assert!(notices.iter().all(|notice| !notice.is_fault), "{notices:?}");
 }

@@ -35,6 +35,9 @@ impl Limits {
     }
 
     pub fn save(&self, path: &Path) -> anyhow::Result<()> {
+        if self.claim_mbps > 1e6 {
+            bail!(BadSetting("the speed is in Mbps, and at most 1000000".into()));
+        }
         edit(
             path,
             [
@@ -82,6 +85,8 @@ mod tests {
         let limits =
             Limits { claim_mbps: 0.0, monthly_quota_gb: Some(9), hours: None, paused: true };
         assert!(limits.save(&path).unwrap_err().is::<BadSetting>());
+        let absurd = Limits { claim_mbps: 1e30, hours: None, ..limits };
+        assert!(absurd.save(&path).unwrap_err().is::<BadSetting>());
         assert_eq!(text::read(&path).unwrap(), typed);
 
         let limits = Limits { claim_mbps: 7.5, ..limits };

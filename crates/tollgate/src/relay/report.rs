@@ -12,7 +12,8 @@ use tollgate_relay::{Config, EpochRecord, Overview};
 
 pub async fn status(config: &Config, output: Output) -> anyhow::Result<()> {
     let overview: Overview = ask(config, "/v1/status").await?;
-    let Overview { id, clients, streams, claim_bps, month_bytes, stake, statement, .. } = &overview;
+    let Overview { id, clients, streams, claim_bps, month_bytes, statement, .. } = &overview;
+    let stake = overview.stake_in_words();
     let state = overview.state();
     let speed = overview.traffic_bps.last().copied().unwrap_or_default();
     let mut text = format!(

@@ -35,8 +35,10 @@ struct Site {
     /// `key=…`
     query: String,
     restart: Arc<Notify>,
-    /// One action at a time.
+    /// One invitation at a time.
     turn: Mutex<()>,
+    /// Those that the relay runs with.
+    limits: Mutex<Limits>,
 }
 
 type Shared = State<Arc<Site>>;
@@ -69,7 +71,14 @@ pub fn start(
     let query = format!("key={:032x}", u128::from_le_bytes(tollgate_runtime::random()));
     let link = format!("http://{}/?{query}", listener.local_addr()?);
     files::write(&config.data.join(LINK), format!("{link}\n").as_bytes())?;
-    let site = Arc::new(Site { config: path, network, query, restart, turn: Mutex::new(()) });
+    let site = Arc::new(Site {
+        config: path,
+        network,
+        query,
+        restart,
+        turn: Mutex::new(()),
+        limits: Mutex::new(Limits::of(config)),
+    });
     let routes = Router::new()
         .route("/", get(async |site: Shared| site.render(Ok(html! {}))))
         .route("/invite", post(invite_by_form))
@@ -166,11 +175,15 @@ impl Site {
     }
 
     async fn limit(&self, limits: Limits) -> anyhow::Result<()> {
-        let _turn = self.turn.lock().await;
-        if limits != Limits::of(&self.load()?) {
+        let mut running = self.limits.lock().await;
+        let is_unsaved = limits != Limits::of(&self.load()?);
+        if is_unsaved {
             limits.save(&self.config)?;
         }
-        self.restart.notify_one();
+        if is_unsaved || limits != *running {
+            *running = limits;
+            self.restart.notify_one();
+        }
         Ok(())
     }
 
@@ -225,6 +238,35 @@ impl Site {
                 a.button href={ "/earnings?" (self.query) } { "Sell or pass on earnings" }
                 @if let Some(api) = config.api { a.button href={ "http://" (api) } { "Traffic and earnings" } }
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[test]
+    fn only_a_change_of_limits_restarts_the_relay_and_it_waits_for_no_invitation() {
+        let folder = tempfile::tempdir().unwrap();
+        let config = folder.path().join("relay.toml");
+        std::fs::write(&config, "claim_mbps = 5").unwrap();
+        let limits =
+            |paused| Limits { claim_mbps: 5.0, monthly_quota_gb: None, hours: None, paused };
+        let site = Site {
+            config,
+            network: String::new(),
+            query: String::new(),
+            restart: Arc::default(),
+            turn: Mutex::new(()),
+            limits: Mutex::new(limits(false)),
+        };
+        let _inviting = site.turn.try_lock().unwrap();
+        for paused in [false, true] {
+            site.limit(limits(paused)).now_or_never().unwrap().unwrap();
+            assert_eq!(site.restart.notified().now_or_never().is_some(), paused);
         }
     }
 }
