@@ -10,3 +10,4 @@
 - **Cost.** 96 bytes and three index entries in every validator's memory, for ever, for each payment or redemption by transfer. One more round trip for an id, a gift or a list. A list that another device has paid needs `--again` once, however long ago that was.
 - **What failed, and wrong guesses.** The first plan named a line after its whole list and its place. An edited list would have got new names, and paid again after a restore. A table with each payment's time would have spared that `--again`, but needed a new snapshot format, where digests fit the table of executed transactions. The name alone cannot settle a pending transaction, since another device may have used it, hence the third digest. A first attempt spent all its time on a design to replace the outbox, and produced nothing.
 - **What is left.** Payments that were made under version 2 have no names, so only the history guards them. Without `--id`, the first equal `send` after a killed one is still taken for its repeat.
+- **The fix's own bugs.** A tester found that an `--again` which was refused for want of credit still lifted the check, and that equal lines were not told apart. Both are fixed. A list on a second device does not see an equal payment that had an `--id`, since a transfer has one name.

@@ -9,3 +9,4 @@
 - **Tests.** `a_name_costs_nothing_more_on_a_second_machine`.
 - **Cost.** One more round trip for over 1,024 gifts.
 - **What failed, and wrong guesses.** Refusing every name that the file lacks would have kept a restored wallet from printing its own links.
+- **The fix's own bug.** A tester found that the last release's unfinished campaigns, which were paid in order, could not be finished elsewhere. The rule on the last batch now holds from version 3, so a name can still be extended at version 2. The refusal says how many are paid.

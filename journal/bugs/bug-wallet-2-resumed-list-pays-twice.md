@@ -9,3 +9,4 @@
 - **Tests.** `a_second_run_of_a_list_that_is_resumed_late_pays_no_finished_line_again`, `a_list_that_was_killed_days_ago_asks_and_is_then_finished_even_if_corrected`, `a_list_whose_wrong_line_was_paid_after_all_names_its_other_paid_lines`.
 - **Cost.** A run that is never finished makes the next list with its lines ask.
 - **What failed, and wrong guesses.** Resuming silently at any age would take next month's payroll for last month's, and underpay. Dating an entry by when its outcome was learnt made an old run look fresh, so one that is settled after its expiry keeps its date.
+- **The fix's own bug.** A tester found that one refusal silenced the question for ever, so next month's list skipped lines with status 0. A refusal is now dated, and only a command on that day answers it: `next_months_list_is_not_taken_for_the_answer_to_last_months_question`.

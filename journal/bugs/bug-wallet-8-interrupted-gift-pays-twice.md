@@ -9,3 +9,4 @@
 - **Tests.** `a_gift_that_is_repeated_after_a_kill_is_paid_once_and_the_next_is_new`. The page makes the same request, and has no test of its own for an outage.
 - **Cost.** The page reads one account when it shows an invitation.
 - **What failed, and wrong guesses.** The form's nonce looked like the natural id. But the page that reports the failure has a new form, so sending that would still have paid twice.
+- **The fix's own bugs.** A tester took the link from the listing, and got it again three days later. A gift that is a day old, or has been listed, now refuses once: `an_interrupted_gift_that_is_old_or_has_been_listed_is_not_handed_out_again`. `relay invite` had been missed.

@@ -57,6 +57,7 @@ impl Cause {
                 CampaignError::BadOrder(_) | CampaignError::Unknown(_) => Self::BadInput,
                 CampaignError::NameInUse(_)
                 | CampaignError::DealtElsewhere(_)
+                | CampaignError::OtherCount { .. }
                 | CampaignError::Over(_) => Self::Conflict,
                 CampaignError::Short { .. } => Self::TooLittleCredit,
                 CampaignError::NoRelay => Self::Unreachable,

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tollgate_platform::files::{self, FileError};
-use tollgate_protocol::{Amount, Digest};
+use tollgate_protocol::{AccountId, Amount, Digest};
 
 use crate::store::on_disk;
 use crate::{
@@ -46,6 +46,8 @@ pub(crate) struct KeptLink {
     pub invitation: Option<String>,
     /// Whether it is marked as a single gift of this key. Keys whose names differ only in their extension share a file.
     pub is_own: bool,
+    /// Whether it names any giver.
+    pub is_marked: bool,
 }
 
 impl Wallet {
@@ -57,6 +59,15 @@ impl Wallet {
         let mut request = id;
         if origin != Origin::KeepsId && !is_known {
             request = retry(|| self.interrupted_gift(amount)).await?.unwrap_or(id);
+            // Its link may have been given away since.
+            let now = self.driver.earliest_now();
+            let doubt = self.driver.outbox.lock().get(request).and_then(|entry| entry.doubt(now));
+            if let Some(doubt) = doubt {
+                self.payment(request).acknowledge().await?;
+                return Err(PaymentError::MayRepeat(format!(
+                    "{doubt}. That gift is still waiting, and `tollgate wallet gifts list single` has its link"
+                )));
+            }
         }
         let gift = self.gift_of(request, amount);
         let event = Event::Gave { amount };
@@ -118,8 +129,15 @@ impl Wallet {
                 let Ok(gift) = format!("{}{record}", Gift::PREFIX).parse() else { continue };
                 let place = *places.entry(gift).or_insert(links.len());
                 if place == links.len() {
-                    links.push(KeptLink { gift, invitation: None, is_own: false });
+                    links.push(KeptLink {
+                        gift,
+                        invitation: None,
+                        is_own: false,
+                        is_marked: false,
+                    });
                 }
+                links[place].is_marked |=
+                    record.split_whitespace().any(|word| word.parse::<AccountId>().is_ok());
                 if let Some((_, rest)) = record.split_once(&giver) {
                     links[place].is_own = true;
                     if let Ok(invitation) = rest.parse::<Invitation>() {

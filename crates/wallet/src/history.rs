@@ -54,6 +54,8 @@ struct Line {
     #[serde(skip_serializing_if = "Option::is_none")]
     serial: Option<u32>,
     #[serde(skip_serializing_if = "Option::is_none")]
+    asked_ms: Option<Timestamp>,
+    #[serde(skip_serializing_if = "Option::is_none")]
     confirmation: Option<Confirmation>,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     is_lost: bool,
@@ -84,6 +86,20 @@ impl History {
         Ok(Outbox::new(entries.into_values(), damage))
     }
 
+    /// Whether another key has written to its files.
+    pub fn is_shared(&self) -> Result<bool, FileError> {
+        for path in self.ownership.files(EXTENSION) {
+            let bytes = std::fs::read(&path).map_err(FileError::at(&path))?;
+            let lines = bytes.split(|&byte| byte == b'\n');
+            let mut owners =
+                lines.filter_map(|line| serde_json::from_slice::<Line>(line).ok()?.owner);
+            if owners.any(|owner| owner != self.account) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// Returns once the entries would survive a power cut.
     pub fn append(&self, entries: &[Entry]) -> Result<(), FileError> {
         // The line break comes first, so that a line which a crash cut short spoils no other.
@@ -109,6 +125,7 @@ impl History {
             is_named: entry.is_named,
             list_end: entry.list_end,
             serial: entry.serial,
+            asked_ms: entry.asked,
             gift: entry.gift.map(|gift| gift.to_string()),
             genesis: Some(self.network.genesis_hash()),
             id: Some(entry.id),
@@ -153,6 +170,7 @@ impl History {
             is_named: line.is_named,
             list_end: line.list_end,
             serial: line.serial,
+            asked: line.asked_ms,
             confirmation: line.confirmation.filter(|_| is_believed),
             is_lost: line.is_lost,
             ..Entry::new(id, request, line.time_ms, line.event)

@@ -135,7 +135,7 @@ impl Driver {
     }
 
     /// The account must have been read.
-    fn has_names(&self) -> bool {
+    pub(crate) fn has_names(&self) -> bool {
         let running = self.ways.account.latest().map(|tip| tip.version);
         running.unwrap_or(self.ways.account.network().genesis().version) >= Version::THIRD
     }

@@ -136,8 +136,10 @@ pub(crate) struct Entry {
     pub gift: Option<Gift>,
     /// Whether no user has yet been told how it ended.
     pub is_unreported: bool,
-    /// Whether a list's refusal has named it. It then answers no list's line, and a single payment asks first.
+    /// Whether a refusal or a listing has named it. It then answers no list's line, and a single payment asks first.
     pub is_named: bool,
+    /// When a refusal last named it. The same command on that day answers the question, and a later one does not.
+    pub asked: Option<Timestamp>,
     /// If it pays a line of a list, the request of that list's last line.
     pub list_end: Option<RequestId>,
     /// The [serial](crate::names) in its name. An entry with one and no order only says that the serial is used.
@@ -213,6 +215,7 @@ impl Entry {
             gift: None,
             is_unreported: false,
             is_named: false,
+            asked: None,
             list_end: None,
             serial: None,
             confirmation: None,
@@ -233,6 +236,15 @@ impl Entry {
         (order.unverified().valid_through >= epoch).then_some(order)
     }
 
+    fn ask_about(&mut self, now: Timestamp) {
+        self.is_named = true;
+        self.asked = Some(now);
+    }
+
+    fn was_just_asked_about(&self, now: Timestamp) -> bool {
+        self.asked.is_some_and(|asked| now.ms_since(asked) <= DAY_MS)
+    }
+
     /// Its payee, amount and serial.
     pub fn place_in_series(&self) -> Option<(AccountId, Amount, u32)> {
         let Event::Sent { amount, to } = self.event else { return None };
@@ -246,7 +258,7 @@ impl Entry {
     }
 
     /// What to ask the user, if an equal request is as likely to mean a second payment as a repeat.
-    fn doubt(&self, now: Timestamp) -> Option<String> {
+    pub fn doubt(&self, now: Timestamp) -> Option<String> {
         match self.outcome {
             Outcome::Unknown => Some(
                 "an earlier command may have paid the same, and the ledger no longer remembers; \

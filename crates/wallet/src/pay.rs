@@ -18,7 +18,7 @@ use crate::error::{PaymentError, WalletError};
 use crate::gift::Gift;
 use crate::machine;
 use crate::names::Naming;
-use crate::outbox::list::{self, Run, Transfer};
+use crate::outbox::list::{Run, Transfer};
 use crate::outbox::{
     self, Confirmation, Entry, Event, Order, Origin, Outcome, Reading, RequestId, Step,
 };
@@ -86,16 +86,18 @@ impl Wallet {
         retry(|| driver.settle()).await?;
         let run = driver.outbox.lock().handle_list(lines, again, begun, driver.earliest_now());
         driver.save_outbox().await?;
-        let run = run?;
-        let repeats = retry(|| driver.paid_elsewhere(&run.unsigned)).await?;
-        // A history that was restored to the middle of a run lacks the rest of that same run.
-        if !repeats.is_empty() && (run.is_resumed() || !again) {
-            return Err(list::refuse_unrecorded(&repeats, run.is_resumed()));
-        }
-        for Transfer { to, amount, .. } in repeats {
-            retry(|| driver.skip_used_serials(to, amount)).await?;
-        }
+        let mut run = run?;
+        run.repeats = retry(|| driver.paid_elsewhere(&run.unsigned)).await?;
+        run.check_repeats(again)?;
         Ok(run)
+    }
+
+    /// Lets a run repeat what other devices have paid. Nothing else may be left that could refuse it.
+    pub async fn begin_list(&self, run: &Run) -> Result<(), WalletError> {
+        for line in &run.repeats {
+            retry(|| self.driver.skip_used_serials(line.to, line.amount)).await?;
+        }
+        Ok(())
     }
 
     /// Learns what became of the transactions that nobody waits for, without making any run.
@@ -444,7 +446,7 @@ impl Driver {
         clock::now().max(self.ways.anonymous.now().unwrap_or_default())
     }
 
-    fn earliest_now(&self) -> Timestamp {
+    pub(crate) fn earliest_now(&self) -> Timestamp {
         self.ways.anonymous.now().map_or_else(clock::now, |ledgers| ledgers.min(clock::now()))
     }
 }

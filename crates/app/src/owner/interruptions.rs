@@ -152,6 +152,9 @@ impl World {
         for line in std::fs::read_to_string(&path).unwrap().trim().lines() {
             let mut line: serde_json::Value = line.parse().unwrap();
             line["time_ms"] = time.0.into();
+            if let Some(asked) = line.get_mut("asked_ms") {
+                *asked = time.0.into();
+            }
             line.as_object_mut().unwrap().remove("checksum");
             lines += &format!("\n{line}");
         }
@@ -417,7 +420,7 @@ async fn a_send_that_is_repeated_after_a_lists_refusal_and_another_payment_is_no
 #[tokio::test(start_paused = true)]
 async fn a_send_that_may_be_a_repeat_or_a_second_payment_is_refused_once() {
     for (is_forgotten, is_listed) in [(true, false), (false, false), (true, true), (false, true)] {
-        let world = World::without_names();
+        let world = if is_forgotten { World::without_names() } else { World::new() };
         world.kill_a_send(Fate::AnswerLost).await;
         if is_forgotten {
             world.outlive_transactions();

@@ -207,7 +207,8 @@ impl Service {
             }
             Request::SendList { lines, again, run } => {
                 let run = wallet.plan_list(&lines, again, run).await?;
-                ensure_funds(wallet, run.unpaid).await?;
+                ensure_funds(wallet, run.unpaid.clone()).await?;
+                wallet.begin_list(&run).await.map_err(PaymentError::Unsent)?;
                 report(reporter, Report::Begun { run: run.number }).await;
                 let origin = Origin::List(*run.requests.last().context("the list is empty")?);
                 for (line, request) in lines.into_iter().zip(run.requests) {

@@ -167,7 +167,9 @@ impl Session {
             if let Some(invitation) = invitation.clone() {
                 link = Invitation { gift: Some(link.parse()?), ..invitation }.to_string();
             }
-            let shown = self.output.show(&json!({ "link": link, "amount": amount }), &link);
+            let shown = self
+                .output
+                .show(&json!({ "link": link, "amount": amount, "is_repeat": is_repeat }), &link);
             shown.with_context(|| format!("the gifts made so far are in {copies}"))?;
             if is_repeat {
                 error_line(

@@ -102,6 +102,7 @@ mod tests {
             ("@ 1GB\n@,\"1,000MB\"", "line 2: `1,000MB` is not one amount"),
             ("@ 1GB @ 1GB", "line 1"),
             ("@ 1GB\nand the rest", "line 2"),
+            ("@,1GB\n#¡REF!,5GB", "line 2: `#¡REF!`"),
             ("@ 500", "line 1: `500`"),
             ("@,1GB\n#N/A,2GB", "line 2: `#N/A` is a spreadsheet's error"),
             ("\"#REF!\";#REF!\n@;1GB", "line 1: `#REF!`"),

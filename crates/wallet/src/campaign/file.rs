@@ -96,6 +96,12 @@ impl Wallet {
 
     /// Oldest first. Their batches have yet to be read.
     pub(super) fn saved_campaigns(&self) -> Result<Vec<Saved>, WalletError> {
+        Ok(self.read_campaigns()?.0)
+    }
+
+    /// The same, and whether the file has any campaign of another key or network.
+    pub(super) fn read_campaigns(&self) -> Result<(Vec<Saved>, bool), WalletError> {
+        let mut has_foreign = false;
         let mut all = Vec::<Saved>::new();
         let mut places = BTreeMap::new();
         for path in self.driver.history.iter().flat_map(|it| it.ownership.files(EXTENSION)) {
@@ -104,15 +110,17 @@ impl Wallet {
             for Line { id, step } in lines.filter_map(|line| serde_json::from_slice(line).ok()) {
                 if let Some(&place) = places.get(&id) {
                     Saved::apply(&mut all[place], step);
-                } else if let Step::Ordered(order) = step
-                    && self.seed_of(&order.name).serial(0) == id
-                {
+                } else if let Step::Ordered(order) = step {
+                    if self.seed_of(&order.name).serial(0) != id {
+                        has_foreign = true;
+                        continue;
+                    }
                     places.insert(id, all.len());
                     all.push(Saved::new(self, order));
                 }
             }
         }
-        Ok(all)
+        Ok((all, has_foreign))
     }
 
     pub(super) async fn append_step(&self, seed: Seed, step: Step) -> Result<(), WalletError> {

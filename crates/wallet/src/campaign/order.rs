@@ -52,6 +52,10 @@ pub enum CampaignError {
          was paid. `tollgate wallet gifts refresh {0}` buys them new relays, and prints them here"
     )]
     DealtElsewhere(String),
+    #[error(
+        "another machine has made {paid} gifts named `{name}`, and nothing more was paid; ask for that many to see or reclaim them, and give any others a new name"
+    )]
+    OtherCount { name: String, paid: u32 },
     #[error("the gifts named `{0}` have expired or were taken back; choose another name")]
     Over(String),
     #[error("that takes {needed} with fees, and the account has {available}; nothing was sent")]

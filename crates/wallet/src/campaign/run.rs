@@ -45,10 +45,10 @@ impl Wallet {
         let mut saved = Saved::new(self, order.clone());
         self.read_batches(&mut saved.campaign).await?;
         saved.campaign.check_batches()?;
-        if let [others @ .., None] = &saved.campaign.batches[..]
-            && others.iter().any(Option::is_some)
-        {
-            return Err(CampaignError::NameInUse(order.name));
+        // The releases that ran version 2 paid in order, so there this may be their unfinished work.
+        let paid = saved.campaign.batches.iter().flatten().map(|batch| batch.count).sum();
+        if paid > 0 && saved.campaign.batches.last() == Some(&None) && self.driver.has_names() {
+            return Err(CampaignError::OtherCount { name: order.name, paid });
         }
         self.ensure_funds(&saved).await?;
         saved.record(self, Step::Ordered(order.clone())).await?;
@@ -92,7 +92,7 @@ impl Wallet {
     /// The gifts of one name.
     pub async fn gifts(&self, name: &str) -> Result<Gifts, CampaignError> {
         Ok(match name {
-            SINGLES => Gifts::Singles(self.singles().await?),
+            SINGLES => Gifts::Singles(self.show_singles().await?),
             _ => Gifts::Campaign(self.open_campaign(name).await?.campaign.into()),
         })
     }

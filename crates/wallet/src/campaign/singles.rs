@@ -1,10 +1,12 @@
 //! The gifts that were made one at a time. The ledger knows each only as an account.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use tollgate_protocol::{AccountId, Amount, Query, Transaction, TxResult};
 use tollgate_uplink::CallError;
 
+use super::file::Saved;
 use super::{Gifts, Row, State};
 use crate::give::KeptLink;
 use crate::{Event, Gift, Invitation, Outcome, RequestId, Wallet, WalletError, retry};
@@ -17,7 +19,25 @@ impl Wallet {
         waiting.retain(|link| link.invitation.is_some() || !link.is_own);
         let gifts = Vec::from_iter(waiting.iter().map(|link| link.gift));
         self.keep_singles(&gifts, Some(relays)).await?;
-        Ok(Gifts::Singles(self.singles().await?))
+        Ok(Gifts::Singles(self.show_singles().await?))
+    }
+
+    /// The rows for a user who will see their links. None then answers a new request unasked.
+    pub(super) async fn show_singles(&self) -> Result<Vec<Row>, WalletError> {
+        let rows = self.singles().await?;
+        {
+            let mut outbox = self.driver.outbox.lock();
+            let gifts = outbox.entries().filter(|entry| matches!(entry.event, Event::Gave { .. }));
+            for id in
+                Vec::from_iter(gifts.filter(|entry| entry.is_unreported).map(|entry| entry.id))
+            {
+                outbox.change(id, |entry| entry.is_named = true);
+            }
+        }
+        if let Err(error) = self.driver.save_outbox().await {
+            tracing::warn!("the history is not up to date: {error}");
+        }
+        Ok(rows)
     }
 
     pub(super) async fn singles(&self) -> Result<Vec<Row>, WalletError> {
@@ -101,10 +121,21 @@ impl Wallet {
                 }
             }
         }
+        // Earlier releases marked no link. Those are this key's, if no other has used its files.
+        let (campaigns, has_foreign_campaign) = self.read_campaigns()?;
+        let is_shared = self.driver.history.as_ref().map(|history| history.is_shared());
+        let is_shared =
+            has_foreign_campaign || is_shared.transpose().map_err(Arc::new)? == Some(true);
+        let mut of_campaigns = BTreeSet::new();
+        for Saved { campaign, .. } in campaigns {
+            let gift = |place| campaign.seed.gift(place, campaign.order.amount);
+            of_campaigns.extend((0..campaign.order.count).map(gift));
+        }
         let singles = self.kept_links()?.into_iter().filter_map(|link| {
             let equal = payments.get(&link.gift.amount());
             let payment = equal.and_then(|equal| equal.get(&link.gift.account())).copied();
-            (link.is_own || payment.is_some()).then_some((link, payment))
+            let is_unclaimed = !is_shared && !link.is_marked && !of_campaigns.contains(&link.gift);
+            (link.is_own || payment.is_some() || is_unclaimed).then_some((link, payment))
         });
         Ok(singles.collect())
     }

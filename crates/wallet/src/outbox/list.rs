@@ -32,26 +32,34 @@ pub struct Run {
     pub unpaid: Vec<Amount>,
     /// The lines that have no transaction which ran or may run.
     pub(crate) unsigned: Vec<Transfer>,
+    /// Those of them that repeat a payment which the history lacks.
+    pub(crate) repeats: Vec<Transfer>,
 }
 
 impl Run {
-    pub(crate) fn is_resumed(&self) -> bool {
-        self.unsigned.len() < self.requests.len()
-    }
-}
-
-/// Names the lines for which the ledger has a payment that the history lacks.
-pub(crate) fn refuse_unrecorded(lines: &[Transfer], is_resumed: bool) -> PaymentError {
-    let advice = match is_resumed {
-        true => {
-            "remove them to finish this list, and send them afterwards if they are to be paid twice"
+    /// Refuses its repeats, unless they are wanted `again`. A history that was restored to the middle of a run lacks
+    /// the rest of that same run, so there they never are.
+    pub(crate) fn check_repeats(&self, again: bool) -> Result<(), PaymentError> {
+        let is_resumed = self.unsigned.len() < self.requests.len();
+        if self.repeats.is_empty() || again && !is_resumed {
+            return Ok(());
         }
-        false => "remove them, or add --again to pay them twice",
-    };
-    PaymentError::MayRepeat(format!(
-        "these lines were already sent from another copy of this key, or before it was restored: {}; {advice}",
-        numbers(lines.iter().map(|line| &line.line))
-    ))
+        let advice = match is_resumed {
+            true => {
+                "remove them to finish this list, and send them afterwards if they are to be paid twice"
+            }
+            false => "remove them, or add --again to pay them twice",
+        };
+        let sent = BTreeSet::from_iter(self.repeats.iter().map(|line| line.line));
+        let terms = BTreeSet::from_iter(self.repeats.iter().map(|line| (line.to, line.amount)));
+        let equal = self.unsigned.iter().filter(|line| terms.contains(&(line.to, line.amount)));
+        let unsent = &BTreeSet::from_iter(equal.map(|line| line.line)) - &sent;
+        Err(PaymentError::MayRepeat(format!(
+            "these lines were already sent from another copy of this key, or before it was restored: {}; {advice}{}",
+            numbers(&sent),
+            advice_to_keep(&unsent)
+        )))
+    }
 }
 
 impl Outbox {
@@ -86,17 +94,20 @@ impl Outbox {
         let earlier = || self.entries().filter(|it| is_recent(it) || self.is_cut_short(it));
         let others = || earlier().filter(|entry| !own.contains(&entry.request));
         // The `--again` of a command that was cut short was not meant for what that same command paid.
-        let counts = |entry: &&Entry| !again || self.is_cut_short(entry) && !entry.is_named;
+        let counts =
+            |entry: &&Entry| !again || self.is_cut_short(entry) && !entry.was_just_asked_about(now);
         if !Matches::of(&unpaid, others().filter(counts)).payments.is_empty() {
             let matches = Matches::of(lines, earlier());
             let is_all_recent = matches.payments.iter().all(|entry| is_recent(entry));
             let reason = matches.reason(is_all_recent);
             let named =
                 matches.payments.iter().filter(|it| it.is_unreported && !self.is_awaited(it));
-            let cut_short =
-                Matches::of(lines, others().filter(|it| self.is_cut_short(it) && !it.is_named));
+            let cut_short = Matches::of(
+                lines,
+                others().filter(|it| self.is_cut_short(it) && !it.was_just_asked_about(now)),
+            );
             for id in Vec::from_iter(named.chain(&cut_short.payments).map(|entry| entry.id)) {
-                self.change(id, |entry| entry.is_named = true);
+                self.change(id, |entry| entry.ask_about(now));
             }
             return Err(PaymentError::MayRepeat(reason));
         }
@@ -108,7 +119,7 @@ impl Outbox {
             Some((entry.id, entry.doubt(now)?, unpaid.iter().find(is_equal)?.line))
         });
         if let Some((id, doubt, line)) = doubtful {
-            self.change(id, |entry| entry.is_named = true);
+            self.change(id, |entry| entry.ask_about(now));
             return Err(PaymentError::MayRepeat(format!("of line {line}: {doubt}")));
         }
         let is_signed =
@@ -120,6 +131,7 @@ impl Outbox {
             requests,
             unpaid: unpaid.iter().map(|line| line.amount).collect(),
             unsigned,
+            repeats: Vec::new(),
         })
     }
 
@@ -138,10 +150,10 @@ impl Outbox {
             let Some(entry) = self.get(*request) else { continue };
             if entry.outcome == Outcome::Done {
                 sent.insert(line.line, entry.id);
-                must_ask |= !entry.is_named && now.ms_since(entry.time) > DAY_MS;
+                must_ask |= !entry.was_just_asked_about(now) && now.ms_since(entry.time) > DAY_MS;
             } else if entry.outcome == Outcome::Unknown {
                 doubtful.insert(line.line, entry.id);
-                must_ask |= !entry.is_named || !again;
+                must_ask |= !entry.was_just_asked_about(now) || !again;
             }
         }
         if !must_ask {
@@ -155,7 +167,7 @@ impl Outbox {
             return Ok(());
         }
         for id in sent.values().chain(doubtful.values()) {
-            self.change(*id, |entry| entry.is_named = true);
+            self.change(*id, |entry| entry.ask_about(now));
         }
         let mut reasons = Vec::new();
         if !sent.is_empty() {
@@ -220,6 +232,16 @@ impl Outbox {
 
 fn numbers<'a>(lines: impl IntoIterator<Item = &'a usize>) -> String {
     Vec::from_iter(lines.into_iter().map(usize::to_string)).join(", ")
+}
+
+fn advice_to_keep(unsent: &BTreeSet<usize>) -> String {
+    if unsent.is_empty() {
+        return String::new();
+    }
+    format!(
+        ". These equal lines were not sent, and will need --again, so keep them: {}",
+        numbers(unsent)
+    )
 }
 
 fn doubt_about<'a>(lines: impl IntoIterator<Item = &'a usize>) -> String {
@@ -294,10 +316,6 @@ impl<'a> Matches<'a> {
             reason += ". These have been sent more than once already: ";
             reason += &numbers(&self.overpaid);
         }
-        if !self.unsent.is_empty() {
-            reason += ". These equal lines were not sent, and will need --again, so keep them: ";
-            reason += &numbers(&self.unsent);
-        }
-        reason
+        reason + &advice_to_keep(&self.unsent)
     }
 }

@@ -331,3 +331,12 @@ async fn a_name_may_have_spaces_and_half_spaces() {
             .unwrap();
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_earlier_releases_gift_is_listed_though_its_history_is_lost() {
+    let mut world = World::new(0).await;
+    let gift = world.wallet().await.give(&single(AMOUNT)).await.unwrap().gift;
+    world.folder = tempfile::tempdir().unwrap();
+    std::fs::write(world.folder.path().join("wallet.gifts"), format!("{gift} {AMOUNT}\n")).unwrap();
+    assert_eq!(states(&world, SINGLES).await, [State::Waiting]);
+}

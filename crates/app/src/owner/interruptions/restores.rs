@@ -157,3 +157,48 @@ async fn a_gift_that_a_killed_reclaim_took_is_listed_as_returned_however_late() 
         assert!(matches!(reply, Reply::Gifts(gifts) if gifts.summary().returned == 1));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn next_months_list_is_not_taken_for_the_answer_to_last_months_question() {
+    for again in [false, true] {
+        let world = World::new();
+        world.kill_a_list(&PAYEES, false, 2).await;
+        world.look_at_history().await;
+        world.redate(days_ago(2));
+        world.send_list(&PAYEES, false).await.unwrap_err();
+        world.send_list(&[THIRD], false).await.unwrap();
+        world.redate(days_ago(30));
+        let told = world.send_list(&PAYEES, again).await.unwrap_err().to_string();
+        assert!(told.contains("was cut short: 1, 2;"), "{told}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restored_wallet_names_paid_and_equal_lines_though_a_repeat_was_refused_for_its_size() {
+    let world = World::new();
+    world.send_list(&[FRIEND], false).await.unwrap();
+    world.restore(&[]);
+    let _owner = world.start_owner(Fate::Answered).await;
+    world.send_list(&[FRIEND; 300], true).await.unwrap_err();
+    let told = world.send_list(&[FRIEND; 3], false).await.unwrap_err().to_string();
+    assert!(told.contains("restored: 1;") && told.ends_with("so keep them: 2, 3"), "{told}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_interrupted_gift_that_is_old_or_has_been_listed_is_not_handed_out_again() {
+    for is_listed in [false, true] {
+        let world = World::new();
+        assert!(world.command(Fate::AnswerLost, gift()).await.is_err());
+        world.look_at_history().await;
+        if is_listed {
+            let list = Request::Gifts { name: SINGLES.into(), action: GiftsAction::Read };
+            world.command(Fate::Answered, list).await.unwrap();
+        } else {
+            world.redate(days_ago(3));
+        }
+        let told = world.command(Fate::Answered, gift()).await.err().unwrap().to_string();
+        assert!(told.contains("run this again"), "{told}");
+        world.command(Fate::Answered, gift()).await.unwrap();
+        assert_eq!((FUNDS - world.balance(world.key.id())).0 / AMOUNT.0, 2);
+    }
+}
