@@ -26,7 +26,7 @@ use tollgate_protocol::Amount;
 use tollgate_relay::{Config, Relay};
 use tollgate_swap::Customer;
 use tollgate_uplink::Uplink;
-use tollgate_wallet::RequestId;
+use tollgate_wallet::{Origin, RequestId};
 
 /// Carry users' traffic, and be paid for it.
 #[derive(Args)]
@@ -134,7 +134,7 @@ pub fn run(Arguments { command, config: path }: Arguments, output: Output) -> an
             Command::Run(_) => unreachable!("it has runtimes of its own"),
             Command::Invite { amount } => {
                 let gift = amount.map(|amount| (RequestId::random(), amount));
-                let link = invite::make(&config()?, gift).await?;
+                let link = invite::make(&config()?, gift, Origin::Command).await?;
                 output.show(&serde_json::json!({ "link": link, "amount": amount }), link)
             }
             Command::Rotate => config().and_then(|_| rotate(&path, output)),

@@ -11,6 +11,7 @@ use tollgate_wallet::{GiftRequest, Introduction, Invitation, Origin, RequestId};
 pub async fn make(
     config: &Config,
     gift: Option<(RequestId, Amount)>,
+    origin: Origin,
 ) -> anyhow::Result<Invitation> {
     let contact = tollgate_relay::last_contact(config, &files::read_key(&config.key)?).context(
         "the relay has no address yet; run it until `tollgate relay status` says how it is reached",
@@ -21,12 +22,7 @@ pub async fn make(
     let mirrors = uplink.mirrors(&Default::default()).await.unwrap_or_default();
     let mut invitation = Invitation::to(uplink.network(), vec![own], Vec::from_iter(mirrors));
     if let Some((id, amount)) = gift {
-        let request = GiftRequest {
-            id,
-            amount,
-            origin: Origin::KeepsId,
-            invitation: Some(invitation.clone()),
-        };
+        let request = GiftRequest { id, amount, origin, invitation: Some(invitation.clone()) };
         let gift = tollgate_app::owner::give(&config.key, &config.data, uplink, request);
         invitation.gift = Some(gift.await?);
     }

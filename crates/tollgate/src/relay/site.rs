@@ -20,7 +20,7 @@ use tollgate_app::site::{self, Failure};
 use tollgate_platform::files;
 use tollgate_protocol::Amount;
 use tollgate_relay::Config;
-use tollgate_wallet::{Invitation, RequestId};
+use tollgate_wallet::{Invitation, Origin, RequestId};
 use tollgate_web::page::{self, Frame, Markup, Tone, html, section};
 
 use super::limits::{BadSetting, Limits};
@@ -171,7 +171,7 @@ impl Site {
 
     async fn invite(&self, gift: Option<(RequestId, Amount)>) -> anyhow::Result<Invitation> {
         let _turn = self.turn.lock().await;
-        invite::make(&self.load()?, gift).await
+        invite::make(&self.load()?, gift, Origin::KeepsId).await
     }
 
     async fn limit(&self, limits: Limits) -> anyhow::Result<()> {
