@@ -90,6 +90,11 @@ impl Home {
         Self::of(&data.join("wallet.key"), None)
     }
 
+    /// Whether it knows a data folder, apart from the key's own, in which the files may be.
+    pub fn has_data_folder(&self) -> bool {
+        self.fallback.is_some()
+    }
+
     /// The key's file.
     pub fn key(&self) -> &Path {
         &self.key

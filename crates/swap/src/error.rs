@@ -47,6 +47,10 @@ pub enum SwapError {
     TakenBack,
     #[error("that secret opens the lock of none of this wallet's purchases")]
     WrongPreimage,
+    #[error(
+        "no standing order is saved beside this key, but its relay may keep one elsewhere; run this in the relay's folder"
+    )]
+    RelayNotFound,
     #[error("bad configuration: {0}")]
     Invalid(&'static str),
     #[error(transparent)]

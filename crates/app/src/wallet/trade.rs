@@ -167,7 +167,9 @@ pub async fn run(
         }
         Command::PassOn { to, every, stop } => {
             recipient::check(to.as_slice(), uplink, output).await?;
-            if stop || to.is_some() {
+            if stop {
+                customer.stop_standing_order().await?;
+            } else if to.is_some() {
                 let order =
                     to.map(|to| StandingOrder { every, to: Destination::Account(to.account) });
                 customer.set_standing_order(order).await?;

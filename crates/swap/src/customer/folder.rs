@@ -10,9 +10,9 @@ use tollgate_protocol::{SecretKey, Timestamp};
 use tollgate_uplink::Uplink;
 
 use super::{Customer, ORDERED_AT, SETTINGS, Settings, label_name};
-use crate::SwapError;
 use crate::report::Label;
 use crate::store::{Store, Writer};
+use crate::{Swap, SwapError};
 
 const EXTENSION: &str = "swaps";
 
@@ -48,8 +48,8 @@ impl Customer {
             }
             let disk = self.store.writer().await?;
             self.adopt_settings(&other, &disk).await?;
-            for swap in other.swaps(None)?.swaps {
-                if self.store.find(&swap)?.is_none() {
+            for mut swap in other.swaps(None)?.swaps {
+                if self.store.find(&swap)?.is_none() && may_copy(&other, &mut swap).await {
                     let label: Label = other.load(&label_name(&swap)).unwrap_or_default();
                     disk.save(&label_name(&swap), label).await?;
                     disk.save_swap(swap).await?;
@@ -82,6 +82,17 @@ impl Customer {
     }
 }
 
+/// One copy of a sale must not be called off while another goes on. So the original first loses that right, or stays
+/// the only one.
+async fn may_copy(from: &Store, swap: &mut Swap) -> bool {
+    if !swap.notes.is_unnamed || swap.stage.is_decided() || swap.has_revealed() {
+        return true;
+    }
+    let mut fixed = *swap;
+    fixed.notes.is_unnamed = false;
+    from.replace_swap(swap, fixed).await.unwrap_or(false)
+}
+
 #[cfg(test)]
 mod tests {
     use tollgate_protocol::{AccountId, Amount, Params};
@@ -89,6 +100,22 @@ mod tests {
 
     use super::*;
     use crate::{Destination, StandingOrder};
+
+    #[tokio::test]
+    async fn a_stop_by_the_key_alone_fails_if_it_finds_neither_an_order_nor_the_relay() {
+        let folder = tempfile::tempdir().unwrap();
+        let [key_file, data] = ["relay.key", "data"].map(|name| folder.path().join(name));
+        let key = SecretKey::generate();
+        let uplink = Chain::start(Params::for_epoch_ms(60_000), &[]).uplink();
+        let relay =
+            Customer::of_daemon(key.clone(), uplink.clone(), &Home::of(&key_file, Some(&data)));
+        let command = Customer::of_command(key, uplink, &Home::of(&key_file, None)).await.unwrap();
+        for _ in 0..2 {
+            assert!(matches!(command.stop_standing_order().await, Err(SwapError::RelayNotFound)));
+        }
+        relay.pass_on().await.unwrap();
+        command.stop_standing_order().await.unwrap();
+    }
 
     #[tokio::test]
     async fn a_relay_whose_folder_is_in_its_data_obeys_a_command_that_is_given_only_its_key() {

@@ -1,7 +1,9 @@
 //! A `wallet sell` with no id, run again or corrected.
 
+use tollgate_platform::files::FolderLock;
+use tollgate_platform::home::Home;
 use tollgate_protocol::*;
-use tollgate_swap::{Exchange, Report, Sale, Stage, SwapError};
+use tollgate_swap::{Customer, Exchange, Report, Sale, Stage, SwapError};
 
 use crate::rig::*;
 use crate::trades::finish;
@@ -67,5 +69,26 @@ async fn on_anvil_the_same_command_sells_again_only_after_a_day_of_the_ledgers_t
             Err(SwapError::JustSold(LOT)) => assert!(!is_sold),
             sold => assert_eq!((sold.unwrap().stage, is_sold), (Stage::AwaitingLock, true)),
         }
+    }
+}
+
+#[tokio::test]
+async fn on_anvil_a_sale_is_never_both_called_off_and_copied_to_a_relays_own_folder() {
+    for can_write_beside_key in [false, true] {
+        let (rig, _exchange) = market().await;
+        let path = |name| rig.folder.path().join(name);
+        std::fs::create_dir_all(path("data/relay.swaps")).unwrap();
+        let home = Home::of(&path("relay.key"), Some(&path("data")));
+        let relay = Customer::of_daemon(key("volunteer"), rig.ledger.uplink(), &home);
+        let command = Customer::new(key("volunteer"), rig.ledger.uplink(), path("relay.swaps"));
+        command.use_node(&rig.evm.url()).await.unwrap();
+        command.sell_once(LOT, Sale { to: MISTYPED, ..rig.sale() }).await.unwrap();
+        let lock = (!can_write_beside_key)
+            .then(|| FolderLock::take(&path("relay.swaps/writing")).unwrap());
+        relay.pass_on().await.unwrap();
+        drop(lock);
+        let is_called_off = command.correct_address(LOT, rig.sale()).await.unwrap().is_some();
+        let is_copied = !relay.swaps().unwrap().is_empty();
+        assert_eq!((is_copied, is_called_off), (can_write_beside_key, !can_write_beside_key));
     }
 }
