@@ -392,4 +392,18 @@ mod tests {
         assert_eq!(complete(given.parse().unwrap()).unwrap(), expected);
         assert!(complete("epoch_ms = 10000\nfee = 5".parse().unwrap()).is_err());
     }
+
+    /// See journal/bugs/bug-operator-4-restored-first-start.md.
+    #[test]
+    #[should_panic(expected = "a note that was used is fresh again")]
+    fn a_note_that_a_volumes_snapshot_brings_back_within_the_hour_is_not_fresh() {
+        let folder = tempfile::tempdir().unwrap();
+        let [key, snapshot] = ["key", "snapshot"].map(|name| folder.path().join(name));
+        let note = first_start_note(&key);
+        note_first_start(&key, Digest::ZERO).unwrap();
+        std::fs::hard_link(&note, &snapshot).unwrap();
+        std::fs::remove_file(&note).unwrap();
+        std::fs::rename(&snapshot, &note).unwrap();
+        assert!(!is_fresh(&note), "a note that was used is fresh again");
+    }
 }

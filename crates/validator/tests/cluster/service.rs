@@ -315,13 +315,7 @@ async fn one_request_takes_a_gift_and_returns_signed_notes_and_so_does_its_repea
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_list_of_blocked_relays_outlasts_a_restart_and_is_not_shown_without_a_quorum() {
     let mut rig = Rig::started(60_000).await;
-    rig.get(0, "/v1/supply").await;
-    let time = rig.validator(0).status().time_ms;
-    let report = BlockingReport { time, blocked: Some(Blocked { since: time, complaints: 3 }) };
-    let report = Request::ReportBlocking(Signed::new(rig.network.id(), &rig.relay, report));
-    rig.through(0).ask_all(&report).await.unwrap();
-    let listed = rig.get(0, "/v1/blocked").await.unwrap();
-    assert_eq!(listed[0]["complaints"], 3);
+    let listed = report_blocking(&rig).await;
 
     for validator in 0..4 {
         rig.stop(validator).await;
@@ -343,4 +337,27 @@ async fn members_that_are_heard_and_do_not_vote_leave_no_fault_to_spare() {
     let metrics = String::from_utf8(rig.http(0, "GET /metrics", &[]).await.1).unwrap();
     assert!(metrics.contains("spare_faults -3"), "{metrics}");
     rig.finish().await;
+}
+
+/// See journal/bugs/bug-core-5-stale-blocked.md.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "it does not list a report that it missed")]
+async fn a_validator_lists_a_blocked_relay_that_has_reached_only_the_others() {
+    let rig = Rig::started(60_000).await;
+    let listed = report_blocking(&rig).await;
+    let elsewhere = rig.get(1, "/v1/blocked").await;
+    rig.finish().await;
+    assert!(elsewhere == Some(listed), "it does not list a report that it missed");
+}
+
+/// The relay tells the first validator that it is blocked. Returns that validator's list.
+async fn report_blocking(rig: &Rig) -> serde_json::Value {
+    rig.get(0, "/v1/supply").await;
+    let time = rig.validator(0).status().time_ms;
+    let report = BlockingReport { time, blocked: Some(Blocked { since: time, complaints: 3 }) };
+    let report = Request::ReportBlocking(Signed::new(rig.network.id(), &rig.relay, report));
+    rig.through(0).ask_all(&report).await.unwrap();
+    let listed = rig.get(0, "/v1/blocked").await.unwrap();
+    assert_eq!(listed[0]["complaints"], 3);
+    listed
 }

@@ -37,6 +37,7 @@ fn witnesses_that_were_appointed_after_the_backup_keep_old_disks_from_forking() 
             let clients = customers(cluster).await;
             assert_nothing_is_lost(cluster, &clients, &cluster.hosts).await;
             cluster.hosts[3].machine.kill();
+            cluster.hosts[..3].iter().for_each(Site::restore_configuration);
             restore(cluster, images);
             assert_wait(cluster, &cluster.hosts[..3], Standing::RolledBack).await;
             cluster.hosts[3].machine.boot();

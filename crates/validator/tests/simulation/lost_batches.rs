@@ -15,28 +15,31 @@ use crate::cluster::{Cluster, key};
 use crate::restores::{assert_nothing_is_lost, back_up, call_until_they_vote, customers, restore};
 use crate::witnesses::{Witness, ids, witnessed, witnesses};
 
-/// While it is set, the fourth validator gets blocks and no batches.
-#[derive(Default)]
-struct NoBatches(AtomicBool);
+const BATCHES: &[Topic] = &[Topic::Application];
+const BLOCKS: &[Topic] = &[Topic::Blocks, Topic::Backfill];
 
-impl Interceptor for NoBatches {
+/// While it is set, the fourth validator gets nothing on these topics.
+struct Withheld(AtomicBool, &'static [Topic]);
+
+impl Interceptor for Withheld {
     fn outgoing(&self, topic: Topic, to: &[ValidatorId], body: Bytes, wire: &Arc<dyn Transport>) {
         let mut to = to.to_vec();
-        if topic == Topic::Application && self.0.load(Relaxed) {
+        if self.1.contains(&topic) && self.0.load(Relaxed) {
             to.retain(|id| *id != key(3).id());
         }
         wire.send(topic, &to, body);
     }
 }
 
-/// Tells what follows once three validators are killed, with final blocks whose batches the fourth lacks.
+/// Tells what follows once three validators are killed, with final blocks of which the fourth lacks a part.
 fn after_the_loss(
+    withheld: &'static [Topic],
     were_cosigned: bool,
     story: impl AsyncFnOnce(&Cluster, &Clients, &[Witness], Vec<Image>),
 ) {
     Simulation::run(0, async |simulation| {
         let all = witnesses([0, 1, 2, 3]);
-        let cut = Arc::new(NoBatches::default());
+        let cut = Arc::new(Withheld(AtomicBool::new(false), withheld));
         let mut cluster = Cluster::new(&simulation, 4);
         cluster.witnesses = ids(&all);
         cluster.interceptor = Some(cut.clone());
@@ -66,7 +69,7 @@ fn after_the_loss(
 
 #[test]
 fn the_log_goes_on_past_batches_that_nobody_has_and_no_witness_cosigned() {
-    after_the_loss(false, async |cluster, clients, all, images| {
+    after_the_loss(BATCHES, false, async |cluster, clients, all, images| {
         restore(cluster, images.iter().take(3).cloned());
         all.iter().for_each(|witness| witness.is_down.set(false));
         assert_nothing_is_lost(cluster, clients, &cluster.hosts).await;
@@ -80,13 +83,27 @@ fn the_log_goes_on_past_batches_that_nobody_has_and_no_witness_cosigned() {
 
 #[test]
 fn no_batch_is_written_off_while_the_witnesses_that_have_it_are_away() {
-    after_the_loss(true, async |cluster, clients, all, images| {
+    after_the_loss(BATCHES, true, async |cluster, clients, all, images| {
         let height = cluster.hosts[3].status().height;
         restore(cluster, images.into_iter().take(3));
         cluster.simulation.wait(Duration::from_secs(60)).await;
         assert!(cluster.hosts.iter().all(|site| site.status().height == height));
         all.iter().for_each(|witness| witness.is_down.set(false));
         call_until_they_vote(cluster, &cluster.hosts).await;
+        assert_nothing_is_lost(cluster, clients, &cluster.hosts).await;
+    });
+}
+
+/// See journal/bugs/bug-record-6-lost-batches.md.
+#[test]
+#[should_panic(expected = "for a block after the lost one")]
+fn the_log_goes_on_past_a_final_block_of_which_only_the_votes_are_left() {
+    after_the_loss(BLOCKS, false, async |cluster, clients, all, images| {
+        restore(cluster, images.into_iter().take(3));
+        all.iter().for_each(|witness| witness.is_down.set(false));
+        let height = cluster.hosts[3].status().height;
+        let goes_on = || cluster.hosts[3].status().height > height;
+        cluster.simulation.expect("a block after the lost one", crate::IN_CALM, goes_on).await;
         assert_nothing_is_lost(cluster, clients, &cluster.hosts).await;
     });
 }
