@@ -178,7 +178,7 @@ With an hour to spare, read [sustained scores](sustained-scores.md), [paths](pat
 
 ## Bugs
 
-[The promise list](bugs/promise-list.md) has each promise's verdict.
+[The promise list](bugs/promise-list.md) has each promise's verdict, and [the table of verdicts](bugs/verdicts.md) each bug's. [The contradictions](bugs/contradictions.md) between documents have their own.
 
 One entry for each bug that the reviews for correctness found: how it showed, its cause, its fix and cost, and its tests. Those numbered N were found while fixing the rest.
 
@@ -318,10 +318,10 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [N79](bugs/bug-n79-stale-endpoints.md) | `/v1/endpoints` lists an old committee from an old or empty disk | Fixed |
 | [N80](bugs/bug-n80-snapshots-deleted.md) | A typo in the network file, or a file's wrong owner, makes a validator delete its snapshots | Fixed |
 | [N81](bugs/bug-n81-founders-begin-a-second-log.md) | A past committee that comes back with old or empty disks begins a second log | Fixed |
-| [N43](bugs/bug-n43-inflated-scores.md) | A relay can score more than it offers users | **Open** |
-| [N44](bugs/bug-n44-junk-and-dropped-uploads.md) | An exit is paid for junk, and for uploads that it drops | A limit |
+| [N43](bugs/bug-n43-inflated-scores.md) | A relay can score more than it offers users | Open |
+| [N44](bugs/bug-n44-junk-and-dropped-uploads.md) | An exit is paid for junk, and for uploads that it drops | Open |
 | [N45](bugs/bug-n45-credit-window-discount.md) | A client can run off with its credit window | **Open** |
-| [N67](bugs/bug-n67-quota-after-a-lost-disk.md) | An old or empty data folder gives a relay a new monthly quota | Fixed |
+| [N67](bugs/bug-n67-quota-after-a-lost-disk.md) | An old or empty data folder gives a relay a new monthly quota | Partly fixed |
 | [N74](bugs/bug-n74-prober-that-leaves.md) | A prober that leaves cannot disclose its last probes | Fixed |
 | [N50](bugs/bug-n50-nearly-spent-path.md) | Without the ledger, a download begins on a path that is nearly spent | Fixed |
 | [N51](bugs/bug-n51-end-of-a-deposit.md) | Bytes lost in a broken connection keep the end of a deposit from being spent | Fixed |
@@ -385,7 +385,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [N137](bugs/bug-n137-leaving-prober-and-no-draw.md) | A prober that has left cannot disclose in an epoch that has no draw | Fixed |
 | [N138](bugs/bug-n138-narrowed-committee-needs-one-prober.md) | One prober that is down stops a contested prefix's scores for a day | Fixed |
 | [N139](bugs/bug-n139-labs-memory-as-a-validators.md) | The lab can report its own memory as a validator's | Fixed |
-| [N142](bugs/bug-n142-quota-is-never-paid.md) | A monthly quota is carried and not paid, or slows users for nothing | Fixed |
+| [N142](bugs/bug-n142-quota-is-never-paid.md) | A monthly quota is carried and not paid, or slows users for nothing | Partly fixed |
 | [N143](bugs/bug-n143-relays-folder-on-another-network.md) | A relay runs on the data folder of another network | Fixed |
 | [N155](bugs/bug-n155-verify-takes-one-validators-word.md) | `verify` takes a cut-off validator's word for where the epochs end | Fixed |
 | [N156](bugs/bug-n156-page-states-a-stale-balance.md) | The page's forms state a balance that the ledger has not borne out | Fixed |
@@ -413,12 +413,12 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [N141](bugs/bug-n141-commands-dial-dead-relays.md) | Wallet commands choose relays that are blocked or dead, beside a client that knows better | Fixed |
 | [N150](bugs/bug-n150-a-copys-order-taken-for-its-own.md) | A wallet counts spent notes that a copy had ordered in the same slots | Fixed |
 | [N151](bugs/bug-n151-recovery-starts-too-late.md) | An old file's recovery misses what a copy bought beyond a lost order | Fixed |
-| [N152](bugs/bug-n152-damaged-nullifiers.md) | A damaged file of nullifiers passes the export, and the restarted ledger halts for good | Fixed, with a limit |
+| [N152](bugs/bug-n152-damaged-nullifiers.md) | A damaged file of nullifiers passes the export, and the restarted ledger halts for good | Fixed |
 | [N153](bugs/bug-n153-suspended-prober.md) | A prober that was suspended goes on with its old round, and relays keep what those probes cost | Fixed |
 | [N154](bugs/bug-n154-reset-without-a-revocation.md) | After a partition, a relay resets a session whose channel expired meanwhile | Fixed |
 | [N166](bugs/bug-n166-late-probe-loses-the-fee.md) | A probe that is disclosed late goes back less the 2% fee | Fixed |
 | [N167](bugs/bug-n167-closed-channel-forgotten-early.md) | A channel that closes near the end of its claim window is forgotten early | Fixed |
-| [N168](bugs/bug-n168-notes-are-kept-for-ever.md) | A validator's record of notes grows for ever | Fixed, with a limit |
+| [N168](bugs/bug-n168-notes-are-kept-for-ever.md) | A validator's record of notes grows for ever | Partly fixed |
 | [N174](bugs/bug-n174-forks-blocks-in-the-real-log.md) | A fork's blocks keep the only real log from being exported | Fixed |
 | [N169](bugs/bug-n169-restore-on-an-old-network.md) | On an old network, a restore through relays never finishes | Fixed |
 | [N170](bugs/bug-n170-gift-just-before-a-kill.md) | A gift that arrived just before a kill is not in the history, and is blamed on someone else | Fixed |
@@ -443,7 +443,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [N190](bugs/bug-n190-failure-not-saved-at-a-stop.md) | A stop can save a relay that has just failed as untried | Fixed |
 | [N191](bugs/bug-n191-draw-of-a-lost-epoch.md) | Probers waited for a lost epoch's draw, and never disclosed its probes | Fixed |
 | [N192](bugs/bug-n192-restore-begins-again.md) | `wallet restore` ends at one lost connection, and its next run begins again | Fixed |
-| [N193](bugs/bug-n193-a-running-copy-counts-spent-credit.md) | A running wallet shows credit that a copy of it has spent | Fixed |
+| [N193](bugs/bug-n193-a-running-copy-counts-spent-credit.md) | A running wallet shows credit that a copy of it has spent | Open |
 | [N194](bugs/bug-n194-key-set-aside-under-a-gift.md) | A key is set aside while a gift is on its way to it | Fixed |
 | [N195](bugs/bug-n195-join-under-a-named-file.md) | A newcomer with `--config` who is killed while joining forgets the invitation | Fixed |
 | [N196](bugs/bug-n196-gifts-across-a-restart.md) | A restart of the network erases a client's gifts from its history | Fixed |
@@ -452,7 +452,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [N199](bugs/bug-n199-evicted-founder-is-healthy.md) | An evicted founder says that it is healthy | Fixed |
 | [N200](bugs/bug-n200-redeem-refused-once.md) | After a `wallet redeem` that was killed before it sent, the next refuses the gift | Fixed |
 | [N201](bugs/bug-n201-gift-on-a-full-disk.md) | A gift that arrives as the disk fills is reported as a failure | Fixed |
-| [N202](bugs/bug-n202-a-stop-cuts-an-answered-upload.md) | A stop cuts an upload whose application has had a whole answer | Fixed, with a limit |
+| [N202](bugs/bug-n202-a-stop-cuts-an-answered-upload.md) | A stop cuts an upload whose application has had a whole answer | Partly fixed |
 | [N203](bugs/bug-n203-a-pipelined-request-keeps-its-socket.md) | A pipelined request keeps a socket that a full proxy needs | Fixed |
 | [N204](bugs/bug-n204-a-signal-ends-a-client-in-silence.md) | A signal ends a client without a word | Fixed |
 | [N205](bugs/bug-n205-void-search-begins-again.md) | The search of void generations begins again after each kill or outage | Fixed |
@@ -488,16 +488,16 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [N270](bugs/bug-n270-rented-figures-last.md) | A ring that rents links for one census keeps their figures by missing the next | **Open** |
 | [N290](bugs/bug-n290-bulk-stops-with-the-other-first-hop.md) | A two-hop session's bulk stops when its other first hop leaves | Fixed |
 | [N310](bugs/bug-n310-rolled-back-as-an-era-begins.md) | A quorum that is rolled back just after an era begins cannot use the one current disk | Fixed |
-| [clients 1](bugs/bug-clients-1-detour-lost-during-a-join.md) | A detour that is posted during a join is erased | Open |
+| [clients 1](bugs/bug-clients-1-detour-lost-during-a-join.md) | A detour that is posted during a join is erased | Fixed |
 | [clients 2](bugs/bug-clients-2-mirror-called-in-a-halt.md) | In a halt, clients call a mirror though no relay is blocked | Open |
-| [clients 3](bugs/bug-clients-3-no-page-line.md) | Under `--json`, a client that cannot connect prints no `page` line | Open |
-| [clients 4](bugs/bug-clients-4-json-before-a-command.md) | `tollgate-client` misreads `--json` before a command | Open |
+| [clients 3](bugs/bug-clients-3-no-page-line.md) | Under `--json`, a client that cannot connect prints no `page` line | Fixed |
+| [clients 4](bugs/bug-clients-4-json-before-a-command.md) | `tollgate-client` misreads `--json` before a command | Fixed |
 | [clients 5](bugs/bug-clients-5-rendezvous-reboot.md) | A rendezvous relay's reboot breaks the invitations to a relay behind NAT | Open |
 | [draws 1](bugs/bug-draws-1-contested-score-withheld-twice.md) | One prober can stop a contested score for two epochs | Open |
 | [known 6](bugs/bug-known-6-root-writes-through-a-link.md) | A command run as root writes through a planted link | Partly fixed |
 | [known 7](bugs/bug-known-7-far-offsets-crash-a-relay.md) | Five unpaid links crash a relay | Fixed |
 | [pay 1](bugs/bug-pay-1-first-hop-clawback.md) | A prober takes back a former first hop's pay | Fixed |
-| [pay 2](bugs/bug-pay-2-sponsored-relay-keeps-probes.md) | A prober never gets its probes back from a sponsored relay that has left | Partly fixed |
+| [pay 2](bugs/bug-pay-2-sponsored-relay-keeps-probes.md) | A prober never gets its probes back from a sponsored relay that has left | Fixed |
 | [pay 3](bugs/bug-pay-3-full-relay.md) | A full relay refuses its probers, and is paid nothing | Fixed |
 | [pay 8](bugs/bug-pay-8-small-datagrams.md) | Small datagrams take an exit over its speed limit | Fixed |
 | [record 1](bugs/bug-record-1-udp-to-another-user.md) | An exit hands one user's UDP answers to another | Fixed |
@@ -516,6 +516,119 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [traffic 3](bugs/bug-traffic-3-tun-pays-for-a-closed-socket.md) | Under the TUN, a flow outlives its socket and is paid for | Fixed |
 | [traffic 4](bugs/bug-traffic-4-tun-leaks-names.md) | A search list takes sites' names round the TUN | Fixed |
 | [traffic 5](bugs/bug-traffic-5-tun-download-hangs.md) | Under the TUN, a download hangs after its reader pauses | Fixed |
+| [core 1](bugs/bug-core-1-witness-outage.md) | An outage of the witnesses leaks files | Fixed |
+| [core 2](bugs/bug-core-2-backup-before-witnesses.md) | Backups from before the witnesses' appointment fork the ledger | Fixed |
+| [core 3](bugs/bug-core-3-absent-nominee.md) | A nominee that never starts blocks every new era | Fixed |
+| [core 4](bugs/bug-core-4-reappointing-runs-on.md) | Deadlines run out while validators are reappointing | Fixed |
+| [core 5](bugs/bug-core-5-stale-blocked.md) | `/v1/blocked` gives a wrong list | Partly fixed |
+| [core 6](bugs/bug-core-6-lost-cache-folder.md) | A validator that has lost one folder of a cache exits at every start | Fixed |
+| [core 7](bugs/bug-core-7-slow-table.md) | An answer that takes over 120 s to read is cut off | Fixed |
+| [core 8](bugs/bug-core-8-early-leaver.md) | A leaver that stops when the manual allows halts the ledger | Fixed |
+| [core leads](bugs/bug-core-leads-shrinking-committee.md) | Votes and departures while the committee changes | Fixed |
+| [device 1](bugs/bug-device-1-gone-guest-leaks.md) | A removed guest's downloads leave by the uplink | Fixed |
+| [device 2, 8](bugs/bug-device-2-stream-outlives-its-socket.md) | A UDP stream is paid for after its socket or address has gone | Fixed |
+| [device 3](bugs/bug-device-3-tun-cuts-a-busy-login.md) | Turning the TUN on cuts a busy login on a high port | Partly fixed |
+| [device 4](bugs/bug-device-4-quarantine-shuts-users-out.md) | One user's UDP flows use up an exit's ports for a resolver | Fixed |
+| [device 5](bugs/bug-device-5-switch-cuts-a-trickle.md) | The switch cuts an upload in small pieces to a bypassed site | Fixed |
+| [device 6](bugs/bug-device-6-upkeep-misses.md) | The TUN's upkeep misses routes, addresses and chains | Fixed |
+| [device 7](bugs/bug-device-7-unlisted-domains.md) | Some sites' names reach the router through the search list | Partly fixed |
+| [eras 1](bugs/bug-eras-1-epoch-certified-twice.md) | Settled epochs get another certificate after a restore | Fixed |
+| [field](bugs/bug-field-link-within-a-message.md) | A link within a message is misread | Fixed |
+| [field](bugs/bug-field-settings-dropped.md) | Settings are silently dropped | Fixed |
+| [J6](bugs/bug-j6-first-snapshot-of-an-era.md) | A quorum that loses its disks in an era's first moments halts the log | Fixed |
+| [J20 to J24](bugs/bug-j20-to-j24-halts-and-clocks.md) | Five limits that the journal had recorded | Partly fixed |
+| [J33](bugs/bug-j33-paused-in-a-census.md) | A relay that is paused for a census is dealt no users until the next | Open |
+| [J36](bugs/bug-j36-pay-beyond-the-caps.md) | An overloaded or unmeasured relay loses the pay that its caps never cover | Open |
+| [J58](bugs/bug-j58-chain-halts-after-claim.md) | A halt of the token's chain gives a dishonest buyer both halves | Open |
+| [J59](bugs/bug-j59-orders-only-in-memory.md) | Other exchanges forget a buyer's order when they restart, or in a flood | Partly fixed |
+| [J60](bugs/bug-j60-declined-sale-and-history.md) | A declined sale waits for 30 hours, and the history lacks swaps and passed-on earnings | Partly fixed |
+| [J61](bugs/bug-j61-exchanges-extra-fees.md) | An exchange paid up to 4 MiB beyond its locks' fees | Not a bug |
+| [J113](bugs/bug-j113-killed-client-shows-too-much.md) | A killed client's saved balance is too high | Open |
+| [known 1](bugs/bug-known-1-large-blocks-not-copied.md) | With four witnesses, a restore after a bulk gift loses confirmed transfers | Fixed |
+| [known 2](bugs/bug-known-2-no-witnesses-fork.md) | Without witnesses, restored validators fork after 60 s | Partly fixed |
+| [known 3](bugs/bug-known-3-restored-wallet-pays-twice.md) | A restored wallet pays twice | Fixed |
+| [known 4](bugs/bug-known-4-lone-survivor.md) | A restart from one survivor silently loses a confirmed transfer | Fixed |
+| [known 5](bugs/bug-known-5-lost-notes-file.md) | One lost file of notes makes a restart impossible | Partly fixed |
+| [known 8](bugs/bug-known-8-short-outage-resets.md) | An outage of 4 s resets a young download | Fixed |
+| [manual 3.3, 3.4, 3.7, 3.8, 3.9 and 3.14](bugs/bug-manual-3-weakened-tests.md) | Tests were weakened while their bugs stayed | Fixed |
+| [manual 3.5](bugs/bug-manual-3.5-udp-port-and-stun.md) | A relay loses UDP for good, or gives up on STUN after a second | Fixed |
+| [manual 4.1](bugs/bug-manual-4.1-damaged-swap-file.md) | A swap whose file is damaged is skipped | Fixed |
+| [manual 4.7](bugs/bug-manual-4.7-dust-not-refunded.md) | A payment of 1% or less is never refunded | Fixed |
+| [operator 2](bugs/bug-operator-2-export-ignores-known-height.md) | A disk that is rolled back is exported | Fixed |
+| [operator 4](bugs/bug-operator-4-restored-first-start.md) | Backups from before a restart's first start fork | Partly fixed |
+| [operator 5](bugs/bug-operator-5-short-export.md) | One flipped bit gives a short export with status 0 | Fixed |
+| [operator 6](bugs/bug-operator-6-restart-file-lacks-approvals.md) | A relay with a restart's own network file lets no invited user in | Fixed |
+| [operator 7](bugs/bug-operator-7-restart-with-other-witnesses.md) | A restart that replaces a witness certifies nothing | Fixed |
+| [operator 8](bugs/bug-operator-8-stale-witness-list.md) | A validator waits for the witnesses in its file | Fixed |
+| [operator 9](bugs/bug-operator-9-dismissed-witnesses.md) | Dismissed witnesses halt the ledger when appointed again, and vouch for old disks | Fixed |
+| [operator 11](bugs/bug-operator-11-probers-idle-after-restart.md) | After a restart some probers do nothing for six epochs | Fixed |
+| [operator 12](bugs/bug-operator-12-undone-payouts.md) | After a declared loss a relay goes on showing the undone payouts | Fixed |
+| [operator 13](bugs/bug-operator-13-restart-withholds-scores.md) | A restart makes every relay count as moved | Fixed |
+| [pages 8 and 10](bugs/bug-pages-8-10-a-relays-page-in-a-halt.md) | A relay's page is wrong during a halt, and after it | Fixed |
+| [pages 9](bugs/bug-pages-9-frozen-node-stays-green.md) | The open page of a frozen node stays green | Fixed |
+| [pages 11](bugs/bug-pages-11-unchanged-limits-restart.md) | Saving unchanged limits restarts the relay | Fixed |
+| [pay 4, 5 and 6](bugs/bug-pay-4-5-6-a-probers-own-faults.md) | A prober's own faults cost relays their scores | Fixed |
+| [pay 7](bugs/bug-pay-7-endless-pulls.md) | A relay that is faster than its probers is pulled in every epoch | Fixed |
+| [pay 9](bugs/bug-pay-9-deny-hosts.md) | `exit.deny_hosts` can take a relay's whole score | Fixed |
+| [pay 10](bugs/bug-pay-10-raised-claim.md) | Lifting a quota does not raise the score | Fixed |
+| [pay 11](bugs/bug-pay-11-small-quota.md) | Probes use far more than a tenth of a small quota | Partly fixed |
+| [pay 12](bugs/bug-pay-12-census-outlives.md) | A census stays in force beyond its 48 epochs | Fixed |
+| [pay 13](bugs/bug-pay-13-listen-port-zero.md) | `listen = "ADDRESS:0"` ignores `public_address` | Fixed |
+| [pay 14](bugs/bug-pay-14-earned-overstated.md) | `relay status` counts pay that was taken back as earned | Fixed |
+| [pay lead 1](bugs/bug-pay-lead-1-saving-limits-bonds-again.md) | Saving limits bonds a relay that has unstaked | Fixed |
+| [record 2](bugs/bug-record-2-dead-main-lane.md) | One silent connection stops all uploads for a minute | Fixed |
+| [record 5](bugs/bug-record-5-site-loses-its-exit.md) | A site changes its exit because others download | Open |
+| [record 6](bugs/bug-record-6-lost-batches.md) | A restored quorum and its survivor wait for ever | Partly fixed |
+| [review 10, 11 and walk 1, 4](bugs/bug-review-10-alerts.md) | What operators are told | Fixed |
+| [review 10](bugs/bug-review-10-no-alert-for-an-exchange.md) | A stuck exchange raises no alert | Fixed |
+| [review 13](bugs/bug-review-13-old-receipts.md) | An unreadable folder of old receipts passes for an empty one | Fixed |
+| [review 13](bugs/bug-review-13-remembered.md) | An unreadable `committee/remembered` passes for none | Fixed |
+| [review 14](bugs/bug-review-14-node-password.md) | A node's address with a password cannot work | Fixed |
+| [swaps 1](bugs/bug-swaps-1-second-payment-stays.md) | A second payment of one purchase stays in the vault | Fixed |
+| [swaps 2](bugs/bug-swaps-2-unpaid-order-dearer.md) | An unpaid order sends later purchases to a dearer exchange | Fixed |
+| [swaps 3 and 24](bugs/bug-swaps-3-price-change-voids-orders.md) | A wallet asks for a payment that will not be honoured | Fixed |
+| [swaps 4](bugs/bug-swaps-4-called-off-too-early.md) | A purchase is called off while the exchange may still take it | Fixed |
+| [swaps 5](bugs/bug-swaps-5-sale-to-old-address.md) | `wallet sell` with a corrected `--to` pays the old address | Fixed |
+| [swaps 6](bugs/bug-swaps-6-sells-twice.md) | The same `wallet sell` sells twice in a day | Fixed |
+| [swaps 7 and review 3](bugs/bug-swaps-7-limited-node.md) | Swaps stall behind a node that limits its rate or prunes | Fixed |
+| [swaps 8](bugs/bug-swaps-8-gas-ratchet.md) | Failed sends raise a claim's gas price beyond the balance | Fixed |
+| [swaps 9](bugs/bug-swaps-9-gas-for-one-claim.md) | Any number of preimages are revealed with gas for one claim | Fixed |
+| [swaps 10](bugs/bug-swaps-10-done-without-credit.md) | A dishonest exchange makes a wallet say "Done" with no credit | Fixed |
+| [swaps 11](bugs/bug-swaps-11-secret-opens-only-first.md) | `swaps --secret` does nothing if the exchange has used the hash before | Fixed |
+| [swaps 12 and 21](bugs/bug-swaps-12-unlock-before-final.md) | Credit is locked or unlocked for a block that is not final | Fixed |
+| [swaps 13](bugs/bug-swaps-13-pass-on-sends-sold-credit.md) | `pass-on` sends away credit that has been sold | Fixed |
+| [swaps 14 and review 7](bugs/bug-swaps-14-refunds-beyond-100.md) | Refunds beyond 100 a day are forgotten, and dust uses them up | Fixed |
+| [swaps 15](bugs/bug-swaps-15-lost-disk-funded-sale.md) | An exchange that loses its disk forgets a vault that it has filled | Fixed |
+| [swaps 16 and 23](bugs/bug-swaps-16-called-off-though-claimed.md) | A purchase whose tokens were claimed is shown as called off | Fixed |
+| [swaps 17](bugs/bug-swaps-17-watcher-without-gas.md) | An exchange with no prices and no gas says that all is well | Fixed |
+| [swaps 18](bugs/bug-swaps-18-short-log-range.md) | An exchange whose node serves few blocks of logs carries no claim | Fixed |
+| [swaps 19](bugs/bug-swaps-19-late-first-reveal.md) | A preimage is first revealed 5 minutes before the deadline | Fixed |
+| [swaps 20](bugs/bug-swaps-20-suspended-command.md) | A suspended `wallet sell` stops the relay's swaps | Fixed |
+| [swaps 22](bugs/bug-swaps-22-stop-keeps-prices.md) | An exchange that stops just after listing leaves its prices up | Fixed |
+| [swaps 25](bugs/bug-swaps-25-sale-without-contract.md) | A sale on a chain with no contract locks credit for weeks | Fixed |
+| [T9](bugs/bug-t9-unseeded-reads.md) | The validators' simulation did not always replay | Fixed |
+| [traffic 6](bugs/bug-traffic-6-change-of-network.md) | With one hop, a change of network resets connections | Fixed |
+| [traffic 7](bugs/bug-traffic-7-small-datagrams.md) | Small datagrams end an honest session | Fixed |
+| [traffic 8](bugs/bug-traffic-8-slow-answer-moves-sites.md) | A long poll moves sites, and has an honest exit blamed | Fixed |
+| [traffic 15](bugs/bug-traffic-15-stall-after-a-fast-upload.md) | After a fast upload, the client signs nothing for seconds | Fixed |
+| [traffic 16](bugs/bug-traffic-16-http-refusal-is-cut.md) | The HTTP proxy cuts a refusal of an upload | Fixed |
+| [upgrade 1](bugs/bug-upgrade-1-verify-lacks-a-draw.md) | `verify` accuses honest validators after an epoch with no committee | Fixed |
+| [upgrade 2](bugs/bug-upgrade-2-closed-parent.md) | A node cannot start below a folder that its user may not search | Fixed |
+| [upgrade 3](bugs/bug-upgrade-3-rebuilt-witness.md) | A witness that knows one sitting validator does not cosign | Fixed |
+| [wallet 1](bugs/bug-wallet-1-parallel-commands-share-links.md) | Commands that run in parallel print the same link, or share one run of a list | Fixed |
+| [wallet 2](bugs/bug-wallet-2-resumed-list-pays-twice.md) | A list that is resumed late, or corrected, pays its finished lines twice | Fixed |
+| [wallet 4](bugs/bug-wallet-4-pass-on-stop-ignored.md) | `pass-on --stop` does not stop a relay that cannot write beside its key | Fixed |
+| [wallet 6](bugs/bug-wallet-6-killed-reclaim-says-taken.md) | After a killed reclaim, a gift that came back is listed as taken | Fixed |
+| [wallet 7](bugs/bug-wallet-7-no-relay-costs-credit.md) | Finding that no relay is listed costs credit | Partly fixed |
+| [wallet 8](bugs/bug-wallet-8-interrupted-gift-pays-twice.md) | An interrupted gift, or a reload of Invite a friend, pays twice | Fixed |
+| [wallet 9](bugs/bug-wallet-9-notes-counted-twice.md) | After a new era, a stopped wallet counts its notes twice | Fixed |
+| [wallet 10](bugs/bug-wallet-10-pass-on-unlogged.md) | A transfer of `pass-on` is in no log | Fixed |
+| [wallet 11](bugs/bug-wallet-11-gifts-file-names-no-giver.md) | A reclaim takes another key's gifts | Fixed |
+| [wallet 13](bugs/bug-wallet-13-name-paid-again.md) | A name is paid for again from a second machine | Fixed |
+| [wallet 16](bugs/bug-wallet-16-spreadsheet-error-skipped.md) | A list skips a row whose account is a spreadsheet's error | Fixed |
+| [wallet 17](bugs/bug-wallet-17-prepaid-stays-out.md) | Prepaid credit does not come back in minutes after a stop | Open |
+| [wallet 18](bugs/bug-wallet-18-stated-bounds.md) | Stated bounds fail in plain use | Partly fixed |
+| [wallet 19](bugs/bug-wallet-19-two-devices-stall.md) | Two busy devices with one phrase stall each other | Fixed |
 
 ## Old words
 
