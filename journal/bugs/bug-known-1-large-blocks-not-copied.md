@@ -15,3 +15,16 @@
 - **Tests.** `witnesses_give_back_large_blocks_even_from_while_they_were_away`, `a_liar_that_comes_first_can_neither_spoil_a_copy_nor_leave_it_out`, `the_files_take_turns_and_stay_bounded_and_every_copy_in_them_is_given_back`.
 - **What remains.** A backup from before the oldest copy halts the ledger until a loss is declared. A validator that names the parts and then withholds them adds 1 s to each round of 12 parts.
 - **Cost.** A witness downloads and syncs the whole log, so the third slowest of four bounds the log's rate. It needs up to 4 GB of disk, where it needed 32 MiB. An answer from a large block waits for one more round trip and the transfer. Each validator reads and seals every block once more.
+- **A longer restore.** With 12 orders of 40,000 gifts over 25 epochs, and the witnesses killed too, 1,100 blocks and 47 MB came back in 34 s.
+
+## Under the flood
+
+`tollgate-lab flood --channels 200000 --relays 2000 --witnesses N`, in turns. Everything shared 5 cores of a busy machine, in a lightly optimised build with its files in memory, so the runs are noisy and count no sync. They compare with no witnesses at all, since the flood had none before.
+
+| | No witnesses | Four |
+| --- | --- | --- |
+| Receipts a second | 67,000; 93,000; 74,000 | 78,000; 51,000; 62,000 |
+| A validator's CPU for a receipt, in µs | 13.4; 11.9; 13.7 | 14.3; 17.0; 17.1 |
+| The longest wait for a payout, in s | 3.0; 2.2; 2.8 | 2.6; 3.9; 3.2 |
+
+Each witness stored 27 MiB, or about 140 bytes a receipt. So 200,000 receipts a second need about 220 Mbit/s at each witness, and 4 GB holds 28 million receipts. The full flood was not run.

@@ -72,6 +72,14 @@ pub fn is_of_another_format(folder: &Path) -> bool {
     partitions.into_iter().any(|entry| is_other(&entry.file_name().to_string_lossy()))
 }
 
+/// Whether an engine has ever voted from `folder`. One that has not holds only what its peers have given it.
+pub fn has_voted(folder: &Path) -> bool {
+    let journals = format!("{}-votes-", consensus::FORMAT);
+    let logs = [LOG, DAMAGED].map(|log| fs::read_dir(folder.join(log)));
+    let mut partitions = logs.into_iter().flatten().flatten().flatten();
+    partitions.any(|entry| entry.file_name().to_string_lossy().starts_with(&journals))
+}
+
 fn supervise(shared: &Arc<Shared>, listen: SocketAddr, folder: &Path) -> Stop {
     let log = folder.join(LOG);
     // As far back as a peer may need, to go on from this validator's snapshot.

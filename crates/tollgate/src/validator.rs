@@ -99,6 +99,7 @@ async fn export(
         crate::found::note_survivor(&key)?;
     }
     let (shown, remembered) = tollgate_validator::remembered(&config)?;
+    let has_voted = tollgate_validator::has_voted(&config)?;
     // The file gets its name last, so an export that is killed can simply be run again.
     let draft = out.with_added_extension("draft");
     fs::remove_file(&draft).ok();
@@ -122,7 +123,7 @@ async fn export(
     crate::found::restart::note_declaration(
         &key,
         handover.digest(),
-        declares_loss.then_some(shown),
+        crate::found::restart::Declaration { loss: declares_loss.then_some(shown), has_voted },
     )?;
     crate::found::note_export(&key, handover.digest())?;
     fs::rename(&draft, &out).map_err(FileError::at(&out))?;

@@ -279,6 +279,12 @@ pub fn remembered(config: &Config) -> Result<(Remembered, u64), StartError> {
     Ok((hearing.remembered, height))
 }
 
+/// Whether a stopped validator has voted with this disk. If not, it cannot vouch that its export is the log's end.
+pub fn has_voted(config: &Config) -> Result<bool, StartError> {
+    let folder = Folder::of(&config.local_network()?.network, &config.data);
+    Ok(tollgate_engine::has_voted(&folder.path(ENGINE)))
+}
+
 fn prior_of(file: &LocalNetwork) -> Prior {
     Prior { listed: file.height, is_list_damaged: has_lost_height(file), ..Prior::default() }
 }

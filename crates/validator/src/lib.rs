@@ -44,7 +44,9 @@ pub mod wire;
 
 pub use admission::rate_limits::RateLimits;
 pub use assembly::Setup;
-pub use config::{Config, Handle, Hooks, StartError, Stopped, Wrapper, export, remembered, start};
+pub use config::{
+    Config, Handle, Hooks, StartError, Stopped, Wrapper, export, has_voted, remembered, start,
+};
 pub use context::Versions;
 pub use execution::restart::{ExportError, Handover, InitialState, Shortfall};
 pub use head::appointment::WitnessChoice;

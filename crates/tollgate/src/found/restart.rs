@@ -5,18 +5,25 @@ use std::io::BufReader;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
+use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_engine::{Ceremony, Founded, Founding};
-use tollgate_platform::files::{self, FileError};
+use tollgate_platform::files::{self, FileError, Problem};
 use tollgate_protocol::{
     self as protocol, Digest, Era, EraProof, Genesis, Loss, MissingApprovals, Network, Remembered,
     SecretKey, Witnesses, codec,
 };
 use tollgate_validator::Handover;
 
-const DECLARATION_FORMAT: u32 = 1;
+const DECLARATION_FORMAT: u32 = 2;
 
-/// Set if a survivor accepts a loss, to the certificates that show it. A newcomer's remark is empty.
-type Declaration = Option<Remembered>;
+/// What a survivor says of its export. A newcomer's remark is empty.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct Declaration {
+    /// Set if it accepts a loss, to any certificates that show one.
+    pub loss: Option<Remembered>,
+    /// A disk that was emptied, and has not voted since, is only a copy of another survivor's.
+    pub has_voted: bool,
+}
 
 #[derive(Clone)]
 pub struct Restart {
@@ -30,6 +37,17 @@ pub struct Restart {
 /// Notes beside a validator's key whether its operator accepts a loss with this export, and what shows that loss.
 pub fn note_declaration(key: &Path, handover: Digest, shown: Declaration) -> Result<(), FileError> {
     files::save(&declaration_note(key), DECLARATION_FORMAT, &(handover, shown))
+}
+
+fn load_declaration(key: &Path) -> Result<Option<(Digest, Declaration)>, FileError> {
+    let note = declaration_note(key);
+    match files::load(&note, DECLARATION_FORMAT) {
+        Err(FileError { problem: Problem::Format { found: 1, .. }, .. }) => {
+            let older = files::load(&note, 1)?;
+            Ok(older.map(|(handover, loss)| (handover, Declaration { loss, has_voted: true })))
+        }
+        loaded => loaded,
+    }
 }
 
 fn declaration_note(key: &Path) -> PathBuf {
@@ -76,20 +94,20 @@ impl Restart {
         if super::last_export(key)? != Some(self.handover) {
             return Ok(ceremony);
         }
-        let note: Option<(Digest, Declaration)> =
-            files::load(&declaration_note(key), DECLARATION_FORMAT)?;
-        let declared = note.filter(|(of, _)| *of == self.handover).and_then(|(_, shown)| shown);
+        let noted = load_declaration(key)?.filter(|(of, _)| *of == self.handover);
+        let declared =
+            noted.map_or(Declaration { loss: None, has_voted: true }, |(_, declared)| declared);
         let remark = codec::encode(&declared);
         let this = self.clone();
         let approve = move |founding: &Founding, remarks: &[Vec<u8>]| {
             let era = this.era(founding, remarks);
             match era.restart.and_then(|restart| restart.lost) {
-                Some(lost) if declared.is_none() && !lost.is_certain(&era.start) => Err(
+                Some(lost) if declared.loss.is_none() && !lost.is_certain(&era.start) => Err(
                     "too few of the last validators vouch for the handover, or one has declared a loss, so it may lack \
                      confirmed payments; find the disks of over a third of them, or, if those are lost, export again \
                      with --declare-loss".to_owned()
                 ),
-                Some(lost) if declared.is_none() => Err(format!(
+                Some(lost) if declared.loss.is_none() => Err(format!(
                     "the handover ends at block {}, and the network has certified block {}; find a later disk, or, if \
                      every one is lost, export again with --declare-loss",
                     era.start.height, lost.height
@@ -127,8 +145,8 @@ impl Restart {
         let mut declared = Vec::new();
         for (founder, remark) in founding.validators().iter().zip(remarks) {
             if let Ok(declaration) = codec::decode::<Declaration>(remark, remark.len()) {
-                survivors += usize::from(last.members.contains(founder));
-                declared.extend(declaration);
+                survivors += usize::from(declaration.has_voted && last.members.contains(founder));
+                declared.extend(declaration.loss);
             }
         }
         // Only over a third of the disks are sure to include one that has every certified block.

@@ -279,7 +279,16 @@ fn after_every_disk_is_restored_a_declared_loss_costs_the_relay_nothing_and_node
     all_saved(&net, &validators[1]);
     wait("the user's alarm", || net.client().get("/v1/status")?["went_back"]["height"].as_u64());
     let declared = succeed(&["verify", "--network", &network])["declared_losses"].take();
-    assert!(declared[0].as_str().unwrap().contains("lost blocks"), "{declared}");
+    assert!(declared[0].as_str().unwrap().contains("restart lost blocks"), "{declared}");
+    let is_ledgers = |own: &Value| {
+        let epoch = format!("/v1/epochs/{}", own["epoch"]);
+        own["payout"] == validators[1].read(&format!("{epoch}/payouts"))[0]
+            && own["end_ms"] == validators[1].read(&epoch)["end_ms"]
+    };
+    wait("the relay's rows to be the ledger's", || {
+        let rows = list(net.all("relay")[0].read("/v1/epochs"));
+        (!rows.is_empty() && rows.iter().all(is_ledgers)).then_some(())
+    });
 }
 
 /// Makes an invitation, loses two validators, and restarts the network from so many of the others' exports.
@@ -511,6 +520,28 @@ fn stop_when_stalled(net: &Devnet) -> Vec<Node> {
     wait("the log to stop", || survivors.iter().all(stalled).then_some(()));
     survivors.iter().for_each(|survivor| net.stop(survivor, Signal::KILL));
     survivors
+}
+
+#[test]
+fn a_disk_that_was_emptied_and_filled_from_the_lone_survivor_is_no_second_survivor() {
+    let mut net = Devnet::start(&["--relays", "1", "--probers", "0", "--witnesses", "0"]);
+    let survivors = stop_when_stalled(&net);
+    let height = export(&survivors[0], "first.bin", &[]).unwrap()["height"].take();
+    fs::remove_dir_all(&survivors[1].data).unwrap();
+    survivors.iter().for_each(|survivor| net.restart(survivor));
+    let is_level = |node: &Node| {
+        node.get("/v1/status").is_some_and(|status| {
+            status["height"].as_u64() >= height.as_u64() && status["stalled"] == true
+        })
+    };
+    wait("equal heights", || survivors.iter().all(is_level).then_some(()));
+    for survivor in &net.all("validator")[..2] {
+        net.stop(survivor, Signal::TERM);
+        export(survivor, "handover.bin", &[]).unwrap();
+    }
+    let outcomes = try_refound(&net.all("validator"), &file(&survivors[0], "handover.bin"), "30s");
+    assert!(outcomes.iter().all(Result::is_err), "{outcomes:?}");
+    assert!(format!("{outcomes:?}").contains("too few of the last validators"), "{outcomes:?}");
 }
 
 #[test]
