@@ -8,3 +8,4 @@
 - **Fix.** Each round also reads up to 64 nonces after the last known one, in the epochs whose tickets are still valid.
 - **Tests.** `two_devices_that_open_many_channels_in_one_epoch_do_not_hold_each_other_up`.
 - **What failed, and wrong guesses.** Moving the search's start, and not adding to it, would miss the gaps that refused orders leave.
+- **Result.** In one run of 10 GB on busy cores, the longest stall was 11 s. It was not traced.

@@ -529,6 +529,19 @@ fn an_invitation_is_on_disk_once_the_page_has_taken_it() {
 }
 
 #[test]
+fn the_page_neither_offers_a_spent_invitation_nor_says_that_it_added_credit() {
+    let net = Devnet::without_validators(1);
+    let client = net.client();
+    assert!(request(&client, "POST", "/invite", "amount=0.5").contains(" 303 "));
+    let link = text(&wallet(&friend(&net), &["gifts", "list", "single"])["link"]);
+    let is_offered = || request(&client, "GET", "/invite", "").contains(&link);
+    assert!(is_offered());
+    assert!(post_link(&client, "/redeem", &link).contains("Done."));
+    assert!(!is_offered());
+    assert!(post_link(&client, "/redeem", &link).contains("No credit was added"));
+}
+
+#[test]
 fn a_second_click_on_one_form_makes_no_second_gift() {
     let net = Devnet::without_validators(1);
     let client = net.client();
