@@ -188,20 +188,21 @@ fn an_era_names_its_witnesses_and_is_not_certified_until_they_have_cosigned_the_
             reach(&cluster, &cluster.hosts, 1).await;
             assert_eq!(cluster.network.newest_era().witnesses, ids(&all[..4]));
 
-            // They die for good a few blocks before the next era's end.
+            // They die for good a few blocks before an era's end. A dealing that ends with its term gives no notice.
             let status = || cluster.hosts[0].status();
             let is_ending =
                 || status().handover == Some(HandoverStep::Dealt) && status().height % 24 > 18;
-            simulation.expect("the era's end", 2 * IN_CALM, is_ending).await;
+            simulation.expect("the era's end", 4 * IN_CALM, is_ending).await;
+            let era = status().era;
             all[..4].iter().for_each(|witness| witness.is_down.set(true));
             simulation.wait(Duration::from_secs(30)).await;
             assert_eq!(
                 (status().handover, cluster.network.era()),
-                (Some(HandoverStep::Certifying), EraNumber(1))
+                (Some(HandoverStep::Certifying), era)
             );
 
             cluster.hosts.iter().for_each(|site| site.name_witnesses(ids(&all[4..])));
-            reach(&cluster, &cluster.hosts, 3).await;
+            reach(&cluster, &cluster.hosts, era.0 + 2).await;
             assert_eq!(cluster.network.newest_era().witnesses, ids(&all[4..]));
             soon(&simulation, "an answer", Clients::new(&cluster).query(Query::Accounts(vec![])))
                 .await;
@@ -351,7 +352,9 @@ async fn seat_a_newcomer(cluster: &Cluster) {
     let seat = async {
         approve_a_newcomer(cluster).await;
         while cluster.hosts.iter().all(|site| site.status().era == EraNumber::GENESIS) {
-            cluster.simulation.wait(Duration::from_millis(1)).await;
+            // A quorum may execute that block within a millisecond.
+            let is_next = cluster.hosts[0].status().handover == Some(HandoverStep::Certifying);
+            cluster.simulation.wait(Duration::from_micros(if is_next { 10 } else { 1000 })).await;
         }
     };
     soon(&cluster.simulation, "era 1", seat).await;
