@@ -124,6 +124,12 @@ impl GatewayKeys {
 }
 
 impl<Relay: Route> Oblivious<Relay> {
+    /// Shows that the relay reaches an honest validator just now, even in a halt. Returns the latest epoch that any
+    /// of those who answered claims.
+    pub async fn confirm_reach(&self) -> Result<Epoch, RpcError> {
+        self.attested_epoch(0).await
+    }
+
     async fn ask_relay(&self, request: &Request) -> Reply {
         let reply = self.relay.exchange(rpc::encode(request).into()).await?;
         let era = self.keys.network.era();
@@ -206,6 +212,10 @@ impl<Relay: Route> Oblivious<Relay> {
 
     /// Has more validators than can be liars say that they still take the key. That needs no quorum.
     async fn confirm_key(&self, first: u8) -> Result<(), RpcError> {
+        self.attested_epoch(first).await.map(drop)
+    }
+
+    async fn attested_epoch(&self, first: u8) -> Result<Epoch, RpcError> {
         let inquiry = Inquiry::new(None);
         let request = rpc::encode(&Request::Inquire(inquiry.clone().into())).into();
         let mut witnesses = Vec::new();
@@ -217,7 +227,8 @@ impl<Relay: Route> Oblivious<Relay> {
             witnesses.extend(signers.into_iter().filter(|witness| witness.epoch < retired));
             Witness::are_enough(&witnesses)
         };
-        self.ask_in_turn(first, request, is_confirmed).await.map(drop)
+        self.ask_in_turn(first, request, is_confirmed).await?;
+        witnesses.iter().map(|witness| witness.epoch).max().ok_or(RpcError::Unreachable)
     }
 
     /// The relay's checkpoint may be old, or the device's clock wrong. An empty query tells nothing to

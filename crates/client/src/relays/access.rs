@@ -197,11 +197,11 @@ impl Access {
         };
         let validators =
             endpoints.iter().map(|endpoint| hooked(hook.as_ref(), direct(endpoint))).collect();
-        let fallback = LastResort {
-            relays: Box::new(gateway_keys.through(fallback)),
-            detour: Box::new(gateway_keys.through(detour)),
-            detours: detours.clone(),
-        };
+        let fallback = LastResort::new(
+            gateway_keys.through(fallback),
+            gateway_keys.through(detour),
+            detours.clone(),
+        );
         let fallback = hooked(hook.as_ref(), Arc::new(fallback));
         let account_uplink = uplink.sibling(Vec::new());
         let access = Self {

@@ -9,14 +9,15 @@ use base64::prelude::*;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, copy_bidirectional};
 use tokio::time::{Instant, sleep};
 use tollgate_client::{Client, Config, Detour};
-use tollgate_protocol::Mirror;
 use tollgate_protocol::rpc::Request;
+use tollgate_protocol::{Mirror, Query, Transaction};
 use tollgate_relay::{MirrorCertificate, serve_mirror};
 use tollgate_runtime::net::TcpStream;
 use tollgate_testkit::loopback::listen;
 use tollgate_testkit::{Fate, simulated};
 use tollgate_wallet::Invitation;
 
+use crate::exposure::command;
 use crate::world::{World, until};
 
 const USER: [u8; 4] = [127, 0, 0, 8];
@@ -204,4 +205,44 @@ async fn a_detour_that_is_saved_during_a_join_is_kept() {
     };
     let (client, ()) = tokio::join!(world.client(config, 1), post);
     assert!(client.has_local_detour());
+}
+
+#[simulated]
+async fn neither_a_command_nor_a_newcomer_calls_a_mirror_in_a_halt() {
+    let world = World::new(&[true, true]).await;
+    let (mirror, requests) = start_mirror(&world, true);
+    let config = Config { mirrors: vec![mirror], ..world.config() };
+    world.chain.set_quorum(false);
+    assert!(world.try_client(config.clone()).await.is_err());
+    assert_eq!(requests.load(Relaxed), 0, "a newcomer called the mirror");
+    world.chain.set_quorum(true);
+    world.client(config.clone(), 1).await.stop().await.unwrap();
+
+    world.chain.set_quorum(false);
+    let access = command(&config, None).await;
+    let query = Request::Submit(Transaction::query(Query::Notes(Vec::new())));
+    for _ in 0..5 {
+        access.uplink().ask(&query, Some).await.unwrap_err();
+    }
+    assert_eq!(requests.load(Relaxed), 0, "a command called the mirror");
+}
+
+/// Open: see `journal/bugs/bug-j91-mirror-round-the-tun.md`.
+#[simulated]
+#[should_panic(expected = "no browser sends this hello")]
+async fn a_hello_to_a_mirror_offers_http_as_a_browsers_does() {
+    let world = World::new(&[true]).await;
+    let mirror = listen();
+    let mirrors = vec![format!("https://{}", mirror.local_addr().unwrap()).parse().unwrap()];
+    world.relays[0].reachable.send_replace(false);
+    let hello = async {
+        let (mut caller, _) = mirror.accept().await.unwrap();
+        caller.read_exact(&mut [0; 3]).await.unwrap();
+        let mut hello = vec![0; caller.read_u16().await.unwrap().into()];
+        caller.read_exact(&mut hello).await.unwrap();
+        hello
+    };
+    let (hello, _) = tokio::join!(hello, world.try_client(Config { mirrors, ..world.config() }));
+    let alpn = b"\x02h2\x08http/1.1";
+    assert!(hello.windows(alpn.len()).any(|part| part == alpn), "no browser sends this hello");
 }
