@@ -94,7 +94,16 @@ impl Device {
         }
         let (sender, requests) = mpsc::channel(1);
         let switch = Switch { setting: watch::Sender::new(setting), requests: sender };
-        Ok(Self { cover, carrying: None, is_relied_on, switch, requests })
+        let device = Self { cover, carrying: None, is_relied_on, switch, requests };
+        // A switch that was left on stays on, with the list that was last in force.
+        if config.tun
+            && matches!(load_switch(&file), Ok(Some(saved)) if saved != config.bypass)
+            && let Err(error) = save_switch(&file, &config.bypass)
+        {
+            device.cover.filter(|_| !is_relied_on).map(Cover::release).transpose()?;
+            return Err(error);
+        }
+        Ok(device)
     }
 
     /// Opens the machine after a clean stop. A start that has failed leaves it as it was found.

@@ -1,6 +1,7 @@
 //! A TUN interface on Linux, and the commands that route a machine into it.
 
 mod command;
+mod link_local;
 mod rules;
 mod servers;
 mod upkeep;
@@ -13,6 +14,7 @@ use tollgate_protocol::HostRule;
 use tollgate_runtime::protect::{protect_with, resolve_with};
 
 use self::command::run;
+use self::link_local::Forwarder;
 use self::rules::{MARK, NAME};
 use self::upkeep::{Upkeep, has_filter};
 use crate::device::Settings;
@@ -22,6 +24,7 @@ use crate::dns::Resolvers;
 /// after it is dropped or its process is killed.
 pub struct Interface {
     upkeep: Upkeep,
+    _forwarder: Option<Forwarder>,
     descriptor: OwnedFd,
 }
 
@@ -73,10 +76,14 @@ impl Interface {
             HostRule::Range(range) => Some(*range),
             HostRule::Domain(_) => None,
         });
-        let upkeep = Upkeep::block(bypassed.collect())?;
+        let forwarder = Forwarder::start()
+            .inspect_err(|error| tracing::info!("link-local resolvers will not answer: {error}"))
+            .ok();
+        let ports = forwarder.as_ref().map(|forwarder| forwarder.ports);
+        let upkeep = Upkeep::block(bypassed.collect(), ports)?;
         Self::exempt_own_sockets();
         Resolvers::install(settings.clone());
-        Ok(Self { upkeep, descriptor })
+        Ok(Self { upkeep, _forwarder: forwarder, descriptor })
     }
 
     /// Routes what is blocked into it, and returns a descriptor for [`carry`](crate::carry). A second call changes

@@ -10,6 +10,7 @@ use std::net::Ipv6Addr;
 
 use ipnet::IpNet;
 
+use super::link_local::Ports;
 use super::servers::Servers;
 use crate::dns::OWN_ADDRESS;
 use crate::machine;
@@ -90,7 +91,8 @@ impl Ranges {
 
     /// For `nft -f`. It replaces any earlier rules in one step. Guests are remembered for as long as conntrack
     /// keeps an idle connection.
-    pub fn filter(&self, servers: &Servers) -> String {
+    pub fn filter(&self, servers: &Servers, forwarder: Option<Ports>) -> String {
+        let link_local = forwarder.map(link_local_chains).unwrap_or_default();
         let list = |family| Vec::from_iter(self.of(family).map(IpNet::to_string)).join(", ");
         let ipv4 = list(Family::V4);
         let ipv6 = list(Family::V6);
@@ -142,9 +144,28 @@ impl Ranges {
                 iifname {NAME} ip6 daddr . oifname @guests6 accept
                 iifname {NAME} reject
             }}
+            {link_local}
             }}\n"
         )
     }
+}
+
+/// Sends the machine's queries for link-local resolvers, and nothing else, to the forwarder.
+fn link_local_chains(Ports { udp, tcp }: Ports) -> String {
+    let query = format!("ip6 daddr fe80::/10 meta mark != {MARK} fib daddr type != local");
+    format!(
+        "chain queries {{
+            type nat hook output priority -100
+            {query} udp dport 53 dnat ip6 to ip6 saddr : {udp}
+            {query} tcp dport 53 dnat ip6 to ip6 saddr : {tcp}
+        }}
+        chain input {{
+            type filter hook input priority filter
+            ct status dnat accept
+            meta nfproto ipv6 udp dport {udp} drop
+            meta nfproto ipv6 tcp dport {tcp} drop
+        }}"
+    )
 }
 
 /// For `ip -batch`: lists the interface's addresses, and the tables.

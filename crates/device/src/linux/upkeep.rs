@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 
 use super::SetupError;
 use super::command::run;
+use super::link_local::Ports;
 use super::rules::{self, Family, NAME, Ranges};
 use super::servers::Servers;
 use crate::dns::RESOLVER_ADDRESS;
@@ -30,6 +31,7 @@ struct Wanted {
     bypassed: Vec<IpNet>,
     ranges: Ranges,
     servers: Servers,
+    forwarder: Option<Ports>,
     /// How `nft` lists the whole filter.
     filter: Option<String>,
     /// Those that are routed into the interface.
@@ -38,11 +40,12 @@ struct Wanted {
 
 impl Upkeep {
     /// Sets the filter, in place of any that an earlier run has left.
-    pub fn block(bypassed: Vec<IpNet>) -> Result<Self, SetupError> {
+    pub fn block(bypassed: Vec<IpNet>, forwarder: Option<Ports>) -> Result<Self, SetupError> {
         let mut wanted = Wanted {
             ranges: Ranges::now(&bypassed),
             bypassed,
             servers: Servers::read()?,
+            forwarder,
             filter: None,
             families: Vec::new(),
         };
@@ -95,7 +98,7 @@ impl Wanted {
         }
         let ranges = Ranges::now(&self.bypassed);
         if ranges != self.ranges {
-            self.filter = load_filter(&ranges.filter(&self.servers))?;
+            self.filter = load_filter(&ranges.filter(&self.servers, self.forwarder))?;
             for &family in &self.families {
                 run("ip", &[family.flag(), "-batch", "-"], &ranges.routes(family, &self.ranges))?;
             }
@@ -111,7 +114,7 @@ impl Wanted {
     }
 
     fn set_filter(&mut self) -> Result<(), SetupError> {
-        self.filter = load_filter(&self.ranges.filter(&self.servers))?;
+        self.filter = load_filter(&self.ranges.filter(&self.servers, self.forwarder))?;
         Ok(())
     }
 

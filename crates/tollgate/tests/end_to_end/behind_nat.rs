@@ -146,9 +146,12 @@ fn a_site_has_one_fake_ip_in_any_case_of_letters_and_no_record_that_leads_round_
     run("device_cases.sh", Some("address_records"));
 }
 
-/// Open: see `journal/bugs/bug-field-tun-guesses-what-is-local.md`.
 #[test]
-#[should_panic(expected = "no name resolves")]
 fn names_resolve_under_the_tun_with_only_a_link_local_resolver() {
     run("device_cases.sh", Some("link_local_resolver"));
+}
+
+#[test]
+fn a_bypass_list_that_a_start_has_replaced_does_not_come_back() {
+    run("device_cases.sh", Some("replaced_bypass"));
 }

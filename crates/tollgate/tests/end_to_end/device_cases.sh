@@ -150,6 +150,11 @@ link_local_resolver() {
   eventually is_direct domestic.example
   start --invite "$invitation"
   is_tunnelled blocked.example || { echo "no name resolves" >&2 && false; }
+  is_direct domestic.example
+  echo 'options use-vc' >>resolv.conf
+  is_tunnelled blocked.example
+  user getent ahostsv4 nas | grep "^$domestic" >/dev/null
+  fails grep blocked resolver.log
 }
 
 no_exit_for_a_query() {
@@ -309,6 +314,17 @@ address_records() {
   [ "$(cat abroad.log)" = .Blocked.Example ]
   grep -q DOMESTIC resolver.log
   fails grep -i blocked resolver.log
+}
+
+replaced_bypass() {
+  echo "invite = '$invitation'" >>user/client.toml
+  start_plain
+  [ "$(switch "{\"enabled\": true, \"bypass\": [\"$foreign\"]}")" = 200 ]
+  stop TERM
+  start
+  stop KILL
+  start_plain
+  is_tunnelled $foreign
 }
 
 "$3"
