@@ -9,4 +9,4 @@
 - **Tests.** `neither_a_command_nor_a_newcomer_calls_a_mirror_in_a_halt`. The change of epoch has none.
 - **Cost.** A relay that connects and hangs delays a detour by 5 s more. One that picks out these sealed inquiries, and forwards nothing else, can delay it until the epoch ends.
 - **Rejected, and wrong guesses.** Believing a relay's or one validator's "not yet". A censor's relay could then keep a user from her mirror for ever.
-- **What is left.** With `f` or fewer validators answering, a halt looks like a relay that forwards nothing, and the mirror is still called.
+- **What is left.** With `f` or fewer validators answering, a halt looks like a relay that forwards nothing, and the mirror is still called. Expected to fail: `a_newcomer_calls_no_mirror_while_every_validator_is_down`.

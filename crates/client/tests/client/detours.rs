@@ -246,3 +246,14 @@ async fn a_hello_to_a_mirror_offers_http_as_a_browsers_does() {
     let alpn = b"\x02h2\x08http/1.1";
     assert!(hello.windows(alpn.len()).any(|part| part == alpn), "no browser sends this hello");
 }
+
+/// Open: see `journal/bugs/bug-clients-2-mirror-called-in-a-halt.md`.
+#[simulated]
+#[should_panic(expected = "an outage passed for blocking")]
+async fn a_newcomer_calls_no_mirror_while_every_validator_is_down() {
+    let world = World::new(&[true]).await;
+    let (mirror, requests) = start_mirror(&world, true);
+    world.chain.cut(true);
+    world.try_client(Config { mirrors: vec![mirror], ..world.config() }).await.ok();
+    assert_eq!(requests.load(Relaxed), 0, "an outage passed for blocking");
+}

@@ -137,4 +137,11 @@ mod tests {
         );
         assert_eq!(reversed_address("d.f.ip6.arpa"), None);
     }
+
+    /// Open: see `journal/bugs/bug-device-7-unlisted-domains.md`.
+    #[test]
+    #[should_panic(expected = "the router hears it")]
+    fn a_sites_name_under_an_unknown_top_level_domain_is_not_asked_directly() {
+        assert_eq!(scope("news.geek.lan", "lan"), Scope::Void, "the router hears it");
+    }
 }

@@ -155,3 +155,10 @@ fn names_resolve_under_the_tun_with_only_a_link_local_resolver() {
 fn a_bypass_list_that_a_start_has_replaced_does_not_come_back() {
     run("device_cases.sh", Some("replaced_bypass"));
 }
+
+/// Open: see `journal/bugs/bug-device-3-tun-cuts-a-busy-login.md`.
+#[test]
+#[should_panic(expected = "the login is reset")]
+fn a_login_whose_send_has_failed_survives_the_tun_on_a_shared_port() {
+    run("device_cases.sh", Some("failed_sends_on_a_shared_port"));
+}

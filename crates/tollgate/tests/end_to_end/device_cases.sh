@@ -282,7 +282,7 @@ lost_address() {
 failed_sends() {
   mkfifo steps
   exec 3<>steps
-  ask busy_peer $foreign 192.168.3.2 <steps >peer.log 2>&1 &
+  ask busy_peer $foreign 192.168.3.2 "${1:-exclusive}" <steps >peer.log 2>&1 &
   peer=$!
   eventually grep listening peer.log
   router ip address add 198.51.100.7/32 dev lo
@@ -295,9 +295,11 @@ failed_sends() {
   user tc qdisc del dev eth root
   start --invite "$invitation"
   echo >&3
-  wait $peer
+  wait $peer || { grep -q ConnectionResetError peer.log && echo "the login is reset" >&2; exit 1; }
   wait $login
 }
+
+failed_sends_on_a_shared_port() { failed_sends shared; }
 
 address_records() {
   start --invite "$invitation"

@@ -273,10 +273,10 @@ def peer(site, own, log):
         assert not dialled.recv(100), "an old connection got out"
 
 
-def busy_peer(site, own):
+def busy_peer(site, own, sharing):
     """Sends on an accepted connection, and on one that it dialled from another port that it listens on."""
     os.setuid(1000)
-    server = socket.create_server((own, 22000))
+    server = socket.create_server((own, 22000), reuse_port=sharing == "shared")
     with socket.create_server((own, 22001), reuse_port=True):
         dialled = socket.socket()
         dialled.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEPORT, 1)
