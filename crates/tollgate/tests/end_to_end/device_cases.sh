@@ -116,14 +116,14 @@ RULES
   eventually has_dialled
   user bash -c 'echo secret >/dev/udp/mirror.example/8081'
   sleep 1
-  user nft list counter ip watch leaks | grep -q 'packets 0 '
+  user nft list counter ip watch leaks | grep 'packets 0 ' >/dev/null
 }
 
 searched_names() {
   start --invite "$invitation"
   for domain in lan fritz.box domestic.example; do
     printf 'nameserver 192.168.3.1\nsearch %s\n' $domain >resolv.conf
-    user getent hosts blocked.example | grep -q '^198.19'
+    user getent hosts blocked.example | grep '^198.19' >/dev/null
     ask mail 192.168.3.1 blocked.example.$domain 2>/dev/null || [ $domain = lan ]
   done
   fails grep blocked resolver.log
@@ -166,7 +166,7 @@ no_exit_for_a_query() {
 
 stand_in_by_proxy() {
   start --invite "$invitation" --socks 127.0.0.1:1080
-  user curl -sS --noproxy '' --socks5 127.0.0.1:1080 http://blocked.example:8080/ | grep -q firewall
+  user curl -sS --noproxy '' --socks5 127.0.0.1:1080 http://blocked.example:8080/ | grep firewall >/dev/null
 }
 
 neighbours() {
@@ -213,7 +213,7 @@ deleted_parts() {
   start --invite "$invitation"
   is_covered() {
     [ "$filter" = "$(user nft -t list table inet tollgate)" ] && is_tunnelled $foreign && ask address 2001:db8::20 &&
-      [ "$(seen_by $foreign)" = $world ] && ip -n user route get 192.168.3.1 | grep -q 'dev eth'
+      [ "$(seen_by $foreign)" = $world ] && ip -n user route get 192.168.3.1 | grep 'dev eth' >/dev/null
   }
   filter=$(user nft -t list table inet tollgate)
   is_covered
@@ -245,7 +245,7 @@ lose_container() {
   eventually grep begun stream.log
   user sh -c "$1"
   sleep 2
-  user nft list counter ip watch leaks | grep -q 'packets 0 '
+  user nft list counter ip watch leaks | grep 'packets 0 ' >/dev/null
   eventually grep "$foreign has left" sites.log
 }
 

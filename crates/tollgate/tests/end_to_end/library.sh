@@ -32,6 +32,6 @@ for example in "$@"; do
   printf '%s\n' "$(gift)" nonsense >&3
   exec 3>&-
   wait $running
-  grep -A1 -x redeemed "$name.log" | grep -q '^refused: '
+  grep -A1 -x redeemed "$name.log" | grep '^refused: ' >/dev/null
   echo "$name: TCP and UDP were carried, a gift was taken, and a bad link was refused"
 done

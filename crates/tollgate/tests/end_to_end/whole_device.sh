@@ -50,7 +50,7 @@ user timeout 8 python3 "$programs" address blocked.example 2>/dev/null && exit 1
 ask escape $foreign 192.168.3.2
 router nft flush chain ip home through
 eventually ask address blocked.example
-router nft list counter inet watch leaks | tee /dev/stderr | grep -q 'packets 0 '
+router nft list counter inet watch leaks | tee /dev/stderr | grep 'packets 0 ' >/dev/null
 grep blocked resolver.log >&2 && exit 1
 
 echo "Errors" >&2
@@ -115,7 +115,7 @@ wait $client && exit 1
 grep -q 'no longer covered' user.log
 ask address $foreign 2>/dev/null && exit 1
 ask escape $foreign 192.168.3.2
-router nft list counter inet watch leaks | tee /dev/stderr | grep -q 'packets 0 '
+router nft list counter inet watch leaks | tee /dev/stderr | grep 'packets 0 ' >/dev/null
 router nft delete table inet watch
 # The policy rules that this leaves lead nowhere, and the next clean stop removes them.
 user nft delete table inet tollgate
