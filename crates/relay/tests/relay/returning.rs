@@ -848,12 +848,16 @@ async fn a_relay_that_starts_in_a_halt_does_not_say_that_it_has_no_stake() {
 }
 
 #[simulated]
-async fn a_relay_that_was_paused_in_a_halt_does_not_report_it_once_it_is_over() {
+async fn a_relay_that_began_to_rest_in_a_halt_does_not_report_it_once_it_is_over() {
     let world = World::new().await;
     world.chain.cut(true);
-    let config = Config { paused: true, ..world.config(0) };
+    let now = jiff::Zoned::now();
+    let [from, to] =
+        [now.clone(), now + Duration::from_secs(120)].map(|at| at.strftime("%H:%M").to_string());
+    let config = Config { hours: Some(format!("{from}-{to}").parse().unwrap()), ..world.config(0) };
     let relay = world.start(0, config, RelayHooks::default()).await;
-    sleep(Duration::from_secs(120)).await;
+    sleep(Duration::from_secs(300)).await;
+    assert!(relay.overview().resting.is_some());
     world.chain.cut(false);
     sleep(Duration::from_secs(120)).await;
     let notices = relay.overview().notices;
