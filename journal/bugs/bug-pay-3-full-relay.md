@@ -9,3 +9,4 @@
 - **Tests.** `a_full_relay_makes_room_for_its_committee_and_for_nobody_else` covers the relay's half, and `a_prober_shows_its_claim_to_a_relay_whose_only_place_is_taken` the prober's.
 - **Cost.** A relay that answers `Full` learns at once which connection is a probe.
 - **Rejected.** Spare places for anyone, which users would take too.
+- **The first fix was wrong for a busy relay.** A tester found one that was full of downloads scoring 1.4 of 10 Mbps. The claim that let a prober in also began its one window of priority, which was over before the probe. Now admission begins no window, and the prober shows its claim again. `being_let_into_a_full_relay_does_not_use_up_a_probers_priority` shows it.

@@ -147,7 +147,7 @@ impl Hop {
         network: &Network,
         options: &TunnelOptions,
         through: Option<&Tunnel>,
-        claim: &mut Option<Signed<PriorityClaim>>,
+        claim: Option<&Signed<PriorityClaim>>,
     ) -> Result<Duration, TunnelError> {
         self.tunnel.take_if(|(tunnel, _)| tunnel.status().ended.is_some());
         let (tunnel, attached) = match (&mut self.tunnel, through) {
@@ -165,7 +165,7 @@ impl Hop {
             let mut outcome = tunnel.attach(network, funding.clone()).await;
             // A full relay makes room only for one who shows that it is on the committee.
             if matches!(outcome, Err(TunnelError::Rejected(Rejection::Full)))
-                && let Some(claim) = claim.take()
+                && let Some(claim) = claim.cloned()
             {
                 tunnel.claim_priority(claim)?;
                 outcome = tunnel.attach(network, funding.clone()).await;
@@ -260,21 +260,21 @@ impl Flow for LocalFlow {
             relay.add(payment);
         }
         if let Some(hop) = first_hop {
-            let pinged =
-                timeout(timers::CONNECT, hop.ping(network, options, None, &mut None)).await;
+            let pinged = timeout(timers::CONNECT, hop.ping(network, options, None, None)).await;
             if !matches!(pinged, Ok(Ok(_))) {
                 return Err(if self.has_lost_source() { Fault::Prober } else { Fault::FirstHop });
             }
         }
         let through = first_hop.as_ref().and_then(Hop::tunnel);
         let deadline = Instant::now() + timers::CONNECT;
-        let status = match timeout_at(deadline, relay.ping(network, options, through, claim)).await
-        {
-            Ok(Ok(round_trip)) => return Ok(round_trip),
-            _ if was_suspended(deadline) => return Err(Fault::Prober),
-            Ok(Err(TunnelError::Rejected(_) | TunnelError::Ended(_))) => ProbeStatus::Refused,
-            _ => ProbeStatus::Unreachable,
-        };
+        let status =
+            match timeout_at(deadline, relay.ping(network, options, through, claim.as_ref())).await
+            {
+                Ok(Ok(round_trip)) => return Ok(round_trip),
+                _ if was_suspended(deadline) => return Err(Fault::Prober),
+                Ok(Err(TunnelError::Rejected(_) | TunnelError::Ended(_))) => ProbeStatus::Refused,
+                _ => ProbeStatus::Unreachable,
+            };
         Err(self.own_fault().await.unwrap_or(Fault::Relay(status)))
     }
 

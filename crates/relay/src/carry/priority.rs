@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use tokio::sync::Mutex;
+use tokio::sync::{MappedMutexGuard, Mutex, MutexGuard};
 use tokio::time::Instant;
 use tollgate_protocol::{
     ChannelId, Epoch, Params, PriorityClaim, ProberId, RelayId, Reports, Signed,
@@ -35,6 +35,7 @@ struct Committee {
 struct Member {
     first_claim: Option<Instant>,
     claims: usize,
+    admissions: usize,
 }
 
 impl Priority {
@@ -48,6 +49,27 @@ impl Priority {
         signed: &Signed<PriorityClaim>,
         channel: ChannelId,
     ) -> Option<Range<Instant>> {
+        let mut member = self.member(signed, channel).await?;
+        member.claims += 1;
+        if member.claims > Reports::CHANNELS_PER_PROBE {
+            return None;
+        }
+        let began = *member.first_claim.get_or_insert_with(Instant::now);
+        Some(began..began + window_length(self.uplink.network().params()))
+    }
+
+    /// Whether this claim lets a connection into a full relay. It starts no window: the probe may come much later.
+    pub async fn admits(&self, signed: &Signed<PriorityClaim>, channel: ChannelId) -> bool {
+        let Some(mut member) = self.member(signed, channel).await else { return false };
+        member.admissions += 1;
+        member.admissions <= Reports::CHANNELS_PER_PROBE
+    }
+
+    async fn member(
+        &self,
+        signed: &Signed<PriorityClaim>,
+        channel: ChannelId,
+    ) -> Option<MappedMutexGuard<'_, Member>> {
         let network = self.uplink.network();
         let epoch = ledger_time(&self.uplink).epoch;
         if *signed.verify(network.id()).ok()? != (PriorityClaim { epoch, channel }) {
@@ -59,14 +81,14 @@ impl Priority {
             let members = members.into_iter().map(|prober| (prober, Member::default())).collect();
             *committee = Some(Committee { epoch, members });
         }
-        let committee = committee.as_mut().filter(|known| known.epoch == epoch)?;
-        let member = committee.members.get_mut(&signed.signer())?;
-        member.claims += 1;
-        if member.claims > Reports::CHANNELS_PER_PROBE {
-            return None;
-        }
-        let began = *member.first_claim.get_or_insert_with(Instant::now);
-        Some(began..began + window_length(network.params()))
+        let found = MutexGuard::try_map(committee, |committee| {
+            committee
+                .as_mut()
+                .filter(|known| known.epoch == epoch)?
+                .members
+                .get_mut(&signed.signer())
+        });
+        found.ok()
     }
 }
 

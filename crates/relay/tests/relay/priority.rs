@@ -97,3 +97,25 @@ async fn a_full_relay_makes_room_for_its_committee_and_for_nobody_else() {
         world.download(&user, MB).await;
     }
 }
+
+#[simulated]
+async fn being_let_into_a_full_relay_does_not_use_up_a_probers_priority() {
+    let world = World::new().await;
+    let relay =
+        world.relay_with(0, |config| (config.max_clients, config.claim_mbps) = (2, 24.0)).await;
+    let (probers, epoch) = draw_committee(&world);
+    let claim =
+        |channel| Signed::new(world.network().id(), &probers[0], PriorityClaim { epoch, channel });
+    let users = [world.user(&relay, 63 * MB).await.0, world.user(&relay, 63 * MB).await.0];
+    let funding = world.channel(relay.id(), 63 * MB);
+    let early =
+        tollgate_transport::Tunnel::connect(&relay.contact(), &Default::default()).await.unwrap();
+    early.claim_priority(claim(funding.key.id())).unwrap();
+    early.attach(world.network(), funding).await.unwrap();
+    for tunnel in users.into_iter().chain([early]) {
+        tunnel.close().await;
+    }
+    tokio::time::sleep(std::time::Duration::from_secs(60)).await;
+    let rivals = rivals_bytes(&world, &relay, claim).await;
+    assert!(rivals < MB, "{rivals}");
+}

@@ -851,7 +851,7 @@ async fn a_relay_that_starts_in_a_halt_does_not_say_that_it_has_no_stake() {
 async fn a_relay_that_began_to_rest_in_a_halt_does_not_report_it_once_it_is_over() {
     let world = World::new().await;
     world.chain.cut(true);
-    let now = jiff::Zoned::now();
+    let now = jiff::Zoned::try_from(tollgate_runtime::wall_time()).unwrap();
     let [from, to] =
         [now.clone(), now + Duration::from_secs(120)].map(|at| at.strftime("%H:%M").to_string());
     let config = Config { hours: Some(format!("{from}-{to}").parse().unwrap()), ..world.config(0) };
