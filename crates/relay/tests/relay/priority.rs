@@ -47,6 +47,9 @@ async fn rivals_bytes(
     let downloading = async {
         let mut stream = claimant.open(&world.target()).await.unwrap();
         claimant.claim_priority(claim(funding.key.id())).unwrap();
+        // A prober whose origin the relay denies opens its stream after its claim.
+        tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+        let _later = claimant.open(&world.target()).await.unwrap();
         stream.write_u64(2 * MB).await.unwrap();
         stream.read_exact(&mut vec![0; 2 * MB as usize]).await.unwrap();
     };
