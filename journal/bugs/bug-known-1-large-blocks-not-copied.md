@@ -12,6 +12,7 @@
   - The journal's full files are renamed instead of overwritten, up to `max_copy_bytes`. A start still reads only two.
   - Copies go back in pieces, since a request holds 512 KiB.
 - **Options that were dropped.** Raising the limit would send a witness each block 31 times in a committee of 31. Fetching after the head was accepted leaves a witness with a head that it cannot give back, if the validators die in between. Fetching from the first validator that offers lets one liar spoil every witness's copy, or fill its disk.
+- **What failed.** The first fix halved the limit for a small block, to leave room for its votes. An outside test found that witnesses of the last release, which fetch no parts, then lost blocks of 500 gifts that they used to keep. The limit is as it was again. Only that test's script checks this. Larger blocks are safe only once the witnesses are upgraded.
 - **Tests.** `witnesses_give_back_large_blocks_even_from_while_they_were_away`, `a_liar_that_comes_first_can_neither_spoil_a_copy_nor_leave_it_out`, `the_files_take_turns_and_stay_bounded_and_every_copy_in_them_is_given_back`.
 - **What remains.** A backup from before the oldest copy halts the ledger until a loss is declared. A validator that names the parts and then withholds them adds 1 s to each round of 12 parts.
 - **Cost.** A witness downloads and syncs the whole log, so the third slowest of four bounds the log's rate. It needs up to 4 GB of disk, where it needed 32 MiB. An answer from a large block waits for one more round trip and the transfer. Each validator reads and seals every block once more.

@@ -21,8 +21,8 @@ use crate::mempool::dissemination::Mempool;
 use crate::storage::secrets;
 use crate::wire::batch::{Batch, Payload};
 
-/// Every member sends each witness its own copy of a small block. Together they send about this at most.
-const COMMITTEE_BYTES: usize = 128 << 10;
+/// Every member sends each witness its own copy of a small block. Together they send at most this.
+const COMMITTEE_BYTES: usize = 256 << 10;
 /// Batches are added until a part is this long.
 const PART_BYTES: usize = 256 << 10;
 /// A witness that lags is offered this much of what a quorum of the others has already.
@@ -177,13 +177,13 @@ impl Copies {
         let mut framed = self.context.engine.copy_block(height).await?;
         let is_proved = framed.is_proved();
         let members = self.context.committee().members().len();
-        // The other half is for the votes.
-        let small = (COMMITTEE_BYTES / members).min(Extension::MAX_COPY_BYTES / 2);
-        let copy = if framed.size() + block.size <= small {
-            OfferedCopy {
-                parts: Vec::new(),
-                sealed: self.seal(framed, &block.parts[0], &block.notices).await?,
-            }
+        // Witnesses from before protocol 3 fetch no parts, so a lower limit would cost them blocks.
+        let small = (COMMITTEE_BYTES / members).min(Extension::MAX_COPY_BYTES);
+        let copy = if block.size <= small
+            && let sealed = self.seal(framed.clone(), &block.parts[0], &block.notices).await?
+            && sealed.len() <= small
+        {
+            OfferedCopy { parts: Vec::new(), sealed }
         } else {
             let name = async |place| {
                 Some(OfferedCopy::digest_of(&self.seal_part(height, block, place).await?))
