@@ -1,7 +1,7 @@
 # A verdict for every known bug
 
-This table has every bug that was known at c20f3a7e, or has been found since. Of 375 entries, 136 are fixed, 32 partly fixed and 138 open. 59 repeat another, 5 are not bugs, and 5 cannot be fixed.
-136 of the open and partly fixed ones have no test that is expected to fail.
+This table has every bug that was known at c20f3a7e, or has been found since. Of 381 entries, 147 are fixed, 32 partly fixed and 132 open. 60 repeat another, 5 are not bugs, and 5 cannot be fixed.
+123 of the open and partly fixed ones have no test that is expected to fail.
 
 A bug is named by the test that found it, and a number. `J` rows are faults that this journal admitted, and `manual` rows are those in the manual,
 the source and the tests' history. Both kinds were read and not run, so some of the open ones may no longer happen. Where an open row links to an
@@ -13,14 +13,14 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | core 2 | Backups older than the witnesses' appointment fork the log | Fixed: [entry](bug-core-2-backup-before-witnesses.md) |
 | core 3 | An absent nominee blocks every new era | Fixed: [entry](bug-core-3-absent-nominee.md) |
 | core 4 | Claim windows run out while validators reappoint | Partly fixed: [entry](bug-core-4-reappointing-runs-on.md). Left: an era can still be certified with no cosignature meanwhile |
-| core 5 | A cut-off validator serves a wrong `/v1/blocked` | Partly fixed: [entry](bug-core-5-stale-blocked.md) |
+| core 5 | A cut-off validator serves a wrong `/v1/blocked` | Partly fixed: [entry](bug-core-5-stale-blocked.md). Expected to fail: `a_validator_lists_a_blocked_relay_that_has_reached_only_the_others` |
 | core 6 | A lost cache folder stops a validator from starting | Fixed: [entry](bug-core-6-lost-cache-folder.md) |
 | core 7 | A slowly read answer is cut after 120 s | Fixed: [entry](bug-core-7-slow-table.md) |
 | core 8 | A leaver that stops promptly can halt the ledger | Fixed: [entry](bug-core-8-early-leaver.md) |
 | operator 1 | Claim windows run out in a halt | Same as core 4 |
 | operator 2 | A rolled-back disk is exported with no declared loss | Fixed: [entry](bug-operator-2-export-ignores-known-height.md) |
 | operator 3 | Old backups fork beside live witnesses | Same as core 2 |
-| operator 4 | Backups from before a restart's first start fork | Partly fixed: [entry](bug-operator-4-restored-first-start.md) |
+| operator 4 | Backups from before a restart's first start fork | Partly fixed: [entry](bug-operator-4-restored-first-start.md). Expected to fail: `a_note_that_a_volumes_snapshot_brings_back_within_the_hour_is_not_fresh` |
 | operator 5 | A flipped bit silently shortens an export | Fixed: [entry](bug-operator-5-short-export.md) |
 | operator 6 | A relay with a restart's network file admits no invited user | Fixed: [entry](bug-operator-6-restart-file-lacks-approvals.md) |
 | operator 7 | A restart that replaces a witness certifies nothing | Fixed: [entry](bug-operator-7-restart-with-other-witnesses.md) |
@@ -35,7 +35,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | record 3 | A client signs for bytes that no application moved | Open |
 | record 4 | A client prepays over a fifth of its wallet | Same as wallet 18 |
 | record 5 | Downloads from other sites move a site to another exit | Open ([entry](bug-record-5-site-loses-its-exit.md)). Expected to fail: `a_site_that_needs_no_speed_keeps_a_slow_exit_while_others_download` |
-| record 6 | The ledger never resumes after a quorum is restored | Partly fixed: [entry](bug-record-6-lost-batches.md) |
+| record 6 | The ledger never resumes after a quorum is restored | Partly fixed: [entry](bug-record-6-lost-batches.md). Expected to fail: `the_log_goes_on_past_a_final_block_of_which_only_the_votes_are_left` |
 | pay 1 | A prober takes back a former first hop's pay | Fixed: [entry](bug-pay-1-first-hop-clawback.md) |
 | pay 2 | A sponsored relay leaves with a prober's money | Fixed: [entry](bug-pay-2-sponsored-relay-keeps-probes.md) |
 | pay 3 | A full relay refuses its probers, and earns nothing | Fixed: [entry](bug-pay-3-full-relay.md) |
@@ -73,7 +73,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | swaps 2 | An unpaid order makes later purchases dearer | Fixed: [entry](bug-swaps-2-unpaid-order-dearer.md) |
 | swaps 3 | A new price silently voids open orders | Fixed: [entry](bug-swaps-3-price-change-voids-orders.md) |
 | swaps 4 | A purchase is called off an hour early | Fixed: [entry](bug-swaps-4-called-off-too-early.md) |
-| swaps 5 | A corrected `--to` still pays the old address | Partly fixed: [entry](bug-swaps-5-sale-to-old-address.md). Left: money 2 |
+| swaps 5 | A corrected `--to` still pays the old address | Fixed: [entry](bug-swaps-5-sale-to-old-address.md) |
 | swaps 6 | A repeated `wallet sell` sells twice | Fixed: [entry](bug-swaps-6-sells-twice.md) |
 | swaps 7 | No order completes behind a rate-limited node | Fixed: [entry](bug-swaps-7-limited-node.md) |
 | swaps 8 | Failed sends raise the gas price beyond the balance | Fixed: [entry](bug-swaps-8-gas-ratchet.md) |
@@ -130,7 +130,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | field 9 | A hand-written `client.toml` turns the proxies off | Fixed: [entry](bug-field-settings-dropped.md) |
 | field 10 | Settings below a table are silently dropped | Fixed: [entry](bug-field-settings-dropped.md) |
 | field 11 | A pay list skips a spreadsheet's errors | Same as wallet 16 |
-| field 12 | Reverse lookups, and dead or link-local resolvers, under the TUN | Partly fixed: [entry](bug-field-tun-guesses-what-is-local.md). Expected to fail: `names_resolve_under_the_tun_with_only_a_link_local_resolver` |
+| field 12 | Reverse lookups, and dead or link-local resolvers, under the TUN | Fixed: [entry](bug-field-tun-guesses-what-is-local.md) |
 | field 13 | The HTTP proxy refuses a query with a quotation mark | Open |
 | field 14 | UDP to a name with two families | Same as traffic 14 |
 | field 15 | An invitation inside a copied chat is called damaged | Fixed: [entry](bug-field-link-within-a-message.md) |
@@ -139,17 +139,17 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | pages 1 | A reload of "Invite a friend" pays twice | Fixed: [entry](bug-wallet-8-interrupted-gift-pays-twice.md) |
 | pages 2 | A paid invitation is lost | Fixed: [entry](bug-wallet-11-gifts-file-names-no-giver.md) |
 | pages 3 | A stale invitation is shown as current | Fixed: [entry](bug-wallet-8-interrupted-gift-pays-twice.md) |
-| pages 4 | "Add credit" says "Done" when nothing was added | Open |
-| pages 5 | Joining during a halt shows nothing for minutes | Open |
+| pages 4 | "Add credit" says "Done" when nothing was added | Partly fixed: [entry](bug-pages-4-the-page-misreports.md) |
+| pages 5 | Joining during a halt shows nothing for minutes | Partly fixed: [entry](bug-pages-4-the-page-misreports.md) |
 | pages 6 | "Invite many" refuses ordinary names | Open |
 | pages 7 | One mistyped word erases a phrase; a saved detour gives no sign | Open |
-| pages 8 | A paused relay reports a halt that is over | Open |
-| pages 9 | A frozen node's open page stays green | Open |
-| pages 10 | After a save in a halt, a relay shows no stake | Open |
-| pages 11 | Saving unchanged limits restarts the relay | Open |
-| pages 12 | In a halt, an invitation blocks the page, and its error is false | Open |
+| pages 8 | A paused relay reports a halt that is over | Fixed: [entry](bug-pages-8-10-a-relays-page-in-a-halt.md) |
+| pages 9 | A frozen node's open page stays green | Fixed: [entry](bug-pages-9-frozen-node-stays-green.md) |
+| pages 10 | After a save in a halt, a relay shows no stake | Fixed: [entry](bug-pages-8-10-a-relays-page-in-a-halt.md) |
+| pages 11 | Saving unchanged limits restarts the relay | Fixed: [entry](bug-pages-11-unchanged-limits-restart.md) |
+| pages 12 | In a halt, an invitation blocks the page, and its error is false | Partly fixed: [entry](bug-pages-11-unchanged-limits-restart.md) |
 | pages 13 | The pass-on form shows wrong figures | Open |
-| pages 14 | The limits' form loses or accepts bad input; unclear totals and errors | Open |
+| pages 14 | The limits' form loses or accepts bad input; unclear totals and errors | Partly fixed: [entry](bug-pages-11-unchanged-limits-restart.md) |
 | walk 1 | A restart drops seeds and mirrors from the network file | Fixed: [entry](bug-review-10-alerts.md) |
 | walk 2 | A single invitation cannot be listed or refreshed | Fixed: [entry](bug-wallet-11-gifts-file-names-no-giver.md) |
 | walk 3 | A refused gift counts as made | Fixed: [entry](bug-wallet-11-gifts-file-names-no-giver.md) |
@@ -169,25 +169,26 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | review 13 | Read errors pass for absence in two rollback guards | Fixed: [entry](bug-review-13-old-receipts.md), [entry](bug-review-13-remembered.md) |
 | review 14 | A node's address with a password cannot work | Fixed: [entry](bug-review-14-node-password.md) |
 | clients 1 | A detour that is set during a join is erased | Fixed: [entry](bug-clients-1-detour-lost-during-a-join.md) |
-| clients 2 | Clients call a mirror in a mere halt | Open ([entry](bug-clients-2-mirror-called-in-a-halt.md)) |
+| clients 2 | Clients call a mirror in a mere halt | Partly fixed: [entry](bug-clients-2-mirror-called-in-a-halt.md). Expected to fail: `a_newcomer_calls_no_mirror_while_every_validator_is_down` |
 | clients 3 | `--json` prints no `page` line until the client connects | Fixed: [entry](bug-clients-3-no-page-line.md) |
 | clients 4 | `--json` before a command is misread | Fixed: [entry](bug-clients-4-json-before-a-command.md) |
 | clients 5 | A rendezvous's reboot breaks invitations | Open ([entry](bug-clients-5-rendezvous-reboot.md)) |
 | draws 1 | One prober stops a contested score for two epochs | Open ([entry](bug-draws-1-contested-score-withheld-twice.md)). Expected to fail: `under_other_draws_too_one_prober_stops_a_contested_score_for_one_epoch_only` |
+| draws 2 | Behind a crawling first hop, a timeout cuts a live connection | Open ([entry](bug-draws-2-cut-behind-a-crawl.md)). Expected to fail: `directed_cancelled_downloads_behind_a_crawling_and_lossy_first_hop_stall_no_user` |
 | device 1 | A vanished container's downloads leave in the clear, and are paid for | Fixed: [entry](bug-device-1-gone-guest-leaks.md) |
 | device 2 | A UDP flow whose address has gone is paid for | Fixed: [entry](bug-device-2-stream-outlives-its-socket.md) |
-| device 3 | Turning the TUN on cuts accepted connections on high ports | Partly fixed: [entry](bug-device-3-tun-cuts-a-busy-login.md) |
+| device 3 | Turning the TUN on cuts accepted connections on high ports | Partly fixed: [entry](bug-device-3-tun-cuts-a-busy-login.md). Expected to fail: `a_login_whose_send_has_failed_survives_the_tun_on_a_shared_port` |
 | device 4 | One user's short UDP flows shut others out of a destination | Fixed: [entry](bug-device-4-quarantine-shuts-users-out.md) |
 | device 5 | The switch cuts an upload to a bypassed domain | Fixed: [entry](bug-device-5-switch-cuts-a-trickle.md) |
 | device 6 | The TUN's routes and address are not put back | Fixed: [entry](bug-device-6-upkeep-misses.md) |
-| device 7 | A few names still reach the router by the search list | Partly fixed: [entry](bug-device-7-unlisted-domains.md) |
+| device 7 | A few names still reach the router by the search list | Partly fixed: [entry](bug-device-7-unlisted-domains.md). Expected to fail: `a_sites_name_under_an_unknown_top_level_domain_is_not_asked_directly` |
 | device 8 | Through SOCKS5, datagrams to a closed socket are paid for | Fixed: [entry](bug-device-2-stream-outlives-its-socket.md) |
 | upgrade 1 | `verify` accuses validators after an epoch with no committee | Fixed: [entry](bug-upgrade-1-verify-lacks-a-draw.md) |
 | upgrade 2 | A node exits if it may not enter a folder above its own | Fixed: [entry](bug-upgrade-2-closed-parent.md) |
 | upgrade 3 | A rebuilt witness does not cosign | Fixed: [entry](bug-upgrade-3-rebuilt-witness.md) |
 | money 1 | A new list skips lines that an earlier, interrupted one paid | Open |
-| money 2 | A sale that was called off still pays the wrong address | Open |
-| money 3 | `pass-on --stop` is ignored if the relay has its own user | Open |
+| money 2 | A sale that was called off still pays the wrong address | Fixed: `on_anvil_a_sale_is_never_both_called_off_and_copied_to_a_relays_own_folder` |
+| money 3 | `pass-on --stop` is ignored if the relay has its own user | Partly fixed: `a_stop_by_the_key_alone_fails_if_it_finds_neither_an_order_nor_the_relay` |
 | money 4 | A gift's printed link is handed out again days later | Open |
 | money 5 | A second device pays a list's line again, unasked | Open |
 | money 6 | The last release's unfinished campaign is stuck on another machine | Open |
@@ -196,13 +197,13 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | money 9 | On a second device, unpaid equal lines are called sent | Open |
 | money 10 | Spanish spreadsheet errors are skipped as comments | Open |
 | core leads | Votes and resignations are miscounted as the committee shrinks | Fixed: [entry](bug-core-leads-shrinking-committee.md) |
-| J1 | Five times the target load overloads the ledger, with no recovery | Open |
+| J1 | Five times the target load overloads the ledger, with no recovery | Open ([entry](bug-j1-overload-and-memory.md)) |
 | J2 | Witnesses keep only small blocks | Same as known 1 |
 | J3 | Old disks begin a second log | Same as known 2 |
 | J4 | With no witnesses, the real log is not revived once relays follow a fork | Open ([entry](bug-n148-fork-adopted.md)) |
 | J5 | A lost file of notes | Same as known 5 |
 | J6 | Disks lost in an era's first moments halt the log | Fixed: [entry](bug-j6-first-snapshot-of-an-era.md) |
-| J7 | A validator's memory was never seen to level off | Open |
+| J7 | A validator's memory was never seen to level off | Open ([entry](bug-j1-overload-and-memory.md)) |
 | J8 | Free withdrawals grow the permanent record | Open ([entry](bug-n168-notes-are-kept-for-ever.md)). Expected to fail: `nobody_adds_to_the_permanent_record_for_free` |
 | J9 | Memos, batches and summaries stay in memory for ever | Open |
 | J10 | One unexplained halt after a freeze | Open |
@@ -215,11 +216,11 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | J17 | 2^60 hashes find two notes with one fingerprint | Open |
 | J18 | Thousands of prefixes and a GPU crowd out users' requests | Open |
 | J19 | One lying validator wastes the others' threads and disk | Open |
-| J20 | Nothing is final while every sync takes 4 s | Partly fixed: [entry](bug-j20-to-j24-halts-and-clocks.md) |
-| J21 | The log waits for an absent member in three cases | Partly fixed: [entry](bug-j20-to-j24-halts-and-clocks.md) |
-| J22 | Wrong clocks leave the ledger's time wrong | Partly fixed: [entry](bug-j20-to-j24-halts-and-clocks.md) |
-| J23 | A backfill gives up an epoch whose holder is away | Partly fixed: [entry](bug-j20-to-j24-halts-and-clocks.md) |
-| J24 | A start reads every idle channel before some blocks can run | Partly fixed: [entry](bug-j20-to-j24-halts-and-clocks.md) |
+| J20 | Nothing is final while every sync takes 4 s | Fixed: it no longer happens ([entry](bug-j20-to-j24-halts-and-clocks.md)) |
+| J21 | The log waits for an absent member in three cases | Open ([entry](bug-j20-to-j24-halts-and-clocks.md)) |
+| J22 | Wrong clocks leave the ledger's time wrong | Partly fixed: [entry](bug-j20-to-j24-halts-and-clocks.md). Left: `/health` is silent about a slow clock |
+| J23 | A backfill gives up an epoch whose holder is away | Fixed: [entry](bug-j20-to-j24-halts-and-clocks.md) |
+| J24 | A start reads every idle channel before some blocks can run | Open ([entry](bug-j20-to-j24-halts-and-clocks.md)) |
 | J25 | Unexplained alarms on starved cores | Open |
 | J26 | Probers with too little bandwidth void every census | Open ([entry](bug-n43-inflated-scores.md)). Expected to fail: `identities_in_different_prefixes_on_one_link_together_score_only_that_link` |
 | J27 | A ring keeps rented figures by voiding censuses | Open ([entry](bug-n270-rented-figures-last.md)). Expected to fail: `a_ring_that_rents_links_for_one_census_loses_their_figures_in_the_next_two` |
@@ -250,7 +251,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | J52 | Two hops exceed the allowance of fees | Open |
 | J53 | A sponsor cannot call back a vanished relay's stake | Open |
 | J54 | Campaigns misread titles, miscount and buy passes again | Open |
-| J55 | A damaged link beside a whole one is ignored; `redeem` drops relays | Partly fixed: [entry](bug-field-link-within-a-message.md). Left: an invitation that is cut short, and `redeem` |
+| J55 | A damaged link beside a whole one is ignored; `redeem` drops relays | Fixed: [entry](bug-field-link-within-a-message.md) |
 | J56 | A recovery never ends if eras last seconds | Open ([entry](bug-n198-recovery-begins-again.md)) |
 | J57 | The wallet's random histories have run too few seeds | Open |
 | J58 | A halt of the token's chain gives a buyer both halves | Open ([entry](bug-j58-chain-halts-after-claim.md)). Expected to fail: `a_halt_of_the_chain_from_the_claim_until_the_deadline_does_not_give_the_buyer_both_halves` |
@@ -286,7 +287,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | J88 | A false network file takes a wallet's credit | Open ([entry](bug-w21-false-invitation.md)) |
 | J89 | Old sightings and forged checks aim a relay's datagrams | Open ([entry](bug-r7-next-hop-reaches-home.md)) |
 | J90 | Cheap floods slow a relay, or shut out newcomers | Open |
-| J91 | Mirrors see users, and applications can follow the client round the TUN | Partly fixed: [entry](bug-j91-mirror-round-the-tun.md). Left: mirrors are public, and are called with no disguise |
+| J91 | Mirrors see users, and applications can follow the client round the TUN | Partly fixed: [entry](bug-j91-mirror-round-the-tun.md). Left: mirrors are public, and are called with no disguise. Expected to fail: `a_hello_to_a_mirror_offers_http_as_a_browsers_does` |
 | J92 | The TUN's switch is forgotten; an exit may later be dialled directly | Partly fixed: [entry](bug-j92-tun-switch-forgotten.md). Left: with `hops = "auto"`, an exit may later see the address |
 | J93 | A relay behind NAT can cost a two-hop user an exit | Open ([entry](bug-n102-rendezvous-with-a-new-key.md)) |
 | J94 | Another local user can put up a false page | Open ([entry](bug-w9-page-key.md)) |
@@ -362,9 +363,9 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | manual 2.12 | Five faults had no test | Same as known 2, J6, J52, record 1 and J65 |
 | manual 2.13 | Plain `scripts/test` leaves out the slow tests | Not a bug: CI runs them all, and the script names what it skips for want of root |
 | manual 3.1 | N43's three expected failures were removed | Fixed: they are back, at their first targets ([entry](bug-n43-inflated-scores.md)) |
-| manual 3.2 | The test of a restored quorum was given witnesses | Open |
+| manual 3.2 | The test of a restored quorum was given witnesses | Same as known 2 |
 | manual 3.3 | Six expected failures became tests of the bad behaviour | Fixed: [entry](bug-manual-3-weakened-tests.md) |
-| manual 3.4 | A known stall could hide other violations | Fixed: [entry](bug-manual-3-weakened-tests.md) |
+| manual 3.4 | A known stall could hide other violations | Partly fixed: [entry](bug-manual-3.4-stall-hides-others.md) |
 | manual 3.5 | A relay loses UDP for good, or gives up on STUN after 1 s | Fixed: [entry](bug-manual-3.5-udp-port-and-stun.md) |
 | manual 3.6 | An overloaded exit is left sooner | Same as known 8 |
 | manual 3.7 | The simulation lets any relay be paid for an unanswered download | Fixed: [entry](bug-manual-3-weakened-tests.md) |
@@ -384,3 +385,8 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | manual 4.6 | A node that cannot save new validators' keys only warns | Open |
 | manual 4.7 | A tiny payment is never refunded | Fixed: [entry](bug-manual-4.7-dust-not-refunded.md) |
 | manual 4.8 | A prober that cannot disclose loses its probes' cost | Same as J42 |
+| restores 1 | Regression: beside new validators, c20f3a7e's witnesses cosign mid-sized blocks with no copy, so a restore no longer heals | Open |
+| scores 1 | A relay that is full and busy is scored and paid for a seventh of its link (pay 3 is fixed only for idle users) | Open |
+| scores 2 | `deny_hosts` still takes a busy exit's score, and now stalls its users too (pay 9 is fixed only for an idle relay) | Open |
+| device 9 | A leak test fails now and then with no leak | Fixed: [entry](bug-device-9-grep-breaks-its-pipe.md) |
+| lead 1 | Saving limits bonds a relay that has unstaked | Fixed: [entry](bug-pay-lead-1-saving-limits-bonds-again.md) |
