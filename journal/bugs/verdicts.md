@@ -1,7 +1,7 @@
 # A verdict for every known bug
 
-This table has every bug that was known at c20f3a7e, or has been found since. Of 381 entries, 147 are fixed, 32 partly fixed and 132 open. 60 repeat another, 5 are not bugs, and 5 cannot be fixed.
-123 of the open and partly fixed ones have no test that is expected to fail.
+This table has every bug that was known at c20f3a7e, or has been found since. Of 381 entries, 144 are fixed, 35 partly fixed and 132 open. 60 repeat another, 5 are not bugs, and 5 cannot be fixed.
+126 of the open and partly fixed ones have no test that is expected to fail.
 
 A bug is named by the test that found it, and a number. `J` rows are faults that this journal admitted, and `manual` rows are those in the manual,
 the source and the tests' history. Both kinds were read and not run, so some of the open ones may no longer happen. Where an open row links to an
@@ -38,13 +38,13 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | record 6 | The ledger never resumes after a quorum is restored | Partly fixed: [entry](bug-record-6-lost-batches.md). Expected to fail: `the_log_goes_on_past_a_final_block_of_which_only_the_votes_are_left` |
 | pay 1 | A prober takes back a former first hop's pay | Fixed: [entry](bug-pay-1-first-hop-clawback.md) |
 | pay 2 | A sponsored relay leaves with a prober's money | Fixed: [entry](bug-pay-2-sponsored-relay-keeps-probes.md) |
-| pay 3 | A full relay refuses its probers, and earns nothing | Fixed: [entry](bug-pay-3-full-relay.md) |
+| pay 3 | A full relay refuses its probers, and earns nothing | Partly fixed: [entry](bug-pay-3-full-relay.md). Left: scores 1 |
 | pay 4 | One dead host makes a prober absent from censuses | Fixed: [entry](bug-pay-4-5-6-a-probers-own-faults.md) |
 | pay 5 | A prober blames the relay for its own dead origin | Fixed: [entry](bug-pay-4-5-6-a-probers-own-faults.md) |
 | pay 6 | Retries of a dead host waste real probes | Fixed: [entry](bug-pay-4-5-6-a-probers-own-faults.md) |
 | pay 7 | A fast, busy relay is pulled in every epoch | Fixed: [entry](bug-pay-7-endless-pulls.md) |
 | pay 8 | Small datagrams take an exit over its speed limit | Fixed: [entry](bug-pay-8-small-datagrams.md) |
-| pay 9 | `exit.deny_hosts` can take a relay's score | Fixed: [entry](bug-pay-9-deny-hosts.md) |
+| pay 9 | `exit.deny_hosts` can take a relay's score | Partly fixed: [entry](bug-pay-9-deny-hosts.md). Left: scores 2 |
 | pay 10 | Lifting a quota does not raise the score | Fixed: [entry](bug-pay-10-raised-claim.md) |
 | pay 11 | Probes use over a tenth of a small quota | Partly fixed: [entry](bug-pay-11-small-quota.md). Left: quotas under about 11 GB. Expected to fail: `probes_take_a_tenth_of_a_quota_of_5_gb` |
 | pay 12 | A census outlives its 48 epochs | Fixed: [entry](bug-pay-12-census-outlives.md) |
@@ -110,7 +110,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | traffic 14 | UDP to a name goes only to its first address | Open |
 | traffic 15 | After a fast upload, the session stalls unsigned | Fixed: [entry](bug-traffic-15-stall-after-a-fast-upload.md) |
 | traffic 16 | The HTTP proxy cuts a site's refusal of an upload | Fixed: [entry](bug-traffic-16-http-refusal-is-cut.md) |
-| known 1 | Witnesses cannot give back a large block | Fixed: [entry](bug-known-1-large-blocks-not-copied.md) |
+| known 1 | Witnesses cannot give back a large block | Partly fixed: [entry](bug-known-1-large-blocks-not-copied.md). Left: restores 1 |
 | known 2 | With no witnesses, restored validators fork | Partly fixed: [entry](bug-known-2-no-witnesses-fork.md). Expected to fail: `with_no_witnesses_old_disks_wait_though_the_relay_has_seen_nothing_since_the_backup` |
 | known 3 | A restored wallet pays twice | Partly fixed: [entry](bug-known-3-restored-wallet-pays-twice.md). Left: money 5 |
 | known 4 | A restart from one survivor silently loses a transfer | Fixed: [entry](bug-known-4-lone-survivor.md) |
@@ -196,6 +196,10 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | money 8 | An interrupted `relay invite` pays twice | Open |
 | money 9 | On a second device, unpaid equal lines are called sent | Open |
 | money 10 | Spanish spreadsheet errors are skipped as comments | Open |
+| restores 1 | Witnesses of the last release cosign blocks of which they keep no copy | Open |
+| scores 1 | A full, busy relay scores a seventh of its link | Open |
+| scores 2 | `deny_hosts` takes a busy exit's score, and stalls its users | Open |
+| pay leads | Saving limits bonds a relay that has unstaked | Fixed: [entry](bug-pay-lead-1-saving-limits-bonds-again.md) |
 | core leads | Votes and resignations are miscounted as the committee shrinks | Fixed: [entry](bug-core-leads-shrinking-committee.md) |
 | J1 | Five times the target load overloads the ledger, with no recovery | Open ([entry](bug-j1-overload-and-memory.md)) |
 | J2 | Witnesses keep only small blocks | Same as known 1 |
@@ -385,8 +389,4 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | manual 4.6 | A node that cannot save new validators' keys only warns | Open |
 | manual 4.7 | A tiny payment is never refunded | Fixed: [entry](bug-manual-4.7-dust-not-refunded.md) |
 | manual 4.8 | A prober that cannot disclose loses its probes' cost | Same as J42 |
-| restores 1 | Regression: beside new validators, c20f3a7e's witnesses cosign mid-sized blocks with no copy, so a restore no longer heals | Open |
-| scores 1 | A relay that is full and busy is scored and paid for a seventh of its link (pay 3 is fixed only for idle users) | Open |
-| scores 2 | `deny_hosts` still takes a busy exit's score, and now stalls its users too (pay 9 is fixed only for an idle relay) | Open |
 | device 9 | A leak test fails now and then with no leak | Fixed: [entry](bug-device-9-grep-breaks-its-pipe.md) |
-| lead 1 | Saving limits bonds a relay that has unstaked | Fixed: [entry](bug-pay-lead-1-saving-limits-bonds-again.md) |
