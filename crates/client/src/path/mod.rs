@@ -457,21 +457,24 @@ impl Paths {
         };
         if is_blamed {
             self.record_session_failure(relay, why);
+        } else {
+            self.consider_a_move(relay, why);
         }
         self.wake();
     }
 
-    fn record_session_failure(&self, relay: RelayId, why: &FailureReason) {
-        tracing::info!("relay {relay:.8}: {why}");
-        let is_prepaid = {
-            let mut state = self.state.lock();
-            state.departures += 1;
-            state.pool.is_prepaid(relay)
-        };
-        self.roster.lock().known.relays.entry(relay).and_modify(|entry| entry.handle_failure(why));
-        if is_prepaid && why.may_have_moved() {
+    /// A prepaid relay that cannot be reached may only have a new address, which the directory would know.
+    fn consider_a_move(&self, relay: RelayId, why: &FailureReason) {
+        if why.may_have_moved() && self.state.lock().pool.is_prepaid(relay) {
             self.relay_missed.notify_one();
         }
+    }
+
+    fn record_session_failure(&self, relay: RelayId, why: &FailureReason) {
+        tracing::info!("relay {relay:.8}: {why}");
+        self.state.lock().departures += 1;
+        self.roster.lock().known.relays.entry(relay).and_modify(|entry| entry.handle_failure(why));
+        self.consider_a_move(relay, why);
         if let Some(hook) = &self.hooks.left {
             hook(relay, why);
         }
