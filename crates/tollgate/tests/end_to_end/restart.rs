@@ -64,6 +64,17 @@ fn export(survivor: &Node, name: &str, flags: &[&str]) -> Result<Value, String> 
     attempt(&[&["validator", "export", "--config", &settings, "--out", &out], flags].concat())
 }
 
+/// Declares a loss, once an export without it has found no damage. A kill may leave the disk a block behind.
+fn export_undamaged(survivor: &Node, name: &str) -> Value {
+    let plain = export(survivor, &format!("plain-{name}"), &[]);
+    let declared = export(survivor, name, DECLARE_LOSS).unwrap();
+    match plain {
+        Ok(plain) => assert_eq!(plain["height"].as_u64().unwrap(), declared["height"]),
+        Err(refusal) => assert!(refusal.contains("the network has certified block"), "{refusal}"),
+    }
+    declared
+}
+
 /// Holds the ceremony, and points each founder's configuration at what came of it.
 fn refound(founders: &[Node], handover: &str) {
     for outcome in try_refound(founders, handover, "1h") {
@@ -298,7 +309,11 @@ fn invite_and_restart(net: &mut Devnet, exporters: usize) -> String {
     let validators = net.all("validator");
     stop_when_stalled(net);
     for survivor in &validators[..exporters] {
-        export(survivor, "handover.bin", if exporters == 1 { DECLARE_LOSS } else { &[] }).unwrap();
+        if exporters == 1 {
+            export_undamaged(survivor, "handover.bin");
+        } else {
+            export(survivor, "handover.bin", &[]).unwrap();
+        }
     }
     let recruits = ["validator-5", "validator-6"].map(|name| recruit(net, name, &validators[0]));
     refound(&[&validators[..2], &recruits].concat(), &file(&validators[0], "handover.bin"));
@@ -375,13 +390,13 @@ fn a_survivor_takes_no_handover_on_trust_and_comes_to_the_same_by_fetching_block
     let height = |node: &Node| node.get("/v1/status").and_then(|status| status["height"].as_u64());
     // Killed in mid-run, a validator may know of a final block that it has yet to fetch.
     net.stop(&survivors[0], Signal::KILL);
-    let behind = export(&survivors[0], "first.bin", DECLARE_LOSS).unwrap();
+    let behind = export_undamaged(&survivors[0], "first.bin");
     // The first misses a whole epoch, whose certificate no quorum will sign again.
     let missed = behind["settled_epoch"].as_u64().map_or(0, |epoch| epoch + 1);
     let has_file = |node: &Node, epoch: u64| node.data.join(format!("epochs/{epoch}")).exists();
     wait("another epoch", || has_file(&survivors[1], missed).then_some(()));
     validators[1..].iter().for_each(|validator| net.stop(validator, Signal::KILL));
-    let ahead = export(&survivors[1], "first.bin", DECLARE_LOSS).unwrap();
+    let ahead = export_undamaged(&survivors[1], "first.bin");
 
     // For all that the first can tell, the second has made its file up.
     let mut plan = format!("name = 'devnet'\nrestart_from = {}\n", ahead["file"]);
@@ -427,7 +442,7 @@ fn halted() -> (Devnet, Node, PathBuf) {
     let net = Devnet::start(&["--relays", "1", "--probers", "0"]);
     let validators = net.all("validator");
     validators.iter().for_each(|validator| net.stop(validator, Signal::KILL));
-    export(&validators[1], "handover.bin", DECLARE_LOSS).unwrap();
+    export_undamaged(&validators[1], "handover.bin");
     (net, validators[0].clone(), file(&validators[1], "handover.bin").into())
 }
 
@@ -646,7 +661,7 @@ fn a_survivor_whose_old_log_has_gone_on_since_the_ceremony_does_not_begin_the_ne
         assert!(error.contains("may lack confirmed payments"), "{error}");
     };
     is_refused();
-    export(survivor, "second.bin", DECLARE_LOSS).unwrap();
+    export_undamaged(survivor, "second.bin");
     is_refused();
 }
 

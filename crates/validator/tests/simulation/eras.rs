@@ -192,7 +192,9 @@ fn an_era_names_its_witnesses_and_is_not_certified_until_they_have_cosigned_the_
             let status = || cluster.hosts[0].status();
             let is_ending =
                 || status().handover == Some(HandoverStep::Dealt) && status().height % 24 > 18;
-            simulation.expect("the era's end", 4 * IN_CALM, is_ending).await;
+            let is_due = || is_ending() || status().era > EraNumber(1);
+            simulation.expect("the era's end", 2 * IN_CALM, is_due).await;
+            simulation.expect("the next era's end", 2 * IN_CALM, is_ending).await;
             let era = status().era;
             all[..4].iter().for_each(|witness| witness.is_down.set(true));
             simulation.wait(Duration::from_secs(30)).await;
