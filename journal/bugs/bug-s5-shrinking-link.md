@@ -29,3 +29,18 @@ When a first hop with 14 busy two-hop users falls to 300 kbps, one of them can s
   3. The check of the promises later stalled a one-hop user for 68 s on such a link with 15% loss, before any download was cancelled. That is [N120](bug-n120-crawling-exit.md).
   4. One of 16 later draws of `crowded-hop` (seed 10) stalled for 31 s with nothing cancelled. Nothing came from the exit for 7 s, the redial through the same first hop took 5 s, and the replay 4 s more. That has no fix yet.
 - **A later sweep.** Of 600 draws of `slowed-hop`, 1 stalled. Its user had restarted on the shrunken hop, and took 7 s to reach that hop and 21 s more to shake hands with the exit through it. The median draw's longest stall was 18 s. 400 fresh random seeds were clean.
+
+## A redial after only two timeouts
+
+Other fixes drew the worlds anew, and draw 6 of `slowed-hop` stalled for 37 s. Its exit's timeout had grown to 5 s, so the 10 s that a troubled first hop may explain were only two timeouts.
+The redial through that hop took 11 s, and threw away what the old connection had queued. A troubled hop now also explains four timeouts.
+
+| 64 draws each: those that stall; the longest stall, s | `slowed-hop` | `crowded-hop` | `cancels-behind-hop` |
+| --- | --- | --- | --- |
+| Before | 1; 37.2 | 0; 29.1 | 2; 38.9 |
+| **Four timeouts** (kept) | 0; 25.5 | 0; 29.1 | 2; 38.9 |
+| 20 s, whatever the timeout | 0; 25.5 | 0; 26.2 | 2; 38.9 |
+| A needless redial doubles the wait for the next | 2; 36.9 | 0; 28.1 | 1; 38.9 |
+
+So few stalls cannot tell these rows apart, and `cancels-behind-hop` still stalls in about 3% of draws. The tests take the first 8 of each world, so any change that draws them anew has about one chance in four of failing one.
+That happened once more, when new networks began at version 3: 3 of the first 8 draws stalled, and none of the next 32. They passed again after [the knocks](bug-known-8-short-outage-resets.md) were deleted, which may be chance.
