@@ -175,6 +175,7 @@ With an hour to spare, read [sustained scores](sustained-scores.md), [paths](pat
 | [live-scenarios](live-scenarios.md) | Eight live scenarios at full size, with every target beside its figure. Four are missed. |
 | [bugs-found](bugs-found.md) | Bugs found from outside each part, and what became of them |
 | [following-the-guides](following-the-guides.md) | What stopped someone who had read only the guides, and what was done about it |
+| [What version 3's fixes cost](cost-of-version-3.md) | The flood was up to 12% slower by its median, and the relay the same |
 
 ## Bugs
 
@@ -245,7 +246,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [S2](bugs/bug-s2-unreachable-without-the-ledger.md) | With no ledger, a relay behind NAT that restarts, or any that moves, cannot be reached | Fixed |
 | [K4](bugs/bug-k4-long-halt.md) | 12 to 36 hours into a halt, relays close funded channels | Fixed |
 | [S4](bugs/bug-s4-hiccup-ends-session.md) | A hiccup during a page load ends the whole session | Fixed |
-| [S5](bugs/bug-s5-shrinking-link.md) | When a crowded link shrinks, users get nothing for up to 75 s | **Partly fixed** |
+| [S5](bugs/bug-s5-shrinking-link.md) | When a crowded link shrinks, users get nothing for up to 75 s | Partly fixed |
 | [S6](bugs/bug-s6-bursts-starve-users.md) | Probes, and users who are taken for probes, starve everyone else | Fixed |
 | [R6](bugs/bug-r6-one-validator-moves-a-relay.md) | One lying validator, or an honest split, changes a relay's secret | Fixed |
 | [W2](bugs/bug-w2-no-pass-after-a-restart.md) | After a restart of the network, a client never buys another pass | Fixed |
@@ -489,7 +490,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [N290](bugs/bug-n290-bulk-stops-with-the-other-first-hop.md) | A two-hop session's bulk stops when its other first hop leaves | Fixed |
 | [N310](bugs/bug-n310-rolled-back-as-an-era-begins.md) | A quorum that is rolled back just after an era begins cannot use the one current disk | Fixed |
 | [clients 1](bugs/bug-clients-1-detour-lost-during-a-join.md) | A detour that is posted during a join is erased | Fixed |
-| [clients 2](bugs/bug-clients-2-mirror-called-in-a-halt.md) | In a halt, clients call a mirror though no relay is blocked | Open |
+| [clients 2](bugs/bug-clients-2-mirror-called-in-a-halt.md) | In a halt, clients call a mirror though no relay is blocked | Partly fixed |
 | [clients 3](bugs/bug-clients-3-no-page-line.md) | Under `--json`, a client that cannot connect prints no `page` line | Fixed |
 | [clients 4](bugs/bug-clients-4-json-before-a-command.md) | `tollgate-client` misreads `--json` before a command | Fixed |
 | [clients 5](bugs/bug-clients-5-rendezvous-reboot.md) | A rendezvous relay's reboot breaks the invitations to a relay behind NAT | Open |
@@ -503,7 +504,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [record 1](bugs/bug-record-1-udp-to-another-user.md) | An exit hands one user's UDP answers to another | Fixed |
 | [traffic 9](bugs/bug-traffic-9-dropped-datagrams-are-paid.md) | An exit is paid for the datagrams that it drops | Fixed |
 | [field](bugs/bug-field-kept-fake-ip.md) | A fake IP that is kept through a restart leads to another site | Fixed |
-| [field, review 9](bugs/bug-field-tun-guesses-what-is-local.md) | The TUN guesses what is local, and who resolves it, once | Partly fixed |
+| [field, review 9](bugs/bug-field-tun-guesses-what-is-local.md) | The TUN guesses what is local, and who resolves it, once | Fixed |
 | [J91](bugs/bug-j91-mirror-round-the-tun.md) | An application can follow the client round the TUN to a mirror | Partly fixed |
 | [J92](bugs/bug-j92-tun-switch-forgotten.md) | The TUN switch is forgotten at a restart | Partly fixed |
 | [known 9](bugs/bug-known-9-tun-crash-goes-direct.md) | After a crash under the TUN, traffic goes directly | Fixed |
@@ -629,6 +630,18 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [wallet 17](bugs/bug-wallet-17-prepaid-stays-out.md) | Prepaid credit does not come back in minutes after a stop | Open |
 | [wallet 18](bugs/bug-wallet-18-stated-bounds.md) | Stated bounds fail in plain use | Partly fixed |
 | [wallet 19](bugs/bug-wallet-19-two-devices-stall.md) | Two busy devices with one phrase stall each other | Fixed |
+| [device 9](bugs/bug-device-9-grep-breaks-its-pipe.md) | A leak test fails now and then with no leak | Fixed |
+| [draws 2](bugs/bug-draws-2-cut-behind-a-crawl.md) | Behind a crawling first hop, a timeout cuts a connection after 5 s of silence | Open |
+| [draws 3](bugs/bug-draws-3-moved-exit-sought-late.md) | A client looks for a moved exit only after its session has timed out | Partly fixed |
+| [J1, J7](bugs/bug-j1-overload-and-memory.md) | Overload may outlast its cause, and memory may not level off | Open |
+| [manual 3.4](bugs/bug-manual-3.4-stall-hides-others.md) | S5's expected stall could hide other violations | Partly fixed |
+| [money 1, 4, 6, 7, 8, 9 and 10](bugs/bug-money-1-named-payments.md) | Holes in the first version of named payments | Fixed |
+| [money 5](bugs/bug-money-5-second-device-pays-a-line.md) | A second device pays a list's line again | Partly fixed |
+| [pages 4](bugs/bug-pages-4-the-page-misreports.md) | The page misreports what a form did | Partly fixed |
+| [restores 1](bugs/bug-restores-1-old-witnesses-lose-blocks.md) | C20f3a7e's witnesses cosign blocks of which they keep no copy | Fixed |
+| [scores 1 and 2](bugs/bug-scores-1-probes-lose-their-priority.md) | A busy relay that is full, or has `deny_hosts`, scores far too low | Fixed |
+| [scores 3](bugs/bug-scores-3-first-hops-refusal.md) | A prober blames a relay when its own first hop refuses to forward | Open |
+| [scores 4](bugs/bug-scores-4-host-without-its-source.md) | A prober's further host that has lost its source address drops its probes | Open |
 
 ## Old words
 

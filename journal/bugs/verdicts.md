@@ -1,7 +1,7 @@
 # A verdict for every known bug
 
-This table has every bug that was known at c20f3a7e, or has been found since. Of 381 entries, 144 are fixed, 35 partly fixed and 132 open. 60 repeat another, 5 are not bugs, and 5 cannot be fixed.
-126 of the open and partly fixed ones have no test that is expected to fail.
+This table has every bug that was known at c20f3a7e, or has been found since. Of 384 entries, 160 are fixed, 31 partly fixed and 123 open. 60 repeat another, 5 are not bugs, and 5 cannot be fixed.
+112 of the open and partly fixed ones have no test that is expected to fail.
 
 A bug is named by the test that found it, and a number. `J` rows are faults that this journal admitted, and `manual` rows are those in the manual,
 the source and the tests' history. Both kinds were read and not run, so some of the open ones may no longer happen. Where an open row links to an
@@ -38,26 +38,26 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | record 6 | The ledger never resumes after a quorum is restored | Partly fixed: [entry](bug-record-6-lost-batches.md). Expected to fail: `the_log_goes_on_past_a_final_block_of_which_only_the_votes_are_left` |
 | pay 1 | A prober takes back a former first hop's pay | Fixed: [entry](bug-pay-1-first-hop-clawback.md) |
 | pay 2 | A sponsored relay leaves with a prober's money | Fixed: [entry](bug-pay-2-sponsored-relay-keeps-probes.md) |
-| pay 3 | A full relay refuses its probers, and earns nothing | Partly fixed: [entry](bug-pay-3-full-relay.md). Left: scores 1 |
+| pay 3 | A full relay refuses its probers, and earns nothing | Fixed: [entry](bug-pay-3-full-relay.md) |
 | pay 4 | One dead host makes a prober absent from censuses | Fixed: [entry](bug-pay-4-5-6-a-probers-own-faults.md) |
 | pay 5 | A prober blames the relay for its own dead origin | Fixed: [entry](bug-pay-4-5-6-a-probers-own-faults.md) |
 | pay 6 | Retries of a dead host waste real probes | Fixed: [entry](bug-pay-4-5-6-a-probers-own-faults.md) |
 | pay 7 | A fast, busy relay is pulled in every epoch | Fixed: [entry](bug-pay-7-endless-pulls.md) |
 | pay 8 | Small datagrams take an exit over its speed limit | Fixed: [entry](bug-pay-8-small-datagrams.md) |
-| pay 9 | `exit.deny_hosts` can take a relay's score | Partly fixed: [entry](bug-pay-9-deny-hosts.md). Left: scores 2 |
+| pay 9 | `exit.deny_hosts` can take a relay's score | Fixed: [entry](bug-pay-9-deny-hosts.md) |
 | pay 10 | Lifting a quota does not raise the score | Fixed: [entry](bug-pay-10-raised-claim.md) |
 | pay 11 | Probes use over a tenth of a small quota | Partly fixed: [entry](bug-pay-11-small-quota.md). Left: quotas under about 11 GB. Expected to fail: `probes_take_a_tenth_of_a_quota_of_5_gb` |
 | pay 12 | A census outlives its 48 epochs | Fixed: [entry](bug-pay-12-census-outlives.md) |
 | pay 13 | Listening on port 0 ignores `public_address` | Fixed: [entry](bug-pay-13-listen-port-zero.md) |
 | pay 14 | `relay status` counts pay that was taken back | Fixed: [entry](bug-pay-14-earned-overstated.md) |
 | wallet 1 | Parallel commands give two people one gift link | Fixed: [entry](bug-wallet-1-parallel-commands-share-links.md) |
-| wallet 2 | `send-list --again`, resumed late, pays twice | Partly fixed: [entry](bug-wallet-2-resumed-list-pays-twice.md). Left: money 1 |
+| wallet 2 | `send-list --again`, resumed late, pays twice | Fixed: [entry](bug-wallet-2-resumed-list-pays-twice.md) |
 | wallet 3 | A corrected list pays its finished lines again | Fixed: [entry](bug-wallet-2-resumed-list-pays-twice.md) |
 | wallet 4 | `pass-on --stop` does not stop | Partly fixed: [entry](bug-wallet-4-pass-on-stop-ignored.md). Left: money 3 |
 | wallet 5 | `/v1/invite` answers 503 for ever for a paid gift | Fixed: [entry](bug-known-3-restored-wallet-pays-twice.md) |
 | wallet 6 | A killed reclaim shows a returned gift as taken | Fixed: [entry](bug-wallet-6-killed-reclaim-says-taken.md) |
 | wallet 7 | A gift that finds no relay costs 25 MiB | Partly fixed: [entry](bug-wallet-7-no-relay-costs-credit.md). Expected to fail: `finding_no_relay_costs_nothing` |
-| wallet 8 | An interrupted gift is paid for twice | Partly fixed: [entry](bug-wallet-8-interrupted-gift-pays-twice.md). Left: money 8 |
+| wallet 8 | An interrupted gift is paid for twice | Fixed: [entry](bug-wallet-8-interrupted-gift-pays-twice.md) |
 | wallet 9 | The balance counts notes twice after a new era | Fixed: [entry](bug-wallet-9-notes-counted-twice.md) |
 | wallet 10 | A transfer of `pass-on` is in no log | Fixed: [entry](bug-wallet-10-pass-on-unlogged.md) |
 | wallet 11 | A reclaim takes another key's gifts | Fixed: [entry](bug-wallet-11-gifts-file-names-no-giver.md) |
@@ -65,7 +65,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | wallet 13 | A second machine pays a named payment again | Fixed: [entry](bug-wallet-13-name-paid-again.md) |
 | wallet 14 | A flipped bit in the history makes `send --id` pay twice | Fixed: [entry](bug-known-3-restored-wallet-pays-twice.md) |
 | wallet 15 | The gift after a full disk is never listed | Fixed: [entry](bug-wallet-11-gifts-file-names-no-giver.md) |
-| wallet 16 | `send-list` silently skips a row of `#N/A` | Partly fixed: [entry](bug-wallet-16-spreadsheet-error-skipped.md). Left: money 10 |
+| wallet 16 | `send-list` silently skips a row of `#N/A` | Fixed: [entry](bug-wallet-16-spreadsheet-error-skipped.md) |
 | wallet 17 | Prepaid credit comes back late, and some never | Open ([entry](bug-wallet-17-prepaid-stays-out.md)). Expected to fail: `collecting_brings_back_what_a_stopped_client_had_prepaid` |
 | wallet 18 | The stated bounds on fees and prepayment fail | Partly fixed: [entry](bug-wallet-18-stated-bounds.md). Expected to fail: `notes_and_purses_stay_under_the_limit_during_a_large_download` |
 | wallet 19 | Two devices with one phrase stall each other | Fixed: [entry](bug-wallet-19-two-devices-stall.md) |
@@ -110,12 +110,12 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | traffic 14 | UDP to a name goes only to its first address | Open |
 | traffic 15 | After a fast upload, the session stalls unsigned | Fixed: [entry](bug-traffic-15-stall-after-a-fast-upload.md) |
 | traffic 16 | The HTTP proxy cuts a site's refusal of an upload | Fixed: [entry](bug-traffic-16-http-refusal-is-cut.md) |
-| known 1 | Witnesses cannot give back a large block | Partly fixed: [entry](bug-known-1-large-blocks-not-copied.md). Left: restores 1 |
+| known 1 | Witnesses cannot give back a large block | Fixed: [entry](bug-known-1-large-blocks-not-copied.md) |
 | known 2 | With no witnesses, restored validators fork | Partly fixed: [entry](bug-known-2-no-witnesses-fork.md). Expected to fail: `with_no_witnesses_old_disks_wait_though_the_relay_has_seen_nothing_since_the_backup` |
 | known 3 | A restored wallet pays twice | Partly fixed: [entry](bug-known-3-restored-wallet-pays-twice.md). Left: money 5 |
 | known 4 | A restart from one survivor silently loses a transfer | Fixed: [entry](bug-known-4-lone-survivor.md) |
 | known 5 | One lost file of notes prevents a restart | Partly fixed: [entry](bug-known-5-lost-notes-file.md). Left: a lost file of idle channels still stops the export. Expected to fail: `a_network_restarts_without_a_file_of_idle_channels_that_every_survivor_has_lost` |
-| known 6 | Root writes through a planted link | Partly fixed: [entry](bug-known-6-root-writes-through-a-link.md). Left: validators' and witnesses' own files |
+| known 6 | Root writes through a planted link | Partly fixed: [entry](bug-known-6-root-writes-through-a-link.md). Left: the engine's files, while root runs a validator |
 | known 7 | Five unpaid links crash a relay | Fixed: [entry](bug-known-7-far-offsets-crash-a-relay.md) |
 | known 8 | An outage of 4 s resets a young connection | Fixed: [entry](bug-known-8-short-outage-resets.md) |
 | known 9 | After a crash under the TUN, traffic goes directly | Fixed: [entry](bug-known-9-tun-crash-goes-direct.md) |
@@ -186,19 +186,19 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | upgrade 1 | `verify` accuses validators after an epoch with no committee | Fixed: [entry](bug-upgrade-1-verify-lacks-a-draw.md) |
 | upgrade 2 | A node exits if it may not enter a folder above its own | Fixed: [entry](bug-upgrade-2-closed-parent.md) |
 | upgrade 3 | A rebuilt witness does not cosign | Fixed: [entry](bug-upgrade-3-rebuilt-witness.md) |
-| money 1 | A new list skips lines that an earlier, interrupted one paid | Open |
+| money 1 | A new list skips lines that an earlier, interrupted one paid | Fixed: [entry](bug-money-1-named-payments.md) |
 | money 2 | A sale that was called off still pays the wrong address | Fixed: `on_anvil_a_sale_is_never_both_called_off_and_copied_to_a_relays_own_folder` |
 | money 3 | `pass-on --stop` is ignored if the relay has its own user | Partly fixed: `a_stop_by_the_key_alone_fails_if_it_finds_neither_an_order_nor_the_relay` |
-| money 4 | A gift's printed link is handed out again days later | Open |
-| money 5 | A second device pays a list's line again, unasked | Open |
-| money 6 | The last release's unfinished campaign is stuck on another machine | Open |
-| money 7 | The last release's single gifts are not listed without their history | Open |
-| money 8 | An interrupted `relay invite` pays twice | Open |
-| money 9 | On a second device, unpaid equal lines are called sent | Open |
-| money 10 | Spanish spreadsheet errors are skipped as comments | Open |
-| restores 1 | Witnesses of the last release cosign blocks of which they keep no copy | Open |
-| scores 1 | A full, busy relay scores a seventh of its link | Open |
-| scores 2 | `deny_hosts` takes a busy exit's score, and stalls its users | Open |
+| money 4 | A gift's printed link is handed out again days later | Fixed: [entry](bug-money-1-named-payments.md) |
+| money 5 | A second device pays a list's line again, unasked | Partly fixed: [entry](bug-money-5-second-device-pays-a-line.md) |
+| money 6 | The last release's unfinished campaign is stuck on another machine | Fixed: [entry](bug-money-1-named-payments.md) |
+| money 7 | The last release's single gifts are not listed without their history | Fixed: [entry](bug-money-1-named-payments.md) |
+| money 8 | An interrupted `relay invite` pays twice | Fixed: [entry](bug-money-1-named-payments.md) |
+| money 9 | On a second device, unpaid equal lines are called sent | Fixed: [entry](bug-money-1-named-payments.md) |
+| money 10 | Spanish spreadsheet errors are skipped as comments | Fixed: [entry](bug-money-1-named-payments.md) |
+| restores 1 | Witnesses of the last release cosign blocks of which they keep no copy | Fixed: [entry](bug-restores-1-old-witnesses-lose-blocks.md) |
+| scores 1 | A full, busy relay scores a seventh of its link | Fixed: [entry](bug-scores-1-probes-lose-their-priority.md) |
+| scores 2 | `deny_hosts` takes a busy exit's score, and stalls its users | Fixed: [entry](bug-scores-1-probes-lose-their-priority.md) |
 | pay leads | Saving limits bonds a relay that has unstaked | Fixed: [entry](bug-pay-lead-1-saving-limits-bonds-again.md) |
 | core leads | Votes and resignations are miscounted as the committee shrinks | Fixed: [entry](bug-core-leads-shrinking-committee.md) |
 | J1 | Five times the target load overloads the ledger, with no recovery | Open ([entry](bug-j1-overload-and-memory.md)) |
@@ -221,7 +221,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | J18 | Thousands of prefixes and a GPU crowd out users' requests | Open |
 | J19 | One lying validator wastes the others' threads and disk | Open |
 | J20 | Nothing is final while every sync takes 4 s | Fixed: it no longer happens ([entry](bug-j20-to-j24-halts-and-clocks.md)) |
-| J21 | The log waits for an absent member in three cases | Open ([entry](bug-j20-to-j24-halts-and-clocks.md)) |
+| J21 | The log waits for an absent member in three cases | Open ([entry](bug-j20-to-j24-halts-and-clocks.md)). Expected to fail: `the_log_goes_on_with_one_of_four_dead_and_anothers_disk_lost` |
 | J22 | Wrong clocks leave the ledger's time wrong | Partly fixed: [entry](bug-j20-to-j24-halts-and-clocks.md). Left: `/health` is silent about a slow clock |
 | J23 | A backfill gives up an epoch whose holder is away | Fixed: [entry](bug-j20-to-j24-halts-and-clocks.md) |
 | J24 | A start reads every idle channel before some blocks can run | Open ([entry](bug-j20-to-j24-halts-and-clocks.md)) |
@@ -389,4 +389,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | manual 4.6 | A node that cannot save new validators' keys only warns | Open |
 | manual 4.7 | A tiny payment is never refunded | Fixed: [entry](bug-manual-4.7-dust-not-refunded.md) |
 | manual 4.8 | A prober that cannot disclose loses its probes' cost | Same as J42 |
+| scores 3 | A prober blames a relay for its own first hop's refusal | Open ([entry](bug-scores-3-first-hops-refusal.md)) |
+| scores 4 | A prober's host without its source address drops probes | Open ([entry](bug-scores-4-host-without-its-source.md)) |
 | device 9 | A leak test fails now and then with no leak | Fixed: [entry](bug-device-9-grep-breaks-its-pipe.md) |
+| draws 3 | A client looks for a moved exit only after its session has timed out | Partly fixed: [entry](bug-draws-3-moved-exit-sought-late.md) |
