@@ -9,4 +9,4 @@
 - **Tests.** `a_rendezvous_stays_dialled_when_it_has_a_new_address_and_tls_key`, which fails if the log goes by the pin, and the tester's case.
 - **Cost.** The contact of a relay behind NAT is 32 bytes longer, and so are links that name one. The client's `relays` and `dialled`, the relay's `ingress` and the validators' saved directory have new formats.
   The id is that relay's word. One that lies could as well tell its rendezvous the address. It can also name an exit that is not its rendezvous, and so cost a user that exit, unless it is prepaid, in use or her last.
-- **Tries at breaking it.** A tester ran the first case, which passed. A false id was only read.
+- **Tries at breaking it.** A tester ran the first case, which passed. `a_relay_that_falsely_names_an_exit_as_its_rendezvous_does_not_cost_that_exit` is expected to fail.

@@ -4,4 +4,4 @@
 
 - **Found by** an outside test.
 - **How it showed.** It kept getting about half of the probes, and made none, without a word.
-- **Fix.** None has been tried, and it has no test.
+- **Fix.** None has been tried. `a_host_that_has_lost_its_source_address_costs_no_probe` is expected to fail.

@@ -1,7 +1,7 @@
 # A verdict for every known bug
 
 This table has every bug that was known at c20f3a7e, or has been found since. Of 384 entries, 160 are fixed, 31 partly fixed and 123 open. 60 repeat another, 5 are not bugs, and 5 cannot be fixed.
-112 of the open and partly fixed ones have no test that is expected to fail.
+94 of the open and partly fixed ones have no test that is expected to fail.
 
 A bug is named by the test that found it, and a number. `J` rows are faults that this journal admitted, and `manual` rows are those in the manual,
 the source and the tests' history. Both kinds were read and not run, so some of the open ones may no longer happen. Where an open row links to an
@@ -32,7 +32,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | operator 13 | A restart withholds every relay's score | Fixed: [entry](bug-operator-13-restart-withholds-scores.md) |
 | record 1 | An exit gives one user's datagrams to another | Fixed: [entry](bug-record-1-udp-to-another-user.md) |
 | record 2 | One silent lane stops all uploads for nearly a minute | Fixed: [entry](bug-record-2-dead-main-lane.md) |
-| record 3 | A client signs for bytes that no application moved | Open |
+| record 3 | A client signs for bytes that no application moved | Open. Expected to fail: `a_user_signs_only_for_her_applications_bytes_though_a_relay_is_blocked` |
 | record 4 | A client prepays over a fifth of its wallet | Same as wallet 18 |
 | record 5 | Downloads from other sites move a site to another exit | Open ([entry](bug-record-5-site-loses-its-exit.md)). Expected to fail: `a_site_that_needs_no_speed_keeps_a_slow_exit_while_others_download` |
 | record 6 | The ledger never resumes after a quorum is restored | Partly fixed: [entry](bug-record-6-lost-batches.md). Expected to fail: `the_log_goes_on_past_a_final_block_of_which_only_the_votes_are_left` |
@@ -112,7 +112,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | traffic 16 | The HTTP proxy cuts a site's refusal of an upload | Fixed: [entry](bug-traffic-16-http-refusal-is-cut.md) |
 | known 1 | Witnesses cannot give back a large block | Fixed: [entry](bug-known-1-large-blocks-not-copied.md) |
 | known 2 | With no witnesses, restored validators fork | Partly fixed: [entry](bug-known-2-no-witnesses-fork.md). Expected to fail: `with_no_witnesses_old_disks_wait_though_the_relay_has_seen_nothing_since_the_backup` |
-| known 3 | A restored wallet pays twice | Partly fixed: [entry](bug-known-3-restored-wallet-pays-twice.md). Left: money 5 |
+| known 3 | A restored wallet pays twice | Partly fixed: [entry](bug-known-3-restored-wallet-pays-twice.md). Left: money 5. Expected to fail: `a_second_device_asks_before_it_pays_a_line_that_was_paid_under_an_id` |
 | known 4 | A restart from one survivor silently loses a transfer | Fixed: [entry](bug-known-4-lone-survivor.md) |
 | known 5 | One lost file of notes prevents a restart | Partly fixed: [entry](bug-known-5-lost-notes-file.md). Left: a lost file of idle channels still stops the export. Expected to fail: `a_network_restarts_without_a_file_of_idle_channels_that_every_survivor_has_lost` |
 | known 6 | Root writes through a planted link | Partly fixed: [entry](bug-known-6-root-writes-through-a-link.md). Left: the engine's files, while root runs a validator |
@@ -131,7 +131,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | field 10 | Settings below a table are silently dropped | Fixed: [entry](bug-field-settings-dropped.md) |
 | field 11 | A pay list skips a spreadsheet's errors | Same as wallet 16 |
 | field 12 | Reverse lookups, and dead or link-local resolvers, under the TUN | Fixed: [entry](bug-field-tun-guesses-what-is-local.md) |
-| field 13 | The HTTP proxy refuses a query with a quotation mark | Open |
+| field 13 | The HTTP proxy refuses a query with a quotation mark | Open. Expected to fail: `a_query_with_a_quotation_mark_is_passed_on` |
 | field 14 | UDP to a name with two families | Same as traffic 14 |
 | field 15 | An invitation inside a copied chat is called damaged | Fixed: [entry](bug-field-link-within-a-message.md) |
 | field 16 | Label lists and empty paths are misread | Open |
@@ -165,7 +165,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | review 9 | The local resolver is read only once | Fixed: [entry](bug-field-tun-guesses-what-is-local.md) |
 | review 10 | Alerts miss halted witnesses and stuck exchanges | Fixed: [entry](bug-review-10-alerts.md), [entry](bug-review-10-no-alert-for-an-exchange.md) |
 | review 11 | `init` writes a path that the units cannot read | Fixed: [entry](bug-review-10-alerts.md) |
-| review 12 | The UDP replay window reopens | Open |
+| review 12 | The UDP replay window reopens | Open. Expected to fail: `a_forgotten_number_stays_refused_after_a_late_one_has_joined_two_ranges` |
 | review 13 | Read errors pass for absence in two rollback guards | Fixed: [entry](bug-review-13-old-receipts.md), [entry](bug-review-13-remembered.md) |
 | review 14 | A node's address with a password cannot work | Fixed: [entry](bug-review-14-node-password.md) |
 | clients 1 | A detour that is set during a join is erased | Fixed: [entry](bug-clients-1-detour-lost-during-a-join.md) |
@@ -190,7 +190,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | money 2 | A sale that was called off still pays the wrong address | Fixed: `on_anvil_a_sale_is_never_both_called_off_and_copied_to_a_relays_own_folder` |
 | money 3 | `pass-on --stop` is ignored if the relay has its own user | Partly fixed: `a_stop_by_the_key_alone_fails_if_it_finds_neither_an_order_nor_the_relay` |
 | money 4 | A gift's printed link is handed out again days later | Fixed: [entry](bug-money-1-named-payments.md) |
-| money 5 | A second device pays a list's line again, unasked | Partly fixed: [entry](bug-money-5-second-device-pays-a-line.md) |
+| money 5 | A second device pays a list's line again, unasked | Partly fixed: [entry](bug-money-5-second-device-pays-a-line.md). Expected to fail: `a_second_device_asks_before_it_pays_a_line_that_was_paid_under_an_id` |
 | money 6 | The last release's unfinished campaign is stuck on another machine | Fixed: [entry](bug-money-1-named-payments.md) |
 | money 7 | The last release's single gifts are not listed without their history | Fixed: [entry](bug-money-1-named-payments.md) |
 | money 8 | An interrupted `relay invite` pays twice | Fixed: [entry](bug-money-1-named-payments.md) |
@@ -242,7 +242,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | J39 | Neighbours lower or delay a newcomer's score | Open |
 | J40 | A ring keeps a prefix contested | Open ([entry](bug-n138-narrowed-committee-needs-one-prober.md)) |
 | J41 | Nothing keeps a ring under a tenth of the probers' stake | Open |
-| J42 | An absent prober loses what its probes paid | Open ([entry](bug-n107-unstaked-prober-and-pruned-epoch.md)) |
+| J42 | An absent prober loses what its probes paid | Open ([entry](bug-n107-unstaked-prober-and-pruned-epoch.md)). Expected to fail: `a_killed_prober_gets_its_probes_back_though_it_stays_away_for_long` |
 | J43 | A prober takes a relay's unsigned bytes at no cost | Open |
 | J44 | A stranger takes an eighth of a relay's speed, and its quota | Open ([entry](bug-r11-stranger-exceeds-the-limit.md)) |
 | J45 | An era's last leader chooses between two beacons | Open |
@@ -254,7 +254,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | J51 | Timing links an account to its purses | Open ([entry](bug-n130-restore-shows-live-notes.md)) |
 | J52 | Two hops exceed the allowance of fees | Open |
 | J53 | A sponsor cannot call back a vanished relay's stake | Open |
-| J54 | Campaigns misread titles, miscount and buy passes again | Open |
+| J54 | Campaigns misread titles, miscount and buy passes again | Open. Expected to fail: `a_campaign_that_is_refused_for_want_of_relays_is_not_listed` |
 | J55 | A damaged link beside a whole one is ignored; `redeem` drops relays | Fixed: [entry](bug-field-link-within-a-message.md) |
 | J56 | A recovery never ends if eras last seconds | Open ([entry](bug-n198-recovery-begins-again.md)) |
 | J57 | The wallet's random histories have run too few seeds | Open |
@@ -273,14 +273,14 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | J70 | A two-hop user can run out of usable exits | Open ([entry](bug-n26-locked-out-beside-prepaid-exits.md)) |
 | J71 | In a halt, a relay that moves is not found | Open ([entry](bug-n105-restart-in-a-halt.md)). Expected to fail: `a_validator_that_loses_its_disk_in_a_halt_serves_its_directory`, `a_validator_with_an_old_disk_serves_no_relay_that_has_left` |
 | J72 | A moved relay is lost after 8 passes; one blocked rendezvous cuts off a relay | Open |
-| J73 | Without the ledger, a download stops at its own path's deposit | Open ([entry](bug-n50-nearly-spent-path.md)) |
+| J73 | Without the ledger, a download stops at its own path's deposit | Open ([entry](bug-n50-nearly-spent-path.md)). Expected to fail: `without_the_ledger_a_download_outlasts_its_own_paths_deposit` |
 | J74 | Many dead destinations shut out a live one | Open ([entry](bug-n147-dead-destinations.md)). Expected to fail: `a_scan_of_the_web_shuts_out_no_new_web_site`, `retries_of_a_dead_site_shut_out_no_site_that_has_restarted` |
 | J75 | Unexplained pauses of about 5 s | Open |
 | J76 | Unexplained crawls after a link was mended | Open ([entry](bug-n120-crawling-exit.md)) |
-| J77 | With one relay, connections beyond 240 fail | Open ([entry](bug-n125-full-paths-ask-for-no-other.md)) |
-| J78 | A clean stop or a drain gives up a slow upload | Open ([entry](bug-n202-a-stop-cuts-an-answered-upload.md)) |
-| J79 | A client stays with an exit that drops uploads or sends some junk | Open ([entry](bug-n44-junk-and-dropped-uploads.md)) |
-| J80 | A site that leaves TLS after a padded alert is reset | Open ([entry](bug-n89-leaving-tls.md)) |
+| J77 | With one relay, connections beyond 240 fail | Open ([entry](bug-n125-full-paths-ask-for-no-other.md)). Expected to fail: `one_relay_carries_three_hundred_connections_at_once` |
+| J78 | A clean stop or a drain gives up a slow upload | Open ([entry](bug-n202-a-stop-cuts-an-answered-upload.md)). Expected to fail: `a_stop_delivers_an_upload_whose_site_pauses_for_two_minutes` |
+| J79 | A client stays with an exit that drops uploads or sends some junk | Open ([entry](bug-n44-junk-and-dropped-uploads.md)). Expected to fail: `an_exit_that_spoils_all_that_it_brings_from_eight_sites_is_wasteful` |
+| J80 | A site that leaves TLS after a padded alert is reset | Open ([entry](bug-n89-leaving-tls.md)). Expected to fail: `a_site_may_speak_first_in_plain_text_after_a_padded_alert` |
 | J81 | A vanished device's UDP flows are paid for 150 s more | Open ([entry](bug-n222-a-vanished-device.md)) |
 | J82 | A classifier recognises connections | Open |
 | J83 | A censor with credit lists most relays | Open |
@@ -288,12 +288,12 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | J85 | On an upgraded network, a later quorum can pose as the founders | Open ([entry](bug-k13-past-keys.md)) |
 | J86 | A retired quorum's keys keep secrets and some power | Open ([entry](bug-k13-past-keys.md)) |
 | J87 | Active probing tells a relay from its cover site | Open |
-| J88 | A false network file takes a wallet's credit | Open ([entry](bug-w21-false-invitation.md)) |
+| J88 | A false network file takes a wallet's credit | Open ([entry](bug-w21-false-invitation.md)). Expected to fail: `a_false_network_file_cannot_spend_a_restored_wallets_real_credit` |
 | J89 | Old sightings and forged checks aim a relay's datagrams | Open ([entry](bug-r7-next-hop-reaches-home.md)) |
 | J90 | Cheap floods slow a relay, or shut out newcomers | Open |
 | J91 | Mirrors see users, and applications can follow the client round the TUN | Partly fixed: [entry](bug-j91-mirror-round-the-tun.md). Left: mirrors are public, and are called with no disguise. Expected to fail: `a_hello_to_a_mirror_offers_http_as_a_browsers_does` |
 | J92 | The TUN's switch is forgotten; an exit may later be dialled directly | Partly fixed: [entry](bug-j92-tun-switch-forgotten.md). Left: with `hops = "auto"`, an exit may later see the address |
-| J93 | A relay behind NAT can cost a two-hop user an exit | Open ([entry](bug-n102-rendezvous-with-a-new-key.md)) |
+| J93 | A relay behind NAT can cost a two-hop user an exit | Open ([entry](bug-n102-rendezvous-with-a-new-key.md)). Expected to fail: `a_relay_that_falsely_names_an_exit_as_its_rendezvous_does_not_cost_that_exit` |
 | J94 | Another local user can put up a false page | Open ([entry](bug-w9-page-key.md)) |
 | J95 | A channel makes an exit send 256 unanswered datagrams a second | Open |
 | J96 | The upgrade from format 1 mishandles lost epochs | Open |
@@ -382,14 +382,14 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | manual 3.14 | A test lets 16 shards grow at once | Fixed: [entry](bug-manual-3-weakened-tests.md) |
 | manual 3.15 | A piece's bound rose from 1/2 to 3/5 | Partly fixed: the bound is 51%, since half needs a new format ([entry](bug-manual-3-weakened-tests.md)) |
 | manual 4.1 | A swap with a damaged file is skipped | Fixed: [entry](bug-manual-4.1-damaged-swap-file.md) |
-| manual 4.2 | A two-hop client goes on with a damaged log of dials | Open |
-| manual 4.3 | A refused transaction can still run later | Open |
+| manual 4.2 | A two-hop client goes on with a damaged log of dials | Open. Expected to fail: `a_dialled_relay_is_not_the_exit_though_every_copy_of_the_log_is_damaged` |
+| manual 4.3 | A refused transaction can still run later | Open. Expected to fail: `a_refused_transfer_does_not_run_when_it_is_sent_again_later` |
 | manual 4.4 | `verify` cannot check the books across a lost or pruned epoch | Open |
 | manual 4.5 | A relay loses unsaved receipts | Same as J34 |
 | manual 4.6 | A node that cannot save new validators' keys only warns | Open |
 | manual 4.7 | A tiny payment is never refunded | Fixed: [entry](bug-manual-4.7-dust-not-refunded.md) |
 | manual 4.8 | A prober that cannot disclose loses its probes' cost | Same as J42 |
-| scores 3 | A prober blames a relay for its own first hop's refusal | Open ([entry](bug-scores-3-first-hops-refusal.md)) |
-| scores 4 | A prober's host without its source address drops probes | Open ([entry](bug-scores-4-host-without-its-source.md)) |
+| scores 3 | A prober blames a relay for its own first hop's refusal | Open ([entry](bug-scores-3-first-hops-refusal.md)). Expected to fail: `a_relay_is_not_blamed_when_the_probers_first_hop_refuses_to_forward` |
+| scores 4 | A prober's host without its source address drops probes | Open ([entry](bug-scores-4-host-without-its-source.md)). Expected to fail: `a_host_that_has_lost_its_source_address_costs_no_probe` |
 | device 9 | A leak test fails now and then with no leak | Fixed: [entry](bug-device-9-grep-breaks-its-pipe.md) |
 | draws 3 | A client looks for a moved exit only after its session has timed out | Partly fixed: [entry](bug-draws-3-moved-exit-sought-late.md) |

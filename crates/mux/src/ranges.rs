@@ -79,3 +79,21 @@ impl Ranges {
         self.0.len()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "a replay was admitted")]
+    fn a_forgotten_number_stays_refused_after_a_late_one_has_joined_two_ranges() {
+        const MOST: usize = 3;
+        let mut seen = Ranges::default();
+        for number in [0, 2, 4, 6] {
+            assert!(seen.admit(number, MOST));
+        }
+        assert!(!seen.admit(0, MOST));
+        assert!(seen.admit(5, MOST));
+        assert!(!seen.admit(0, MOST), "a replay was admitted");
+    }
+}

@@ -184,4 +184,16 @@ mod tests {
         assert!(!is_only_a_hello(&[HELLO, &[23]].concat()));
         assert!(!is_only_a_hello(b"POST /pay HTTP/1.1"));
     }
+
+    #[test]
+    #[should_panic(expected = "plain text was taken for junk")]
+    fn a_site_may_speak_first_in_plain_text_after_a_padded_alert() {
+        let mut framing = Framing::default();
+        framing.sent(HELLO);
+        assert!(framing.received(&records(&[100])));
+        let padded_alert = [&[APPLICATION_DATA, 3, 3, 2, 0][..], &[0xaa; 512]].concat();
+        framing.sent(&padded_alert);
+        assert!(framing.received(&padded_alert));
+        assert!(framing.received(b"200 plain"), "plain text was taken for junk");
+    }
 }

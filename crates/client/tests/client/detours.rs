@@ -18,7 +18,7 @@ use tollgate_testkit::{Fate, simulated};
 use tollgate_wallet::Invitation;
 
 use crate::exposure::command;
-use crate::world::{World, until};
+use crate::world::{World, signed, until};
 
 const USER: [u8; 4] = [127, 0, 0, 8];
 
@@ -256,4 +256,22 @@ async fn a_newcomer_calls_no_mirror_while_every_validator_is_down() {
     world.chain.cut(true);
     world.try_client(Config { mirrors: vec![mirror], ..world.config() }).await.ok();
     assert_eq!(requests.load(Relaxed), 0, "an outage passed for blocking");
+}
+
+#[simulated]
+#[should_panic(expected = "she signed for bytes that no application moved")]
+async fn a_user_signs_only_for_her_applications_bytes_though_a_relay_is_blocked() {
+    let world = World::new(&[true, true]).await;
+    let blocked = &world.relays[0];
+    *blocked.wire.blackholed.lock() = Some(USER.into());
+    let client = world.client(Config { source: Some(USER.into()), ..world.config() }, 1).await;
+    let moved = world.fetch(&client, 100_000).await.unwrap();
+    until("the complaint", || blocked.relay.overview().blocked.is_some()).await;
+    assert!(client.status().paths.iter().all(|path| path.hops.len() == 1));
+    client.stop().await.unwrap();
+    let signed = signed(&client, None);
+    assert!(
+        signed <= moved,
+        "she signed for bytes that no application moved: {signed} for {moved}"
+    );
 }

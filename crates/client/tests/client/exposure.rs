@@ -9,7 +9,7 @@ use tollgate_client::{Access, Client, Config, Hooks, Hops};
 use tollgate_platform::files::{self, FolderLock};
 use tollgate_platform::home::Home;
 use tollgate_protocol::rpc::RpcError;
-use tollgate_protocol::{Network, RelayId};
+use tollgate_protocol::{Contact, Network, RelayId, Rendezvous};
 use tollgate_testkit::{Chain, simulated};
 use tollgate_transport::Target;
 use tollgate_uplink::Route;
@@ -261,4 +261,36 @@ async fn a_command_in_another_folder_dials_nothing_that_a_stopped_client_would_n
     let found = Access::find(&config.home().take().unwrap(), &config, None, None).await;
     let error = found.err().expect("her exit has seen her address");
     assert!(error.to_string().contains("no relay is dialled"), "{error}");
+}
+
+#[simulated]
+#[should_panic(expected = "an exit that saw nothing was given up")]
+async fn a_relay_that_falsely_names_an_exit_as_its_rendezvous_does_not_cost_that_exit() {
+    for (named, why) in
+        [(0, "the true name cost an exit"), (1, "an exit that saw nothing was given up")]
+    {
+        let world = World::new(&[false, true, true, false]).await;
+        let mut config = invited_to(&world, &[3, 0], "data", Hops::Two);
+        let Contact { address, pin, bridge_secret, disguise, .. } =
+            world.relays[0].introduction.contact;
+        let via =
+            Rendezvous { relay: world.relays[named].id(), address, pin, bridge_secret, disguise };
+        config.invite.as_mut().unwrap().relays[0].contact.via = Some(via);
+        command(&config, None).await;
+        let exit = exit_with_two_hops(&world, [0, 2, 1], "data").await;
+        assert_eq!(exit, world.relays[1].id(), "{why}");
+    }
+}
+
+#[simulated]
+#[should_panic(expected = "the exit has seen the address")]
+async fn a_dialled_relay_is_not_the_exit_though_every_copy_of_the_log_is_damaged() {
+    let world = World::new(&[false, true, true]).await;
+    let config = invited_to(&world, &[1], "data", Hops::Two);
+    command(&config, None).await;
+    for name in ["dialled", "wallet.dialled"] {
+        std::fs::write(config.data.join(name), [0xff; 64]).unwrap();
+    }
+    let exit = exit_with_two_hops(&world, [0, 2, 1], "data").await;
+    assert_ne!(exit, world.relays[1].id(), "the exit has seen the address");
 }

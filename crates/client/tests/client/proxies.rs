@@ -1014,3 +1014,25 @@ async fn a_refusal_arrives_whole_at_an_application_that_stops_its_upload_and_hal
     application.read_to_end(&mut answer).await.unwrap();
     assert_eq!(answer, content);
 }
+
+#[simulated]
+#[should_panic(expected = "the upload was given up")]
+async fn a_stop_delivers_an_upload_whose_site_pauses_for_two_minutes() {
+    let world = World::new(&[true]).await;
+    let client = world.client(world.config(), 1).await;
+    let (mut application, mut site) = answered_early(&client, false).await;
+    let upload = content(700_000);
+    timeout(Duration::from_secs(10), application.write_all(&upload)).await.unwrap().unwrap();
+    application.shutdown().await.unwrap();
+    let mut arrived = Vec::new();
+    let reading = async {
+        tokio::time::sleep(Duration::from_secs(120)).await;
+        site.read_to_end(&mut arrived).await
+    };
+    let (stopped, read) = tokio::join!(client.stop(), reading);
+    assert!(
+        arrived == upload,
+        "the upload was given up at {} bytes: {stopped:?}, {read:?}",
+        arrived.len()
+    );
+}

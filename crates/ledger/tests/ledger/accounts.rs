@@ -106,3 +106,17 @@ fn bonding_again_calls_the_leaving_off_and_takes_no_more() {
     assert_eq!(world.ledger.stake(relay(0).public(), Role::Relay), Some(params().relay_stake));
     assert_eq!(world.balance(&relay(0)), RICH - params().relay_stake);
 }
+
+#[test]
+#[should_panic(expected = "the refused transfer ran")]
+fn a_refused_transfer_does_not_run_when_it_is_sent_again_later() {
+    let mut world = World::new();
+    let [payer, payee] = [user(8), user(9)];
+    world.act(&user(0), pay(&payer, 1 << 20));
+    let overdraft = world.order(&payer, pay(&payee, 1 << 25));
+    let refused = world.submit(overdraft.clone());
+    assert!(matches!(refused, TxResult::Refused(Refusal::InsufficientFunds { .. })));
+    world.act(&user(0), pay(&payer, 1 << 26));
+    world.submit(overdraft);
+    assert_eq!(world.balance(&payee), Amount::ZERO, "the refused transfer ran");
+}

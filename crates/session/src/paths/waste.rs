@@ -92,4 +92,15 @@ mod tests {
         waste.expire(now + DAY);
         assert!(!waste.is_excessive());
     }
+
+    #[test]
+    #[should_panic(expected = "8 GiB of junk was allowed")]
+    fn an_exit_that_spoils_all_that_it_brings_from_eight_sites_is_wasteful() {
+        let now = Instant::now();
+        let mut waste = Waste::default();
+        for site in 0..8 {
+            waste.record_spoiled(&site.to_string(), ByteCount(1 << 30), now, DAY);
+        }
+        assert!(waste.is_excessive(), "8 GiB of junk was allowed");
+    }
 }

@@ -340,3 +340,13 @@ async fn an_earlier_releases_gift_is_listed_though_its_history_is_lost() {
     std::fs::write(world.folder.path().join("wallet.gifts"), format!("{gift} {AMOUNT}\n")).unwrap();
     assert_eq!(states(&world, SINGLES).await, [State::Waiting]);
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a refused campaign is listed")]
+async fn a_campaign_that_is_refused_for_want_of_relays_is_not_listed() {
+    let world = World::new(0).await;
+    let refused = give(world.wallet().await, named(Kind::Invitation, 1)).await;
+    assert!(matches!(refused, Err(CampaignError::NoRelay)));
+    let listed = world.wallet().await.gift_summaries().await.unwrap();
+    assert_eq!(listed, [], "a refused campaign is listed");
+}

@@ -202,3 +202,15 @@ async fn an_interrupted_gift_that_is_old_or_has_been_listed_is_not_handed_out_ag
         assert_eq!((FUNDS - world.balance(world.key.id())).0 / AMOUNT.0, 2);
     }
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the line was paid again, unasked")]
+async fn a_second_device_asks_before_it_pays_a_line_that_was_paid_under_an_id() {
+    let world = World::new();
+    world.command(Fate::Answered, rent(AMOUNT)).await.unwrap();
+    world.send_list(&[FRIEND], false).await.ok();
+    assert_eq!(world.times_paid(FRIEND), 1, "the first device knows of the payment");
+    let second = world.command_as(Fate::Answered, "second.key", &world.key);
+    run(second, list(&[FRIEND], false)).await.ok();
+    assert_eq!(world.times_paid(FRIEND), 1, "the line was paid again, unasked");
+}

@@ -320,4 +320,12 @@ mod tests {
             assert_eq!(put(sent), Ok(expected));
         }
     }
+
+    #[test]
+    #[should_panic(expected = "the query was refused")]
+    fn a_query_with_a_quotation_mark_is_passed_on() {
+        let head =
+            rewritten("GET http://a/?q=\"b\" HTTP/1.1\r\n\r\n").expect("the query was refused");
+        assert!(head.starts_with("GET /?q=\"b\" HTTP/1.1\r\n"), "{head}");
+    }
 }
