@@ -642,6 +642,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [scores 1 and 2](bugs/bug-scores-1-probes-lose-their-priority.md) | A busy relay that is full, or has `deny_hosts`, scores far too low | Fixed |
 | [scores 3](bugs/bug-scores-3-first-hops-refusal.md) | A prober blames a relay when its own first hop refuses to forward | Open |
 | [scores 4](bugs/bug-scores-4-host-without-its-source.md) | A prober's further host that has lost its source address drops its probes | Open |
+| [T10](bugs/bug-t10-page-without-a-score.md) | The pages' test failed on a relay with no score | Fixed |
 
 ## Old words
 

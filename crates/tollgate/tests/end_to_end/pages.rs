@@ -32,6 +32,10 @@ impl Figures {
         self.0.get(name).unwrap_or_else(|| panic!("no {name} among {:?}", self.0.keys()))
     }
 
+    fn newest_epoch(&self) -> u64 {
+        self.0.keys().filter_map(|name| name.strip_prefix("amount:")?.parse().ok()).max().unwrap()
+    }
+
     fn one(&self, name: &str) -> u64 {
         self.all(name)[0]
     }
@@ -64,14 +68,20 @@ fn every_page_agrees_with_the_ledger() {
     assert_eq!(supply["issued"], places.map(|place| home.one(place)).sum::<u64>());
 
     for relay in net.all("relay") {
-        let page = wait("the relay to show its payout", || {
+        let own = |row: &&Value| row["relay"] == relay.id;
+        let is_withheld = |epoch| {
+            let probes = list(validator.read(&format!("/v1/epochs/{epoch}/probes")));
+            probes.iter().find(own).unwrap()["capacity_bps"].is_null()
+        };
+        let page = wait("the relay to show its payout and a score", || {
             Some(Figures::of(&browser, &relay, "/"))
                 .filter(|page| page.0.contains_key(&format!("amount:{last}")))
+                .filter(|page| {
+                    page.0.contains_key("score_bps") || !is_withheld(page.newest_epoch())
+                })
         });
-        let own = |row: &&Value| row["relay"] == relay.id;
         // The page may have later epochs than `last` by now, and held pay can come in one of those.
-        let shown = page.0.keys().filter_map(|name| name.strip_prefix("amount:")?.parse().ok());
-        let later: Vec<_> = (last + 1..=shown.max().unwrap()).flat_map(payouts).collect();
+        let later: Vec<_> = (last + 1..=page.newest_epoch()).flat_map(payouts).collect();
         assert_eq!(page.one("earned"), total(rows.iter().chain(&later).filter(own), "amount"));
         for name in COLUMNS {
             let due = total(payouts(last).iter().filter(own), name);
