@@ -629,7 +629,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [wallet 16](bugs/bug-wallet-16-spreadsheet-error-skipped.md) | A list skips a row whose account is a spreadsheet's error | Fixed |
 | [wallet 17](bugs/bug-wallet-17-prepaid-stays-out.md) | Prepaid credit does not come back in minutes after a stop | Open |
 | [wallet 18](bugs/bug-wallet-18-stated-bounds.md) | Stated bounds fail in plain use | Partly fixed |
-| [wallet 19](bugs/bug-wallet-19-two-devices-stall.md) | Two busy devices with one phrase stall each other | Fixed |
+| [wallet 19](bugs/bug-wallet-19-two-devices-stall.md) | Two busy devices with one phrase stall each other | Partly fixed |
 | [device 9](bugs/bug-device-9-grep-breaks-its-pipe.md) | A leak test fails now and then with no leak | Fixed |
 | [draws 2](bugs/bug-draws-2-cut-behind-a-crawl.md) | Behind a crawling first hop, a timeout cuts a connection after 5 s of silence | Open |
 | [draws 3](bugs/bug-draws-3-moved-exit-sought-late.md) | A client looks for a moved exit only after its session has timed out | Partly fixed |

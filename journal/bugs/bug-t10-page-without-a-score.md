@@ -7,4 +7,4 @@
 - **Cause.** Probably starved probers, and so a score that was rightly withheld. The run kept no record of the ledger's row.
 - **Fix.** The test looks that row up. If the score was withheld it waits for the next, and otherwise it fails as before.
 - **Tests.** `every_page_agrees_with_the_ledger`.
-- **Cost.** None.
+- **Cost.** This test no longer notices a score that is wrongly withheld in one epoch. It should check that the reports justify that.

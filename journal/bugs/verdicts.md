@@ -1,7 +1,7 @@
 # A verdict for every known bug
 
-This table has every bug that was known at c20f3a7e, or has been found since. Of 384 entries, 160 are fixed, 31 partly fixed and 123 open. 60 repeat another, 5 are not bugs, and 5 cannot be fixed.
-94 of the open and partly fixed ones have no test that is expected to fail.
+This table has every bug that was known at c20f3a7e, or has been found since. Of 384 entries, 159 are fixed, 32 partly fixed and 123 open. 60 repeat another, 5 are not bugs, and 5 cannot be fixed.
+95 of the open and partly fixed ones have no test that is expected to fail.
 
 A bug is named by the test that found it, and a number. `J` rows are faults that this journal admitted, and `manual` rows are those in the manual,
 the source and the tests' history. Both kinds were read and not run, so some of the open ones may no longer happen. Where an open row links to an
@@ -68,7 +68,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | wallet 16 | `send-list` silently skips a row of `#N/A` | Fixed: [entry](bug-wallet-16-spreadsheet-error-skipped.md) |
 | wallet 17 | Prepaid credit comes back late, and some never | Open ([entry](bug-wallet-17-prepaid-stays-out.md)). Expected to fail: `collecting_brings_back_what_a_stopped_client_had_prepaid` |
 | wallet 18 | The stated bounds on fees and prepayment fail | Partly fixed: [entry](bug-wallet-18-stated-bounds.md). Expected to fail: `notes_and_purses_stay_under_the_limit_during_a_large_download` |
-| wallet 19 | Two devices with one phrase stall each other | Fixed: [entry](bug-wallet-19-two-devices-stall.md) |
+| wallet 19 | Two devices with one phrase stall each other | Partly fixed: [entry](bug-wallet-19-two-devices-stall.md) |
 | swaps 1 | A second payment stays in the vault | Fixed: [entry](bug-swaps-1-second-payment-stays.md) |
 | swaps 2 | An unpaid order makes later purchases dearer | Fixed: [entry](bug-swaps-2-unpaid-order-dearer.md) |
 | swaps 3 | A new price silently voids open orders | Fixed: [entry](bug-swaps-3-price-change-voids-orders.md) |
