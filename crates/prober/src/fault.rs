@@ -10,6 +10,8 @@ pub enum Fault {
     Prober,
     /// The first hop that the prober chose has failed.
     FirstHop,
+    /// That hop works, but will not forward to this relay.
+    NotForwarded,
     /// The prober lost touch with the machine that made the flow.
     Machine,
     /// The relay failed in this way.

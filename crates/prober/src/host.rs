@@ -13,9 +13,9 @@ use tollgate_protocol::{ByteCount, Network, SecretKey};
 use tollgate_runtime::net::TcpListener;
 use tollgate_transport::Transport;
 
-use crate::measurer::{Local, remote};
+use crate::measurer::{Local, Measurer, remote};
 use crate::timers;
-use crate::wire::{HostCredential, Purpose, admit, receive};
+use crate::wire::{HostCredential, Purpose, admit, receive, send};
 use crate::{HostConfig, MeasurerConfig, StartError};
 
 /// The key that a prober gives to its other machines.
@@ -93,6 +93,7 @@ async fn accept(
                 Purpose::Download => {
                     timeout(timers::DOWNLOAD, serve_downloads(&mut stream)).await?
                 }
+                Purpose::Readiness => send(&mut stream, &local.answers().await).await,
                 Purpose::SinkJob => remote::serve_sink(stream, &local).await,
                 Purpose::ProbeJob => remote::serve_job(stream, &local).await,
             }

@@ -381,6 +381,11 @@ async fn begin(
         let mut flow = machine.measurer.begin(ProbeJob { first_hop, ..job.clone() }).await?;
         match flow.connect(None).await {
             Err(fault @ (Fault::FirstHop | Fault::Machine)) => Err(fault),
+            Err(fault @ Fault::NotForwarded) => {
+                // The hop then closes the channel, which returns its deposit.
+                timeout(timers::MEASURER_ANSWER, flow.leave()).await.ok();
+                Err(fault)
+            }
             round_trip => Ok(Begun { flow, hop_channel, round_trip }),
         }
     };
@@ -399,7 +404,7 @@ async fn begin(
         }
         let has_worked = !matches!(outcome, Err(Fault::FirstHop));
         hop.note(has_worked);
-        if has_worked {
+        if has_worked && !matches!(outcome, Err(Fault::NotForwarded)) {
             return outcome.ok();
         }
     }

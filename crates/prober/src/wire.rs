@@ -18,7 +18,7 @@ use tollgate_transport::{Transport, tcp, tls};
 
 use crate::timers;
 
-const VERSION: u8 = 7;
+const VERSION: u8 = 8;
 
 /// What a prober's hosts know each other by.
 #[derive(Clone)]
@@ -66,6 +66,8 @@ pub(crate) enum Purpose {
     Download,
     ProbeJob,
     SinkJob,
+    /// The host answers whether it could make a probe now.
+    Readiness,
 }
 
 /// Opens a connection to a host, once TLS is up.
@@ -90,7 +92,9 @@ pub(crate) async fn admit(
     let (version, shown, purpose): (u8, Password, _) = receive(&mut stream, 64).await?;
     // Comparing digests takes no longer for a guess that is nearly right.
     let digest = |password| Digest::of("tollgate/password/1", &password);
-    if version != VERSION || digest(shown) != digest(credential.password) {
+    // A download is the same in every version. Refusing one during an upgrade would look like a relay's failure.
+    let is_understood = version == VERSION || matches!(purpose, Purpose::Download);
+    if !is_understood || digest(shown) != digest(credential.password) {
         return Err(io::ErrorKind::PermissionDenied.into());
     }
     Ok((stream, purpose))

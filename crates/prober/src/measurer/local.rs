@@ -273,6 +273,12 @@ impl Flow for LocalFlow {
                 Ok(Ok(round_trip)) => return Ok(round_trip),
                 _ if was_suspended(deadline) => return Err(Fault::Prober),
                 Ok(Err(TunnelError::Rejected(_) | TunnelError::Ended(_))) => ProbeStatus::Refused,
+                // Until there is a tunnel to the relay, only the first hop can deny anything.
+                Ok(Err(error @ TunnelError::Denied(_)))
+                    if relay.tunnel().is_none() && !error.is_destinations_fault() =>
+                {
+                    return Err(Fault::NotForwarded);
+                }
                 _ => ProbeStatus::Unreachable,
             };
         Err(self.own_fault().await.unwrap_or(Fault::Relay(status)))

@@ -85,7 +85,11 @@ impl Remote {
 #[async_trait]
 impl Measurer for Remote {
     async fn answers(&self) -> bool {
-        self.credential.answers(self.address, self.source).await
+        let exchange = async {
+            let mut host = self.connect(Purpose::Readiness).await?;
+            receive(&mut host, size_of::<bool>()).await
+        };
+        matches!(timeout(timers::MEASURER_ANSWER, exchange).await, Ok(Ok(true)))
     }
 
     async fn sink(&self, mut job: SinkJob) -> Result<SinkOutcome, MeasurerLost> {
