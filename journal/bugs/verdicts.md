@@ -233,10 +233,10 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | J30 | Fresh identities take the newcomers' room | Open |
 | J31 | A client leaves with its credit window unpaid | Open ([entry](bug-n45-credit-window-discount.md)). Expected to fail: `a_client_that_widens_its_window_and_runs_has_paid_for_all_that_it_took` |
 | J32 | Neighbours that take turns cut a score | Open ([entry](bug-l7-neighbours-take-turns.md)). Expected to fail: `one_false_pull_lets_neighbours_that_take_turns_take_nothing_from_a_steady_relay` |
-| J33 | A short pause in a census costs a relay its users | Open ([entry](bug-j33-paused-in-a-census.md)). Expected to fail: `an_honest_relay_that_is_paused_for_one_window_is_still_dealt_users` |
+| J33 | A short pause in a census costs a relay its users | Partly fixed: [entry](bug-j33-paused-in-a-census.md). Left: one epoch, or a block with no repeat to spare. Expected to fail: `an_honest_relay_that_is_paused_for_one_window_is_still_dealt_users` |
 | J34 | A relay's crash or lost disk loses unclaimed receipts | Open |
 | J35 | A relay cut off beyond the claim window loses receipts | Open ([entry](bug-k4-long-halt.md)) |
-| J36 | An overloaded or unmeasured relay's held pay is burned | Open ([entry](bug-j36-pay-beyond-the-caps.md)). Expected to fail: `a_relay_that_probers_missed_in_an_outage_is_paid_for_those_hours_though_it_soon_leaves` |
+| J36 | An overloaded or unmeasured relay's held pay is burned | Partly fixed: [entry](bug-j36-pay-beyond-the-caps.md). Expected to fail: `a_relay_that_is_missed_in_an_outage_beside_a_full_one_is_paid_for_it_by_its_next_score`, `a_relay_that_probers_missed_in_an_outage_is_paid_for_those_hours_though_it_soon_leaves` |
 | J37 | A relay with a tiny quota is never paid in full | Open ([entry](bug-n142-quota-is-never-paid.md)). Expected to fail: `users_with_no_other_relay_get_the_full_speed_for_nine_tenths_of_a_quota` |
 | J38 | Honest relays score too low | Open |
 | J39 | Neighbours lower or delay a newcomer's score | Open |
@@ -389,7 +389,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | manual 4.6 | A node that cannot save new validators' keys only warns | Open |
 | manual 4.7 | A tiny payment is never refunded | Fixed: [entry](bug-manual-4.7-dust-not-refunded.md) |
 | manual 4.8 | A prober that cannot disclose loses its probes' cost | Same as J42 |
-| scores 3 | A prober blames a relay for its own first hop's refusal | Open ([entry](bug-scores-3-first-hops-refusal.md)). Expected to fail: `a_relay_is_not_blamed_when_the_probers_first_hop_refuses_to_forward` |
-| scores 4 | A prober's host without its source address drops probes | Open ([entry](bug-scores-4-host-without-its-source.md)). Expected to fail: `a_host_that_has_lost_its_source_address_costs_no_probe` |
+| scores 3 | A prober blames a relay for its own first hop's refusal | Fixed: [entry](bug-scores-3-first-hops-refusal.md) |
+| scores 4 | A prober's host without its source address drops probes | Fixed: [entry](bug-scores-4-host-without-its-source.md) |
 | device 9 | A leak test fails now and then with no leak | Fixed: [entry](bug-device-9-grep-breaks-its-pipe.md) |
 | draws 3 | A client looks for a moved exit only after its session has timed out | Partly fixed: [entry](bug-draws-3-moved-exit-sought-late.md) |

@@ -70,15 +70,17 @@ impl Census {
         if let Some(count) = self.running.take() {
             count.publish(rows);
         }
+        let before = self.standings.clone();
         self.standings.enter(params, version, roster, rows);
         // Probers whose links were full would be full again.
-        let is_worth_repeating =
+        let mut is_worth_repeating =
             self.standings.status().void.is_some_and(|void| void.cause != VoidCause::ProbersFull);
         let scored = || rows.iter().filter(|row| row.capacity_bps.is_some());
         let is_cut = |row: &&Measurement| row.dealt_bps() < row.capacity_bps.map(standings::nearly);
         let cut = scored().filter(is_cut).count() as u64;
         if roster.is_some_and(|roster| self.standings.status().in_force == Some(roster.epoch)) {
             self.cut = cut;
+            is_worth_repeating = version >= Version::THIRD && before.have_many_fallen(rows);
         }
         // These have joined, moved or become faster since.
         let waiting = cut.saturating_sub(self.cut);

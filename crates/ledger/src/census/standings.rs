@@ -102,6 +102,19 @@ impl CensusStandings {
         }
     }
 
+    /// Whether the census in these rows, which follow these standings, has more than halved relays that had over
+    /// 1/64 of all capacity. They may only have been paused, and the directory gives absent relays no more than that.
+    pub(super) fn have_many_fallen(&self, rows: &[Measurement]) -> bool {
+        let mut weights = Weights::default();
+        for row in rows {
+            let Some((score, dealt)) = row.capacity_bps.zip(row.dealt_bps()) else { continue };
+            let place = self.figures.binary_search_by_key(&row.relay, |figure| figure.relay);
+            let before = place.map_or(score, |place| self.figures[place].bps.min(score));
+            weights.add(before.0, dealt.0 < before.0 / 2);
+        }
+        64 * weights.short > weights.whole
+    }
+
     /// Ends a census that has lived its time. Before version 3 only an epoch with a void census did so.
     fn expire(&mut self, version: Version, epoch: Epoch, timing: Timing) {
         let CensusStatus { in_force, void } = &mut self.status;

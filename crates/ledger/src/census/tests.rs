@@ -336,6 +336,33 @@ fn a_census_lapses_on_time_though_that_epoch_has_no_census() {
     }
 }
 
+#[test]
+fn a_relay_that_is_paused_for_one_window_has_its_figure_back_in_the_next_epoch() {
+    for sent in [0, 30] {
+        let mut world = World::counted(10);
+        world.census(|relay| if relay == 0 { sent } else { 90 });
+        assert!(world.begin(), "it must wait for the next block");
+        world.report(|_| 90);
+        assert_eq!(dealt(&world.end()), [WHOLE; 10]);
+    }
+}
+
+#[test]
+fn a_relay_that_stays_away_has_one_census_repeated_and_a_hundredth_of_the_network_none() {
+    for (relays, due) in [(10, 5), (100, 4)] {
+        let mut world = World::counted(relays);
+        let mut held = 0;
+        while world.roster.epoch < Epoch(95) {
+            if world.begin() {
+                world.report(|relay| if relay == 0 { 0 } else { 90 });
+                held += 1;
+            }
+            world.end();
+        }
+        assert_eq!(held, due);
+    }
+}
+
 /// Open: journal/bugs/bug-j33-paused-in-a-census.md.
 #[test]
 #[should_panic(expected = "it is dealt nothing")]
