@@ -2,18 +2,21 @@
 //!
 //! Only someone who knows an order can refund its vault, and tokens can arrive there at any time. So an order is
 //! watched, ever more rarely, for 4 weeks, and for as long as its vault holds more than dust. An order costs its writer
-//! nothing, so the others have a bounded number of places. A customer whose order is pushed out posts it again.
+//! nothing, so the others have a bounded number of places in memory. The rest wait in the [`Overflow`], and none is dropped.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use tollgate_protocol::{AccountId, LockId, Offer, Timestamp};
 
+use super::overflow::Overflow;
 use crate::machine::{RefundRule, View};
 use crate::{Order, Side, Swap, price};
 
 /// An order, and a swap that has ended, are kept this long after the deadline.
 pub(super) const KEPT_MS: u64 = 28 * Order::UNLOCK_MS;
 const MAX_UNPAID: usize = 16_384;
+/// How many orders move to the overflow at once.
+const PAGE_ORDERS: usize = 256;
 const LOOKS_A_ROUND: usize = 16;
 /// The shortest pause between two looks at a vault for which no customer is waiting.
 const PAUSE_MS: u64 = Order::FINALITY_MS / 6;
@@ -24,6 +27,7 @@ pub struct Inbox {
     entries: BTreeMap<LockId, Entry>,
     /// The orders that have changed or gone. The caller removes each once it has saved that.
     pub(super) unsaved: BTreeSet<LockId>,
+    pub(super) overflow: Overflow,
     /// The last day's refunds that count towards a quota.
     favours: Vec<(Quota, LockId, Timestamp)>,
     looks: u64,
@@ -87,13 +91,16 @@ impl Inbox {
         let floor =
             if is_covered { 0 } else { 10u128.saturating_pow(offer.decimals.into()) / 10_000 };
         let dust = (order.tokens / 100).max(floor);
-        self.make_room(now);
+        self.make_room();
         self.restore(Watched { order, is_own, is_covered, dust, is_paid: false }, now);
         self.unsaved.insert(order.id());
     }
 
     /// The orders whose turn it is. Give a view of each to [`Self::handle_view`]. Customers get most of the looks.
     pub fn next_batch(&mut self, now: Timestamp) -> Vec<Order> {
+        if self.entries.values().all(|entry| entry.is_urgent || entry.due > now) {
+            self.take_page(now);
+        }
         let due = self.entries.values_mut().filter(|entry| entry.is_urgent || entry.due <= now);
         let mut due = Vec::from_iter(due);
         due.sort_by_key(|entry| {
@@ -188,19 +195,35 @@ impl Inbox {
         false
     }
 
-    /// Drops the oldest unpaid order if that is overdue, or else any one, since a flood chooses its own deadlines.
-    fn make_room(&mut self, now: Timestamp) {
+    /// Moves the unpaid orders whose next looks are furthest off to the overflow. Until its deadline, only a new letter
+    /// brings such an order back. Ties are broken at random, so that a flood cannot choose whom it delays.
+    fn make_room(&mut self) {
         if self.entries.len() < MAX_UNPAID {
             return;
         }
         let unpaid = self.entries.iter().filter(|(_, entry)| !entry.watched.is_paid);
-        let unpaid =
-            Vec::from_iter(unpaid.map(|(id, entry)| (entry.watched.order.deadline(), *id)));
-        if unpaid.len() >= MAX_UNPAID {
-            let any = unpaid[tollgate_runtime::random_range(0..unpaid.len())];
-            let oldest = unpaid.into_iter().min();
-            let overdue = oldest.filter(|(deadline, _)| now.ms_since(*deadline) > Order::CLAIM_MS);
-            self.remove(overdue.unwrap_or(any).1);
+        if unpaid.clone().count() < MAX_UNPAID {
+            return;
+        }
+        let mut ranked = Vec::from_iter(
+            unpaid.map(|(id, entry)| (entry.due, tollgate_runtime::random::<u32>(), *id)),
+        );
+        ranked.sort_unstable();
+        let mut page = Vec::new();
+        for (due, _, id) in ranked.into_iter().rev().take(PAGE_ORDERS) {
+            let watched = self.entries[&id].watched;
+            page.push((watched, due.max(watched.order.deadline())));
+            self.remove(id);
+        }
+        self.overflow.push(page);
+    }
+
+    fn take_page(&mut self, now: Timestamp) {
+        for (watched, due) in self.overflow.pop(now).unwrap_or_default() {
+            self.make_room();
+            let entry = Entry { watched, is_urgent: false, due, last_look: self.looks };
+            self.entries.entry(watched.order.id()).or_insert(entry);
+            self.unsaved.insert(watched.order.id());
         }
     }
 

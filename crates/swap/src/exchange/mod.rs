@@ -7,6 +7,7 @@ mod config;
 mod inbox;
 mod listing;
 mod order_files;
+mod overflow;
 mod watchtower;
 
 use std::collections::BTreeMap;
@@ -26,7 +27,7 @@ use tollgate_uplink::Uplink;
 pub use self::config::Config;
 pub use self::inbox::Inbox;
 use self::inbox::KEPT_MS;
-use self::order_files::OrderFiles;
+pub use self::order_files::OrderFiles;
 use self::watchtower::Watchtower;
 use crate::chain::{ChainKey, ClaimLog, Depth, Node};
 use crate::driver::Driver;
@@ -151,7 +152,8 @@ impl Exchange {
             self.driver.note(read);
             let watched = self.watch_others(offer).await;
             self.driver.note(watched);
-            let saved = self.order_files.save(&mut self.inbox).await;
+            let now = self.now();
+            let saved = self.order_files.sync(&mut self.inbox, now).await;
             self.driver.note(saved);
             self.admit(node).await;
             let mut swaps = self.unfinished();
@@ -184,12 +186,9 @@ impl Exchange {
         }
         let node = Node::connect(&self.config.rpc, ChainKey::of(&self.key)).await?;
         let offer = self.config.offer(&node).await?;
-        for watched in self.order_files.load()? {
-            let order = watched.order;
-            if (order.network, order.chain) == (self.uplink.network().id(), offer.chain) {
-                self.inbox.restore(watched, self.now());
-            }
-        }
+        let market = (self.uplink.network().id(), offer.chain);
+        self.inbox =
+            self.order_files.load(|order| (order.network, order.chain) == market, self.now())?;
         for swap in self.swaps.values() {
             self.inbox.watch(swap.order, self.key.id(), &offer, self.now());
         }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use tollgate_protocol::{AccountId, LockId, Timestamp};
-use tollgate_swap::exchange::Inbox;
+use tollgate_swap::exchange::{Inbox, OrderFiles};
 use tollgate_swap::machine::{ChainView, Vault, View};
 use tollgate_swap::{Order, Side};
 
@@ -94,7 +94,6 @@ fn an_exchange_refunds_all_its_own_customers_short_payments_however_dear_the_tok
 
 // J59. An order costs its writer nothing, and until it is paid nothing tells it from a flood's.
 #[test]
-#[should_panic(expected = "a flood has pushed out orders")]
 fn orders_that_are_paid_after_a_flood_and_never_posted_again_are_refunded() {
     let mut desk = Desk::new();
     let real = Vec::from_iter((0..2000).map(|_| desk.add(desk.world.order.exchange, 150_000, 0)));
@@ -103,4 +102,30 @@ fn orders_that_are_paid_after_a_flood_and_never_posted_again_are_refunded() {
     }
     desk.vaults.extend(real.iter().map(|id| (*id, 150_000)));
     assert_eq!(desk.refund_at(7), real.len(), "a flood has pushed out orders");
+}
+
+#[tokio::test]
+async fn orders_that_a_flood_has_moved_to_disk_are_refunded_across_restarts() {
+    let folder = tempfile::tempdir().unwrap();
+    let files = OrderFiles::within(folder.path());
+    let restart = async |desk: &mut Desk, hours| {
+        let now = Timestamp(hours * HOUR_MS);
+        for _ in 0..70 {
+            files.sync(&mut desk.inbox, now).await.unwrap();
+        }
+        desk.inbox = files.load(|_| true, now).unwrap();
+    };
+    let mut desk = Desk::new();
+    let all = Vec::from_iter((0..17_000).map(|_| desk.add(desk.world.order.exchange, 150_000, 0)));
+    restart(&mut desk, 0).await;
+    assert!(desk.inbox.count() <= 16_384);
+    for (hours, first) in [(7, 0), (72, 1)] {
+        desk.vaults.extend(all.iter().skip(first).step_by(100).map(|id| (*id, 150_000)));
+        for _ in 0..10 {
+            files.sync(&mut desk.inbox, Timestamp(hours * HOUR_MS)).await.unwrap();
+            desk.refund_at(hours);
+        }
+        assert_eq!(desk.vaults.len(), 0, "after {hours} hours");
+        restart(&mut desk, hours).await;
+    }
 }
