@@ -11,4 +11,4 @@
 - **What failed, and wrong guesses.** Telling the command about `data` is not enough, since it still prefers the folder that it can write. Preferring `data` alone would hide the sales that commands had begun beside the key. The files' own dates cannot say which order is later, since `--rpc` rewrites the same file, and would revive an order that was stopped.
 - **What a test of the fix found.** Both cases take a command that is given only `--key`, outside the relay's folder.
   - The relay copied a sale, the command called its own copy off, and the wrong address was paid. The fix had caused that. A sale is now copied only once it cannot be called off, so until then such a command must see it through: `on_anvil_a_sale_is_never_both_called_off_and_copied_to_a_relays_own_folder`.
-  - A relay with its own user cannot read root's `--stop`. That command now fails, and says where to run it, if it finds neither an order nor the file that a relay leaves in its folder: `a_stop_by_the_key_alone_fails_if_it_finds_neither_an_order_nor_the_relay`. Showing or setting an order in that way still misses such a relay.
+  - A relay with its own user could not read root's `--stop` (money 3). The folder beside the key now goes to the key's owner, so the relay reads it, and copies its own order there: `a_stop_that_root_gives_by_the_key_alone_can_be_read_by_the_relays_own_user`. An error alone, which was the first fix, left the relay sending. The command still fails, and says where to run it, if it finds neither an order nor the file that a relay leaves in its folder: `a_stop_by_the_key_alone_fails_if_it_finds_neither_an_order_nor_the_relay`.

@@ -48,7 +48,7 @@ pub enum SwapError {
     #[error("that secret opens the lock of none of this wallet's purchases")]
     WrongPreimage,
     #[error(
-        "no standing order is saved beside this key, but its relay may keep one elsewhere; run this in the relay's folder"
+        "the stop is saved beside this key, but no relay has looked there yet; to be sure, run this in the relay's folder"
     )]
     RelayNotFound,
     #[error("bad configuration: {0}")]

@@ -263,6 +263,11 @@ async fn sell_once(customer: &Customer, amount: Amount, sale: Sale) -> anyhow::R
 
 fn show_standing_order(customer: &Customer, output: Output) -> anyhow::Result<()> {
     let order = customer.standing_order()?;
+    if !customer.has_found_relay() {
+        error_line(
+            "No relay has looked beside this key yet. To be sure of its order, run this in the relay's folder.",
+        );
+    }
     output.show(&json!({ "standing_order": order }), describe_standing_order(order))
 }
 

@@ -6,14 +6,10 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 use tollgate_platform::clock;
-use tollgate_platform::home::Home;
 use tollgate_protocol::{AccountId, Amount, Role, Timestamp};
 
 use super::{Customer, ORDERED_AT, Sale};
 use crate::{SwapError, ledger};
-
-/// The file by which a relay shows that it takes its standing order from this folder.
-const RELAY: &str = "relay";
 
 record! {
     /// What a running relay does with its earnings.
@@ -82,6 +78,7 @@ impl Customer {
             }
             _ => {}
         }
+        self.share_folder()?;
         self.change_settings(|settings| settings.standing_order = order.zip(Some(chain))).await?;
         let last: Timestamp = self.store.load(ORDERED_AT).unwrap_or_default();
         Ok(self.store.writer().await?.save(ORDERED_AT, clock::now().max(last.plus_ms(1))).await?)
@@ -89,9 +86,8 @@ impl Customer {
 
     /// Ends it, and fails if the relay may have one in a folder that this process does not know.
     pub async fn stop_standing_order(&self) -> Result<(), SwapError> {
-        let is_found = self.home.as_ref().is_none_or(Home::has_data_folder)
-            || self.store.0.join(RELAY).exists()
-            || self.standing_order().is_ok_and(|order| order.is_some());
+        let is_found =
+            self.has_found_relay() || self.standing_order().is_ok_and(|order| order.is_some());
         self.set_standing_order(None).await?;
         is_found.then_some(()).ok_or(SwapError::RelayNotFound)
     }
@@ -99,9 +95,7 @@ impl Customer {
     /// If the standing order is due, this begins its sale, or returns its transfer.
     pub async fn pass_on(&self) -> Result<Option<Transfer>, SwapError> {
         self.adopt().await?;
-        if self.store.0.exists() && !self.store.0.join(RELAY).exists() {
-            self.store.writer().await?.save(RELAY, ()).await?;
-        }
+        self.announce_relay().await?;
         if self.standing_order()?.is_none() {
             return Ok(None);
         }

@@ -5,6 +5,7 @@
 use std::fs;
 use std::path::PathBuf;
 
+use tollgate_platform::files;
 use tollgate_platform::home::Home;
 use tollgate_protocol::{SecretKey, Timestamp};
 use tollgate_uplink::Uplink;
@@ -15,6 +16,8 @@ use crate::store::{Store, Writer};
 use crate::{Swap, SwapError};
 
 const EXTENSION: &str = "swaps";
+/// The file by which a relay shows that it takes its standing order from this folder.
+const RELAY: &str = "relay";
 
 impl Customer {
     /// That of a relay or a client, which then [runs](Self::run) it.
@@ -40,14 +43,13 @@ impl Customer {
     /// Copies in what only the key's other folders have. A command writes one if it runs before the relay ever has, or
     /// is given only the key.
     pub(super) async fn adopt(&self) -> Result<(), SwapError> {
-        let folders = self.home.as_ref().map(|home| home.files(EXTENSION)).unwrap_or_default();
-        for other in folders.into_iter().filter(|folder| *folder != self.store.0).map(Store) {
+        for other in self.other_folders() {
             // A service may be unable to read what root has written beside the key.
             if fs::read_dir(&other.0).is_err() {
                 continue;
             }
             let disk = self.store.writer().await?;
-            self.adopt_settings(&other, &disk).await?;
+            merge_settings(&other, &self.store, &disk).await?;
             for mut swap in other.swaps(None)?.swaps {
                 if self.store.find(&swap)?.is_none() && may_copy(&other, &mut swap).await {
                     let label: Label = other.load(&label_name(&swap)).unwrap_or_default();
@@ -59,27 +61,66 @@ impl Customer {
         Ok(())
     }
 
-    /// The later standing order holds, and the nodes of both.
-    async fn adopt_settings(&self, other: &Store, disk: &Writer) -> Result<(), SwapError> {
-        let Ok(own) = self.settings() else { return Ok(()) };
-        let mut merged: Settings = other.load(SETTINGS).unwrap_or_default();
-        let [own_time, others_time]: [Timestamp; 2] =
-            [&self.store, other].map(|store| store.load(ORDERED_AT).unwrap_or_default());
-        if own_time >= others_time && self.store.0.join(SETTINGS).exists() {
-            merged.standing_order = own.standing_order;
+    /// Marks each of the key's folders as one that a relay follows, and shows the standing order there.
+    pub(super) async fn announce_relay(&self) -> Result<(), SwapError> {
+        let mark = async |store: &Store| {
+            if store.0.exists() && !store.0.join(RELAY).exists() {
+                store.writer().await?.save(RELAY, ()).await?;
+            }
+            Ok::<_, SwapError>(())
+        };
+        for other in self.other_folders() {
+            // A folder that it cannot write stays unmarked, and commands then say that they have found no relay.
+            if let Ok(disk) = other.writer().await
+                && merge_settings(&self.store, &other, &disk).await.is_ok()
+            {
+                drop(disk);
+                mark(&other).await.ok();
+            }
         }
-        if !own.nodes.is_empty() {
-            merged.nodes.extend(own.nodes.clone());
-            merged.chain = own.chain;
-        }
-        if merged != own {
-            disk.save(SETTINGS, merged).await?;
-        }
-        if own_time < others_time {
-            disk.save(ORDERED_AT, others_time).await?;
+        mark(&self.store).await
+    }
+
+    /// Whether the key's relay is known to take its standing order from the folder that this process uses.
+    pub fn has_found_relay(&self) -> bool {
+        self.home.as_ref().is_none_or(Home::has_data_folder) || self.store.0.join(RELAY).exists()
+    }
+
+    /// Makes the folder, for the key's owner. Her relay can then read what root writes there.
+    pub(super) fn share_folder(&self) -> Result<(), SwapError> {
+        if let Some(home) = self.home.as_ref().filter(|home| !home.has_data_folder()) {
+            files::create_folder(&self.store.0)?;
+            files::give_to_owner_of(home.key(), &self.store.0);
         }
         Ok(())
     }
+
+    fn other_folders(&self) -> Vec<Store> {
+        let folders = self.home.as_ref().map(|home| home.files(EXTENSION)).unwrap_or_default();
+        folders.into_iter().filter(|folder| *folder != self.store.0).map(Store).collect()
+    }
+}
+
+/// The later standing order holds, and the nodes of both.
+async fn merge_settings(other: &Store, store: &Store, disk: &Writer) -> Result<(), SwapError> {
+    let Ok(own) = store.load::<Settings>(SETTINGS) else { return Ok(()) };
+    let mut merged: Settings = other.load(SETTINGS).unwrap_or_default();
+    let [own_time, others_time]: [Timestamp; 2] =
+        [store, other].map(|store| store.load(ORDERED_AT).unwrap_or_default());
+    if own_time >= others_time && store.0.join(SETTINGS).exists() {
+        merged.standing_order = own.standing_order;
+    }
+    if !own.nodes.is_empty() {
+        merged.nodes.extend(own.nodes.clone());
+        merged.chain = own.chain;
+    }
+    if merged != own {
+        disk.save(SETTINGS, merged).await?;
+    }
+    if own_time < others_time {
+        disk.save(ORDERED_AT, others_time).await?;
+    }
+    Ok(())
 }
 
 /// One copy of a sale must not be called off while another goes on. So the original first loses that right, or stays
@@ -136,6 +177,28 @@ mod tests {
             giver.set_standing_order(order).await.unwrap();
             relay.pass_on().await.unwrap();
             assert_eq!(relay.standing_order().unwrap(), order);
+            assert_eq!(
+                command.standing_order().unwrap(),
+                order.filter(|_| command.has_found_relay())
+            );
+        }
+    }
+
+    #[cfg(target_os = "linux")]
+    #[tokio::test]
+    async fn a_stop_that_root_gives_by_the_key_alone_can_be_read_by_the_relays_own_user() {
+        use std::os::unix::fs::{MetadataExt, chown};
+        const USER: u32 = 4321;
+        let folder = tempfile::tempdir().unwrap();
+        let key_file = folder.path().join("relay.key");
+        let key = SecretKey::generate();
+        files::write_key(&key_file, &key).unwrap();
+        chown(&key_file, Some(USER), Some(USER)).expect("this test needs root");
+        let uplink = Chain::start(Params::for_epoch_ms(60_000), &[]).uplink();
+        let command = Customer::of_command(key, uplink, &Home::of(&key_file, None)).await.unwrap();
+        command.stop_standing_order().await.ok();
+        for name in ["", SETTINGS, ORDERED_AT] {
+            assert_eq!(fs::metadata(command.store.0.join(name)).unwrap().uid(), USER, "{name:?}");
         }
     }
 }
