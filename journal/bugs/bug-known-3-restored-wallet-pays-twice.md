@@ -1,6 +1,6 @@
 # known 3: A restored wallet pays twice
 
-**Fixed.**
+**Partly fixed.**
 
 - **Found by** an outside test.
 - **How it showed.** After a restore from a backup or the phrase, `send --id` and `send-list` paid again, with status 0. One flipped bit in `wallet.history` did the same (wallet 14). A payment that expired unanswered could never be finished, so `/v1/invite` answered 503 for ever (wallet 5; J47 to J49).
@@ -9,5 +9,6 @@
 - **Tests.** `owner/interruptions/restores.rs`; `whatever_is_repeated_until_it_succeeds_is_paid_exactly_once`, which drives seven ways of paying through kills, lost messages, replays, absences and restores; `a_flipped_bit_that_leaves_valid_json_is_damage`.
 - **Cost.** 96 bytes and three index entries in every validator's memory, for ever, for each payment or redemption by transfer. One more round trip for an id, a gift or a list. A list that another device has paid needs `--again` once, however long ago that was.
 - **What failed, and wrong guesses.** The first plan named a line after its whole list and its place. An edited list would have got new names, and paid again after a restore. A table with each payment's time would have spared that `--again`, but needed a new snapshot format, where digests fit the table of executed transactions. The name alone cannot settle a pending transaction, since another device may have used it, hence the third digest. A first attempt spent all its time on a design to replace the outbox, and produced nothing.
-- **What is left.** Payments that were made under version 2 have no names, so only the history guards them. Without `--id`, the first equal `send` after a killed one is still taken for its repeat.
-- **The fix's own bugs.** A tester found that an `--again` which was refused for want of credit still lifted the check, and that equal lines were not told apart. Both are fixed. A list on a second device does not see an equal payment that had an `--id`, since a transfer has one name.
+- **Under version 2.** Those payments have no names. On a network that was founded at 2, a wallet whose history lacks the account's last transaction now refuses each id or list once, until it has made a payment itself: `a_restored_wallet_asks_before_it_pays_an_id_or_a_list_on_a_ledger_without_names`.
+- **What is left.** That check leaves out accounts with notes or a stake. Their withdrawals and bonds take nonces too, and are in no history, so an app's every payment would be refused once. Only the upgrade to version 3 guards them. Without `--id`, the first equal `send` after a killed one is still taken for its repeat.
+- **The fix's own bugs.** A tester found that an `--again` which was refused for want of credit still lifted the check, and that equal lines were not told apart. Both are fixed. So is [money 5](bug-money-5-second-device-pays-a-line.md).

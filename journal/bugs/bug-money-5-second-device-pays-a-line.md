@@ -1,9 +1,11 @@
 # money 5: A second device pays a list's line again
 
-**Partly fixed.**
+**Fixed.**
 
 - **Found by** an outside test.
 - **How it showed.** It did so after a refused `--again`, and when `send --id` had paid that line first.
-- **Fix.** The first case now names the paid lines.
-- **Tests.** `a_restored_wallet_names_paid_and_equal_lines_though_a_repeat_was_refused_for_its_size`.
-- **What is left.** A list on a second device does not see an equal payment that had an `--id`, since it cannot guess that name. `a_second_device_asks_before_it_pays_a_line_that_was_paid_under_an_id` is expected to fail.
+- **Cause.** A transfer had one name. One with an id used that, and not its serial, and a second device cannot guess an id.
+- **Fix.** The first case names the paid lines. A payment with an id is an `AliasedTransfer`, which uses both names.
+- **Tests.** `a_restored_wallet_names_paid_and_equal_lines_though_a_repeat_was_refused_for_its_size`, `a_second_device_asks_before_it_pays_a_line_that_was_paid_under_an_id`, `equal_payments_with_other_ids_are_all_made_though_each_device_has_missed_the_last`.
+- **Cost.** A fourth digest in the ledger for each payment with an id.
+- **Rejected, and wrong guesses.** The ledger could count equal transfers by itself, with no new message. But anyone could then ask it whether one account has ever paid another a given sum.

@@ -53,7 +53,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | wallet 1 | Parallel commands give two people one gift link | Fixed: [entry](bug-wallet-1-parallel-commands-share-links.md) |
 | wallet 2 | `send-list --again`, resumed late, pays twice | Fixed: [entry](bug-wallet-2-resumed-list-pays-twice.md) |
 | wallet 3 | A corrected list pays its finished lines again | Fixed: [entry](bug-wallet-2-resumed-list-pays-twice.md) |
-| wallet 4 | `pass-on --stop` does not stop | Partly fixed: [entry](bug-wallet-4-pass-on-stop-ignored.md). Left: money 3 |
+| wallet 4 | `pass-on --stop` does not stop | Fixed: [entry](bug-wallet-4-pass-on-stop-ignored.md) |
 | wallet 5 | `/v1/invite` answers 503 for ever for a paid gift | Fixed: [entry](bug-known-3-restored-wallet-pays-twice.md) |
 | wallet 6 | A killed reclaim shows a returned gift as taken | Fixed: [entry](bug-wallet-6-killed-reclaim-says-taken.md) |
 | wallet 7 | A gift that finds no relay costs 25 MiB | Partly fixed: [entry](bug-wallet-7-no-relay-costs-credit.md). Expected to fail: `finding_no_relay_costs_nothing` |
@@ -112,7 +112,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | traffic 16 | The HTTP proxy cuts a site's refusal of an upload | Fixed: [entry](bug-traffic-16-http-refusal-is-cut.md) |
 | known 1 | Witnesses cannot give back a large block | Fixed: [entry](bug-known-1-large-blocks-not-copied.md) |
 | known 2 | With no witnesses, restored validators fork | Partly fixed: [entry](bug-known-2-no-witnesses-fork.md). Expected to fail: `with_no_witnesses_old_disks_wait_though_the_relay_has_seen_nothing_since_the_backup` |
-| known 3 | A restored wallet pays twice | Partly fixed: [entry](bug-known-3-restored-wallet-pays-twice.md). Left: money 5. Expected to fail: `a_second_device_asks_before_it_pays_a_line_that_was_paid_under_an_id` |
+| known 3 | A restored wallet pays twice | Partly fixed: [entry](bug-known-3-restored-wallet-pays-twice.md). Left: a client's or a relay's payments under protocol version 2. Expected to fail: `a_restored_client_asks_before_it_pays_an_id_on_a_ledger_without_names` |
 | known 4 | A restart from one survivor silently loses a transfer | Fixed: [entry](bug-known-4-lone-survivor.md) |
 | known 5 | One lost file of notes prevents a restart | Partly fixed: [entry](bug-known-5-lost-notes-file.md). Left: a lost file of idle channels still stops the export. Expected to fail: `a_network_restarts_without_a_file_of_idle_channels_that_every_survivor_has_lost` |
 | known 6 | Root writes through a planted link | Partly fixed: [entry](bug-known-6-root-writes-through-a-link.md). Left: the engine's files, while root runs a validator |
@@ -188,9 +188,9 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | upgrade 3 | A rebuilt witness does not cosign | Fixed: [entry](bug-upgrade-3-rebuilt-witness.md) |
 | money 1 | A new list skips lines that an earlier, interrupted one paid | Fixed: [entry](bug-money-1-named-payments.md) |
 | money 2 | A sale that was called off still pays the wrong address | Fixed: `on_anvil_a_sale_is_never_both_called_off_and_copied_to_a_relays_own_folder` |
-| money 3 | `pass-on --stop` is ignored if the relay has its own user | Partly fixed: `a_stop_by_the_key_alone_fails_if_it_finds_neither_an_order_nor_the_relay` |
+| money 3 | `pass-on --stop` is ignored if the relay has its own user | Fixed: [entry](bug-wallet-4-pass-on-stop-ignored.md) |
 | money 4 | A gift's printed link is handed out again days later | Fixed: [entry](bug-money-1-named-payments.md) |
-| money 5 | A second device pays a list's line again, unasked | Partly fixed: [entry](bug-money-5-second-device-pays-a-line.md). Expected to fail: `a_second_device_asks_before_it_pays_a_line_that_was_paid_under_an_id` |
+| money 5 | A second device pays a list's line again, unasked | Fixed: [entry](bug-money-5-second-device-pays-a-line.md) |
 | money 6 | The last release's unfinished campaign is stuck on another machine | Fixed: [entry](bug-money-1-named-payments.md) |
 | money 7 | The last release's single gifts are not listed without their history | Fixed: [entry](bug-money-1-named-payments.md) |
 | money 8 | An interrupted `relay invite` pays twice | Fixed: [entry](bug-money-1-named-payments.md) |
@@ -259,7 +259,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | J56 | A recovery never ends if eras last seconds | Open ([entry](bug-n198-recovery-begins-again.md)) |
 | J57 | The wallet's random histories have run too few seeds | Open |
 | J58 | A halt of the token's chain gives a buyer both halves | Open ([entry](bug-j58-chain-halts-after-claim.md)). Expected to fail: `a_halt_of_the_chain_from_the_claim_until_the_deadline_does_not_give_the_buyer_both_halves` |
-| J59 | Exchanges forget the orders that they watch | Partly fixed: [entry](bug-j59-orders-only-in-memory.md). Left: a flood can push orders out. Expected to fail: `orders_that_are_paid_after_a_flood_and_never_posted_again_are_refunded` |
+| J59 | Exchanges forget the orders that they watch | Fixed: [entry](bug-j59-orders-only-in-memory.md) |
 | J60 | A declined sale waits 30 hours; the history lacks swaps | Partly fixed: [entry](bug-j60-declined-sale-and-history.md) |
 | J61 | An exchange paid beyond its locks' fees | Not a bug: those were the fees of its offers ([entry](bug-j61-exchanges-extra-fees.md)) |
 | J62 | A stray datagram reached an application | Same as record 1 |
@@ -383,7 +383,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | manual 3.15 | A piece's bound rose from 1/2 to 3/5 | Partly fixed: the bound is 51%, since half needs a new format ([entry](bug-manual-3-weakened-tests.md)) |
 | manual 4.1 | A swap with a damaged file is skipped | Fixed: [entry](bug-manual-4.1-damaged-swap-file.md) |
 | manual 4.2 | A two-hop client goes on with a damaged log of dials | Open. Expected to fail: `a_dialled_relay_is_not_the_exit_though_every_copy_of_the_log_is_damaged` |
-| manual 4.3 | A refused transaction can still run later | Open. Expected to fail: `a_refused_transfer_does_not_run_when_it_is_sent_again_later` |
+| manual 4.3 | A refused transaction can still run later | Fixed: [entry](bug-manual-4.3-refused-payment-runs-later.md) |
 | manual 4.4 | `verify` cannot check the books across a lost or pruned epoch | Open |
 | manual 4.5 | A relay loses unsaved receipts | Same as J34 |
 | manual 4.6 | A node that cannot save new validators' keys only warns | Open |

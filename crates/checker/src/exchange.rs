@@ -39,7 +39,9 @@ pub(crate) fn sent(network: &Network, request: &Request) -> Vec<Entry> {
                 ]
             }
             Action::Swap(SwapAction::Offer(_)) => vec![Entry::Debited(signed.signer())],
-            Action::Transfer { to, .. } | Action::NamedTransfer { to, .. } => {
+            Action::Transfer { to, .. }
+            | Action::NamedTransfer { to, .. }
+            | Action::AliasedTransfer { to, .. } => {
                 vec![Entry::Credited(to), Entry::Debited(signed.signer())]
             }
             Action::Deposit(_) => vec![Entry::Credited(signed.signer())],

@@ -1,11 +1,12 @@
 //! What an account can do.
 //!
-//! Only an account transaction that succeeds uses up its nonce. One that was refused could still run later, if
-//! someone sent it again, until it expires or another transaction takes that nonce.
+//! An account transaction that succeeds uses up its nonce. From version 3, so does a payment that is refused for want
+//! of credit, or whoever had kept it could have it run after a top-up. Any other that was refused could still run
+//! later, until it expires or another transaction takes that nonce.
 
 use tollgate_protocol::{
-    AccountId, AccountTx, Action, Amount, Digest, Epoch, Refusal, Role, TxResult, Voucher,
-    Withdrawal,
+    AccountId, AccountTx, Action, Amount, Digest, Epoch, Refusal, Role, SwapAction, TxResult,
+    Version, Voucher, Withdrawal,
 };
 
 use crate::execute::BlockRun;
@@ -20,7 +21,17 @@ impl BlockRun<'_> {
     ) -> Result<TxResult, Refusal> {
         if !self.state.accounts.has_executed(name) {
             self.state.accounts.check_nonce(self.now, id, tx)?;
-            self.act(id, &tx.action)?;
+            if let Err(refusal) = self.act(id, &tx.action) {
+                let is_payment = tx.action.transfer().is_some()
+                    || matches!(tx.action, Action::Swap(SwapAction::Lock(_)));
+                if is_payment
+                    && matches!(refusal, Refusal::InsufficientFunds { .. })
+                    && self.state.upgrades.version() >= Version::THIRD
+                {
+                    self.state.accounts.use_nonce(self.now, id);
+                }
+                return Err(refusal);
+            }
             self.state.accounts.record_executed(self.now, id, name, &tx.action);
         }
         Ok(TxResult::Accounts(vec![self.state.account(id)]))
@@ -28,7 +39,7 @@ impl BlockRun<'_> {
 
     /// Carries out the members' votes that a smaller committee has made a quorum.
     pub(crate) fn recount_votes(&mut self) {
-        if self.state.upgrades.version() >= tollgate_protocol::Version::THIRD {
+        if self.state.upgrades.version() >= Version::THIRD {
             for (voter, vote) in self.state.validators.carried() {
                 // One that is refused stays on record, as it would if it were cast again.
                 self.act(voter.account(), &vote).ok();
@@ -42,19 +53,22 @@ impl BlockRun<'_> {
         let state = &mut *self.state;
         match *action {
             // Account transactions that take no money would let anyone fill the ledger with accounts.
-            Action::Transfer { amount: Amount::ZERO, .. }
-            | Action::NamedTransfer { amount: Amount::ZERO, .. } => Err(Refusal::Malformed),
+            _ if matches!(action.transfer(), Some((_, Amount::ZERO))) => Err(Refusal::Malformed),
+            Action::AliasedTransfer { name, alias, .. } if name == alias => Err(Refusal::Malformed),
             Action::Withdraw(Withdrawal { ref notes, memo: None, gift: None, .. })
                 if notes.is_empty() =>
             {
                 Err(Refusal::Malformed)
             }
-            Action::NamedTransfer { name, .. }
-                if state.accounts.has_executed(AccountTx::name_id(id, name)) =>
+            _ if action
+                .names()
+                .any(|name| state.accounts.has_executed(AccountTx::name_id(id, name))) =>
             {
                 Err(Refusal::NameUsed)
             }
-            Action::Transfer { to, amount } | Action::NamedTransfer { to, amount, .. } => {
+            Action::Transfer { to, amount }
+            | Action::NamedTransfer { to, amount, .. }
+            | Action::AliasedTransfer { to, amount, .. } => {
                 state.fees += state.accounts.transfer(now, id, to, amount)?;
                 // A free one was paid for when the account was funded.
                 self.paid += now.params.transfer_fee();

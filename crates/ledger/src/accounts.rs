@@ -220,6 +220,12 @@ impl Accounts {
         if tx.nonce == expected { Ok(()) } else { Err(Refusal::WrongNonce { expected }) }
     }
 
+    /// Voids every transaction that has the account's next nonce.
+    pub fn use_nonce(&mut self, now: Now, id: AccountId) {
+        let next_nonce = self.next_nonce(id) + 1;
+        self.update(now, id, |account| account.next_nonce = next_nonce);
+    }
+
     /// Notes that an account transaction has run.
     pub fn record_executed(
         &mut self,
@@ -228,11 +234,11 @@ impl Accounts {
         transaction: Digest,
         action: &Action,
     ) {
-        let next_nonce = self.next_nonce(id) + 1;
-        self.update(now, id, |account| account.next_nonce = next_nonce);
-        if let Action::NamedTransfer { to, amount, name } = *action {
-            let name_id = AccountTx::name_id(id, name);
-            for digest in [transaction, name_id, AccountTx::payment_id(name_id, to, amount)] {
+        self.use_nonce(now, id);
+        let mut names = action.names().map(|name| AccountTx::name_id(id, name));
+        if let Some(((to, amount), name_id)) = action.transfer().zip(names.next()) {
+            let terms = AccountTx::payment_id(name_id, to, amount);
+            for digest in [transaction, name_id, terms].into_iter().chain(names) {
                 self.executed.insert(Deadline::NEVER, digest);
             }
         } else {

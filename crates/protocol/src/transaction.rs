@@ -131,6 +131,17 @@ message! {
             /// Of the sender's choosing.
             name: Digest,
         },
+        /// The same with two names. It runs only if neither has been used, and uses both.
+        AliasedTransfer {
+            /// Who gets it.
+            to: AccountId,
+            /// How much.
+            amount: Amount,
+            /// The name with which its terms are remembered.
+            name: Digest,
+            /// The other.
+            alias: Digest,
+        },
     }
 
     /// What can be asked of the ledger.
@@ -197,11 +208,21 @@ impl Action {
     /// The payee and the amount, if it is a transfer.
     pub fn transfer(&self) -> Option<(AccountId, Amount)> {
         match *self {
-            Self::Transfer { to, amount } | Self::NamedTransfer { to, amount, .. } => {
-                Some((to, amount))
-            }
+            Self::Transfer { to, amount }
+            | Self::NamedTransfer { to, amount, .. }
+            | Self::AliasedTransfer { to, amount, .. } => Some((to, amount)),
             _ => None,
         }
+    }
+
+    /// A transfer's name and then its alias, if it has them.
+    pub fn names(&self) -> impl Iterator<Item = Digest> + use<> {
+        let names = match *self {
+            Self::NamedTransfer { name, .. } => [Some(name), None],
+            Self::AliasedTransfer { name, alias, .. } => [Some(name), Some(alias)],
+            _ => [None, None],
+        };
+        names.into_iter().flatten()
     }
 }
 

@@ -121,7 +121,7 @@ impl Transaction {
                 | Action::Approve(_)
                 | Action::Evict(_)
                 | Action::Collect => Version::FIRST,
-                Action::NamedTransfer { .. } => Version::THIRD,
+                Action::NamedTransfer { .. } | Action::AliasedTransfer { .. } => Version::THIRD,
             },
             Self::Query { query, .. } => match query {
                 Query::Relay(_) | Query::Roots(_) | Query::Generations => Version::FIRST,

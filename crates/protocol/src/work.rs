@@ -140,7 +140,9 @@ impl Transaction {
             Self::Account(tx) => match &tx.unverified().action {
                 Action::Withdraw(withdrawal) => SIGNATURE + NOTE * withdrawal.notes.len(),
                 Action::Deposit(deposit) => RECORD + (NOTE + RECORD / 8) * deposit.notes.len(),
-                Action::Transfer { .. } | Action::NamedTransfer { .. } => TRANSFER,
+                Action::Transfer { .. }
+                | Action::NamedTransfer { .. }
+                | Action::AliasedTransfer { .. } => TRANSFER,
                 Action::Swap(SwapAction::Lock(_) | SwapAction::Refund(_)) => TRANSFER,
                 _ => RECORD,
             },

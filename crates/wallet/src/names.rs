@@ -1,13 +1,15 @@
 //! The names under which the ledger remembers payments, so that no lost or old file and no second device pays twice.
 //!
-//! A payment with an id, and a gift, is named after its request. Any other is the nth of its amount to its payee,
-//! counted by its *serial*. So a wallet that finds its next serial used knows that it has missed an equal payment,
+//! A payment with an id, and a gift, is named after its request. Every payment but a gift is also the nth of its
+//! amount to its payee, counted by its *serial*.
+//! So a wallet that finds its next serial used knows that it has missed an equal payment,
 //! whatever list that was a line of. Names follow from the key, and tell nobody else anything.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use tollgate_protocol::{
-    AccountId, AccountTx, Action, Amount, Digest, Query, Transaction, TxResult, Version,
+    AccountId, AccountState, AccountTx, Action, Amount, Digest, Query, Transaction, TxResult,
+    Version,
 };
 use tollgate_uplink::CallError;
 
@@ -43,18 +45,20 @@ impl Driver {
             action: Action::NamedTransfer { to, amount, name },
             serial,
         };
+        let mut own_name = None;
         if origin == Origin::KeepsId || matches!(event, Event::Gave { .. }) {
             let name = Digest(self.keys.account.derive("tollgate/payment-name/1", &request.0));
             let name_id = AccountTx::name_id(self.keys.id(), name);
             let ids = [name_id, AccountTx::payment_id(name_id, to, amount)];
-            return Ok(match self.have_executed(&ids).await?[..] {
-                [_, true] => Naming::Paid,
-                [true, _] => Naming::Refuse(PaymentError::ReusedId),
-                _ => sign(name, None),
-            });
+            match self.have_executed(&ids).await?[..] {
+                [_, true] => return Ok(Naming::Paid),
+                [true, _] => return Ok(Naming::Refuse(PaymentError::ReusedId)),
+                _ if !matches!(event, Event::Sent { .. }) => return Ok(sign(name, None)),
+                _ => own_name = Some(name),
+            }
         }
         if is_behind {
-            if origin != Origin::Command {
+            if matches!(origin, Origin::List(_)) {
                 return Ok(Naming::Refuse(PaymentError::MayRepeat(
                     "another copy of this key has just paid the same".into(),
                 )));
@@ -62,7 +66,34 @@ impl Driver {
             self.skip_used_serials(to, amount).await?;
         }
         let serial = self.outbox.lock().next_serial(to, amount);
-        Ok(sign(self.serial_name(to, amount, serial), Some(serial)))
+        let alias = self.serial_name(to, amount, serial);
+        let Some(name) = own_name else { return Ok(sign(alias, Some(serial))) };
+        let action = Action::AliasedTransfer { to, amount, name, alias };
+        Ok(Naming::Sign { action, serial: Some(serial) })
+    }
+
+    /// Refuses a request once if it may have been paid under version 2, which has no names, by a copy of the key that
+    /// the history knows nothing of. An account with notes or a stake also has transactions that are in no history.
+    pub(crate) fn check_unnamed(
+        &self,
+        request: RequestId,
+        account: &AccountState,
+    ) -> Result<(), PaymentError> {
+        let now = self.earliest_now();
+        let mut outbox = self.outbox.lock();
+        if self.ways.account.network().genesis().version < Version::THIRD
+            && account.memo.is_none()
+            && account.bonds.is_empty()
+            && outbox.may_lack_unnamed(self.keys.id(), account.next_nonce)
+            && outbox.ask_once(request, now)
+        {
+            return Err(PaymentError::MayRepeat(
+                "this key has been used elsewhere, or before it was restored, and may have paid the same under \
+                 protocol version 2, whose payments the ledger does not remember; check, and run this again to pay anyway"
+                    .into(),
+            ));
+        }
+        Ok(())
     }
 
     /// A transfer whose name only makes the ledger remember whether it ran.

@@ -199,7 +199,7 @@ pub(crate) fn sign(
 
 /// Whether the ledger would remember for ever that it ran.
 pub(crate) fn is_remembered(order: &Order) -> bool {
-    matches!(order.unverified().action, Action::NamedTransfer { .. })
+    order.unverified().action.names().next().is_some()
 }
 
 impl Entry {
@@ -366,6 +366,26 @@ impl Outbox {
         let entry =
             Entry::new(request.0, request, Timestamp::default(), Event::Sent { amount, to });
         self.put(Entry { outcome: Outcome::NotDone, serial: Some(serial), ..entry });
+    }
+
+    /// Whether the account's last transaction is none of these, and none of these ran under a name. The account may
+    /// then have made payments that neither this record nor the ledger knows of.
+    pub fn may_lack_unnamed(&self, signer: AccountId, next_nonce: u64) -> bool {
+        let live = self.entries().filter(|entry| entry.outcome != Outcome::NotDone);
+        let mut own = live.flat_map(|entry| &entry.order).filter(|order| signer == order.signer());
+        !next_nonce.is_multiple_of(AccountState::NONCES_PER_LOG)
+            && !own.any(|order| is_remembered(order) || order.unverified().nonce + 1 >= next_nonce)
+    }
+
+    /// Notes that the user is being asked about a request that has no transaction. It says `false` if she just was.
+    pub fn ask_once(&mut self, request: RequestId, now: Timestamp) -> bool {
+        let question = RequestId::of("question", &request.0);
+        if self.get(question).is_some_and(|entry| entry.was_just_asked_about(now)) {
+            return false;
+        }
+        let entry = Entry::new(question.0, question, now, Event::Other);
+        self.put(Entry { outcome: Outcome::NotDone, asked: Some(now), ..entry });
+        true
     }
 
     /// The requests for this event whose callers went away before they were told how it ended.

@@ -82,13 +82,18 @@ impl Wallet {
     ) -> Result<Run, PaymentError> {
         let driver = &self.driver;
         // Any reading tells the uplink the ledger's time.
-        retry(|| driver.read_account(driver.keys.id())).await?;
+        let (account, _) = retry(|| driver.read_account(driver.keys.id())).await?;
         retry(|| driver.settle()).await?;
         let run = driver.outbox.lock().handle_list(lines, again, begun, driver.earliest_now());
         driver.save_outbox().await?;
         let mut run = run?;
         run.repeats = retry(|| driver.paid_elsewhere(&run.unsigned)).await?;
         run.check_repeats(again)?;
+        if let Some(&first) = run.requests.first().filter(|_| !run.may_repeat(again)) {
+            let checked = driver.check_unnamed(first, &account);
+            driver.save_outbox().await?;
+            checked?;
+        }
         Ok(run)
     }
 
@@ -225,8 +230,15 @@ impl Payment<'_> {
                     match driver.shortfall(&reading.0, &action) {
                         Some(_) if is_guess => continue,
                         Some(refusal) => return Ok(Err(PaymentError::Short(refusal))),
-                        None => has_signed.store(true, Relaxed),
+                        None => {}
                     }
+                    if origin == Origin::KeepsId
+                        && event != Event::Other
+                        && let Err(error) = driver.check_unnamed(request, &reading.0)
+                    {
+                        return Ok(Err(error));
+                    }
+                    has_signed.store(true, Relaxed);
                     self.begin(&reading, action, serial, event, origin).await?
                 }
             };
@@ -235,6 +247,26 @@ impl Payment<'_> {
                     // This took the nonce of any others. If that is not learnt now, it is later.
                     driver.settle_by(own, &reading).await.ok();
                     return Ok(Ok(reading.0));
+                }
+                (
+                    Outcome::Pending,
+                    Err(WalletError::Ledger(CallError::Refused(
+                        short @ Refusal::InsufficientFunds { .. },
+                    ))),
+                ) => {
+                    // From version 3, that refusal has used up the nonce.
+                    driver.settle_by(own, &driver.read_account(own).await?).await?;
+                    if driver.outbox.lock().pending().any(|entry| entry.id == id) {
+                        return Err(CallError::Refused(short).into());
+                    }
+                    if driver
+                        .outbox
+                        .lock()
+                        .get(request)
+                        .is_none_or(|it| it.outcome != Outcome::Done)
+                    {
+                        return Ok(Err(PaymentError::Short(short)));
+                    }
                 }
                 (Outcome::Pending, Err(error)) => return Err(error),
                 (_, Err(error)) => is_behind = error.refusal() == Some(Refusal::NameUsed),

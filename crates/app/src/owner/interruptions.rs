@@ -1,5 +1,6 @@
 //! Commands that are killed, suspended, unanswered or run at once, each at a chosen moment.
 
+mod absences;
 mod model;
 mod restores;
 
@@ -598,23 +599,27 @@ async fn another_payment_takes_the_place_of_one_that_never_arrived() {
 
 #[tokio::test(start_paused = true)]
 async fn a_refused_transfer_that_a_validator_runs_later_is_not_paid_again() {
-    let world = World::new();
-    // Taking all of it needs a fee, once it has come by a free transfer.
-    let gift = SecretKey::generate();
-    let pay = async |from: &SecretKey, to, amount| {
-        run(world.command_as(Fate::Answered, "other.key", from), transfer(to, amount))
-            .await
-            .map(drop)
-    };
-    let payer = SecretKey::generate();
-    pay(&world.key, gift.id(), AMOUNT).await.unwrap();
-    pay(&gift, payer.id(), AMOUNT).await.unwrap();
-    let told = pay(&payer, FRIEND, AMOUNT).await.unwrap_err().to_string();
-    assert!(told.contains("could still take effect"), "{told}");
-    pay(&world.key, payer.id(), Amount(100 << 20)).await.unwrap();
-    world.replay();
-    pay(&payer, FRIEND, AMOUNT).await.unwrap();
-    assert_eq!(world.balance(FRIEND), AMOUNT);
+    for (world, verdict) in
+        [(World::without_names(), "could still take effect"), (World::new(), "nothing was changed")]
+    {
+        // Taking all of it needs a fee, once it has come by a free transfer.
+        let gift = SecretKey::generate();
+        let pay = async |from: &SecretKey, to, amount| {
+            run(world.command_as(Fate::Answered, "other.key", from), transfer(to, amount))
+                .await
+                .map(drop)
+        };
+        let payer = SecretKey::generate();
+        pay(&world.key, gift.id(), AMOUNT).await.unwrap();
+        pay(&gift, payer.id(), AMOUNT).await.unwrap();
+        let told = pay(&payer, FRIEND, AMOUNT).await.unwrap_err().to_string();
+        assert!(told.contains(verdict), "{told}");
+        pay(&world.key, payer.id(), Amount(100 << 20)).await.unwrap();
+        world.replay();
+        assert_eq!(world.balance(FRIEND) == Amount::ZERO, verdict == "nothing was changed");
+        pay(&payer, FRIEND, AMOUNT).await.unwrap();
+        assert_eq!(world.balance(FRIEND), AMOUNT);
+    }
 }
 
 #[tokio::test(start_paused = true)]

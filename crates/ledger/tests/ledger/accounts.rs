@@ -22,11 +22,12 @@ fn a_repeated_account_tx_is_answered_again_and_a_rival_for_its_nonce_is_refused(
 }
 
 #[test]
-fn an_overdraft_is_refused_and_uses_no_nonce() {
+fn an_overdraft_is_refused_and_takes_nothing_but_its_nonce() {
     let mut world = World::new();
     let refusal = Refusal::InsufficientFunds { needed: Amount(u64::MAX), available: RICH };
     assert_eq!(world.act(&user(0), pay(&user(1), u64::MAX)), TxResult::Refused(refusal));
-    assert_eq!(world.ledger.account(user(0).id()).next_nonce, 0);
+    assert_eq!(world.ledger.account(user(0).id()).next_nonce, 1);
+    assert_eq!(world.balance(&user(0)), RICH);
 }
 
 #[test]
@@ -108,7 +109,6 @@ fn bonding_again_calls_the_leaving_off_and_takes_no_more() {
 }
 
 #[test]
-#[should_panic(expected = "the refused transfer ran")]
 fn a_refused_transfer_does_not_run_when_it_is_sent_again_later() {
     let mut world = World::new();
     let [payer, payee] = [user(8), user(9)];

@@ -50,6 +50,7 @@ pub fn precheck(ledger: LedgerView, transaction: &Transaction) -> Result<(), Ref
                 }
                 Action::Transfer { amount: needed, .. }
                 | Action::NamedTransfer { amount: needed, .. }
+                | Action::AliasedTransfer { amount: needed, .. }
                 | Action::Relay { stake: needed, .. }
                 | Action::Prober { stake: needed, .. }
                 | Action::Validator { stake: needed, .. } => *needed,

@@ -37,14 +37,22 @@ pub struct Run {
 }
 
 impl Run {
-    /// Refuses its repeats, unless they are wanted `again`. A history that was restored to the middle of a run lacks
-    /// the rest of that same run, so there they never are.
+    /// Whether it may pay what the history does not know to be paid. A history that was restored to the middle of a
+    /// run lacks the rest of that same run, so there even `again` does not allow it.
+    pub(crate) fn may_repeat(&self, again: bool) -> bool {
+        self.unsigned.is_empty() || again && !self.is_resumed()
+    }
+
+    fn is_resumed(&self) -> bool {
+        self.unsigned.len() < self.requests.len()
+    }
+
+    /// Refuses its repeats, unless it [may make them](Self::may_repeat).
     pub(crate) fn check_repeats(&self, again: bool) -> Result<(), PaymentError> {
-        let is_resumed = self.unsigned.len() < self.requests.len();
-        if self.repeats.is_empty() || again && !is_resumed {
+        if self.repeats.is_empty() || self.may_repeat(again) {
             return Ok(());
         }
-        let advice = match is_resumed {
+        let advice = match self.is_resumed() {
             true => {
                 "remove them to finish this list, and send them afterwards if they are to be paid twice"
             }

@@ -204,7 +204,6 @@ async fn an_interrupted_gift_that_is_old_or_has_been_listed_is_not_handed_out_ag
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the line was paid again, unasked")]
 async fn a_second_device_asks_before_it_pays_a_line_that_was_paid_under_an_id() {
     let world = World::new();
     world.command(Fate::Answered, rent(AMOUNT)).await.unwrap();
@@ -213,4 +212,63 @@ async fn a_second_device_asks_before_it_pays_a_line_that_was_paid_under_an_id() 
     let second = world.command_as(Fate::Answered, "second.key", &world.key);
     run(second, list(&[FRIEND], false)).await.ok();
     assert_eq!(world.times_paid(FRIEND), 1, "the line was paid again, unasked");
+}
+
+#[tokio::test(start_paused = true)]
+async fn equal_payments_with_other_ids_are_all_made_though_each_device_has_missed_the_last() {
+    let world = World::new();
+    for (device, id) in [("one.key", "May"), ("two.key", "June"), ("one.key", "July")] {
+        let request = RequestId::named(id);
+        let send = Request::Send { request, to: FRIEND, amount: AMOUNT, origin: Origin::KeepsId };
+        run(world.command_as(Fate::Answered, device, &world.key), send).await.unwrap();
+    }
+    assert_eq!(world.times_paid(FRIEND), 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restored_wallet_asks_before_it_pays_an_id_or_a_list_on_a_ledger_without_names() {
+    let requests: [fn() -> Request; 2] = [|| rent(AMOUNT), || list(&[FRIEND], false)];
+    for request in requests {
+        for has_backup in [false, true] {
+            let world = World::without_names();
+            world.send(Fate::Answered, OTHER, AMOUNT).await.unwrap();
+            let backup = if has_backup { world.back_up() } else { Vec::new() };
+            world.command(Fate::Answered, request()).await.unwrap();
+            world.restore(&backup);
+            let told =
+                world.command(Fate::Answered, request()).await.err().map(|it| it.to_string());
+            assert_eq!(world.times_paid(FRIEND), 1, "it was paid again, unasked");
+            assert!(told.unwrap().contains("run this again to pay anyway"));
+            world.command(Fate::Answered, request()).await.unwrap();
+            world.send_list(&[THIRD], false).await.unwrap();
+            assert_eq!(PAYEES.map(|payee| world.times_paid(payee)), [1, 2, 1]);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_send_that_the_ledger_refuses_for_its_fee_is_over_and_its_id_is_free() {
+    let world = World::new();
+    let second = SecretKey::generate();
+    world.send(Fate::Answered, second.id(), FUNDS).await.unwrap();
+    let command = || world.command_as(Fate::Answered, "second.key", &second);
+    let told = run(command(), rent(FUNDS)).await.err().unwrap().to_string();
+    assert!(told.ends_with("nothing was changed"), "{told}");
+    run(command(), rent(AMOUNT)).await.unwrap();
+    assert_eq!(world.balance(FRIEND), AMOUNT);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it was paid again, unasked")]
+async fn a_restored_client_asks_before_it_pays_an_id_on_a_ledger_without_names() {
+    let world = World::without_names();
+    let (wallet, owner) = world.start_owner(Fate::Answered).await;
+    wallet.expect(Usage::Client { has_two_lanes: false });
+    world.until_sent(1).await;
+    wallet.stop().await.unwrap();
+    drop((wallet, owner));
+    world.command(Fate::Answered, rent(AMOUNT)).await.unwrap();
+    world.restore(&[]);
+    world.command(Fate::Answered, rent(AMOUNT)).await.ok();
+    assert_eq!(world.times_paid(FRIEND), 1, "it was paid again, unasked");
 }
