@@ -25,3 +25,10 @@ pub fn ran_apart(wrapper: &[&str]) -> bool {
     assert!(done.status.success() && said.contains(" 1 passed"), "{said}{complained}");
     true
 }
+
+/// Runs `ip` with these words, for a test that [ran apart](ran_apart) in a network of its own.
+pub fn ip(words: &str) {
+    assert!(std::env::var_os(MARK).is_some(), "this test does not run apart");
+    let status = Command::new("ip").args(words.split(' ')).status();
+    assert!(status.expect("`ip` should run").success(), "ip {words}");
+}

@@ -21,7 +21,7 @@ mod run;
 #[cfg(feature = "virtual-time")]
 pub use tollgate_testkit_macros::simulated;
 
-pub use crate::apart::ran_apart;
+pub use crate::apart::{ip, ran_apart};
 pub use crate::chain::{Chain, Fate, Pace};
 #[cfg(feature = "virtual-time")]
 pub use crate::run::{run_real, run_seeded, run_simulated};

@@ -382,11 +382,7 @@ async fn a_device_that_is_away_for_100_s_keeps_its_idle_connection() {
     if tollgate_testkit::ran_apart(&["unshare", "--net"]) {
         return;
     }
-    let ip = |words: &str| {
-        let status = std::process::Command::new("ip").args(words.split(' ')).status();
-        assert!(status.unwrap().success());
-    };
-    ip("link set lo up");
+    tollgate_testkit::ip("link set lo up");
     let world = World::new(&[true]).await;
     let client = world.client(world.config(), 1).await;
     let site = listen();
@@ -401,9 +397,9 @@ async fn a_device_that_is_away_for_100_s_keeps_its_idle_connection() {
     // No probe is sent until all has been acknowledged.
     tokio::time::sleep(Duration::from_secs(1)).await;
 
-    ip("route add blackhole 127.0.0.2 table local");
+    tollgate_testkit::ip("route add blackhole 127.0.0.2 table local");
     tokio::time::sleep(Duration::from_secs(100)).await;
-    ip("route del blackhole 127.0.0.2 table local");
+    tollgate_testkit::ip("route del blackhole 127.0.0.2 table local");
     tokio::time::sleep(Duration::from_secs(29)).await;
     device.write_u8(7).await.unwrap();
     assert_eq!(site.read_u8().await.unwrap(), 7);

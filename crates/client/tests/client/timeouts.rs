@@ -184,11 +184,7 @@ async fn a_device_between_two_networks_keeps_its_connections() {
     if tollgate_testkit::ran_apart(&["unshare", "--net"]) {
         return;
     }
-    let ip = |words: &str| {
-        let status = std::process::Command::new("ip").args(words.split(' ')).status();
-        assert!(status.unwrap().success());
-    };
-    ip("link set lo up");
+    tollgate_testkit::ip("link set lo up");
     let world = World::new(&[true, true]).await;
     let client = world.client(Config { hops: Hops::One, ..world.config() }, 2).await;
     world.relays.iter().for_each(|relay| *relay.conduct.act.lock() = Act::Pour);
@@ -196,9 +192,9 @@ async fn a_device_between_two_networks_keeps_its_connections() {
     connection.write_u8(0).await.unwrap();
     connection.read_exact(&mut vec![0; 1_000_000]).await.unwrap();
     let change = async {
-        ip("address del 127.0.0.1/8 dev lo");
+        tollgate_testkit::ip("address del 127.0.0.1/8 dev lo");
         sleep(Duration::from_millis(1500)).await;
-        ip("address add 127.0.0.1/8 dev lo");
+        tollgate_testkit::ip("address add 127.0.0.1/8 dev lo");
     };
     let mut rest = vec![0; 4_000_000];
     tokio::join!(change, connection.read_exact(&mut rest)).1.unwrap();

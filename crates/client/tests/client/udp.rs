@@ -124,10 +124,7 @@ async fn the_flow_of_a_device_whose_close_was_lost_ends() {
     if tollgate_testkit::ran_apart(&["unshare", "--net"]) {
         return;
     }
-    let set_link = |state| {
-        let set = std::process::Command::new("ip").args(["link", "set", "lo", state]).status();
-        assert!(set.unwrap().success());
-    };
+    let set_link = |state| tollgate_testkit::ip(&format!("link set lo {state}"));
     set_link("up");
     let world = World::new(&[true]).await;
     let client = world.client(world.config(), 1).await;

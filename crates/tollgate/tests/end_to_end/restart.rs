@@ -64,13 +64,16 @@ fn export(survivor: &Node, name: &str, flags: &[&str]) -> Result<Value, String> 
     attempt(&[&["validator", "export", "--config", &settings, "--out", &out], flags].concat())
 }
 
-/// Declares a loss, once an export without it has found no damage. A kill may leave the disk a block behind.
+/// Declares a loss, once an export without it has found no damage. A kill may leave the disk behind a block that it knows of.
 fn export_undamaged(survivor: &Node, name: &str) -> Value {
     let plain = export(survivor, &format!("plain-{name}"), &[]);
     let declared = export(survivor, name, DECLARE_LOSS).unwrap();
     match plain {
         Ok(plain) => assert_eq!(plain["height"].as_u64().unwrap(), declared["height"]),
-        Err(refusal) => assert!(refusal.contains("the network has certified block"), "{refusal}"),
+        Err(refusal) => {
+            let behind = format!("ends at block {}, and the network has", declared["height"]);
+            assert!(refusal.contains(&behind), "{refusal}");
+        }
     }
     declared
 }
