@@ -20,4 +20,6 @@ These were not put back:
 - **3.15.** We guessed that the census's record had pushed a piece over half of its rows' size. Without it the piece is still 50.2%. Half needs a new format, so the bound is now 51%, down from 60%.
 - **3.10.** The floor of 1.1 shows only that the attack was strong. It was asked of one link, and is now asked of the mean of three, so at least one still meets it, and all three are held to the cap. The sister test's ring now scores over 2.5 links, where it scored over 1.5, under the same cap.
 - **3.11.** The test tries again only if its own search took 9 s, so a timely proof that is refused still fails it. No test has a device that is always that slow, which is 150 times a desktop's time.
-- **3.12 and 3.13** stay open. Nothing tests a slow restart's directory, a halt just after a start, or an idle client's notice of a loss. Most tests still sync to memory, and most commands meet only a stand-in for the validators.
+- **3.12.** The three waits stay. A slow restart now has `users_still_find_a_relay_after_a_restart_so_slow_that_it_counts_as_a_halt`, which we expected to fail and which passed.
+  A halt before a validator has the directory's secret is [N105](bug-n105-restart-in-a-halt.md)'s empty disk, and has its expected failure. An idle client saw none of the lost blocks, so it has nothing to notice.
+- **3.13** stays open. Most tests still sync to memory, and most commands meet only a stand-in for the validators.

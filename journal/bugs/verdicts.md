@@ -377,7 +377,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | manual 3.9 | A payout's bound was raised over the promise | Fixed: [entry](bug-manual-3-weakened-tests.md) |
 | manual 3.10 | A floor in the census's test became a mean | Not a bug: a mean over the floor puts one link over it, as before, and three are now held to the cap ([entry](bug-manual-3-weakened-tests.md)) |
 | manual 3.11 | A test of proofs of work tries five times | Not a bug: it tries again only after its own late search, and a refused timely proof still fails it ([entry](bug-manual-3-weakened-tests.md)) |
-| manual 3.12 | Three tests wait before their fault | Open ([entry](bug-manual-3-weakened-tests.md)) |
+| manual 3.12 | Three tests wait before their fault | Fixed: [entry](bug-manual-3-weakened-tests.md) |
 | manual 3.13 | Tests run in memory, and against a stand-in for validators | Open ([entry](bug-manual-3-weakened-tests.md)) |
 | manual 3.14 | A test lets 16 shards grow at once | Fixed: [entry](bug-manual-3-weakened-tests.md) |
 | manual 3.15 | A piece's bound rose from 1/2 to 3/5 | Partly fixed: the bound is 51%, since half needs a new format ([entry](bug-manual-3-weakened-tests.md)) |
