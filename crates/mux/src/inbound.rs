@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use crate::Time;
 use crate::frame::{Frame, MAX_ACK_RANGES};
-use crate::ranges::Ranges;
+use crate::ranges::ReplayWindow;
 
 /// As in QUIC.
 pub(crate) const MAX_ACK_DELAY: Duration = Duration::from_millis(25);
@@ -15,7 +15,7 @@ const REMEMBERED_RANGES: usize = 256;
 
 #[derive(Debug, Default)]
 pub(crate) struct Inbound {
-    seen: Ranges,
+    seen: ReplayWindow,
     /// When the newest packet that wants an acknowledgement arrived.
     newest_at: Time,
     pub ack_at: Option<Time>,
@@ -25,7 +25,7 @@ pub(crate) struct Inbound {
 
 impl Inbound {
     pub fn expected(&self) -> u64 {
-        self.seen.end()
+        self.seen.ranges.end()
     }
 
     /// Whether the packet is new.
@@ -43,7 +43,7 @@ impl Inbound {
 
     pub fn ack(&self, now: Time) -> Frame {
         let floor = if self.reported.len() == REPORTS { self.reported[0] } else { 0 };
-        let ranges = self.seen.newest_first().take(MAX_ACK_RANGES);
+        let ranges = self.seen.ranges.newest_first().take(MAX_ACK_RANGES);
         Frame::Ack {
             delay: now.saturating_sub(self.newest_at),
             ranges: ranges.take_while(|range| range.end >= floor).collect(),
@@ -55,6 +55,6 @@ impl Inbound {
         if self.reported.len() == REPORTS {
             self.reported.pop_front();
         }
-        self.reported.push_back(self.seen.end());
+        self.reported.push_back(self.seen.ranges.end());
     }
 }

@@ -6,6 +6,29 @@ use std::ops::Range;
 #[derive(Debug, Default)]
 pub(crate) struct Ranges(VecDeque<Range<u64>>);
 
+/// The packet numbers that have arrived (RFC 9000, section 13.2.3).
+#[derive(Debug, Default)]
+pub(crate) struct ReplayWindow {
+    pub ranges: Ranges,
+    /// All below it count as seen. It only rises.
+    floor: u64,
+}
+
+impl ReplayWindow {
+    /// Adds `number`, and says whether it is new. To stay within `most` ranges, it forgets the oldest.
+    pub fn admit(&mut self, number: u64, most: usize) -> bool {
+        if number < self.floor || self.ranges.contains(number) {
+            return false;
+        }
+        self.ranges.insert(number..number + 1);
+        if self.ranges.len() > most {
+            self.ranges.0.pop_front();
+            self.floor = self.ranges.0[0].start;
+        }
+        true
+    }
+}
+
 impl Ranges {
     pub fn insert(&mut self, new: Range<u64>) {
         if new.is_empty() {
@@ -48,20 +71,6 @@ impl Ranges {
         (start < end).then_some(start..end)
     }
 
-    /// Adds `number`, and says whether it is new. To stay within `most` ranges, it forgets the
-    /// oldest, and treats all that is older than the rest as seen.
-    pub fn admit(&mut self, number: u64, most: usize) -> bool {
-        let is_forgotten = self.0.len() >= most && number < self.0[0].start;
-        if is_forgotten || self.contains(number) {
-            return false;
-        }
-        self.insert(number..number + 1);
-        if self.0.len() > most {
-            self.0.pop_front();
-        }
-        true
-    }
-
     pub fn first(&self) -> Option<Range<u64>> {
         self.0.front().cloned()
     }
@@ -85,10 +94,9 @@ mod tests {
     use super::*;
 
     #[test]
-    #[should_panic(expected = "a replay was admitted")]
     fn a_forgotten_number_stays_refused_after_a_late_one_has_joined_two_ranges() {
         const MOST: usize = 3;
-        let mut seen = Ranges::default();
+        let mut seen = ReplayWindow::default();
         for number in [0, 2, 4, 6] {
             assert!(seen.admit(number, MOST));
         }
