@@ -118,7 +118,8 @@ impl Asked {
         let content =
             content.ok_or_else(|| Refusal::bad_request("the content's length is unclear"))?;
 
-        let uri = address.parse::<Uri>().unwrap_or_default();
+        let (origin, resource) = split_address(address);
+        let uri = origin.parse::<Uri>().unwrap_or_default();
         let is_tunnel = method == "CONNECT";
         let port = if is_tunnel { uri.port_u16() } else { http_port(&uri) };
         let (Some(authority), Some(port)) = (uri.authority(), port) else {
@@ -133,12 +134,14 @@ impl Asked {
             return content.has_ended().then_some(Self::Tunnel(target)).ok_or_else(refusal);
         }
 
-        // RFC 9112, 3.2.4.
-        let is_about_server = method == "OPTIONS" && address["http://".len()..] == *authority;
-        let path = if is_about_server { "*" } else { uri.path() };
-        let query = uri.query().map(|query| format!("?{query}")).unwrap_or_default();
+        let root = match resource.chars().next() {
+            Some('/') => "",
+            // RFC 9112, 3.2.4.
+            None if method == "OPTIONS" => "*",
+            _ => "/",
+        };
         let host = host_and_port(authority.as_str());
-        let start = format!("{method} {path}{query} HTTP/1.{version}\r\nHost: {host}");
+        let start = format!("{method} {root}{resource} HTTP/1.{version}\r\nHost: {host}");
         let wants_upgrade = headers.has("upgrade") && headers.is_listed("upgrade");
         let hop = if wants_upgrade { Hop::Upgrade } else { Hop::Close };
         let head = headers.rewrite(&start, hop, &["host"]);
@@ -260,6 +263,14 @@ fn room_for_headers(head: &[u8]) -> Vec<Header<'_>> {
     vec![EMPTY_HEADER; head.split(|&byte| byte == b'\n').count()]
 }
 
+/// An address's scheme and authority, and its path and query. Those are the site's to judge, so they stay as typed.
+fn split_address(address: &str) -> (&str, &str) {
+    let address = address.split_once('#').map_or(address, |(address, _)| address);
+    let authority = address.find("://").map_or(0, |scheme| scheme + "://".len());
+    let length = address[authority..].find(['/', '?']);
+    address.split_at(length.map_or(address.len(), |length| authority + length))
+}
+
 fn host_and_port(authority: &str) -> &str {
     authority.rsplit('@').next().unwrap_or(authority)
 }
@@ -290,6 +301,7 @@ mod tests {
         for (asked, sent) in [
             ("GET http://user:word@a:81?q#f HTTP/1.0", "GET /?q HTTP/1.0\r\nHost: a:81"),
             ("GET HTTP://[::1]/ü HTTP/1.1", "GET /ü HTTP/1.1\r\nHost: [::1]"),
+            ("GET http://a/<`>?<b>=http://c HTTP/1.1", "GET /<`>?<b>=http://c HTTP/1.1\r\nHost: a"),
             ("OPTIONS http://a HTTP/1.1", "OPTIONS * HTTP/1.1\r\nHost: a"),
             ("OPTIONS http://a/ HTTP/1.1", "OPTIONS / HTTP/1.1\r\nHost: a"),
         ] {
@@ -322,7 +334,6 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "the query was refused")]
     fn a_query_with_a_quotation_mark_is_passed_on() {
         let head =
             rewritten("GET http://a/?q=\"b\" HTTP/1.1\r\n\r\n").expect("the query was refused");
