@@ -1,6 +1,6 @@
 # J92: The TUN switch is forgotten at a restart
 
-**Partly fixed.**
+**Fixed.**
 
 - **Found by** reading.
 - **How it showed.** After a restart, traffic went directly.
@@ -10,3 +10,6 @@
 - **Cost.** A folder whose switch was left on needs root to start.
 - **A second fix.** A start with `--tun` left the switch's old bypass list on disk, and the next plain start used it. The list is now replaced: `a_bypass_list_that_a_start_has_replaced_does_not_come_back`.
 - **Why `auto` stays.** A blocked user's client dials exits directly before it tries a first hop. Never dialling them again would charge her twice for good, against `a_user_pays_first_hops_while_exits_are_blocked_and_soon_after_no_more`. `hops = "two"` hides her address.
+- **A third fix: fewer hops after two.** `--hops two` is not remembered, so the next plain start dialled the exit and showed it the same channel. That tied her address to every site that she had visited with two hops. The guard compared two lanes, which are the same under `auto` and `one`. A session now shows its relay either the address or such a channel, never both, also when it is resumed or left: `an_exit_is_not_shown_its_two_hop_channel_by_a_start_with_fewer_hops`. A direct session pays for a new channel, so it needs the ledger, and the old one's change waits for its expiry.
+- **What failed.** Keeping those channels from every client with fewer hops. That cut off a blocked user in a halt: `dialling_a_blocked_exit_does_not_keep_it_from_being_a_second_hop_without_the_ledger`.
+- **Rejected for `auto`.** Never dialling an exit that has served behind a first hop. It hides nothing that `auto` hides otherwise: without the block, the same sites would have gone to that exit directly. It would also end a download that can now move to one hop.

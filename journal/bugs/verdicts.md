@@ -131,7 +131,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | field 10 | Settings below a table are silently dropped | Fixed: [entry](bug-field-settings-dropped.md) |
 | field 11 | A pay list skips a spreadsheet's errors | Same as wallet 16 |
 | field 12 | Reverse lookups, and dead or link-local resolvers, under the TUN | Fixed: [entry](bug-field-tun-guesses-what-is-local.md) |
-| field 13 | The HTTP proxy refuses a query with a quotation mark | Open. Expected to fail: `a_query_with_a_quotation_mark_is_passed_on` |
+| field 13 | The HTTP proxy refuses a query with a quotation mark | Fixed: [entry](bug-field-13-quotation-mark.md) |
 | field 14 | UDP to a name with two families | Same as traffic 14 |
 | field 15 | An invitation inside a copied chat is called damaged | Fixed: [entry](bug-field-link-within-a-message.md) |
 | field 16 | Label lists and empty paths are misread | Open |
@@ -165,7 +165,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | review 9 | The local resolver is read only once | Fixed: [entry](bug-field-tun-guesses-what-is-local.md) |
 | review 10 | Alerts miss halted witnesses and stuck exchanges | Fixed: [entry](bug-review-10-alerts.md), [entry](bug-review-10-no-alert-for-an-exchange.md) |
 | review 11 | `init` writes a path that the units cannot read | Fixed: [entry](bug-review-10-alerts.md) |
-| review 12 | The UDP replay window reopens | Open. Expected to fail: `a_forgotten_number_stays_refused_after_a_late_one_has_joined_two_ranges` |
+| review 12 | The UDP replay window reopens | Fixed: [entry](bug-review-12-replay-window.md) |
 | review 13 | Read errors pass for absence in two rollback guards | Fixed: [entry](bug-review-13-old-receipts.md), [entry](bug-review-13-remembered.md) |
 | review 14 | A node's address with a password cannot work | Fixed: [entry](bug-review-14-node-password.md) |
 | clients 1 | A detour that is set during a join is erased | Fixed: [entry](bug-clients-1-detour-lost-during-a-join.md) |
@@ -292,7 +292,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | J89 | Old sightings and forged checks aim a relay's datagrams | Open ([entry](bug-r7-next-hop-reaches-home.md)) |
 | J90 | Cheap floods slow a relay, or shut out newcomers | Open |
 | J91 | Mirrors see users, and applications can follow the client round the TUN | Partly fixed: [entry](bug-j91-mirror-round-the-tun.md). Left: mirrors are public, and are called with no disguise. Expected to fail: `a_hello_to_a_mirror_offers_http_as_a_browsers_does` |
-| J92 | The TUN's switch is forgotten; an exit may later be dialled directly | Partly fixed: [entry](bug-j92-tun-switch-forgotten.md). Left: with `hops = "auto"`, an exit may later see the address |
+| J92 | The TUN's switch is forgotten; an exit may later be dialled directly | Fixed: [entry](bug-j92-tun-switch-forgotten.md), for the switch and for an exit that was used with `hops = "two"`. `"auto"` still dials its own exits, by design |
 | J93 | A relay behind NAT can cost a two-hop user an exit | Open ([entry](bug-n102-rendezvous-with-a-new-key.md)). Expected to fail: `a_relay_that_falsely_names_an_exit_as_its_rendezvous_does_not_cost_that_exit` |
 | J94 | Another local user can put up a false page | Open ([entry](bug-w9-page-key.md)) |
 | J95 | A channel makes an exit send 256 unanswered datagrams a second | Open |
@@ -349,7 +349,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | manual 1.26 | Low honest scores | Same as J32, J33 and J38 |
 | manual 1.27 | A witness that was long offline refuses the true log | Fixed: [entry](bug-operator-9-dismissed-witnesses.md) |
 | manual 1.28 | A hostile rendezvous; a marked handshake | Same as J117 and J119 |
-| manual 1.29 | An open proxy with no password runs after a warning | Open |
+| manual 1.29 | An open proxy with no password runs after a warning | Fixed: [entry](bug-manual-1-29-open-proxy.md) |
 | manual 1.30 | A new quota; a late backlog | Same as J114 and J14 |
 | manual 1.31 | `verify` succeeds though an epoch was lost | Open |
 | manual 1.32 | The amnesia guard is model-checked only for small committees | Not a bug: no failure is known. It is a gap in the evidence |
@@ -382,7 +382,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | manual 3.14 | A test lets 16 shards grow at once | Fixed: [entry](bug-manual-3-weakened-tests.md) |
 | manual 3.15 | A piece's bound rose from 1/2 to 3/5 | Partly fixed: the bound is 51%, since half needs a new format ([entry](bug-manual-3-weakened-tests.md)) |
 | manual 4.1 | A swap with a damaged file is skipped | Fixed: [entry](bug-manual-4.1-damaged-swap-file.md) |
-| manual 4.2 | A two-hop client goes on with a damaged log of dials | Open. Expected to fail: `a_dialled_relay_is_not_the_exit_though_every_copy_of_the_log_is_damaged` |
+| manual 4.2 | A two-hop client goes on with a damaged log of dials | Fixed: [entry](bug-manual-4-2-damaged-dial-log.md) |
 | manual 4.3 | A refused transaction can still run later | Fixed: [entry](bug-manual-4.3-refused-payment-runs-later.md) |
 | manual 4.4 | `verify` cannot check the books across a lost or pruned epoch | Open |
 | manual 4.5 | A relay loses unsaved receipts | Same as J34 |

@@ -128,12 +128,6 @@ async fn serve(
         Some(HopsFlag::Two) => Hops::Two,
         None => config.hops,
     };
-    let is_shared = [config.socks, config.http].iter().flatten().any(|it| !it.ip().is_loopback());
-    if is_shared && config.proxy_password.is_none() {
-        tracing::warn!(
-            "whoever can reach a proxy spends your credit; set proxy_password in {FILE}"
-        );
-    }
     let device = match device {
         Some(device) => device,
         None => device.insert(Device::prepare(&config)?),

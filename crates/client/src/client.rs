@@ -136,6 +136,12 @@ impl Client {
         if !(1..=8).contains(&config.relays_at_once) {
             return Err(StartError::RelaysAtOnce);
         }
+        let mut proxies = [config.socks, config.http].into_iter().flatten();
+        if let Some(address) = proxies.find(|address| !address.ip().to_canonical().is_loopback())
+            && config.proxy_password.is_none()
+        {
+            return Err(StartError::OpenProxy(address));
+        }
         let listen = |address: Option<SocketAddr>| address.map(tollgate_web::listen).transpose();
         let socks = listen(config.socks)?;
         let http = listen(config.http)?;
@@ -144,6 +150,10 @@ impl Client {
 
         let account = key.as_ref().map(SecretKey::id);
         let dial_log = DialLog::load(owner, &config.data)?;
+        let lost = DialLog::lost_copies(owner, &config.data);
+        if config.hops == Hops::Two && !lost.is_empty() {
+            return Err(StartError::LostDials(lost));
+        }
         dial_log.set_spares_exits(config.hops == Hops::Two);
         let access = Access::find_for(
             Caller::Client,

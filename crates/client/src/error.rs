@@ -1,5 +1,7 @@
 //! What can keep a client from starting or connecting. No error names a destination.
 
+use std::net::SocketAddr;
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use tollgate_platform::files::FileError;
@@ -35,6 +37,16 @@ pub enum StartError {
     Unanswered(String),
     #[error("bad configuration: relays_at_once must be from 1 to 8")]
     RelaysAtOnce,
+    #[error(
+        "bad configuration: whoever can reach a proxy on {0} could spend your credit; set proxy_password, or \
+         listen on 127.0.0.1"
+    )]
+    OpenProxy(SocketAddr),
+    #[error(
+        "every record of the relays that have seen this device's address is damaged, so two hops cannot hide it \
+         from an exit. Restore the key's `.dialled` file from a recent backup, or accept that risk; then delete {0:?}"
+    )]
+    LostDials(Vec<PathBuf>),
     #[error(transparent)]
     Listen(#[from] ListenError),
     #[error(transparent)]

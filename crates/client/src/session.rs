@@ -1,6 +1,8 @@
 //! One relay's tunnel, paid from a wallet. Users' traffic and probes both go through this, so that
 //! a relay sees no difference between them.
 
+use std::sync::{Arc, OnceLock};
+
 use tollgate_protocol::{ByteCount, ChannelId, Contact, RelayId};
 use tollgate_transport::{
     Funding, Rejection, RelayConnection, Target, Tunnel, TunnelError, TunnelOptions,
@@ -12,6 +14,14 @@ use tollgate_wallet::Wallet;
 pub struct Session {
     tunnel: Tunnel,
     wallet: Wallet,
+    shown: Arc<OnceLock<Secret>>,
+}
+
+/// No session shows its relay both, or that could tie the user to what she did with two hops.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Secret {
+    Address,
+    HiddenChannel,
 }
 
 impl Session {
@@ -78,6 +88,11 @@ impl Session {
         self.tunnel.relay()
     }
 
+    /// Whether the relay may be shown this. If so, it is never shown the other.
+    pub(crate) fn try_show(&self, secret: Secret) -> bool {
+        *self.shown.get_or_init(|| secret) == secret
+    }
+
     pub(crate) async fn on(
         wallet: &Wallet,
         link: RelayConnection,
@@ -87,6 +102,6 @@ impl Session {
         let observer = Some(wallet.observer(options.observer.clone()));
         let tunnel =
             Tunnel::on(link, contact, &TunnelOptions { observer, ..options.clone() }).await?;
-        Ok(Self { tunnel, wallet: wallet.clone() })
+        Ok(Self { tunnel, wallet: wallet.clone(), shown: Arc::default() })
     }
 }

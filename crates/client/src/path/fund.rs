@@ -18,7 +18,7 @@ use tollgate_wallet::{ChannelSize, Lane, Wallet, WalletError};
 use super::Paths;
 use super::budget::{Means, TopUp, TopUpPolicy};
 use crate::relays::FailureReason;
-use crate::session::Session;
+use crate::session::{Secret, Session};
 use crate::treasury::Treasury;
 
 /// The open channels to a session's relay that have money left which it has not been shown, oldest first.
@@ -31,6 +31,8 @@ fn spare_channels(wallet: &Wallet, session: &Session) -> Vec<Funding> {
             && status.channels.iter().all(|attached| {
                 attached.terms.id != channel.id || attached.terms.deposit < channel.deposit_bytes
             })
+            && (wallet.lane_of(channel.id) != Some(Lane::Hidden)
+                || channel.open && session.try_show(Secret::HiddenChannel))
     });
     channels.iter().filter_map(|channel| wallet.funding(channel.id)).collect()
 }
@@ -219,10 +221,6 @@ impl<'a> ChannelFunder<'a> {
         let status = self.session.tunnel().status();
         let live = status.channels.iter().filter(|channel| channel.remaining().0 > 0);
         let mut spares = spare_channels(self.wallet, self.session);
-        // The relay could tie this address to the purse that pays the exits.
-        if self.lane != self.treasury.lane(true) {
-            spares.retain(|spare| self.wallet.lane_of(spare.key.id()) != Some(Lane::Hidden));
-        }
         spares.truncate(wire::MAX_CHANNELS.saturating_sub(live.count()));
         let verdicts = join_all(spares.into_iter().map(|spare| self.session.attach(spare))).await;
         if verdicts.iter().any(Result::is_ok) {

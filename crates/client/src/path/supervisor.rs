@@ -23,7 +23,7 @@ use crate::relays::FailureReason;
 use crate::relays::access::Access;
 use crate::relays::dial_log::ExitReservation;
 use crate::relays::roster::Standing;
-use crate::session::Session;
+use crate::session::{Secret, Session};
 use crate::tasks::Tasks;
 use crate::treasury::Treasury;
 
@@ -295,7 +295,7 @@ impl Supervisor {
         let run = async move {
             match (contact.filter(|_| is_current), resumed) {
                 (Some(contact), None) => task.run(&contact).await,
-                (Some(contact), Some(session)) => task.find_leg(session.tunnel(), &contact).await,
+                (Some(contact), Some(session)) => task.find_leg(&session, &contact).await,
                 (None, _) => task.fail(TunnelError::Closed.into()),
             }
         };
@@ -345,19 +345,23 @@ impl SessionTask {
     }
 
     /// Makes a new connection for a tunnel, and leaves it for the pool to use or drop.
-    async fn find_leg(&self, tunnel: &Tunnel, contact: &Contact) {
-        match self.until_stopped(self.shake_hands(tunnel, contact)).await {
+    async fn find_leg(&self, session: &Session, contact: &Contact) {
+        match self.until_stopped(self.shake_hands(session, contact)).await {
             Some(Ok(leg)) => self.report_connected(|hop| hop.leg = Some(leg)),
             Some(Err(error)) => self.fail(error.into()),
             None => {}
         }
     }
 
-    async fn shake_hands(&self, tunnel: &Tunnel, contact: &Contact) -> Result<Leg, TunnelError> {
+    async fn shake_hands(&self, session: &Session, contact: &Contact) -> Result<Leg, TunnelError> {
+        let tunnel = session.tunnel();
         match self.first_hop() {
             Some((_, first)) => {
                 let stream = first.tunnel().open_early(&Target::Relay(contact.clone())).await?;
                 tunnel.new_leg(stream, contact).await
+            }
+            None if !session.try_show(Secret::Address) => {
+                Err(TunnelError::Unreachable("its channel was opened with two hops".into()))
             }
             None => {
                 self.supervisor.access.links.record(contact).await?;
@@ -393,7 +397,9 @@ impl SessionTask {
             }
             None => {
                 let link = access.links.take(contact).await?;
-                Ok((Session::on(&treasury.wallet, link, contact, options).await?, None))
+                let session = Session::on(&treasury.wallet, link, contact, options).await?;
+                session.try_show(Secret::Address);
+                Ok((session, None))
             }
         }
     }

@@ -50,6 +50,7 @@ struct Contents {
 impl DialLog {
     const FILE: &str = "dialled";
     const FORMAT: u32 = 4;
+    const DAMAGED: &str = "damaged";
     /// A year at the rate at which a client that is always blocked buys passes, each relay with a rendezvous.
     const MAX_DIALLED: usize = 2 * 8192;
     /// More than a wallet remembers. One that is forgotten too soon can only cost an exit, in a recovery.
@@ -57,17 +58,32 @@ impl DialLog {
 
     pub fn load(owner: &Ownership, folder: &Path) -> Result<Self, FileError> {
         let mut current = Contents::default();
+        let mut damaged = Vec::new();
+        let mut has_whole_copy = false;
         for path in [folder.join(Self::FILE)].into_iter().chain(owner.files(Self::FILE)) {
             match files::load(&path, Self::FORMAT) {
-                // The client goes on by the other copy, its relay table and its channels.
                 Err(error) if matches!(error.problem, Problem::Damaged) => {
                     tracing::warn!(
                         "{error}, so it no longer tells which relays have seen this address"
                     );
                     current.spares_exits = true;
+                    damaged.push(path);
                 }
-                saved => current.merge(saved?.unwrap_or_default()),
+                saved => {
+                    if let Some(saved) = saved? {
+                        has_whole_copy = true;
+                        current.merge(saved);
+                    }
+                }
             }
+        }
+        if !has_whole_copy {
+            // Or the next dial would overwrite the only sign that there were others.
+            for path in damaged {
+                std::fs::rename(&path, path.with_added_extension(Self::DAMAGED))
+                    .map_err(FileError::at(&path))?;
+            }
+            current.spares_exits = !Self::lost_copies(owner, folder).is_empty();
         }
         Ok(Self {
             current: Arc::new(Mutex::new(current)),
@@ -77,6 +93,14 @@ impl DialLog {
             folder: folder.into(),
             allows_dials: true,
         })
+    }
+
+    /// The copies that were set aside when none could be read. While one is there, any relay may have been dialled.
+    pub fn lost_copies(owner: &Ownership, folder: &Path) -> Vec<PathBuf> {
+        let name = format!("{}.{}", Self::FILE, Self::DAMAGED);
+        let mut copies = owner.files(&name);
+        copies.extend(Some(folder.join(name)).filter(|path| path.exists()));
+        copies
     }
 
     /// For a command whose log the key's client would never read.

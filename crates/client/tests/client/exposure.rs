@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -283,7 +284,6 @@ async fn a_relay_that_falsely_names_an_exit_as_its_rendezvous_does_not_cost_that
 }
 
 #[simulated]
-#[should_panic(expected = "the exit has seen the address")]
 async fn a_dialled_relay_is_not_the_exit_though_every_copy_of_the_log_is_damaged() {
     let world = World::new(&[false, true, true]).await;
     let config = invited_to(&world, &[1], "data", Hops::Two);
@@ -291,6 +291,59 @@ async fn a_dialled_relay_is_not_the_exit_though_every_copy_of_the_log_is_damaged
     for name in ["dialled", "wallet.dialled"] {
         std::fs::write(config.data.join(name), [0xff; 64]).unwrap();
     }
-    let exit = exit_with_two_hops(&world, [0, 2, 1], "data").await;
-    assert_ne!(exit, world.relays[1].id(), "the exit has seen the address");
+    for _ in 0..2 {
+        let started = world.try_client(invited_to(&world, &[0, 2, 1], "data", Hops::Two)).await;
+        let error = started.err().expect("the exit has seen the address").to_string();
+        assert!(error.contains("wallet.dialled.damaged"), "{error}");
+        // A command starts a new log, which must not pass for a whole one.
+        command(&invited_to(&world, &[0], "data", Hops::Auto), None).await;
+    }
+    for name in ["dialled.damaged", "wallet.dialled.damaged"] {
+        std::fs::remove_file(config.data.join(name)).unwrap();
+    }
+    exit_with_two_hops(&world, [0, 2, 1], "data").await;
+}
+
+#[simulated]
+async fn an_exit_is_not_shown_its_two_hop_channel_by_a_start_with_fewer_hops() {
+    for hops in [Hops::Auto, Hops::One] {
+        let world = World::new(&[false, true]).await;
+        let client = world.client(invited_to(&world, &[0, 1], "data", Hops::Two), 1).await;
+        world.fetch(&client, 1000).await.unwrap();
+        client.stop().await.unwrap();
+        let exit = world.relays[1].id();
+        let hidden = client.wallet().channels().into_iter().find(|it| it.relay == exit).unwrap();
+        drop(client);
+
+        let client = world.client(invited_to(&world, &[0, 1], "data", hops), 1).await;
+        world.fetch(&client, 1000).await.unwrap();
+        // A relay closes every channel that it was shown by a client that leaves.
+        client.leave().await.unwrap();
+        tokio::time::sleep(Duration::from_secs(60)).await;
+        let is_open = world.chain.ledger(|ledger| ledger.channel_count(exit)) > 0;
+        let now = client.wallet().channels().into_iter().find(|it| it.id == hidden.id).unwrap();
+        assert!(
+            is_open && now.signed_bytes == hidden.signed_bytes,
+            "the exit can tie her address to her past sites"
+        );
+    }
+}
+
+#[simulated]
+async fn a_session_that_has_shown_a_two_hop_channel_is_not_resumed_directly() {
+    let world = World::new(&[false, true]).await;
+    let client = world.client(Config { hops: Hops::Two, ..world.config() }, 1).await;
+    client.stop().await.unwrap();
+    drop(client);
+    let user = Some([127, 0, 0, 7].into());
+    *world.relays[1].wire.barred.lock() = user;
+    let client = world.client(Config { source: user, invite: None, ..world.config() }, 1).await;
+    world.fetch(&client, 1000).await.unwrap();
+    let _held = client.connect("localhost", world.origin.port()).await.unwrap();
+    *world.relays[1].wire.barred.lock() = None;
+    for _ in 0..24 {
+        tokio::time::sleep(Duration::from_secs(5)).await;
+        world.fetch(&client, 1000).await.unwrap();
+        assert_eq!(client.status().paths[0].hops.len(), 2, "the exit has seen both");
+    }
 }

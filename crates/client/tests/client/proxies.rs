@@ -1032,3 +1032,16 @@ async fn a_stop_delivers_an_upload_whose_site_pauses_for_two_minutes() {
         arrived.len()
     );
 }
+
+#[simulated]
+async fn a_proxy_that_other_devices_can_reach_needs_a_password() {
+    let world = World::new(&[true]).await;
+    let shared = Some(([0, 0, 0, 0], 0).into());
+    let socks = Config { socks: shared, ..world.config() };
+    for config in [socks.clone(), Config { http: shared, ..world.config() }] {
+        let error = world.try_client(config).await.err().expect("anyone can spend her credit");
+        assert!(error.to_string().contains("proxy_password"), "{error}");
+    }
+    let proxy_password = Some("secret".to_owned().try_into().unwrap());
+    world.client(Config { proxy_password, ..socks }, 1).await;
+}
