@@ -11,3 +11,5 @@ mod os;
 pub mod process;
 pub mod testing;
 pub mod text;
+#[cfg(unix)]
+pub mod volatile;

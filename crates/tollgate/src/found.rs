@@ -3,9 +3,8 @@
 pub mod restart;
 
 use std::net::SocketAddr;
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
@@ -13,6 +12,7 @@ use tollgate_app::output::{Output, error_line};
 use tollgate_config::network_file::Contents;
 use tollgate_engine::{Ceremony, CeremonyError, Founding};
 use tollgate_platform::files::{self, FileError, Problem};
+use tollgate_platform::volatile::Volatile;
 use tollgate_protocol::testing::Authority;
 use tollgate_protocol::{
     Allocation, Digest, Endpoint, Genesis, Network, NetworkId, Params, ValidatorId, Witnesses,
@@ -257,35 +257,12 @@ pub fn first_start_note(key: &Path) -> PathBuf {
     key.with_added_extension("first-start")
 }
 
-/// Lets the log of this founding begin.
+/// Lets the log of this founding begin. A backup brings the note back, so only the high-water mark says that it has
+/// not begun.
 pub fn note_first_start(key: &Path, founding: Digest) -> Result<(), files::FileError> {
-    let note = first_start_note(key);
-    files::write(&note, &founding.0)?;
-    let stamp = || {
-        let file = std::fs::File::open(&note)?;
-        let metadata = file.metadata()?;
-        let last_second = (metadata.mtime() as u64).saturating_sub(1);
-        file.set_modified(UNIX_EPOCH + Duration::new(last_second, stamp_of(&metadata)))
-    };
-    stamp().map_err(FileError::at(&note))
-}
-
-/// Whether a note is its founders' word that their log has not begun: it is the very file that a ceremony has lately
-/// written, or its operator's own empty one. Any other may have come back from a backup.
-pub fn is_fresh(note: &Path) -> bool {
-    /// As long as founders wait for each other. A volume's snapshot brings back the very file.
-    const FRESH_FOR: Duration = Duration::from_secs(3600);
-    let Ok(metadata) = std::fs::metadata(note) else { return false };
-    let age = metadata.modified().ok().and_then(|at| at.elapsed().ok());
-    age.is_some_and(|age| age < FRESH_FOR)
-        && (metadata.len() == 0 || metadata.mtime_nsec() == i64::from(stamp_of(&metadata)))
-}
-
-/// What tells a file from its copies. A note has it as the nanoseconds of its modification time.
-fn stamp_of(file: &std::fs::Metadata) -> u32 {
-    let born = file.created().ok().and_then(|at| at.duration_since(UNIX_EPOCH).ok());
-    let digest = Digest::of("tollgate/file-stamp/1", &(file.ino(), born.map(|at| at.as_nanos())));
-    u32::from_le_bytes(*digest.0.first_chunk().expect("32 bytes hold 4")) % 1_000_000_000
+    let high_water = Volatile::of(key, founding);
+    high_water.set(high_water.get().unwrap_or(0));
+    files::write(&first_start_note(key), &founding.0)
 }
 
 fn export_note(key: &Path) -> PathBuf {
@@ -393,17 +370,16 @@ mod tests {
         assert!(complete("epoch_ms = 10000\nfee = 5".parse().unwrap()).is_err());
     }
 
-    /// See journal/bugs/bug-operator-4-restored-first-start.md.
     #[test]
-    #[should_panic(expected = "a note that was used is fresh again")]
-    fn a_note_that_a_volumes_snapshot_brings_back_within_the_hour_is_not_fresh() {
+    fn a_second_upgrade_of_the_same_disk_does_not_say_that_its_log_has_not_begun() {
         let folder = tempfile::tempdir().unwrap();
-        let [key, snapshot] = ["key", "snapshot"].map(|name| folder.path().join(name));
-        let note = first_start_note(&key);
+        let key = folder.path().join("key");
+        let high_water = Volatile::of(&key, Digest::ZERO);
         note_first_start(&key, Digest::ZERO).unwrap();
-        std::fs::hard_link(&note, &snapshot).unwrap();
-        std::fs::remove_file(&note).unwrap();
-        std::fs::rename(&snapshot, &note).unwrap();
-        assert!(!is_fresh(&note), "a note that was used is fresh again");
+        assert_eq!(high_water.get(), Some(0));
+        high_water.set(7);
+        note_first_start(&key, Digest::ZERO).unwrap();
+        assert_eq!(high_water.get(), Some(7));
+        high_water.forget();
     }
 }

@@ -10,6 +10,7 @@ use serde_json::json;
 use tollgate_app::output::Output;
 use tollgate_platform::files::{self, FileError, FolderLock};
 use tollgate_platform::process;
+use tollgate_platform::volatile::Volatile;
 use tollgate_protocol::{Checkpoint, Digest};
 use tollgate_uplink::find_validators;
 use tollgate_validator::{Config, Handle, Hooks, Validator};
@@ -43,8 +44,8 @@ enum Command {
         /// Listen here for everyone else instead.
         #[arg(long, value_name = "ADDRESS")]
         api: Option<SocketAddr>,
-        /// Say that the log ends at this block, so that a network without witnesses resumes though its relays and
-        /// probers are away. If any validator was restored from a backup, this can undo payments.
+        /// Say that the log ends at this block, so that a network without witnesses resumes though a member, or its
+        /// relays and probers, are away. If any validator was restored from a backup, this can undo payments.
         #[arg(long, value_name = "HEIGHT")]
         resume_at: Option<u64>,
     },
@@ -100,6 +101,9 @@ async fn export(
     }
     let (shown, remembered) = tollgate_validator::remembered(&config)?;
     let has_voted = tollgate_validator::has_voted(&config)?;
+    // An emptied disk is a copy of another survivor's, and vouches for nothing.
+    let executed = high_water(&config)?.get().filter(|_| has_voted);
+    let remembered = remembered.max(executed.unwrap_or(0));
     // The file gets its name last, so an export that is killed can simply be run again.
     let draft = out.with_added_extension("draft");
     fs::remove_file(&draft).ok();
@@ -139,9 +143,9 @@ async fn export(
 }
 
 async fn serve(config: Config) -> anyhow::Result<()> {
-    let is_note_copied = !crate::found::is_fresh(&note_of(&config));
+    let high_water = Some(high_water(&config)?);
     let (note, is_first_start) = first_start(&config)?;
-    let config = Config { awaits_log: !is_first_start, is_note_copied, ..config };
+    let config = Config { awaits_log: !is_first_start, high_water, ..config };
     let signal = process::stop_signal()?;
     // These keep the list of validators beside the network file current, which is how a validator
     // that has lost its data finds its peers.
@@ -204,8 +208,17 @@ fn first_start(config: &Config) -> anyhow::Result<(PathBuf, bool)> {
             config.data.join(NOTE_IN_DATA).display()
         )
     })?;
+    Ok((note, named.is_empty() || named == founding_of(config)?.0))
+}
+
+/// Where this machine remembers the last block that the validator executed.
+fn high_water(config: &Config) -> Result<Volatile, FileError> {
+    Ok(Volatile::of(&config.key, founding_of(config)?))
+}
+
+fn founding_of(config: &Config) -> Result<Digest, FileError> {
     let founding = fs::read(&config.founding).map_err(FileError::at(&config.founding))?;
-    Ok((note, named.is_empty() || named == crate::found::founding_digest(&founding).0))
+    Ok(crate::found::founding_digest(&founding))
 }
 
 fn note_of(config: &Config) -> PathBuf {
@@ -248,7 +261,7 @@ async fn await_first_block(
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::found::{first_start_note, founding_digest, is_fresh, note_first_start};
+    use crate::found::{first_start_note, founding_digest};
 
     fn founder(folder: &Path) -> Config {
         let anywhere = SocketAddr::from(([127, 0, 0, 1], 0));
@@ -289,26 +302,6 @@ mod tests {
         // Not even root can read a folder as a file.
         fs::create_dir(key.with_added_extension("exported")).unwrap();
         end_export(&key, None).unwrap_err();
-    }
-
-    #[test]
-    fn a_note_that_comes_back_from_a_backup_is_told_from_the_ceremonys_own() {
-        let folder = tempfile::tempdir().unwrap();
-        let config = founder(folder.path());
-        let note = first_start_note(&config.key);
-        let hold_ceremony = || note_first_start(&config.key, founding_digest(b"this ceremony"));
-        hold_ceremony().unwrap();
-        assert!(is_fresh(&note));
-        let backup = folder.path().join("backup");
-        fs::copy(&note, &backup).unwrap();
-        fs::rename(&backup, &note).unwrap();
-        assert!(!is_fresh(&note) && first_start(&config).unwrap().1);
-
-        // As from yesterday's snapshot of the volume.
-        hold_ceremony().unwrap();
-        let yesterday = std::time::SystemTime::now() - Duration::from_secs(86_400);
-        fs::File::open(&note).unwrap().set_modified(yesterday).unwrap();
-        assert!(!is_fresh(&note));
     }
 
     #[test]

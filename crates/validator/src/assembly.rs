@@ -70,6 +70,8 @@ pub struct Setup {
     pub mirrors: Vec<tollgate_protocol::Mirror>,
     /// What it knows of the log from outside its disk.
     pub prior: Prior,
+    /// Keeps the next start's [`Prior::high_water`].
+    pub set_high_water: Box<dyn Fn(u64) + Send + Sync>,
 }
 
 impl Validator {
@@ -96,6 +98,7 @@ impl Validator {
             witnesses,
             mirrors,
             prior,
+            set_high_water,
         } = setup;
         let id = key.id();
         eras::keep(&network, disk.clone());
@@ -204,6 +207,7 @@ impl Validator {
             write_offs: validator.write_offs.clone(),
             heads: validator.heads.clone(),
             mint: validator.mint.clone(),
+            set_high_water,
             awaits_snapshot: is_placeholder,
         };
         let stop = context.stop.clone();

@@ -15,6 +15,7 @@ use tollgate_engine::wire::Interceptor;
 use tollgate_engine::{Application, BadFounding, Founding, Replay, Stop, Timing, TokioHost};
 use tollgate_ledger::{BadSnapshot, Ledger};
 use tollgate_platform::files::{self, FileError, FolderLock};
+use tollgate_platform::volatile::Volatile;
 use tollgate_protocol::{Network, NetworkId, Remembered, UnknownVersion, Version, Witnesses};
 use tollgate_uplink::Uplink;
 use tollgate_web::ListenError;
@@ -77,9 +78,9 @@ pub struct Config {
     /// Whether the log may have begun before. The program sets it, except at a founder's first start.
     #[serde(skip)]
     pub awaits_log: bool,
-    /// Whether the note that allows a first start may have come back from a backup. The program sets it.
+    /// Where the machine remembers the last block executed. The program sets it. Unset, the disk counts as current.
     #[serde(skip)]
-    pub is_note_copied: bool,
+    pub high_water: Option<Volatile>,
     /// The operator's word that the log ends at this height. It is in no file, which a backup would bring back.
     #[serde(skip)]
     pub resume_at: Option<u64>,
@@ -181,7 +182,7 @@ impl Config {
             witnesses: None,
             timing: Timing::default(),
             awaits_log: false,
-            is_note_copied: false,
+            high_water: None,
             resume_at: None,
         }
     }
@@ -298,7 +299,9 @@ pub fn start(config: &Config, hooks: Hooks) -> Result<Handle, StartError> {
         tracing::warn!(path = %path.display(), "the saved list of validators cannot be read, so a halted log may wait for every member; if the data folder is not an old copy, delete the list and start again");
     }
     let is_restart = network.origin().restart.is_some();
-    let may_have_run = config.awaits_log || config.is_note_copied;
+    let mark = config.high_water.clone();
+    let high_water = mark.as_ref().map_or(Some(0), Volatile::get);
+    let may_have_run = config.awaits_log || high_water != Some(0);
     if is_restart
         && !config.awaits_log
         && config.witnesses.as_ref().is_some_and(|own| *own != witnesses)
@@ -337,12 +340,14 @@ pub fn start(config: &Config, hooks: Hooks) -> Result<Handle, StartError> {
         mirrors,
         witnesses: WitnessChoice { founding: witnesses, configured: config.witnesses.clone() },
         prior: Prior {
-            awaits_bonded: may_have_run || is_restart || founding.base().is_some(),
+            awaits_bonded: may_have_run || founding.base().is_some(),
             listed: prior.listed.max(config.awaits_log.into()),
-            // A ceremony is its founders' word that their log has not begun.
+            // To run an upgrade is to say that its log has not begun. Unlike a ceremony, it can be repeated.
             resume_at: config.resume_at.or((!may_have_run).then_some(0)),
+            high_water,
             ..prior
         },
+        set_high_water: Box::new(move |height| mark.iter().for_each(|mark| mark.set(height))),
     };
     let launch = |application, resume| {
         let network = network.clone();

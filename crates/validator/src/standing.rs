@@ -37,6 +37,8 @@ pub struct Facts {
     pub remembered: u64,
     /// The height at which its operator says that the log ends.
     pub resume_at: Option<u64>,
+    /// The last block that it had executed before its start, if its machine remembers.
+    pub high_water: Option<u64>,
     /// Whether the witnesses have testified since its start.
     pub witnesses: Heard,
     /// Whether the relays or the probers have.
@@ -191,18 +193,21 @@ impl Facts {
         let Standstill { lasted, has_everyone, voters, max_faults, .. } = standstill;
         let is_witnessed = self.witnesses == Heard::Enough;
         let is_vouched_for = is_witnessed || self.resume_at == Some(self.height);
-        // A member that votes has heard enough. Relays cannot know a restart's newcomers before its first block,
-        // and there may be only one survivor.
-        let needs_no_bonded =
-            if self.height == 0 { is_witnessed || voters > 0 } else { voters > max_faults };
+        // A member that votes has heard enough. Relays cannot know a restart's newcomers before its first block.
+        let has_heard_enough = voters > max_faults || (self.height == 0 && is_witnessed);
         match self.bonded {
             _ if self.witnesses == Heard::TooFew => Some(Standing::AwaitingWitnesses),
-            _ if needs_no_bonded => None,
+            _ if has_heard_enough => None,
+            _ if !is_vouched_for && self.high_water > Some(self.height) => {
+                Some(Standing::RolledBack)
+            }
             Heard::TooFew if !is_vouched_for || lasted < timers::BONDED_NODES => {
                 Some(Standing::AwaitingBonded)
             }
-            Heard::Nobody if !is_vouched_for && !has_everyone => Some(Standing::AwaitingMembers),
-            _ => None,
+            _ if is_vouched_for || has_everyone => None,
+            // Relays may have seen nothing since a backup, and the absent member may have the rest.
+            Heard::Enough if self.high_water.is_some() => None,
+            _ => Some(Standing::AwaitingMembers),
         }
     }
 }
@@ -295,7 +300,16 @@ mod tests {
             Standing::of(&facts).may_vote()
         };
         assert!(!joins(100, 1) && joins(100, 2));
-        assert!(!joins(0, 0) && joins(0, 1));
+        assert!(!joins(0, 1) && joins(0, 2));
+    }
+
+    #[test]
+    fn with_no_witnesses_only_a_disk_that_its_machine_vouches_for_goes_on_without_a_member() {
+        let heard = Facts { witnesses: Heard::Nobody, ..after_a_power_cut() };
+        let standing = |high_water| Standing::of(&Facts { high_water, ..heard });
+        assert!(standing(Some(100)).may_vote());
+        assert_eq!(standing(Some(101)), Standing::RolledBack);
+        assert_eq!(standing(None), Standing::AwaitingMembers);
     }
 
     #[test]

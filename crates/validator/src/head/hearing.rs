@@ -27,6 +27,8 @@ pub struct Prior {
     pub is_list_damaged: bool,
     /// The height at which its operator says that the log ends.
     pub resume_at: Option<u64>,
+    /// The last block that it executed, if its machine has not been rebooted since. No backup brings this back.
+    pub high_water: Option<u64>,
 }
 
 /// Whether enough of some group have testified.
@@ -101,6 +103,10 @@ impl Hearing {
 
     pub fn resume_at(&self) -> Option<u64> {
         self.prior.resume_at
+    }
+
+    pub fn high_water(&self) -> Option<u64> {
+        self.prior.high_water
     }
 
     pub fn see_height(&mut self, certified: u64) {

@@ -122,6 +122,8 @@ impl Heads {
     pub async fn show(&self, theirs: Option<&Certified<Head>>) -> Reply {
         let context = &self.context;
         if !context.engine.status().has_rejoined {
+            // Clients do not testify, and one may be alone in having seen a block.
+            self.note(&Remembered { head: theirs.cloned(), checkpoint: None }).ok();
             return Ok(Response::Nonce(self.nonce));
         } else if !context.standing(true).serves(Service::Ledger) {
             return Err(RpcError::CatchingUp);
@@ -167,7 +169,10 @@ impl Heads {
         }
         if !has_rejoined {
             // An old disk does not know who has bonded or been appointed since.
-            self.note(key, is_known, &testimony.remembered)?;
+            self.note(&testimony.remembered)?;
+            if is_known {
+                context.hearing.update(|hearing| hearing.heard.insert(key));
+            }
             if self.may_restore(key.into()) && context.tip().height < testimony.remembered.height()
             {
                 return Ok(Response::Behind(self.restore(testimony.copies.clone()).await));
@@ -212,12 +217,7 @@ impl Heads {
     }
 
     /// Takes a caller's certificates.
-    fn note(
-        &self,
-        key: PublicKey,
-        is_known: bool,
-        remembered: &Remembered,
-    ) -> Result<(), RpcError> {
+    fn note(&self, remembered: &Remembered) -> Result<(), RpcError> {
         let Context { hearing, network, .. } = &*self.context;
         if remembered.era() > network.era() {
             return Err(RpcError::LacksEras(network.era()));
@@ -228,9 +228,6 @@ impl Heads {
         hearing.update(|hearing| {
             if genuine.height() > hearing.remembered.height() {
                 hearing.remembered = genuine;
-            }
-            if is_known {
-                hearing.heard.insert(key);
             }
         });
         Ok(())

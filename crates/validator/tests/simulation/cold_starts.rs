@@ -4,13 +4,14 @@ use std::time::Duration;
 
 use tollgate_engine::simulation::Simulation;
 use tollgate_protocol::Witnesses;
+use tollgate_protocol::rpc::Request;
 use tollgate_validator::Standing;
 
 use crate::IN_CALM;
 use crate::cluster::{Cluster, RELAY, Site, key};
 use crate::restores::{
     assert_nothing_is_lost, assert_wait, back_up, customers, four_validators, newest_head, restore,
-    testify, with_witnesses, without_witnesses,
+    resume_without_the_absent, testify, with_witnesses, without_witnesses,
 };
 use crate::witnesses::{ids, witnessed, witnesses};
 
@@ -65,9 +66,7 @@ fn with_no_witnesses_old_disks_wait_for_the_relay_however_long_it_is_away() {
     });
 }
 
-/// See journal/bugs/bug-known-2-no-witnesses-fork.md.
 #[test]
-#[should_panic(expected = "an old disk is voting")]
 fn with_no_witnesses_old_disks_wait_though_the_relay_has_seen_nothing_since_the_backup() {
     without_witnesses(async |cluster, clients| {
         let head = newest_head(&cluster.hosts[3]).await;
@@ -80,6 +79,29 @@ fn with_no_witnesses_old_disks_wait_though_the_relay_has_seen_nothing_since_the_
         }
         assert_wait(cluster, &cluster.hosts[..3], Standing::AwaitingMembers).await;
     });
+}
+
+#[test]
+fn with_no_witnesses_a_clients_head_or_the_machines_memory_stops_a_restore_of_every_disk() {
+    for is_rebooted in [true, false] {
+        without_witnesses(async |cluster, clients| {
+            let old_head = newest_head(&cluster.hosts[3]).await;
+            let images = back_up(cluster, clients).await;
+            let head = newest_head(&cluster.hosts[3]).await;
+            restore(cluster, images);
+            if !is_rebooted {
+                cluster.hosts.iter().for_each(Site::restart_process);
+            }
+            cluster.simulation.wait(Duration::from_secs(2)).await;
+            for site in &cluster.hosts {
+                if is_rebooted {
+                    site.ask(Request::Head(Some(head.clone().into()))).await.unwrap();
+                }
+                testify(cluster, site, &key(RELAY), &old_head).await.unwrap();
+            }
+            assert_wait(cluster, &cluster.hosts, Standing::RolledBack).await;
+        });
+    }
 }
 
 #[test]
@@ -130,7 +152,7 @@ fn a_file_that_names_former_witnesses_does_not_hold_up_the_return_from_a_power_c
     for successors in [2..6, 0..0] {
         with_witnesses(async |cluster, clients, all| {
             appoint(cluster, &cluster.hosts[3..], &ids(&all[..4])).await;
-            appoint(cluster, &cluster.hosts[..3], &ids(&all[successors])).await;
+            appoint(cluster, &cluster.hosts[..3], &ids(&all[successors.clone()])).await;
             all[..2].iter().for_each(|witness| witness.is_down.set(true));
             let head = newest_head(&cluster.hosts[0]).await;
             let awake = &cluster.hosts[1..];
@@ -139,6 +161,9 @@ fn a_file_that_names_former_witnesses_does_not_hold_up_the_return_from_a_power_c
                 site.machine.boot();
                 cluster.simulation.wait(Duration::from_secs(2)).await;
                 testify(cluster, site, &key(RELAY), &head).await.unwrap();
+            }
+            if successors.is_empty() {
+                resume_without_the_absent(cluster, awake, &head).await;
             }
             assert_nothing_is_lost(cluster, clients, awake).await;
         });

@@ -296,16 +296,36 @@ fn a_lying_witness_stops_neither_the_log_nor_its_return_from_a_power_cut_with_on
     });
 }
 
-/// The fourth stays dead, and the others must be voting within 10 s.
+/// The fourth stays dead. With witnesses, the others must be voting within 10 s.
 async fn cut_power_and_testify(cluster: &Cluster, head: &Certified<Head>) {
     let survivors = &cluster.hosts[..3];
     cluster.hosts.iter().for_each(|site| site.machine.cut_power());
     survivors.iter().for_each(|site| site.machine.boot());
+    call_after_a_start(cluster, survivors, head).await;
+    if head.unverified().witnesses.is_empty() {
+        resume_without_the_absent(cluster, survivors, head).await;
+    }
+    expect_votes(cluster, survivors).await;
+}
+
+/// With no witnesses, a power cut that a member does not survive looks just like a restore. So these wait, until two
+/// of their operators say that it was none.
+pub async fn resume_without_the_absent(cluster: &Cluster, sites: &[Site], head: &Certified<Head>) {
+    assert_wait(cluster, sites, Standing::AwaitingMembers).await;
+    sites[..2].iter().for_each(Site::resume);
+    call_after_a_start(cluster, sites, head).await;
+    expect_votes(cluster, sites).await;
+}
+
+async fn call_after_a_start(cluster: &Cluster, sites: &[Site], head: &Certified<Head>) {
     cluster.simulation.wait(Duration::from_secs(2)).await;
-    for site in survivors {
+    for site in sites {
         testify(cluster, site, &key(RELAY), head).await.unwrap();
     }
-    let all_vote = || survivors.iter().all(|site| site.status().voting);
+}
+
+async fn expect_votes(cluster: &Cluster, sites: &[Site]) {
+    let all_vote = || sites.iter().all(|site| site.status().voting);
     cluster.simulation.expect("the survivors to vote", Duration::from_secs(8), all_vote).await;
 }
 
@@ -473,7 +493,21 @@ fn with_no_witnesses_a_relays_head_keeps_old_disks_waiting_for_the_true_one() {
 }
 
 #[test]
-fn with_no_witnesses_a_power_cut_with_one_dead_heals_once_the_relay_has_called() {
+fn with_no_witnesses_a_kill_of_all_with_one_dead_heals_once_the_relay_has_called() {
+    without_witnesses(async |cluster, clients| {
+        assert_nothing_is_lost(cluster, clients, &cluster.hosts).await;
+        let head = newest_head(&cluster.hosts[3]).await;
+        let survivors = &cluster.hosts[..3];
+        cluster.hosts[3].machine.kill();
+        survivors.iter().for_each(Site::restart_process);
+        call_after_a_start(cluster, survivors, &head).await;
+        expect_votes(cluster, survivors).await;
+        assert_nothing_is_lost(cluster, clients, survivors).await;
+    });
+}
+
+#[test]
+fn with_no_witnesses_a_power_cut_with_one_dead_heals_on_its_operators_word() {
     without_witnesses(async |cluster, clients| {
         assert_nothing_is_lost(cluster, clients, &cluster.hosts).await;
         cut_power_and_testify(cluster, &newest_head(&cluster.hosts[3]).await).await;
