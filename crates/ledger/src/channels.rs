@@ -88,6 +88,15 @@ impl Channels {
         self.table.len() + self.idle.len()
     }
 
+    pub(crate) fn active(&self) -> impl Iterator<Item = &Channel> {
+        self.table.iter()
+    }
+
+    /// Gives up the escrow of channels whose records are lost.
+    pub(crate) fn release(&mut self, amount: Amount) {
+        self.escrow -= amount;
+    }
+
     pub(crate) fn idle(&self) -> &Idle {
         &self.idle
     }
@@ -357,7 +366,12 @@ impl Channel {
         if self.touched == epoch.0 as u16 { self.fresh } else { 0 }
     }
 
-    fn change(&self) -> Change {
+    pub fn relay(&self) -> RelayIndex {
+        self.relay
+    }
+
+    /// What closing it now would give back.
+    pub fn change(&self) -> Change {
         if self.closed {
             return Change { channel: self.id, payer: Payer::NONE, amount: Amount::ZERO };
         }

@@ -109,6 +109,13 @@ impl Earnings {
         index
     }
 
+    /// Sets how many channels lead to each relay.
+    pub fn recount_channels(&mut self, counts: &BTreeMap<RelayIndex, u64>) {
+        for (index, entry) in (0..).map(RelayIndex).zip(&mut self.relays) {
+            entry.channels = counts.get(&index).copied().unwrap_or(0);
+        }
+    }
+
     /// Notes that a channel is forgotten.
     pub fn remove_channel(&mut self, index: RelayIndex) {
         self.relays[index.0 as usize].channels -= 1;

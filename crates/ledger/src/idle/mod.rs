@@ -9,6 +9,7 @@
 //! runs as it does [nullifiers](crate::nullifiers), and the caller then [looks up](IdleLookups) what a block needs.
 
 mod lookups;
+mod lost;
 
 use std::ops::Range;
 use std::sync::Arc;

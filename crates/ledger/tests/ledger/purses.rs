@@ -191,3 +191,30 @@ fn payments_of_one_purse_may_carry_the_same_note_and_it_counts_once() {
     world.skip(AccountTx::LIFE_EPOCHS + 3);
     assert_eq!(world.buy(&purse(0), &note, Purchase::Pass), spent);
 }
+
+#[test]
+fn a_lost_run_of_idle_channels_gives_its_change_back_and_leaves_every_other_channel() {
+    let mut world = World::with(Params { channel_epochs: 60, ..params() });
+    let note = [world.note(size(5))];
+    let (payment, lost) = world.pay(&purse(0), &note, channel(10));
+    world.submit(payment);
+    world.claim(&lost, 3 * MIB).unwrap();
+    for mib in [20, 5] {
+        world.skip(2 * tollgate_ledger::IDLE_EPOCHS + 2);
+        world.buy(&purse(0), &[], channel(mib));
+    }
+    let mut snapshot = world.ledger.snapshot();
+    let [first, second] = &snapshot.flush_nullifiers().runs[..] else { panic!("not two runs") };
+    let mut bytes = Vec::new();
+    snapshot.write(&mut bytes).unwrap();
+    let restore = |bytes: &[u8]| tollgate_ledger::Ledger::restore(world.authority.network(), bytes);
+    let (mut ledger, _) = restore(&bytes).unwrap();
+    let slots = (0..).map(|place| tollgate_ledger::Slot { run: second.name, place });
+    ledger.close_lost_runs(&[first.name], slots.zip(second.records().unwrap().1));
+
+    // A ledger whose money does not add up cannot be read back.
+    let (ledger, _) = restore(&bytes_of(&ledger)).unwrap();
+    assert_eq!(ledger.purse(purse(0).id()), state(53 - 21 - 6 + 7, 25, 2));
+    assert_eq!(ledger.record_counts().channels, 2);
+    assert_eq!(ledger.supply().burned, world.ledger.supply().burned);
+}

@@ -183,7 +183,7 @@ impl Loss {
         if !self.is_certain(kept) {
             return format!(
                 "The restart was from too few disks, or from damaged ones. It may have lost blocks after {}, in epoch \
-                 {} or later, or the record of unspent notes.",
+                 {} or later, or the record of unspent notes or idle channels.",
                 kept.height, kept.unsettled
             );
         }

@@ -16,8 +16,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_engine::Replay;
 use tollgate_ledger::{
-    BadSnapshot, Event, FlushedNullifiers, Ledger, Lookup, LookupResults, Nullifier, Settlement,
-    Snapshot,
+    BadSnapshot, Event, FlushedNullifiers, IdleAnswers, Ledger, Lookup, LookupResults, Nullifier,
+    Settlement, Snapshot,
 };
 use tollgate_protocol::{
     BadGenesis, Boundary, Checkpoint, Digest, DrawProof, Epoch, Era, EraProof, Genesis, Loss,
@@ -33,7 +33,7 @@ use crate::storage::batches::BatchStore;
 use crate::storage::catalogue::Catalogue;
 use crate::storage::disk::{BATCHES_DIR, Disk};
 use crate::storage::epoch_files::EpochFiles;
-use crate::storage::idle::IdleFiles;
+use crate::storage::idle::{self, IdleFiles};
 use crate::storage::segment::Damaged;
 use crate::sync::epochs::History;
 use crate::wire::batch::Payload;
@@ -105,6 +105,10 @@ pub enum Shortfall {
         "{0} is damaged or missing, and without it the unspent notes that were bought until then are lost"
     )]
     Notes(String),
+    #[error(
+        "{0} is damaged or missing, and without it those channels are closed, with any unclaimed receipts unpaid"
+    )]
+    Channels(String),
     #[error("the final block {0} cannot be executed without {1}")]
     Lookup(u64, String),
 }
@@ -273,10 +277,13 @@ pub(crate) fn export(
         Ok(())
     };
     let mut lost_notes = None;
+    let mut lost_runs = Vec::new();
     for segment in carried.catalogue.repair(&**disk) {
         // The new ledger would stop at the first lookup in a page that nobody has.
         if segment.span.is_run() {
-            return Err(Damaged(segment).into());
+            lack(Shortfall::Channels(segment.span.file()))?;
+            lost_runs.push(segment);
+            continue;
         } else if carried.catalogue.is_hot(&segment) {
             lack(Shortfall::Notes(segment.span.file()))?;
             lost_notes = Some(segment);
@@ -287,6 +294,7 @@ pub(crate) fn export(
             "a past era's file is damaged or missing; reclaims that need it will wait for a copy"
         );
     }
+    carried.catalogue.segments.retain(|segment| !lost_runs.contains(segment));
     let store = BatchStore::open(disk.clone());
     let pledges = Pledges::load(network, &**disk);
     let mut idle = IdleFiles::default();
@@ -314,7 +322,15 @@ pub(crate) fn export(
             break;
         }
         let lookups = ledger.idle_lookups(&transactions);
-        ledger.provide(idle.answer(&carried.catalogue, &**disk, &lookups)?);
+        let answers = match lost_runs.iter().find(|run| lookups.runs.contains(&run.span.start)) {
+            None => idle.answer(&carried.catalogue, &**disk, &lookups)?,
+            Some(_) if lookups.is_empty() => IdleAnswers::default(),
+            Some(run) => {
+                lack(Shortfall::Lookup(block.height, run.span.file()))?;
+                break;
+            }
+        };
+        ledger.provide(answers);
         let executed = executor::apply(
             &mut ledger,
             log.engine_state(),
@@ -356,6 +372,11 @@ pub(crate) fn export(
         }
     }
 
+    if !lost_runs.is_empty() {
+        let lost = Vec::from_iter(lost_runs.iter().map(|run| run.span.start));
+        let kept = carried.catalogue.runs().flat_map(|run| idle::records(&**disk, *run));
+        ledger.close_lost_runs(&lost, kept);
+    }
     // Flushing makes the result the same whichever snapshot the replay began from.
     let mut snapshot = ledger.snapshot();
     let flushed = snapshot.flush_nullifiers();

@@ -128,6 +128,13 @@ impl IdleFiles {
     }
 }
 
+/// Every record of a run that has just been found whole. It blocks.
+pub fn records(disk: &dyn Disk, segment: Segment) -> impl Iterator<Item = (Slot, IdleChannel)> {
+    (0..segment.pages).flat_map(move |number| {
+        PageId { segment, number }.records(&segment.page(disk, number).expect("it was just read"))
+    })
+}
+
 /// The records on these pages that are looked up. It blocks.
 pub fn read(
     disk: &dyn Disk,

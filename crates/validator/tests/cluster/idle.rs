@@ -11,9 +11,7 @@ fn files_of_idle_channels(rig: &Rig, validator: usize) -> Vec<PathBuf> {
     files.map(|file| file.path()).collect()
 }
 
-/// Open: see `journal/bugs/bug-known-5-lost-notes-file.md`.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "no way to restart: notes/channels-")]
 async fn a_network_restarts_without_a_file_of_idle_channels_that_every_survivor_has_lost() {
     let mut rig = Rig::started(2_000).await;
     rig.open_channel().await;
