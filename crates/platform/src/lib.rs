@@ -9,6 +9,8 @@ mod links;
 #[cfg_attr(windows, path = "windows.rs")]
 mod os;
 pub mod process;
+#[cfg(unix)]
+pub mod reserved;
 pub mod testing;
 pub mod text;
 #[cfg(unix)]

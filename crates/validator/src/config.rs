@@ -1,6 +1,7 @@
 //! A validator on a real machine: its configuration file, and starting it.
 
 use std::fs::{self, File};
+use std::mem::ManuallyDrop;
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
@@ -15,6 +16,7 @@ use tollgate_engine::wire::Interceptor;
 use tollgate_engine::{Application, BadFounding, Founding, Replay, Stop, Timing, TokioHost};
 use tollgate_ledger::{BadSnapshot, Ledger};
 use tollgate_platform::files::{self, FileError, FolderLock};
+use tollgate_platform::reserved::ReservedFolder;
 use tollgate_platform::volatile::Volatile;
 use tollgate_protocol::{Network, NetworkId, Remembered, UnknownVersion, Version, Witnesses};
 use tollgate_uplink::Uplink;
@@ -106,6 +108,8 @@ pub struct Handle {
     api: SocketAddr,
     host: Arc<TokioHost>,
     log: NetworkId,
+    /// The engine outlives a handle that is only dropped, and so must this.
+    engine_folder: ManuallyDrop<ReservedFolder>,
     _folder: FolderLock,
 }
 
@@ -323,7 +327,7 @@ pub fn start(config: &Config, hooks: Hooks) -> Result<Handle, StartError> {
     }
     disk.claim(&network);
     let log = network.log();
-    let engine_folder = disk.path(ENGINE);
+    let engine_folder = ReservedFolder::take(&disk.path(ENGINE))?;
     let setup = Setup {
         network: network.clone(),
         key: identity.clone(),
@@ -365,7 +369,7 @@ pub fn start(config: &Config, hooks: Hooks) -> Result<Handle, StartError> {
         };
         let application =
             hooks.application.into_iter().fold(application, |inner, wrap| wrap(inner));
-        Ok(tollgate_engine::start(engine, config.peers, &engine_folder, application)?)
+        Ok(tollgate_engine::start(engine, config.peers, engine_folder.path(), application)?)
     };
     let validator = Validator::start::<_, StartError>(setup, || config.genesis(&network), launch)?;
     let routes = hooks.api.into_iter().fold(server::routes(&validator), |inner, wrap| wrap(inner));
@@ -377,7 +381,8 @@ pub fn start(config: &Config, hooks: Hooks) -> Result<Handle, StartError> {
         validator.clone(),
     ));
     validator.context.spawn(validator_list::show_to_absent(validator.clone()));
-    Ok(Handle { validator, api, host, log, _folder: folder })
+    let engine_folder = ManuallyDrop::new(engine_folder);
+    Ok(Handle { validator, api, host, log, engine_folder, _folder: folder })
 }
 
 /// Whether a list of validators was saved, and none that can be read says how far the log has come.
@@ -447,5 +452,6 @@ impl Handle {
     pub async fn stop(self) {
         self.validator.stop().await;
         self.host.shut_down().await;
+        drop(ManuallyDrop::into_inner(self.engine_folder));
     }
 }
