@@ -1,6 +1,8 @@
 //! The files in which a node keeps the eras that it has followed, so that it never goes back to a retired key.
 
 use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, PoisonError};
+use std::time::Duration;
 
 use tollgate_platform::files;
 use tollgate_protocol::{Digest, Network, SavedEras, codec};
@@ -9,6 +11,7 @@ use tollgate_protocol::{Digest, Network, SavedEras, codec};
 pub const FILE: &str = "eras";
 
 const FORMAT: u8 = 1;
+const RETRY: Duration = Duration::from_secs(1);
 
 /// What a file holds. One that is missing or damaged holds nothing, and its eras are fetched again.
 pub fn read(path: &Path) -> SavedEras {
@@ -25,14 +28,48 @@ pub fn keep(network: &Network, paths: Vec<PathBuf>) {
     for path in &paths {
         network.restore(&read(path));
     }
-    let save = move |eras: &SavedEras| {
-        let failures = Vec::from_iter(paths.iter().filter_map(|path| write(path, eras).err()));
-        if let Some(error) = failures.first().filter(|_| failures.len() == paths.len()) {
-            tracing::warn!(%error, "the validators' new keys were not saved");
-        }
-    };
+    let files = Arc::new(Files { paths, unsaved: Mutex::default() });
+    let save = move |eras: &SavedEras| files.save(eras);
     save(&network.saved_eras());
     network.save_with(save);
+}
+
+/// A node's copies.
+struct Files {
+    paths: Vec<PathBuf>,
+    /// What no file has taken yet.
+    unsaved: Mutex<Option<SavedEras>>,
+}
+
+impl Files {
+    /// An era lasts months, so a disk that is full just then must be tried again.
+    fn save(self: &Arc<Self>, eras: &SavedEras) {
+        let mut unsaved = self.unsaved.lock().unwrap_or_else(PoisonError::into_inner);
+        let was_unsaved = unsaved.take().is_some();
+        let Err(error) = self.write(eras) else { return };
+        *unsaved = Some(eras.clone());
+        if !was_unsaved {
+            tracing::warn!(%error, "the validators' new keys are not saved yet");
+            let files = Arc::downgrade(self);
+            std::thread::spawn(move || {
+                while files.upgrade().is_some_and(|files| !files.retry()) {
+                    std::thread::sleep(RETRY);
+                }
+            });
+        }
+    }
+
+    /// Returns whether all is saved.
+    fn retry(&self) -> bool {
+        let mut unsaved = self.unsaved.lock().unwrap_or_else(PoisonError::into_inner);
+        unsaved.take_if(|eras| self.write(eras).is_ok());
+        unsaved.is_none()
+    }
+
+    /// Writes every file. One is enough.
+    fn write(&self, eras: &SavedEras) -> Result<(), files::FileError> {
+        self.paths.iter().map(|path| write(path, eras)).reduce(Result::or).unwrap_or(Ok(()))
+    }
 }
 
 fn write(path: &Path, eras: &SavedEras) -> Result<(), files::FileError> {
@@ -82,5 +119,25 @@ mod tests {
             std::fs::write(path, "damaged").unwrap();
             assert_eq!(start().era(), EraNumber(2));
         }
+    }
+
+    #[test]
+    fn an_era_that_could_not_be_saved_is_saved_once_the_disk_takes_it() {
+        let folder = tempfile::tempdir().unwrap();
+        let obstacle = folder.path().join("data");
+        std::fs::write(&obstacle, "no folder").unwrap();
+        let path = obstacle.join(FILE);
+        let network = Authority::default().network().clone();
+        keep(&network, vec![path.clone()]);
+        let validators = Authority::default();
+        validators.begin_era(Boundary::ORIGIN);
+        network.restore(&validators.network().saved_eras());
+        assert!(!path.exists());
+        std::fs::remove_file(obstacle).unwrap();
+        let is_saved = |_| {
+            std::thread::sleep(RETRY);
+            read(&path) == network.saved_eras()
+        };
+        assert!((0..30).any(is_saved), "the next start would trust the retired keys");
     }
 }
