@@ -34,8 +34,8 @@ const EPOCHS_AT_ONCE: usize = 8;
 /// Every epoch must be certified by the sitting validators or taken over by their era, have the root that the ledger has for it, and follow from the one before. Every
 /// committee is drawn again and every score worked out again. No score may exceed what its majority measured, no pay may exceed its
 /// cap or what was signed, none may be held or burned against the rules, and the money must add up.
-/// Of epochs whose rows the validators have pruned, only the summaries are checked. An epoch that
-/// every validator has lost is reported, and passed over.
+/// Of epochs whose rows the validators have pruned, only the summaries are checked. If every validator
+/// has lost an epoch, it checks the rest, and then fails.
 /// Unless a quorum confirms where the epochs end, it checks those that it finds, and then fails.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  tollgate verify --network devnet/network.toml")]
@@ -46,6 +46,11 @@ pub struct Arguments {
     /// Then write a network file that names the present era and validators, to hand on to others.
     #[arg(long, value_name = "FILE")]
     save: Option<PathBuf>,
+    /// Succeed though these epochs are lost.
+    // Off by default, since validators could hide cooked books so. Give it for a loss that is known and explained.
+    // It has no gain to measure. See journal/bugs/bug-manual-1.31-verify-passes-a-lost-epoch.md.
+    #[arg(long, value_name = "EPOCHS", value_delimiter = ',')]
+    accept_lost: Vec<u64>,
 }
 
 #[derive(Default, Serialize)]
@@ -132,7 +137,13 @@ pub async fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
         let old: Contents = tollgate_config::load(&arguments.network)?;
         tollgate_config::save_public(path, &Contents { eras, endpoints, ..old })?;
     }
-    output.show(&verdict, verdict.text())
+    output.show(&verdict, verdict.text())?;
+    let lost = Vec::from_iter(verdict.lost_epochs.iter().map(Epoch::to_string)).join(",");
+    ensure!(
+        verdict.lost_epochs.iter().all(|epoch| arguments.accept_lost.contains(&epoch.0)),
+        "some epochs are lost, so the books cannot be checked in full; if that loss is known, add --accept-lost {lost}"
+    );
+    Ok(())
 }
 
 impl Verdict {

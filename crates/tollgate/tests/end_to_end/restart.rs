@@ -584,6 +584,41 @@ fn a_lone_survivor_restarts_only_with_a_declared_loss_which_verify_lists() {
     assert!(String::from_utf8(tollgate(&verify).stdout).unwrap().contains("may have lost blocks"));
 }
 
+#[test]
+fn a_note_that_a_volumes_snapshot_brings_back_does_not_begin_a_restart_again() {
+    let mut net = Devnet::start(&["--relays", "1", "--probers", "0", "--witnesses", "0"]);
+    for role in ["relay", "client"] {
+        net.stop(&net.all(role)[0], Signal::KILL);
+    }
+    let survivors = stop_when_stalled(&net);
+    survivors.iter().for_each(|survivor| drop(export(survivor, "handover.bin", &[]).unwrap()));
+    refound(&net.all("validator"), &file(&survivors[0], "handover.bin"));
+    // A second name brings back the very file, as a snapshot does.
+    let note = "validator.key.first-start";
+    let mut notes = Vec::from_iter(net.all("validator").iter().map(|founder| file(founder, note)));
+    notes.extend(survivors.iter().map(|survivor| file(survivor, "validator.key.exported")));
+    notes.iter().for_each(|note| fs::hard_link(note, format!("{note}.snapshot")).unwrap());
+    net.all("validator").iter().for_each(|founder| net.restart(founder));
+    for founder in net.all("validator") {
+        wait("the first block", || (!Path::new(&file(&founder, note)).exists()).then_some(()));
+    }
+
+    for founder in net.all("validator") {
+        net.stop(&founder, Signal::KILL);
+        let mut folders = fs::read_dir(&founder.data).unwrap().flatten();
+        let log = folders.find(|it| it.file_name().to_string_lossy().starts_with("restart-"));
+        fs::remove_dir_all(log.unwrap().path()).unwrap();
+        fs::remove_file(file(&founder, "restart/network.validators.toml")).ok();
+    }
+    notes.iter().for_each(|note| fs::rename(format!("{note}.snapshot"), note).unwrap());
+    net.all("validator").iter().for_each(|founder| net.restart(founder));
+    // Longer than relays get to object.
+    std::thread::sleep(std::time::Duration::from_secs(75));
+    for founder in net.all("validator") {
+        assert_eq!(founder.read("/v1/status")["height"], 0, "a second log has begun");
+    }
+}
+
 /// Why a founder that is alone at the ceremony gives up.
 fn found_alone(net: &Devnet, founder: &Node, handover: &Path) -> String {
     let mut plan = format!("name = 'devnet'\nrestart_from = '{}'\n", handover.display());
@@ -795,13 +830,19 @@ fn a_restart_keeps_the_summary_of_an_epoch_whose_rows_are_damaged_and_waits_for_
         assert_eq!(root(founder, 0), roots[0]);
     }
     let verify = ["verify", "--network", &file(&witness, "restart/network.toml")];
-    assert_eq!(succeed(&verify)["lost_epochs"], serde_json::json!([1]));
+    assert_eq!(verify_without_epoch_1(&verify)["lost_epochs"], serde_json::json!([1]));
 
     fs::rename(&found_later, witness.data.join("epochs/1")).unwrap();
     assert_eq!(root(&founders[1], 1), roots[1]);
     let verdict = succeed(&verify);
     assert_eq!(verdict["pruned_epochs"], 1);
     assert_eq!(verdict["lost_epochs"], serde_json::json!([]));
+}
+
+fn verify_without_epoch_1(verify: &[&str]) -> Value {
+    let refusal = attempt(verify).expect_err("a lost epoch went unnoticed");
+    assert!(refusal.contains("--accept-lost 1"), "{refusal}");
+    succeed(&[verify, &["--accept-lost", "1"]].concat())
 }
 
 #[test]
@@ -816,7 +857,7 @@ fn verify_accepts_a_restart_whose_only_survivor_has_lost_an_epoch() {
     let founders = restart_from_one(&mut net, "recent_epochs = 2", lose);
     founders.iter().for_each(|founder| drop(founder.read("/v1/supply")));
     let verify = ["verify", "--network", &file(&founders[0], "restart/network.toml")];
-    let verdict = succeed(&verify);
+    let verdict = verify_without_epoch_1(&verify);
     assert_eq!(verdict["lost_epochs"], serde_json::json!([1]));
     assert_eq!(verdict["pruned_epochs"], 0, "more than that epoch was left unchecked");
 
