@@ -23,6 +23,7 @@ use crate::execution::write_off::WriteOffs;
 use crate::head::appointment::WitnessChoice;
 use crate::head::chain::Chain;
 use crate::head::hearing::{Hearing, Prior};
+use crate::head::notices::{self, Notices};
 use crate::head::service::Heads;
 use crate::inbox;
 use crate::mempool::dissemination::Mempool;
@@ -128,7 +129,7 @@ impl Validator {
         let context = Arc::new(Context {
             chain: Watch::new(chain),
             hearing: Watch::new(Hearing::open(prior, &network, &*disk)),
-            notices: Default::default(),
+            notices: Notices::load(&*disk).into(),
             progress: Watch::new(progress),
             ledger: Arc::new(RwLock::new(ledger)),
             workers: Semaphore::new(workers.max(1)),
@@ -176,7 +177,7 @@ impl Validator {
             list_signer: ListSigner::start(context.clone()),
             mint: Mint::start(context.clone(), nullifiers.clone()),
             barrier: ReadBarrier::start(context.clone(), admission.clone()),
-            blocking: Blocking::start(context.clone(), mirrors),
+            blocking: Blocking::start(context.clone(), peers.clone(), mirrors),
             limits: ReadLimits::new(rate_limits),
             context: context.clone(),
             endpoints,
@@ -193,6 +194,7 @@ impl Validator {
         adapter.attach(&validator);
         context.spawn(inbox::receive(validator.clone(), inbox));
         context.spawn(inbox::tick(validator.clone()));
+        context.spawn(delete_notices(validator.clone()));
         let executor = Executor {
             context: context.clone(),
             mempool: validator.mempool.clone(),
@@ -216,6 +218,17 @@ impl Validator {
             stop.cancel();
         });
         Ok(validator)
+    }
+}
+
+/// Deletes what witnesses have given back, once an epoch has settled since the log went on.
+async fn delete_notices(validator: Arc<Validator>) {
+    let Validator { context, archive, .. } = &*validator;
+    context.progress.until(|_| context.engine.status().caught_up).await;
+    if context.disk.exists(notices::FILE) {
+        archive.newest_from(context.tip().epoch.next()).await;
+        let disk = context.disk.clone();
+        context.host.compute(move || disk.remove(notices::FILE)).await;
     }
 }
 

@@ -55,6 +55,7 @@ async fn blocked(
 ) -> Result<Response, Failure> {
     api.validator.freshen().await?;
     api.validator.charge_rows(from, api.validator.blocking.reports().max(1))?;
+    api.validator.blocking.catch_up().await;
     let rows = serde_json::to_vec(&api.validator.blocking.table()).expect("rows are JSON");
     Ok(([(header::CONTENT_TYPE, "application/json")], api.charge(from, rows)?).into_response())
 }

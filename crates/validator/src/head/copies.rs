@@ -17,6 +17,7 @@ use tollgate_protocol::{
 
 use crate::context::Context;
 use crate::head::chain::Chain;
+use crate::head::notices;
 use crate::mempool::dissemination::Mempool;
 use crate::storage::secrets;
 use crate::wire::batch::{Batch, Payload};
@@ -153,8 +154,9 @@ impl Copies {
             let opened =
                 copies.into_iter().filter_map(|sealed| secrets::open::<Content>(key, &sealed));
             let (blocks, batches): (Vec<_>, Vec<_>) = opened.unzip();
-            for item in batches.iter().flatten() {
-                context.notices.lock().take_back(item);
+            let notices = context.notices.lock().take_back(batches.iter().flatten());
+            if let Some(notices) = notices {
+                context.disk.write(notices::FILE, &notices);
             }
             let batches =
                 batches.into_iter().flatten().filter_map(|bytes| Batch::parse(bytes.into()));

@@ -8,6 +8,10 @@ use std::collections::{BTreeSet, VecDeque};
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::{Digest, codec};
 
+use crate::storage::disk::Disk;
+
+/// Those that have come back. Their blocks are on disk by then, and are not asked for again after a restart.
+pub const FILE: &str = "committee/notices";
 /// A witness keeps one validator's copy of each block, and validators get a signature a few blocks apart.
 const REPEATS: usize = 8;
 /// Of notices in one copy: a pledge from each of the most members.
@@ -26,6 +30,15 @@ pub struct Notices {
 }
 
 impl Notices {
+    /// It blocks.
+    pub fn load(disk: &dyn Disk) -> Self {
+        let bytes = disk.read(FILE, 0, usize::MAX).unwrap_or_default();
+        let saved: Vec<Vec<u8>> = codec::decode(&bytes, bytes.len()).unwrap_or_default();
+        let mut notices = Self::default();
+        notices.take_back(saved.iter());
+        notices
+    }
+
     pub fn send(&mut self, topic: Digest, notice: &impl BorshSerialize) {
         self.outgoing.push_back((codec::encode(&(TAG, topic, notice)), REPEATS));
         while self.outgoing.iter().map(|(bytes, _)| bytes.len()).sum::<usize>() > BYTES_PER_COPY {
@@ -44,14 +57,17 @@ impl Notices {
         notices
     }
 
-    /// Takes an item of a copy that has come back, if it is a notice.
-    pub fn take_back(&mut self, item: &[u8]) {
-        if item.first() == Some(&TAG)
-            && self.returned_bytes + item.len() <= MAX_RETURNED_BYTES
-            && self.returned.insert(item.to_vec())
-        {
-            self.returned_bytes += item.len();
+    /// Takes the notices among the items of copies that have come back. If any is new, returns [`FILE`]'s content.
+    pub fn take_back<'a>(&mut self, items: impl Iterator<Item = &'a Vec<u8>>) -> Option<Vec<u8>> {
+        let before = self.returned_bytes;
+        for item in items.filter(|item| item.first() == Some(&TAG)) {
+            if self.returned_bytes + item.len() <= MAX_RETURNED_BYTES
+                && self.returned.insert(item.clone())
+            {
+                self.returned_bytes += item.len();
+            }
         }
+        (self.returned_bytes > before).then(|| codec::encode(&self.returned))
     }
 
     /// Those on a topic that have come back, unchecked.

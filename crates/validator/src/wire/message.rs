@@ -70,6 +70,17 @@ pub enum Fetch {
     Eras(EraNumber),
     /// What it lacks of a final block, and who has pledged to write that off. From protocol version 3.
     WriteOff(Digest),
+    /// Some of the reports of blocking that it has taken after this one, and the last one's number. From version 3.
+    Blocked(ReportNumber),
+}
+
+/// A report's place among those that one validator has taken.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ReportNumber {
+    /// Drawn at each start, when the count begins again.
+    pub run: u128,
+    /// From 1.
+    pub count: u64,
 }
 
 /// Names a segment: the nullifiers of the epochs from `start` until just before `end`, all of one era.

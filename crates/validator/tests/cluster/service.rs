@@ -339,9 +339,7 @@ async fn members_that_are_heard_and_do_not_vote_leave_no_fault_to_spare() {
     rig.finish().await;
 }
 
-/// See journal/bugs/bug-core-5-stale-blocked.md.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "it does not list a report that it missed")]
 async fn a_validator_lists_a_blocked_relay_that_has_reached_only_the_others() {
     let rig = Rig::started(60_000).await;
     let listed = report_blocking(&rig).await;

@@ -258,6 +258,15 @@ fn disks_from_an_earlier_era_wait_once_they_are_shown_the_next_and_a_retired_key
 
 #[test]
 fn epochs_keep_their_certificates_when_every_disk_is_restored_from_an_earlier_era() {
+    keep_certificates(false);
+}
+
+#[test]
+fn epochs_keep_their_certificates_though_restored_validators_are_killed_as_they_heal() {
+    keep_certificates(true);
+}
+
+fn keep_certificates(are_killed: bool) {
     Simulation::run(0, async |simulation| {
         let all = witnesses([0, 1, 2, 3]);
         let cluster = short_eras(&simulation, ids(&all));
@@ -278,11 +287,18 @@ fn epochs_keep_their_certificates_when_every_disk_is_restored_from_an_earlier_er
             simulation.wait(Duration::from_secs(1)).await;
             let last = cluster.hosts[0].status().settled_epoch.unwrap();
             let before = certificates(&cluster.hosts[0], last).await;
+            let height = cluster.hosts[0].status().cosigned_height;
 
             restore(&cluster, images);
             for site in &cluster.hosts {
                 let eras = cluster.network.eras_after(EraNumber::GENESIS);
                 site.ask(Request::ShowEras(eras)).await.unwrap();
+            }
+            if are_killed {
+                let have_blocks =
+                    || cluster.hosts.iter().all(|site| site.status().height >= height);
+                simulation.expect("the witnesses' copies", IN_CALM, have_blocks).await;
+                cluster.hosts.iter().for_each(Site::restart_process);
             }
             reach(&cluster, &cluster.hosts, 2).await;
             simulation.wait(Duration::from_secs(10)).await;
