@@ -44,6 +44,8 @@ pub const REAPPOINTING_BLOCK: Duration = Duration::from_secs(60);
 /// Twice the longest pause between a relay's calls. Bonded nodes get this long to object, even to
 /// what witnesses or the operator have said.
 pub const BONDED_NODES: Duration = Duration::from_secs(60);
+/// A block that is this old when it is executed was stamped by a slow clock. No delay of a working log is so long.
+pub const SLOW_LOG: Duration = Duration::from_secs(30);
 
 // Its disk.
 

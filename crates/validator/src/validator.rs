@@ -1,6 +1,7 @@
 //! A running validator's parts, and its status.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::Serialize;
 use tollgate_engine::{Engine, HandoverStep};
@@ -25,12 +26,13 @@ use crate::signing::directory::DirectoryService;
 use crate::signing::gateway::GatewayKeys;
 use crate::signing::mint::Mint;
 use crate::signing::validator_list::ListSigner;
-use crate::standing::Standing;
+use crate::standing::{Facts, Standing};
 use crate::sync::epochs::Archive;
 use crate::sync::idle::IdleStore;
 use crate::sync::nullifiers::NullifierStore;
 use crate::sync::peers::Peers;
 use crate::sync::snapshots::Snapshots;
+use crate::timers;
 
 /// A running validator, without its sockets. [`start`](crate::start) adds those.
 pub struct Validator {
@@ -145,7 +147,7 @@ impl Validator {
         Status {
             id: self.context.me,
             standing,
-            problem: standing.problem(),
+            problem: standing.problem().or_else(|| self.time_problem(&facts, &engine)),
             caught_up: standing.is_caught_up(),
             known_height: facts.finalized.max(facts.remembered),
             cosigned_height: self.context.chain.read(Chain::cosigned).min(tip.height),
@@ -169,6 +171,20 @@ impl Validator {
             known_version: self.context.versions.known,
             upgrade: self.context.upgrade_notice(),
         }
+    }
+
+    /// While a member is away, the log may need the vote of one whose clock is slow, and then keeps that clock's time.
+    fn time_problem(&self, facts: &Facts, engine: &tollgate_engine::Status) -> Option<String> {
+        let Context { host, me, .. } = &*self.context;
+        let is_away = |member| member != me && !engine.reachable.contains(member);
+        let age = Duration::from_millis(host.now().ms_since(self.context.tip().time));
+        let lag = age.saturating_sub(facts.since_last_block);
+        (lag > timers::SLOW_LOG && engine.committee.iter().any(is_away)).then(|| {
+            format!(
+                "a member is away, and the ledger's time is {} s behind this clock: check every validator's clock",
+                lag.as_secs()
+            )
+        })
     }
 
     /// Why it has stopped, if that was for a protocol version that it does not know.

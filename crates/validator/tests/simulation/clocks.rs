@@ -18,6 +18,11 @@ fn settles_with_one_down(clock_error_ms: i64) {
         simulation
             .expect("epochs to go on settling", IN_CALM, || settled() >= Some(Epoch(3)))
             .await;
+        let problem = || cluster.hosts[0].status().problem.unwrap_or_default();
+        assert!(!problem().contains("clock"));
+        if clock_error_ms < -60_000 {
+            simulation.expect("an alarm", 10 * IN_CALM, || problem().contains("clock")).await;
+        }
     });
 }
 
