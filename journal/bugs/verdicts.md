@@ -13,14 +13,14 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | core 2 | Backups older than the witnesses' appointment fork the log | Fixed: [entry](bug-core-2-backup-before-witnesses.md) |
 | core 3 | An absent nominee blocks every new era | Fixed: [entry](bug-core-3-absent-nominee.md) |
 | core 4 | Claim windows run out while validators reappoint | Partly fixed: [entry](bug-core-4-reappointing-runs-on.md). Left: an era can still be certified with no cosignature meanwhile |
-| core 5 | A cut-off validator serves a wrong `/v1/blocked` | Partly fixed: [entry](bug-core-5-stale-blocked.md). Expected to fail: `a_validator_lists_a_blocked_relay_that_has_reached_only_the_others` |
+| core 5 | A cut-off validator serves a wrong `/v1/blocked` | Fixed: [entry](bug-core-5-stale-blocked.md) |
 | core 6 | A lost cache folder stops a validator from starting | Fixed: [entry](bug-core-6-lost-cache-folder.md) |
 | core 7 | A slowly read answer is cut after 120 s | Fixed: [entry](bug-core-7-slow-table.md) |
 | core 8 | A leaver that stops promptly can halt the ledger | Fixed: [entry](bug-core-8-early-leaver.md) |
 | operator 1 | Claim windows run out in a halt | Same as core 4 |
 | operator 2 | A rolled-back disk is exported with no declared loss | Fixed: [entry](bug-operator-2-export-ignores-known-height.md) |
 | operator 3 | Old backups fork beside live witnesses | Same as core 2 |
-| operator 4 | Backups from before a restart's first start fork | Partly fixed: [entry](bug-operator-4-restored-first-start.md). Expected to fail: `a_note_that_a_volumes_snapshot_brings_back_within_the_hour_is_not_fresh` |
+| operator 4 | Backups from before a restart's first start fork | Fixed: [entry](bug-operator-4-restored-first-start.md) |
 | operator 5 | A flipped bit silently shortens an export | Fixed: [entry](bug-operator-5-short-export.md) |
 | operator 6 | A relay with a restart's network file admits no invited user | Fixed: [entry](bug-operator-6-restart-file-lacks-approvals.md) |
 | operator 7 | A restart that replaces a witness certifies nothing | Fixed: [entry](bug-operator-7-restart-with-other-witnesses.md) |
@@ -111,11 +111,11 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | traffic 15 | After a fast upload, the session stalls unsigned | Fixed: [entry](bug-traffic-15-stall-after-a-fast-upload.md) |
 | traffic 16 | The HTTP proxy cuts a site's refusal of an upload | Fixed: [entry](bug-traffic-16-http-refusal-is-cut.md) |
 | known 1 | Witnesses cannot give back a large block | Fixed: [entry](bug-known-1-large-blocks-not-copied.md) |
-| known 2 | With no witnesses, restored validators fork | Partly fixed: [entry](bug-known-2-no-witnesses-fork.md). Expected to fail: `with_no_witnesses_old_disks_wait_though_the_relay_has_seen_nothing_since_the_backup` |
+| known 2 | With no witnesses, restored validators fork | Fixed: [entry](bug-known-2-no-witnesses-fork.md). No fix is possible where no validator and no caller has a trace of the later blocks, or for images of memory |
 | known 3 | A restored wallet pays twice | Partly fixed: [entry](bug-known-3-restored-wallet-pays-twice.md). Left: a client's or a relay's payments under protocol version 2. Expected to fail: `a_restored_client_asks_before_it_pays_an_id_on_a_ledger_without_names` |
 | known 4 | A restart from one survivor silently loses a transfer | Fixed: [entry](bug-known-4-lone-survivor.md) |
-| known 5 | One lost file of notes prevents a restart | Partly fixed: [entry](bug-known-5-lost-notes-file.md). Left: a lost file of idle channels still stops the export. Expected to fail: `a_network_restarts_without_a_file_of_idle_channels_that_every_survivor_has_lost` |
-| known 6 | Root writes through a planted link | Partly fixed: [entry](bug-known-6-root-writes-through-a-link.md). Left: the engine's files, while root runs a validator |
+| known 5 | One lost file of notes prevents a restart | Fixed: [entry](bug-known-5-lost-notes-file.md) |
+| known 6 | Root writes through a planted link | Fixed: [entry](bug-known-6-root-writes-through-a-link.md) |
 | known 7 | Five unpaid links crash a relay | Fixed: [entry](bug-known-7-far-offsets-crash-a-relay.md) |
 | known 8 | An outage of 4 s resets a young connection | Fixed: [entry](bug-known-8-short-outage-resets.md) |
 | known 9 | After a crash under the TUN, traffic goes directly | Fixed: [entry](bug-known-9-tun-crash-goes-direct.md) |
@@ -351,7 +351,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | manual 1.28 | A hostile rendezvous; a marked handshake | Same as J117 and J119 |
 | manual 1.29 | An open proxy with no password runs after a warning | Fixed: [entry](bug-manual-1-29-open-proxy.md) |
 | manual 1.30 | A new quota; a late backlog | Same as J114 and J14 |
-| manual 1.31 | `verify` succeeds though an epoch was lost | Open |
+| manual 1.31 | `verify` succeeds though an epoch was lost | Fixed: [entry](bug-manual-1.31-verify-passes-a-lost-epoch.md) |
 | manual 1.32 | The amnesia guard is model-checked only for small committees | Not a bug: no failure is known. It is a gap in the evidence |
 | manual 2.1 | N43 had no expected failure | Same as manual 3.1 |
 | manual 2.2 | P8's expected failure | Same as J110 |
@@ -386,7 +386,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | manual 4.3 | A refused transaction can still run later | Fixed: [entry](bug-manual-4.3-refused-payment-runs-later.md) |
 | manual 4.4 | `verify` cannot check the books across a lost or pruned epoch | Open |
 | manual 4.5 | A relay loses unsaved receipts | Same as J34 |
-| manual 4.6 | A node that cannot save new validators' keys only warns | Open |
+| manual 4.6 | A node that cannot save new validators' keys only warns | Fixed: [entry](bug-manual-4.6-eras-not-saved.md) |
 | manual 4.7 | A tiny payment is never refunded | Fixed: [entry](bug-manual-4.7-dust-not-refunded.md) |
 | manual 4.8 | A prober that cannot disclose loses its probes' cost | Same as J42 |
 | scores 3 | A prober blames a relay for its own first hop's refusal | Fixed: [entry](bug-scores-3-first-hops-refusal.md) |
