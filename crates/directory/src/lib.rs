@@ -204,7 +204,7 @@ impl Directory {
         self.dealer.set_has_census(in_force.is_some());
     }
 
-    /// Takes the rows, the roster and the length of the newest settled epoch, and forgets relays that have
+    /// Takes the rows, the roster, the length and the end of the newest settled epoch, and forgets relays that have
     /// left or gone quiet. An epoch with no draw gave no scores, and needs no roster.
     pub fn settle(
         &mut self,
@@ -212,10 +212,12 @@ impl Directory {
         roster: Option<&Roster>,
         length_ms: u64,
         is_bonded: impl Fn(RelayId) -> bool,
-        now: Timestamp,
+        end: Timestamp,
     ) {
-        let kept_ms = Self::KEPT_EPOCHS * self.network.params().epoch_ms;
-        let is_quiet = |entry: &Announcement| now.ms_since(entry.heard) >= kept_ms;
+        let epoch_ms = self.network.params().epoch_ms;
+        // The ledger's time stands still in a halt, so a relay that announced all through one seems quiet after it.
+        let kept_ms = Self::KEPT_EPOCHS * epoch_ms + length_ms.saturating_sub(epoch_ms);
+        let is_quiet = |entry: &Announcement| end.ms_since(entry.heard) >= kept_ms;
         let quiet = self.entries.iter().filter(|(_, entry)| is_quiet(entry));
         self.lapsed.extend(quiet.map(|(&relay, entry)| (relay, entry.descriptor.clone())));
         self.lapsed.retain(|&relay, _| is_bonded(relay));

@@ -322,7 +322,6 @@ impl DirectoryService {
             *self.standings.lock() = Some(settled.clone());
             let mut directory = self.directory.clone().write_owned().await;
             let ledger = self.context.ledger.clone().read_owned().await;
-            let now = self.context.tip().time;
             let this = self.clone();
             let settle = move || {
                 // Blocks wait while the ledger is read, and the rest takes a second with 200,000 relays.
@@ -333,7 +332,13 @@ impl DirectoryService {
                 let length_ms = summary.end_ms.ms_since(summary.start_ms);
                 let roster = settled.draw.as_ref().map(|draw| &draw.roster);
                 directory.note_census(settled.probes.rows());
-                directory.settle(settled.payouts.rows(), roster, length_ms, is_bonded, now);
+                directory.settle(
+                    settled.payouts.rows(),
+                    roster,
+                    length_ms,
+                    is_bonded,
+                    summary.end_ms,
+                );
                 this.prefixes.lock().set_listed(directory.prefixes());
                 directory.known()
             };
