@@ -51,6 +51,9 @@ pub(crate) struct Slot {
     pub evicted: CancellationToken,
 }
 
+/// Keeps a connection out of both counts, until it is dropped.
+pub(super) struct Exemption<'a>(&'a Slot);
+
 impl Admission {
     /// A client that has paid for [`Self::BUSY_BYTES`] more recently than this is never evicted.
     const IDLE: Duration = Duration::from_secs(30);
@@ -121,6 +124,13 @@ impl Slot {
         });
     }
 
+    /// It is a sink, of which a census admits only so many. Neither a flood nor a user may push it out, and it
+    /// takes no user's place.
+    pub(super) fn exempt(&self) -> Exemption<'_> {
+        self.unpaid_permit.lock().take();
+        Exemption(self)
+    }
+
     /// It has paid for so many more bytes.
     pub fn mark_paid(&self, bytes: ByteCount, now: Instant) {
         if let Some(client) = self.admission.table.lock().clients.get_mut(&self.number) {
@@ -136,8 +146,22 @@ impl Slot {
     pub fn mark_closing(&self) {
         let was_client = self.admission.table.lock().clients.remove(&self.number).is_some();
         if was_client {
-            let permit = self.admission.unpaid.enter_with(self.address, self.evicted.clone());
-            *self.unpaid_permit.lock() = Some(permit);
+            self.mark_unpaid();
+        }
+    }
+
+    fn mark_unpaid(&self) {
+        let permit = self.admission.unpaid.enter_with(self.address, self.evicted.clone());
+        *self.unpaid_permit.lock() = Some(permit);
+    }
+}
+
+impl Drop for Exemption<'_> {
+    fn drop(&mut self) {
+        let Self(slot) = self;
+        let is_client = slot.admission.table.lock().clients.contains_key(&slot.number);
+        if !is_client {
+            slot.mark_unpaid();
         }
     }
 }
@@ -175,5 +199,15 @@ mod tests {
         old.mark_attached(last);
         old.mark_paid(ByteCount(1), last);
         assert!(new.make_room(last));
+    }
+
+    #[test]
+    fn a_sink_takes_no_users_place_and_is_unpaid_again_after_its_census() {
+        let admission = Arc::new(Admission::new(&Budget::within(1 << 16, 1)));
+        let [sink, user] = [(); 2].map(|()| admission.enter([192, 0, 2, 1].into()));
+        let exemption = sink.exempt();
+        assert!(user.make_room(Instant::now()) && !sink.is_unpaid());
+        drop(exemption);
+        assert!(sink.is_unpaid() && !sink.evicted.is_cancelled());
     }
 }

@@ -3,7 +3,7 @@
 use std::future::poll_fn;
 
 use bytes::Bytes;
-use tokio::time::{Instant, timeout};
+use tokio::time::timeout;
 use tollgate_protocol::census::{FromSink, Timing};
 use tollgate_transport::wire::Deframer;
 use tollgate_transport::{RawStream, next_message};
@@ -27,8 +27,7 @@ pub(super) async fn serve(
     let FromSink::Hello(hello) = hello.ok()?.ok()? else { return None };
     census.uplink.catch_up(hello.ticket.era()).await;
     let (sink, mut granted) = census.admit(*hello).map_err(|denial| stream.deny(denial)).ok()?;
-    // A flood of unpaid connections must not push it out.
-    peer.slot.mark_attached(Instant::now());
+    let _exempt = peer.slot.exempt();
     peer.link.set_packet_size(PACKET_BYTES);
     stream.grant();
     let serve = async {
