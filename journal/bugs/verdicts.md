@@ -200,6 +200,11 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | scores 1 | A full, busy relay scores a seventh of its link | Fixed: [entry](bug-scores-1-probes-lose-their-priority.md) |
 | scores 2 | `deny_hosts` takes a busy exit's score, and stalls its users | Fixed: [entry](bug-scores-1-probes-lose-their-priority.md) |
 | pay leads | Saving limits bonds a relay that has unstaked | Fixed: [entry](bug-pay-lead-1-saving-limits-bonds-again.md) |
+| pay leads 5, 11, 12 | Sinks take users' places; a stop is lost; a halt empties the directory | Fixed: [entry](bug-pay-leads-5-11-12.md) |
+| pay lead 10 | The page's speed does not slow a relay that has another limit | Fixed: [entry](bug-j104-new-limits-cut-streams.md) |
+| owners 2 | A relay's statement is frozen or wrong after a declared loss | Fixed: [entry](bug-owners-2-statement-after-a-loss.md) |
+| owners 3 | A restart of the network bonds a node that has left | Fixed: [entry](bug-owners-3-restart-bonds-a-leaver.md) |
+| owners 4 | `relay status` shows no earnings for the last release's relay | Fixed: [entry](bug-owners-4-new-status-old-relay.md) |
 | core leads | Votes and resignations are miscounted as the committee shrinks | Fixed: [entry](bug-core-leads-shrinking-committee.md) |
 | J1 | Five times the target load overloads the ledger, with no recovery | Open ([entry](bug-j1-overload-and-memory.md)) |
 | J2 | Witnesses keep only small blocks | Same as known 1 |
@@ -237,7 +242,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | J34 | A relay's crash or lost disk loses unclaimed receipts | Open |
 | J35 | A relay cut off beyond the claim window loses receipts | Open ([entry](bug-k4-long-halt.md)) |
 | J36 | An overloaded or unmeasured relay's held pay is burned | Partly fixed: [entry](bug-j36-pay-beyond-the-caps.md). Expected to fail: `a_relay_that_is_missed_in_an_outage_beside_a_full_one_is_paid_for_it_by_its_next_score`, `a_relay_that_probers_missed_in_an_outage_is_paid_for_those_hours_though_it_soon_leaves` |
-| J37 | A relay with a tiny quota is never paid in full | Open ([entry](bug-n142-quota-is-never-paid.md)). Expected to fail: `users_with_no_other_relay_get_the_full_speed_for_nine_tenths_of_a_quota` |
+| J37 | A relay with a tiny quota is never paid in full | Partly fixed: [entry](bug-j37-tiny-quota.md). Expected to fail: `users_with_no_other_relay_get_the_full_speed_for_nine_tenths_of_a_quota` |
 | J38 | Honest relays score too low | Open |
 | J39 | Neighbours lower or delay a newcomer's score | Open |
 | J40 | A ring keeps a prefix contested | Open ([entry](bug-n138-narrowed-committee-needs-one-prober.md)) |
@@ -300,11 +305,11 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | J97 | The upgrade from format 1 stops traffic, and adds fields to old epochs | Open |
 | J98 | After that upgrade, a relay's statement can count too little | Open |
 | J99 | A relay needs more memory than its guide said; a benchmark fails | Open |
-| J100 | A relay does not notice that a firewall closed its port | Open |
+| J100 | A relay does not notice that a firewall closed its port | Fixed: [entry](bug-j100-closed-port.md) |
 | J101 | A restored relay can bring back a retired secret | Open ([entry](bug-n104-restored-relay-loses-its-secret.md)) |
 | J102 | A large genesis uses up the validators' allowance | Open |
 | J103 | The default rate limits are untried with 40,000 relays | Open |
-| J104 | New limits restart a relay, and cut long streams | Open |
+| J104 | New limits restart a relay, and cut long streams | Fixed: [entry](bug-j104-new-limits-cut-streams.md) |
 | J105 | A relay that favours probes inflates its score | Open ([entry](bug-n43-inflated-scores.md)). Expected to fail: `a_relay_that_favours_probes_scores_only_what_it_offers_users`, `a_fast_link_on_call_scores_within_a_quarter_of_the_mean_link` |
 | J106 | An exit is paid for junk, and for uploads that it drops | Open ([entry](bug-n44-junk-and-dropped-uploads.md)). Expected to fail: `junk_that_an_application_reads_is_not_paid_for`, `an_upload_that_an_exit_acknowledges_and_drops_is_not_paid_for` |
 | J107 | The record of spent notes grows for ever | Open ([entry](bug-n168-notes-are-kept-for-ever.md)). Expected to fail: `a_spent_note_is_forgotten_in_the_end` |

@@ -38,6 +38,9 @@ pub struct Config {
     pub first_hops: Option<Invitation>,
     /// The prober's other measurers.
     pub hosts: Vec<RemoteMeasurer>,
+    /// This process has seen the prober's owner unstake it, so it does not bond again.
+    #[serde(skip)]
+    pub has_left: bool,
 }
 
 /// How one machine measures.
@@ -108,6 +111,7 @@ impl Default for Config {
             measurer: MeasurerConfig::default(),
             first_hops: None,
             hosts: Vec::new(),
+            has_left: false,
         }
     }
 }

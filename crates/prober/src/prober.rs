@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tokio::time::{sleep, timeout};
@@ -81,6 +82,7 @@ fn launch(
     let conduct = hooks.conduct.unwrap_or(Arc::new(Plain));
     let state = Arc::new(ProberState {
         id: key.id(),
+        has_left: config.has_left.into(),
         key,
         uplink,
         wallet,
@@ -118,6 +120,11 @@ impl Prober {
     /// Where its page is served.
     pub fn api(&self) -> Option<SocketAddr> {
         self.api
+    }
+
+    /// Whether it has seen its owner unstake it.
+    pub fn has_left(&self) -> bool {
+        self.state.has_left.load(Relaxed)
     }
 
     /// What pays for its channels.
@@ -195,16 +202,23 @@ impl ProberState {
         let epoch = Duration::from_millis(self.uplink.network().params().epoch_ms);
         let pause = (epoch / 6).min(LONGEST_PAUSE);
         let uplink = self.uplink.with_hedge_delay(timers::LEDGER_HEALTH / 3);
+        let log = uplink.network().log();
         loop {
-            let problem =
-                match timeout(timers::LEDGER_HEALTH, uplink.account(self.id.account())).await {
-                    Ok(Ok(account)) => {
-                        let has_left = account.bonds.iter().all(|bond| bond.role != Role::Prober);
-                        self.status.set_account(account);
-                        has_left.then_some(LEFT)
+            let problem = match timeout(timers::LEDGER_HEALTH, uplink.account(self.id.account()))
+                .await
+            {
+                Ok(Ok(account)) => {
+                    let bond = account.bonds.iter().find(|bond| bond.role == Role::Prober).copied();
+                    // A new log that lacks its bond may only have lost it.
+                    if uplink.network().log() == log {
+                        self.has_left
+                            .store(bond.is_none_or(|bond| bond.returns.is_some()), Relaxed);
                     }
-                    Ok(Err(_)) | Err(_) => Some(SILENT),
-                };
+                    self.status.set_account(account);
+                    bond.is_none().then_some(LEFT)
+                }
+                Ok(Err(_)) | Err(_) => Some(SILENT),
+            };
             self.status.set_problem(problem.map(str::to_owned));
             sleep(pause.mul_f32(tollgate_runtime::random_range(0.5..1.0))).await;
         }
@@ -214,7 +228,7 @@ impl ProberState {
     async fn bond(&self, stake: Amount) -> Result<(), BondError> {
         let account = self.uplink.account(self.id.account()).await?;
         let bond = account.bonds.iter().find(|bond| bond.role == Role::Prober);
-        if bond.is_none_or(|bond| bond.returns.is_none()) {
+        if bond.map_or(!self.has_left.load(Relaxed), |bond| bond.returns.is_none()) {
             let least = self.uplink.network().params().prober_stake;
             let stake = stake.max(least).max(bond.map_or(least, |bond| bond.stake));
             let available = account.balance + bond.map_or(Amount::ZERO, |bond| bond.stake);

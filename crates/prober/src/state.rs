@@ -16,6 +16,8 @@ use crate::status::Status;
 
 /// A prober's key, money, machines and status.
 pub(crate) struct ProberState {
+    /// The log that it started on has shown that its owner unstaked it.
+    pub has_left: std::sync::atomic::AtomicBool,
     pub id: ProberId,
     pub key: SecretKey,
     pub uplink: Uplink,

@@ -139,6 +139,18 @@ impl Config {
         self.claim_within_quota(params).over_ms(cost.payload_ms).saturating_add(cost.overhead)
     }
 
+    /// The same, as a mean rate.
+    pub(crate) fn probe_rate(&self, params: &Params) -> Rate {
+        Rate(self.monthly_probe_bytes(params).0 / (MONTH_MS / 8_000))
+    }
+
+    /// The same with another's speed, quota, hours and pause, which are what can change while a relay runs.
+    pub fn with_limits_of(&self, other: &Self) -> Self {
+        let &Self { claim_mbps, limit_mbps, monthly_quota_gb, paused, .. } = other;
+        let hours = other.hours.clone();
+        Self { claim_mbps, limit_mbps, monthly_quota_gb, hours, paused, ..self.clone() }
+    }
+
     pub(crate) fn quota(&self) -> Option<ByteCount> {
         self.monthly_quota_gb.map(|gb| ByteCount(gb.saturating_mul(1_000_000_000)))
     }
@@ -227,6 +239,8 @@ impl Config {
     }
 }
 
+const MONTH_MS: u64 = 31 * 24 * 3_600_000;
+
 /// What a month of routine probes costs a relay.
 struct ProbeCost {
     /// Their payload, in time at the claimed rate.
@@ -240,7 +254,6 @@ impl ProbeCost {
     const OVERHEAD_PER_PROBE: u64 = 28_000;
 
     fn of(params: &Params) -> Self {
-        const MONTH_MS: u64 = 31 * 24 * 3_600_000;
         let epochs = MONTH_MS.div_ceil(params.epoch_ms);
         let probes = epochs.saturating_mul(params.committee_size.into());
         Self {

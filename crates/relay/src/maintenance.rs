@@ -46,7 +46,7 @@ pub(crate) type Traffic = Arc<Mutex<VecDeque<Rate>>>;
 
 /// Counts each second's traffic, and drains the relay outside its hours or over its quota.
 pub(crate) async fn enforce_hours_and_quota(
-    config: Arc<Config>,
+    config: watch::Receiver<Arc<Config>>,
     earnings: Arc<Earnings>,
     traffic: Traffic,
     status: watch::Sender<Status>,
@@ -65,6 +65,7 @@ pub(crate) async fn enforce_hours_and_quota(
         traffic.push_back(Rate((carried - before).0.saturating_mul(8)));
         drop(traffic);
 
+        let config = config.borrow().clone();
         let reason = drain_reason(&config, earnings.accounts.lock().carried_this_month());
         draining_since = reason.map(|_| draining_since.unwrap_or_else(Instant::now));
         let drain = Duration::from_secs(config.drain_seconds);

@@ -93,7 +93,7 @@ pub struct Notice {
 /// What an [`Overview`] is read from.
 pub(crate) struct Sources {
     pub id: RelayId,
-    pub config: Arc<Config>,
+    pub config: watch::Receiver<Arc<Config>>,
     pub uplink: Uplink,
     pub registration: watch::Receiver<Registration>,
     pub status: watch::Receiver<Status>,
@@ -125,7 +125,7 @@ impl Overview {
             listed: registration.is_listed,
             reachability: registration.reachability,
             blocked: relay.blocking.verdict(),
-            exit: relay.config.exit.enabled,
+            exit: relay.config.borrow().exit.enabled,
             resting: status.drain_reason,
             notices: Vec::new(),
             upgrade: relay.uplink.upgrade_notice(),
@@ -236,6 +236,7 @@ impl Overview {
 
     /// Settings that do not have the effect that they seem to.
     fn add_settings_notices(&mut self, Sources { config, uplink, .. }: &Sources) {
+        let config = config.borrow().clone();
         let claim = config.claim_within_quota(uplink.network().params());
         let probes = config.monthly_probe_bytes(uplink.network().params());
         if config.quota().is_some_and(|quota| probes.0 > quota.0 / 10) {

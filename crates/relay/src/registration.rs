@@ -4,10 +4,11 @@ use std::cmp::Reverse;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::maybe_done;
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 use tokio::time::sleep;
 use tollgate_platform::{clock, files};
 use tollgate_protocol::rpc::{Request, Response, RpcError};
@@ -35,6 +36,8 @@ pub(crate) struct Registration {
     pub error: Option<RegistrationError>,
     /// Validators have its address.
     pub is_listed: bool,
+    /// The log that it started on has shown that its owner unstaked it.
+    pub has_left: bool,
 }
 
 /// How long a relay waits, this time, before it announces itself again.
@@ -54,7 +57,9 @@ pub(crate) async fn run(
     mut claim: watch::Receiver<Rate>,
     mut status: watch::Receiver<Status>,
     registration: watch::Sender<Registration>,
+    unreached: Arc<Notify>,
 ) {
+    let log = host.uplink.network().log();
     let params = host.uplink.network().params().clone();
     let pause = longest_pause(&params);
     let ingress = Ingress::restore(&host, listening);
@@ -79,14 +84,19 @@ pub(crate) async fn run(
         let error = registrar.renew(claimed).await.err();
         let is_done = error.is_none();
         let is_unanswered = matches!(error, Some(RegistrationError::NoLedger(_)));
+        // A new log that lacks its bond may only have lost it.
+        let has_left =
+            matches!(error, Some(RegistrationError::Left | RegistrationError::Leaving(_)))
+                && registrar.host.uplink.network().log() == log;
         registrar.registration.send_modify(|registration| {
+            registration.has_left = has_left || registration.has_left && !is_done;
             if let Some(new) = error.as_ref().filter(|_| registration.error != error) {
                 tracing::warn!("{new} {}", new.remedy());
             }
             registration.error = error;
             registration.is_listed |= is_done;
         });
-        match &registrar.listing.ingress {
+        match &mut registrar.listing.ingress {
             Some(ingress) if is_done => {
                 backoff = Backoff::default();
                 unanswered = patience.clone();
@@ -94,6 +104,8 @@ pub(crate) async fn run(
                     () = sleep(announce_pause(&params)) => {}
                     _ = claim.changed() => {}
                     () = ingress.closed() => {}
+                    // A firewall may have closed its port.
+                    () = unreached.notified() => ingress.retest(),
                 }
             }
             _ if is_unanswered => unanswered.pause().await,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::{Notify, Semaphore, watch};
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
@@ -26,6 +26,7 @@ use crate::census::{Census, CensusPlanner};
 use crate::identity::{AddressProofs, RotatingIdentity};
 use crate::overview::Sources;
 use crate::reachability::{CheckLimit, Host, PortMapper, last_prefix, port_mapper};
+use crate::registration::Registration;
 use crate::schedule::Scheduler;
 use crate::sessions::SessionTable;
 use crate::settle::Earnings;
@@ -115,7 +116,10 @@ pub fn start_with(
     sessions.with(|sessions| sessions.handle_unplaced(archive.accounts.unplaced()));
     let earnings = Arc::new(Earnings::new(archive.accounts, uplink.clone()));
     let status = watch::Sender::<Status>::default();
-    let registration = watch::Sender::default();
+    let has_left = config.has_registered;
+    let registration = watch::Sender::new(Registration { has_left, ..Registration::default() });
+    let current = watch::Sender::new(config.clone());
+    let unreached = Arc::new(Notify::new());
     let claim = watch::Sender::new(config.claim_within_quota(params));
     let server =
         assemble_server(&config, &key, &uplink, &hooks, &sessions, &earnings, &status, udp);
@@ -124,7 +128,7 @@ pub fn start_with(
     let sources = Arc::new(Sources {
         id,
         blocking: server.services.blocking.clone(),
-        config: config.clone(),
+        config: current.subscribe(),
         uplink: uplink.clone(),
         registration: registration.subscribe(),
         status: status.subscribe(),
@@ -148,7 +152,8 @@ pub fn start_with(
         earnings: earnings.clone(),
         status: status.subscribe(),
         scheduler: scheduler.clone(),
-        is_claim_lowered: config.claim_within_quota(params) < config.claim(),
+        config: current.subscribe(),
+        unreached: unreached.clone(),
         on_paid: hooks.on_paid,
     };
     tasks.spawn(claimed.claim_after_losses(key.clone(), uplink.clone()));
@@ -170,14 +175,12 @@ pub fn start_with(
     tasks.spawn(payouts.run());
     let traffic = sources.traffic.clone();
     tasks.spawn(maintenance::enforce_hours_and_quota(
-        config.clone(),
+        current.subscribe(),
         earnings.clone(),
         traffic,
         status.clone(),
     ));
-    if let Some(quota) = config.quota() {
-        tasks.spawn(crate::settle::quota::pace(quota, sources.clone()));
-    }
+    tasks.spawn(crate::settle::quota::pace(sources.clone()));
     tasks.spawn(maintenance::expire_channels(uplink.clone(), sessions.clone()));
     tasks.spawn(maintenance::follow_ledger(
         id,
@@ -192,6 +195,7 @@ pub fn start_with(
         claim.subscribe(),
         status.subscribe(),
         registration,
+        unreached,
     ));
     tasks.spawn(server.services.udp.clone().run(address, identity.clone()));
     if let Some(api) = api {
@@ -204,6 +208,8 @@ pub fn start_with(
         sources,
         status,
         claim,
+        config: current,
+        server: server.clone(),
         local_contact: identity.info().contact(id, address),
         api_address,
         mapper,
@@ -220,6 +226,8 @@ pub struct Relay {
     sources: Arc<Sources>,
     status: watch::Sender<Status>,
     claim: watch::Sender<Rate>,
+    config: watch::Sender<Arc<Config>>,
+    server: Arc<Server>,
     /// With the address that it listens on.
     local_contact: Contact,
     api_address: Option<SocketAddr>,
@@ -258,6 +266,31 @@ impl Relay {
     /// How it is doing.
     pub fn overview(&self) -> Overview {
         Overview::of(&self.sources)
+    }
+
+    /// Whether it has seen its owner unstake it.
+    pub fn has_left(&self) -> bool {
+        self.sources.registration.borrow().has_left
+    }
+
+    /// Takes on the [limits](Config::with_limits_of) of another configuration. Open streams go on within them.
+    pub fn change_limits(&self, other: &Config) -> Result<(), StartError> {
+        let config = self.config.borrow().with_limits_of(other);
+        if let Some(error) = config.validation_error() {
+            return Err(StartError::Config(error));
+        }
+        let params = self.network().params();
+        let limit = config.limit();
+        let Server { sessions, overhead, backlog, cover, services, .. } = &*self.server;
+        self.set_limit(limit);
+        sessions.with(|sessions| sessions.set_credit_rule(CreditRule::new(params, limit)));
+        overhead.set_limit(limit);
+        backlog.set_limit(limit);
+        cover.set_limit(limit);
+        services.pipes.set_limit(limit);
+        self.set_claim(config.claim_within_quota(params));
+        self.config.send_replace(Arc::new(config));
+        Ok(())
     }
 
     /// Registers another claim. The limit stays as it is.

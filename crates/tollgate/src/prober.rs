@@ -75,7 +75,7 @@ pub fn run(Arguments { command }: Arguments, output: Output) -> anyhow::Result<(
             let mut config = Config::load(&config)?;
             config.api = api.or(config.api);
             config.measurer.link_mbps = link_mbps.unwrap_or(config.measurer.link_mbps);
-            restarts::run_across(Runtime::new, async || serve(&config).await)
+            restarts::run_across(Runtime::new, async || serve(&mut config).await)
         }
         Command::Host { config } => Runtime::new()?.block_on(async {
             let config = HostConfig::load(&config)?;
@@ -89,7 +89,7 @@ pub fn run(Arguments { command }: Arguments, output: Output) -> anyhow::Result<(
     }
 }
 
-async fn serve(config: &Config) -> anyhow::Result<Ended> {
+async fn serve(config: &mut Config) -> anyhow::Result<Ended> {
     let uplink = Uplink::following(&config.network, config.source, &config.data)?;
     let log = uplink.network().log();
     let key = files::read_key(&config.key)?;
@@ -109,6 +109,7 @@ async fn serve(config: &Config) -> anyhow::Result<Ended> {
             return Err(error).context("the prober stopped because it cannot write its data");
         }
     };
+    config.has_left = prober.has_left();
     prober.stop().await?;
     drop(owner);
     Ok(ended)

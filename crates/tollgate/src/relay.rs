@@ -7,17 +7,16 @@ mod init;
 mod invite;
 mod limits;
 pub mod report;
+mod settings;
 mod site;
 
 use std::io::IsTerminal;
-use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::Context;
 use clap::{Args, Subcommand};
-use futures::FutureExt;
-use tokio::sync::{Notify, watch};
+use tokio::sync::watch;
 use tollgate_app::output::Output;
 use tollgate_app::restarts::{self, Ended};
 use tollgate_platform::home::Home;
@@ -27,6 +26,8 @@ use tollgate_relay::{Config, Relay};
 use tollgate_swap::Customer;
 use tollgate_uplink::Uplink;
 use tollgate_wallet::{Origin, RequestId};
+
+use self::settings::{Overrides, Settings};
 
 /// Carry users' traffic, and be paid for it.
 #[derive(Args)]
@@ -78,22 +79,6 @@ enum Command {
     },
 }
 
-#[derive(Args, Clone, Copy)]
-struct Overrides {
-    /// Where clients connect.
-    #[arg(long, value_name = "ADDRESS")]
-    listen: Option<SocketAddr>,
-    /// Where to serve the page and the metrics.
-    #[arg(long, value_name = "ADDRESS")]
-    api: Option<SocketAddr>,
-    /// The speed to claim, in megabits a second.
-    #[arg(long, value_name = "MBPS")]
-    claim_mbps: Option<f64>,
-    /// The speed to hold all traffic to.
-    #[arg(long, value_name = "MBPS")]
-    limit_mbps: Option<f64>,
-}
-
 pub fn run(Arguments { command, config: path }: Arguments, output: Output) -> anyhow::Result<()> {
     // One thread carries ten gigabits a second. With four it carried less, for a third more CPU.
     let runtime = || tokio::runtime::Builder::new_current_thread().enable_all().build();
@@ -104,20 +89,26 @@ pub fn run(Arguments { command, config: path }: Arguments, output: Output) -> an
         loaded => Ok(loaded?),
     };
     if let Command::Run(overrides) = command {
-        let restart = Arc::new(Notify::new());
+        let mut settings = Settings::new(path.clone(), config()?, overrides);
         let mut unserved = Some(path.clone());
         let mut current = None;
         let mut has_registered = false;
         return restarts::run_across(runtime, async || {
-            let config = Config { has_registered, ..config()? };
+            let config = Config { has_registered, ..settings.update(config()?) };
             let stop = process::stop_signal()?;
-            let relay = start(config.clone(), overrides)?;
+            let relay = start(config.clone())?;
             let customer = trade(&config, relay.uplink())?;
             let current = current.get_or_insert_with(|| watch::Sender::new(customer.clone()));
             current.send_replace(customer.clone());
-            if let Some(path) = unserved.take_if(|_| config.api.is_some()) {
+            if let Some(path) = unserved.take_if(|_| settings.file.api.is_some()) {
                 let network = relay.network().genesis().name.clone();
-                match site::start(path, &config, network, restart.clone(), current.subscribe()) {
+                match site::start(
+                    path,
+                    &settings.file,
+                    network,
+                    settings.saved.clone(),
+                    current.subscribe(),
+                ) {
                     // A log must not have the key.
                     Ok(link) if std::io::stdout().is_terminal() => output
                         .show(&serde_json::json!({ "page": link }), format!("Your page: {link}"))?,
@@ -125,7 +116,7 @@ pub fn run(Arguments { command, config: path }: Arguments, output: Output) -> an
                     Err(error) => tracing::warn!("the owner's page is not served: {error:#}"),
                 }
             }
-            serve(relay, stop, &restart, &mut has_registered).await
+            serve(relay, stop, &mut settings, &mut has_registered).await
         });
     }
     runtime()?.block_on(async {
@@ -166,14 +157,7 @@ fn rotate(path: &Path, output: Output) -> anyhow::Result<()> {
     )
 }
 
-fn start(config: Config, overrides: Overrides) -> anyhow::Result<Relay> {
-    let config = Config {
-        listen: overrides.listen.unwrap_or(config.listen),
-        api: overrides.api.or(config.api),
-        claim_mbps: overrides.claim_mbps.unwrap_or(config.claim_mbps),
-        limit_mbps: overrides.limit_mbps.or(config.limit_mbps),
-        ..config
-    };
+fn start(config: Config) -> anyhow::Result<Relay> {
     let relay = tollgate_relay::start(config)?;
     let page = relay.api_address().map(|address| format!("http://{address}"));
     tracing::info!(id = %relay.id(), page, "relay started");
@@ -183,24 +167,22 @@ fn start(config: Config, overrides: Overrides) -> anyhow::Result<Relay> {
 async fn serve(
     relay: Relay,
     stop: impl Future<Output = ()>,
-    restart: &Notify,
+    settings: &mut Settings,
     has_registered: &mut bool,
 ) -> anyhow::Result<Ended> {
-    let mut stop = std::pin::pin!(stop.fuse());
     let ended = tokio::select! {
-        ended = restarts::until_ended(&mut stop, relay.network(), relay.network().log()) => {
+        ended = restarts::until_ended(stop, relay.network(), relay.network().log()) => {
             tracing::info!("letting streams finish, and claiming the last receipts");
-            // The network's new log may have lost its bond.
-            *has_registered = false;
+            // The network's new log may have lost its bond, so it bonds again unless it was meant to leave.
+            *has_registered = relay.has_left();
             ended
         }
         () = relay.failed() => Ended::ForGood,
-        () = restart.notified() => {
+        () = settings.follow(&relay) => {
             *has_registered |= relay.overview().listed;
             Ended::ByRestart
         }
     };
     relay.stop().await.context("the relay stopped because it cannot write its data")?;
-    // The signal may have come while it was draining for a restart.
-    Ok(stop.now_or_never().map_or(ended, |()| Ended::ForGood))
+    Ok(ended)
 }

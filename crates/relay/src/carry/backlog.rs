@@ -21,8 +21,7 @@ const LEAST_BYTES: u64 = 128 << 20;
 
 /// Every session that is open.
 pub(crate) struct Backlog {
-    /// For each direction.
-    most_bytes: u64,
+    limit: Mutex<Rate>,
     sessions: Mutex<BTreeMap<u64, Session>>,
 }
 
@@ -45,8 +44,11 @@ pub(super) struct Counted<'a>(&'a Backlog, u64);
 
 impl Backlog {
     pub fn new(limit: Rate) -> Self {
-        let most_bytes = limit.over_ms(1000 * SECONDS_OF_LINK).0.max(LEAST_BYTES);
-        Self { most_bytes, sessions: Mutex::default() }
+        Self { limit: Mutex::new(limit), sessions: Mutex::default() }
+    }
+
+    pub fn set_limit(&self, limit: Rate) {
+        *self.limit.lock() = limit;
     }
 
     pub(super) fn count(&self, link: &Link, evicted: &CancellationToken) -> Counted<'_> {
@@ -69,10 +71,11 @@ impl Backlog {
         let measure = |session: &mut Session| (measure(session), session.evicted.clone());
         let mut holdings: Vec<_> = self.sessions.lock().values_mut().map(measure).collect();
         holdings.sort_by_key(|(holding, _)| holding.stuck);
+        let most_bytes = self.limit.lock().over_ms(1000 * SECONDS_OF_LINK).0.max(LEAST_BYTES);
         let mut total = 0;
         for (holding, evicted) in holdings {
             total += holding.bytes;
-            if total > self.most_bytes {
+            if total > most_bytes {
                 evicted.cancel();
             }
         }

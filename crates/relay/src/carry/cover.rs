@@ -20,7 +20,7 @@ use tokio::select;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use tollgate_limit::rate::Bucket;
-use tollgate_protocol::{BridgeSecret, Disguise};
+use tollgate_protocol::{BridgeSecret, Disguise, Rate};
 use tollgate_runtime::net::{self, TcpStream};
 use tollgate_transport::http3::Opening;
 use tollgate_transport::monitor::{Monitored, Socket};
@@ -79,7 +79,6 @@ impl Cover {
     pub fn new(config: &Config) -> Self {
         let address =
             config.cover_address.clone().or_else(|| Some(config.cover.as_ref()?.address()));
-        let bytes_per_second = (config.limit().0 / 8 / SPEED_DIVISOR) as f64;
         Self {
             shapes: watch::Sender::new(address.is_none().then(Vec::new)),
             address,
@@ -91,9 +90,22 @@ impl Cover {
             disguise: config.disguise(),
             handshake_timeout: Mutex::new(timers::HANDSHAKE),
             hellos: Mutex::default(),
-            allowance: Mutex::new(Bucket::full(bytes_per_second, BURST_BYTES, Duration::ZERO)),
+            allowance: Mutex::new(Bucket::full(
+                Self::speed(config.limit()),
+                BURST_BYTES,
+                Duration::ZERO,
+            )),
             started: Instant::now(),
         }
+    }
+
+    pub fn set_limit(&self, limit: Rate) {
+        self.allowance.lock().resize(Self::speed(limit), BURST_BYTES, self.started.elapsed());
+    }
+
+    /// The bytes a second that the site's visitors get of a relay with this limit.
+    fn speed(limit: Rate) -> f64 {
+        (limit.0 / 8 / SPEED_DIVISOR) as f64
     }
 
     /// Measures the site's handshake, now and every so often.

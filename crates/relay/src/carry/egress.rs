@@ -7,7 +7,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use parking_lot::Mutex;
 use tokio::time::Instant;
-use tollgate_protocol::{ChannelId, Contact, Digest};
+use tollgate_protocol::{ChannelId, Contact, Digest, Rate};
 use tollgate_runtime::net::{self, TcpStream};
 use tollgate_transport::punch::{Forwarder, WindowPool};
 use tollgate_transport::{Denial, RelayConnection, Target, Transport, tcp, tls};
@@ -34,6 +34,9 @@ pub trait Dial: Send + Sync + 'static {
         client: PayingClient,
         target: &Target,
     ) -> Result<Box<dyn Transport>, Denial>;
+
+    /// The relay's speed limit has changed.
+    fn set_limit(&self, _limit: Rate) {}
 }
 
 /// The [`Dial`] of an honest relay: wherever its [`ExitConfig`] allows.
@@ -43,7 +46,7 @@ pub struct Internet {
     source: Option<IpAddr>,
     sources: SourceAddresses,
     udp_ports: UdpPorts,
-    unsent_bytes: u32,
+    limit: Mutex<Rate>,
     resolver: Resolver,
     uplink: Uplink,
     windows: WindowPool,
@@ -64,7 +67,7 @@ impl Internet {
             source: config.source,
             sources: SourceAddresses::default(),
             udp_ports: UdpPorts::default(),
-            unsent_bytes: queue_bytes(config.limit()),
+            limit: Mutex::new(config.limit()),
             resolver: Resolver::default(),
             uplink: uplink.clone(),
             windows: WindowPool::default(),
@@ -121,7 +124,7 @@ impl Internet {
         let mut stream = stream.map_err(|_| Denial::Refused)?;
         stream.reset_unless_shut_down().map_err(|_| Denial::Refused)?;
         // Or megabytes of an upload would wait here, paid for and out of the scheduler's reach.
-        stream.limit_unsent(self.unsent_bytes);
+        stream.limit_unsent(queue_bytes(*self.limit.lock()));
         // It shares the link with the tunnels, and a request that is lost 7 times on an overloaded
         // one would otherwise wait a minute for its next try.
         stream.limit_backoff(tcp::LONGEST_RTO, timers::SILENT_SITE);
@@ -188,5 +191,9 @@ impl Dial for Internet {
             }
             Target::Relay(next) => self.forward(client, next).await,
         }
+    }
+
+    fn set_limit(&self, limit: Rate) {
+        *self.limit.lock() = limit;
     }
 }

@@ -15,7 +15,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::sync::watch;
 use tokio::time::{Instant, Sleep, sleep};
@@ -51,16 +51,21 @@ const RETRY_AFTER: Duration = Duration::from_millis(20);
 
 /// The rate limit that all connections share.
 pub(crate) struct Overhead {
+    buckets: RwLock<Buckets>,
+    started: Instant,
+    status: watch::Receiver<Status>,
+    /// Counts what is charged, for the quota.
+    sent: Arc<AtomicU64>,
+}
+
+/// Its buckets, which are sized by the operator's limit.
+struct Buckets {
     limit: Limit<Source>,
     /// Its debt is what payload has yet to make room for.
     trickle: Mutex<Bucket>,
     trickle_per_s: f64,
     /// What went out while there was no payload was within the limit, so the debt goes no further.
     most_debt: f64,
-    started: Instant,
-    status: watch::Receiver<Status>,
-    /// Counts what is charged, for the quota.
-    sent: Arc<AtomicU64>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -92,8 +97,8 @@ pub(super) struct Charged<T> {
     pause: Option<Pin<Box<Sleep>>>,
 }
 
-impl Overhead {
-    pub fn new(limit: Rate, status: watch::Receiver<Status>, sent: Arc<AtomicU64>) -> Self {
+impl Buckets {
+    fn new(limit: Rate) -> Self {
         let whole = limit.0 / 8;
         let each = (whole / SPEED_DIVISOR).max(LEAST_RATE.min(whole / 4));
         let each = each.clamp(1, (u32::MAX / 2).into()) as u32;
@@ -103,10 +108,17 @@ impl Overhead {
             trickle: Mutex::new(Bucket::full(trickle_per_s, each.into(), Duration::ZERO)),
             trickle_per_s,
             most_debt: (2 * each).into(),
-            started: Instant::now(),
-            status,
-            sent,
         }
+    }
+}
+
+impl Overhead {
+    pub fn new(limit: Rate, status: watch::Receiver<Status>, sent: Arc<AtomicU64>) -> Self {
+        Self { buckets: RwLock::new(Buckets::new(limit)), started: Instant::now(), status, sent }
+    }
+
+    pub fn set_limit(&self, limit: Rate) {
+        *self.buckets.write() = Buckets::new(limit);
     }
 
     pub(super) fn open(self: &Arc<Self>, prefix: IpPrefix) -> Arc<OverheadAccount> {
@@ -116,11 +128,11 @@ impl Overhead {
     }
 
     fn is_open(&self, source: Source) -> bool {
-        self.limit.is_open(source, self.started.elapsed())
+        self.buckets.read().limit.is_open(source, self.started.elapsed())
     }
 
     fn is_saturated(&self) -> bool {
-        self.limit.is_saturated(self.started.elapsed())
+        self.buckets.read().limit.is_saturated(self.started.elapsed())
     }
 
     fn is_over_quota(&self) -> bool {
@@ -129,19 +141,21 @@ impl Overhead {
 
     /// Adds to the debt an amount that depends on it, and returns that amount.
     fn change_debt(&self, change: impl FnOnce(f64) -> f64) -> f64 {
-        let mut trickle = self.trickle.lock();
+        let buckets = self.buckets.read();
+        let mut trickle = buckets.trickle.lock();
         let amount =
-            change(trickle.wait(self.started.elapsed()).as_secs_f64() * self.trickle_per_s);
+            change(trickle.wait(self.started.elapsed()).as_secs_f64() * buckets.trickle_per_s);
         trickle.charge(amount);
         amount
     }
 
     fn charge(&self, source: Source, bytes: usize) {
         self.sent.fetch_add(bytes as u64, Relaxed);
-        self.change_debt(|debt| (bytes as f64).min(self.most_debt - debt));
+        let most_debt = self.buckets.read().most_debt;
+        self.change_debt(|debt| (bytes as f64).min(most_debt - debt));
         // A limit that is saturated raises the price by itself.
         let price = if self.is_over_quota() && !self.is_saturated() { OVER_QUOTA_PRICE } else { 1 };
-        self.limit.charge(source, price * bytes, self.started.elapsed());
+        self.buckets.read().limit.charge(source, price * bytes, self.started.elapsed());
     }
 }
 

@@ -62,6 +62,10 @@ impl Pipes {
         }
     }
 
+    pub fn set_limit(&self, limit: tollgate_protocol::Rate) {
+        self.dial.set_limit(limit);
+    }
+
     pub fn open_streams(&self) -> usize {
         self.streams.present() + self.punched_streams.present()
     }

@@ -7,17 +7,17 @@ use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
 use tollgate_protocol::rpc::RpcError;
 use tollgate_protocol::{
-    ByteCount, ChannelId, Epoch, EpochSummary, Measurement, Params, Payout, Rate, RelayId,
-    Transaction,
+    ByteCount, ChannelId, Epoch, EpochSummary, Measurement, Params, Payout, ProbeStatus, Rate,
+    Reason, RelayId, Transaction,
 };
 use tollgate_uplink::{Backoff, CallError, Followed, Uplink};
 
 use super::settled::Settled;
 use super::{Accounts, Earnings, EpochRecord, ledger_time};
-use crate::PayoutObserver;
 use crate::schedule::Scheduler;
 use crate::sessions::SessionTable;
 use crate::status::Status;
+use crate::{Config, PayoutObserver};
 
 /// A settled epoch, at the moment when the relay has verified it.
 #[derive(Clone, Debug)]
@@ -65,14 +65,16 @@ pub(crate) struct Payouts {
     pub earnings: Arc<Earnings>,
     pub status: watch::Receiver<Status>,
     pub scheduler: Scheduler,
-    /// A monthly quota has lowered its claim, so pay is held whenever its users get their full speed.
-    pub is_claim_lowered: bool,
+    pub config: watch::Receiver<Arc<Config>>,
+    /// Told when a committee could not connect to the relay.
+    pub unreached: Arc<Notify>,
     pub on_paid: Option<PayoutObserver>,
 }
 
 impl Payouts {
     pub async fn run(self) {
         self.update_limits();
+        self.forget_undone_rows().await;
         let missed_row = Notify::new();
         tokio::join!(self.follow_rows(&missed_row), self.follow_totals(&missed_row));
     }
@@ -80,7 +82,6 @@ impl Payouts {
     async fn follow_rows(&self, missed_row: &Notify) {
         let polling = PayoutPolling::new(self.uplink.network().params());
         let uplink = self.uplink.with_hedge_delay(polling.hedge_delay);
-        self.forget_undone_rows().await;
         let mut oldest = Epoch(0);
         loop {
             let epoch = self.next_ended(oldest).await;
@@ -122,32 +123,33 @@ impl Payouts {
         }
     }
 
-    /// A restart of the network may have undone epochs that were read. Their rows are dropped, back to one that the
-    /// ledger still has.
+    /// A restart of the network may have undone epochs that were read. Their rows and sums are dropped, back to
+    /// one that the ledger still has.
     async fn forget_undone_rows(&self) {
         if self.uplink.network().origin().restart.is_none() {
             return;
         }
         let mut backoff = Backoff::default();
-        let settled = loop {
-            match self.uplink.tip().await {
-                Ok(tip) => break tip.settled,
+        let unsettled = loop {
+            self.status.clone().wait_for(|status| status.is_ledger_reachable).await.ok();
+            // The newest checkpoint that the relay has may be the old log's.
+            match self.uplink.relay(self.id).await {
+                Ok(record) => break record.unsettled,
                 Err(_) => backoff.pause().await,
             }
         };
+        self.earnings.accounts.lock().handle_undone(unsettled);
         let newest = || self.earnings.accounts.lock().epochs().back().cloned();
         while let Some(own) = newest() {
-            if Some(own.epoch) <= settled {
-                let row = match self.uplink.follow_payout(own.epoch, self.id, |_| {}).await {
-                    Followed::Row(row, summary) => (Some(row), summary.end_ms),
-                    Followed::Absent(summary) => (None, summary.end_ms),
-                    Followed::Unavailable => return,
-                };
-                if row == (own.payout, own.end_ms) {
-                    return;
-                }
+            let row = match self.uplink.follow_payout(own.epoch, self.id, |_| {}).await {
+                Followed::Row(row, summary) => (Some(row), summary.end_ms),
+                Followed::Absent(summary) => (None, summary.end_ms),
+                Followed::Unavailable => return,
+            };
+            if row == (own.payout, own.end_ms) {
+                return;
             }
-            self.earnings.accounts.lock().forget_last_epoch();
+            self.earnings.accounts.lock().handle_undone(own.epoch);
         }
     }
 
@@ -187,6 +189,11 @@ impl Payouts {
     async fn heed_measurement(&self, uplink: &Uplink, epoch: Epoch) -> Option<Measurement> {
         let read = timeout(Duration::from_secs(5), uplink.measurement(epoch, self.id)).await;
         let row = read.ok()?.ok()?.0?;
+        let is_unreached =
+            row.reports.iter().any(|report| report.status == ProbeStatus::Unreachable);
+        if row.reason == Reason::Failed && is_unreached {
+            self.unreached.notify_one();
+        }
         if !row.open_probe_channels.is_empty() {
             // If this fails, the next row lists them again.
             let open = row.open_probe_channels.clone();
@@ -199,9 +206,12 @@ impl Payouts {
     fn update_limits(&self) {
         let row = self.earnings.latest().and_then(|record| record.payout);
         let params = self.uplink.network().params();
+        let config = self.config.borrow().clone();
+        // Pay is then held whenever users get their full speed.
+        let is_claim_lowered = config.claim_within_quota(params) < config.claim();
         self.scheduler.change_limits(|limits| {
             limits.score = row.and_then(|row| row.capacity_bps);
-            let lowered_score = limits.score.filter(|_| self.is_claim_lowered);
+            let lowered_score = limits.score.filter(|_| is_claim_lowered);
             let too_much = most_held(params, limits.limit, lowered_score);
             limits.is_over_cap = row.is_some_and(|row| row.held_bytes > too_much);
         });

@@ -15,8 +15,13 @@ use crate::schedule::Limits;
 const TICK: Duration = Duration::from_secs(1);
 
 /// Has the relay pay off whenever the rest of the quota is needed to stay measured until the relay is paid.
-pub(crate) async fn pace(quota: ByteCount, relay: Arc<Sources>) {
+pub(crate) async fn pace(relay: Arc<Sources>) {
     loop {
+        let config = relay.config.borrow().clone();
+        if config.quota().is_none() && !relay.scheduler.is_paying_off() {
+            sleep(TICK).await;
+            continue;
+        }
         relay.earnings.count_carried();
         let (statement, row, used) = relay.sessions.with(|sessions| {
             let accounts = relay.earnings.accounts.lock();
@@ -27,22 +32,33 @@ pub(crate) async fn pace(quota: ByteCount, relay: Arc<Sources>) {
         let uncovered =
             unpaid.saturating_sub(row.map_or(ByteCount::ZERO, |row| row.spare_cap_bytes));
         let rate = row.and_then(|row| row.capacity_bps).unwrap_or(*relay.claim.borrow());
+        let needed = reserve(uncovered, rate, config.probe_rate(relay.uplink.network().params()));
+        let left = config.quota().map(|quota| quota.saturating_sub(used));
         relay.scheduler.change_limits(|limits| {
             let was_short = limits.paying_off.is_some();
-            let is_short = is_short(quota.saturating_sub(used), uncovered, limits.limit, was_short);
+            let is_short = left.is_some_and(|left| is_short(left, needed, limits.limit, was_short));
             limits.paying_off = is_short.then_some(rate);
         });
         sleep(TICK).await;
     }
 }
 
-/// Whether only just enough is `left` to pay off what no cap has covered. Slowed users and probes take
-/// under 1/6 as much as is paid off meanwhile. The rest of 1/4 is slack, as are 2 ticks at the `limit`.
-/// If it `was_short`, it waits for twice as much, so that users are not called back and sent away in each epoch.
-fn is_short(left: ByteCount, uncovered: ByteCount, limit: Rate, was_short: bool) -> bool {
+/// The quota that it takes to pay off what no cap has covered, at this `rate`, while `probes` take so much.
+///
+/// It is 3/2 of what slowed users and probes take meanwhile, and at least 1/4 of what is paid off. If that
+/// would be more than is paid off, no reserve is worth its price, and the least is kept.
+fn reserve(uncovered: ByteCount, rate: Rate, probes: Rate) -> ByteCount {
+    let taken = Limits::users_while_paying_off(rate).saturating_add(probes);
+    let share = 1.5 * taken.0 as f64 / rate.0.max(1) as f64;
+    let share = if share > 1.0 { 0.25 } else { share.max(0.25) };
+    ByteCount((uncovered.0 as f64 * share) as u64)
+}
+
+/// Whether only just what is `needed` is `left`, besides 2 ticks at the `limit`. If it `was_short`, it waits for
+/// twice as much, so that users are not called back and sent away in each epoch.
+fn is_short(left: ByteCount, needed: ByteCount, limit: Rate, was_short: bool) -> bool {
     let left = left.saturating_sub(limit.over_ms(2 * TICK.as_millis() as u64));
-    let needed = 2 * (uncovered.0 / Limits::PAYING_OFF_DIVISOR);
-    left.0 <= if was_short { 2 * needed } else { needed }
+    left <= if was_short { needed.saturating_add(needed) } else { needed }
 }
 
 #[cfg(test)]
@@ -57,13 +73,14 @@ mod tests {
     fn month(quota_gb: u64, claim_mbps: f64, have_other_relays: bool) -> [u64; 3] {
         let config = Config { monthly_quota_gb: Some(quota_gb), claim_mbps, ..Config::default() };
         let quota = config.quota().unwrap().0;
-        let cap = config.claim_within_quota(&Params::for_epoch_ms(600_000)).over_ms(1_000).0;
+        let rate = config.claim_within_quota(&Params::for_epoch_ms(600_000));
+        let cap = rate.over_ms(1_000).0;
         let (mut used, mut held, mut paid, mut at_full_speed) = (0, 0, 0, 0);
         let mut was_short = false;
         while used < quota {
             let mut carried = config.limit().over_ms(1_000).0;
-            was_short =
-                is_short(ByteCount(quota - used), ByteCount(held), config.limit(), was_short);
+            let needed = reserve(ByteCount(held), rate, Rate(rate.0 / 100));
+            was_short = is_short(ByteCount(quota - used), needed, config.limit(), was_short);
             if !was_short {
                 at_full_speed += carried;
             } else if have_other_relays {
@@ -100,5 +117,27 @@ mod tests {
         let [paid, held, at_full_speed] = month(100, 1000.0, true);
         assert!(paid >= 98 && held == 0, "{paid}% is paid, and {held}% held");
         assert!(at_full_speed >= 98, "users are slowed after {at_full_speed}% of the quota");
+    }
+
+    #[test]
+    fn a_tiny_quota_lasts_until_it_has_been_paid_though_probes_handshakes_take_much_of_it() {
+        let params = Params::for_epoch_ms(600_000);
+        let uncovered = ByteCount(500_000_000);
+        for quota_gb in [1, 2, 5, 20] {
+            let config =
+                Config { monthly_quota_gb: Some(quota_gb), claim_mbps: 50.0, ..Config::default() };
+            let claim = config.claim_within_quota(&params);
+            for score in [claim, Rate(claim.0 / 2)] {
+                let epochs = uncovered.0.div_ceil(score.over_ms(params.epoch_ms).0);
+                // Users keep 5 kbps at any score. Nine probes' handshakes were measured at 250 kB.
+                let payload = Rate((score.0 / 8).max(5_000) + claim.0 / 100);
+                let taken = epochs * (payload.over_ms(params.epoch_ms).0 + 250_000);
+                let kept = reserve(uncovered, score, config.probe_rate(&params));
+                assert!(
+                    kept.0 >= taken,
+                    "{quota_gb} GB at {score}: {kept} is kept, and {taken} B needed"
+                );
+            }
+        }
     }
 }

@@ -58,6 +58,11 @@ impl Settled {
         })
     }
 
+    /// The same with no copy of the ledger's totals, until they are read again.
+    pub fn without_totals(self) -> Self {
+        Self { earlier: self.earlier, ..Self::default() }
+    }
+
     /// The same with the ledger's totals, unless those are older. `read` has the rows that the relay has kept.
     pub fn with_totals(self, record: &RelayRecord, read: &VecDeque<EpochRecord>) -> Option<Self> {
         let before = match (self.current, record.totals) {

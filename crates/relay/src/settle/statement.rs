@@ -49,7 +49,7 @@ pub struct Statement {
     pub fee: Amount,
     /// Paid, and named as probes afterwards. What they earned has gone back from its account.
     pub returned_bytes: ByteCount,
-    /// What it has `earned`, less what has gone back for those.
+    /// [`Self::net_earnings`], for readers of the JSON. A relay of an earlier release leaves it out.
     #[serde(default)]
     pub kept: Amount,
 }
@@ -75,6 +75,14 @@ impl StatementLine {
 }
 
 impl Statement {
+    /// What it has `earned`, less what has gone back for `returned_bytes`. Their fee goes back from the network's fees.
+    pub fn net_earnings(&self) -> Amount {
+        let kept_bytes = u128::from(self.paid_bytes.saturating_sub(self.returned_bytes).0);
+        Amount(
+            (kept_bytes * u128::from(self.earned.0) / u128::from(self.paid_bytes.0.max(1))) as u64,
+        )
+    }
+
     /// One running sum, from what was carried to what was earned. Rare lines show only when needed.
     pub fn lines(&self) -> Vec<StatementLine> {
         let always = true;
@@ -106,16 +114,34 @@ impl Statement {
                 always,
             ),
         ];
-        let returned_fee = (self.kept + self.returned_bytes.price()).saturating_sub(self.earned);
+        let kept = self.net_earnings();
+        let returned_fee = (kept + self.returned_bytes.price()).saturating_sub(self.earned);
         let returns = [
             ('+', "returned_fee", "The fee on late probes", returned_fee.0, always),
             ('-', "returned_bytes", "Named as probes later", self.returned_bytes.0, always),
-            ('=', "kept", "Earned", self.kept.0, always),
+            ('=', "kept", "Earned", kept.0, always),
         ];
         let lines = lines.into_iter().chain(returns.into_iter().filter(|_| has_returned));
         let shown = lines.filter(|&(.., value, always)| always || value > 0);
         shown
             .map(|(sign, name, label, value, _)| StatementLine { sign, name, label, value })
             .collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_statement_of_a_relay_that_does_not_say_what_it_kept_ends_with_its_earnings() {
+        let statement = Statement {
+            paid_bytes: ByteCount(1_000),
+            earned: Amount(980),
+            fee: Amount(20),
+            returned_bytes: ByteCount(400),
+            ..Statement::default()
+        };
+        assert_eq!(statement.lines().pop().map(|line| line.value), Some(588));
     }
 }

@@ -8,6 +8,8 @@ mod datagrams;
 mod dead_sites;
 mod first_hops;
 mod floods;
+mod network_restarts;
+mod new_limits;
 mod offences;
 mod priority;
 mod punching;

@@ -1,8 +1,8 @@
 //! Relays that take no connections. One that listens on 127.0.0.2 is seen at 127.0.0.1, where nothing
 //! answers, just as if it were behind NAT. The lab has the tests with real routers.
 
-use tokio::net::UdpSocket;
-use tollgate_protocol::{BridgeSecret, Contact, Params};
+use tokio::net::{TcpListener, TcpStream, UdpSocket};
+use tollgate_protocol::*;
 use tollgate_relay::{Config, Reachability, Relay, RelayHooks};
 use tollgate_transport::punch::stun;
 use tollgate_transport::{Target, Tunnel, TunnelError, TunnelOptions};
@@ -109,4 +109,38 @@ async fn a_hidden_relay_classifies_its_nat_though_its_first_requests_are_lost() 
         }
     });
     assert_eq!(start_hidden(&world).await.overview().reachability, Some(Reachability::Punched));
+}
+
+#[tokio::test]
+async fn a_relay_whose_port_is_closed_punches_holes_once_a_committee_has_missed_it() {
+    let world = World::new().await;
+    let _rendezvous = world.relay_with(1, |_| {}).await;
+    let forward = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let listen = ([127, 0, 0, 2], forward.local_addr().unwrap().port()).into();
+    let router = tokio::spawn(async move {
+        while let Ok((mut outside, _)) = forward.accept().await {
+            tokio::spawn(async move {
+                tokio::io::copy_bidirectional(&mut outside, &mut TcpStream::connect(listen).await?)
+                    .await
+            });
+        }
+    });
+    let relay = world.relay_with(0, |config| config.listen = listen).await;
+    assert_eq!(relay.overview().reachability, Some(Reachability::Direct));
+
+    let (probers, epoch) = crate::priority::draw_committee(&world);
+    router.abort();
+    for prober in &probers {
+        let reports = vec![Report::failed(relay.id(), ProbeStatus::Unreachable)];
+        let reports = Reports { epoch, ticket: None, reports, channels: Vec::new() };
+        world.chain.submit(Transaction::Reports(Signed::new(
+            world.network().id(),
+            prober,
+            reports,
+        )));
+    }
+    world.chain.run_until(|tip| tip.settled == Some(epoch));
+    relay.uplink().tip().await.unwrap();
+    until("a rendezvous", || relay.contact().via).await;
+    world.download(&world.user(&relay, 3 * MB).await.0, 1000).await;
 }

@@ -38,20 +38,25 @@ impl Limits {
         if self.claim_mbps > 1e6 {
             bail!(BadSetting("the speed is in Mbps, and at most 1000000".into()));
         }
-        edit(
-            path,
-            [
-                ("claim_mbps", Some(value(self.claim_mbps))),
-                ("monthly_quota_gb", self.monthly_quota_gb.map(i64::from).map(value)),
-                ("hours", self.hours.as_ref().map(Hours::to_string).map(value)),
-                ("paused", self.paused.then(|| value(true))),
-            ],
-        )
+        // A higher `limit_mbps` would keep a new speed from slowing anything.
+        let old = Config::load(path)?;
+        let is_outdated =
+            self.claim_mbps != old.claim_mbps && old.limit_mbps > Some(self.claim_mbps);
+        let changes = [
+            ("claim_mbps", Some(value(self.claim_mbps))),
+            ("monthly_quota_gb", self.monthly_quota_gb.map(i64::from).map(value)),
+            ("hours", self.hours.as_ref().map(Hours::to_string).map(value)),
+            ("paused", self.paused.then(|| value(true))),
+        ];
+        edit(path, changes.into_iter().chain(is_outdated.then_some(("limit_mbps", None))))
     }
 }
 
 /// Sets or removes settings. It keeps the owner's comments, and the paths as they were written.
-pub fn edit<const N: usize>(path: &Path, changes: [(&str, Option<Item>); N]) -> anyhow::Result<()> {
+pub fn edit(
+    path: &Path,
+    changes: impl IntoIterator<Item = (&'static str, Option<Item>)>,
+) -> anyhow::Result<()> {
     let mut document: DocumentMut = text::read(path)?.parse()?;
     for (key, item) in changes {
         if let Some(item) = item {
@@ -94,5 +99,18 @@ mod tests {
         let config = Config::load(&path).unwrap();
         assert!(Limits::of(&config) == limits && config.exit.enabled);
         assert_eq!(text::read(&path).unwrap().matches("# ").count(), 2);
+    }
+
+    #[test]
+    fn a_new_speed_holds_the_relay_though_its_file_had_a_higher_limit() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("relay.toml");
+        for (claim_mbps, limit) in [(50.0, Some(60.0)), (70.0, Some(60.0)), (5.0, None)] {
+            std::fs::write(&path, "claim_mbps = 50\nlimit_mbps = 60\n").unwrap();
+            Limits { claim_mbps, monthly_quota_gb: None, hours: None, paused: false }
+                .save(&path)
+                .unwrap();
+            assert_eq!(Config::load(&path).unwrap().limit_mbps, limit);
+        }
     }
 }

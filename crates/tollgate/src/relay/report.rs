@@ -29,7 +29,7 @@ pub async fn status(config: &Config, output: Output) -> anyhow::Result<()> {
         if overview.exit { ", as an exit" } else { "" },
         overview.reachability.map_or("not yet".into(), |how| how.to_string()),
         score(overview.score_bps),
-        statement.kept,
+        statement.net_earnings(),
         statement.held_bytes,
     );
     if let Ok(link) = std::fs::read_to_string(config.data.join(super::site::LINK)) {

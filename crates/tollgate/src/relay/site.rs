@@ -1,7 +1,7 @@
 //! The page on which a relay's owner acts: she invites her family, and sets her limits.
 //!
-//! As with a client's, its address and its key are new at each start. It has a thread of its own, so it outlives the
-//! restart that new limits take.
+//! As with a client's, its address and its key are new at each start. It has a thread of its own, so it outlives a
+//! restart of the relay.
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -34,7 +34,7 @@ struct Site {
     network: String,
     /// `key=…`
     query: String,
-    restart: Arc<Notify>,
+    saved: Arc<Notify>,
     /// One invitation at a time.
     turn: Mutex<()>,
     /// Those that the relay runs with.
@@ -55,12 +55,12 @@ struct Fields {
     paused: bool,
 }
 
-/// Serves the page until the process ends, and returns its link. It asks for a `restart` when the limits have changed.
+/// Serves the page until the process ends, and returns its link. It tells `saved` when the limits have changed.
 pub fn start(
     path: PathBuf,
     config: &Config,
     network: String,
-    restart: Arc<Notify>,
+    saved: Arc<Notify>,
     customer: earnings::Current,
 ) -> anyhow::Result<String> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
@@ -75,7 +75,7 @@ pub fn start(
         config: path,
         network,
         query,
-        restart,
+        saved,
         turn: Mutex::new(()),
         limits: Mutex::new(Limits::of(config)),
     });
@@ -144,7 +144,11 @@ async fn limit_by_form(site: Shared, Form(fields): Form<Fields>) -> Response {
             paused: fields.paused,
         })
         .await?;
-        Ok(page::notice(Tone::Good, "Saved.", "Open connections get a few seconds to finish."))
+        Ok(page::notice(
+            Tone::Good,
+            "Saved.",
+            "If the relay must now rest, open connections get a few seconds to finish.",
+        ))
     };
     site.render(saved.await)
 }
@@ -182,7 +186,7 @@ impl Site {
         }
         if is_unsaved || limits != *running {
             *running = limits;
-            self.restart.notify_one();
+            self.saved.notify_one();
         }
         Ok(())
     }
@@ -249,7 +253,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_a_change_of_limits_restarts_the_relay_and_it_waits_for_no_invitation() {
+    fn only_a_change_of_limits_is_passed_to_the_relay_and_it_waits_for_no_invitation() {
         let folder = tempfile::tempdir().unwrap();
         let config = folder.path().join("relay.toml");
         std::fs::write(&config, "claim_mbps = 5").unwrap();
@@ -259,14 +263,14 @@ mod tests {
             config,
             network: String::new(),
             query: String::new(),
-            restart: Arc::default(),
+            saved: Arc::default(),
             turn: Mutex::new(()),
             limits: Mutex::new(limits(false)),
         };
         let _inviting = site.turn.try_lock().unwrap();
         for paused in [false, true] {
             site.limit(limits(paused)).now_or_never().unwrap().unwrap();
-            assert_eq!(site.restart.notified().now_or_never().is_some(), paused);
+            assert_eq!(site.saved.notified().now_or_never().is_some(), paused);
         }
     }
 }

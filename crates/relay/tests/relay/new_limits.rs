@@ -1,0 +1,52 @@
+//! An owner changes her limits while the relay runs.
+
+use std::time::Duration;
+
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::time::Instant;
+use tollgate_protocol::Rate;
+use tollgate_relay::{Config, DrainReason};
+use tollgate_testkit::simulated;
+
+use crate::world::*;
+
+#[simulated]
+async fn a_long_download_outlasts_new_limits_and_keeps_to_each_speed() {
+    let world = World::new().await;
+    let relay = world.relay_with(0, |config| config.claim_mbps = 8.0).await;
+    let (tunnel, _) = world.user(&relay, 63 * MB).await;
+    let mut stream = tunnel.open(&world.target()).await.unwrap();
+    stream.write_u64(36 * MB).await.unwrap();
+    let mut body = vec![0; 36 * MB as usize];
+    for (part, claim_mbps) in body.chunks_mut(12 * MB as usize).zip([40.0, 2.0, 8.0]) {
+        let config = Config { claim_mbps, monthly_quota_gb: Some(5_000), ..world.config(0) };
+        relay.change_limits(&config).unwrap();
+        let began = Instant::now();
+        stream.read_exact(part).await.unwrap();
+        let mbps = part.len() as f64 * 8e-6 / began.elapsed().as_secs_f64();
+        assert!((0.8..1.1).contains(&(mbps / claim_mbps)), "{mbps} Mbps of {claim_mbps}");
+    }
+    assert!(body == pattern(36 * MB));
+    assert_eq!(relay.overview().claim_bps, Rate::mbps(8));
+}
+
+#[simulated]
+async fn a_pause_and_a_used_quota_take_effect_and_are_lifted_and_a_bad_limit_changes_nothing() {
+    let world = World::new().await;
+    let relay = world.relay().await;
+    assert!(relay.change_limits(&Config { claim_mbps: 0.0, ..world.config(0) }).is_err());
+    for (config, reason) in [
+        (Config { paused: true, ..world.config(0) }, DrainReason::Paused),
+        (Config { monthly_quota_gb: Some(0), ..world.config(0) }, DrainReason::QuotaUsed),
+    ] {
+        for (config, resting) in [(config, Some(reason)), (world.config(0), None)] {
+            relay.change_limits(&config).unwrap();
+            tokio::time::sleep(Duration::from_secs(15)).await;
+            assert_eq!(relay.overview().resting, resting);
+        }
+        let began = Instant::now();
+        world.download(&world.user(&relay, 3 * MB).await.0, MB).await;
+        assert!(began.elapsed() < Duration::from_secs(5));
+        assert_eq!(relay.overview().health(), Ok(()));
+    }
+}
