@@ -236,10 +236,10 @@ pub(crate) async fn empty(
     to: AccountId,
 ) -> Result<Amount, CallError> {
     let network = uplink.network();
-    let (account, checkpoint) = read_account(uplink, key.id()).await?;
-    let balance = account.balance;
-    let reading = (account, checkpoint.epoch);
-    // Only a refusal shows that an account may not be emptied for free.
+    let read = async || read_account(uplink, key.id()).await.map(|(state, at)| (state, at.epoch));
+    let mut reading = read().await?;
+    let balance = reading.0.balance;
+    // Only a refusal shows that an account may not be emptied for free, and that uses up a nonce.
     for amount in [balance, balance.saturating_sub(network.params().transfer_fee())] {
         if amount == Amount::ZERO {
             break;
@@ -247,7 +247,10 @@ pub(crate) async fn empty(
         let order = outbox::sign(network.id(), key, &reading, Action::Transfer { to, amount });
         match uplink.submit(Transaction::Account(order)).await {
             Err(CallError::Refused(Refusal::InsufficientFunds { available, .. }))
-                if available == amount => {}
+                if available == amount =>
+            {
+                reading = read().await?
+            }
             moved => return moved.map(|_| amount),
         }
     }
@@ -281,4 +284,23 @@ async fn read_channels(
 
 fn chosen(indexes: &[u32], answers: impl IntoIterator<Item = bool>) -> Vec<u32> {
     indexes.iter().zip(answers).filter(|(_, is_so)| *is_so).map(|(index, _)| *index).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use tollgate_protocol::Params;
+    use tollgate_testkit::Chain;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn an_account_that_a_free_transfer_has_funded_is_emptied_for_a_fee() {
+        const FUNDS: Amount = Amount(1 << 30);
+        let [first, second, third] = [1, 2, 3].map(|byte| SecretKey::from_seed([byte; 32]));
+        let chain = Chain::start(Params::for_epoch_ms(60_000), &[(first.id(), FUNDS)]);
+        let uplink = chain.uplink();
+        assert_eq!(empty(&uplink, &first, second.id()).await, Ok(FUNDS));
+        let fee = uplink.network().params().transfer_fee();
+        assert_eq!(empty(&uplink, &second, third.id()).await, Ok(FUNDS - fee));
+    }
 }
