@@ -293,7 +293,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | J85 | On an upgraded network, a later quorum can pose as the founders | Open ([entry](bug-k13-past-keys.md)) |
 | J86 | A retired quorum's keys keep secrets and some power | Open ([entry](bug-k13-past-keys.md)) |
 | J87 | Active probing tells a relay from its cover site | Open |
-| J88 | A false network file takes a wallet's credit | Open ([entry](bug-w21-false-invitation.md)). Expected to fail: `a_false_network_file_cannot_spend_a_restored_wallets_real_credit` |
+| J88 | A false network file takes a wallet's credit | Partly fixed: [entry](bug-j88-false-network-file.md). No fix possible for payments that its user makes on that ledger's word |
 | J89 | Old sightings and forged checks aim a relay's datagrams | Open ([entry](bug-r7-next-hop-reaches-home.md)) |
 | J90 | Cheap floods slow a relay, or shut out newcomers | Open |
 | J91 | Mirrors see users, and applications can follow the client round the TUN | Partly fixed: [entry](bug-j91-mirror-round-the-tun.md). Left: mirrors are public, and are called with no disguise. Expected to fail: `a_hello_to_a_mirror_offers_http_as_a_browsers_does` |

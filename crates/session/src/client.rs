@@ -48,6 +48,8 @@ pub struct Offer {
     pub terms: ChannelTerms,
     /// The highest total known to have been signed.
     pub signed: ByteCount,
+    /// The total that its proof says the ledger has saved.
+    pub saved: ByteCount,
 }
 
 /// What a session asks of its driver, in order.
@@ -309,9 +311,16 @@ impl ClientSession {
     }
 
     fn handle_attached(&mut self, verdict: Result<Highest, Rejection>) -> Result<(), SessionError> {
-        let Offer { network, key, terms, signed } =
+        let Offer { network, key, terms, signed, saved } =
             self.offers.pop_front().ok_or(SessionError::Unasked)?;
         let resumed = match verdict {
+            // Nothing but a ledger that may be false shows where to resume, so the channel's change goes back.
+            Ok(highest)
+                if !network.is_proven() && self.is_hearsay(&highest, terms.id, saved > signed) =>
+            {
+                self.release(terms.id);
+                Err(Rejection::Closed)
+            }
             Ok(highest) => {
                 let total = proved(highest, &network, terms.id, Some(terms))?.max(signed);
                 self.payer.attach(network.id(), key, terms, total);
@@ -324,6 +333,17 @@ impl ClientSession {
         };
         self.outputs.push_back(Output::Attached(resumed));
         Ok(())
+    }
+
+    /// Whether a channel is said to be further on than any receipt shows.
+    fn is_hearsay(&self, highest: &Highest, channel: ChannelId, is_ledger_ahead: bool) -> bool {
+        match highest {
+            Highest::Signed(_) => false,
+            Highest::Saved(_) => true,
+            Highest::AsOffered => {
+                is_ledger_ahead && self.payer.channels().all(|usage| usage.terms.id != channel)
+            }
+        }
     }
 
     fn pay(&mut self, now: Instant) {
@@ -365,7 +385,7 @@ fn proved(
             receipt.filter(|receipt| receipt.channel == channel).map(|receipt| receipt.total)
         }
         Highest::Saved(proof) => {
-            let proved = proof.verify_credential(network).ok();
+            let proved = proof.verify_credential(network).ok().filter(|_| network.is_proven());
             let state = proved.and_then(|(outcome, _)| outcome.result.channel(channel));
             // A retired key speaks only for a channel of its own time.
             let is_good = |state: &&ChannelState| {

@@ -162,10 +162,13 @@ impl Tunnel {
         let open = proof.unverified().result.channel(channel).filter(|_| is_good);
         let open =
             *open.filter(|open| open.terms.relay == self.relay()).ok_or(TunnelError::WrongProof)?;
-        let signed = signed.max(open.saved);
-        let receipt = (signed.0 > 0).then(|| *Receipt::sign(network.id(), &key, signed));
+        // With a lower receipt, the relay answers with the highest that it has.
+        let signed = if network.is_proven() { signed.max(open.saved) } else { signed };
+        let receipt =
+            (signed.max(open.saved).0 > 0).then(|| *Receipt::sign(network.id(), &key, signed));
         let signature = key.sign(network.id(), &self.driver.connection.binding());
-        let offer = Offer { network: network.clone(), key, terms: open.terms, signed };
+        let offer =
+            Offer { network: network.clone(), key, terms: open.terms, signed, saved: open.saved };
         let (done, answer) = oneshot::channel();
         self.driver.drive(|state, now| {
             state.offers.push_back(done);

@@ -43,6 +43,7 @@ mod size;
 mod sponsorship;
 mod statement;
 mod store;
+mod totals;
 mod wallet;
 
 pub use self::call::{Answer, Call, Ways};

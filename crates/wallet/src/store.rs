@@ -7,14 +7,16 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use tokio::sync::SetOnce;
 use tollgate_platform::files::{self, FileError, FolderLock, Problem};
-use tollgate_protocol::{AccountId, Network, NetworkId};
+use tollgate_protocol::{AccountId, ByteCount, ChannelId, Network, NetworkId};
 
 use crate::error::WalletError;
 use crate::format1;
-use crate::record::Record;
+use crate::record::{Channel, Record};
+use crate::totals::Totals;
 
 #[derive(Default)]
 pub(crate) struct Store {
+    pub totals: parking_lot::Mutex<Totals>,
     asked: AtomicU64,
     unsaved: AtomicBool,
     /// Absent from a wallet that is kept in memory alone.
@@ -84,7 +86,8 @@ impl Store {
             std::fs::remove_file(&request).map_err(FileError::at(&request)).map_err(Arc::new)?;
         }
         let file = File { path: folder.join(Self::NAME), covered: 0, _lock: lock };
-        Ok((Self { file: Some(Arc::new(file.into())), ..Self::default() }, record))
+        let totals = Totals::open(folder).into();
+        Ok((Self { totals, file: Some(Arc::new(file.into())), ..Self::default() }, record))
     }
 
     pub fn ask_for_restoring(folder: &Path) -> Result<(), FileError> {
@@ -99,6 +102,7 @@ impl Store {
 
     pub fn remove_from(folder: &Path) -> Result<(), FileError> {
         let _lock = FolderLock::take(folder)?;
+        files::remove(&Totals::path(folder)).ok();
         let path = folder.join(Self::NAME);
         match std::fs::remove_file(&path).map_err(FileError::at(&path)) {
             Err(error) if error.is_missing() => Ok(()),
@@ -113,7 +117,14 @@ impl Store {
                 problem: Problem::Format { found: format1::File::FORMAT, .. },
                 ..
             }) => Ok(format1::File::read(&path)?.map(format1::File::into_record)),
-            record => Ok(record?),
+            record => {
+                let mut record: Option<Record> = record?;
+                let totals = Totals::read(folder);
+                for (id, channel) in record.iter_mut().flat_map(|record| &mut record.channels) {
+                    channel.signed = channel.signed.max(totals.get(*id).min(channel.terms.deposit));
+                }
+                Ok(record)
+            }
         }
     }
 
@@ -130,6 +141,7 @@ impl Store {
         let covered = self.asked.load(SeqCst);
         self.unsaved.store(false, SeqCst);
         let record = snapshot();
+        self.totals.lock().retain(|id| record.channels.get(&id).is_some_and(Channel::is_live));
         let write = move || {
             files::save(&file.path, Store::FORMAT, &record).map(|()| file.covered = covered)
         };
@@ -152,9 +164,19 @@ impl Store {
         let Some(file) = &self.file else { return Ok(()) };
         let mut file = file.lock().await;
         file.covered = u64::MAX;
+        *self.totals.lock() = Totals::default();
+        files::remove(&Totals::path(&file.path.with_file_name(""))).ok();
         match std::fs::remove_file(&file.path).map_err(FileError::at(&file.path)) {
             Err(error) if error.is_missing() => Ok(()),
             removed => removed,
+        }
+    }
+
+    /// Notes a total for which this wallet's key has signed a receipt.
+    pub fn note_signed(&self, id: ChannelId, total: ByteCount) {
+        // Only a save frees the slots of closed channels.
+        if self.file.is_some() {
+            self.totals.lock().raise(id, total);
         }
     }
 

@@ -196,7 +196,7 @@ impl Wallet {
 
     async fn fund(&self, request: Request) -> Result<Funding, WalletError> {
         match self.driver.request(request).await? {
-            Reply::Channel(funding) => Ok(*funding),
+            Reply::Channel(funding) => Ok(self.without_hearsay(*funding)),
             _ => Err(CallError::Forged.into()),
         }
     }
@@ -215,7 +215,17 @@ impl Wallet {
 
     /// What it takes to use a channel, while it is open.
     pub fn funding(&self, id: ChannelId) -> Option<Funding> {
-        self.driver.machine.lock().funding(id)
+        let funding = self.driver.machine.lock().funding(id)?;
+        Some(self.without_hearsay(funding))
+    }
+
+    /// A false network's ledger could name any total, and a receipt for it would be valid on the real network.
+    fn without_hearsay(&self, mut funding: Funding) -> Funding {
+        if !self.network().is_proven() {
+            let own = self.driver.store.totals.lock().get(funding.key.id());
+            funding.signed = funding.signed.min(own);
+        }
+        funding
     }
 
     /// The key of one of its [channels](Self::channels), even one that is closed.
@@ -327,6 +337,7 @@ impl Wallet {
                 let epoch = Now::of(&driver.ways.anonymous).epoch;
                 let more = driver.machine.lock().handle_signed(terms.id, total, epoch);
                 driver.signed.fetch_add(more.0, Relaxed);
+                driver.store.note_signed(terms.id, total);
                 driver.store.save_later();
             }
             if let Some(next) = &next {
@@ -337,6 +348,7 @@ impl Wallet {
 
     /// Takes note of a total that was signed earlier, and that a relay has shown.
     pub fn resume(&self, id: ChannelId, total: ByteCount) {
+        self.driver.store.note_signed(id, total);
         if self.driver.machine.lock().handle_signed(id, total, None) > ByteCount::ZERO {
             self.driver.store.save_later();
         }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use commonware_cryptography::bls12381::primitives::group::G2;
 
@@ -25,6 +25,8 @@ struct Link {
     digest: Digest,
     proof: EraProof,
     keys: Arc<EraKeys>,
+    /// Whether its proof holds, once that has been asked.
+    is_proven: OnceLock<bool>,
 }
 
 /// An era with its keys decoded.
@@ -111,7 +113,7 @@ impl Chain {
         };
         let keys = EraKeys::new(&era)?;
         let proof = EraProof { era, certificate: None, approvals: Vec::new() };
-        let links = vec![Link { digest: Digest(hash.0), proof, keys }];
+        let links = vec![Link { digest: Digest(hash.0), proof, keys, is_proven: OnceLock::new() }];
         Ok(Self { network, links, rivals: Vec::new(), preferred: None })
     }
 
@@ -153,6 +155,14 @@ impl Chain {
         SavedEras { proofs, rivals: self.rivals.clone() }
     }
 
+    /// Whether each era has a proof, and so none was only [trusted](Self::trust).
+    pub fn is_proven(&self) -> bool {
+        self.links.iter().zip(&self.links[1..]).all(|(last, link)| {
+            let check = || link.proof.is_proven(self.network, &last.keys.era, &last.keys.key);
+            *link.is_proven.get_or_init(check)
+        })
+    }
+
     pub fn prefer(&mut self, digest: Digest) {
         self.preferred = Some(digest);
     }
@@ -163,7 +173,12 @@ impl Chain {
             return Err(BadGenesis("each era must follow the one before"));
         }
         let keys = EraKeys::new(&proof.era)?;
-        self.links.push(Link { digest: proof.era.digest(), proof: proof.clone(), keys });
+        self.links.push(Link {
+            digest: proof.era.digest(),
+            proof: proof.clone(),
+            keys,
+            is_proven: OnceLock::new(),
+        });
         self.rivals.clear();
         Ok(())
     }
@@ -224,6 +239,7 @@ impl Chain {
             let new = proof.genuine_approvals(self.network, &last.proof.era, &link.proof.approvals);
             has_changed |= !new.is_empty();
             link.proof.approvals.extend(new);
+            link.is_proven.take();
         }
         has_changed
     }

@@ -165,6 +165,7 @@ impl World {
     pub fn copy_of_folder(&self) -> TempDir {
         let copy = tempfile::tempdir().unwrap();
         std::fs::copy(self.folder.path().join("wallet"), copy.path().join("wallet")).unwrap();
+        std::fs::copy(self.folder.path().join("totals"), copy.path().join("totals")).unwrap();
         copy
     }
 

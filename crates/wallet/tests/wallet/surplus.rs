@@ -189,7 +189,6 @@ async fn collecting_brings_back_what_a_stopped_client_had_prepaid() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the last receipts are not counted")]
 async fn the_saved_balance_of_a_client_that_was_killed_counts_all_that_it_signed() {
     let (world, wallet) = start().await;
     let channel = world.open(&wallet).await.unwrap();
