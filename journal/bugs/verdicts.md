@@ -196,6 +196,10 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | money 8 | An interrupted `relay invite` pays twice | Fixed: [entry](bug-money-1-named-payments.md) |
 | money 9 | On a second device, unpaid equal lines are called sent | Fixed: [entry](bug-money-1-named-payments.md) |
 | money 10 | Spanish spreadsheet errors are skipped as comments | Fixed: [entry](bug-money-1-named-payments.md) |
+| apps 1 | An interrupted batch is paid for twice once a link is taken | Fixed: [entry](bug-apps-1-cut-batches-and-lists.md) |
+| apps 2 | A batch's listed links are handed out again | Fixed: [entry](bug-apps-1-cut-batches-and-lists.md) |
+| apps 3 | `send-list --again` skips the lines of a run that was cut short | Fixed: [entry](bug-apps-1-cut-batches-and-lists.md) |
+| apps 4 | `gifts reclaim single` takes a campaign whose file is lost | Fixed: [entry](bug-apps-1-cut-batches-and-lists.md) |
 | restores 1 | Witnesses of the last release cosign blocks of which they keep no copy | Fixed: [entry](bug-restores-1-old-witnesses-lose-blocks.md) |
 | scores 1 | A full, busy relay scores a seventh of its link | Fixed: [entry](bug-scores-1-probes-lose-their-priority.md) |
 | scores 2 | `deny_hosts` takes a busy exit's score, and stalls its users | Fixed: [entry](bug-scores-1-probes-lose-their-priority.md) |

@@ -56,6 +56,7 @@ impl Cause {
             return match error {
                 CampaignError::BadOrder(_) | CampaignError::Unknown(_) => Self::BadInput,
                 CampaignError::NameInUse(_)
+                | CampaignError::MayRepeat(_)
                 | CampaignError::DealtElsewhere(_)
                 | CampaignError::OtherCount { .. }
                 | CampaignError::Over(_) => Self::Conflict,

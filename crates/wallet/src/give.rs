@@ -14,6 +14,8 @@ use crate::{
 };
 
 const EXTENSION: &str = "gifts";
+/// Ends the line of a link that is no single gift.
+const IN_CAMPAIGN: &str = "campaign";
 
 /// A request for one gift.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -46,7 +48,7 @@ pub(crate) struct KeptLink {
     pub invitation: Option<String>,
     /// Whether it is marked as a single gift of this key. Keys whose names differ only in their extension share a file.
     pub is_own: bool,
-    /// Whether it names any giver.
+    /// Whether it names any giver, or says that it is a campaign's.
     pub is_marked: bool,
 }
 
@@ -99,7 +101,7 @@ impl Wallet {
 
     /// Saves the links of a campaign's gifts.
     pub(crate) async fn keep_links(&self, gifts: Vec<Gift>) -> Result<(), WalletError> {
-        self.append_links(gifts, |_| String::new()).await
+        self.append_links(gifts, |_| format!(" {IN_CAMPAIGN}")).await
     }
 
     /// Saves the links of single gifts, each with its giver and its invitation.
@@ -136,8 +138,9 @@ impl Wallet {
                         is_marked: false,
                     });
                 }
-                links[place].is_marked |=
-                    record.split_whitespace().any(|word| word.parse::<AccountId>().is_ok());
+                links[place].is_marked |= record
+                    .split_whitespace()
+                    .any(|word| word == IN_CAMPAIGN || word.parse::<AccountId>().is_ok());
                 if let Some((_, rest)) = record.split_once(&giver) {
                     links[place].is_own = true;
                     if let Ok(invitation) = rest.parse::<Invitation>() {

@@ -33,6 +33,8 @@ pub(super) enum Step {
     Stale,
     /// Its user has been shown the links.
     Reported,
+    /// A listing has shown them, before that.
+    Listed,
 }
 
 /// Buying a pass again with the same ticket costs nothing.
@@ -50,6 +52,7 @@ pub(super) struct Saved {
     pub fresh: BTreeSet<u32>,
     pub is_kept: bool,
     pub is_reported: bool,
+    pub is_listed: bool,
 }
 
 impl Saved {
@@ -64,7 +67,14 @@ impl Saved {
             deals: BTreeMap::new(),
             batches: Vec::new(),
         };
-        Self { campaign, tickets: None, fresh: BTreeSet::new(), is_kept: false, is_reported: false }
+        Self {
+            campaign,
+            tickets: None,
+            fresh: BTreeSet::new(),
+            is_kept: false,
+            is_reported: false,
+            is_listed: false,
+        }
     }
 
     /// Takes a step, once it would survive a power cut.
@@ -85,6 +95,7 @@ impl Saved {
             }
             Step::Stale => (self.tickets, self.fresh) = Default::default(),
             Step::Reported => self.is_reported = true,
+            Step::Listed => self.is_listed = true,
         }
     }
 }

@@ -56,6 +56,11 @@ pub enum CampaignError {
         "another machine has made {paid} gifts named `{name}`, and nothing more was paid; ask for that many to see or reclaim them, and give any others a new name"
     )]
     OtherCount { name: String, paid: u32 },
+    #[error(
+        "nothing was paid, because an equal command was cut short, and its links may have been handed out; add \
+         `--name {0}` to finish and print those, or run this again to pay for new ones"
+    )]
+    MayRepeat(String),
     #[error("the gifts named `{0}` have expired or were taken back; choose another name")]
     Over(String),
     #[error("that takes {needed} with fees, and the account has {available}; nothing was sent")]

@@ -32,13 +32,19 @@ impl Wallet {
                 Err(CampaignError::NameInUse(order.name))
             };
         }
-        for Saved { campaign, is_reported, .. } in &mut all {
+        for Saved { campaign, is_reported, is_listed, .. } in &mut all {
             let was_cut_short = !*is_reported && !campaign.order.is_named;
             if !order.is_named && was_cut_short && campaign.order.asks_the_same_as(&order) {
                 self.read_batches(campaign).await?;
                 let is_used = (0..order.count).any(|place| campaign.state(place) == State::Taken);
-                if !campaign.is_over() && !is_used {
-                    return Ok(campaign.order.name.clone());
+                let is_shown = *is_listed || is_used || self.is_old(campaign);
+                match (campaign.is_over(), is_shown) {
+                    (true, _) => {}
+                    (false, false) => return Ok(campaign.order.name.clone()),
+                    (false, true) => {
+                        self.acknowledge_gifts(&campaign.order.name).await?;
+                        return Err(CampaignError::MayRepeat(campaign.order.name.clone()));
+                    }
                 }
             }
         }
@@ -91,19 +97,29 @@ impl Wallet {
 
     /// The gifts of one name.
     pub async fn gifts(&self, name: &str) -> Result<Gifts, CampaignError> {
-        Ok(match name {
-            SINGLES => Gifts::Singles(self.show_singles().await?),
-            _ => Gifts::Campaign(self.open_campaign(name).await?.campaign.into()),
-        })
+        if name == SINGLES {
+            return Ok(Gifts::Singles(self.show_singles().await?));
+        }
+        let mut saved = self.open_campaign(name).await?;
+        let has_links = saved.campaign.batches.iter().any(Option::is_some);
+        if has_links
+            && !(saved.is_reported || saved.is_listed)
+            && let Err(error) = saved.record(self, Step::Listed).await
+        {
+            tracing::warn!("the listing could not be recorded: {error}");
+        }
+        Ok(Gifts::Campaign(saved.campaign.into()))
     }
 
-    /// The totals for every name, oldest first.
+    /// The totals for every name that has cost anything, oldest first.
     pub async fn gift_summaries(&self) -> Result<Vec<Summary>, WalletError> {
         let mut summaries = vec![Gifts::Singles(self.singles().await?).summary()];
         summaries.retain(|singles| singles.count > 0);
         for Saved { mut campaign, .. } in self.saved_campaigns()? {
             self.read_batches(&mut campaign).await?;
-            summaries.push(Gifts::Campaign(campaign.into()).summary());
+            if campaign.batches.iter().any(Option::is_some) || !campaign.deals.is_empty() {
+                summaries.push(Gifts::Campaign(campaign.into()).summary());
+            }
         }
         Ok(summaries)
     }
@@ -124,7 +140,9 @@ impl Wallet {
         if saved.campaign.order.kind != Kind::Invitation {
             return Err(CampaignError::BadOrder(format!("the links of `{name}` name no relays")));
         }
-        if saved.wanted_deals().is_empty() {
+        // A refresh that was cut short long ago has left relays that are no longer new.
+        let is_late = saved.tickets.is_some_and(|it| it.valid_through < self.latest_epoch());
+        if is_late || saved.wanted_deals().is_empty() {
             saved.record(self, Step::Stale).await?;
         }
         self.deal_relays(&mut saved).await?;
@@ -165,6 +183,12 @@ impl Wallet {
 
     pub(super) fn latest_epoch(&self) -> Epoch {
         self.account_uplink().latest().map_or(Epoch(0), |tip| tip.epoch)
+    }
+
+    /// Whether it was paid for over a channel's life ago, which is a day by default.
+    fn is_old(&self, campaign: &Campaign) -> bool {
+        let day = self.network().params().channel_epochs;
+        campaign.batches.iter().flatten().any(|batch| batch.opened.plus(day) < self.latest_epoch())
     }
 
     async fn open_campaign(&self, name: &str) -> Result<Saved, CampaignError> {

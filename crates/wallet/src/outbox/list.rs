@@ -89,7 +89,14 @@ impl Outbox {
 
         let last = runs.checked_sub(1).map(requests).unwrap_or_default();
         let of_last = || last.iter().filter_map(|request| self.get(*request));
-        let is_unfinished = of_last().filter(|entry| is_over(entry)).count() < last.len();
+        let mut is_unfinished = of_last().filter(|entry| is_over(entry)).count() < last.len();
+        if is_unfinished && begun.is_none() {
+            let of_list = BTreeSet::from_iter((0..runs).flat_map(requests));
+            if self.is_finished_by_others(lines, &last, &of_list) {
+                self.end_run(lines, &last)?;
+                is_unfinished = false;
+            }
+        }
         let number = begun.unwrap_or(runs - u32::from(is_unfinished));
         let requests = requests(number);
         self.take_over_runs(lines, &requests);
@@ -189,6 +196,46 @@ impl Outbox {
             reasons.push(doubt_about(doubtful.keys()));
         }
         Err(PaymentError::MayRepeat(reasons.join(". Also, ")))
+    }
+
+    /// Whether a run has unpaid lines, and payments that are of no run of its list have since made up for each.
+    fn is_finished_by_others(
+        &self,
+        lines: &[Transfer],
+        run: &[RequestId],
+        of_list: &BTreeSet<RequestId>,
+    ) -> bool {
+        let paid = |request| self.get(request).filter(|entry| entry.outcome == Outcome::Done);
+        let Some(start) = run.first().copied().and_then(paid) else { return false };
+        let unpaid = lines.iter().zip(run).filter(|(_, request)| paid(**request).is_none());
+        let unpaid = Vec::from_iter(unpaid.map(|(line, _)| *line));
+        let later = self.entries().filter(|entry| {
+            is_over(entry) && entry.time >= start.time && !of_list.contains(&entry.request)
+        });
+        !unpaid.is_empty() && Matches::of(&unpaid, later).sent.len() == unpaid.len()
+    }
+
+    /// Makes such a run's payments ordinary ones. It refuses if they were not yet, since a resumption may be meant.
+    fn end_run(&mut self, lines: &[Transfer], run: &[RequestId]) -> Result<(), PaymentError> {
+        let mut sent = BTreeSet::new();
+        for (line, request) in lines.iter().zip(run) {
+            let entry = self.get(*request).filter(|entry| entry.outcome == Outcome::Done);
+            if let Some(entry) = entry.filter(|entry| entry.list_end.is_some()) {
+                sent.insert(line.line);
+                self.change(entry.id, |entry| {
+                    entry.list_end = None;
+                    entry.is_unreported = false;
+                });
+            }
+        }
+        if sent.is_empty() {
+            return Ok(());
+        }
+        Err(PaymentError::MayRepeat(format!(
+            "these lines were already sent before this list was cut short: {}; the others have been sent since. To pay \
+             them all twice, run this with --again",
+            numbers(&sent)
+        )))
     }
 
     /// Whether it pays a line of a run whose last line is not over.

@@ -29,11 +29,15 @@ struct World {
 
 impl World {
     async fn new(relays: u8) -> Self {
+        Self::founded_at(Version::NEWEST, relays).await
+    }
+
+    async fn founded_at(version: Version, relays: u8) -> Self {
         let key = |number| SecretKey::from_seed([number; 32]);
         let funds =
             (0..=relays).map(|number| Allocation { account: key(number).id(), amount: FUNDS });
         let authority = Authority::new(Params::for_epoch_ms(EPOCH_MS), funds.collect());
-        let chain = Chain::new(authority, Pace::Manual);
+        let chain = Chain::new(authority.founded_at(version), Pace::Manual);
         chain.run_until(|_| true);
         let uplink = chain.uplink();
         for number in 1..=relays {
@@ -342,11 +346,57 @@ async fn an_earlier_releases_gift_is_listed_though_its_history_is_lost() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a refused campaign is listed")]
 async fn a_campaign_that_is_refused_for_want_of_relays_is_not_listed() {
     let world = World::new(0).await;
     let refused = give(world.wallet().await, named(Kind::Invitation, 1)).await;
     assert!(matches!(refused, Err(CampaignError::NoRelay)));
     let listed = world.wallet().await.gift_summaries().await.unwrap();
     assert_eq!(listed, [], "a refused campaign is listed");
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_equal_order_asks_once_if_the_links_of_one_that_was_cut_short_may_be_out() {
+    for how in ["taken", "listed", "old"] {
+        let world = World::new(0).await;
+        let name = world.wallet().await.order_gifts(unnamed(Kind::Gift, 3)).await.unwrap();
+        let first = Vec::from_iter(world.wallet().await.pay_for(&name).await.unwrap().0.rows(None));
+        match how {
+            "taken" => drop(world.wallet().await.redeem(gift(&first[0])).await.unwrap()),
+            "listed" => drop(states(&world, &name).await),
+            _ => world.skip(world.chain.network().params().channel_epochs + 1),
+        }
+        let spent = world.spent();
+        let asked = give(world.wallet().await, unnamed(Kind::Gift, 3)).await;
+        assert!(matches!(asked, Err(CampaignError::MayRepeat(named)) if named == name), "{how}");
+        let same = give(world.wallet().await, Order { name, ..named(Kind::Gift, 3) }).await;
+        assert_eq!((gift(&same.unwrap()[2]), world.spent()), (gift(&first[2]), spent));
+        let new = give(world.wallet().await, unnamed(Kind::Gift, 3)).await.unwrap();
+        assert_ne!(gift(&new[2]), gift(&first[2]));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_campaign_whose_file_is_lost_is_not_taken_back_with_the_single_gifts() {
+    let world = World::new(0).await;
+    let rows = give(world.wallet().await, named(Kind::Gift, 3)).await.unwrap();
+    std::fs::remove_file(world.folder.path().join("wallet.campaigns")).unwrap();
+    world.wallet().await.reclaim_gifts(SINGLES).await.unwrap();
+    assert_eq!(give(world.wallet().await, named(Kind::Gift, 3)).await.unwrap(), rows);
+}
+
+/// The releases that ran version 2 paid for the first batch first, so a campaign that was cut short has only that.
+#[tokio::test(start_paused = true)]
+async fn an_earlier_releases_unfinished_campaign_is_finished_or_reclaimed_from_another_machine() {
+    for (version, count) in [(Version::FIRST, 1025), (Version::NEWEST, 1024)] {
+        let mut world = World::founded_at(version, 0).await;
+        give(world.wallet().await, named(Kind::Gift, 1024)).await.unwrap();
+        world.folder = tempfile::tempdir().unwrap();
+        if let Err(error) = give(world.wallet().await, named(Kind::Gift, 1025)).await {
+            assert!(matches!(error, CampaignError::OtherCount { paid: 1024, .. }), "{error}");
+            give(world.wallet().await, named(Kind::Gift, 1024)).await.unwrap();
+        }
+        assert_eq!(world.spent(), count * (AMOUNT.0 + FEE));
+        world.wallet().await.reclaim_gifts("launch").await.unwrap();
+        assert_eq!(world.spent(), count * FEE);
+    }
 }

@@ -272,3 +272,16 @@ async fn a_restored_client_asks_before_it_pays_an_id_on_a_ledger_without_names()
     world.command(Fate::Answered, rent(AMOUNT)).await.ok();
     assert_eq!(world.times_paid(FRIEND), 1, "it was paid again, unasked");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_list_that_was_finished_without_its_sent_lines_is_paid_whole_when_it_is_wanted_again() {
+    for again in [false, true] {
+        let world = World::new();
+        world.kill_a_list(&PAYEES, again, 2).await;
+        world.send_list(&[THIRD], false).await.unwrap();
+        world.send_list(&PAYEES, again).await.unwrap_err();
+        assert_eq!(PAYEES.map(|payee| world.times_paid(payee)), [1; 3]);
+        world.send_list(&PAYEES, true).await.unwrap();
+        assert_eq!(PAYEES.map(|payee| world.times_paid(payee)), [2; 3]);
+    }
+}
