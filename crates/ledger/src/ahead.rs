@@ -108,6 +108,7 @@ impl Findings {
         let version = state.upgrades.version();
         let mut scorer = state.scorer.clone();
         let mut census = state.census.clone();
+        let restarted = state.channels.restarted();
         let round = scorer.committees().and_then(|draw| state.probes.round(draw.roster().epoch));
         move || {
             let draw = scorer.committees().map(Arc::clone);
@@ -115,6 +116,9 @@ impl Findings {
             let is_patchy = scored.is_patchy();
             let rows = &mut scored.measurements;
             let shares = round.map(|round| round.shares(&params, rows)).unwrap_or_default();
+            if let Some((restarted, draw)) = restarted.zip(draw.as_ref()) {
+                census.follow_restart(version, restarted, draw.roster());
+            }
             census.end_epoch(&params, version, draw.as_ref().map(|draw| draw.roster()), rows);
             let score = |row: &Measurement| {
                 let &(bps, measured) = scored.scores.get(&row.relay)?;

@@ -122,9 +122,8 @@ impl BlockRun<'_> {
         }
         self.state.probes.bar(&mut roster);
         let version = self.state.upgrades.version();
-        // A restart changes every prefix's tag. Relays have the two epochs after it to register the new ones.
-        let is_recent = |restart: Epoch| roster.epoch <= restart.plus(2);
-        if version >= Version::THIRD && self.state.channels.restarted().is_some_and(is_recent) {
+        let is_recent = |restarted| are_tags_renamed(version, restarted, &roster);
+        if self.state.channels.restarted().is_some_and(is_recent) {
             self.state.scorer.rename_prefixes(&roster);
         }
         self.events.push(Event::Frozen(self.state.scorer.freeze(self.params, version, roster)));
@@ -145,4 +144,10 @@ impl BlockRun<'_> {
         self.state.burned += self.state.accounts.expire(settled, AT_ONCE);
         self.state.purses.expire(settled, AT_ONCE);
     }
+}
+
+/// Whether a new tag on this roster is no move. A restart changes every prefix's tag, and relays have the two epochs
+/// after it to register the new ones.
+pub(crate) fn are_tags_renamed(version: Version, restarted: Epoch, roster: &Roster) -> bool {
+    version >= Version::THIRD && roster.epoch <= restarted.plus(2)
 }

@@ -59,6 +59,11 @@ impl Census {
         self.running.as_mut()
     }
 
+    /// See [`CensusStandings::follow_restart`].
+    pub fn follow_restart(&mut self, version: Version, restarted: Epoch, roster: &Roster) {
+        self.standings.follow_restart(version, restarted, roster);
+    }
+
     /// Ends an epoch: fills in the census's part of its rows, which are in the order of its roster.
     pub fn end_epoch(
         &mut self,

@@ -10,6 +10,7 @@ use tollgate_protocol::{
 };
 
 use crate::Discrepancy;
+use crate::settle::are_tags_renamed;
 
 state! {
     /// What one epoch's rows hand on to the next one's.
@@ -57,6 +58,19 @@ impl CensusStandings {
         };
         let wrong = rows.iter().zip(due).find(is_wrong);
         wrong.map_or(Ok(()), |(row, _)| Err(Discrepancy::Census(row.relay)))
+    }
+
+    /// Keeps the figures through a restart of the network in the epoch `restarted`, which changes every prefix's tag.
+    /// Call it with each epoch's roster, before that epoch is entered.
+    pub fn follow_restart(&mut self, version: Version, restarted: Epoch, roster: &Roster) {
+        if !are_tags_renamed(version, restarted, roster) {
+            return;
+        }
+        for figure in Arc::make_mut(&mut self.figures) {
+            if let Some(place) = roster.relay_place(figure.relay) {
+                figure.tag = roster.relays[place].tag;
+            }
+        }
     }
 
     pub(super) fn status(&self) -> CensusStatus {

@@ -370,3 +370,39 @@ fn an_honest_relay_that_is_paused_for_one_window_is_still_dealt_users() {
     let rows = World::counted(10).census(|relay| if relay == 0 { 0 } else { 90 });
     assert!(dealt(&rows)[0] > Some(0), "it is dealt nothing");
 }
+
+#[test]
+fn figures_outlast_the_new_tags_of_a_restart_and_not_a_later_move() {
+    let mut world = World::counted(10);
+    let restarted = world.roster.epoch;
+    for due in [WHOLE, WHOLE, None] {
+        world.roster.relays[0].tag.0[0] += 1;
+        assert!(!world.begin());
+        world.census.follow_restart(Version::NEWEST, restarted, &world.roster);
+        world.audit.follow_restart(Version::NEWEST, restarted, &world.roster);
+        assert_eq!(dealt(&world.end())[0], due);
+    }
+}
+
+/// Open: journal/bugs/bug-j28-rings-of-probers.md.
+#[test]
+#[should_panic(expected = "no census is in force")]
+fn probers_with_under_a_third_of_the_stake_cannot_void_every_census() {
+    let mut world = World::counted(10);
+    world.states[..6].fill(Some(SinkState::Full));
+    for _ in 0..5 {
+        assert!(world.census(|_| 120)[0].census.status.in_force.is_some(), "no census is in force");
+    }
+}
+
+/// Open: journal/bugs/bug-j29-j30-cheap-identities.md.
+#[test]
+#[should_panic(expected = "one link was dealt")]
+fn identities_on_one_link_with_friends_among_the_sinks_are_dealt_within_a_quarter_of_it() {
+    let mut places_bps = [0; PLACES];
+    let friends = PLACES / 10;
+    places_bps[..friends].fill(u32::MAX);
+    places_bps[friends..ENOUGH_PLACES].fill(10_000_000 / (ENOUGH_PLACES - friends) as u32);
+    let ten_together = Rate(10 * figure(&places_bps).0);
+    assert!(ten_together <= Rate::mbps(125), "one link was dealt {ten_together} for 100 Mbps");
+}

@@ -1,7 +1,7 @@
 //! Works out again what each relay is dealt by.
 
 use tollgate_ledger::CensusStandings;
-use tollgate_protocol::{Draw, Measurement, Network, Params, Payout, Version};
+use tollgate_protocol::{Draw, Epoch, EraNumber, Measurement, Network, Payout, Version};
 
 use super::audit::{BrokenRule, require};
 
@@ -21,7 +21,7 @@ impl CensusAudit {
     /// Checks the next epoch. Its measurements are those of the draw's roster, if it had a draw.
     pub fn enter(
         &mut self,
-        params: &Params,
+        network: &Network,
         version: Version,
         draw: Option<&Draw>,
         measurements: &[Measurement],
@@ -29,7 +29,14 @@ impl CensusAudit {
     ) -> Result<(), BrokenRule> {
         let roster = draw.map(Draw::roster);
         match &mut self.0 {
-            Some(standings) => standings.replay(params, version, roster, measurements)?,
+            Some(standings) => {
+                if let Some(roster) = roster
+                    && let Some(restarted) = last_restart(network, roster.epoch)
+                {
+                    standings.follow_restart(version, restarted, roster);
+                }
+                standings.replay(network.params(), version, roster, measurements)?;
+            }
             None => self.0 = roster.map(|roster| CensusStandings::after(roster, measurements)),
         }
         for payout in payouts {
@@ -41,4 +48,12 @@ impl CensusAudit {
         }
         Ok(())
     }
+}
+
+/// The epoch that was running at the last restart before this one settled.
+fn last_restart(network: &Network, epoch: Epoch) -> Option<Epoch> {
+    let mut eras =
+        (0..=network.era().0).rev().filter_map(|number| network.era_at(EraNumber(number)));
+    let restart = eras.find(|era| era.restart.is_some() && era.start.unsettled <= epoch)?;
+    Some(restart.start.epoch)
 }
