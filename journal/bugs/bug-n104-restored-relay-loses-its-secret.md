@@ -9,4 +9,5 @@
 - **Tests.** `a_relay_that_is_restored_from_its_key_has_the_secret_that_its_users_know`, before and after a rotation; `a_bonded_relay_alone_is_shown_its_newest_descriptor…`; N76's test, unchanged; and the tester's case.
 - **Cost.** Generations are drawn from 2^20, so a rotation repeats a given earlier one once in a million. A larger one that was set by hand is not found again. Validators hold a silent relay's last address until it unbonds, and their saved directory has a new format.
   The answer is as good as the directory. A rotation that no answering validator has heard of is undone by a restore, so `rotate` again after one that closely followed a rotation.
+  The key alone cannot tell the two cases apart, and waiting for every validator would let one block all restores. Expected to fail: `a_rotation_is_not_undone_though_only_a_silent_validator_heard_of_it`.
 - **Tries at breaking it.** The directory's test announces an old descriptor again after the relay has lapsed, and the newer is still the one shown. A tester had it take one quick validator's word: [N127](bug-n127-last-secret-from-one-validator.md).

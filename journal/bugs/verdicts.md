@@ -206,9 +206,11 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | pay leads | Saving limits bonds a relay that has unstaked | Fixed: [entry](bug-pay-lead-1-saving-limits-bonds-again.md) |
 | pay leads 5, 11, 12 | Sinks take users' places; a stop is lost; a halt empties the directory | Fixed: [entry](bug-pay-leads-5-11-12.md) |
 | pay lead 10 | The page's speed does not slow a relay that has another limit | Fixed: [entry](bug-j104-new-limits-cut-streams.md) |
+| pay lead 9 | A short probe of a very slow relay cannot be proved | Open ([entry](bug-j42-j43-probers-refunds.md)). Expected to fail: `a_short_probe_of_a_relay_of_300_kbps_gets_a_statement` |
 | owners 2 | A relay's statement is frozen or wrong after a declared loss | Fixed: [entry](bug-owners-2-statement-after-a-loss.md) |
 | owners 3 | A restart of the network bonds a node that has left | Fixed: [entry](bug-owners-3-restart-bonds-a-leaver.md) |
 | owners 4 | `relay status` shows no earnings for the last release's relay | Fixed: [entry](bug-owners-4-new-status-old-relay.md) |
+| owners 7 | A restart of the network drops every census figure | Fixed: [entry](bug-owners-7-restart-drops-census-figures.md) |
 | core leads | Votes and resignations are miscounted as the committee shrinks | Fixed: [entry](bug-core-leads-shrinking-committee.md) |
 | J1 | Five times the target load overloads the ledger, with no recovery | Open ([entry](bug-j1-overload-and-memory.md)) |
 | J2 | Witnesses keep only small blocks | Same as known 1 |
@@ -220,8 +222,8 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | J8 | Free withdrawals grow the permanent record | Open ([entry](bug-n168-notes-are-kept-for-ever.md)). Expected to fail: `nobody_adds_to_the_permanent_record_for_free` |
 | J9 | Memos, batches and summaries stay in memory for ever | Open |
 | J10 | One unexplained halt after a freeze | Open |
-| J11 | Two lying validators make a relay's pay an epoch late | Open |
-| J12 | Claims have no priority on a full link | Open |
+| J11 | Two lying validators make a relay's pay an epoch late | Open ([entry](bug-j11-j12-late-claims.md)). Expected to fail: `claims_reach_an_honest_validator_within_the_grace_though_the_first_two_sit_on_them` |
+| J12 | Claims have no priority on a full link | Open ([entry](bug-j11-j12-late-claims.md)). Expected to fail: `claims_cross_a_crowded_link_that_has_just_shrunk` |
 | J13 | Payouts miss 2.5 s under overload, liars or slow disks | Open |
 | J14 | Repeated outages delay a backlog | Open ([entry](bug-n47-backlog-behind-later-outages.md)). Expected to fail: `a_backlog_is_paid_within_an_epoch_though_more_outages_follow` |
 | J15 | Founders with no survivor can restart from a false state | Open ([entry](bug-k14-restart-trusts-one-file.md)) |
@@ -237,24 +239,24 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | J25 | Unexplained alarms on starved cores | Open |
 | J26 | Probers with too little bandwidth void every census | Open ([entry](bug-n43-inflated-scores.md)). Expected to fail: `identities_in_different_prefixes_on_one_link_together_score_only_that_link` |
 | J27 | A ring keeps rented figures by voiding censuses | Open ([entry](bug-n270-rented-figures-last.md)). Expected to fail: `a_ring_that_rents_links_for_one_census_loses_their_figures_in_the_next_two` |
-| J28 | A minority of the probers' stake can void every census | Open |
-| J29 | One link in many prefixes counts about 1.5 times | Open ([entry](bug-n43-inflated-scores.md)) |
-| J30 | Fresh identities take the newcomers' room | Open |
+| J28 | A minority of the probers' stake can void every census | Open ([entry](bug-j28-rings-of-probers.md)). Expected to fail: `probers_with_under_a_third_of_the_stake_cannot_void_every_census` |
+| J29 | One link in many prefixes counts about 1.5 times | Open ([entry](bug-j29-j30-cheap-identities.md)). Expected to fail: `identities_on_one_link_with_friends_among_the_sinks_are_dealt_within_a_quarter_of_it` |
+| J30 | Fresh identities take the newcomers' room | Open ([entry](bug-j29-j30-cheap-identities.md)). Expected to fail: `fresh_identities_get_under_a_fifth_of_the_deals_in_a_full_network` |
 | J31 | A client leaves with its credit window unpaid | Open ([entry](bug-n45-credit-window-discount.md)). Expected to fail: `a_client_that_widens_its_window_and_runs_has_paid_for_all_that_it_took` |
 | J32 | Neighbours that take turns cut a score | Open ([entry](bug-l7-neighbours-take-turns.md)). Expected to fail: `one_false_pull_lets_neighbours_that_take_turns_take_nothing_from_a_steady_relay` |
 | J33 | A short pause in a census costs a relay its users | Partly fixed: [entry](bug-j33-paused-in-a-census.md). Left: one epoch, or a block with no repeat to spare. Expected to fail: `an_honest_relay_that_is_paused_for_one_window_is_still_dealt_users` |
-| J34 | A relay's crash or lost disk loses unclaimed receipts | Open |
-| J35 | A relay cut off beyond the claim window loses receipts | Open ([entry](bug-k4-long-halt.md)) |
+| J34 | A relay's crash or lost disk loses unclaimed receipts | Open ([entry](bug-j34-j35-unclaimed-receipts.md)). Expected to fail: `a_relay_that_is_killed_is_paid_for_its_last_second_though_its_user_never_returns` |
+| J35 | A relay cut off beyond the claim window loses receipts | No fix possible: [entry](bug-j34-j35-unclaimed-receipts.md) |
 | J36 | An overloaded or unmeasured relay's held pay is burned | Partly fixed: [entry](bug-j36-pay-beyond-the-caps.md). Expected to fail: `a_relay_that_is_missed_in_an_outage_beside_a_full_one_is_paid_for_it_by_its_next_score`, `a_relay_that_probers_missed_in_an_outage_is_paid_for_those_hours_though_it_soon_leaves` |
 | J37 | A relay with a tiny quota is never paid in full | Partly fixed: [entry](bug-j37-tiny-quota.md). Expected to fail: `users_with_no_other_relay_get_the_full_speed_for_nine_tenths_of_a_quota` |
-| J38 | Honest relays score too low | Open |
-| J39 | Neighbours lower or delay a newcomer's score | Open |
-| J40 | A ring keeps a prefix contested | Open ([entry](bug-n138-narrowed-committee-needs-one-prober.md)) |
-| J41 | Nothing keeps a ring under a tenth of the probers' stake | Open |
-| J42 | An absent prober loses what its probes paid | Open ([entry](bug-n107-unstaked-prober-and-pruned-epoch.md)). Expected to fail: `a_killed_prober_gets_its_probes_back_though_it_stays_away_for_long` |
-| J43 | A prober takes a relay's unsigned bytes at no cost | Open |
-| J44 | A stranger takes an eighth of a relay's speed, and its quota | Open ([entry](bug-r11-stranger-exceeds-the-limit.md)) |
-| J45 | An era's last leader chooses between two beacons | Open |
+| J38 | Honest relays score too low | Open ([entry](bug-j38-honest-scores-read-low.md)). Expected to fail: `an_honest_relay_on_a_lossy_path_scores_nine_tenths_of_its_link` |
+| J39 | Neighbours lower or delay a newcomer's score | Open ([entry](bug-j39-neighbours-delay-a-newcomer.md)). Expected to fail: `a_newcomer_is_scored_within_three_epochs_though_a_neighbour_has_spent_the_budget` |
+| J40 | A ring keeps a prefix contested | Open ([entry](bug-j28-rings-of-probers.md)). Expected to fail: `a_ring_of_a_tenth_cannot_leave_one_prober_to_set_a_score_alone` |
+| J41 | Nothing keeps a ring under a tenth of the probers' stake | Open ([entry](bug-j28-rings-of-probers.md)). Expected to fail: `two_friends_among_nine_probers_cannot_pass_a_newcomers_burst_off_as_sustained` |
+| J42 | An absent prober loses what its probes paid | Open ([entry](bug-j42-j43-probers-refunds.md)). Expected to fail: `a_killed_prober_gets_its_probes_back_though_it_stays_away_for_long` |
+| J43 | A prober takes a relay's unsigned bytes at no cost | Open ([entry](bug-j42-j43-probers-refunds.md)). Expected to fail: `a_prober_that_opens_eight_channels_and_signs_for_nothing_pays_some_fee` |
+| J44 | A stranger takes an eighth of a relay's speed, and its quota | Open ([entry](bug-j44-cheap-exhaustion.md)). Expected to fail: `one_stranger_cannot_use_up_a_quota_of_500_gb` |
+| J45 | An era's last leader chooses between two beacons | Open ([entry](bug-j45-two-beacons.md)). Expected to fail: `a_beacon_that_is_held_back_until_the_next_era_gives_the_same_draw` |
 | J46 | A client paid 12 kB too much | Same as record 3 |
 | J47 | An old history pays again | Same as known 3 |
 | J48 | A payment that a declared loss undid is never made again | Fixed: [entry](bug-known-3-restored-wallet-pays-twice.md) |
@@ -262,7 +264,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | J50 | A validator and a relay link a purse's channels to an address | Open |
 | J51 | Timing links an account to its purses | Open ([entry](bug-n130-restore-shows-live-notes.md)) |
 | J52 | Two hops exceed the allowance of fees | Open |
-| J53 | A sponsor cannot call back a vanished relay's stake | Open |
+| J53 | A sponsor cannot call back a vanished relay's stake | Open ([entry](bug-j53-vanished-relays-stake.md)). Expected to fail: `a_sponsor_gets_back_the_stake_of_a_relay_that_has_vanished` |
 | J54 | Campaigns misread titles, miscount and buy passes again | Open. Expected to fail: `a_campaign_that_is_refused_for_want_of_relays_is_not_listed` |
 | J55 | A damaged link beside a whole one is ignored; `redeem` drops relays | Fixed: [entry](bug-field-link-within-a-message.md) |
 | J56 | A recovery never ends if eras last seconds | Open ([entry](bug-n198-recovery-begins-again.md)) |
@@ -310,7 +312,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | J98 | After that upgrade, a relay's statement can count too little | Open |
 | J99 | A relay needs more memory than its guide said; a benchmark fails | Open |
 | J100 | A relay does not notice that a firewall closed its port | Fixed: [entry](bug-j100-closed-port.md) |
-| J101 | A restored relay can bring back a retired secret | Open ([entry](bug-n104-restored-relay-loses-its-secret.md)) |
+| J101 | A restored relay can bring back a retired secret | Open ([entry](bug-n104-restored-relay-loses-its-secret.md)). Expected to fail: `a_rotation_is_not_undone_though_only_a_silent_validator_heard_of_it` |
 | J102 | A large genesis uses up the validators' allowance | Open |
 | J103 | The default rate limits are untried with 40,000 relays | Open |
 | J104 | New limits restart a relay, and cut long streams | Fixed: [entry](bug-j104-new-limits-cut-streams.md) |
@@ -348,7 +350,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | manual 1.16 | A validator with a colluding relay reads requests, and makes a client dial any address | Open. Its other parts are J111 and J112 |
 | manual 1.17 | A high balance | Same as J113 |
 | manual 1.18 | A stray datagram, and the allowance of fees | Same as record 1 and J52 |
-| manual 1.19 | A few fees use up a relay's slots or an exit's DNS | Open. Its other part is J44 |
+| manual 1.19 | A few fees use up a relay's slots or an exit's DNS | Open ([entry](bug-j44-cheap-exhaustion.md)). Expected to fail: `one_address_that_pays_for_a_trickle_in_every_place_does_not_shut_a_newcomer_out` |
 | manual 1.20 | Notes are kept for ever | Same as J8 and J107 |
 | manual 1.21 | A lost file of notes | Same as known 5 |
 | manual 1.22 | A side of a swap that stops watching forfeits | No fix possible: a hash lock needs deadlines, or one side could lock the other's money for ever |

@@ -222,6 +222,18 @@ fn headers_and_tallies_leave_a_slow_link_its_whole_score_however_many_sinks_it_h
     });
 }
 
+/// Open: journal/bugs/bug-j38-honest-scores-read-low.md.
+#[test]
+#[should_panic(expected = "of its link")]
+fn an_honest_relay_on_a_lossy_path_scores_nine_tenths_of_its_link() {
+    simulate(|world| {
+        let relays = world.honest_relays(1);
+        world.probers(0..5, 20.0);
+        let share = links(&world.census(), &relays, |row| row.capacity_bps);
+        assert!(share >= 0.9, "it scored {share} of its link");
+    });
+}
+
 #[test]
 fn a_partition_in_the_window_voids_the_census_and_the_next_epoch_has_another() {
     simulate(|world| {
@@ -343,7 +355,12 @@ fn simulate(test: fn(&mut World)) {
         libc_overrides::take_over(seed);
         test(&mut World::new(folder, seed));
     };
-    std::thread::Builder::new().stack_size(16 << 20).spawn(run).unwrap().join().unwrap();
+    std::thread::Builder::new()
+        .stack_size(16 << 20)
+        .spawn(run)
+        .unwrap()
+        .join()
+        .unwrap_or_else(|panic| std::panic::resume_unwind(panic));
 }
 
 const TICK: Duration = Duration::from_millis(2);

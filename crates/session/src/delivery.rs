@@ -66,4 +66,13 @@ mod tests {
         assert!(deliveries.handle_receipt(FIRST).is_some());
         assert_eq!(deliveries.handle_receipt(SECOND), None);
     }
+
+    /// Open: journal/bugs/bug-j42-j43-probers-refunds.md.
+    #[test]
+    #[should_panic(expected = "no statement came")]
+    fn a_short_probe_of_a_relay_of_300_kbps_gets_a_statement() {
+        let mut deliveries = Deliveries::default();
+        deliveries.handle_sent(ByteCount(7_500));
+        assert!(deliveries.handle_receipt(FIRST).is_some(), "no statement came");
+    }
 }

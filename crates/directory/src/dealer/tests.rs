@@ -269,3 +269,17 @@ fn a_relay_that_moves_stays_on_its_passes_and_frees_no_weight_until_the_epoch_se
     network.dealer.settle(&network.rows, EPOCH_MS, |_| true);
     assert_ne!(deals(&network.dealer), before);
 }
+
+/// Open: journal/bugs/bug-j29-j30-cheap-identities.md.
+#[test]
+#[should_panic(expected = "fresh identities got")]
+fn fresh_identities_get_under_a_fifth_of_the_deals_in_a_full_network() {
+    let mut network = counted(9);
+    network.add(1_000..2_000, own_prefix, Some(100), 0);
+    for row in &mut network.rows[900..] {
+        row.dealt_bps = None;
+    }
+    network.dealer.settle(&network.rows, EPOCH_MS, |_| true);
+    let share = network.share(1_000..2_000);
+    assert!(share < 20, "fresh identities got {share}%");
+}

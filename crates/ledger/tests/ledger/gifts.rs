@@ -209,3 +209,16 @@ fn a_probe_that_a_sponsored_relay_has_spent_is_repaid_though_it_cost_a_tenth_of_
     let relay_stake = Amount(1 << 20);
     assert_a_late_prober_is_repaid_and_the_sponsor_too(Params { relay_stake, ..params() }, false);
 }
+
+/// Open: journal/bugs/bug-j53-vanished-relays-stake.md.
+#[test]
+#[should_panic(expected = "the stake is still locked")]
+fn a_sponsor_gets_back_the_stake_of_a_relay_that_has_vanished() {
+    let mut world = with_a_sponsored_relay(&params());
+    let before = world.balance(&user(0));
+    for _ in 0..8 * params().hold_epochs + params().unbond_epochs {
+        world.measure_at(Rate::ZERO);
+        world.settle();
+    }
+    assert_eq!(world.balance(&user(0)) - before, params().relay_stake, "the stake is still locked");
+}

@@ -210,4 +210,19 @@ mod tests {
         drop(exemption);
         assert!(sink.is_unpaid() && !sink.evicted.is_cancelled());
     }
+
+    /// Open: journal/bugs/bug-j44-cheap-exhaustion.md.
+    #[test]
+    #[should_panic(expected = "the newcomer was shut out")]
+    fn one_address_that_pays_for_a_trickle_in_every_place_does_not_shut_a_newcomer_out() {
+        let admission = Arc::new(Admission::new(&Budget::within(1 << 16, 8)));
+        let now = Instant::now();
+        let held = [(); 8].map(|()| admission.enter([192, 0, 2, 1].into()));
+        for slot in &held {
+            slot.mark_attached(now);
+            slot.mark_paid(Admission::BUSY_BYTES, now + Admission::IDLE);
+        }
+        let newcomer = admission.enter([198, 51, 100, 1].into());
+        assert!(newcomer.make_room(now + Admission::IDLE), "the newcomer was shut out");
+    }
 }

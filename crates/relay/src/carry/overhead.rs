@@ -443,4 +443,14 @@ mod tests {
         }
         assert_eq!(began.elapsed(), Duration::ZERO);
     }
+
+    /// Open: journal/bugs/bug-j44-cheap-exhaustion.md.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "a stranger takes")]
+    async fn one_stranger_cannot_use_up_a_quota_of_500_gb() {
+        let overhead = overhead(None);
+        let first_minute = flood(&overhead, 1).await;
+        let month = (flood(&overhead, 1).await - first_minute) * 60 * 24 * 31;
+        assert!(month < 500_000_000_000, "a stranger takes {month} bytes a month");
+    }
 }

@@ -635,3 +635,13 @@ async fn neither_a_silent_peer_nor_a_queue_that_udp_shares_slows_udp_so() {
     assert_eq!(slowed_seconds(false, 0.0).await, [0; 0]);
     assert_eq!(slowed_seconds(true, 0.05).await, [0; 0]);
 }
+
+/// Open: journal/bugs/bug-j11-j12-late-claims.md. Claims share the modem's queue, and three packets must cross it.
+#[test]
+#[should_panic(expected = "of claims lose a packet")]
+fn claims_cross_a_crowded_link_that_has_just_shrunk() {
+    let mut world = busy(48, 12.0, 40, 20);
+    world.link_mbps = 3.0;
+    let hit = 1.0 - (1.0 - world.run(1.0).dropped).powi(3);
+    assert!(hit < 0.15, "{hit} of claims lose a packet");
+}

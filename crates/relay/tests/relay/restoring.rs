@@ -67,3 +67,12 @@ async fn the_last_secret_is_not_guessed_without_a_quorum() {
     let empty = Validator(0, None);
     assert_eq!(last_generation([empty, empty, empty, SILENT]).await, Ok(None));
 }
+
+/// Open: journal/bugs/bug-n104-restored-relay-loses-its-secret.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the retired secret is back")]
+async fn a_rotation_is_not_undone_though_only_a_silent_validator_heard_of_it() {
+    let stale = Validator(0, Some(1));
+    let found = last_generation([stale, stale, stale, Validator(3600, Some(2))]).await;
+    assert_ne!(found, Ok(Some(1)), "the retired secret is back");
+}
