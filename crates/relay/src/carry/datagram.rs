@@ -14,9 +14,12 @@ use tollgate_protocol::ChannelId;
 use tollgate_transport::wire;
 
 use super::udp_ports::{UdpPort, UdpPorts};
+use super::udp_search::Search;
 
 pub(super) struct UdpFlow {
     port: UdpPort,
+    /// While a name that has other addresses has not answered.
+    search: Option<Search>,
     /// The client's frames that are not sent yet. The last may be only begun.
     outgoing: Vec<u8>,
     /// The rest of a frame for the client.
@@ -27,14 +30,42 @@ impl UdpFlow {
     pub fn open(
         ports: &UdpPorts,
         user: ChannelId,
-        to: SocketAddr,
+        mut addresses: Vec<SocketAddr>,
         source: Option<IpAddr>,
-    ) -> io::Result<Self> {
-        let any: IpAddr =
-            if to.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
-        let source = source.filter(|source| source.is_ipv4() == to.is_ipv4());
-        let port = ports.connect(user, source.unwrap_or(any), to)?;
-        Ok(Self { port, outgoing: Vec::new(), incoming: Bytes::new() })
+    ) -> Option<Self> {
+        // Many UDP servers listen only on IPv4, and under a TUN that is what the application asked for.
+        if let Some(place) = addresses.iter().position(SocketAddr::is_ipv4) {
+            addresses[..=place].rotate_right(1);
+        }
+        let ports = ports.clone();
+        let mut untried = addresses.into_iter().map(move |to| {
+            let any: IpAddr = if to.is_ipv4() {
+                Ipv4Addr::UNSPECIFIED.into()
+            } else {
+                Ipv6Addr::UNSPECIFIED.into()
+            };
+            let source = source.filter(|source| source.is_ipv4() == to.is_ipv4());
+            ports.connect(user, source.unwrap_or(any), to)
+        });
+        let port = untried.find_map(Result::ok)?;
+        let search = (untried.len() > 0).then(|| Search::new(untried));
+        Some(Self { port, search, outgoing: Vec::new(), incoming: Bytes::new() })
+    }
+
+    fn poll_answer(&mut self, cx: &mut Context<'_>, answer: &mut ReadBuf<'_>) -> Poll<()> {
+        while let Poll::Ready(received) = self.port.socket.poll_recv(cx, answer) {
+            // An error reports an ICMP message about one datagram, and does not end a flow.
+            if received.is_ok() {
+                self.search = None;
+                return Poll::Ready(());
+            }
+        }
+        let Some(search) = &mut self.search else { return Poll::Pending };
+        let found = ready!(search.poll_answer(cx, answer));
+        self.search = None;
+        let Some(port) = found else { return Poll::Pending };
+        self.port = port;
+        Poll::Ready(())
     }
 }
 
@@ -47,10 +78,8 @@ impl AsyncRead for UdpFlow {
         while self.incoming.is_empty() {
             let mut space = [const { std::mem::MaybeUninit::uninit() }; wire::MAX_DATAGRAM_BYTES];
             let mut datagram = ReadBuf::uninit(&mut space);
-            // An error reports an ICMP message about one datagram, and does not end a flow.
-            if ready!(self.port.socket.poll_recv(cx, &mut datagram)).is_ok() {
-                self.incoming = wire::datagram(datagram.filled());
-            }
+            ready!(self.poll_answer(cx, &mut datagram));
+            self.incoming = wire::datagram(datagram.filled());
         }
         let size = self.incoming.len().min(buffer.remaining());
         buffer.put_slice(&self.incoming[..size]);
@@ -73,7 +102,7 @@ impl AsyncWrite for UdpFlow {
 
     /// What has been written is paid for, so it waits for room in the socket.
     fn poll_flush(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        let Self { port: UdpPort { socket, .. }, outgoing, .. } = self.get_mut();
+        let Self { port: UdpPort { socket, .. }, outgoing, search, .. } = self.get_mut();
         let mut rest = &outgoing[..];
         let flushed = loop {
             let Some((datagram, after)) = wire::split_datagram(rest) else {
@@ -86,6 +115,9 @@ impl AsyncWrite for UdpFlow {
             };
             if sent.is_pending() {
                 break Poll::Pending;
+            }
+            if let Some(search) = search {
+                search.handle_sent(datagram);
             }
             rest = after;
         };
@@ -133,7 +165,7 @@ mod tests {
         let mut flow = UdpFlow::open(
             &UdpPorts::default(),
             ChannelId([0; 32]),
-            victim.local_addr().unwrap(),
+            vec![victim.local_addr().unwrap()],
             None,
         )
         .unwrap();
@@ -151,5 +183,55 @@ mod tests {
 
         tokio::time::advance(CONSENT_LASTS).await;
         assert_eq!(flood(&mut flow, &mut consent, &victim).await, 17);
+    }
+
+    async fn site() -> (tokio::net::UdpSocket, SocketAddr) {
+        let socket = tokio::net::UdpSocket::bind("127.0.0.1:0").await.unwrap();
+        let address = socket.local_addr().unwrap();
+        (socket, address)
+    }
+
+    async fn say(flow: &mut UdpFlow, datagram: &[u8]) {
+        flow.write_all(&wire::datagram(datagram)).await.unwrap();
+        flow.flush().await.unwrap();
+    }
+
+    #[tokio::test]
+    async fn a_name_is_reached_though_its_first_addresses_refuse_or_lose_everything() {
+        let (_silent, losing) = site().await;
+        let (server, working) = site().await;
+        let (_, refusing) = site().await;
+        tokio::spawn(async move {
+            let mut byte = [0];
+            while let Ok((_, from)) = server.recv_from(&mut byte).await {
+                server.send_to(&byte, from).await.unwrap();
+            }
+        });
+        let addresses = vec![refusing, losing, working];
+        let mut flow =
+            UdpFlow::open(&UdpPorts::default(), ChannelId([0; 32]), addresses, None).unwrap();
+        for byte in [1, 2] {
+            say(&mut flow, &[byte]).await;
+            let mut frame = [0; 3];
+            let answer = tokio::time::timeout(Duration::from_secs(30), flow.read_exact(&mut frame));
+            answer.await.expect("only the first address was tried").unwrap();
+            assert_eq!(frame, [0, 1, byte]);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_flow_that_nobody_answers_keeps_its_first_address() {
+        let (first, address) = site().await;
+        let (_second, other) = site().await;
+        let addresses = vec![address, other];
+        let mut flow =
+            UdpFlow::open(&UdpPorts::default(), ChannelId([0; 32]), addresses, None).unwrap();
+        for sent in 0..5 {
+            say(&mut flow, &[sent]).await;
+            tokio::time::timeout(Duration::from_secs(1), flow.read_u8()).await.unwrap_err();
+            let mut byte = [9];
+            first.recv(&mut byte).await.unwrap();
+            assert_eq!(byte, [sent]);
+        }
     }
 }

@@ -105,12 +105,8 @@ impl Internet {
     }
 
     async fn exit_udp(&self, asker: ChannelId, host: &str, port: u16) -> Result<UdpFlow, Denial> {
-        for address in self.allowed(asker, host, port).await? {
-            if let Ok(flow) = UdpFlow::open(&self.udp_ports, asker, address, self.source) {
-                return Ok(flow);
-            }
-        }
-        Err(Denial::Refused)
+        let allowed = self.allowed(asker, host, port).await?;
+        UdpFlow::open(&self.udp_ports, asker, allowed, self.source).ok_or(Denial::Refused)
     }
 
     async fn exit(

@@ -27,6 +27,7 @@ mod site;
 mod source_address;
 mod udp;
 mod udp_ports;
+mod udp_search;
 mod visitor;
 
 pub(crate) use admission::Admission;
