@@ -54,7 +54,7 @@ pub async fn carry_until(
         tun: Tun::new(tun)?,
         flows: client.flows(),
         uploads: uploads.clone(),
-        dns: Dns { client, resolvers: Resolvers::install(settings) },
+        dns: Dns { client, resolvers: Resolvers::install(settings), recent: Arc::default() },
         connections: HashMap::new(),
         direct_flows: HashMap::new(),
         tasks: JoinSet::new(),
@@ -173,7 +173,7 @@ impl Device {
 
     /// There is none to a stand-in whose name is not known.
     fn way_to(&self, destination: SocketAddr) -> Option<Way> {
-        let Dns { client, resolvers } = &self.dns;
+        let Dns { client, resolvers, .. } = &self.dns;
         let address = destination.ip();
         let port = destination.port();
         if port == DNS_PORT {

@@ -32,6 +32,9 @@ impl Lookups {
         for text in RESOLVER_FILES.iter().flat_map(std::fs::read) {
             lookups.add(&text);
         }
+        for own in if_addrs::get_if_addrs().into_iter().flatten() {
+            lookups.resolvers.retain(|resolver| resolver.ip() != own.ip());
+        }
         lookups
     }
 

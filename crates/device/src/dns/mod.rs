@@ -3,6 +3,7 @@
 //! A site's address is a stand-in. A connection can then go to its exit by name, as through SOCKS. That saves a
 //! round trip, needs no resolver that anyone could watch or poison, and keeps a site on one exit.
 
+mod recent;
 mod resolvers;
 mod scope;
 
@@ -11,13 +12,15 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use simple_dns::rdata::{PTR, RData};
 use simple_dns::{CLASS, Name, Packet, PacketFlag, QTYPE, RCODE, ResourceRecord, TYPE};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::mpsc;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use tollgate_client::{Client, Flow};
 
+use self::recent::RecentSites;
 pub(crate) use self::resolvers::Resolvers;
 use self::scope::Scope;
 use crate::machine::{self, Lookups};
@@ -40,6 +43,7 @@ const IDLE: Duration = Duration::from_secs(30);
 pub(crate) struct Dns {
     pub client: Arc<Client>,
     pub resolvers: Arc<Resolvers>,
+    pub recent: Arc<Mutex<RecentSites>>,
 }
 
 /// How a query came. It is passed on in the same way, so that its answer fits.
@@ -130,7 +134,7 @@ impl Dns {
             _ if !is_address && !name.contains('.') && scope::is_public_suffix(name) => {
                 Scope::Public
             }
-            _ => self.scope(name),
+            _ => self.recent.lock().handle_query(name, self.scope(name), Instant::now()),
         };
         if matches!(scope, Scope::Private | Scope::Searched) {
             let resolvers = self.resolvers.local(asked);

@@ -78,7 +78,7 @@ fn under<'a>(name: &'a str, domain: &str) -> Option<&'a str> {
     if host.is_empty() { Some(host) } else { host.strip_suffix('.') }
 }
 
-fn holds_site(labels: &str) -> bool {
+pub(super) fn holds_site(labels: &str) -> bool {
     labels.split('.').skip(1).any(is_public_suffix)
 }
 

@@ -162,3 +162,13 @@ fn a_bypass_list_that_a_start_has_replaced_does_not_come_back() {
 fn a_login_whose_send_has_failed_survives_the_tun_on_a_shared_port() {
     run("device_cases.sh", Some("failed_sends_on_a_shared_port"));
 }
+
+#[test]
+fn a_bypassed_site_is_reached_though_the_machine_is_its_own_resolver() {
+    run("device_cases.sh", Some("own_forwarder"));
+}
+
+#[test]
+fn a_search_list_takes_no_name_under_an_unknown_top_level_domain_round_the_tun() {
+    run("device_cases.sh", Some("unknown_domain"));
+}

@@ -329,4 +329,23 @@ replaced_bypass() {
   is_tunnelled $foreign
 }
 
+own_forwarder() {
+  ask forward 192.168.3.2 192.168.3.1 &
+  echo 'nameserver 192.168.3.2' >resolv.conf
+  start --invite "$invitation"
+  is_direct domestic.example
+  is_tunnelled blocked.example
+  fails grep blocked resolver.log
+}
+
+unknown_domain() {
+  start --invite "$invitation"
+  for domain in lan fritz.box; do
+    printf 'nameserver 192.168.3.1\nsearch %s\n' $domain >resolv.conf
+    user getent hosts news.geek >/dev/null
+    user getent ahostsv4 films.nas.$domain | grep "^$domestic" >/dev/null
+  done
+  fails grep geek resolver.log
+}
+
 "$3"

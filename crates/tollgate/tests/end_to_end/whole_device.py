@@ -113,6 +113,20 @@ def resolve(own, answer):
         server.sendto(reply(query), peer)
 
 
+def forward(own: str, resolver: str) -> None:
+    """Passes queries on, as dnsmasq does."""
+    server = socket.socket(type=socket.SOCK_DGRAM)
+    server.bind((own, 53))
+
+    def pass_on(message: bytes, peer: tuple[str, int]) -> None:
+        with socket.socket(type=socket.SOCK_DGRAM) as onward:
+            onward.sendto(message, (resolver, 53))
+            server.sendto(onward.recv(512), peer)
+
+    while True:
+        in_background(pass_on, *server.recvfrom(512))
+
+
 def connect(host, request):
     stream = socket.create_connection((host, PORT), timeout=90)
     stream.sendall(request)
