@@ -18,7 +18,20 @@ use crate::network_file::LocalNetwork;
 /// Reads a configuration. An error names the file, the line and the key.
 pub fn load<T: DeserializeOwned>(path: &Path) -> Result<T, FileError> {
     let text = text::read(path)?;
+    if let Some(setting) = empty_path(&text) {
+        return Err(invalid(path)(format!(
+            "`{setting}` is empty; give it a path, or remove that line"
+        )));
+    }
     toml::from_str(&text).map_err(|error| explain(&error, &text)).map_err(invalid(path))
+}
+
+/// The first setting that should name a file or a folder, and is empty.
+fn empty_path(text: &str) -> Option<&'static str> {
+    const PATHS: [&str; 6] =
+        ["network", "key", "data", "founding", "genesis_snapshot", "restart_from"];
+    let settings: Table = text.parse().ok()?;
+    PATHS.into_iter().find(|&name| settings.get(name).and_then(Value::as_str) == Some(""))
 }
 
 /// Text copied from a page can hold characters that only look like spaces or quotes.

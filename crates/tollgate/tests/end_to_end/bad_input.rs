@@ -118,3 +118,16 @@ fn the_status_of_a_node_that_is_not_running_is_not_that_of_another_at_its_addres
         assert!(error.contains("another node answers"), "{role}: {error}");
     }
 }
+
+#[test]
+fn an_empty_path_in_a_configuration_is_named() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("node.toml");
+    let path = path.to_str().unwrap();
+    for setting in ["network", "key", "data"] {
+        fs::write(path, format!("{setting} = ''")).unwrap();
+        for role in ROLES {
+            assert_fails(&[role, "run", "--config", path], &format!("`{setting}` is empty"));
+        }
+    }
+}
