@@ -10,3 +10,4 @@
 - **Cost.** A relay that connects and hangs delays a detour by 5 s more. One that picks out these sealed inquiries, and forwards nothing else, can delay it until the epoch ends.
 - **Rejected, and wrong guesses.** Believing a relay's or one validator's "not yet". A censor's relay could then keep a user from her mirror for ever.
 - **What is left.** With `f` or fewer validators answering, a halt looks like a relay that forwards nothing, and the mirror is still called. Expected to fail: `a_newcomer_calls_no_mirror_while_every_validator_is_down`.
+- **Why no client can pass that test.** A censor's relay can send exactly what an honest one sends while every validator is down, since no validator signs anything then. One must lead to the mirror within a minute, so the other does too.

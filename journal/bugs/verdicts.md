@@ -107,7 +107,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | traffic 11 | A dial from a listening port goes round the TUN | Fixed: [entry](bug-traffic-11-tun-leaks-from-listening-ports.md) |
 | traffic 12 | An exit sends over its speed limit | Same as pay 8 |
 | traffic 13 | A bypassed site's early answer is lost | Fixed: [entry](bug-traffic-13-bypass-loses-an-answer.md) |
-| traffic 14 | UDP to a name goes only to its first address | Open |
+| traffic 14 | UDP to a name goes only to its first address | Fixed: [entry](bug-traffic-14-udp-first-address.md) |
 | traffic 15 | After a fast upload, the session stalls unsigned | Fixed: [entry](bug-traffic-15-stall-after-a-fast-upload.md) |
 | traffic 16 | The HTTP proxy cuts a site's refusal of an upload | Fixed: [entry](bug-traffic-16-http-refusal-is-cut.md) |
 | known 1 | Witnesses cannot give back a large block | Fixed: [entry](bug-known-1-large-blocks-not-copied.md) |
@@ -134,22 +134,22 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | field 13 | The HTTP proxy refuses a query with a quotation mark | Fixed: [entry](bug-field-13-quotation-mark.md) |
 | field 14 | UDP to a name with two families | Same as traffic 14 |
 | field 15 | An invitation inside a copied chat is called damaged | Fixed: [entry](bug-field-link-within-a-message.md) |
-| field 16 | Label lists and empty paths are misread | Open |
+| field 16 | Label lists and empty paths are misread | Fixed: [entry](bug-field-16-empty-paths.md) |
 | eras 1 | Settled epochs change their certificate after a restore | Fixed: [entry](bug-eras-1-epoch-certified-twice.md) |
 | pages 1 | A reload of "Invite a friend" pays twice | Fixed: [entry](bug-wallet-8-interrupted-gift-pays-twice.md) |
 | pages 2 | A paid invitation is lost | Fixed: [entry](bug-wallet-11-gifts-file-names-no-giver.md) |
 | pages 3 | A stale invitation is shown as current | Fixed: [entry](bug-wallet-8-interrupted-gift-pays-twice.md) |
-| pages 4 | "Add credit" says "Done" when nothing was added | Partly fixed: [entry](bug-pages-4-the-page-misreports.md) |
-| pages 5 | Joining during a halt shows nothing for minutes | Partly fixed: [entry](bug-pages-4-the-page-misreports.md) |
-| pages 6 | "Invite many" refuses ordinary names | Open |
-| pages 7 | One mistyped word erases a phrase; a saved detour gives no sign | Open |
+| pages 4 | "Add credit" says "Done" when nothing was added | Fixed: [entry](bug-pages-4-the-page-misreports.md) |
+| pages 5 | Joining during a halt shows nothing for minutes | Fixed: [entry](bug-pages-4-the-page-misreports.md) |
+| pages 6 | "Invite many" refuses ordinary names | Fixed: [entry](bug-pages-4-the-page-misreports.md) |
+| pages 7 | One mistyped word erases a phrase; a saved detour gives no sign | Fixed: [entry](bug-pages-4-the-page-misreports.md) |
 | pages 8 | A paused relay reports a halt that is over | Fixed: [entry](bug-pages-8-10-a-relays-page-in-a-halt.md) |
 | pages 9 | A frozen node's open page stays green | Fixed: [entry](bug-pages-9-frozen-node-stays-green.md) |
 | pages 10 | After a save in a halt, a relay shows no stake | Fixed: [entry](bug-pages-8-10-a-relays-page-in-a-halt.md) |
 | pages 11 | Saving unchanged limits restarts the relay | Fixed: [entry](bug-pages-11-unchanged-limits-restart.md) |
-| pages 12 | In a halt, an invitation blocks the page, and its error is false | Partly fixed: [entry](bug-pages-11-unchanged-limits-restart.md) |
-| pages 13 | The pass-on form shows wrong figures | Open |
-| pages 14 | The limits' form loses or accepts bad input; unclear totals and errors | Partly fixed: [entry](bug-pages-11-unchanged-limits-restart.md) |
+| pages 12 | In a halt, an invitation blocks the page, and its error is false | Fixed: [entry](bug-pages-4-the-page-misreports.md) |
+| pages 13 | The pass-on form shows wrong figures | Fixed: [entry](bug-pages-13-14-a-relays-forms.md) |
+| pages 14 | The limits' form loses or accepts bad input; unclear totals and errors | Fixed: [entry](bug-pages-13-14-a-relays-forms.md) |
 | walk 1 | A restart drops seeds and mirrors from the network file | Fixed: [entry](bug-review-10-alerts.md) |
 | walk 2 | A single invitation cannot be listed or refreshed | Fixed: [entry](bug-wallet-11-gifts-file-names-no-giver.md) |
 | walk 3 | A refused gift counts as made | Fixed: [entry](bug-wallet-11-gifts-file-names-no-giver.md) |
@@ -169,7 +169,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | review 13 | Read errors pass for absence in two rollback guards | Fixed: [entry](bug-review-13-old-receipts.md), [entry](bug-review-13-remembered.md) |
 | review 14 | A node's address with a password cannot work | Fixed: [entry](bug-review-14-node-password.md) |
 | clients 1 | A detour that is set during a join is erased | Fixed: [entry](bug-clients-1-detour-lost-during-a-join.md) |
-| clients 2 | Clients call a mirror in a mere halt | Partly fixed: [entry](bug-clients-2-mirror-called-in-a-halt.md). Expected to fail: `a_newcomer_calls_no_mirror_while_every_validator_is_down` |
+| clients 2 | Clients call a mirror in a mere halt | No fix possible for what is left: with every validator down, an honest relay says just what a censor's can ([entry](bug-clients-2-mirror-called-in-a-halt.md)). Expected to fail: `a_newcomer_calls_no_mirror_while_every_validator_is_down` |
 | clients 3 | `--json` prints no `page` line until the client connects | Fixed: [entry](bug-clients-3-no-page-line.md) |
 | clients 4 | `--json` before a command is misread | Fixed: [entry](bug-clients-4-json-before-a-command.md) |
 | clients 5 | A rendezvous's reboot breaks invitations | Open ([entry](bug-clients-5-rendezvous-reboot.md)) |
@@ -181,7 +181,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | device 4 | One user's short UDP flows shut others out of a destination | Fixed: [entry](bug-device-4-quarantine-shuts-users-out.md) |
 | device 5 | The switch cuts an upload to a bypassed domain | Fixed: [entry](bug-device-5-switch-cuts-a-trickle.md) |
 | device 6 | The TUN's routes and address are not put back | Fixed: [entry](bug-device-6-upkeep-misses.md) |
-| device 7 | A few names still reach the router by the search list | Partly fixed: [entry](bug-device-7-unlisted-domains.md). Expected to fail: `a_sites_name_under_an_unknown_top_level_domain_is_not_asked_directly` |
+| device 7 | A few names still reach the router by the search list | Partly fixed: [entry](bug-device-7-unlisted-domains.md). Left: an unlisted top-level domain with `ndots` above 1. Expected to fail: `a_sites_name_under_an_unknown_top_level_domain_is_not_asked_directly` |
 | device 8 | Through SOCKS5, datagrams to a closed socket are paid for | Fixed: [entry](bug-device-2-stream-outlives-its-socket.md) |
 | upgrade 1 | `verify` accuses validators after an epoch with no committee | Fixed: [entry](bug-upgrade-1-verify-lacks-a-draw.md) |
 | upgrade 2 | A node exits if it may not enter a folder above its own | Fixed: [entry](bug-upgrade-2-closed-parent.md) |
@@ -305,7 +305,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | J91 | Mirrors see users, and applications can follow the client round the TUN | Partly fixed: [entry](bug-j91-mirror-round-the-tun.md). Left: mirrors are public, and are called with no disguise. Expected to fail: `a_hello_to_a_mirror_offers_http_as_a_browsers_does` |
 | J92 | The TUN's switch is forgotten; an exit may later be dialled directly | Fixed: [entry](bug-j92-tun-switch-forgotten.md), for the switch and for an exit that was used with `hops = "two"`. `"auto"` still dials its own exits, by design |
 | J93 | A relay behind NAT can cost a two-hop user an exit | Open ([entry](bug-n102-rendezvous-with-a-new-key.md)). Expected to fail: `a_relay_that_falsely_names_an_exit_as_its_rendezvous_does_not_cost_that_exit` |
-| J94 | Another local user can put up a false page | Open ([entry](bug-w9-page-key.md)) |
+| J94 | Another local user can put up a false page | No fix possible: any local user can serve any page on a free port, and no Tollgate code runs then ([entry](bug-w9-page-key.md)) |
 | J95 | A channel makes an exit send 256 unanswered datagrams a second | Open |
 | J96 | The upgrade from format 1 mishandles lost epochs | Open |
 | J97 | The upgrade from format 1 stops traffic, and adds fields to old epochs | Open |
@@ -321,9 +321,9 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | J107 | The record of spent notes grows for ever | Open ([entry](bug-n168-notes-are-kept-for-ever.md)). Expected to fail: `a_spent_note_is_forgotten_in_the_end` |
 | J108 | A past quorum misleads a node that hears only it | No fix possible: both histories pass the same checks, so only newer outside knowledge tells them apart ([entry](bug-k13-past-keys.md)) |
 | J109 | A token bucket scores over its lasting rate | No fix possible: for the length of a pull it sends what a faster link would, and longer pulls only move the limit |
-| J110 | After a restore, an exit may have seen the user's address | Open ([entry](bug-p8-forgotten-dials.md)). Expected to fail: `a_relay_that_a_lost_device_only_dialled_is_not_the_exit` |
+| J110 | After a restore, an exit may have seen the user's address | No fix possible: the new device holds the same bytes whether or not the dial was made ([entry](bug-p8-forgotten-dials.md)). Expected to fail: `a_relay_that_a_lost_device_only_dialled_is_not_the_exit` |
 | J111 | Former validators read a returning user's passes | Open ([entry](bug-k16-old-keys-and-lists.md)). Expected to fail: `half_of_a_past_committee_that_replays_an_old_checkpoint_reads_no_pass`, `a_former_validator_reads_no_request_of_a_client_whose_clock_is_behind` |
-| J112 | One relay and one validator confine a newcomer | Open ([entry](bug-k15-one-validator-deals.md)). Expected to fail: `a_newcomer_whose_only_relay_forwards_to_a_lying_validator_learns_of_others` |
+| J112 | One relay and one validator confine a newcomer | No fix possible: all that she hears comes from the two, and they need only keep silent ([entry](bug-k15-one-validator-deals.md)). Expected to fail: `a_newcomer_whose_only_relay_forwards_to_a_lying_validator_learns_of_others` |
 | J113 | A balance is too high after a kill, or beside a second device | Open ([entry](bug-j113-killed-client-shows-too-much.md)). Expected to fail: `the_saved_balance_of_a_client_that_was_killed_counts_all_that_it_signed`, `a_running_wallet_does_not_show_what_a_copy_has_spent_on_their_channel` |
 | J114 | A relay that loses its disk exceeds its quota | Open ([entry](bug-n67-quota-after-a-lost-disk.md)). Expected to fail: `an_empty_disk_gives_no_new_quota_to_a_relay_that_cannot_reach_the_ledger` |
 | J115 | An application that has closed is not told of a cut upload | Open ([entry](bug-n202-a-stop-cuts-an-answered-upload.md)). Expected to fail: `an_application_that_has_had_a_whole_answer_learns_that_a_kill_has_cut_its_upload` |
@@ -404,3 +404,4 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | scores 4 | A prober's host without its source address drops probes | Fixed: [entry](bug-scores-4-host-without-its-source.md) |
 | device 9 | A leak test fails now and then with no leak | Fixed: [entry](bug-device-9-grep-breaks-its-pipe.md) |
 | draws 3 | A client looks for a moved exit only after its session has timed out | Partly fixed: [entry](bug-draws-3-moved-exit-sought-late.md) |
+| apps 5 | Bypassed domains fail if the machine is its own resolver | Fixed: [entry](bug-apps-5-own-resolver.md) |

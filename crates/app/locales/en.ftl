@@ -16,6 +16,7 @@ join-hint = Paste the invitation that a friend gave you. It begins with “tollg
 join-link = Invitation
 join-restore = I have a seed phrase from another device
 join-phrase = The 24 words
+join-waiting = Joining. If the network is halted, that can take minutes. Keep Tollgate running, and load this page again later.
 join-button = Join
 
 ## What is wrong, and what to do
@@ -119,6 +120,7 @@ tun-turn-off = Turn off
 detour-title = If relays are blocked
 detour-hint = When no relay answers, Tollgate asks a mirror for new ones. Add a mirror that you were given, or the proxy of another tool that still works. Neither can read or change what it carries. Leave the box empty to remove the proxy.
 detour-address = Mirror or proxy
+detour-saved = Saved. It is used only when no relay answers.
 detour-button = Save
 
 gifts-title = Invite many

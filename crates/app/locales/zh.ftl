@@ -16,6 +16,7 @@ join-hint = 请粘贴朋友给你的邀请，它以“tollgate:”开头。粘�
 join-link = 邀请
 join-restore = 我有另一台设备的助记词
 join-phrase = 24 个单词
+join-waiting = 正在加入。如果网络已暂停，可能需要几分钟。请保持 Tollgate 运行，稍后重新加载此页面。
 join-button = 加入
 
 no-credit = 你的额度已用完。
@@ -113,6 +114,7 @@ tun-turn-off = 关闭
 detour-title = 如果中继被封锁
 detour-hint = 没有中继响应时，Tollgate 会通过镜像获取新的中继。请添加别人给你的镜像，或其他仍可用工具的代理。它们都无法读取或篡改所传递的内容。留空即可删除代理。
 detour-address = 镜像或代理
+detour-saved = 已保存。仅在没有中继响应时使用。
 detour-button = 保存
 
 gifts-title = 批量邀请

@@ -178,3 +178,22 @@ fn describe_validator(status: ValidatorStatus) -> String {
         announced.unwrap_or_default(),
     )
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_validator_with_no_block_does_not_say_that_no_witness_is_appointed() {
+        let said = |height: u64| {
+            let status = serde_json::json!({
+                "id": ValidatorId([1; 32]), "standing": "catching up", "height": height, "epoch": 0,
+                "witnesses": [], "cosigned_height": 0, "committee": [], "reachable": [],
+                "version": 1, "known_version": 1,
+            });
+            describe_validator(serde_json::from_value(status).unwrap())
+        };
+        assert!(said(0).contains("witnesses  unknown"));
+        assert!(said(9).contains("witnesses  none is appointed"));
+    }
+}

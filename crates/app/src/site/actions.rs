@@ -38,7 +38,15 @@ pub struct Fields {
     nonce: String,
 }
 
-pub fn join_page(visitor: &Visitor, typed: &Fields, error: Option<&anyhow::Error>) -> Page {
+pub fn join_form(visitor: &Visitor, is_joining: bool) -> Page {
+    join_page(visitor, &Fields::default(), html! { @if is_joining { (joining_notice(visitor)) } })
+}
+
+fn joining_notice(visitor: &Visitor) -> Markup {
+    page::notice(Tone::Warning, visitor.text("join-waiting"), "")
+}
+
+fn join_page(visitor: &Visitor, typed: &Fields, outcome: Markup) -> Page {
     let Fields { link, phrase, .. } = typed;
     let form = html! {
         form method="post" action=(visitor.link("/")) {
@@ -51,10 +59,11 @@ pub fn join_page(visitor: &Visitor, typed: &Fields, error: Option<&anyhow::Error
                 }
             }
             button.main { (visitor.text("join-button")) }
+            div.pending { (joining_notice(visitor)) }
         }
     };
     let body = html! {
-        @if let Some(error) = error { (failure::notice(visitor, error)) }
+        (outcome)
         @if visitor.is_owner() {
             (section(&visitor.text("join-title"), &visitor.text("join-hint"), form))
             a href=(visitor.link("/detour")) { (visitor.text("detour-title")) }
@@ -73,7 +82,7 @@ pub async fn join(
     let phrase = Some(fields.phrase.trim()).filter(|phrase| !phrase.is_empty());
     match try_to_join(&site, &fields.link, phrase).await {
         Ok(()) => Ok(Redirect::to(&visitor.link("/"))),
-        Err(error) => Err(join_page(&visitor, &fields, Some(&error))),
+        Err(error) => Err(join_page(&visitor, &fields, failure::notice(&visitor, &error))),
     }
 }
 

@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use axum::Form;
 use axum::extract::State;
-use axum::response::{Html, Redirect};
+use axum::response::Html;
 use serde::Deserialize;
 use tollgate_client::Detour;
-use tollgate_web::page::{html, section};
+use tollgate_web::page::{Markup, Tone, html, notice, section};
 
 use super::failure;
 use super::state::Site;
@@ -20,17 +20,17 @@ pub struct Fields {
 }
 
 pub async fn form(Owner(visitor): Owner) -> Html<String> {
-    page(&visitor, "", None)
+    page(&visitor, "", html! {})
 }
 
 pub async fn submit(
     State(site): State<Arc<Site>>,
     Owner(visitor): Owner,
     Form(fields): Form<Fields>,
-) -> Result<Redirect, Html<String>> {
+) -> Html<String> {
     match add(&site, &fields).await {
-        Ok(()) => Ok(Redirect::to(&visitor.link("/"))),
-        Err(error) => Err(page(&visitor, &fields.address, Some(&error))),
+        Ok(()) => page(&visitor, "", notice(Tone::Good, visitor.text("detour-saved"), "")),
+        Err(error) => page(&visitor, &fields.address, failure::notice(&visitor, &error)),
     }
 }
 
@@ -43,7 +43,7 @@ pub async fn add(site: &Site, fields: &Fields) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn page(visitor: &Visitor, address: &str, error: Option<&anyhow::Error>) -> Html<String> {
+fn page(visitor: &Visitor, address: &str, outcome: Markup) -> Html<String> {
     let form = html! {
         form method="post" action=(visitor.link("/detour")) {
             label {
@@ -54,7 +54,7 @@ fn page(visitor: &Visitor, address: &str, error: Option<&anyhow::Error>) -> Html
         }
     };
     let body = html! {
-        @if let Some(error) = error { (failure::notice(visitor, error)) }
+        (outcome)
         (section(&visitor.text("detour-title"), &visitor.text("detour-hint"), form))
         a href=(visitor.link("/")) { (visitor.text("back")) }
     };

@@ -16,6 +16,7 @@ mod tun;
 mod visitor;
 
 use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 
 use axum::Router;
@@ -66,6 +67,7 @@ impl Server {
             tun,
             client: OnceLock::new(),
             joins: sender,
+            is_joining: false.into(),
             invitation: Default::default(),
             last_invite_form: Default::default(),
         });
@@ -86,7 +88,10 @@ impl Server {
     /// Has the page ask for an invitation, and waits for the next.
     pub async fn next_join(&mut self) -> Join {
         self.serve();
-        self.joins.recv().await.expect("the site holds a sender")
+        self.site.is_joining.store(false, Relaxed);
+        let join = self.joins.recv().await.expect("the site holds a sender");
+        self.site.is_joining.store(true, Relaxed);
+        join
     }
 
     /// Shows a client from now on, and takes no more invitations to join.
@@ -114,7 +119,7 @@ impl Drop for Server {
 fn routes(site: &Arc<Site>) -> Router {
     let home = async |State(site): State<Arc<Site>>, visitor: Visitor| match site.client.get() {
         Some(client) => home::render(&visitor, client, site.tun.setting().enabled),
-        None => actions::join_page(&visitor, &Default::default(), None),
+        None => actions::join_form(&visitor, site.is_joining.load(Relaxed)),
     };
     Router::new()
         .route("/", get(home).post(actions::join))

@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 
 use axum::extract::FromRequestParts;
@@ -37,6 +38,8 @@ pub struct Site {
     /// Set once the client has started.
     pub client: OnceLock<Arc<Client>>,
     pub joins: mpsc::Sender<Join>,
+    /// Whether one of those is being tried.
+    pub is_joining: AtomicBool,
     /// The last one made here, so that reloading the page shows it again and makes no other.
     pub invitation: Mutex<Option<Invitation>>,
     /// The nonce and the amount of the form that asked for it, and when it was made. The lock is held while

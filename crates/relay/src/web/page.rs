@@ -75,7 +75,7 @@ fn tiles(overview: &Overview) -> Markup {
         ),
         ("Score", score, html! { "of " (overview.claim_bps) " claimed" }),
         (
-            "This month",
+            "This month, with overhead",
             page::text(overview.month_bytes),
             html! { (overview.stake_in_words()) " at stake" },
         ),

@@ -115,6 +115,18 @@ async fn act(
 }
 
 impl Fields {
+    /// The form for passing on, as this order would fill it.
+    fn of(order: Option<&StandingOrder>) -> Self {
+        match order {
+            Some(StandingOrder { every, to: Destination::Account(account) }) => Self {
+                amount: (every.0 as f64 / 1e9).to_string(),
+                account: account.to_bech32m(),
+                ..Self::default()
+            },
+            _ => Self { amount: "1".into(), ..Self::default() },
+        }
+    }
+
     fn sale(&self) -> anyhow::Result<Sale> {
         Ok(Sale {
             token: self.token.trim().parse().context("the token")?,
@@ -171,9 +183,13 @@ impl Earnings {
         let customer = self.customer();
         let query = query.unwrap_or_default();
         let offers = customer.offers().await;
-        let order = customer
-            .standing_order()
-            .map_or_else(|error| error.to_string(), describe_standing_order);
+        let order = customer.standing_order();
+        let saved = Fields::of(order.as_ref().ok().and_then(Option::as_ref));
+        let (sale, pass_on) = match fields.action.as_str() {
+            "send-always" | "keep" => (&Fields::default(), fields),
+            _ => (fields, &saved),
+        };
+        let order = order.map_or_else(|error| error.to_string(), describe_standing_order);
         let gas = format!(
             "Each sale takes a little of the chain's coin, for gas, from {}.",
             customer.gas_address()
@@ -182,8 +198,8 @@ impl Earnings {
             (notice)
             @if let Some(trouble) = customer.trouble() { (page::notice(Tone::Warning, "Just now,", trouble)) }
             (section("Buyers", "Anyone can list an offer, and copy a token's symbol.", offers.map_or_else(text, buyers)))
-            (section("Sell", &gas, sale_form(fields)))
-            (section("Pass on", &order, pass_on_form(fields)))
+            (section("Sell", &gas, sale_form(sale)))
+            (section("Pass on", &order, pass_on_form(pass_on)))
             (section("Your sales", "The newest are first.", customer.swaps().map_or_else(text, sales)))
             nav { a.button href={ "/?" (query) } { "Back" } a.button #refresh href={ "/earnings?" (query) } { "Refresh" } }
         };
@@ -254,7 +270,7 @@ fn pass_on_form(fields: &Fields) -> Markup {
     html! {
         form #pass-on method="post" {
             label { "An account to send them to" input name="account" value=(fields.account) placeholder="tollgate1…"; }
-            label { "Whenever they reach, in GB" input name="amount" value="1" inputmode="decimal"; }
+            label { "Whenever they reach, in GB" input name="amount" value=(fields.amount) inputmode="decimal"; }
             button.main name="action" value="send-always" { "Send them on" }
             button name="action" value="keep" { "Keep them" }
         }

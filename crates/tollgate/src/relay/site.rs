@@ -55,6 +55,18 @@ struct Fields {
     paused: bool,
 }
 
+impl From<Limits> for Fields {
+    fn from(limits: Limits) -> Self {
+        Self {
+            mbps: limits.claim_mbps.to_string(),
+            quota: limits.monthly_quota_gb.map(|quota| quota.to_string()).unwrap_or_default(),
+            hours: limits.hours.map(|hours| hours.to_string()).unwrap_or_default(),
+            paused: limits.paused,
+            ..Self::default()
+        }
+    }
+}
+
 /// Serves the page until the process ends, and returns its link. It tells `saved` when the limits have changed.
 pub fn start(
     path: PathBuf,
@@ -80,7 +92,7 @@ pub fn start(
         limits: Mutex::new(Limits::of(config)),
     });
     let routes = Router::new()
-        .route("/", get(async |site: Shared| site.render(Ok(html! {}))))
+        .route("/", get(async |site: Shared| site.render(Ok(html! {}), None)))
         .route("/invite", post(invite_by_form))
         .route("/limits", post(limit_by_form))
         .route("/v1/invite", post(invite_by_json))
@@ -117,7 +129,7 @@ async fn invite_by_form(site: Shared, Form(Fields { amount, id, .. }): Form<Fiel
         let hint = "Whoever uses it first gets its credit. Whoever sees it can block your relay.";
         Ok(section("Your invitation", hint, body))
     };
-    site.render(made.await)
+    site.render(made.await, None)
 }
 
 async fn invite_by_json(
@@ -150,7 +162,9 @@ async fn limit_by_form(site: Shared, Form(fields): Form<Fields>) -> Response {
             "If the relay must now rest, open connections get a few seconds to finish.",
         ))
     };
-    site.render(saved.await)
+    let saved = saved.await;
+    let refused = saved.is_err().then_some(fields);
+    site.render(saved, refused)
 }
 
 async fn limits_as_json(site: Shared) -> Result<Json<Limits>, Failure> {
@@ -191,7 +205,7 @@ impl Site {
         Ok(())
     }
 
-    fn render(&self, outcome: anyhow::Result<Markup>) -> Response {
+    fn render(&self, outcome: anyhow::Result<Markup>, refused: Option<Fields>) -> Response {
         let shown = |part: anyhow::Result<Markup>| {
             let failed =
                 |error| page::notice(Tone::Bad, "That did not work:", format!("{error:#}"));
@@ -207,12 +221,13 @@ impl Site {
             offline: "",
             menu: html! {},
         };
-        let forms = self.load().map(|config| self.forms(&config));
+        let forms = self.load().map(|config| self.forms(&config, refused));
         Html::into_response(frame.around(html! { (shown(outcome)) (shown(forms)) }))
     }
 
-    fn forms(&self, config: &Config) -> Markup {
-        let Limits { claim_mbps, monthly_quota_gb, hours, paused } = Limits::of(config);
+    fn forms(&self, config: &Config, refused: Option<Fields>) -> Markup {
+        let Fields { mbps, quota, hours, paused, .. } =
+            refused.unwrap_or_else(|| Limits::of(config).into());
         let invite = html! {
             form method="post" action={ "/invite?" (self.query) } {
                 label { "Credit to include, in GB" input name="amount" inputmode="decimal" autocomplete="off"; }
@@ -222,9 +237,9 @@ impl Site {
         };
         let limits = html! {
             form method="post" action={ "/limits?" (self.query) } {
-                label { "Upload speed, in Mbps" input name="mbps" value=(claim_mbps) required; }
-                label { "Monthly quota, in GB" input name="quota" value=[monthly_quota_gb]; }
-                label { "Hours" input name="hours" value=[hours] placeholder="Mon-Fri 22:00-07:00, Sat-Sun"; }
+                label { "Upload speed, in Mbps" input name="mbps" value=(mbps) required; }
+                label { "Monthly quota, in GB" input name="quota" value=(quota); }
+                label { "Hours" input name="hours" value=(hours) placeholder="Mon-Fri 22:00-07:00, Sat-Sun"; }
                 label {
                     "State"
                     select name="paused" {

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use rustix::process::Signal;
 use serde_json::Value;
 
 use crate::browser::Browser;
@@ -62,6 +63,10 @@ fn every_page_agrees_with_the_ledger() {
     for name in COLUMNS {
         assert_eq!(epoch.all(name), column(&payouts(last), name), "{name}");
     }
+    for mistyped in ["abc", "1?offset=x", "1/relays/abc"] {
+        browser.open(&format!("{}/epochs/{mistyped}", validator.api));
+        assert!(browser.text("body").contains("Check the address"), "{mistyped}");
+    }
     let home = Figures::of(&browser, &validator, "/");
     let supply = validator.read("/v1/supply");
     let places = supply["where"].as_object().unwrap().keys();
@@ -111,4 +116,17 @@ fn every_page_agrees_with_the_ledger() {
         Figures::of(&browser, &net.all("prober")[0], "/").one("stake"),
         network.params().prober_stake.0
     );
+}
+
+#[test]
+fn the_open_page_of_a_frozen_node_says_that_it_is_offline() {
+    let net = Devnet::without_validators(1);
+    let client = net.client();
+    let browser = Browser::start();
+    browser.open(&client.api);
+    browser.text("#status .good");
+    net.signal(&client, Signal::STOP);
+    assert_eq!(browser.text("#status .bad"), "The program is not running");
+    net.signal(&client, Signal::CONT);
+    browser.text("#status .good");
 }

@@ -890,3 +890,10 @@ fn damaged_rows_are_not_given_up_while_a_member_is_unheard() {
     fs::write(founders[0].data.join("epochs/0"), &sound).unwrap();
     assert_eq!(wait("the rows", || fs::read(&copy).ok()), sound);
 }
+
+#[test]
+fn a_restart_whose_plan_has_no_seeds_or_mirrors_says_so() {
+    let (net, founder, handover) = halted();
+    let said = found_alone(&net, &founder, &handover);
+    assert!(said.contains("no `seeds`") && said.contains("no `mirrors`"), "{said}");
+}

@@ -1,5 +1,6 @@
 //! `docs/guides/user.md`, followed by a newcomer who has only a link.
 
+mod forms;
 mod launch;
 
 use std::collections::BTreeSet;

@@ -1,5 +1,6 @@
 //! One epoch's payouts, and one relay's part in it.
 
+use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::extract::{Path, Query, State};
 use axum::response::Response;
 use tollgate_protocol::rpc::RpcError;
@@ -7,7 +8,7 @@ use tollgate_protocol::{Epoch, Measurement, Payout, ProbeStatus, ProberId, Rate,
 use tollgate_web::chart::{Series, chart};
 use tollgate_web::page::{self, Markup, Tone, exact, html, section, table, text, tiles};
 
-use super::{bytes, frame_or_excuse, money, score, speed};
+use super::{bad_address, bytes, frame_or_excuse, money, score, speed};
 use crate::api::history::Totals;
 use crate::api::state::ApiState;
 use crate::api::tables::Selection;
@@ -17,10 +18,13 @@ const PAGE_ROWS: usize = 50;
 
 pub async fn payouts(
     api: State<ApiState>,
-    Path(epoch): Path<Epoch>,
-    Query(selection): Query<Selection>,
+    epoch: Result<Path<Epoch>, PathRejection>,
+    selection: Result<Query<Selection>, QueryRejection>,
 ) -> Response {
     let validator = &api.validator;
+    let (Ok(Path(epoch)), Ok(Query(selection))) = (epoch, selection) else {
+        return bad_address(validator);
+    };
     let settled = validator.if_settled(epoch, validator.archive.get(epoch)).await;
     let is_newest = validator.archive.newest() == Some(epoch);
     let body =
@@ -28,8 +32,12 @@ pub async fn payouts(
     frame_or_excuse(validator, settled.map(|settled| body(&settled)))
 }
 
-pub async fn relay(api: State<ApiState>, Path((epoch, relay)): Path<(Epoch, RelayId)>) -> Response {
+pub async fn relay(
+    api: State<ApiState>,
+    path: Result<Path<(Epoch, RelayId)>, PathRejection>,
+) -> Response {
     let validator = &api.validator;
+    let Ok(Path((epoch, relay))) = path else { return bad_address(validator) };
     let settled = validator.if_settled(epoch, validator.archive.get(epoch)).await;
     let is_newest = validator.archive.newest() == Some(epoch);
     let body = settled.and_then(|settled| {

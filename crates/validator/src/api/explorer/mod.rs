@@ -26,6 +26,12 @@ pub fn routes() -> Router<ApiState> {
         .route("/epochs/{epoch}/relays/{relay}", get(epoch::relay))
 }
 
+fn bad_address(validator: &Validator) -> Response {
+    let advice = "Check the address. An epoch is a number, and a relay's id has 64 hex digits.";
+    let notice = page::notice(Tone::Warning, "There is nothing here.", advice);
+    (StatusCode::BAD_REQUEST, frame(validator, notice)).into_response()
+}
+
 fn frame(validator: &Validator, body: Markup) -> Html<String> {
     let status = match validator.standing() {
         Standing::Voting => badge(Tone::Good, "voting"),

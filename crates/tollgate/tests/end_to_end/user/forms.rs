@@ -1,0 +1,110 @@
+//! A form keeps what was typed into it, and says what became of it.
+
+use std::fs;
+
+use rustix::process::Signal;
+use tollgate_protocol::AccountId;
+
+use super::{User, friend, home, post_link, request, text, wallet};
+use crate::browser::Browser;
+use crate::devnet::{Devnet, wait};
+
+fn typed(browser: &Browser, field: &str) -> String {
+    text(&browser.run(&format!("return document.querySelector('{field}').value")))
+}
+
+fn relays_own_page(net: &Devnet) -> Browser {
+    let browser = Browser::start();
+    let link = net.all("relay")[0].data.join("page.link");
+    browser.open(wait("its link", || fs::read_to_string(&link).ok()).trim());
+    browser
+}
+
+#[test]
+fn a_mistyped_word_is_named_and_the_phrase_is_kept() {
+    let net = Devnet::without_validators(1);
+    let link = text(&wallet(&friend(&net), &["invite"])["link"]);
+    let phrase = text(&wallet(&friend(&net), &["backup"])["phrase"]).replacen(' ', " qq", 1);
+    let mut user = User::launch(&net, &home(&net, "phone"), &[]);
+    let browser = Browser::start();
+    browser.open(&text(&user.next_line()["page"]));
+    browser.fill("[name=link]", &link);
+    browser.click("summary");
+    browser.fill("[name=phrase]", &phrase);
+    browser.follow("form button");
+    assert!(browser.text(".notice").contains('2'), "{}", browser.text(".notice"));
+    assert!(browser.text(".notice").contains("misspelt"));
+    assert_eq!(typed(&browser, "[name=phrase]"), phrase);
+}
+
+#[test]
+fn a_join_that_waits_for_a_halted_ledger_says_so() {
+    let net = Devnet::start(&["--probers", "0", "--relays", "1"]);
+    let link = text(&wallet(&friend(&net), &["gift", "2GB", "--invite"])["link"]);
+    let validators = &net.all("validator")[..2];
+    validators.iter().for_each(|validator| net.stop(validator, Signal::KILL));
+    let mut user = User::launch(&net, &home(&net, "phone"), &[]);
+    let page = text(&user.next_line()["page"]);
+    let browser = Browser::start();
+    browser.open(&page);
+    let says_so = || text(&browser.run("return document.body.innerText")).contains("Joining");
+    assert!(!says_so());
+    // A driver cannot look at a page while the next one loads, so the form is sent from aside.
+    browser.run(
+        "document.forms[0].onsubmit = ({ target }) => {
+            fetch(target.action, { method: 'POST', body: new URLSearchParams(new FormData(target)) });
+            return false;
+        }",
+    );
+    browser.fill("[name=link]", &link);
+    browser.click("form button");
+    wait("a sign under the form", || says_so().then_some(()));
+    wait("the join to begin", || {
+        fs::metadata(format!("{}/wallet.key", home(&net, "phone")[1])).ok()
+    });
+    browser.open(&page);
+    assert!(says_so(), "a reload shows no sign of the join");
+}
+
+#[test]
+fn the_page_says_that_a_detour_was_saved_and_that_a_bare_invitation_added_no_credit() {
+    let net = Devnet::without_validators(1);
+    let saved = request(&net.client(), "POST", "/detour", "address=socks5://127.0.0.1:9050");
+    assert!(saved.contains("Saved."), "{saved}");
+    let link = text(&wallet(&friend(&net), &["invite"])["link"]);
+    assert!(post_link(&net.client(), "/redeem", &link).contains("has no credit"));
+}
+
+#[test]
+fn one_bad_limit_loses_none_of_the_others() {
+    let net = Devnet::without_validators(1);
+    let browser = relays_own_page(&net);
+    let fields = [("[name=mbps]", "20"), ("[name=quota]", "lots"), ("[name=hours]", "22:00-07:00")];
+    fields.iter().for_each(|(field, value)| browser.fill(field, value));
+    browser.follow("[action^='/limits'] button");
+    assert!(browser.text(".notice.bad").contains("quota"));
+    for (field, value) in fields {
+        assert_eq!(typed(&browser, field), value);
+    }
+}
+
+#[test]
+fn an_amount_to_pass_on_stays_in_its_own_form_and_the_least_that_is_named_is_taken() {
+    let net = Devnet::without_validators(1);
+    let browser = relays_own_page(&net);
+    let account = AccountId([9; 32]).to_bech32m();
+    let send_on = |amount| {
+        browser.fill("#pass-on [name=amount]", amount);
+        browser.follow("[value=send-always]");
+        assert_eq!(typed(&browser, "#pass-on [name=amount]"), amount);
+        assert_eq!(typed(&browser, "#sell [name=amount]"), "");
+        browser.text(".notice")
+    };
+    browser.follow("a[href^='/earnings']");
+    browser.fill("#pass-on [name=account]", &account);
+    assert!(send_on("0.1048").contains("at least 105 MB"));
+    assert!(send_on("0.105").contains("Saved."));
+    browser.follow("#refresh");
+    assert_eq!(typed(&browser, "#pass-on [name=amount]"), "0.105");
+    assert_eq!(typed(&browser, "#pass-on [name=account]"), account);
+}
