@@ -13,6 +13,10 @@ use crate::Time;
 pub const FRUGAL_ACK_DELAY: Duration = Duration::from_secs(2);
 /// How long its frames may wait, if no application waits for them.
 pub const FRUGAL_FRAME_DELAY: Duration = Duration::from_secs(1);
+/// Headers and padding add about half to a packet of this size, and more to a shorter one.
+pub(crate) const SHORT_PACKET: u64 = 700;
+/// After one, an ordered lane gathers even urgent frames for this long, as in Nagle's algorithm.
+pub(crate) const SHORT_PACKET_GAP: Duration = Duration::from_millis(800);
 /// A request lasts this long, which is more than the time between a busy session's pings.
 const REQUEST_LIFE: Duration = Duration::from_secs(6);
 

@@ -145,6 +145,8 @@ pub(crate) struct Lane {
     pub is_stripe: bool,
     pub pauses: PauseWatch,
     pub is_frugal: bool,
+    /// Until then it sends only packets with bulk.
+    pub quiet_until: Time,
     /// It is direct and ordered, and its path is [clean](crate::clean).
     pub is_clean: bool,
     /// The acknowledgements of packets below this number may have been put off.
@@ -204,6 +206,7 @@ impl Lane {
             is_stripe: false,
             pauses: PauseWatch::new(now),
             is_frugal: false,
+            quiet_until: now,
             is_clean: false,
             unhurried_end: 0,
             heard_at: now,

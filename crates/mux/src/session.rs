@@ -10,7 +10,7 @@ use crate::duty::Rank;
 use crate::echo::{CALL_RATE, Echoes};
 use crate::fallback::Fallback;
 use crate::frame::{Frame, StreamFrame};
-use crate::frugal::{FRUGAL_ACK_DELAY, Frugality};
+use crate::frugal::{FRUGAL_ACK_DELAY, Frugality, SHORT_PACKET, SHORT_PACKET_GAP};
 use crate::header::{Header, PADDING};
 use crate::inbound::MAX_ACK_DELAY;
 use crate::lane::{Carrier, Lane, LaneStats, MAX_ORDERED_PACKET, Role, TLS_RECORD};
@@ -180,7 +180,12 @@ impl Session {
         self.frugality.is_on(now)
     }
 
-    /// When the peer last said that a lane is jammed, even if that has been closed since.
+    /// The host has found a lane jammed.
+    pub fn handle_jam(&mut self, now: Time) {
+        self.jammed_at = Some(now);
+    }
+
+    /// When the host or the peer last said that a lane is jammed, even if that has been closed since.
     pub fn jammed_at(&self) -> Option<Time> {
         self.jammed_at
     }
@@ -345,6 +350,9 @@ impl Session {
         now: Time,
     ) -> Option<u64> {
         let lane = self.lanes.get(&id).filter(|lane| lane.path.may_send())?;
+        if now < lane.quiet_until && !self.has_bulk_for(lane, now) {
+            return None;
+        }
         if !lane.wants_ping && lane.inbound.ack_at.is_none_or(|at| now < at) && self.is_dry() {
             self.bulk_waits_since = None;
             self.frugality.handle_none_held();
@@ -379,10 +387,20 @@ impl Session {
             lane.inbound.handle_ack_sent();
         }
         lane.path.handle_sent();
+        let bytes = (out.len() - start + splices.map_or(0, |splices| splices.bytes())) as u64;
+        // A client's packets leave by a relay's link only if a first hop passes them on.
+        let crosses_relay = self.side == Side::Relay || !lane.is_direct();
+        if lane.is_frugal
+            && !is_udp
+            && crosses_relay
+            && bytes < SHORT_PACKET
+            && !items.iter().any(|item| self.streams.is_datagram(item))
+        {
+            lane.quiet_until = now + SHORT_PACKET_GAP;
+        }
         if !has_frames && !lane.wants_ping {
             return Some(lane.take_number());
         }
-        let bytes = (out.len() - start + splices.map_or(0, |splices| splices.bytes())) as u64;
         let is_ping = lane.should_ping(bytes, is_unhurried);
         if is_ping {
             Header::mark_ping(&mut out[start..]);
@@ -458,13 +476,16 @@ impl Session {
     /// Whether a lane that keeps up is about to send a packet in any case.
     fn is_leaving(&self, lane: &Lane, now: Time) -> bool {
         let is_due = |at: Time| at <= now;
-        let has_bulk = self.streams.has_bulk()
-            && self.has_duty(lane, false, now)
-            && lane.ready_at(false).is_some_and(is_due);
         let has_ack = lane.inbound.ack_at.is_some_and(is_due)
             && self.has_duty(lane, true, now)
             && lane.ready_at(true).is_some();
-        has_bulk || has_ack
+        self.has_bulk_for(lane, now) || has_ack
+    }
+
+    fn has_bulk_for(&self, lane: &Lane, now: Time) -> bool {
+        self.streams.has_bulk()
+            && self.has_duty(lane, false, now)
+            && lane.ready_at(false).is_some_and(|at| at <= now)
     }
 
     fn fill_express(
@@ -572,7 +593,7 @@ impl Session {
         let has_bulk = self.streams.has_bulk();
         let of_lanes = self.lanes.values().flat_map(|lane| {
             let paced = lane.ready_at(false).filter(|_| has_bulk || lane.protector.has_shards());
-            let sends = [paced, lane.inbound.ack_at, lane.dead_at()];
+            let sends = [paced, lane.inbound.ack_at, lane.dead_at(), Some(lane.quiet_until)];
             // A send that is already due waits for its carrier, and not for a timer.
             sends.into_iter().flatten().filter(|&at| at > now).chain(lane.next_timer())
         });

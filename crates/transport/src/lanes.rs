@@ -120,7 +120,7 @@ impl LaneKeeper {
             let now = Instant::now();
             let link = connection.link();
             let way = self.way.lock().clone();
-            jams.clear(link, way.first_hops());
+            let is_blocked = jams.clear(link, way.first_hops());
             let lanes = connection.link().lanes();
             let loss = lanes.iter().map(|(.., stats)| stats.loss).fold(0.0, f64::max);
             if way.has_frugal_hop() {
@@ -132,9 +132,14 @@ impl LaneKeeper {
             if is_overloaded {
                 plan.handle_overload(now);
             }
-            let is_blocked = jams.is_blocked(link, way.first_hops());
             if is_blocked {
                 plan.handle_blocked(now);
+            }
+            // Their handshakes would only hold up the lane that is needed.
+            if lanes.is_empty() || link.is_frugal() && lanes.len() > 1 && way.first_hops().len() < 2
+            {
+                dials.clear();
+                kept.retain(|extra| extra.id.is_some());
             }
             // A handshake would only add to a queue that every lane meets.
             let is_troubled = is_silent
@@ -197,8 +202,10 @@ impl LaneKeeper {
             let may_dial = plan.may_dial(now) && (is_blocked || !is_troubled) && first.is_some();
             // The spare lanes still answer, so nothing else would find the bulk another way.
             let is_stranded = way.is_other_hop_silent(first_via) && plan.may_retry(now);
+            let may_be_falling = is_blocked || jams.is_pausing(link.now());
             for lane in wanted {
-                if may_dial || is_stranded && lane.is_main {
+                if may_dial && (dials.is_empty() || !may_be_falling) || is_stranded && lane.is_main
+                {
                     kept.push(Kept { lane, id: None, since: now });
                     dials.push(
                         self.dial(connection, way.clone(), lane)
@@ -209,7 +216,7 @@ impl LaneKeeper {
             }
             drop(way);
             let pause = async {
-                if !plan.is_busy() {
+                if !plan.is_busy() && !jams.is_watching() {
                     changed().await;
                 }
                 sleep(PERIOD).await;

@@ -123,6 +123,24 @@ fn a_lane_that_trickles_has_one_packet_of_bulk_ahead_of_an_answer() {
 }
 
 #[test]
+fn a_frugal_client_gathers_the_requests_that_its_first_hop_must_pass_on() {
+    let [mut client, mut relay] = pair();
+    let before = relay.expected(0);
+    for now in (0..100).map(|tenths| Time::from_millis(100 * tenths)) {
+        client.ask_frugality(now);
+        client.handle_timeout(now);
+        if now < Time::from_secs(9) {
+            client.streams.open(vec![0; 20].into());
+        }
+        pass(&mut client, &mut relay, 0, now);
+        pass(&mut relay, &mut client, 0, now);
+    }
+    let packets = relay.expected(0) - before;
+    assert!(packets < 15, "{packets} packets");
+    assert_eq!(relay.streams.count(), client.streams.count());
+}
+
+#[test]
 fn a_reader_that_has_stopped_is_sent_little_more() {
     let [mut client, mut relay] = pair();
     for now in (0..1000).map(Time::from_millis) {

@@ -12,7 +12,7 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::time::{Instant, sleep_until};
 use tollgate_limit::rate::Limit;
 use tollgate_protocol::rpc::{self, Reply, Request, Response, RpcError};
-use tollgate_protocol::{IpPrefix, NetworkFile};
+use tollgate_protocol::{IpPrefix, NetworkFile, Rate};
 use tollgate_transport::wire::{MAX_LEDGER_REPLY_BYTES, MAX_LEDGER_REQUEST_BYTES};
 use tollgate_transport::{Denial, RawStream};
 use tollgate_uplink::{CallError, Uplink};
@@ -32,6 +32,8 @@ const CRAWLING_SHARE: f64 = 1.0 / 16.0;
 const NEWCOMER: Duration = Duration::from_secs(30);
 /// When a link begins to crawl, its users first need all of it for this long, to replace their jammed lanes.
 const FIRST_TURN: Duration = Duration::from_secs(25);
+/// A link whose rate is divided by this begins a new crawl.
+const FALL: u64 = 4;
 /// However long a request or a reply is, it holds up the next for no longer than this.
 const LONGEST_TURN: Duration = Duration::from_secs(2);
 
@@ -46,6 +48,8 @@ pub(crate) struct LedgerProxy {
     /// The queue of requests on a link that crawls, and when the next may go.
     queue: tokio::sync::Mutex<()>,
     next_turn: Mutex<Instant>,
+    /// The most that the link has been seen to carry since the last pause began.
+    best_rate: Mutex<Rate>,
 }
 
 impl LedgerProxy {
@@ -61,6 +65,7 @@ impl LedgerProxy {
             scheduler,
             queue: tokio::sync::Mutex::default(),
             next_turn: Mutex::new(started),
+            best_rate: Mutex::new(Rate(0)),
         }
     }
 
@@ -77,14 +82,23 @@ impl LedgerProxy {
             () = poll_fn(|cx| body.poll_cancelled(cx)) => return Err(Denial::Busy),
         }
         let reply = rpc::encode(&forward_request(&self.uplink, &request).await);
+        // Validators may hold a request for many seconds, and the link may have fallen since.
+        if self.must_wait(peer) {
+            let turn = *self.next_turn();
+            sleep_until(turn).await;
+        }
         self.put_off_next_turn(reply.len());
         self.charge(peer, reply.len() as f64 / BYTES_A_REQUEST);
         if reply.len() > MAX_LEDGER_REPLY_BYTES { Err(Denial::Oversized) } else { Ok(reply) }
     }
 
+    fn must_wait(&self, peer: &Peer) -> bool {
+        peer.age() > NEWCOMER && self.scheduler.crawling_rate().is_some()
+    }
+
     /// Waits only if the link crawls. Each session has one place in the queue.
     async fn wait_for_turn(&self, peer: &Peer, bytes: usize) {
-        if peer.age() > NEWCOMER && self.scheduler.crawling_rate().is_some() {
+        if self.must_wait(peer) {
             let _place = peer.queued_request.acquire().await;
             let _first = self.queue.lock().await;
             let turn = *self.next_turn();
@@ -96,7 +110,11 @@ impl LedgerProxy {
     /// When the next request may go. The first request or reply of a crawl begins the pause.
     fn next_turn(&self) -> MutexGuard<'_, Instant> {
         let mut next_turn = self.next_turn.lock();
-        if next_turn.elapsed() > FIRST_TURN {
+        let mut best_rate = self.best_rate.lock();
+        let rate = self.scheduler.capacity();
+        *best_rate = rate.max(*best_rate);
+        if next_turn.elapsed() > FIRST_TURN || rate.0 < best_rate.0 / FALL {
+            *best_rate = rate;
             *next_turn = Instant::now() + FIRST_TURN;
         }
         next_turn

@@ -47,6 +47,8 @@ use crate::timers;
 const LARGEST_BUFFER: u64 = 16 << 20;
 /// A `ServerHello` with a post-quantum key share, and TCP's own handshake.
 const HELLO_BYTES: usize = 1500;
+/// How often a busy session asks whether the link crawls. That takes the scheduler's lock.
+const CRAWL_CHECK: Duration = Duration::from_millis(100);
 
 /// The relay's public server.
 pub(crate) struct Server {
@@ -108,8 +110,14 @@ impl Peer {
     /// way they may be late.
     ///
     /// Uploads may queue here in step with the credit, so that filling the relay's memory costs money.
-    fn handle_arrivals(&self) {
+    fn handle_arrivals(&self, next_look: &mut Instant) {
         let now = Instant::now();
+        if now >= *next_look {
+            *next_look = now + CRAWL_CHECK;
+            if self.meter.is_crawling() {
+                self.link.ask_frugality();
+            }
+        }
         let (credit, stream_window) = self.meter.with(|sessions, id| {
             sessions.handle_heard(id, now);
             (sessions.window(id), sessions.upload_window(id, now))
@@ -221,6 +229,7 @@ impl Server {
         };
         tasks.push(ended.boxed());
         let mut heard = 0;
+        let mut next_look = Instant::now();
         let mut gate = WakeGate::default();
         poll_fn(|cx| {
             // The link is polled before the streams, so that they see what has just come,
@@ -238,7 +247,7 @@ impl Server {
                 }
             }
             if std::mem::replace(&mut heard, peer.link.heard()) != heard {
-                peer.handle_arrivals();
+                peer.handle_arrivals(&mut next_look);
             }
             let sent = driver.poll_send(cx);
             if peer.meter.release_repeats(cx) {

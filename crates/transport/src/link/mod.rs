@@ -195,6 +195,16 @@ impl Link {
         });
     }
 
+    /// Asks for a sign of life on every lane.
+    pub fn ping(&self) {
+        self.with(|state| state.mux.ping());
+    }
+
+    /// This end has found a lane jammed.
+    pub fn handle_jam(&self) {
+        self.0.state.lock().mux.handle_jam(self.now());
+    }
+
     /// Closes a lane. Others send what it held.
     pub fn close_lane(&self, id: LaneId) {
         self.with(|state| state.close_lane(id));

@@ -130,6 +130,9 @@ pub(super) struct OrderedLane {
     splices: Splices,
     written: usize,
     is_flushed: bool,
+    /// It has joined a relay's session, and brought no packet yet. The first says what its client has cancelled
+    /// since the last lane broke, and whether the way crawls. A window that was sent before could not be taken back.
+    awaits_client: bool,
 }
 
 impl OrderedLane {
@@ -146,6 +149,7 @@ impl OrderedLane {
             splices: Splices::default(),
             written: 0,
             is_flushed: true,
+            awaits_client: id > 0 && join.is_none(),
         }
     }
 
@@ -202,10 +206,11 @@ impl OrderedLane {
         Poll::Ready(Ok((kind, std::mem::take(&mut self.body).freeze())))
     }
 
-    fn handle_record(&self, kind: u8, body: Bytes, link: &Link) -> Result<(), LaneEnd> {
+    fn handle_record(&mut self, kind: u8, body: Bytes, link: &Link) -> Result<(), LaneEnd> {
         let state = &mut *link.0.state.lock();
         match kind {
             PACKET => {
+                self.awaits_client = false;
                 let number = state.mux.expected(self.id);
                 state.mux.handle_packet(self.id, number, body, link.now())?;
             }
@@ -223,7 +228,7 @@ impl OrderedLane {
     ///
     /// TLS would go on taking writes while its socket is full, and nothing could overtake those.
     pub fn send(&mut self, link: &Link, cx: &mut Context<'_>, now: Time) -> Result<bool, LaneEnd> {
-        if self.poll_flush(cx)?.is_pending() {
+        if self.poll_flush(cx)?.is_pending() || self.awaits_client {
             return Ok(false);
         }
         self.output.put_u32(0);
