@@ -25,6 +25,8 @@ use crate::{
 const THREADS: usize = 3;
 /// A fresh log that is damaged again this soon points at the disk, or at a bug.
 const TRUST_AFTER: Duration = Duration::from_secs(10);
+/// More than it takes to open a log.
+const SPARE_FILES: usize = 96;
 
 const THREAD_NAME: &str = "engine";
 
@@ -104,7 +106,8 @@ fn supervise(shared: &Arc<Shared>, listen: SocketAddr, folder: &Path) -> Stop {
                 return Stop::Disk(why);
             }
             Err(Failure::Damaged(why)) => {
-                if let Err(error) = check_writable(folder).and_then(|()| quarantine(&log, folder)) {
+                if let Err(error) = check_writable(folder).and_then(|()| Salvage::set_aside(folder))
+                {
                     return Stop::Disk(format!("{error} ({why})"));
                 }
                 tracing::warn!(why, "the log was damaged, and is set aside to be fetched again");
@@ -130,6 +133,7 @@ fn diagnose(shared: &Shared, folder: &Path, oldest: u64, panic: &(dyn Any + Send
 /// Reads the log back, and gives it every block from `oldest` on that is whole anywhere in the folder.
 fn scrub(shared: &Shared, folder: &Path, oldest: u64) -> Result<(), Failure> {
     let log = folder.join(LOG);
+    check_spare_files(folder).map_err(Failure::of_disk)?;
     let partitions = partitions(&log).map_err(Failure::of_disk)?;
     Salvage::prepare(folder).map_err(Failure::of_disk)?;
     let config = runtime::Config::new().with_storage_directory(log);
@@ -196,18 +200,15 @@ fn claim_panics() {
 
 /// Some of Commonware's panics drop their cause, and a good log must not be set aside for a full disk.
 fn check_writable(folder: &Path) -> io::Result<()> {
+    check_spare_files(folder)?;
     let probe = folder.join("probe");
     let written = fs::write(&probe, vec![1; 2 * MAX_PAYLOAD_BYTES])
         .and_then(|()| fs::File::open(&probe)?.sync_all());
     written.and(fs::remove_file(probe))
 }
 
-/// Keeps the latest damaged log, for the blocks in it that are whole.
-fn quarantine(log: &Path, folder: &Path) -> io::Result<()> {
-    let aside = folder.join(DAMAGED);
-    if aside.exists() {
-        fs::remove_dir_all(&aside)?;
-    }
-    fs::rename(log, aside)?;
-    fs::File::open(folder)?.sync_all()
+/// Commonware reports a folder that it could not open as a damaged or a missing one.
+fn check_spare_files(folder: &Path) -> io::Result<()> {
+    let opened: io::Result<Vec<_>> = (0..SPARE_FILES).map(|_| fs::File::open(folder)).collect();
+    opened.map(drop)
 }

@@ -55,9 +55,29 @@ impl Salvage {
                     fs::File::open(copy)?.sync_all()?;
                 }
             }
-            spare.ancestors().take(3).try_for_each(|made| fs::File::open(made)?.sync_all())?;
+            sync_folders(&spare)?;
         }
         Ok(())
+    }
+
+    /// Moves a damaged log out of the way. The last one's blocks may not have been put back yet, and are kept until they are.
+    pub fn set_aside(folder: &Path) -> io::Result<()> {
+        for name in [BLOCKS, FINALIZATIONS] {
+            let spare = records_folder(folder, SPARE, name);
+            fs::create_dir_all(&spare)?;
+            for (number, file) in
+                (files(&spare)?.len()..).zip(files(&records_folder(folder, DAMAGED, name))?)
+            {
+                fs::rename(file, spare.join(format!("{DAMAGED}-{number}")))?;
+            }
+            sync_folders(&spare)?;
+        }
+        let aside = folder.join(DAMAGED);
+        if aside.exists() {
+            fs::remove_dir_all(&aside)?;
+        }
+        fs::rename(folder.join(LOG), aside)?;
+        fs::File::open(folder)?.sync_all()
     }
 
     /// Finds the blocks from this height on. It changes no file.
@@ -170,6 +190,11 @@ fn records_folder(folder: &Path, copy: &str, name: &str) -> PathBuf {
     folder.join(copy).join(format!("{FORMAT}-{name}-values"))
 }
 
+/// Syncs a [folder of records](records_folder), and those above it up to the engine's.
+fn sync_folders(records: &Path) -> io::Result<()> {
+    records.ancestors().take(3).try_for_each(|made| fs::File::open(made)?.sync_all())
+}
+
 /// Oldest first.
 fn files(folder: &Path) -> io::Result<BTreeSet<PathBuf>> {
     match fs::read_dir(folder) {
@@ -207,5 +232,20 @@ mod tests {
         fs::create_dir_all(&records).unwrap();
         fs::write(records.join("0"), file).unwrap();
         assert_eq!(Salvage::read(folder.path(), 0).unwrap().blocks, [(1, first)].into());
+    }
+
+    #[test]
+    fn blocks_outlive_any_number_of_alarms_before_they_are_put_back() {
+        let folder = tempfile::tempdir().unwrap();
+        for height in 1..=4 {
+            let mut framed = Framed::genesis([0; 32]);
+            framed.block.height = height;
+            let records = Salvage::blocks_folder(folder.path());
+            fs::create_dir_all(&records).unwrap();
+            fs::write(records.join("0"), [vec![0; HEADER_BYTES], record(&framed)].concat())
+                .unwrap();
+            Salvage::set_aside(folder.path()).unwrap();
+        }
+        assert_eq!(Salvage::read(folder.path(), 0).unwrap().blocks.len(), 4);
     }
 }
