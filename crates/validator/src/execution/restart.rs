@@ -34,7 +34,7 @@ use crate::storage::catalogue::Catalogue;
 use crate::storage::disk::{BATCHES_DIR, Disk};
 use crate::storage::epoch_files::EpochFiles;
 use crate::storage::idle::{self, IdleFiles};
-use crate::storage::segment::Damaged;
+use crate::storage::segment::{Damaged, Segment};
 use crate::sync::epochs::History;
 use crate::wire::batch::Payload;
 
@@ -87,6 +87,8 @@ pub enum ExportError {
         "{0}; copy that from a backup or run beside another survivor, or, if nobody has it, export again with --declare-loss"
     )]
     Undeclared(Shortfall),
+    #[error("without the lost files, epoch {0} would settle otherwise than it did")]
+    Diverged(Epoch),
     #[error(transparent)]
     Outdated(#[from] UnknownVersion),
 }
@@ -111,6 +113,16 @@ pub enum Shortfall {
     Channels(String),
     #[error("the final block {0} cannot be executed without {1}")]
     Lookup(u64, String),
+}
+
+/// What an export does about a [`Shortfall`].
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Losses {
+    Refuse,
+    /// Replays every block as if the lost files were empty. Only a transaction about a lost record has another outcome.
+    ReplayAll,
+    /// Ends before the first block that reads a lost file.
+    EndEarly,
 }
 
 impl From<Ledger> for InitialState {
@@ -264,13 +276,13 @@ pub(crate) fn export(
     InitialState { mut ledger, mut carried, is_placeholder }: InitialState,
     (mut log, mut head_state): (Replay, HeadState),
     history: History,
-    declares_loss: bool,
+    losses: Losses,
 ) -> Result<(Handover, Snapshot), ExportError> {
     if is_placeholder {
         return Err(ExportError::Empty);
     }
     let lack = |shortfall| {
-        if !declares_loss {
+        if losses == Losses::Refuse {
             return Err(ExportError::Undeclared(shortfall));
         }
         tracing::warn!("declaring a loss: {shortfall}");
@@ -278,7 +290,8 @@ pub(crate) fn export(
     };
     let mut lost_notes = None;
     let mut lost_runs = Vec::new();
-    for segment in carried.catalogue.repair(&**disk) {
+    let lost = carried.catalogue.repair(&**disk);
+    for &segment in &lost {
         // The new ledger would stop at the first lookup in a page that nobody has.
         if segment.span.is_run() {
             lack(Shortfall::Channels(segment.span.file()))?;
@@ -295,6 +308,11 @@ pub(crate) fn export(
         );
     }
     carried.catalogue.segments.retain(|segment| !lost_runs.contains(segment));
+    let mut readable = carried.catalogue.clone();
+    if losses == Losses::ReplayAll {
+        readable.segments.retain(|segment| !lost.contains(segment));
+        close_lost_runs(&mut ledger, &readable, &**disk, &std::mem::take(&mut lost_runs));
+    }
     let store = BatchStore::open(disk.clone());
     let pledges = Pledges::load(network, &**disk);
     let mut idle = IdleFiles::default();
@@ -314,7 +332,7 @@ pub(crate) fn export(
         let mut recalled = LookupResults::new();
         let looked_up =
             Lookup::all(ledger.era(), &transactions).into_iter().try_for_each(|lookup| {
-                recalled.insert(lookup, carried.catalogue.find(&**disk, &lookup)?);
+                recalled.insert(lookup, readable.find(&**disk, &lookup)?);
                 Ok(())
             });
         if let Err(Damaged(segment)) = looked_up {
@@ -362,6 +380,14 @@ pub(crate) fn export(
     }
     ledger.version().check_known(Version::NEWEST)?;
     let files = EpochFiles { network, disk: &**disk };
+    let has_changed = |it: &&Uncertified| {
+        files.head(it.epoch()).is_some_and(|stored| *stored.unverified() != it.summary)
+    };
+    if losses == Losses::ReplayAll
+        && let Some(changed) = carried.uncertified.iter().find(has_changed)
+    {
+        return Err(ExportError::Diverged(changed.epoch()));
+    }
     carried.uncertified.retain(|it| files.read(it.epoch(), it.summary.root()).is_none());
     // Another survivor may have these rows, and may not join the new network.
     let roots = (0..).map(Epoch).zip(ledger.roots());
@@ -372,11 +398,7 @@ pub(crate) fn export(
         }
     }
 
-    if !lost_runs.is_empty() {
-        let lost = Vec::from_iter(lost_runs.iter().map(|run| run.span.start));
-        let kept = carried.catalogue.runs().flat_map(|run| idle::records(&**disk, *run));
-        ledger.close_lost_runs(&lost, kept);
-    }
+    close_lost_runs(&mut ledger, &readable, &**disk, &lost_runs);
     // Flushing makes the result the same whichever snapshot the replay began from.
     let mut snapshot = ledger.snapshot();
     let flushed = snapshot.flush_nullifiers();
@@ -384,6 +406,13 @@ pub(crate) fn export(
         carried.catalogue.forfeit_through(&lost);
     }
     Handover::seal(network, &**disk, snapshot, flushed, carried)
+}
+
+fn close_lost_runs(ledger: &mut Ledger, kept: &Catalogue, disk: &dyn Disk, lost: &[Segment]) {
+    if !lost.is_empty() {
+        let lost = Vec::from_iter(lost.iter().map(|run| run.span.start));
+        ledger.close_lost_runs(&lost, kept.runs().flat_map(|run| idle::records(disk, *run)));
+    }
 }
 
 impl From<Damaged> for ExportError {
