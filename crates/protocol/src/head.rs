@@ -196,29 +196,33 @@ impl Extension {
     /// The head, if a witness that has cosigned `own` may cosign it.
     ///
     /// It may if `own` is on the way, or if a quorum has cosigned something on the way that is higher. Any two
-    /// quorums share a sound witness, so all that quorums cosign is on one chain.
+    /// quorums share a sound witness, so all that quorums cosign is on one chain. The quorum may be of the list that
+    /// `own` names, since that of a list that has changed meanwhile may need this witness.
     ///
     /// A head that does not name the witness needs neither, since that log runs without it. Such a head *releases* it.
     pub fn verify(
         &self,
         network: &Network,
         me: WitnessId,
-        own: Option<Ancestry>,
+        own: Option<&Head>,
     ) -> Result<&Head, BadExtension> {
         let way = self.way();
         let head = self.head.verify(network).or(Err(BadExtension::Forged))?;
         if way.last() != Some(&head.ancestry) {
             return Err(BadExtension::Forged);
         }
-        let unlinked = own.filter(|own| head.witnesses.contains(me) && !way.contains(own));
+        let unlinked =
+            own.filter(|own| head.witnesses.contains(me) && !way.contains(&own.ancestry));
         let Some(own) = unlinked else { return Ok(head) };
         let has_cosigned = |witness: &WitnessId| {
             let signed = self.cosignatures.iter().find(|signed| *witness == signed.signer());
             let ancestry = signed.and_then(|signed| signed.verify(network.id()).ok());
-            ancestry.is_some_and(|ancestry| ancestry.height > own.height && way.contains(ancestry))
+            ancestry
+                .is_some_and(|ancestry| ancestry.height > own.height() && way.contains(ancestry))
         };
-        let cosigners = head.witnesses.iter().filter(has_cosigned).count();
-        if cosigners >= head.witnesses.quorum().max(1) {
+        let has_quorum =
+            |list: &Witnesses| list.iter().filter(has_cosigned).count() >= list.quorum().max(1);
+        if has_quorum(&head.witnesses) || has_quorum(&own.witnesses) {
             Ok(head)
         } else {
             Err(BadExtension::Unlinked)
@@ -308,7 +312,11 @@ mod tests {
 
     fn judge(own: &str, extension: &Extension) -> Result<u64, BadExtension> {
         extension
-            .verify(Authority::default().network(), keys()[0].id(), Some(ancestry(own)))
+            .verify(
+                Authority::default().network(),
+                keys()[0].id(),
+                Some(self::extension(own, "", &[]).head.unverified()),
+            )
             .map(Head::height)
     }
 

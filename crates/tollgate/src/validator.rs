@@ -119,7 +119,7 @@ async fn export(
         fs::remove_file(&draft).ok();
         anyhow::bail!(
             "this disk ends at block {height}, and the network has certified block {remembered}; find a later disk, \
-             or, if every one is lost, export again with --declare-loss"
+             or run this validator beside the witnesses for over 10 minutes; only if none has those blocks, export again with --declare-loss"
         );
     }
     // A start that has the folder by now may have looked for the note already.

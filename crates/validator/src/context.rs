@@ -122,6 +122,7 @@ impl Context {
             has_recent_epochs,
             is_admitted,
             is_voting: engine.voting,
+            hears_voters: engine.voters > usize::from(engine.voting),
             standstill: engine.standstill,
             listed: hearing.listed(&self.network),
             is_record_damaged: hearing.is_damaged(),

@@ -28,6 +28,8 @@ pub struct Facts {
     /// It is a member or a nominee.
     pub is_admitted: bool,
     pub is_voting: bool,
+    /// Some other member is voting.
+    pub hears_voters: bool,
     pub standstill: Option<Standstill>,
     /// The height of the newest certified list of validators that it has saved, or of a peer's snapshot.
     pub listed: u64,
@@ -93,12 +95,17 @@ impl Standing {
     pub(crate) fn of(facts: &Facts) -> Self {
         let is_stalled = facts.is_stalled();
         let is_halted = is_stalled && facts.finalized == facts.height && facts.is_admitted;
+        let is_stuck = facts.since_last_block > timers::HOPELESS_AFTER
+            && facts.is_admitted
+            && !facts.hears_voters;
         let is_unwitnessed = facts.unwitnessed_for > timers::UNWITNESSED_AFTER;
         if facts.is_contradicted {
             Self::Forked
         } else if !facts.is_caught_up {
             match facts.doubt() {
                 Some(doubt) if is_halted => doubt,
+                // Every peer is stuck at the same block, for want of some file.
+                Some(Self::RolledBack) if is_stuck => Self::RolledBack,
                 Some(_) => Self::CatchingUp,
                 None if is_halted => Self::Halted,
                 None if facts.is_admitted => Self::Rejoining,
@@ -222,7 +229,8 @@ impl fmt::Display for Standing {
                 "catching up"
             }
             Self::RolledBack => {
-                "this disk is old or empty: the log has gone further, and no peer has sent the rest yet"
+                "this disk is old or empty: the log has gone further, and no peer has sent the rest yet; any \
+                 witnesses are asked once every member is up, or 10 minutes after the start"
             }
             Self::AwaitingMembers => "waiting for every member, since nothing else can show how far the log has come",
             Self::AwaitingWitnesses => "waiting for a quorum of witnesses to say how far the log has come",

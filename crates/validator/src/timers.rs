@@ -36,6 +36,8 @@ pub const EPOCH_CERTIFICATE: Duration = PEER_ANSWER.saturating_mul(2);
 pub const STALLED_AFTER: Duration = Duration::from_secs(5);
 /// Peers may have a block and no longer its batches, which the engine cannot know.
 pub const STUCK_AFTER: Duration = STALLED_AFTER;
+/// A block that has waited this long needs something that no peer has.
+pub const HOPELESS_AFTER: Duration = Duration::from_secs(60);
 /// The log runs on for this long without cosignatures. Then it stops, so that no claim window runs out while
 /// nothing can be acknowledged.
 pub const UNWITNESSED_AFTER: Duration = STALLED_AFTER;

@@ -50,9 +50,9 @@ impl Record {
         from: ValidatorId,
         extension: Extension,
     ) -> Result<(), BadExtension> {
-        let own = self.accepted.as_ref().map(|own| own.ancestry);
+        let own = self.accepted.as_ref();
         let height = extension.head.unverified().height();
-        if height <= own.map_or(0, |own| own.height) {
+        if height <= own.map_or(0, Head::height) {
             return Ok(());
         }
         extension.verify(network, me, own)?;

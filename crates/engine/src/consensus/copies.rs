@@ -10,6 +10,7 @@ use commonware_consensus::{Epochable, Reporter};
 use commonware_cryptography::certificate::Provider;
 use commonware_cryptography::{Digested, Digestible};
 use commonware_parallel::Sequential;
+use tollgate_protocol::Timestamp;
 
 use super::Finalization;
 use super::archive::Committees;
@@ -24,7 +25,27 @@ pub struct BlockCopy {
     finalization: Option<Vec<u8>>,
 }
 
+/// What tells one block from another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct CopiedBlock {
+    /// Its place in the log.
+    pub height: u64,
+    /// When it was proposed.
+    pub time: Timestamp,
+    digest: commonware_cryptography::blake3::Digest,
+}
+
 impl BlockCopy {
+    /// Which block it has, if any.
+    pub fn identify(&self) -> Option<CopiedBlock> {
+        let framed = Framed::decode(self.block.clone()).ok()?;
+        Some(CopiedBlock {
+            height: framed.block.height,
+            time: framed.block.time,
+            digest: framed.digest(),
+        })
+    }
+
     /// The block's length.
     pub fn size(&self) -> usize {
         self.block.len()

@@ -43,7 +43,7 @@ use rand::CryptoRng;
 use tollgate_protocol::ValidatorId;
 
 pub use self::builder::MAX_BACKLOG;
-pub use self::copies::BlockCopy;
+pub use self::copies::{BlockCopy, CopiedBlock};
 pub(crate) use self::gossip::Gossip;
 use self::gossip::Heard;
 pub use self::gossip::SILENCE;

@@ -74,7 +74,6 @@ impl Chain {
         let witnesses = state.appointed.clone().unwrap_or_default();
         if state.appointed != self.state.appointed {
             self.appointed_at = now;
-            self.cosigners.retain(|witness, _| witnesses.contains(*witness));
         }
         let ancestry = state.ancestry;
         self.state = state;
@@ -99,7 +98,8 @@ impl Chain {
                 || known.early.contains_key(&height)
                 || (height > self.tip().height() && known.early.len() == MAX_EARLY_COSIGNATURES)
         };
-        self.tip().witnesses.contains(cosignature.signer())
+        let names = |head: &Head| head.witnesses.contains(cosignature.signer());
+        (names(self.tip()) || (height >= self.cosigned && self.head(height).is_some_and(names)))
             && !self.cosigners.get(&cosignature.signer()).is_some_and(is_known)
     }
 
@@ -193,7 +193,9 @@ impl Chain {
     }
 
     pub fn is_contradicted(&self) -> bool {
-        let against = self.cosigners.values().filter(|cosigner| cosigner.contradicts);
+        let against = self.tip().witnesses.iter().filter(|witness| {
+            self.cosigners.get(witness).is_some_and(|cosigner| cosigner.contradicts)
+        });
         against.count() > self.tip().witnesses.max_faults()
     }
 
@@ -246,14 +248,20 @@ impl Chain {
     }
 
     fn tally(&mut self) {
+        let appointed = self.tip().witnesses.clone();
         let reached = match self.in_force().quorum() {
             0 => self.tip().height(),
             quorum => {
-                let cosignatures = self.cosignatures();
+                let mut cosignatures = self.cosignatures();
+                cosignatures.retain(|cosignature| appointed.contains(cosignature.signer()));
                 cosignatures.get(quorum - 1).map_or(0, |last| last.unverified().height)
             }
         };
         self.cosigned = self.cosigned.max(reached);
+        // Until the new list has cosigned, a witness that was away can jump only to what the old one did.
+        self.cosigners.retain(|witness, cosigner| {
+            appointed.contains(*witness) || cosigner.height() >= self.cosigned
+        });
     }
 }
 

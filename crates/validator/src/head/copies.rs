@@ -18,6 +18,7 @@ use tollgate_protocol::{
 use crate::context::Context;
 use crate::head::chain::Chain;
 use crate::head::notices;
+use crate::head::returns::{Need, Returns};
 use crate::mempool::dissemination::Mempool;
 use crate::storage::secrets;
 use crate::wire::batch::{Batch, Payload};
@@ -40,6 +41,7 @@ pub struct Copies {
     recent: Mutex<BTreeMap<u64, Arc<Recent>>>,
     /// What each witness has so far given back in pieces.
     returned: Mutex<BTreeMap<WitnessId, Vec<u8>>>,
+    returns: Mutex<Returns>,
 }
 
 struct Recent {
@@ -65,6 +67,7 @@ impl Copies {
             key: Watch::default(),
             recent: Mutex::default(),
             returned: Mutex::default(),
+            returns: Mutex::default(),
         });
         let this = copies.clone();
         let saved = secrets::load(&this.context, secrets::DIRECTORY);
@@ -147,7 +150,12 @@ impl Copies {
     }
 
     /// Puts back what leads on from the log, and returns the last height of that.
-    pub async fn restore(&self, copies: Vec<Vec<u8>>) -> Option<u64> {
+    pub async fn restore(
+        &self,
+        witness: WitnessId,
+        copies: Vec<Vec<u8>>,
+        need: Need,
+    ) -> Option<u64> {
         let key = self.key.get()?;
         let context = self.context.clone();
         let open = move || {
@@ -160,9 +168,12 @@ impl Copies {
             }
             let batches =
                 batches.into_iter().flatten().filter_map(|bytes| Batch::parse(bytes.into()));
+            let blocks =
+                Vec::from_iter(blocks.into_iter().map(|copy: BlockCopy| (copy.identify(), copy)));
             (blocks, BTreeMap::from_iter(batches.map(|batch| (batch.digest, batch))))
         };
         let (blocks, mut batches) = self.context.host.compute(open).await;
+        let blocks = self.returns.lock().choose(witness, blocks, need);
         let blocks = self.context.engine.restore_blocks(blocks).await;
         let payloads = blocks.iter().filter_map(|block| Payload::decode(&block.payload));
         let named = payloads.flat_map(|payload| payload.batches);

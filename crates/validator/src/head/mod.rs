@@ -6,4 +6,5 @@ mod copies;
 pub mod cosignatures;
 pub mod hearing;
 pub mod notices;
+mod returns;
 pub mod service;

@@ -15,7 +15,8 @@ use crate::context::Context;
 use crate::head::chain::Chain;
 use crate::head::copies::Copies;
 use crate::head::cosignatures;
-use crate::head::hearing::REMEMBERED_FILE;
+use crate::head::hearing::{Heard, REMEMBERED_FILE};
+use crate::head::returns::Need;
 use crate::mempool::dissemination::Mempool;
 use crate::standing::Service;
 use crate::sync::peers::Peers;
@@ -175,7 +176,9 @@ impl Heads {
             }
             if self.may_restore(key.into()) && context.tip().height < testimony.remembered.height()
             {
-                return Ok(Response::Behind(self.restore(testimony.copies.clone()).await));
+                return Ok(Response::Behind(
+                    self.restore(key.into(), testimony.copies.clone()).await,
+                ));
             }
         }
         if !is_witness {
@@ -249,7 +252,7 @@ impl Heads {
         }
         let piece = signed.verify(context.network.id()).or(Err(RpcError::Forbidden))?;
         Ok(match self.copies.assemble(witness, piece) {
-            Some(copies) => Response::Behind(self.restore(copies).await),
+            Some(copies) => Response::Behind(self.restore(witness, copies).await),
             None => Response::Shown,
         })
     }
@@ -265,19 +268,39 @@ impl Heads {
     }
 
     /// Takes back a witness's copies, and returns the height from which it should send more.
-    async fn restore(&self, copies: Vec<Vec<u8>>) -> Option<u64> {
+    async fn restore(&self, witness: WitnessId, copies: Vec<Vec<u8>>) -> Option<u64> {
         let context = &self.context;
         if !copies.is_empty() {
-            let _turn = self.restoring.try_lock().ok()?;
-            let height = self.copies.restore(copies).await?;
-            tracing::warn!(height, "a witness has given back blocks that this disk had lost");
-            context.host.within(HOLD, context.reach(height)).await?;
+            // Each witness's copies count, so none is turned away while another's are being opened.
+            let _turn = context.host.within(HOLD / 2, self.restoring.lock()).await?;
+            if let Some(height) = self.copies.restore(witness, copies, self.need()).await {
+                tracing::warn!(height, "a witness has given back blocks that this disk had lost");
+                context.host.within(HOLD, context.reach(height)).await?;
+            }
         }
         let status = context.engine.status();
         let is_here = |&member| member == context.me || status.reachable.contains(&member);
-        let has_everyone = status.committee.iter().all(is_here);
+        // One that has left since the backup will not come.
+        let era = context.network.newest_era();
+        let has_everyone =
+            status.committee.iter().filter(|it| era.members.contains(it)).all(is_here);
         let wait = if has_everyone { PEERS_FIRST } else { ABSENT_MEMBERS_FIRST };
         (context.now() >= self.started + wait).then_some(status.acknowledged + 1)
+    }
+
+    fn need(&self) -> Need {
+        let context = &self.context;
+        let facts = context.facts(true);
+        let furthest = context.hearing.read(|hearing| hearing.remembered.head.clone());
+        let now = context.now();
+        Need {
+            height: facts.height + 1,
+            max_faults: furthest.map_or(0, |head| head.unverified().witnesses.max_faults()),
+            // With no quorum of witnesses the log stays halted, but an export should have what is left.
+            has_heard_witnesses: facts.witnesses != Heard::TooFew
+                || now >= self.started + ABSENT_MEMBERS_FIRST,
+            now,
+        }
     }
 
     /// Waits for a head that the witness has not been given, or gives it the newest again.
@@ -343,7 +366,7 @@ impl Heads {
                 let fetch = async {
                     let answer = peers.ask(*peers.shuffled().first()?, Fetch::Cosignatures).await?;
                     let cosignatures: Vec<_> = codec::decode(&answer, answer.len()).ok()?;
-                    for cosignature in cosignatures.iter().take(Witnesses::MAX) {
+                    for cosignature in cosignatures.iter().take(2 * Witnesses::MAX) {
                         this.take_cosignature(cosignature);
                     }
                     Some(())

@@ -246,6 +246,18 @@ impl Snapshots {
                 || backing > era.max_liars()
                 || (is_last_disk && backing > 0)
         });
+        // Backups of different ages offer different ones, and with so many empty disks no quorum can seal a newer.
+        let without_offer = without_offer.lock();
+        let lacks = |member: &&ValidatorId| without_offer.contains(member);
+        let lacking = era.members.iter().filter(lacks).count();
+        if offers.is_empty()
+            && has_stopped
+            && lacking > era.max_liars()
+            && lacking + backers.len() == era.members.len()
+        {
+            backers.retain(|_, offer| offer.height() <= era.start.height);
+            return backers;
+        }
         offers
     }
 

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use tollgate_protocol::Witnesses;
+use tollgate_validator::Standing;
 
 use crate::cold_starts::appoint;
 use crate::restores::{
@@ -50,4 +51,21 @@ fn dismissed_witnesses_cosign_when_they_are_appointed_again_even_if_they_were_aw
             assert_nothing_is_lost(cluster, clients, &cluster.hosts).await;
         });
     }
+}
+
+#[test]
+fn a_witness_that_was_away_while_the_list_changed_cosigns_again() {
+    with_witnesses(async |cluster, clients, all| {
+        let simulation = &cluster.simulation;
+        all[2].is_down.set(true);
+        simulation.wait(Duration::from_secs(25)).await;
+        for site in &cluster.hosts {
+            site.name_witnesses(ids(&all[..3]));
+            simulation.wait(Duration::from_secs(10)).await;
+        }
+        assert_ne!(cluster.hosts[0].status().standing, Standing::Voting);
+        all[3].is_down.set(true);
+        all[2].is_down.set(false);
+        assert_nothing_is_lost(cluster, clients, &cluster.hosts).await;
+    });
 }

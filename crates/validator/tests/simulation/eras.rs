@@ -451,3 +451,57 @@ fn an_eras_first_snapshot_is_not_given_up_when_its_signatures_come_after_the_nex
         simulation.expect("the snapshot", IN_CALM, || cluster.hosts.iter().all(has_it)).await;
     });
 }
+
+/// Open: journal/bugs/bug-core-4-reappointing-runs-on.md.
+#[test]
+#[should_panic(expected = "an era has begun after a block that no witness has")]
+fn no_era_begins_without_cosignatures_while_operators_name_different_witnesses() {
+    Simulation::run(0, async |simulation| {
+        let all = witnesses([0, 1, 2, 3, 4, 5, 6, 7]);
+        let cluster = short_eras(&simulation, ids(&all[..4]));
+        let story = async {
+            reach(&cluster, &cluster.hosts, 1).await;
+            for (site, choice) in cluster.hosts.iter().zip(all[4..].chunks(1)) {
+                site.name_witnesses(ids(choice));
+                simulation.expect("it to vote", IN_CALM, || site.machine.is_well()).await;
+            }
+            // The era ends with this term, well within the 5 s for which the log runs on.
+            while cluster.hosts[0].status().handover != Some(HandoverStep::Dealt) {
+                simulation.wait(Duration::from_millis(1)).await;
+            }
+            all.iter().for_each(|witness| witness.is_down.set(true));
+            simulation.wait(Duration::from_secs(120)).await;
+        };
+        simulation.host().within(5 * IN_CALM, witnessed(&cluster, &all, story)).await.unwrap();
+        let start = cluster.network.newest_era().start.height;
+        assert!(all[0].height() >= start, "an era has begun after a block that no witness has");
+    });
+}
+
+#[test]
+fn two_backups_of_different_ages_bring_back_two_empty_disks_in_a_later_era() {
+    Simulation::run(0, async |simulation| {
+        let all = witnesses([0, 1, 2, 3]);
+        let cluster = short_eras(&simulation, ids(&all));
+        let story = async {
+            reach(&cluster, &cluster.hosts, 1).await;
+            simulation.wait(Duration::from_secs(15)).await;
+            all.iter().for_each(|witness| witness.journal.borrow_mut().clear());
+            let mut images = Vec::new();
+            for site in &cluster.hosts[..2] {
+                simulation.wait(Duration::from_secs(15)).await;
+                images.push(site.machine.image());
+            }
+            reach(&cluster, &cluster.hosts, 2).await;
+            simulation.wait(Duration::from_secs(3)).await;
+            images.resize(4, Image::default());
+            restore(&cluster, images);
+            for site in &cluster.hosts {
+                let eras = cluster.network.eras_after(EraNumber::GENESIS);
+                site.ask(Request::ShowEras(eras)).await.unwrap();
+            }
+            reach(&cluster, &cluster.hosts, 2).await;
+        };
+        witnessed(&cluster, &all, story).await;
+    });
+}

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use tollgate_engine::simulation::Simulation;
+use tollgate_protocol::rpc::Request;
 use tollgate_protocol::{Action, AddressTag, Rate};
+use tollgate_validator::Standing;
 
 use crate::clients::Clients;
 use crate::cluster::{Cluster, RELAY, Site, key};
@@ -67,6 +69,26 @@ fn idle_channels_outlast_a_garbled_file_a_lost_one_and_a_lost_disk() {
         sound.machine.kill();
         soon(&simulation, "a claim", clients.pay()).await;
         assert!(soon(&simulation, "a read", clients.check_channels()).await > saved);
+    });
+}
+
+#[test]
+fn old_disks_that_all_lack_a_file_say_that_they_are_rolled_back() {
+    Simulation::run(0, async |simulation| {
+        let cluster = cluster(&simulation);
+        let (clients, file) = leave_idle(&cluster).await;
+        soon(&simulation, "a claim", clients.pay()).await;
+        simulation.wait(Duration::from_secs(1)).await;
+        let head = crate::restores::newest_head(&cluster.hosts[0]).await;
+        for site in &cluster.hosts {
+            site.machine.disk().remove(&file);
+            site.restart_process();
+        }
+        for site in &cluster.hosts {
+            site.ask(Request::Head(Some(head.clone().into()))).await.unwrap();
+        }
+        let is_told = || cluster.hosts[0].status().standing == Standing::RolledBack;
+        simulation.expect("a standing that says what to do", 2 * IN_CALM, is_told).await;
     });
 }
 

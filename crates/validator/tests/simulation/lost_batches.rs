@@ -107,3 +107,57 @@ fn the_log_goes_on_past_a_final_block_of_which_only_the_votes_are_left() {
         assert_nothing_is_lost(cluster, clients, &cluster.hosts).await;
     });
 }
+
+#[test]
+fn witnesses_heal_a_log_that_is_stuck_at_a_lost_block_once_its_survivor_is_restored_too() {
+    after_the_loss(BLOCKS, false, async |cluster, clients, all, images| {
+        restore(cluster, images.iter().take(3).cloned());
+        all.iter().for_each(|witness| witness.is_down.set(false));
+        cluster.simulation.wait(crate::IN_CALM).await;
+        restore(cluster, images);
+        call_until_they_vote(cluster, &cluster.hosts).await;
+        assert_nothing_is_lost(cluster, clients, &cluster.hosts).await;
+    });
+}
+
+#[test]
+fn blocks_that_one_restore_has_dropped_do_not_come_back_from_a_witness_at_the_next() {
+    crate::restores::with_witnesses(async |cluster, clients, all| {
+        let wait = async |seconds| cluster.simulation.wait(Duration::from_secs(seconds)).await;
+        let set_down =
+            |some: &[Witness], is_down| some.iter().for_each(|it| it.is_down.set(is_down));
+        let (ahead, others) = all.split_at(1);
+        let images = back_up(cluster, clients).await;
+        set_down(others, true);
+        wait(3).await;
+        set_down(ahead, true);
+        restore(cluster, images.clone());
+        set_down(others, false);
+        call_until_they_vote(cluster, &cluster.hosts).await;
+        set_down(ahead, false);
+        assert_nothing_is_lost(cluster, clients, &cluster.hosts).await;
+
+        set_down(others, true);
+        restore(cluster, images);
+        wait(30).await;
+        set_down(others, false);
+        call_until_they_vote(cluster, &cluster.hosts).await;
+        assert_nothing_is_lost(cluster, clients, &cluster.hosts).await;
+    });
+}
+
+/// Open: journal/bugs/bug-owners-9-disk-found-after-a-write-off.md.
+#[test]
+#[should_panic(expected = "it has executed what was written off")]
+fn a_disk_that_is_found_after_a_write_off_follows_the_log() {
+    after_the_loss(BATCHES, false, async |cluster, clients, all, images| {
+        let found = cluster.hosts[0].machine.image();
+        restore(cluster, images.into_iter().take(3));
+        all.iter().for_each(|witness| witness.is_down.set(false));
+        assert_nothing_is_lost(cluster, clients, &cluster.hosts).await;
+        restore(cluster, [found]);
+        cluster.simulation.wait(crate::IN_CALM).await;
+        let status = cluster.hosts[0].status();
+        assert_eq!(status.problem, None, "it has executed what was written off");
+    });
+}

@@ -194,6 +194,50 @@ fn witnesses_give_back_large_blocks_even_from_while_they_were_away() {
 }
 
 #[test]
+fn witnesses_that_fetch_no_parts_give_back_a_block_of_50_kb() {
+    with_witnesses(async |cluster, clients, all| {
+        all.iter().for_each(|witness| witness.fetches_no_parts.set(true));
+        let images = back_up(cluster, clients).await;
+        log_large_claims(cluster, clients, Transaction::MAX_ITEMS - 480).await;
+        restore(cluster, images);
+        cluster.simulation.wait(Duration::from_secs(60)).await;
+        assert_nothing_is_lost(cluster, clients, &cluster.hosts).await;
+    });
+}
+
+#[test]
+fn witnesses_are_asked_at_once_though_a_member_was_evicted_after_the_backup() {
+    Simulation::run(0, async |simulation| {
+        let all = witnesses([0, 1, 2, 3]);
+        let mut cluster = Cluster::new(&simulation, 5);
+        cluster.witnesses = ids(&all);
+        cluster.awaits_bonded = true;
+        (0..5).for_each(|number| cluster.add(number, false));
+        let (members, [evicted]) = cluster.hosts.split_at(4) else { unreachable!() };
+        let story = async {
+            let clients = customers(&cluster).await;
+            let images = back_up(&cluster, &clients).await;
+            evicted.machine.kill();
+            for member in 0..4 {
+                let eviction = Action::Evict(evicted.machine.id());
+                soon(&simulation, "a vote", clients.order(&key(member), eviction)).await;
+            }
+            let has_left = || members.iter().all(|site| site.status().committee.len() == 4);
+            simulation.expect("the eviction", 3 * IN_CALM, has_left).await;
+            assert_nothing_is_lost(&cluster, &clients, members).await;
+            restore(&cluster, images.into_iter().take(4));
+            for site in members {
+                let eras = cluster.network.eras_after(tollgate_protocol::EraNumber::GENESIS);
+                site.ask(Request::ShowEras(eras)).await.unwrap();
+            }
+            call_until_they_vote(&cluster, members).await;
+            assert_nothing_is_lost(&cluster, &clients, members).await;
+        };
+        witnessed(&cluster, &all, story).await;
+    });
+}
+
+#[test]
 fn old_disks_wait_for_the_true_one_when_witnesses_cannot_give_the_blocks_back() {
     with_witnesses(async |cluster, clients, all| {
         let old_head = newest_head(&cluster.hosts[0]).await;

@@ -27,6 +27,8 @@ pub struct Witness {
     pub is_down: Cell<bool>,
     /// It cosigns other chains, and claims heads that were never certified.
     pub lies: Cell<bool>,
+    /// As before protocol 3.
+    pub fetches_no_parts: Cell<bool>,
 }
 
 /// Witnesses with these numbers, all up and empty.
@@ -40,6 +42,7 @@ pub fn witnesses<const N: usize>(numbers: [usize; N]) -> [Witness; N] {
         saved: Watch::default(),
         is_down: Cell::default(),
         lies: Cell::default(),
+        fetches_no_parts: Cell::default(),
     })
 }
 
@@ -113,7 +116,7 @@ impl Witness {
         let ask = |delay, validator, request| async move {
             cluster.simulation.wait(delay).await;
             let site = cluster.hosts.iter().find(|site| site.machine.id() == validator)?;
-            self.ask(cluster, site, request).await
+            self.ask(cluster, site, request).await.filter(|_| !self.fetches_no_parts.get())
         };
         loop {
             self.offered.until(|offered| *offered).await;

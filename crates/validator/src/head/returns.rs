@@ -1,0 +1,62 @@
+//! Which of the blocks that witnesses give back are taken. It has no clock or sockets.
+//!
+//! A restore drops final blocks that only absent witnesses had cosigned, and those witnesses keep their copies. They
+//! are no more than may be faulty, and the true blocks are with more than that. So blocks on which so many agree come first.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tollgate_engine::{BlockCopy, CopiedBlock};
+use tollgate_protocol::WitnessId;
+
+/// A witness that is up offers its copies twice a second.
+const OTHERS_FIRST: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+pub struct Returns {
+    /// The blocks that each witness gave last.
+    given: BTreeMap<WitnessId, Vec<CopiedBlock>>,
+    /// The first block that is lacking, and when a copy of that first came.
+    lacking: Option<(u64, Duration)>,
+}
+
+/// What a validator knows as copies come.
+#[derive(Clone, Copy)]
+pub struct Need {
+    /// The first block that it lacks.
+    pub height: u64,
+    pub max_faults: usize,
+    /// Every witness that is worth waiting for has been heard.
+    pub has_heard_witnesses: bool,
+    pub now: Duration,
+}
+
+impl Returns {
+    /// Those of a witness's copies that may go into the log.
+    pub fn choose(
+        &mut self,
+        witness: WitnessId,
+        copies: Vec<(Option<CopiedBlock>, BlockCopy)>,
+        need: Need,
+    ) -> Vec<BlockCopy> {
+        let mut blocks = Vec::from_iter(copies.iter().filter_map(|(block, _)| *block));
+        blocks.sort();
+        let first_of =
+            |blocks: &Vec<CopiedBlock>| blocks.iter().find(|it| it.height == need.height).copied();
+        let Some(first) = first_of(&blocks) else { return Vec::new() };
+        self.given.insert(witness, blocks);
+        self.lacking.take_if(|(height, _)| *height != need.height);
+        let (_, since) = *self.lacking.get_or_insert((need.height, need.now));
+        // Of two final blocks at one height, the earlier is the one that was dropped.
+        let is_dropped =
+            self.given.values().filter_map(first_of).any(|other| other.time > first.time);
+        let takes_all = need.has_heard_witnesses && need.now >= since + OTHERS_FIRST && !is_dropped;
+        let is_agreed = |block: CopiedBlock| {
+            let holders = self.given.values().filter(|given| given.binary_search(&block).is_ok());
+            holders.count() > need.max_faults
+        };
+        let taken =
+            copies.into_iter().filter(|(block, _)| takes_all || block.is_none_or(is_agreed));
+        taken.map(|(_, copy)| copy).collect()
+    }
+}
