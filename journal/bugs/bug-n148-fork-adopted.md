@@ -12,3 +12,4 @@
   A tester's fork 900 blocks ahead was refused, and a restart from the real log was right. A nearer fork led to [N174](bug-n174-forks-blocks-in-the-real-log.md). And one damaged epoch at the only holder of a snapshot kept three old disks waiting; a validator now checks the summary that it serves, at one pairing each, and repairs it (`old_disks_take_the_snapshot_of_a_member_whose_older_epochs_have_been_damaged`). The tester's case then recovered.
   A damaged epoch at the validator itself got past the check: [N197](bug-n197-fork-beside-a-damaged-epoch.md).
   A later tester started the real validator eight times beside a fork that was 1,400 blocks ahead. It kept its log, and exported the same digest. The restart then led to [N186](bug-n186-forked-epochs-after-a-restart.md).
+- **A fork that relays have followed (J4).** Both logs then have certified payments, which may spend the same money, so no rule can keep both. The runbook's restart from the true disk had never been tried. It works: `a_restart_from_the_true_disk_ends_a_fork_that_the_relay_has_followed`. Since [known 2's second fix](bug-known-2-no-witnesses-fork.md), that test needs `--resume-at` to make its fork.

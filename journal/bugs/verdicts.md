@@ -12,7 +12,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | core 1 | Validators leak files while witnesses are down | Fixed: [entry](bug-core-1-witness-outage.md) |
 | core 2 | Backups older than the witnesses' appointment fork the log | Fixed: [entry](bug-core-2-backup-before-witnesses.md) |
 | core 3 | An absent nominee blocks every new era | Fixed: [entry](bug-core-3-absent-nominee.md) |
-| core 4 | Claim windows run out while validators reappoint | Partly fixed: [entry](bug-core-4-reappointing-runs-on.md). Left: an era can still be certified with no cosignature meanwhile |
+| core 4 | Claim windows run out while validators reappoint | Partly fixed: [entry](bug-core-4-reappointing-runs-on.md). Expected to fail: `no_era_begins_without_cosignatures_while_operators_name_different_witnesses` |
 | core 5 | A cut-off validator serves a wrong `/v1/blocked` | Fixed: [entry](bug-core-5-stale-blocked.md) |
 | core 6 | A lost cache folder stops a validator from starting | Fixed: [entry](bug-core-6-lost-cache-folder.md) |
 | core 7 | A slowly read answer is cut after 120 s | Fixed: [entry](bug-core-7-slow-table.md) |
@@ -215,7 +215,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | J1 | Five times the target load overloads the ledger, with no recovery | Open ([entry](bug-j1-overload-and-memory.md)) |
 | J2 | Witnesses keep only small blocks | Same as known 1 |
 | J3 | Old disks begin a second log | Same as known 2 |
-| J4 | With no witnesses, the real log is not revived once relays follow a fork | Open ([entry](bug-n148-fork-adopted.md)) |
+| J4 | With no witnesses, the real log is not revived once relays follow a fork | No fix possible: both logs then have certified payments, so operators must give one up. That remedy is now tested ([entry](bug-n148-fork-adopted.md)) |
 | J5 | A lost file of notes | Same as known 5 |
 | J6 | Disks lost in an era's first moments halt the log | Fixed: [entry](bug-j6-first-snapshot-of-an-era.md) |
 | J7 | A validator's memory was never seen to level off | Open ([entry](bug-j1-overload-and-memory.md)) |
@@ -232,8 +232,8 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | J18 | Thousands of prefixes and a GPU crowd out users' requests | Open |
 | J19 | One lying validator wastes the others' threads and disk | Open |
 | J20 | Nothing is final while every sync takes 4 s | Fixed: it no longer happens ([entry](bug-j20-to-j24-halts-and-clocks.md)) |
-| J21 | The log waits for an absent member in three cases | Open ([entry](bug-j20-to-j24-halts-and-clocks.md)). Expected to fail: `the_log_goes_on_with_one_of_four_dead_and_anothers_disk_lost` |
-| J22 | Wrong clocks leave the ledger's time wrong | Partly fixed: [entry](bug-j20-to-j24-halts-and-clocks.md). Left: `/health` is silent about a slow clock |
+| J21 | The log waits for an absent member in three cases | No fix possible: the absent member may hold the only copy of a certified block ([entry](bug-j20-to-j24-halts-and-clocks.md)). Expected to fail: `the_log_goes_on_with_one_of_four_dead_and_anothers_disk_lost` |
+| J22 | Wrong clocks leave the ledger's time wrong | Fixed: [entry](bug-j20-to-j24-halts-and-clocks.md) |
 | J23 | A backfill gives up an epoch whose holder is away | Fixed: [entry](bug-j20-to-j24-halts-and-clocks.md) |
 | J24 | A start reads every idle channel before some blocks can run | Open ([entry](bug-j20-to-j24-halts-and-clocks.md)) |
 | J25 | Unexplained alarms on starved cores | Open |
@@ -405,3 +405,12 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | device 9 | A leak test fails now and then with no leak | Fixed: [entry](bug-device-9-grep-breaks-its-pipe.md) |
 | draws 3 | A client looks for a moved exit only after its session has timed out | Partly fixed: [entry](bug-draws-3-moved-exit-sought-late.md) |
 | apps 5 | Bypassed domains fail if the machine is its own resolver | Fixed: [entry](bug-apps-5-own-resolver.md) |
+| owners 1 | An export without a file of notes drops whole blocks | Fixed: [entry](bug-owners-1-lost-file-drops-blocks.md) |
+| owners 5 | The runbook discards blocks that witnesses hold | Fixed: [entry](bug-owners-5-runbook-discards-copies.md) |
+| owners 6 | Backups from before a restart are `catching_up` for good | Partly fixed: [entry](bug-owners-5-runbook-discards-copies.md) |
+| ledger 1 | A witness that missed a change of the list never cosigns again | Fixed: [entry](bug-ledger-1-absent-witness.md) |
+| ledger 2 | A restart during a heal changes certificates | Fixed: [entry](bug-ledger-2-killed-heal.md) |
+| ledger 3 | A witness gives back a dead branch | Fixed: [entry](bug-ledger-3-dead-branch.md) |
+| ledger 4 | Backups of different ages do not heal empty disks | Fixed: [entry](bug-ledger-4-mixed-backups.md) |
+| ledger 5 | Short of open files, a validator deletes its log | Fixed: [entry](bug-ledger-5-few-files.md) |
+| owners 9 | A disk that turns up after a write-off is `forked` | Open ([entry](bug-owners-9-disk-found-after-a-write-off.md)). Expected to fail: `a_disk_that_is_found_after_a_write_off_follows_the_log` |

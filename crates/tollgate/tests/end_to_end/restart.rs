@@ -1,5 +1,7 @@
 //! Half of the validators are lost for good, and the rest follow `docs/recovery.md`.
 
+mod pairs;
+
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -8,6 +10,7 @@ use rustix::process::Signal;
 use serde_json::Value;
 use tollgate_platform::files::FolderLock;
 use tollgate_platform::testing::spare_address;
+use tollgate_protocol::Witnesses;
 use tollgate_validator::Config;
 
 use crate::devnet::{Devnet, Node, list, tollgate, total, wait};
@@ -86,7 +89,18 @@ fn refound(founders: &[Node], handover: &str) {
 }
 
 fn try_refound(founders: &[Node], handover: &str, wait: &str) -> Vec<Result<(), String>> {
-    let mut plan = format!("name = 'devnet'\nrestart_from = '{handover}'\n");
+    try_refound_with(founders, &Witnesses::default(), handover, wait)
+}
+
+fn try_refound_with(
+    founders: &[Node],
+    witnesses: &Witnesses,
+    handover: &str,
+    wait: &str,
+) -> Vec<Result<(), String>> {
+    let witnesses = serde_json::json!(witnesses);
+    let mut plan =
+        format!("name = 'devnet'\nrestart_from = '{handover}'\nwitnesses = {witnesses}\n");
     for founder in founders {
         let Config { peers, api, .. } = Config::load(config_file(founder)).unwrap();
         plan += &format!("[[founders]]\nid = '{}'\npeers = '{peers}'\napi = '{api}'\n", founder.id);
@@ -528,6 +542,21 @@ fn a_file_of_notes_that_nobody_has_costs_a_declared_loss_and_no_balance() {
     let verify = ["verify", "--network", &file(&survivors[0], "restart/network.toml")];
     let declared = succeed(&verify)["declared_losses"].take();
     assert!(declared[0].as_str().unwrap().contains("unspent notes"), "{declared}");
+}
+
+#[test]
+fn an_export_without_a_file_of_notes_keeps_every_block() {
+    let net = Devnet::start(&["--relays", "1", "--probers", "0", "--witnesses", "0"]);
+    let client = net.client();
+    Origin::start().download(&client, Proxy::Socks, 100_000);
+    net.stop(&client, Signal::TERM);
+    net.settle(3);
+    // This spends notes, in a block after the last snapshot.
+    succeed(&["wallet", "collect", "--config", &client.command[4]]);
+    let survivor = &stop_when_stalled(&net)[0];
+    let whole = export(survivor, "whole.bin", &[]).unwrap();
+    fs::remove_dir_all(survivor.data.join("notes")).unwrap();
+    assert_eq!(export(survivor, "handover.bin", DECLARE_LOSS).unwrap()["height"], whole["height"]);
 }
 
 /// Loses two validators, and stops and returns the others once they have every final block.

@@ -1,0 +1,184 @@
+//! A restart of the network before and after operators' other procedures. The validators' simulation has the other
+//! pairs, and no files to export.
+
+use self::Procedure::*;
+use super::*;
+
+const PAYMENT: u64 = 1_000_000;
+
+#[derive(Clone, Copy, Debug)]
+enum Procedure {
+    Appoint,
+    Dismiss,
+    Kill,
+    Restart,
+    Restore,
+}
+
+struct Operators {
+    net: Devnet,
+    witnesses: Witnesses,
+    paid: u64,
+}
+
+impl Operators {
+    fn new(witnesses: &str) -> Self {
+        let net = Devnet::start(&["--relays", "1", "--probers", "0", "--witnesses", witnesses]);
+        net.stop(&net.client(), Signal::TERM);
+        Self { witnesses: ids_of_witnesses(&net), net, paid: 0 }
+    }
+
+    /// Makes one more payment, and checks that the payee has them all.
+    fn pay(&mut self) {
+        let [key, network] =
+            ["payee.key", "network.toml"].map(|name| self.net.path(name).display().to_string());
+        let payee = tollgate_platform::files::read_or_create_key(key.as_ref())
+            .unwrap()
+            .public()
+            .to_string();
+        let config = self.net.client().command.remove(4);
+        self.paid += PAYMENT;
+        let id = self.paid.to_string();
+        let send = ["wallet", "send", &payee, "1MB", "--id", &id, "--config", &config];
+        wait("a payment", || attempt(&send).inspect_err(|why| println!("{why}")).ok());
+        let balance = ["wallet", "--network", &network, "--key", &key, "balance"];
+        assert_eq!(wait("a balance", || attempt(&balance).ok())["total"], self.paid);
+    }
+
+    fn carry_out(&mut self, procedure: Procedure) {
+        println!("{procedure:?}");
+        match procedure {
+            Appoint => self.appoint(ids_of_witnesses(&self.net)),
+            Dismiss => self.appoint(Witnesses::default()),
+            Kill => self.reboot("validator", |_| {}),
+            Restart => {
+                let name = format!("handover-{}.bin", self.paid);
+                let survivors = stop_when_stalled(&self.net);
+                survivors.iter().for_each(|survivor| drop(export(survivor, &name, &[]).unwrap()));
+                self.restart_from(&file(&survivors[0], &name));
+            }
+            Restore => {
+                self.back_up();
+                self.pay();
+                self.reboot("validator", restore);
+            }
+        }
+        self.pay();
+    }
+
+    fn reboot(&mut self, role: &str, meanwhile: impl Fn(&Node)) {
+        let nodes = self.net.all(role);
+        nodes.iter().for_each(|node| self.net.stop(node, Signal::KILL));
+        nodes.iter().for_each(meanwhile);
+        nodes.iter().for_each(|node| self.net.restart(node));
+    }
+
+    fn back_up(&mut self) {
+        self.reboot("validator", |validator| {
+            let copy = Command::new("cp")
+                .arg("-a")
+                .arg(&validator.data)
+                .arg(file(validator, "backup"))
+                .status();
+            assert!(copy.unwrap().success());
+        });
+    }
+
+    fn appoint(&mut self, witnesses: Witnesses) {
+        self.reboot("validator", |validator| {
+            let settings = Config::load(config_file(validator)).unwrap();
+            let settings = Config { witnesses: Some(witnesses.clone()), ..settings };
+            tollgate_config::save(config_file(validator), &settings).unwrap();
+        });
+        let appointed =
+            || list(self.net.all("validator")[0].read("/v1/status")["witnesses"].take());
+        wait("the appointment", || (appointed().len() == witnesses.iter().count()).then_some(()));
+        self.witnesses = witnesses;
+    }
+
+    fn restart_from(&mut self, handover: &str) {
+        let founders = self.net.all("validator");
+        for founder in &founders {
+            fs::remove_dir_all(file(founder, "restart")).ok();
+        }
+        for outcome in try_refound_with(&founders, &self.witnesses, handover, "3m") {
+            outcome.unwrap();
+        }
+        founders.iter().for_each(|founder| self.net.restart(founder));
+        fs::copy(file(&founders[0], "restart/network.toml"), self.net.path("network.toml"))
+            .unwrap();
+        self.reboot("witness", |_| {});
+        self.reboot("relay", |_| {});
+    }
+}
+
+fn ids_of_witnesses(net: &Devnet) -> Witnesses {
+    let ids = net.all("witness").into_iter().map(|witness| witness.id.parse().unwrap());
+    Vec::from_iter(ids).try_into().unwrap()
+}
+
+fn restore(validator: &Node) {
+    fs::remove_dir_all(&validator.data).unwrap();
+    fs::rename(file(validator, "backup"), &validator.data).unwrap();
+}
+
+fn lose_nothing_in(procedures: &[Procedure]) {
+    let mut operators = Operators::new("4");
+    procedures.iter().for_each(|procedure| operators.carry_out(*procedure));
+    let network = operators.net.path("network.toml").display().to_string();
+    assert_eq!(list(succeed(&["verify", "--network", &network])["declared_losses"].take()), [0; 0]);
+}
+
+#[test]
+fn a_restart_loses_nothing_before_or_after_a_restore_or_a_kill() {
+    lose_nothing_in(&[Restore, Restart, Kill, Restart, Restore]);
+}
+
+#[test]
+fn a_restart_loses_nothing_before_or_after_a_change_of_witnesses() {
+    lose_nothing_in(&[Restart, Dismiss, Restart, Appoint, Restart]);
+}
+
+#[test]
+fn a_restart_from_the_true_disk_ends_a_fork_that_the_relay_has_followed() {
+    let mut operators = Operators::new("0");
+    operators.back_up();
+    operators.pay();
+    let net = &mut operators.net;
+    let relay = net.all("relay").remove(0);
+    let mut forked = net.all("validator");
+    forked.iter().chain([&relay]).for_each(|node| net.stop(node, Signal::KILL));
+    let true_disk = forked.remove(0);
+    for validator in &forked {
+        restore(validator);
+        fs::remove_file(file(validator, "network.validators.toml")).unwrap();
+        net.restart(validator);
+    }
+    let height = wait("the old disks to agree", || {
+        let mut heights = Vec::new();
+        for status in forked.iter().map(|validator| validator.read("/v1/status")) {
+            heights.push(status["height"].as_u64().filter(|_| status["stalled"] == true)?);
+        }
+        heights.iter().all(|height| *height == heights[0]).then_some(heights[0])
+    });
+    for mut validator in forked.clone() {
+        net.stop(&validator, Signal::KILL);
+        validator.command.extend(["--resume-at".into(), height.to_string()]);
+        net.restart(&validator);
+    }
+    wait("the fork", || forked[0].is_healthy().then_some(()));
+    net.restart(&relay);
+    wait("the relay to follow it", || relay.get("/v1/status")?["went_back"]["height"].as_u64());
+    let epoch = forked[0].read("/v1/status")["epoch"].as_u64();
+    wait("the fork to settle", || (forked[0].settled() >= epoch).then_some(()));
+
+    forked.iter().for_each(|validator| net.stop(validator, Signal::KILL));
+    export(&true_disk, "handover.bin", DECLARE_LOSS).unwrap();
+    operators.restart_from(&file(&true_disk, "handover.bin"));
+    operators.pay();
+    let client = operators.net.client();
+    operators.net.restart(&client);
+    let origin = Origin::start();
+    wait("a download", || origin.try_download(&client, Proxy::Socks, 100_000).ok());
+    all_saved(&operators.net, &true_disk);
+}
