@@ -4,7 +4,7 @@
 //! offline, and here their proofs come from the test network's key.
 
 use std::future::poll_fn;
-use std::net::SocketAddr;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
@@ -41,7 +41,7 @@ enum Command {
     /// Times the same with no meter.
     Unmetered { server: SocketAddr, bytes: u64 },
     /// Keeps many clients connected, each with a stream on which it fetches every few seconds.
-    Crowd { relay: SocketAddr, clients: usize, seconds: u64 },
+    Crowd { relay: SocketAddr, clients: u32, seconds: u64 },
 }
 
 #[tokio::main(worker_threads = 4)]
@@ -64,15 +64,19 @@ async fn main() -> anyhow::Result<()> {
             )?;
             files::write_key(&folder.join("relay.key"), &key())?;
             tollgate_config::save(&folder.join("relay.toml"), &relay)?;
-            let origin = accept((std::net::Ipv4Addr::LOCALHOST, ORIGIN_PORT).into(), origin);
+            let origin = accept((Ipv4Addr::LOCALHOST, ORIGIN_PORT).into(), origin);
             return tokio::try_join!(origin, accept(unmetered, serve_unmetered)).map(drop);
         }
         Command::Metered { relay, bytes } => {
-            fetch(&mut client(&authority, relay).await?, bytes).await?
+            fetch(&mut client(&authority, relay, None).await?, bytes).await?
         }
         Command::Unmetered { server, bytes } => fetch_unmetered(server, bytes).await?,
         Command::Crowd { relay, clients, seconds } => {
-            let joining = stream::iter(0..clients).map(|_| client(&authority, relay));
+            // A relay limits each address's handshakes, so every client has a loopback address of its own.
+            let source =
+                |number| Ipv4Addr::from_bits(Ipv4Addr::LOCALHOST.to_bits() + (number << 8));
+            let joining = stream::iter(1..=clients)
+                .map(|number| client(&authority, relay, Some(source(number).into())));
             let streams: Vec<_> = joining.buffer_unordered(100).try_collect().await?;
             let until = Instant::now() + Duration::from_secs(seconds);
             let browsing = streams.into_iter().map(|stream| tokio::spawn(browse(stream, until)));
@@ -90,13 +94,24 @@ fn key() -> SecretKey {
     SecretKey::from_seed([1; 32])
 }
 
+/// The one that the relay derives at this address.
+fn identity(address: SocketAddr) -> TlsIdentity {
+    let config = Config::default();
+    TlsIdentity::derive(
+        &key(),
+        &(IpPrefix::of(address.ip()), config.secret_generation),
+        config.disguise(),
+    )
+}
+
 fn contact(address: SocketAddr) -> Contact {
-    TlsIdentity::of(&key()).info.contact(key().id(), address)
+    identity(address).info.contact(key().id(), address)
 }
 
 async fn client(
     authority: &Authority,
     relay: SocketAddr,
+    source: Option<IpAddr>,
 ) -> anyhow::Result<tollgate_transport::Stream> {
     let owner = SecretKey::generate();
     let deposit = ByteCount(1 << 40);
@@ -117,11 +132,17 @@ async fn client(
         upgrade_at: None,
     };
     let proof = authority.prove(Outcome { transaction: Digest::ZERO, result }, checkpoint);
-    let tunnel = Tunnel::connect(&contact(relay), &TunnelOptions::default()).await?;
+    let tunnel =
+        Tunnel::connect(&contact(relay), &TunnelOptions { source, ..TunnelOptions::default() })
+            .await?;
     let network = authority.network().clone();
     let funding = Funding { key: owner, proof, signed: zero };
     let stream = tunnel.open_early(&SocketAddr::from(([127, 0, 0, 1], ORIGIN_PORT)).into()).await?;
-    tokio::spawn(async move { tunnel.attach(&network, funding).await });
+    let attaching = tokio::spawn(async move { tunnel.attach(&network, funding).await });
+    // A crowd that did not wait would overflow the relay's room for unpaid connections.
+    if source.is_some() {
+        attaching.await??;
+    }
     Ok(stream)
 }
 
@@ -189,9 +210,10 @@ async fn origin(mut stream: TcpStream) -> anyhow::Result<()> {
 }
 
 async fn serve_unmetered(stream: TcpStream) -> anyhow::Result<()> {
+    let identity = identity(stream.local_addr()?);
     let stream = stream.into();
     tcp::tune(&stream, 128 << 10);
-    let stream = TlsIdentity::of(&key()).accept_uncovered(stream).await?;
+    let stream = identity.accept_uncovered(stream).await?;
     Link::serve(stream, |stream, _| drop(tokio::spawn(send_unmetered(stream)))).await;
     Ok(())
 }
