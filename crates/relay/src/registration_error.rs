@@ -12,9 +12,9 @@ pub(crate) enum RegistrationError {
     NoLedger(String),
     #[error("The relay needs a stake of {needed}, and has {available}. Its account is {}.", .account.to_bech32m())]
     NoStake { account: AccountId, needed: Amount, available: Amount },
-    #[error("The relay has left the network. Its stake returns to its account at about {}.", .0.utc())]
+    #[error("The relay has left the network. Its stake returns to whoever paid it at about {}.", .0.utc())]
     Leaving(Timestamp),
-    #[error("The relay has left the network, and its stake is back in its account.")]
+    #[error("The relay has left the network, and its stake has returned to whoever paid it.")]
     Left,
     #[error("The ledger would not register the relay: {0}.")]
     Refused(Refusal),
@@ -62,6 +62,18 @@ impl From<CallError> for RegistrationError {
         match error {
             CallError::Refused(refusal) => Self::Refused(refusal),
             unanswered => Self::NoLedger(unanswered.to_string()),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_relay_that_has_left_is_not_told_that_a_stake_which_may_be_lent_is_in_its_account() {
+        for notice in [RegistrationError::Leaving(Timestamp(0)), RegistrationError::Left] {
+            assert!(!notice.to_string().contains("its account"), "{notice}");
         }
     }
 }
