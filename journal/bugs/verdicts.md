@@ -211,6 +211,8 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | owners 3 | A restart of the network bonds a node that has left | Fixed: [entry](bug-owners-3-restart-bonds-a-leaver.md) |
 | owners 4 | `relay status` shows no earnings for the last release's relay | Fixed: [entry](bug-owners-4-new-status-old-relay.md) |
 | owners 7 | A restart of the network drops every census figure | Fixed: [entry](bug-owners-7-restart-drops-census-figures.md) |
+| owners 10 | A sponsored relay calls its sponsor's stake its own | Fixed: [entry](bug-owners-10-sponsored-stake-called-own.md) |
+| owners lead 4 | Probers blame healthy relays in a restart's epoch | Fixed: [entry](bug-operator-13-restart-withholds-scores.md) |
 | core leads | Votes and resignations are miscounted as the committee shrinks | Fixed: [entry](bug-core-leads-shrinking-committee.md) |
 | J1 | Five times the target load overloads the ledger, with no recovery | Open ([entry](bug-j1-overload-and-memory.md)) |
 | J2 | Witnesses keep only small blocks | Same as known 1 |
@@ -310,7 +312,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | J96 | The upgrade from format 1 mishandles lost epochs | Open |
 | J97 | The upgrade from format 1 stops traffic, and adds fields to old epochs | Open |
 | J98 | After that upgrade, a relay's statement can count too little | Open |
-| J99 | A relay needs more memory than its guide said; a benchmark fails | Open |
+| J99 | A relay needs more memory than its guide said; a benchmark fails | Fixed: [entry](bug-j99-memory-benchmark.md) |
 | J100 | A relay does not notice that a firewall closed its port | Fixed: [entry](bug-j100-closed-port.md) |
 | J101 | A restored relay can bring back a retired secret | Open ([entry](bug-n104-restored-relay-loses-its-secret.md)). Expected to fail: `a_rotation_is_not_undone_though_only_a_silent_validator_heard_of_it` |
 | J102 | A large genesis uses up the validators' allowance | Open |

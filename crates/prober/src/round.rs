@@ -9,8 +9,8 @@ use parking_lot::Mutex;
 use tokio::sync::{Barrier, OnceCell};
 use tokio::time::{Instant, timeout, timeout_at};
 use tollgate_protocol::{
-    Contact, Descriptor, Draw, Epoch, Locate, Lottery, LotteryTicket, Params, RelayId, RosterRelay,
-    Signed, Transaction,
+    Contact, Descriptor, Draw, Epoch, Locate, Lottery, LotteryTicket, Network, Params, RelayId,
+    RosterRelay, Signed, Transaction,
 };
 use tollgate_transport::Funding;
 use tollgate_uplink::{Backoff, CallError};
@@ -75,8 +75,7 @@ impl ProbeRound {
 
     /// Whether its roster may be older than the network's last restart, or than relays' news of it.
     pub fn straddles_restart(&self) -> bool {
-        let earlier = self.prober.uplink.network().genesis().predecessors.last();
-        earlier.is_some_and(|earlier| self.epoch() <= earlier.undrawn)
+        Some(self.epoch()) <= first_draw_since_restart(self.prober.uplink.network())
     }
 
     pub fn params(&self) -> &Params {
@@ -174,5 +173,32 @@ impl ProberState {
             }
         }
         Ok(found)
+    }
+}
+
+/// The first epoch whose committees the network's present log drew, if it had an earlier log.
+fn first_draw_since_restart(network: &Network) -> Option<Epoch> {
+    let origin = network.origin();
+    if origin.restart.is_some() {
+        return Some(origin.start.unsettled.plus(origin.start.draw.is_some().into()));
+    }
+    network.genesis().predecessors.last().map(|earlier| earlier.undrawn)
+}
+
+#[cfg(test)]
+mod tests {
+    use tollgate_testkit::{Chain, Pace};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_restart_that_keeps_the_genesis_counts_as_a_restart() {
+        let chain = Chain::start_at(Pace::Manual, Params::for_epoch_ms(8_000), &[]);
+        chain.run_until(|tip| {
+            tip.settled == Some(Epoch(1)) && tip.epoch_ends.ms_since(tip.time) < 4_000
+        });
+        assert_eq!(first_draw_since_restart(chain.network()), None);
+        chain.restart_from(&chain.backup());
+        assert_eq!(first_draw_since_restart(chain.network()), Some(Epoch(3)));
     }
 }
