@@ -19,3 +19,10 @@ pub use dns::{OWN_ADDRESS, RESOLVER_ADDRESS};
 #[cfg(target_os = "linux")]
 pub use linux::{Interface, SetupError};
 pub use tun::MTU;
+
+/// What reads a device's packets, for fuzzing.
+#[doc(hidden)]
+pub mod wire {
+    pub use crate::tcp::Socket;
+    pub use crate::tun::{Ends, Packet, segment_packet};
+}

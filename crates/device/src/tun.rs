@@ -22,14 +22,16 @@ pub(crate) struct Tun(Arc<AsyncFd<File>>);
 
 /// The two ends of a connection or a flow.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(crate) struct Ends {
+#[doc(hidden)]
+pub struct Ends {
     pub application: SocketAddr,
     pub destination: SocketAddr,
 }
 
 /// What an application has sent.
 #[derive(Debug, PartialEq)]
-pub(crate) enum Packet<'a> {
+#[doc(hidden)]
+pub enum Packet<'a> {
     Tcp {
         ends: Ends,
         segment: TcpRepr<'a>,
@@ -161,7 +163,8 @@ fn answer_packet(ends: Ends, payload: &[u8]) -> Option<Vec<u8>> {
     })
 }
 
-pub(crate) fn segment_packet(ends: Ends, segment: TcpRepr<'_>) -> Option<Vec<u8>> {
+#[doc(hidden)]
+pub fn segment_packet(ends: Ends, segment: TcpRepr<'_>) -> Option<Vec<u8>> {
     let tcp =
         TcpRepr { src_port: ends.destination.port(), dst_port: ends.application.port(), ..segment };
     packet(ends, IpProtocol::Tcp, tcp.buffer_len(), |space, from, to| {

@@ -7,12 +7,16 @@
 mod control;
 mod engine;
 mod handshake;
+mod http3;
 mod ledger;
 mod links;
+mod mux;
 mod proxy;
 mod punch;
 mod relay;
 mod rpc;
+#[cfg(target_os = "linux")]
+mod tun;
 mod validator;
 mod world;
 
@@ -41,6 +45,11 @@ pub const TARGETS: &[Target] = &[
     Target { name: "client_hello", run: handshake::from_client, seeds: handshake::client_hellos },
     Target { name: "relay_flight", run: handshake::from_relay, seeds: handshake::relay_flights },
     Target { name: "cover_site", run: handshake::from_site, seeds: handshake::site_flights },
+    Target { name: "http3", run: http3::from_site, seeds: http3::flights },
+    Target { name: "mux", run: mux::honest_peers, seeds: mux::scripts },
+    Target { name: "mux_forged", run: mux::hostile_peers, seeds: mux::scripts },
+    #[cfg(target_os = "linux")]
+    Target { name: "tun", run: tun::packets, seeds: tun::connections },
     Target { name: "punch", run: punch::datagram, seeds: punch::datagrams },
     Target { name: "proxy", run: proxy::connection, seeds: proxy::connections },
     Target { name: "links", run: links::text, seeds: links::texts },

@@ -113,3 +113,20 @@ pub fn number(input: &mut Unstructured) -> Result<u64> {
     let top = u64::MAX.checked_shr(input.int_in_range(0..=64)?).unwrap_or(0);
     Ok(top.saturating_add_signed(input.int_in_range(-2..=2)?))
 }
+
+/// Joins packets into one input. Each has a byte of choices, and its length.
+pub fn join_packets(packets: &[(u8, Vec<u8>)]) -> Vec<u8> {
+    let encode = |(choices, packet): &(u8, Vec<u8>)| {
+        [&[*choices][..], &(packet.len() as u16).to_be_bytes(), packet].concat()
+    };
+    packets.iter().flat_map(encode).collect()
+}
+
+/// Splits any input in that way.
+pub fn split_packets(mut bytes: &[u8]) -> impl Iterator<Item = (u8, &[u8])> {
+    std::iter::from_fn(move || {
+        let &[choices, high, low] = bytes.split_off(..3)? else { return None };
+        let length = usize::from(u16::from_be_bytes([high, low])).min(bytes.len());
+        Some((choices, bytes.split_off(..length)?))
+    })
+}

@@ -15,7 +15,7 @@ use smoltcp::wire::{TcpControl, TcpRepr, TcpSeqNumber};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::{Instant, sleep_until, timeout};
 
-use self::socket::Socket;
+pub use self::socket::Socket;
 use crate::tun::{Ends, Tun};
 
 /// How long a failed connection waits for its application to take more of the answer. One that reads only after
@@ -92,8 +92,11 @@ impl Connection {
         poll_fn(|cx| {
             let mut driver = self.0.lock();
             driver.timer = None;
-            while !driver.socket.is_over() {
+            loop {
                 let due = driver.transmit();
+                if driver.socket.is_over() {
+                    return Poll::Ready(());
+                }
                 if let Some(due) = due {
                     alarm.as_mut().reset(due);
                 }
@@ -102,7 +105,6 @@ impl Connection {
                     return Poll::Pending;
                 }
             }
-            Poll::Ready(())
         })
         .await;
     }
@@ -143,6 +145,9 @@ impl Driver {
             .socket
             .transmit(Instant::now(), |segment| self.tun.send_segment(self.ends, segment));
         let is_over = self.socket.is_over();
+        if is_over {
+            self.waiting.drain(..).for_each(Waker::wake);
+        }
         let is_late = |(_, armed): &mut (Waker, Option<Instant>)| {
             is_over || due.is_some_and(|due| armed.is_none_or(|armed| due < armed))
         };

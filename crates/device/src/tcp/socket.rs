@@ -25,7 +25,8 @@ const LONGEST_RTO: Duration = LEAST_RTO.saturating_mul(16);
 /// After this many timeouts in silence, about 2 minutes, the application's address or device has gone.
 const MAX_TIMEOUTS: u8 = 41;
 
-pub(super) struct Socket {
+#[doc(hidden)]
+pub struct Socket {
     state: State,
     /// The number of the application's SYN.
     first: TcpSeqNumber,
@@ -356,7 +357,7 @@ pub(super) fn refusal(segment: &TcpRepr<'_>) -> Option<TcpRepr<'static>> {
 }
 
 /// Its ports are filled in as it is sent.
-fn bare(
+pub(super) fn bare(
     control: TcpControl,
     seq_number: TcpSeqNumber,
     ack_number: Option<TcpSeqNumber>,

@@ -8,8 +8,11 @@ use std::os::fd::AsFd;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use rand::rngs::StdRng;
 use rand::{Rng, RngExt, SeedableRng};
+use smoltcp::wire::{TcpControl, TcpSeqNumber};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpSocket;
 use tokio::sync::mpsc;
@@ -17,7 +20,7 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use super::Connection;
-use crate::tun::{MTU, Packet, Tun};
+use crate::tun::{Ends, MTU, Packet, Tun};
 
 /// It only tells a hang from a slow machine.
 const HANG: Duration = Duration::from_secs(150);
@@ -170,4 +173,17 @@ async fn the_kernels_streams_are_whole_with_any_sizes_windows_pauses_and_half_cl
 #[tokio::test]
 async fn the_kernels_streams_are_whole_though_its_packets_are_lost() {
     run(random_cases(), 0.02).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_reader_is_told_when_its_silent_application_is_given_up() {
+    let (descriptor, _deaf) = std::os::unix::net::UnixDatagram::pair().unwrap();
+    let end = "192.0.2.1:5".parse().unwrap();
+    let ends = Ends { application: end, destination: end };
+    let syn = super::socket::bare(TcpControl::Syn, TcpSeqNumber(0), None);
+    let connection = Connection::new(&Tun::new(descriptor.into()).unwrap(), ends, &syn).unwrap();
+    // This polls the read only when it has been woken.
+    let mut read = FuturesUnordered::from_iter([async { (&connection).read_u8().await }]);
+    let served = connection.serve(async { read.next().await.unwrap().map(drop) });
+    timeout(HANG, served).await.expect("its stream is kept for ever").unwrap_err();
 }

@@ -30,7 +30,7 @@ use tollgate_protocol::Disguise;
 
 pub use self::packet::{Kind, LongHeader, is_short};
 pub use self::stand_in::StandInSite;
-use self::visit::Visit;
+pub use self::visit::Visit;
 use crate::link::{Addresses, UdpPort, bind_towards};
 use crate::tls::SiteKey;
 

@@ -20,7 +20,7 @@ const MOST_ACK_RANGES: usize = 16;
 
 pub(super) struct Space {
     pub sending: PacketKeys,
-    receiving: PacketKeys,
+    pub receiving: PacketKeys,
     arrived: BTreeSet<u64>,
     pub owes_ack: bool,
     /// TLS's bytes that have come ahead of others, by offset.

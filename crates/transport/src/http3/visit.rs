@@ -22,7 +22,9 @@ const MOST_EARLY_PACKETS: usize = 16;
 /// TLS's alert `certificate_unknown`, as a QUIC error.
 const CERTIFICATE_UNKNOWN: u64 = 0x100 + 46;
 
-pub(crate) struct Visit {
+/// It is public for fuzzing.
+#[doc(hidden)]
+pub struct Visit {
     disguise: Disguise,
     framing: Framing,
     pub datagram_bytes: usize,
@@ -80,6 +82,12 @@ impl Visit {
     /// Whether it has succeeded, once it is over.
     pub fn outcome(&self) -> Option<bool> {
         self.outcome
+    }
+
+    /// The keys of the site's packets, which whoever answers in its place has too.
+    pub fn site_packet_keys(&mut self, kind: Kind) -> &mut PacketKeys {
+        let handshake = self.handshake.as_mut().filter(|_| kind == Kind::Handshake);
+        &mut handshake.unwrap_or(&mut self.initial).receiving
     }
 
     /// What is to be sent now.
