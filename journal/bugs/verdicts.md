@@ -416,3 +416,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | ledger 4 | Backups of different ages do not heal empty disks | Fixed: [entry](bug-ledger-4-mixed-backups.md) |
 | ledger 5 | Short of open files, a validator deletes its log | Fixed: [entry](bug-ledger-5-few-files.md) |
 | owners 9 | A disk that turns up after a write-off is `forked` | Open ([entry](bug-owners-9-disk-found-after-a-write-off.md)). Expected to fail: `a_disk_that_is_found_after_a_write_off_follows_the_log` |
+| apps 6 | Half of a vanished guest's connections keep their streams | Fixed: [entry](bug-apps-6-timeout-wakes-nobody.md) |
+| apps 7 | A firewall reload deafens a guest's quiet connections | Fixed: [entry](bug-apps-7-reload-forgets-guests.md) |
+| apps 8 | A kept socket to a link-local resolver is deaf after a crash | Fixed: [entry](bug-apps-8-forwarders-port.md) |
+| apps 9 | A site in a bypassed range goes by the exit when it is visited by name | Not a bug: only an exit or the censor could say where a name leads ([entry](bug-apps-9-range-by-name.md)) |

@@ -16,6 +16,9 @@ use tokio::time::{sleep, timeout};
 use crate::dns::{DNS_PORT, RESOLVER_ADDRESS};
 use crate::tun::MTU;
 
+/// The kernel goes on sending a kept socket's queries to the port of an earlier run, so each run prefers this one.
+/// It is above Linux's ephemeral range.
+const USUAL_PORT: u16 = 61_053;
 /// For each of UDP and TCP. More wait in the socket.
 const MAX_QUERIES: usize = 256;
 /// Twice the C library's.
@@ -55,7 +58,8 @@ impl Forwarder {
 fn bind(kind: Type) -> io::Result<Socket> {
     let socket = Socket::new(Domain::IPV6, kind.nonblocking(), None)?;
     socket.set_only_v6(true)?;
-    socket.bind(&SocketAddr::from((Ipv6Addr::UNSPECIFIED, 0)).into())?;
+    let bind = |port| socket.bind(&SocketAddr::from((Ipv6Addr::UNSPECIFIED, port)).into());
+    bind(USUAL_PORT).or_else(|_| bind(0))?;
     Ok(socket)
 }
 

@@ -34,6 +34,8 @@ struct Wanted {
     forwarder: Option<Ports>,
     /// How `nft` lists the whole filter.
     filter: Option<String>,
+    /// How it last listed the sets of guests. A guest that they lack hears nothing until it sends.
+    guests: String,
     /// Those that are routed into the interface.
     families: Vec<Family>,
 }
@@ -47,6 +49,7 @@ impl Upkeep {
             servers: Servers::read()?,
             forwarder,
             filter: None,
+            guests: String::new(),
             families: Vec::new(),
         };
         wanted.set_filter()?;
@@ -92,9 +95,15 @@ impl Upkeep {
 
 impl Wanted {
     fn repair(&mut self) -> Result<(), SetupError> {
+        let list =
+            |set| run("nft", &["list", "set", "inet", "tollgate", set], "").map(|text| text + "\n");
+        let guests: Result<String, _> = ["guests4", "guests6"].into_iter().map(list).collect();
         if self.filter.is_none() || listed_filter() != self.filter {
             self.set_filter()?;
             tracing::warn!("another program changed the TUN's filter; it is back");
+            run("nft", &["-f", "-"], &self.guests)?;
+        } else if let Ok(guests) = guests {
+            self.guests = guests;
         }
         let ranges = Ranges::now(&self.bypassed);
         if ranges != self.ranges {

@@ -172,3 +172,13 @@ fn a_bypassed_site_is_reached_though_the_machine_is_its_own_resolver() {
 fn a_search_list_takes_no_name_under_an_unknown_top_level_domain_round_the_tun() {
     run("device_cases.sh", Some("unknown_domain"));
 }
+
+#[test]
+fn a_guests_quiet_connection_still_hears_after_a_firewall_reload() {
+    run("device_cases.sh", Some("reload_with_guest"));
+}
+
+#[test]
+fn a_socket_to_a_link_local_resolver_is_still_answered_after_a_crash() {
+    run("device_cases.sh", Some("kept_resolver_socket"));
+}

@@ -348,4 +348,33 @@ unknown_domain() {
   fails grep geek resolver.log
 }
 
+reload_with_guest() {
+  add_container
+  start --invite "$invitation"
+  ip netns exec box python3 "$programs" await_message $foreign >guest.log 2>&1 &
+  guest=$!
+  eventually grep begun guest.log
+  # The second repair begins after a whole look at the rules has ended.
+  has_rule() { user ip rule | grep ^9100 >/dev/null; }
+  for _ in 1 2; do
+    user ip rule delete priority 9100
+    eventually has_rule
+  done
+  user nft delete table inet tollgate
+  eventually user nft list table inet tollgate
+  echo go >go
+  wait $guest
+}
+
+kept_resolver_socket() {
+  start --invite "$invitation"
+  ask ask_twice fe80::1%eth >asker.log 2>&1 &
+  asker=$!
+  eventually grep answered asker.log
+  stop KILL
+  start
+  echo go >go
+  wait $asker
+}
+
 "$3"

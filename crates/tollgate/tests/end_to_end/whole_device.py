@@ -57,6 +57,10 @@ def serve(*addresses):
                     with contextlib.suppress(OSError):
                         size = len(read_all(stream))
                     print("the late reader got", size, flush=True)
+                case b"m":
+                    stream.sendall(b"1")
+                    wait_for("go", "go")
+                    stream.sendall(b"2")
                 case b"G":
                     stream.recv(1 << 16)
                     stream.sendall(b"HTTP/1.0 200 OK\r\nContent-Type: text/html\r\n\r\n" + PAGE)
@@ -136,6 +140,25 @@ def connect(host, request):
 def address(host):
     """Prints where the site sees the connection come from."""
     print(read_all(connect(host, b"a")).decode())
+
+
+def await_message(host: str) -> None:
+    stream = connect(host, b"m")
+    assert stream.recv(1) == b"1"
+    print("begun", flush=True)
+    assert stream.recv(1) == b"2"
+
+
+def ask_twice(resolver: str) -> None:
+    """From one socket, before and after it is told to go."""
+    kept = socket.socket(socket.AF_INET6, socket.SOCK_DGRAM)
+    kept.settimeout(30)
+    kept.connect(socket.getaddrinfo(resolver, 53)[0][4])
+    for _ in range(2):
+        kept.send(struct.pack(">6H", 7, 0x100, 1, 0, 0, 0) + b"\4site\3org\0\0\1\0\1")
+        kept.recv(512)
+        print("answered", flush=True)
+        wait_for("go", "go")
 
 
 def transfer(host):
