@@ -121,7 +121,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | known 9 | After a crash under the TUN, traffic goes directly | Fixed: [entry](bug-known-9-tun-crash-goes-direct.md) |
 | field 1 | A dial from a listening port leaks | Same as traffic 11 |
 | field 2 | A kept fake IP leads to another site | Fixed: [entry](bug-field-kept-fake-ip.md) |
-| field 3 | The TUN cuts off a local detour | Open: the tool's server must be put in `bypass` by hand |
+| field 3 | The TUN cuts off a local detour | Open: the client warns, and the tool's server must be put in `bypass` by hand ([entry](bug-field-3-tun-holds-a-detour.md)). Expected to fail: `a_detour_on_the_same_machine_reaches_its_server_under_the_tun` |
 | field 4 | The router's own domain goes to the exit | Fixed: [entry](bug-field-tun-guesses-what-is-local.md) |
 | field 5 | DNS over TCP skips the rules | Fixed: [entry](bug-field-tun-guesses-what-is-local.md) |
 | field 6 | A query that no exit takes hangs | Fixed: [entry](bug-field-tun-guesses-what-is-local.md) |
@@ -158,7 +158,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | review 2 | Root follows a planted link | Same as known 6 |
 | review 3 | A revealed claim is not resent while finality stalls | Fixed: [entry](bug-swaps-7-limited-node.md) |
 | review 4 | The search list leaks names | Same as traffic 4 |
-| review 5 | The library cannot lock its folder on Android | Partly fixed: locks use `flock`, but that has not run on Android ([entry](bug-known-6-root-writes-through-a-link.md)) |
+| review 5 | The library cannot lock its folder on Android | Partly fixed: locks use `flock`, which `no_lock_is_taken_by_the_call_that_android_lacks` holds, but that has not run on Android ([entry](bug-known-6-root-writes-through-a-link.md)) |
 | review 6 | One refused `eth_getLogs` stops claims | Same as swaps 18 |
 | review 7 | Dust switches off refunds for a day | Fixed: [entry](bug-swaps-14-refunds-beyond-100.md) |
 | review 8 | systemd-networkd deletes the TUN's rules | Fixed: [entry](bug-review-8-tun-rules-deleted.md) |
@@ -295,20 +295,20 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | J79 | A client stays with an exit that drops uploads or sends some junk | Open ([entry](bug-n44-junk-and-dropped-uploads.md)). Expected to fail: `an_exit_that_spoils_all_that_it_brings_from_eight_sites_is_wasteful` |
 | J80 | A site that leaves TLS after a padded alert is reset | Open ([entry](bug-n89-leaving-tls.md)). Expected to fail: `a_site_may_speak_first_in_plain_text_after_a_padded_alert` |
 | J81 | A vanished device's UDP flows are paid for 150 s more | Open ([entry](bug-n222-a-vanished-device.md)) |
-| J82 | A classifier recognises connections | Open |
-| J83 | A censor with credit lists most relays | Open |
+| J82 | A classifier recognises connections | Open ([entry](bug-j82-censors-and-floods.md)). Expected to fail: `a_user_sends_no_record_of_a_size_that_chromium_never_sent` |
+| J83 | A censor with credit lists most relays | Open ([entry](bug-j82-censors-and-floods.md)). Expected to fail: `a_censor_with_fewer_passes_than_there_are_relays_lists_under_half` |
 | J84 | Era 0 names no witnesses | Open |
 | J85 | On an upgraded network, a later quorum can pose as the founders | Open ([entry](bug-k13-past-keys.md)) |
 | J86 | A retired quorum's keys keep secrets and some power | Open ([entry](bug-k13-past-keys.md)) |
-| J87 | Active probing tells a relay from its cover site | Open |
+| J87 | Active probing tells a relay from its cover site | Open ([entry](bug-j82-censors-and-floods.md)). Expected to fail: `a_hello_that_is_replayed_after_a_restart_gets_a_strangers_answer` |
 | J88 | A false network file takes a wallet's credit | Partly fixed: [entry](bug-j88-false-network-file.md). No fix possible for payments that its user makes on that ledger's word |
-| J89 | Old sightings and forged checks aim a relay's datagrams | Open ([entry](bug-r7-next-hop-reaches-home.md)) |
-| J90 | Cheap floods slow a relay, or shut out newcomers | Open |
+| J89 | Old sightings and forged checks aim a relay's datagrams | Open ([entry](bug-r7-next-hop-reaches-home.md)). Expected to fail: `a_first_hop_sends_nothing_to_an_address_that_its_next_hop_has_left` |
+| J90 | Cheap floods slow a relay, or shut out newcomers | Open ([entry](bug-j82-censors-and-floods.md)). Expected to fail: `a_newcomer_at_a_flooders_address_reaches_the_ledger` |
 | J91 | Mirrors see users, and applications can follow the client round the TUN | Partly fixed: [entry](bug-j91-mirror-round-the-tun.md). Left: mirrors are public, and are called with no disguise. Expected to fail: `a_hello_to_a_mirror_offers_http_as_a_browsers_does` |
 | J92 | The TUN's switch is forgotten; an exit may later be dialled directly | Fixed: [entry](bug-j92-tun-switch-forgotten.md), for the switch and for an exit that was used with `hops = "two"`. `"auto"` still dials its own exits, by design |
 | J93 | A relay behind NAT can cost a two-hop user an exit | Open ([entry](bug-n102-rendezvous-with-a-new-key.md)). Expected to fail: `a_relay_that_falsely_names_an_exit_as_its_rendezvous_does_not_cost_that_exit` |
 | J94 | Another local user can put up a false page | No fix possible: any local user can serve any page on a free port, and no Tollgate code runs then ([entry](bug-w9-page-key.md)) |
-| J95 | A channel makes an exit send 256 unanswered datagrams a second | Open |
+| J95 | A channel makes an exit send 256 unanswered datagrams a second | Open ([entry](bug-j82-censors-and-floods.md)). Expected to fail: `more_flows_send_no_more_to_a_host_that_never_answers` |
 | J96 | The upgrade from format 1 mishandles lost epochs | Open |
 | J97 | The upgrade from format 1 stops traffic, and adds fields to old epochs | Open |
 | J98 | After that upgrade, a relay's statement can count too little | Open |
@@ -349,7 +349,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | manual 1.13 | Growing memory | Same as J7 |
 | manual 1.14 | Funded users stall | Same as J63, J71 and J74 |
 | manual 1.15 | Forgotten dials | Same as J110 |
-| manual 1.16 | A validator with a colluding relay reads requests, and makes a client dial any address | Open. Its other parts are J111 and J112 |
+| manual 1.16 | A validator with a colluding relay reads requests, and makes a client dial any address | Open ([entry](bug-manual-1-16-uncertified-address.md)). Its other parts are J111 and J112. Expected to fail: `a_prepaid_relay_and_one_validator_cannot_name_a_third_partys_address` |
 | manual 1.17 | A high balance | Same as J113 |
 | manual 1.18 | A stray datagram, and the allowance of fees | Same as record 1 and J52 |
 | manual 1.19 | A few fees use up a relay's slots or an exit's DNS | Open ([entry](bug-j44-cheap-exhaustion.md)). Expected to fail: `one_address_that_pays_for_a_trickle_in_every_place_does_not_shut_a_newcomer_out` |
@@ -420,3 +420,4 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | apps 7 | A firewall reload deafens a guest's quiet connections | Fixed: [entry](bug-apps-7-reload-forgets-guests.md) |
 | apps 8 | A kept socket to a link-local resolver is deaf after a crash | Fixed: [entry](bug-apps-8-forwarders-port.md) |
 | apps 9 | A site in a bypassed range goes by the exit when it is visited by name | Not a bug: only an exit or the censor could say where a name leads ([entry](bug-apps-9-range-by-name.md)) |
+| device 10 | A restarted exit can give a user the UDP port that another just had | Open ([entry](bug-device-10-restart-forgets-ports.md)). Expected to fail: `a_restarted_exit_gives_nobody_a_port_that_another_user_just_had` |

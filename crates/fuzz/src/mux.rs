@@ -109,7 +109,10 @@ impl Pair {
             0 if is_udp => drop(queue.pop_front()),
             1 if is_udp => queue.rotate_left(input.choose_index(queue.len())?),
             2 if is_udp => queue.extend(queue.front().cloned()),
-            3 if is_udp => session.handle_peer_moved(*id, input.arbitrary::<u8>()?.into()),
+            // Only a relay follows its peer to a new address.
+            3 if is_udp && side == 1 => {
+                session.handle_peer_moved(*id, input.arbitrary::<u8>()?.into())
+            }
             4 => session.set_role(*id, *input.choose(&[Role::Main, Role::Spare])?),
             5 => session.ask_frugality(self.now),
             6 => session.ping(),
@@ -165,7 +168,11 @@ impl Pair {
 
     /// Lets the lanes work, and checks that all arrives.
     fn settle(&mut self) {
-        for _ in 0..3000 {
+        for round in 1..=3000 {
+            // A client's keepalive. A relay whose challenge was lost may send nothing until it hears again.
+            if round % 500 == 0 {
+                self.ends[0].session.ping();
+            }
             self.exchange(Duration::from_millis(20));
             for end in &mut self.ends {
                 end.accept();

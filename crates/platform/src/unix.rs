@@ -155,3 +155,20 @@ fn heeds_hangup() -> bool {
         None => io::stderr().is_terminal(),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// No test runs on Android, so this reads the source.
+    #[test]
+    fn no_lock_is_taken_by_the_call_that_android_lacks() {
+        let call = [".try", "_lock()"].concat();
+        for entry in fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/src")).unwrap() {
+            let path = entry.unwrap().path();
+            if path.is_file() && !path.ends_with("windows.rs") {
+                assert!(!fs::read_to_string(&path).unwrap().contains(&call), "{}", path.display());
+            }
+        }
+    }
+}

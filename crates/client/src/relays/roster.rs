@@ -485,4 +485,20 @@ mod tests {
             assert!(all_dead < 0.25, "{all_dead} at hour {hour}");
         }
     }
+
+    /// Open: see `journal/bugs/bug-manual-1-16-uncertified-address.md`.
+    #[test]
+    #[should_panic(expected = "the client will dial it")]
+    fn a_prepaid_relay_and_one_validator_cannot_name_a_third_partys_address() {
+        let mut table = empty_table();
+        let known = introduction(1, true).contact;
+        table.insert(known.clone(), None).is_prepaid = true;
+        let contact = Contact { address: ([81, 9, 0, 1], 443).into(), ..known.clone() };
+        table.learn(
+            &Descriptor { contact, exit: None, prefix: None, serial: 1 },
+            None,
+            Timestamp(1),
+        );
+        assert_eq!(table.known.relays[&known.relay].contact, known, "the client will dial it");
+    }
 }

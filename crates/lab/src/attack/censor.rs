@@ -131,3 +131,27 @@ impl Censor {
 fn percent(part: u64, whole: u64) -> String {
     format!("{:.1}%", 100.0 * part as f64 / whole as f64)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Open: see `journal/bugs/bug-j82-censors-and-floods.md`.
+    #[test]
+    #[should_panic(expected = "the censor has listed most relays")]
+    fn a_censor_with_fewer_passes_than_there_are_relays_lists_under_half() {
+        let censor = Censor {
+            relays: 400,
+            probers: 4,
+            clients: 1,
+            passes: 320,
+            churn_per_hour: 0.0,
+            load: 0.1,
+        };
+        let scores = vec![Rate::mbps(70); censor.relays];
+        let (dealer, _) = censor.dealer(&Params::for_epoch_ms(600_000), &scores);
+        let deal = |_| dealer.deal(PublicKey(rand::random()), |_| true);
+        let known: HashSet<_> = (0..censor.passes).flat_map(deal).collect();
+        assert!(known.len() < censor.relays / 2, "the censor has listed most relays");
+    }
+}

@@ -82,4 +82,12 @@ mod tests {
             assert!(ports_of(&ports, user, flows).into_iter().all(|port| used.insert(port)));
         }
     }
+
+    /// Open: see `journal/bugs/bug-device-10-restart-forgets-ports.md`.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "another user has her port")]
+    async fn a_restarted_exit_gives_nobody_a_port_that_another_user_just_had() {
+        let [hers, his] = [0, 1].map(|user| ports_of(&UdpPorts::default(), user, 3000));
+        assert!(hers.is_disjoint(&his), "another user has her port");
+    }
 }

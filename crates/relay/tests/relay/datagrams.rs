@@ -115,3 +115,19 @@ async fn the_headers_of_small_datagrams_count_against_the_speed_limit() {
     let mbps = (COUNT * (28 + 8) * 8) as f64 / began.elapsed().as_secs_f64() / 1e6;
     assert!(mbps < 1.1, "{mbps} Mbps");
 }
+
+/// Open: see `journal/bugs/bug-j82-censors-and-floods.md`.
+#[tokio::test]
+#[should_panic(expected = "each flow has its own allowance")]
+async fn more_flows_send_no_more_to_a_host_that_never_answers() {
+    let world = World::new().await;
+    let relay = world.relay().await;
+    let (tunnel, _) = world.user(&relay, 63 * MB).await;
+    let (site, target) = site().await;
+    let began = Instant::now();
+    let mut arrived = 0;
+    for round in 0..8 {
+        arrived += flood(&mut tunnel.open(&target).await.unwrap(), &site, round).await.0;
+    }
+    assert!(arrived <= 17 + began.elapsed().as_secs(), "each flow has its own allowance");
+}

@@ -266,3 +266,30 @@ async fn with_no_site_a_replayed_session_gets_only_an_alert() {
     assert!(!String::from_utf8_lossy(&session).to_lowercase().contains("tollgate"));
     assert_eq!(record_sizes(&answer(relay.contact().address, first_record(&session)).await), [2]);
 }
+
+/// Open: see `journal/bugs/bug-j82-censors-and-floods.md`.
+#[simulated]
+#[should_panic(expected = "the relay answered a replay itself")]
+async fn a_hello_that_is_replayed_after_a_restart_gets_a_strangers_answer() {
+    let world = World::new().await;
+    let relay = world.relay().await;
+    let [session, _] = recorded_session(&world, &relay).await;
+    relay.stop().await.unwrap();
+    let relay = world.relay().await;
+    let told = answer(relay.contact().address, first_record(&session)).await;
+    assert!(!told.starts_with(&[22, 3, 3]), "the relay answered a replay itself");
+    assert_eq!(record_sizes(&told), [2]);
+}
+
+/// Open: see `journal/bugs/bug-j82-censors-and-floods.md`.
+#[simulated]
+#[should_panic(expected = "one rule on sizes picks the user out")]
+async fn a_user_sends_no_record_of_a_size_that_chromium_never_sent() {
+    let world = World::new().await;
+    let relay = world.relay().await;
+    for _ in 0..40 {
+        let [session, _] = recorded_session(&world, &relay).await;
+        let is_marked = record_sizes(&session).iter().any(|size| (187..=447).contains(size));
+        assert!(!is_marked, "one rule on sizes picks the user out");
+    }
+}

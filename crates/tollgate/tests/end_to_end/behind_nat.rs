@@ -182,3 +182,10 @@ fn a_guests_quiet_connection_still_hears_after_a_firewall_reload() {
 fn a_socket_to_a_link_local_resolver_is_still_answered_after_a_crash() {
     run("device_cases.sh", Some("kept_resolver_socket"));
 }
+
+/// Open: see `journal/bugs/bug-field-3-tun-holds-a-detour.md`.
+#[test]
+#[should_panic(expected = "the TUN holds the detour")]
+fn a_detour_on_the_same_machine_reaches_its_server_under_the_tun() {
+    run("device_cases.sh", Some("local_detour"));
+}

@@ -377,4 +377,14 @@ kept_resolver_socket() {
   wait $asker
 }
 
+local_detour() {
+  ask other_tool $foreign >tool.log 2>&1 &
+  start --invite "$invitation" --detour socks5://127.0.0.1:9050
+  router nft "table ip censor { chain through { type filter hook forward priority -1; ip daddr $world drop; }; }"
+  stop KILL
+  "${as_user[@]}" "$tollgate" client --dir user --tun >user.log 2>&1 &
+  eventually grep 'its server' tool.log
+  grep -q reached tool.log || { echo "the TUN holds the detour" >&2 && false; }
+}
+
 "$3"

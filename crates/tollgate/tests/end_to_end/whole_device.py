@@ -161,6 +161,16 @@ def ask_twice(resolver: str) -> None:
         wait_for("go", "go")
 
 
+def other_tool(server: str) -> None:
+    """Stands for a proxy on this machine, which calls its server once it is used."""
+    with socket.create_server(("127.0.0.1", 9050)).accept()[0]:
+        try:
+            socket.create_connection((server, PORT), timeout=10)
+            print("reached its server")
+        except OSError:
+            print("cut off from its server")
+
+
 def transfer(host):
     stream = connect(host, b"t" + CONTENT[::-1])
     stream.shutdown(socket.SHUT_WR)
