@@ -69,6 +69,20 @@ It was the first run of `epoch` from a seed that a validator accepts: the old se
 
 After N222's fix, each of the 16 targets ran for 100 s more, with only Tollgate's own crates instrumented. That was 12.4 M inputs, about 2,000 of them for each of `ledger` and `relay`, and none failed.
 
+### The multiplexer, the HTTP/3 opening and the TUN
+
+These ran for 90 to 165 s each, with only their own crates instrumented, and found no fault.
+
+| Target | Asserts | Inputs | Edges |
+| --- | --- | ---: | ---: |
+| `mux` | Over up to 4 lanes that come, go, lose and reorder, every byte is right and arrives | 58,000 | 3,814 |
+| `mux_forged` | Made-up and altered packets cause no panic or endless sending | 239,000 | 3,940 |
+| `http3` | No sealed Initial or Handshake packet panics, or passes for the site | 352,000 | 1,468 |
+| `tun` | Every segment fits a packet, and no download is left without a timer | 8.6 M | 241 |
+
+`mux` first reported a hang after 2,000 inputs: both ends had challenged the other's address, and each waited to hear before it sent again.
+The model was wrong. Only a relay follows its peer, and a client's keepalive gives it another turn.
+
 ## What went wrong
 
 The `relay` target died at once and left no report. libFuzzer supplies its own `main`, so the Rust runtime never

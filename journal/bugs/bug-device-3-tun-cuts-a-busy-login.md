@@ -9,3 +9,4 @@
 - **Tests.** `a_login_whose_send_has_failed_survives_the_tun_and_such_a_dial_does_not`.
 - **Rejected, and wrong guesses.** Sparing every unclear connection: a peer-to-peer program's uploads are the likeliest to fill a queue. Judging by the peer's port, since peers listen on any.
 - **What is left.** If the server uses `SO_REUSEPORT` on a port over 1023, an unclear connection is still reset. An unclear one that was dialled before its port began to listen is spared. Expected to fail: `a_login_whose_send_has_failed_survives_the_tun_on_a_shared_port`.
+- **A race in that test.** The server queued its last bytes and left, so it saw the reset only if a retransmission had drawn one by then. It now waits for its peer's close.

@@ -339,6 +339,10 @@ def busy_peer(site, own, sharing):
         input()
         login.sendall(b"and after")
         with contextlib.suppress(OSError):
+            login.shutdown(socket.SHUT_WR)
+        # A send only queues. A reset shows here.
+        assert not login.recv(1)
+        with contextlib.suppress(OSError):
             dialled.shutdown(socket.SHUT_WR)
             assert not dialled.recv(100), "an old connection got out"
 
