@@ -197,8 +197,10 @@ impl Snapshots {
         let context = &self.context;
         let mut offers = BTreeMap::new();
         let without_offer = Mutex::new(vec![context.me]);
+        let empty = Mutex::new(Vec::from_iter(self.kept.lock().is_empty().then_some(context.me)));
         let ask = async |peer| {
             let Some(offer) = self.peers.answer_of(peer, Fetch::Manifest).await? else {
+                empty.lock().push(peer);
                 without_offer.lock().push(peer);
                 return None;
             };
@@ -247,14 +249,9 @@ impl Snapshots {
                 || (is_last_disk && backing > 0)
         });
         // Backups of different ages offer different ones, and with so many empty disks no quorum can seal a newer.
-        let without_offer = without_offer.lock();
-        let lacks = |member: &&ValidatorId| without_offer.contains(member);
-        let lacking = era.members.iter().filter(lacks).count();
-        if offers.is_empty()
-            && has_stopped
-            && lacking > era.max_liars()
-            && lacking + backers.len() == era.members.len()
-        {
+        let empty = era.members.iter().filter(|member| empty.lock().contains(member)).count();
+        let has_everyone = empty + backers.len() == era.members.len();
+        if offers.is_empty() && !status.has_rejoined && empty > era.max_liars() && has_everyone {
             backers.retain(|_, offer| offer.height() <= era.start.height);
             return backers;
         }

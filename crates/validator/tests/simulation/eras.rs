@@ -494,11 +494,19 @@ fn two_backups_of_different_ages_bring_back_two_empty_disks_in_a_later_era() {
             }
             reach(&cluster, &cluster.hosts, 2).await;
             simulation.wait(Duration::from_secs(3)).await;
+            let height = cluster.hosts[0].status().cosigned_height;
             images.resize(4, Image::default());
             restore(&cluster, images);
-            for site in &cluster.hosts {
-                let eras = cluster.network.eras_after(EraNumber::GENESIS);
-                site.ask(Request::ShowEras(eras)).await.unwrap();
+            cluster.hosts.iter().for_each(|site| site.machine.kill());
+            // The empty disks start once the backups have healed, and so hear of final blocks at once.
+            for pair in cluster.hosts.chunks(2) {
+                for site in pair {
+                    site.machine.boot();
+                    let eras = cluster.network.eras_after(EraNumber::GENESIS);
+                    site.ask(Request::ShowEras(eras)).await.unwrap();
+                }
+                let have_healed = || pair.iter().all(|site| site.status().height >= height);
+                simulation.expect("the last block", 11 * IN_CALM, have_healed).await;
             }
             reach(&cluster, &cluster.hosts, 2).await;
         };
