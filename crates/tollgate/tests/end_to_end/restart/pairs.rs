@@ -167,8 +167,10 @@ fn a_restart_from_the_true_disk_ends_a_fork_that_the_relay_has_followed() {
         net.restart(&validator);
     }
     wait("the fork", || forked[0].is_healthy().then_some(()));
+    let head = || fs::read(relay.data.join("head")).ok();
+    let before = head();
     net.restart(&relay);
-    wait("the relay to follow it", || relay.get("/v1/status")?["went_back"]["height"].as_u64());
+    wait("the relay to save the fork's head", || (head() != before).then_some(()));
     let epoch = forked[0].read("/v1/status")["epoch"].as_u64();
     wait("the fork to settle", || (forked[0].settled() >= epoch).then_some(()));
 
