@@ -41,12 +41,16 @@ pub const DNS_IDLE: Duration = Duration::from_secs(5);
 pub const SOCKET_CHECK: Duration = Duration::from_millis(20);
 /// Between probes of an application on another device.
 pub const DEVICE_PROBE: Duration = Duration::from_secs(15);
+/// One that has missed two probes is sent no datagrams until it is back.
+pub const ABSENT_DEVICE: Duration =
+    DEVICE_PROBE.saturating_mul(2).saturating_add(Liveness::MIN_TIMEOUT);
 /// That device may be away for as long as a flow may be idle. One interval passes before the first probe,
 /// and one after the last.
 pub const SILENT_DEVICE: Duration = UDP_IDLE.saturating_add(DEVICE_PROBE.saturating_mul(2));
-/// How long an application that has paused may still come for the rest of its answer. A site may pause
+/// How long an application that has paused may still come for the rest of its answer. A site may be silent
 /// for as long.
-pub const PAUSED_APPLICATION: Duration = Liveness::LONGEST_UPLOAD_PAUSE;
+pub const PAUSED_APPLICATION: Duration =
+    Liveness::GIVE_UP_AFTER.saturating_add(Liveness::MAX_TIMEOUT);
 
 // Stopping.
 
@@ -55,3 +59,5 @@ pub const PAUSED_APPLICATION: Duration = Liveness::LONGEST_UPLOAD_PAUSE;
 pub const UNREAD_UPLOAD: Duration = Duration::from_millis(200);
 /// An upload that has not moved for this long is no longer waited for.
 pub const STILL_UPLOAD: Duration = Liveness::LONGEST_UPLOAD_PAUSE;
+/// An application that is still writing after so much of a stop is reset, and hears that.
+pub const OPEN_UPLOAD: Duration = Duration::from_secs(300);

@@ -86,9 +86,11 @@ impl Liveness {
     pub const HANDSHAKE_TIMEOUT: Duration = Self::MAX_TIMEOUT.saturating_mul(6);
     /// A relay gives up a client or a site that has been silent for three keepalives.
     pub const GIVE_UP_AFTER: Duration = Self::KEEPALIVE.saturating_mul(3);
-    /// By then an exit has given up a site that takes nothing, and has said so.
+    /// An exit waits this long for a site that answers TCP's probes, and reads nothing.
+    pub const UNREAD_UPLOAD: Duration = Self::GIVE_UP_AFTER.saturating_mul(4);
+    /// By then it has given that site up, and has said so.
     pub const LONGEST_UPLOAD_PAUSE: Duration =
-        Self::GIVE_UP_AFTER.saturating_add(Self::MAX_TIMEOUT);
+        Self::UNREAD_UPLOAD.saturating_add(Self::MAX_TIMEOUT);
     /// A frugal session's least timeout, and its time between pings. Its relay may hold a pong for 1 s, and an
     /// acknowledgement for 2.
     const FRUGAL_TIMEOUT: Duration = Duration::from_millis(2500);

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tollgate_transport::{Target, wire};
 
@@ -26,6 +26,7 @@ pub struct Flows<Key> {
     dialer: Arc<Dialer>,
     queues: BTreeMap<Key, mpsc::Sender<Bytes>>,
     tasks: JoinSet<Option<()>>,
+    is_paused: watch::Sender<bool>,
 }
 
 /// The two ends of a flow.
@@ -44,7 +45,17 @@ pub struct Flow<Deliver> {
 
 impl<Key: Ord> Flows<Key> {
     pub(crate) fn new(dialer: Arc<Dialer>) -> Self {
-        Self { dialer, queues: BTreeMap::new(), tasks: JoinSet::new() }
+        Self {
+            dialer,
+            queues: BTreeMap::new(),
+            tasks: JoinSet::new(),
+            is_paused: watch::Sender::default(),
+        }
+    }
+
+    /// While they are paused, answers are not taken, and so not paid for.
+    pub(crate) fn set_paused(&self, is_paused: bool) {
+        self.is_paused.send_replace(is_paused);
     }
 
     /// Sends a datagram, or drops it as UDP may. If its key has no flow, or that has ended, `open` says
@@ -69,7 +80,8 @@ impl<Key: Ord> Flows<Key> {
         let place = self.dialer.udp_flows.enter(flow.association);
         let (queue, frames) = mpsc::channel(QUEUE);
         let evicted = place.evicted.clone();
-        let carried = flow.carry(self.dialer.clone(), place, frame, frames);
+        let carried =
+            flow.carry(self.dialer.clone(), place, frame, frames, self.is_paused.subscribe());
         self.tasks.spawn(evicted.run_until_cancelled_owned(carried));
         self.queues.insert(key, queue);
     }
@@ -87,6 +99,7 @@ impl<Deliver: Fn(&[u8])> Flow<Deliver> {
         place: Arc<Place>,
         first: Bytes,
         mut frames: mpsc::Receiver<Bytes>,
+        mut is_paused: watch::Receiver<bool>,
     ) {
         let Self { host, port, application, deliver, .. } = self;
         let mut first = EarlyData::repeatable(first.into());
@@ -110,6 +123,7 @@ impl<Deliver: Fn(&[u8])> Flow<Deliver> {
                 recipient.handle_download();
                 deliver(&datagram);
                 place.handle_datagram();
+                is_paused.wait_for(|is_paused| !is_paused).await.ok();
             }
             io::Result::Ok(())
         };

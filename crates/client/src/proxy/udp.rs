@@ -5,12 +5,14 @@ use std::sync::Arc;
 
 use tokio::io::AsyncReadExt;
 use tokio::net::UdpSocket;
+use tokio::time::{Instant, interval};
 use tollgate_runtime::net::TcpStream;
 use tollgate_transport::wire;
 
 use super::address::read_address;
 use super::flows::{Flow, Flows};
 use crate::dial::Dialer;
+use crate::timers;
 
 /// A datagram from the application.
 #[derive(Debug, PartialEq)]
@@ -41,14 +43,23 @@ pub(super) async fn associate(
     dialer: Arc<Dialer>,
 ) -> io::Result<()> {
     let owner = control.peer_addr()?.ip();
+    let is_remote = owner != control.local_addr()?.ip();
     let association = socket.local_addr()?.port();
     let socket = Arc::new(socket);
     let mut flows = Flows::new(dialer);
     let mut buffer = vec![0; wire::MAX_DATAGRAM_BYTES];
+    let mut looks = interval(timers::DEVICE_PROBE / 15);
+    let mut heard = Instant::now();
     loop {
         let received = tokio::select! {
             biased;
             _ = control.read_u8() => return Ok(()),
+            _ = looks.tick(), if is_remote => {
+                // The control connection's keepalives show whether the device is there.
+                let silence = control.info().map(|info| info.since_ack.min(heard.elapsed()));
+                flows.set_paused(silence > Some(timers::ABSENT_DEVICE));
+                continue;
+            }
             received = socket.recv_from(&mut buffer) => received,
         };
         // Windows reports an earlier datagram's ICMP error here.
@@ -56,6 +67,7 @@ pub(super) async fn associate(
         if application.ip() != owner {
             continue;
         }
+        heard = Instant::now();
         let Some(Datagram { header, host, port, payload }) = Datagram::parse(&buffer[..size]).await
         else {
             continue;

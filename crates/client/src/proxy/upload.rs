@@ -141,6 +141,7 @@ impl Upload {
         let mut least_backlog = u64::MAX;
         let mut seen_bytes = 0;
         let mut bytes_before_stop = 0;
+        let mut stop_began = Instant::now();
         loop {
             sleep(PAUSE / 10).await;
             // The session's backlog includes what reset uploads have left, so a stop asks about this one.
@@ -160,6 +161,7 @@ impl Upload {
             }
             if !is_draining {
                 bytes_before_stop = seen_bytes;
+                stop_began = Instant::now();
             }
             let still = progress.moved.elapsed();
             let is_passed_on = status.backlog.0 == 0 || seen_bytes < SMALLEST_UPLOAD;
@@ -171,13 +173,22 @@ impl Upload {
                 Writer::Finished => is_passed_on && !status.unconfirmed_end,
                 Writer::Reset => true,
             };
+            // The proxy has read all that its application has written, and no close.
+            let is_open = progress.writer != Writer::Finished && !progress.is_blocked;
             if is_over
+                || is_open && status.backlog.0 == 0 && still > timers::PAUSED_APPLICATION
+                || is_open && stop_began.elapsed() > timers::OPEN_UPLOAD
                 || status.ended.is_some()
                 || still > timers::STILL_UPLOAD
                 || seen_bytes > bytes_before_stop + MOST_DURING_STOP
             {
                 // One that a stop has given up is not followed again.
                 progress.is_followed = is_draining && !is_over;
+                if progress.is_followed && status.backlog.0 > 0 {
+                    tracing::warn!(
+                        "an upload is cut; if its application has already closed, it cannot be told"
+                    );
+                }
                 return;
             }
         }

@@ -2,10 +2,9 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
 
 use tokio::sync::oneshot;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 use tollgate_transport::Target;
 
 use super::Accepted;
@@ -13,9 +12,6 @@ use crate::dial::Dialer;
 use crate::error::ConnectError;
 use crate::tasks::Tasks;
 use crate::timers;
-
-/// `TimeoutStopSec` in the client's systemd unit is longer.
-const UPLOAD_TIMEOUT: Duration = Duration::from_secs(300);
 
 /// Some of a client's connections. Its stop waits for their uploads too. Clones share them.
 #[derive(Clone)]
@@ -31,10 +27,21 @@ impl Uploads {
         Accepted::among(&self.tasks, &self.dialer, Target::Host { host: host.into(), port }).await
     }
 
-    /// Counts an upload that the caller carries itself, until the result is dropped.
+    /// Counts an upload that the caller carries itself, until the result is dropped, or for 5 minutes of a stop.
     pub fn hold(&self) -> impl Send + use<> {
         let (hold, released) = oneshot::channel::<()>();
-        self.tasks.delay_stop(async { drop(released.await) });
+        let draining = self.tasks.draining.clone();
+        self.tasks.delay_stop(async move {
+            let too_long = async {
+                draining.cancelled().await;
+                sleep(timers::OPEN_UPLOAD).await;
+            };
+            tokio::select! {
+                biased;
+                _ = released => {}
+                () = too_long => {}
+            }
+        });
         hold
     }
 
@@ -43,7 +50,7 @@ impl Uploads {
         self.tasks.draining.is_cancelled()
     }
 
-    /// Takes no new connections, and waits up to 5 minutes for the uploads. A second call does nothing.
+    /// Takes no new connections, and waits for the uploads while they move. A second call does nothing.
     pub async fn finish(&self) {
         if self.is_finishing() {
             return;
@@ -54,11 +61,7 @@ impl Uploads {
         }
         drop(drain);
         let Some(finished) = self.tasks.delays() else { return };
-        tracing::info!("waiting up to {UPLOAD_TIMEOUT:?} for uploads to finish");
-        if timeout(UPLOAD_TIMEOUT, finished).await.is_err() {
-            tracing::warn!(
-                "an upload is cut; if its application has already closed, it cannot be told"
-            );
-        }
+        tracing::info!("waiting for uploads to finish");
+        finished.await;
     }
 }

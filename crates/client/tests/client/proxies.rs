@@ -1012,7 +1012,6 @@ async fn a_refusal_arrives_whole_at_an_application_that_stops_its_upload_and_hal
 }
 
 #[simulated]
-#[should_panic(expected = "the upload was given up")]
 async fn a_stop_delivers_an_upload_whose_site_pauses_for_two_minutes() {
     let world = World::new(&[true]).await;
     let client = world.client(world.config(), 1).await;

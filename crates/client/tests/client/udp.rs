@@ -22,6 +22,20 @@ async fn associate(client: &Client) -> (TcpStream, UdpSocket) {
     (control, socket)
 }
 
+/// The same from another device.
+#[cfg(target_os = "linux")]
+async fn associate_device(client: &Client) -> (TcpStream, UdpSocket) {
+    let device = SocketAddr::from(([127, 0, 0, 2], 0));
+    let control = tokio::net::TcpSocket::new_v4().unwrap();
+    control.bind(device).unwrap();
+    let mut control = control.connect(client.addresses().socks.unwrap()).await.unwrap();
+    control.write_all(b"\x05\x01\x00\x05\x03\x00\x01\0\0\0\0\0\0").await.unwrap();
+    control.read_exact(&mut [0; 10]).await.unwrap();
+    let socket = UdpSocket::bind(device).await.unwrap();
+    socket.connect(("127.0.0.1", control.read_u16().await.unwrap())).await.unwrap();
+    (control, socket)
+}
+
 fn datagram(to: SocketAddr, payload: &[u8]) -> Vec<u8> {
     [b"\0\0\0\x01\x7f\0\0\x01", &to.port().to_be_bytes()[..], payload].concat()
 }
@@ -128,14 +142,7 @@ async fn the_flow_of_a_device_whose_close_was_lost_ends() {
     set_link("up");
     let world = World::new(&[true]).await;
     let client = world.client(world.config(), 1).await;
-    let device = SocketAddr::from(([127, 0, 0, 2], 0));
-    let control = tokio::net::TcpSocket::new_v4().unwrap();
-    control.bind(device).unwrap();
-    let mut control = control.connect(client.addresses().socks.unwrap()).await.unwrap();
-    control.write_all(b"\x05\x01\x00\x05\x03\x00\x01\0\0\0\0\0\0").await.unwrap();
-    control.read_exact(&mut [0; 10]).await.unwrap();
-    let socket = UdpSocket::bind(device).await.unwrap();
-    socket.connect(("127.0.0.1", control.read_u16().await.unwrap())).await.unwrap();
+    let (control, socket) = associate_device(&client).await;
     round_trip(&socket, &datagram(echo().await, b"hello")).await;
     // An acknowledgement that was still due would be lost too, and its retransmission would bring a reset.
     tokio::time::sleep(Duration::from_secs(1)).await;
@@ -146,4 +153,32 @@ async fn the_flow_of_a_device_whose_close_was_lost_ends() {
     set_link("up");
     // That is sooner than the flow would end for being idle.
     until("the flow to end", || client.status().paths.iter().all(|path| path.streams == 0)).await;
+}
+
+/// It takes 45 s.
+#[cfg(target_os = "linux")]
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stream_to_a_device_that_has_vanished_is_not_paid_for_until_it_is_back() {
+    if tollgate_testkit::ran_apart(&["unshare", "--net"]) {
+        return;
+    }
+    tollgate_testkit::ip("link set lo up");
+    let world = World::new(&[true]).await;
+    let client = world.client(world.config(), 1).await;
+    let (_control, socket) = associate_device(&client).await;
+    let site = UdpSocket::bind("127.0.0.1:0").await.unwrap();
+    socket.send(&datagram(site.local_addr().unwrap(), b"play")).await.unwrap();
+    let (_, exit) = site.recv_from(&mut [0; 10]).await.unwrap();
+
+    tollgate_testkit::ip("route add blackhole 127.0.0.2 table local");
+    tokio::time::sleep(Duration::from_secs(40)).await;
+    for _ in 0..50 {
+        site.send_to(&[0; 1000], exit).await.unwrap();
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+    assert!(signed(&client, None) < 10_000, "{} bytes were paid for", signed(&client, None));
+
+    tollgate_testkit::ip("route del blackhole 127.0.0.2 table local");
+    socket.send(&datagram(site.local_addr().unwrap(), b"back")).await.unwrap();
+    until("the stream to go on", || signed(&client, None) > 10_000).await;
 }

@@ -3,7 +3,7 @@
 //! Linux ends a connection whose peer's window has been shut for the user timeout, even if the peer
 //! answers every probe. But a site that answers as it reads stops reading while its answer is held up, and
 //! behind a slow application that takes minutes. So the timeout is put off while the site acknowledges
-//! probes, and its download is moving or waiting here.
+//! probes, and either direction has moved lately or its download is waiting here.
 
 use std::io;
 use std::pin::Pin;
@@ -13,6 +13,7 @@ use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::{Instant, Sleep, sleep};
 use tollgate_runtime::net::TcpStream;
+use tollgate_session::Liveness;
 
 /// A connection to a site. It is watched for as long as it is flushed, or a write or its shutdown waits.
 pub(super) struct SiteStream {
@@ -22,13 +23,17 @@ pub(super) struct SiteStream {
     bytes_read: u64,
     /// What had been read at the last look.
     read_before: u64,
-    /// When the download was last seen to move or to wait, if it has been.
-    active_at: Option<Instant>,
+    /// What the site had acknowledged by then.
+    acked_before: u64,
+    /// When either direction was last seen to move, or the download to wait.
+    active_at: Instant,
     is_put_off: bool,
 }
 
 impl SiteStream {
     const LOOKS_PER_TIMEOUT: u32 = 15;
+    const TIMEOUTS_UNREAD: u32 =
+        (Liveness::UNREAD_UPLOAD.as_secs() / Liveness::GIVE_UP_AFTER.as_secs()) as u32;
     /// The longest user timeout that Linux takes.
     const NEVER: Duration = Duration::from_millis(i32::MAX as u64);
 
@@ -40,7 +45,8 @@ impl SiteStream {
             next_look: Box::pin(sleep(give_up_after / Self::LOOKS_PER_TIMEOUT)),
             bytes_read: 0,
             read_before: 0,
-            active_at: None,
+            acked_before: 0,
+            active_at: Instant::now(),
             is_put_off: false,
         }
     }
@@ -61,14 +67,17 @@ impl SiteStream {
         let Some(info) = self.stream.info() else { return };
         let has_moved = std::mem::replace(&mut self.read_before, self.bytes_read) < self.bytes_read;
         // The site's end counts as a byte, and is never read.
-        if has_moved || info.bytes_received > self.bytes_read + 1 {
-            self.active_at = Some(Instant::now());
+        let is_waiting = info.bytes_received > self.bytes_read + 1;
+        let has_taken =
+            std::mem::replace(&mut self.acked_before, info.bytes_acked) < info.bytes_acked;
+        if has_moved || is_waiting || has_taken {
+            self.active_at = Instant::now();
         }
         // Anything older will have timed out by the next look.
         let lately = self.give_up_after - self.give_up_after / Self::LOOKS_PER_TIMEOUT;
         let is_excused = info.unsent_bytes > 0
             && info.since_ack < lately
-            && self.active_at.is_some_and(|at| at.elapsed() < lately);
+            && self.active_at.elapsed() < Self::TIMEOUTS_UNREAD * lately;
         if std::mem::replace(&mut self.is_put_off, is_excused) != is_excused {
             self.stream.limit_silence(if is_excused { Self::NEVER } else { self.give_up_after });
         }
@@ -126,7 +135,8 @@ impl Drop for SiteStream {
     }
 }
 
-#[cfg(all(test, target_os = "linux"))]
+#[cfg(test)]
+#[cfg(target_os = "linux")]
 mod tests {
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
     use tokio::net::TcpListener;
@@ -137,14 +147,25 @@ mod tests {
 
     const TIMEOUT: Duration = Duration::from_secs(6);
 
-    #[tokio::test]
-    async fn a_site_that_reads_nothing_is_given_up_only_once_its_answer_has_been_read() {
+    async fn connected() -> (SiteStream, tokio::net::TcpStream) {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let stream = TcpStream::connect(listener.local_addr().unwrap(), None).await.unwrap();
         stream.limit_backoff(LONGEST_RTO, TIMEOUT);
         stream.limit_silence(TIMEOUT);
-        let mut stream = SiteStream::new(stream, TIMEOUT);
-        let (mut site, _) = listener.accept().await.unwrap();
+        (SiteStream::new(stream, TIMEOUT), listener.accept().await.unwrap().0)
+    }
+
+    #[tokio::test]
+    async fn a_site_that_answers_probes_may_pause_for_longer_than_a_silent_one() {
+        let (mut stream, _site) = connected().await;
+        let mut zeroes = tokio::io::repeat(0);
+        let waiting = timeout(2 * TIMEOUT, tokio::io::copy(&mut zeroes, &mut stream)).await;
+        assert!(waiting.is_err(), "{waiting:?}");
+    }
+
+    #[tokio::test]
+    async fn a_site_that_reads_nothing_is_given_up_only_once_its_answer_has_been_read() {
+        let (mut stream, mut site) = connected().await;
         site.write_all(b"answer").await.unwrap();
         let mut zeroes = tokio::io::repeat(0);
         let waiting = timeout(2 * TIMEOUT, tokio::io::copy(&mut zeroes, &mut stream)).await;
