@@ -37,7 +37,9 @@ struct Records {
     have: usize,
     /// How much of the current record's body has not.
     left: usize,
-    /// The latest record may be a `close_notify`.
+    /// The type of the latest record.
+    kind: u8,
+    /// That record may be a `close_notify`.
     may_have_closed: bool,
 }
 
@@ -66,9 +68,18 @@ impl Framing {
             _ => {}
         }
         if self.state == State::Tls && !self.received.follow(bytes) {
-            self.state = if self.received.may_have_closed { State::Opaque } else { State::Broken };
+            self.state = if self.may_have_left_tls() { State::Opaque } else { State::Broken };
         }
         !self.is_broken()
+    }
+
+    /// Whether the destination's last 5 bytes, which are no header, can follow the end of TLS. A padded alert
+    /// looks like any data. So after data both ways, text is let through, which 99% of stray ciphertext is not.
+    fn may_have_left_tls(&self) -> bool {
+        let is_text = |byte: &u8| byte.is_ascii_graphic() || byte.is_ascii_whitespace();
+        self.received.may_have_closed
+            || [&self.sent, &self.received].iter().all(|records| records.kind == APPLICATION_DATA)
+                && self.received.header.iter().all(is_text)
     }
 
     /// Whether the record headers are out of step.
@@ -90,6 +101,7 @@ impl Records {
             if self.have == 0 {
                 let Some(length) = record_length(&self.header) else { return false };
                 self.left = length;
+                self.kind = self.header[0];
                 // TLS 1.3 sends an alert as data: 2 bytes, their true type, and a tag of 8 or 16.
                 self.may_have_closed =
                     matches!((self.header[0], length), (ALERT, _) | (APPLICATION_DATA, 11 | 19));
@@ -186,7 +198,6 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "plain text was taken for junk")]
     fn a_site_may_speak_first_in_plain_text_after_a_padded_alert() {
         let mut framing = Framing::default();
         framing.sent(HELLO);
