@@ -22,6 +22,8 @@ const FAILURES_PER_SECOND: f64 = 10.0;
 const FAILURE_BURST: f64 = 300.0;
 /// Of the destinations that were reached, and again of those that failed.
 const REMEMBERED: usize = 256;
+/// More than a browser tries while a site restarts.
+const DEAD_AFTER: u32 = 32;
 const WEB_PORTS: [u16; 2] = [80, 443];
 
 /// What the connection's earlier dials say of a destination.
@@ -29,13 +31,15 @@ const WEB_PORTS: [u16; 2] = [80, 443];
 enum Class {
     Reached,
     Failing,
+    /// It has failed [`DEAD_AFTER`] times in a row.
+    Dead,
     NewWeb,
     NewOther,
 }
 
 pub(super) struct DialLimits {
     /// By [`Class`].
-    limits: [ClassLimits; 4],
+    limits: [ClassLimits; 5],
     history: Mutex<History>,
     created: Instant,
 }
@@ -49,7 +53,13 @@ struct ClassLimits {
 #[derive(Default)]
 struct History {
     reached: VecDeque<u64>,
-    failed: VecDeque<(u64, Instant)>,
+    failed: VecDeque<Failures>,
+}
+
+struct Failures {
+    destination: u64,
+    count: u32,
+    latest: Instant,
 }
 
 /// A dial that was let through. Unless it succeeds, it is charged as a failure when it is dropped.
@@ -88,12 +98,12 @@ impl DialLimits {
 
 impl History {
     fn class_of(&self, destination: u64, port: u16) -> Class {
-        let is_failing = |&(failed, at): &(u64, Instant)| {
-            failed == destination && at.elapsed() < timers::FAILING_FOR
-        };
+        let failures = self.failures_of(destination);
         if self.reached.contains(&destination) {
             Class::Reached
-        } else if self.failed.iter().any(is_failing) {
+        } else if failures >= DEAD_AFTER {
+            Class::Dead
+        } else if failures > 0 {
             Class::Failing
         } else if WEB_PORTS.contains(&port) {
             Class::NewWeb
@@ -102,9 +112,15 @@ impl History {
         }
     }
 
+    fn failures_of(&self, destination: u64) -> u32 {
+        let found = self.failed.iter().find(|failures| failures.destination == destination);
+        let recent = found.filter(|failures| failures.latest.elapsed() < timers::FAILING_FOR);
+        recent.map_or(0, |failures| failures.count)
+    }
+
     fn forget(&mut self, destination: u64) {
         self.reached.retain(|reached| *reached != destination);
-        self.failed.retain(|(failed, _)| *failed != destination);
+        self.failed.retain(|failures| failures.destination != destination);
     }
 }
 
@@ -131,8 +147,10 @@ impl Attempt<'_> {
 
     pub fn note_failure(&self) {
         let mut history = self.history.lock();
-        history.forget(self.destination);
-        remember(&mut history.failed, (self.destination, Instant::now()));
+        let destination = self.destination;
+        let count = history.failures_of(destination).saturating_add(1);
+        history.forget(destination);
+        remember(&mut history.failed, Failures { destination, count, latest: Instant::now() });
     }
 
     pub fn succeed(mut self) {

@@ -123,9 +123,7 @@ async fn a_scan_of_the_web_shuts_out_no_new_web_site() {
     user.open_amid(|number| format!("refusing-b{number}"), 443, ("live", 443)).await;
 }
 
-// An open bug: journal/bugs/bug-n147-dead-destinations.md.
 #[simulated]
-#[should_panic(expected = "a live site was denied")]
 async fn retries_of_a_dead_site_shut_out_no_site_that_has_restarted() {
     let user = User::new().await;
     user.open("live", 443).await.unwrap();
