@@ -21,7 +21,7 @@ use tollgate_uplink::{Announced, Backoff, CallError, Homes, Uplink};
 
 use crate::Reachability;
 use crate::identity::Proofs;
-use crate::reachability::{Host, Ingress, last_prefix, observed_prefix};
+use crate::reachability::{FormerWays, Host, Ingress, last_prefix, observed_prefix};
 use crate::registration_error::RegistrationError;
 use crate::settle::ledger_time;
 use crate::status::Status;
@@ -66,7 +66,9 @@ pub(crate) async fn run(
     let ip_prefix = last_prefix(&host.config);
     let serial = Serial::load(&host.config.data);
     let homes = Homes::default();
-    let listing = Listing { ip_prefix, is_recorded: false, listening, ingress, serial, homes };
+    let former = FormerWays::restore(&host);
+    let listing =
+        Listing { ip_prefix, is_recorded: false, listening, ingress, former, serial, homes };
     let mut registrar = Registrar { host, registration, registered: None, listing };
     let mut backoff = Backoff::default();
     // Each try holds a request open at every validator, so a crowd that kept trying would never get in.
@@ -128,6 +130,7 @@ struct Listing {
     is_recorded: bool,
     listening: SocketAddr,
     ingress: Option<Ingress>,
+    former: FormerWays,
     serial: Serial,
     homes: Homes,
 }
@@ -270,6 +273,7 @@ impl Listing {
             old => {
                 let new = Ingress::open(host, self.listening, self.ip_prefix, old.as_ref()).await?;
                 new.save(config);
+                self.former.handle_move(host, old.as_ref(), &new);
                 self.ingress.insert(new)
             }
         };

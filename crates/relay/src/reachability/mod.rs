@@ -4,6 +4,7 @@
 //! router agrees to map, and UDP hole punching (ICE, RFC 8445) through a rendezvous relay. Other relays
 //! test each of the first three by dialling back, like libp2p's AutoNAT, since only a host outside can tell.
 
+mod former;
 mod holder;
 mod mapping;
 mod router;
@@ -15,6 +16,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+pub(crate) use former::FormerWays;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use holder::Holder;
@@ -164,7 +166,7 @@ pub(crate) fn port_mapper(config: &Arc<Config>, key: &SecretKey, port: u16) -> A
 }
 
 /// How users reach the relay. It is kept on disk, since their contacts name it.
-#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
 struct Way {
     address: SocketAddr,
     via: Option<Rendezvous>,

@@ -1,6 +1,8 @@
 //! Relays that take no connections. One that listens on 127.0.0.2 is seen at 127.0.0.1, where nothing
 //! answers, just as if it were behind NAT. The lab has the tests with real routers.
 
+use std::time::Duration;
+
 use tokio::net::{TcpListener, TcpStream, UdpSocket};
 use tollgate_protocol::*;
 use tollgate_relay::{Config, Reachability, Relay, RelayHooks};
@@ -71,6 +73,25 @@ async fn a_hidden_relay_says_why_it_is_unlisted_and_finds_a_meeting_point_whenev
     until("the move", || relay.contact().via.filter(|via| via.address == second.contact().address))
         .await;
     world.download(&world.user(&relay, 3 * MB).await.0, 1000).await;
+}
+
+#[tokio::test]
+async fn a_contact_works_again_once_the_rendezvous_that_it_names_has_rebooted() {
+    let world = World::new().await;
+    let first = world.relay_with(1, |_| {}).await;
+    let relay = start_hidden(&world).await;
+    let invitation = relay.contact();
+    let address = first.contact().address;
+    let _second = world.relay_with(2, |_| {}).await;
+    first.stop().await.unwrap();
+    until("the move", || relay.contact().via.filter(|via| via.address != address)).await;
+    let _first = world.relay_with(1, |config| config.listen = address).await;
+    let reached = async {
+        while Tunnel::connect(&invitation, &TunnelOptions::default()).await.is_err() {
+            tokio::time::sleep(Duration::from_millis(500)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(60), reached).await.expect("the old contact works");
 }
 
 /// A rendezvous relay, and another program's socket on its UDP port.
