@@ -271,6 +271,11 @@ impl Lane {
         self.stalled_since.is_some()
     }
 
+    /// Whether it is a stripe whose oldest packet has been on its way for this long.
+    pub fn lags_by(&self, lag: Duration, now: Time) -> bool {
+        self.is_stripe && self.flight.front().is_some_and(|oldest| now > oldest.stamp.sent_at + lag)
+    }
+
     /// Whether it is an ordered lane that could take over from a jammed one.
     pub fn is_clear(&self) -> bool {
         self.carrier == Carrier::Ordered && !self.is_stalled() && self.ready_at(true).is_some()

@@ -32,8 +32,14 @@ const TURN: f64 = 0.05;
 /// Express packets may take all of a lane for this long. Then one of bulk goes, or on a link that short
 /// requests keep full, a download would hang.
 const LONGEST_BULK_WAIT: Duration = Duration::from_secs(3);
+/// Many downloads get more packets, so that each has one in about this time.
+const LONGEST_BULK_ROUND: Duration = Duration::from_secs(15);
 /// A stream may be given two turns at once. They fit one packet, and so leave while they are still in the cache.
 const LONGEST_TURN: u64 = (MAX_ORDERED_PACKET - TLS_RECORD - 1024) as u64 / 2;
+/// A stripe *lags* if it has held a packet for this long, and for so many round trips of another. All that
+/// the others have brought since is paid for, and cannot be read.
+const LEAST_LAG: Duration = Duration::from_secs(3);
+const LAG_RTTS: u32 = 8;
 const FIRST_RTT: Duration = Duration::from_millis(333);
 
 /// Which end of a session this is.
@@ -353,7 +359,7 @@ impl Session {
         if now < lane.quiet_until && !self.has_bulk_for(lane, now) {
             return None;
         }
-        if !lane.wants_ping && lane.inbound.ack_at.is_none_or(|at| now < at) && self.is_dry() {
+        if !lane.wants_ping && lane.inbound.ack_at.is_none_or(|at| now < at) && self.is_dry(now) {
             self.bulk_waits_since = None;
             self.frugality.handle_none_held();
             self.lanes.get_mut(&id)?.handle_no_data(now);
@@ -416,12 +422,12 @@ impl Session {
     }
 
     /// Whether no lane could find a frame to send.
-    fn is_dry(&self) -> bool {
+    fn is_dry(&self, now: Time) -> bool {
         !self.streams.has_bulk()
             && !self.streams.has_express()
             && self.echoes.is_empty()
             && self.jammed.is_none()
-            && !self.lanes.values().any(Lane::is_stalled)
+            && !self.lanes.values().any(|lane| lane.is_stalled() || lane.lags_by(LEAST_LAG, now))
     }
 
     /// Appends a packet's frames, and returns whether they are all express.
@@ -467,7 +473,8 @@ impl Session {
 
     /// Whether express packets alone have long kept bulk off this lane, and another could go now.
     fn is_bulk_starved(&self, lane: &Lane, now: Time) -> bool {
-        self.bulk_waits_since.is_some_and(|since| now > since + LONGEST_BULK_WAIT)
+        let wait = || LONGEST_BULK_WAIT.min(LONGEST_BULK_ROUND / self.streams.bulk_count().max(1));
+        self.bulk_waits_since.is_some_and(|since| now > since && now > since + wait())
             && !lane.is_busy()
             && self.has_duty(lane, false, now)
             && lane.ready_at(true).is_some()
@@ -535,7 +542,7 @@ impl Session {
         // A first hop copies urgent packets on the lossy part of the way, and would copy these copies.
         let lossy = alike.filter(|other| other.is_direct() && !other.is_clean);
         let loss = lossy.map(|other| other.loss).fold(0.0, f64::max);
-        while self.rescue(id, true) {}
+        while self.rescue(id, true, now) {}
         self.streams.fill_express(out, end, items);
         if out.len() > frames
             && (std::mem::take(&mut self.is_nudging) || loss > ECHO_LOSS)
@@ -567,7 +574,7 @@ impl Session {
             self.bulk_waits_since = None;
             self.streams.quantum = ((rate * TURN) as u64).clamp(8 << 10, LONGEST_TURN);
             let frames = out.len();
-            while !self.streams.has_repairs() && self.rescue(id, false) {}
+            while !self.streams.has_repairs() && self.rescue(id, false, now) {}
             if self.streams.fill_bulk(out, end, items, splices) && is_lossy {
                 self.echoes.offer(&out[frames..], items, id, 1, rate, now);
             }
@@ -580,11 +587,14 @@ impl Session {
         }
     }
 
-    /// Lets a working lane take over a packet that a stalled ordered lane holds.
-    fn rescue(&mut self, id: LaneId, is_express: bool) -> bool {
+    /// Lets a working lane take over a packet that an ordered lane holds, if that has stalled or lags far behind.
+    fn rescue(&mut self, id: LaneId, is_express: bool, now: Time) -> bool {
+        let lag = LEAST_LAG.max(LAG_RTTS * self.lanes[&id].rtt.smoothed);
+        let may_overtake = !is_express && !self.lanes[&id].lags_by(lag / 2, now);
         !self.lanes[&id].is_stalled()
             && (self.lanes.values_mut())
-                .filter(|other| other.carrier == Carrier::Ordered && other.is_stalled())
+                .filter(|other| other.carrier == Carrier::Ordered)
+                .filter(|other| other.is_stalled() || may_overtake && other.lags_by(lag, now))
                 .any(|other| other.rescue(is_express, &mut self.streams))
     }
 

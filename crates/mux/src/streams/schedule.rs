@@ -115,6 +115,11 @@ impl Streams {
         !self.repairs.is_empty() || !self.replays.is_empty()
     }
 
+    /// How many streams take turns at the bulk.
+    pub(crate) fn bulk_count(&self) -> u32 {
+        self.turns.len() as u32
+    }
+
     pub(crate) fn has_bulk(&self) -> bool {
         self.has_repairs() || !self.turns.is_empty() && self.allowed.to_send() > 0
     }

@@ -1,5 +1,7 @@
 //! Links that fall to a crawl, and readers that stop.
 
+use std::collections::VecDeque;
+
 use tollgate_mux::{Carrier, Read, Role, Session, Side, Time};
 
 use crate::wire::Conditions;
@@ -179,4 +181,61 @@ fn a_main_lane_that_dies_beside_a_spare_one_is_jammed_whichever_way_its_bytes_go
         world.run(4.0);
         assert!(is_jammed(&mut world), "{up} up, {down} down");
     }
+}
+
+#[test]
+fn each_of_thirty_downloads_moves_while_short_answers_keep_their_only_lane_full() {
+    let [mut client, mut relay] = pair();
+    let downloads = [(); 30].map(|()| client.streams.open(Vec::new().into()).unwrap());
+    pass(&mut client, &mut relay, 0, Time::ZERO);
+    for download in downloads {
+        relay.streams.write(download, vec![0; 20_000].into());
+    }
+    for now in (0..120).map(|quarters| Time::from_millis(250 * quarters)) {
+        let request = client.streams.open(Vec::new().into()).unwrap();
+        client.ping();
+        pass(&mut client, &mut relay, 0, now);
+        relay.ask_frugality(now);
+        relay.handle_timeout(now);
+        relay.streams.write(request, vec![0; 4000].into());
+        let mut packet = Vec::new();
+        if let Some(number) = relay.poll_packet(0, &mut packet, now) {
+            client.handle_packet(0, number, packet.into(), now).unwrap();
+        }
+    }
+    let moved = downloads.iter().filter(|&&id| client.streams.has_arrivals(id)).count();
+    assert_eq!(moved, 30);
+}
+
+#[test]
+fn a_stripe_that_trickles_does_not_hold_up_what_another_has_brought() {
+    let [mut client, mut relay] = pair();
+    for end in [&mut client, &mut relay] {
+        end.add_lane(1, Carrier::Ordered, Role::Main, Time::ZERO);
+    }
+    let mut queue = VecDeque::new();
+    let mut read = 0;
+    // Lane 0 has a queue of 10 s, and never pauses. The download begins once that is known.
+    for now in (0..460).map(|tenths| Time::from_millis(100 * tenths)) {
+        if now == Time::from_secs(40) {
+            relay.streams.write(1, vec![0; 100_000].into());
+        }
+        relay.ping();
+        relay.handle_timeout(now);
+        let mut packet = Vec::new();
+        while let Some(number) = relay.poll_packet(0, &mut packet, now) {
+            queue.push_back((now + Time::from_secs(10), number, std::mem::take(&mut packet)));
+        }
+        while let Some((_, number, packet)) = queue.pop_front_if(|(due, ..)| *due <= now) {
+            client.handle_packet(0, number, packet.into(), now).unwrap();
+        }
+        pass(&mut relay, &mut client, 1, now);
+        for lane in [0, 1] {
+            pass(&mut client, &mut relay, lane, now);
+        }
+        while let Read::Data(bytes) = client.streams.read(1) {
+            read += bytes.len();
+        }
+    }
+    assert_eq!(read, 100_000);
 }
