@@ -73,7 +73,9 @@ pub struct Machine {
     wants_review: bool,
     /// Purses that another device uses. Validators already know whose they are, so each review reads them too.
     shared: BTreeSet<PurseId>,
-    /// When those were last read, and when that device was last seen to spend.
+    /// Purses that may pay though they are in doubt, since all their channels have been found since their last refusal.
+    searched: BTreeSet<PurseId>,
+    /// When shared purses were last read, and when that device was last seen to spend.
     watched: Option<Instant>,
     rival_spent: Option<Instant>,
     /// Live channels that this run has signed on. A higher total on one is another device's.
@@ -280,6 +282,7 @@ impl Machine {
             polls: BTreeMap::new(),
             wants_review: false,
             shared: BTreeSet::new(),
+            searched: BTreeSet::new(),
             watched: None,
             rival_spent: None,
             signed_here: BTreeSet::new(),
@@ -591,6 +594,7 @@ impl Machine {
         self.record.start_over();
         self.reading = None;
         self.prepaid.clear();
+        self.searched.clear();
         self.is_verifying = false;
         self.verify();
         self.calls.values_mut().for_each(|flight| flight.is_overtaken = true);

@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use tollgate_protocol::{Amount, ByteCount, Rate};
+use tollgate_protocol::{Amount, ByteCount, Denomination, Rate};
 use tollgate_wallet::{Balance, ChannelSize};
 
 /// One client's spending at one relay.
@@ -27,7 +27,7 @@ pub struct TopUpPolicy {
 pub enum TopUp {
     /// With a successor to its channel.
     Open(ChannelSize),
-    /// By raising its channel's deposit, for this price. The fee for a small successor would be too great a part of it.
+    /// By raising its channel's deposit, for this price. Small successors would cost too much in fees, and a relay takes too few large ones.
     Renew(Amount),
 }
 
@@ -61,6 +61,8 @@ impl TopUpPolicy {
     const OPENING: Duration = Duration::from_secs(8);
     const EPOCHS_WITHOUT_LEDGER: f64 = 3.0;
     const TRUST: u64 = 16;
+    /// The most that is bought at once, since all of it must first be in notes. A larger reserve is built up in steps.
+    const STEP: Amount = Denomination::LARGEST.value();
 
     /// The size for a new relay: `usual`, unless that is over an eighth of what the wallet has free.
     pub fn first_size(usual: ChannelSize, free: Amount) -> ChannelSize {
@@ -106,7 +108,7 @@ impl TopUpPolicy {
 
     /// The successor's size. A wallet that is running out puts half of what it has in each.
     pub fn next_size(&self, means: Means) -> ChannelSize {
-        let most = means.room.min(Amount(means.free.0 / 2));
+        let most = means.room.min(Amount(means.free.0 / 2)).min(Self::STEP.max(self.first.value()));
         let affordable = ChannelSize::within(most).unwrap_or(ChannelSize::SMALLEST);
         ChannelSize::covering(self.reserve(means)).max(self.first).min(affordable)
     }
@@ -114,6 +116,9 @@ impl TopUpPolicy {
     /// The top-up for a session whose channel is not about to expire.
     pub fn top_up(&self, means: Means) -> TopUp {
         let size = self.next_size(means);
+        if size.value() == Self::STEP {
+            return TopUp::Renew(Self::STEP);
+        }
         if size >= ChannelSize::FIRST
             || means.room >= ChannelSize::FIRST.value()
                 && means.free.0 >= 2 * ChannelSize::FIRST.value().0

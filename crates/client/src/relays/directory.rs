@@ -64,7 +64,8 @@ impl Directory {
     }
 
     /// Looks for relays that are not known yet, unless that was tried very lately. The first pass is
-    /// bought whatever the need, since only a pass brings a relay's new address.
+    /// bought whatever the need, since only a pass brings a relay's new address, unless the client is
+    /// [saving fees](Self::is_saving_fees).
     pub async fn discover(&self, need: Discovery) -> Result<(), ConnectError> {
         let mut policy = self.policy().await;
         policy.handle_funded(self.wallet.channels().iter().map(|channel| channel.relay));
@@ -96,6 +97,9 @@ impl Directory {
             if has_news || need < Discovery::Buy || (is_exhausted && need < Discovery::Urgent) {
                 return Ok(());
             }
+        }
+        if need < Discovery::Ask && self.is_saving_fees().await? {
+            return Ok(());
         }
         let is_in_force = newest.is_some_and(|pass| pass.is_in_force(self.params(), self.now()));
         if policy.may_buy(need, is_in_force, Instant::now()) {
@@ -245,6 +249,16 @@ impl Directory {
             }
             sleep(pause.mul_f32(tollgate_runtime::random_range(0.25..1.0))).await;
         }
+    }
+
+    /// Whether two lanes' first passes and channels, with their renewals, would take over 5% of the wallet.
+    async fn is_saving_fees(&self) -> Result<bool, ConnectError> {
+        if self.lanes().len() == 1 {
+            return Ok(false);
+        }
+        self.treasury.ready().await?;
+        let fees = 2 * self.params().pass_fee.0 + 3 * self.params().open_fee.0;
+        Ok(fees > self.wallet.balance().total().0 / 20)
     }
 
     fn lanes(&self) -> BTreeSet<Lane> {

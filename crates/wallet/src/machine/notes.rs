@@ -18,8 +18,8 @@ use crate::refund::RefundStage;
 
 /// A user's note is at most this share of her credit, and so is her stock.
 const SHARE: u64 = 3;
-/// The stock of a light user, and of the heaviest.
-const STOCK: (u64, u64) = (2, 16);
+/// How many notes a user keeps.
+const STOCK: u64 = 2;
 
 impl Machine {
     /// Gives a withdrawal the account's newest nonce, which a payment may have moved on. That is safe while the memo
@@ -361,7 +361,9 @@ impl Machine {
         let wanted = stock.saturating_sub(held).min(Amount(room.0 - room.0 % size.value().0));
         let is_low = self.is_prober() || 2 * held.0 <= stock.0;
         let budget = self.record.in_account();
-        let sizes = sizes_for(size, shortfall, wanted, budget);
+        // Purchases that are short together take turns, though each gets all that it needs.
+        let turn = self.limit().map_or(shortfall, |_| self.largest_purchase());
+        let sizes = sizes_for(size, shortfall.min(turn), wanted, budget);
         if sizes.is_empty() && !needs_memo {
             // Credit may have come, and only a wallet that is running out has reason to look.
             let pause = EPOCHS_UNASKED * self.epoch();
@@ -387,7 +389,7 @@ impl Machine {
                 self.epoch().mul_f64(order as f64 / stock.0.max(4 * order) as f64)
             }
             Usage::Prober(_) => Duration::ZERO,
-            _ if can_wait && stock.0 <= STOCK.0 * size.value().0 => self.day() / 8,
+            _ if can_wait && self.spent_lately().0 / size.value().0 <= STOCK => self.day() / 8,
             _ => self.epoch() / 4,
         };
         // The alarm of a wallet that was running out has the same name, and may be far off.
@@ -396,8 +398,15 @@ impl Machine {
         self.is_due(Job::Withdraw, Duration::ZERO, longest)
     }
 
+    /// What was signed in the last two hours.
+    fn spent_lately(&self) -> ByteCount {
+        let epochs = self.params.channel_epochs.div_ceil(12);
+        let since = Epoch(self.now.epoch.unwrap_or_default().0.saturating_sub(epochs));
+        self.record.spending.range(since..).map(|(_, bytes)| *bytes).sum()
+    }
+
     /// The size of notes to buy, and what to keep in them, for a wallet of this much credit.
-    pub(super) fn stock(&self, total: Amount) -> (Denomination, Amount) {
+    fn stock(&self, total: Amount) -> (Denomination, Amount) {
         let share = Amount(total.0 / SHARE);
         let size = Denomination::split(share).next().unwrap_or(Denomination::SMALLEST);
         let value = size.value().0;
@@ -405,12 +414,7 @@ impl Machine {
             Usage::Idle => 0,
             Usage::Prober(per_epoch) => per_epoch.0.div_ceil(value),
             Usage::Client { has_two_lanes } => {
-                let epochs = self.params.channel_epochs.div_ceil(12);
-                let since = Epoch(self.now.epoch.unwrap_or_default().0.saturating_sub(epochs));
-                let lately: ByteCount =
-                    self.record.spending.range(since..).map(|(_, bytes)| *bytes).sum();
-                let wanted = (lately.0 / value).clamp(STOCK.0, STOCK.1);
-                wanted.min(share.0 / value).max(1 + u64::from(has_two_lanes))
+                STOCK.min(share.0 / value).max(1 + u64::from(has_two_lanes))
             }
         };
         (size, Amount(count * value))
@@ -525,6 +529,15 @@ impl Machine {
             }
             None => {}
         }
+    }
+
+    /// The most that a waiting request may spend, or else a largest note.
+    fn largest_purchase(&self) -> Amount {
+        let prices = self.requests.values().filter_map(|waiting| match waiting.request {
+            Request::Open(.., price) | Request::Renew(_, price) => Some(price),
+            _ => None,
+        });
+        prices.fold(Denomination::LARGEST.value(), Amount::max)
     }
 
     fn is_prober(&self) -> bool {

@@ -148,6 +148,8 @@ impl Machine {
                     return None;
                 };
                 let least = self.params.renewal_fee() + Denomination::SMALLEST.value();
+                // An odd price would leave the purse with less than any note, which could never go back.
+                let most = Amount(most.0 - most.0 % Denomination::SMALLEST.value().0);
                 (purse.lane, most.max(least), least)
             }
             Request::Join(_)
@@ -167,10 +169,16 @@ impl Machine {
         }
         // Such a purse may have the channel already, from an order that was given up.
         let is_unsettled = |(id, purse): (PurseId, &Purse)| {
-            purse.doubt.is_some() && (want.lane != Lane::Probe || purse.dropped.is_some())
+            let is_unsearched = purse.doubt.is_some() && !self.searched.contains(&id);
+            let may_be_wanted = |channel: &Channel| {
+                let relay = channel.terms.relay;
+                channel.stage == Stage::Unproved
+                    && matches!(want.request, Request::Open(wanted, ..) if wanted == relay)
+                    && purse.dropped.as_ref().is_some_and(|(_, relays)| relays.contains(&relay))
+            };
+            is_unsearched && (want.lane != Lane::Probe || purse.dropped.is_some())
                 || self.is_withdrawing_from(id)
-                || purse.dropped.is_some()
-                    && record.live_channels(id).any(|it| it.stage == Stage::Unproved)
+                || purse.dropped.is_some() && record.live_channels(id).any(may_be_wanted)
         };
         if self.now.epoch.is_none()
             || is_probe_early
@@ -528,6 +536,7 @@ impl Machine {
         let Some(purse) = self.record.purses.get_mut(&id) else { return false };
         let Some(order) = purse.orders.remove(&ticket) else { return false };
         purse.drop_order(ticket, &order);
+        self.searched.remove(&id);
         let incoming = purse.incoming();
         for (index, note) in order.notes.iter().filter(|(index, _)| !incoming.contains_key(index)) {
             self.record.notes.entry(*index).and_modify(|it| *it = NoteState::Shown(*note, id));

@@ -9,7 +9,7 @@ use tollgate_protocol::{
     AccountTx, Amount, ChannelId, ChannelState, Denomination, Epoch, Proof, PurseState, Transaction,
 };
 
-use super::{Job, Machine, RETRY, Request, Usage};
+use super::{Job, Machine, RETRY, Request, Usage, WATCH};
 use crate::call::Call;
 use crate::record::{Channel, Intake, Lane, NoteDoubt, Purse, PurseId, Source, Stage, Ticket};
 use crate::refund::RefundStage;
@@ -197,8 +197,8 @@ impl Machine {
             self.record.doubts.purses.remove(&id);
             let known = self.record.purses.get(&id).map(|purse| (purse.balance, purse.memo()));
             let count = live.get(&id).copied().unwrap_or(0);
-            if known.is_none() && (id.lane == Lane::Probe || id == PurseId::FORMAT_1) {
-                // Another device may have emptied it into the account since that was read.
+            if known.is_none() {
+                // Another device may have emptied or refunded it into the account since that was read.
                 self.doubt_account();
             }
             if ((state.balance, state.memo), state.channels) == (known.unwrap_or_default(), count) {
@@ -313,8 +313,18 @@ impl Machine {
                 purse.doubt = purse.doubt.map(|round| round + 1);
             }
             purse.balance = purse.balance.max(state.balance.min(purse.balance + unseen_change));
+            // A rival that keeps renewing may never let the two readings agree.
+            if count == state.channels as usize && !is_whole {
+                self.searched.insert(id);
+                if state.balance < purse.balance {
+                    purse.balance = state.balance;
+                    self.record.may_lack_credit = true;
+                    self.doubt_account();
+                }
+            }
             return false;
         }
+        self.searched.remove(&id);
         let has_fallen = state.balance < purse.balance;
         // Another run may have reclaimed its refund.
         let refund = purse.refund.as_mut().filter(|refund| refund.stage != RefundStage::Over);
@@ -444,8 +454,12 @@ impl Machine {
         if state.is_some_and(|state| !state.closed && state.terms == channel.terms) {
             channel.stage = Stage::Open(proof);
             self.hand_out_found_channel(id);
-        } else if let (Some(purse), Some(false)) = (channel.purse(), state.map(|it| it.closed)) {
-            self.pause(Job::Prove(id), RETRY.1);
+        } else if let Some((purse, state)) = channel.purse().zip(state.filter(|it| !it.closed)) {
+            // A rival has renewed it again. A channel that it keeps renewing would otherwise never be proved.
+            channel.terms = state.terms;
+            channel.stage = Stage::Open(proof);
+            self.hand_out_found_channel(id);
+            self.pause(Job::Prove(id), WATCH.0);
             self.doubt_purse(purse);
         } else {
             channel.stage = Stage::Returning;

@@ -249,11 +249,10 @@ impl Machine {
         (held > limit).then(|| held + Denomination::LARGEST.value() - limit)
     }
 
-    /// The most that a user keeps in notes and purses together: her stock, or a note for each lane and a spare.
+    /// The most that a user keeps in notes and purses together: a note for each lane and a spare.
     pub(super) fn limit(&self) -> Option<Amount> {
         let Usage::Client { has_two_lanes } = self.usage else { return None };
-        let least = (2 + u64::from(has_two_lanes)) * Denomination::LARGEST.value().0;
-        Some(self.stock(self.record.balance().total()).1.max(Amount(least)))
+        Some(Amount((2 + u64::from(has_two_lanes)) * Denomination::LARGEST.value().0))
     }
 
     /// Each step waits for up to an hour, so that its time does not join it to the last.

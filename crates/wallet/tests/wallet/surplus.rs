@@ -7,7 +7,7 @@ use std::time::Duration;
 use tokio::time::sleep;
 use tollgate_protocol::*;
 use tollgate_testkit::Fate;
-use tollgate_wallet::{ChannelSize, Origin, PaymentError, RequestId, Wallet};
+use tollgate_wallet::{ChannelSize, Lane, Origin, PaymentError, RequestId, Usage, Wallet};
 
 use crate::accounting::{CLIENT, EPOCH, FUNDS, SIZE, World};
 use crate::histories::holdings;
@@ -165,7 +165,6 @@ async fn change_that_another_device_has_put_back_unseen_is_not_taken_for_spent()
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the stock has grown")]
 async fn notes_and_purses_stay_under_the_limit_during_a_large_download() {
     let (world, wallet) = start().await;
     for _ in 0..3 {
@@ -199,4 +198,41 @@ async fn the_saved_balance_of_a_client_that_was_killed_counts_all_that_it_signed
     let at_the_kill = world.copy_of_folder();
     let saved = world.saved_balance(at_the_kill.path(), &world.chain.uplink()).await.unwrap();
     assert_eq!(saved.channels, wallet.balance().channels, "the last receipts are not counted");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_counts_the_purses_that_another_device_collects_between_two_of_its_readings() {
+    let world = World::new(FUNDS).await;
+    let first = world.wallet().await;
+    first.buy_pass(Lane::Direct).await.unwrap();
+    let is_cut = Arc::new(AtomicBool::new(true));
+    let cut = is_cut.clone();
+    let fate = move |request: &rpc::Request| match request.transaction() {
+        Some(Transaction::Query { query: Query::Purses(_), .. }) if cut.load(Relaxed) => {
+            Fate::LoseRequest
+        }
+        _ => Fate::Answer,
+    };
+    // Two more memos say that format 1's purse is empty. A question about that one has the account read again anyway.
+    for _ in 0..2 {
+        first.expect(CLIENT);
+        sleep(20 * EPOCH).await;
+        first.expect(Usage::Idle);
+        first.release(first.balance().account).await.unwrap();
+    }
+    let folder = tempfile::tempdir().unwrap();
+    let restored = world.wallet_in(folder.path(), world.chain.uplink_with(fate)).await;
+    assert_eq!(restored.known_balance_within(EPOCH).await, None);
+    first.collect().await.unwrap();
+    is_cut.store(false, Relaxed);
+    assert_eq!(restored.known_balance_within(EPOCH).await.unwrap().total(), in_account(&world));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_renewal_at_an_odd_price_leaves_nothing_that_cannot_be_collected() {
+    let (world, wallet) = start().await;
+    let channel = world.open(&wallet).await.unwrap();
+    wallet.renew_channel(channel.key.id(), Amount(5_000_001)).await.unwrap();
+    wallet.collect().await.unwrap();
+    assert_eq!(in_notes_and_purses(&world), Amount::ZERO);
 }
