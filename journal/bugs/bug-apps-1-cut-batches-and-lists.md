@@ -8,5 +8,5 @@
 - **Fix.** A batch that is used, listed or over a day old is refused once, with its name. A run ends when later payments cover its other lines, after one refusal. A campaign's links say so.
 - **Tests.** `an_equal_order_asks_once_if_the_links_of_one_that_was_cut_short_may_be_out`, `a_list_that_was_finished_without_its_sent_lines_is_paid_whole_when_it_is_wanted_again`, `a_campaign_whose_file_is_lost_is_not_taken_back_with_the_single_gifts`.
 - **Cost.** One question in each case.
-- **Rejected, and wrong guesses.** Ending such a run silently would pay its first lines twice when an interrupted `--again` is resumed after an unrelated, equal payment.
+- **Rejected, and wrong guesses.** Ending such a run silently would pay its first lines twice when an interrupted `--again` is resumed after an unrelated, equal payment. One refusal was not enough either: a plain rerun a day later paid them twice (purses 1), so such a list now always needs `--again`.
 - **What is left.** c20f3a7e marked no link. If its campaign's file is lost, repeat the campaign's command before reclaiming single gifts.

@@ -1,9 +1,11 @@
-# J113: A killed client's saved balance is too high
+# J113: A balance is too high after a kill, or beside a second device
 
-**Open.**
+**Partly fixed.**
 
 - **Found by** an outside test.
-- **How it showed.** It lacks what was signed in the last 20 s, and says "at most".
-- **Cause.** Signed totals are saved every 20 s. Asking the ledger about channels beside the account would link them.
-- **Tests.** `the_saved_balance_of_a_client_that_was_killed_counts_all_that_it_signed` is expected to fail.
-- **What is left.** No fix was tried. It needs a write before each receipt, which is on the hot path.
+- **How it showed.** It lacked what was signed in the last 20 s.
+- **Cause.** Signed totals were saved every 20 s. Asking the ledger about channels beside the account would link them.
+- **Fix.** Each total is written to its slot in the file `totals` before its receipt leaves. There is no sync, so it outlives a kill and not a power cut.
+- **Tests.** `the_saved_balance_of_a_client_that_was_killed_counts_all_that_it_signed`, `a_closed_channels_slot_is_used_again_and_a_damaged_slot_gives_no_total`.
+- **Cost.** A seek and a write of 48 bytes for each receipt.
+- **What is left.** What a second device has spent is [N193](bug-n193-a-running-copy-counts-spent-credit.md).

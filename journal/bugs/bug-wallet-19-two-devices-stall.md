@@ -1,6 +1,6 @@
 # wallet 19: Two busy devices with one phrase stall each other
 
-**Partly fixed.**
+**Fixed.**
 
 - **Found by** an outside test.
 - **How it showed.** After about 40 channels in one epoch, a download got nothing for 25 s.
@@ -8,5 +8,6 @@
 - **Fix.** Each round also reads up to 64 nonces after the last known one, in the epochs whose tickets are still valid.
 - **Tests.** `two_devices_that_open_many_channels_in_one_epoch_do_not_hold_each_other_up`.
 - **What failed, and wrong guesses.** Moving the search's start, and not adding to it, would miss the gaps that refused orders leave.
-- **Result.** In one run of 10 GB on busy cores, the longest stall was 11 s. It was not traced.
-- **What is left.** On a heavily loaded machine, a later outside run still left one device 20 s without a byte. That was not traced, and has no test.
+- **A second cause.** Stalls of 20 s remained. A trace showed the other device renewing ten times a second. A check reads the channels and then the purse, and a renewal between the two made it start again. And a proof was thrown away if its deposit had risen since the check, while any unproved channel held up all purchases.
+- **Its fix.** A purse may pay once all its channels are found, though its balance is still in doubt. A proof with a higher deposit is taken. Only an opening at the same relay waits for an unproved channel. `a_device_that_renews_all_the_time_does_not_hold_up_the_others_openings` shows it. We had expected the search's size to be the cause, and it was not: each took 50 ms.
+- **Result.** In 11.8 GB, the longest stall was 1 s.

@@ -56,7 +56,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | wallet 4 | `pass-on --stop` does not stop | Fixed: [entry](bug-wallet-4-pass-on-stop-ignored.md) |
 | wallet 5 | `/v1/invite` answers 503 for ever for a paid gift | Fixed: [entry](bug-known-3-restored-wallet-pays-twice.md) |
 | wallet 6 | A killed reclaim shows a returned gift as taken | Fixed: [entry](bug-wallet-6-killed-reclaim-says-taken.md) |
-| wallet 7 | A gift that finds no relay costs 25 MiB | Partly fixed: [entry](bug-wallet-7-no-relay-costs-credit.md). Expected to fail: `finding_no_relay_costs_nothing` |
+| wallet 7 | A gift that finds no relay costs 25 MiB | Fixed: [entry](bug-wallet-7-no-relay-costs-credit.md) |
 | wallet 8 | An interrupted gift is paid for twice | Fixed: [entry](bug-wallet-8-interrupted-gift-pays-twice.md) |
 | wallet 9 | The balance counts notes twice after a new era | Fixed: [entry](bug-wallet-9-notes-counted-twice.md) |
 | wallet 10 | A transfer of `pass-on` is in no log | Fixed: [entry](bug-wallet-10-pass-on-unlogged.md) |
@@ -66,9 +66,9 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | wallet 14 | A flipped bit in the history makes `send --id` pay twice | Fixed: [entry](bug-known-3-restored-wallet-pays-twice.md) |
 | wallet 15 | The gift after a full disk is never listed | Fixed: [entry](bug-wallet-11-gifts-file-names-no-giver.md) |
 | wallet 16 | `send-list` silently skips a row of `#N/A` | Fixed: [entry](bug-wallet-16-spreadsheet-error-skipped.md) |
-| wallet 17 | Prepaid credit comes back late, and some never | Open ([entry](bug-wallet-17-prepaid-stays-out.md)). Expected to fail: `collecting_brings_back_what_a_stopped_client_had_prepaid` |
-| wallet 18 | The stated bounds on fees and prepayment fail | Partly fixed: [entry](bug-wallet-18-stated-bounds.md). Expected to fail: `notes_and_purses_stay_under_the_limit_during_a_large_download` |
-| wallet 19 | Two devices with one phrase stall each other | Partly fixed: [entry](bug-wallet-19-two-devices-stall.md) |
+| wallet 17 | Prepaid credit comes back late, and some never | Fixed: [entry](bug-wallet-17-prepaid-stays-out.md) |
+| wallet 18 | The stated bounds on fees and prepayment fail | Fixed: [entry](bug-wallet-18-stated-bounds.md) |
+| wallet 19 | Two devices with one phrase stall each other | Fixed: [entry](bug-wallet-19-two-devices-stall.md) |
 | swaps 1 | A second payment stays in the vault | Fixed: [entry](bug-swaps-1-second-payment-stays.md) |
 | swaps 2 | An unpaid order makes later purchases dearer | Fixed: [entry](bug-swaps-2-unpaid-order-dearer.md) |
 | swaps 3 | A new price silently voids open orders | Fixed: [entry](bug-swaps-3-price-change-voids-orders.md) |
@@ -200,6 +200,9 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | apps 2 | A batch's listed links are handed out again | Fixed: [entry](bug-apps-1-cut-batches-and-lists.md) |
 | apps 3 | `send-list --again` skips the lines of a run that was cut short | Fixed: [entry](bug-apps-1-cut-batches-and-lists.md) |
 | apps 4 | `gifts reclaim single` takes a campaign whose file is lost | Fixed: [entry](bug-apps-1-cut-batches-and-lists.md) |
+| apps 10 | `sell --id` sells again from a second copy of the key | Fixed: [entry](bug-apps-10-named-sale-made-twice.md) |
+| purses 1 | A cut list that others finished is paid twice a day later | Fixed: [entry](bug-apps-1-cut-batches-and-lists.md) |
+| purses 2 | Under version 2, any payment lifts a restored key's guard | Same as known 3 |
 | restores 1 | Witnesses of the last release cosign blocks of which they keep no copy | Fixed: [entry](bug-restores-1-old-witnesses-lose-blocks.md) |
 | scores 1 | A full, busy relay scores a seventh of its link | Fixed: [entry](bug-scores-1-probes-lose-their-priority.md) |
 | scores 2 | `deny_hosts` takes a busy exit's score, and stalls its users | Fixed: [entry](bug-scores-1-probes-lose-their-priority.md) |
@@ -267,10 +270,10 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | J51 | Timing links an account to its purses | Open ([entry](bug-n130-restore-shows-live-notes.md)) |
 | J52 | Two hops exceed the allowance of fees | Open |
 | J53 | A sponsor cannot call back a vanished relay's stake | Open ([entry](bug-j53-vanished-relays-stake.md)). Expected to fail: `a_sponsor_gets_back_the_stake_of_a_relay_that_has_vanished` |
-| J54 | Campaigns misread titles, miscount and buy passes again | Open. Expected to fail: `a_campaign_that_is_refused_for_want_of_relays_is_not_listed` |
+| J54 | Campaigns misread titles, miscount and buy passes again | Partly fixed: [entry](bug-wallet-7-no-relay-costs-credit.md). No fix possible for a title among labels, or for passes whose proofs have expired |
 | J55 | A damaged link beside a whole one is ignored; `redeem` drops relays | Fixed: [entry](bug-field-link-within-a-message.md) |
 | J56 | A recovery never ends if eras last seconds | Open ([entry](bug-n198-recovery-begins-again.md)) |
-| J57 | The wallet's random histories have run too few seeds | Open |
+| J57 | The wallet's random histories have run too few seeds | Fixed: [entry](bug-j57-random-histories.md) |
 | J58 | A halt of the token's chain gives a buyer both halves | Open ([entry](bug-j58-chain-halts-after-claim.md)). Expected to fail: `a_halt_of_the_chain_from_the_claim_until_the_deadline_does_not_give_the_buyer_both_halves` |
 | J59 | Exchanges forget the orders that they watch | Fixed: [entry](bug-j59-orders-only-in-memory.md) |
 | J60 | A declined sale waits 30 hours; the history lacks swaps | Partly fixed: [entry](bug-j60-declined-sale-and-history.md) |
@@ -326,7 +329,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | J110 | After a restore, an exit may have seen the user's address | No fix possible: the new device holds the same bytes whether or not the dial was made ([entry](bug-p8-forgotten-dials.md)). Expected to fail: `a_relay_that_a_lost_device_only_dialled_is_not_the_exit` |
 | J111 | Former validators read a returning user's passes | Open ([entry](bug-k16-old-keys-and-lists.md)). Expected to fail: `half_of_a_past_committee_that_replays_an_old_checkpoint_reads_no_pass`, `a_former_validator_reads_no_request_of_a_client_whose_clock_is_behind` |
 | J112 | One relay and one validator confine a newcomer | No fix possible: all that she hears comes from the two, and they need only keep silent ([entry](bug-k15-one-validator-deals.md)). Expected to fail: `a_newcomer_whose_only_relay_forwards_to_a_lying_validator_learns_of_others` |
-| J113 | A balance is too high after a kill, or beside a second device | Open ([entry](bug-j113-killed-client-shows-too-much.md)). Expected to fail: `the_saved_balance_of_a_client_that_was_killed_counts_all_that_it_signed`, `a_running_wallet_does_not_show_what_a_copy_has_spent_on_their_channel` |
+| J113 | A balance is too high after a kill, or beside a second device | Partly fixed: [entry](bug-j113-killed-client-shows-too-much.md). Left: a second device. Expected to fail: `a_running_wallet_does_not_show_what_a_copy_has_spent_on_their_channel` |
 | J114 | A relay that loses its disk exceeds its quota | Open ([entry](bug-n67-quota-after-a-lost-disk.md)). Expected to fail: `an_empty_disk_gives_no_new_quota_to_a_relay_that_cannot_reach_the_ledger` |
 | J115 | An application that has closed is not told of a cut upload | Open ([entry](bug-n202-a-stop-cuts-an-answered-upload.md)). Expected to fail: `an_application_that_has_had_a_whole_answer_learns_that_a_kill_has_cut_its_upload` |
 | J116 | An epoch with no copy left cannot be checked | No fix possible: no copy exists. `verify` names the epoch ([entry](bug-n164-damaged-before-a-restart.md)) |

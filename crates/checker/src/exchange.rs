@@ -28,7 +28,9 @@ pub(crate) fn sent(network: &Network, request: &Request) -> Vec<Entry> {
             Action::Unbond(role) if signed.verify(network.id()).is_ok() => {
                 vec![Entry::Unbonded { account: signed.signer(), role }]
             }
-            Action::Swap(SwapAction::Lock(terms)) if signed.verify(network.id()).is_ok() => {
+            Action::Swap(SwapAction::Lock(terms) | SwapAction::NamedLock(terms, _))
+                if signed.verify(network.id()).is_ok() =>
+            {
                 let from = signed.signer();
                 let locking = Entry::Locking(from, terms.into());
                 vec![

@@ -76,9 +76,9 @@ impl Treasury {
     }
 
     /// Keeps sessions that open channels together from each taking all that may be prepaid.
-    pub fn reserve(&self, size: ChannelSize) -> Reservation<'_> {
-        *self.reserved.lock() += size.value();
-        Reservation(self, size.value())
+    pub fn reserve(&self, price: Amount) -> Reservation<'_> {
+        *self.reserved.lock() += price;
+        Reservation(self, price)
     }
 
     /// The balance once the channels that are being opened are open.
@@ -163,7 +163,7 @@ mod tests {
         let treasury = Treasury::new(wallet, ChannelSize::FIRST.value().buys(), Hops::Auto);
         treasury.open();
         let first = treasury.ready().await.unwrap();
-        let _opening = treasury.reserve(first);
+        let _opening = treasury.reserve(first.value());
         let second = treasury.ready().await.unwrap();
         assert!((first.value() + second.value()).0 <= FUNDS.0 / 5);
     }

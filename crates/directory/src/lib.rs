@@ -270,6 +270,13 @@ impl Directory {
         Ok(self.descriptors(dealt.into_iter().chain(moved)))
     }
 
+    /// The relays at certified addresses that one pass would show. If there are none, no pass shows any.
+    pub fn any_deal(&self, now: Timestamp) -> Result<Vec<Signed<Descriptor>>, RpcError> {
+        let mut dealt = self.deal(PublicKey([0; 32]), now)?;
+        dealt.retain(|relay| relay.unverified().prefix.is_some());
+        Ok(dealt)
+    }
+
     /// A few other relays that take connections, for a relay that may not.
     pub fn meet(
         &self,

@@ -23,7 +23,10 @@ impl BlockRun<'_> {
             self.state.accounts.check_nonce(self.now, id, tx)?;
             if let Err(refusal) = self.act(id, &tx.action) {
                 let is_payment = tx.action.transfer().is_some()
-                    || matches!(tx.action, Action::Swap(SwapAction::Lock(_)));
+                    || matches!(
+                        tx.action,
+                        Action::Swap(SwapAction::Lock(_) | SwapAction::NamedLock(..))
+                    );
                 if is_payment
                     && matches!(refusal, Refusal::InsufficientFunds { .. })
                     && self.state.upgrades.version() >= Version::THIRD

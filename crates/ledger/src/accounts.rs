@@ -236,9 +236,10 @@ impl Accounts {
     ) {
         self.use_nonce(now, id);
         let mut names = action.names().map(|name| AccountTx::name_id(id, name));
-        if let Some(((to, amount), name_id)) = action.transfer().zip(names.next()) {
-            let terms = AccountTx::payment_id(name_id, to, amount);
-            for digest in [transaction, name_id, terms].into_iter().chain(names) {
+        if let Some(name_id) = names.next() {
+            let terms =
+                action.transfer().map(|(to, amount)| AccountTx::payment_id(name_id, to, amount));
+            for digest in [transaction, name_id].into_iter().chain(terms).chain(names) {
                 self.executed.insert(Deadline::NEVER, digest);
             }
         } else {

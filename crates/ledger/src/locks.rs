@@ -46,7 +46,13 @@ impl Locks {
 impl BlockRun<'_> {
     pub fn swap_action(&mut self, by: AccountId, action: &SwapAction) -> Result<(), Refusal> {
         match action {
-            SwapAction::Lock(terms) => self.lock(by, *terms),
+            // A lock that is there already takes no fee, which a name must pay.
+            SwapAction::NamedLock(terms, _)
+                if self.state.locks.get(LockId::of(by, terms.tag)).is_some() =>
+            {
+                Err(Refusal::Malformed)
+            }
+            SwapAction::Lock(terms) | SwapAction::NamedLock(terms, _) => self.lock(by, *terms),
             SwapAction::Refund(id) => self.refund_lock(by, *id),
             SwapAction::Offer(offer) => self.list_offer(by, offer),
         }

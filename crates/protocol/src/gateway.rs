@@ -174,6 +174,7 @@ fn may_be_forwarded(request: &Request) -> bool {
                 | Request::Inquire(_)
                 | Request::Head(_)
                 | Request::Mirrors
+                | Request::HasRelays
         ),
     }
 }

@@ -101,6 +101,8 @@ message! {
         CopyPart(Digest),
         /// Gives a validator the copies that its `Behind` asked for. The last piece is answered like `Testify`.
         ReturnCopies(Box<Signed<crate::ReturnedCopies>>),
+        /// Whether a pass would show any relay. From version 3.
+        HasRelays,
     }
 
     /// What a validator answers. The variants follow those of [`Request`].
@@ -145,6 +147,7 @@ message! {
         Withdrawn(Proof, Vec<BlindSignature>),
         Mirrors(Signed<MirrorList>),
         CopyPart(Vec<u8>),
+        HasRelays(bool),
     }
 
     /// Why one validator, or the relay in between, gave no answer. Nothing certifies it.
@@ -228,6 +231,7 @@ impl Response {
             | Self::Behind(_)
             | Self::Clock(_)
             | Self::Mirrors(_)
+            | Self::HasRelays(_)
             | Self::CopyPart(_)
             | Self::Eras(_) => EraNumber::GENESIS,
         }

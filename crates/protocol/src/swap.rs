@@ -33,6 +33,8 @@ message! {
         Refund(LockId),
         /// Lists an offer for a transfer's fee, or replaces its listed one for a renewal's.
         Offer(Box<Offer>),
+        /// A lock that needs, and uses up, a name as a [named transfer](crate::Action::NamedTransfer) does.
+        NamedLock(LockTerms, Digest),
     }
 
     /// What anyone can do, with no account.

@@ -215,10 +215,12 @@ impl Action {
         }
     }
 
-    /// A transfer's name and then its alias, if it has them.
+    /// Its name and then its alias, if it has them.
     pub fn names(&self) -> impl Iterator<Item = Digest> + use<> {
         let names = match *self {
-            Self::NamedTransfer { name, .. } => [Some(name), None],
+            Self::NamedTransfer { name, .. } | Self::Swap(SwapAction::NamedLock(_, name)) => {
+                [Some(name), None]
+            }
             Self::AliasedTransfer { name, alias, .. } => [Some(name), Some(alias)],
             _ => [None, None],
         };

@@ -121,7 +121,9 @@ impl Transaction {
                 | Action::Approve(_)
                 | Action::Evict(_)
                 | Action::Collect => Version::FIRST,
-                Action::NamedTransfer { .. } | Action::AliasedTransfer { .. } => Version::THIRD,
+                Action::NamedTransfer { .. }
+                | Action::AliasedTransfer { .. }
+                | Action::Swap(SwapAction::NamedLock(..)) => Version::THIRD,
             },
             Self::Query { query, .. } => match query {
                 Query::Relay(_) | Query::Roots(_) | Query::Generations => Version::FIRST,

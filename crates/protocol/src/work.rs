@@ -143,7 +143,9 @@ impl Transaction {
                 Action::Transfer { .. }
                 | Action::NamedTransfer { .. }
                 | Action::AliasedTransfer { .. } => TRANSFER,
-                Action::Swap(SwapAction::Lock(_) | SwapAction::Refund(_)) => TRANSFER,
+                Action::Swap(
+                    SwapAction::Lock(_) | SwapAction::NamedLock(..) | SwapAction::Refund(_),
+                ) => TRANSFER,
                 _ => RECORD,
             },
             Self::Reports(reports) => reports_us(reports.unverified()),

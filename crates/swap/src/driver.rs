@@ -223,7 +223,14 @@ impl Driver {
         let order = swap.order;
         let act = |action| ledger::act(uplink, key, tollgate_protocol::Action::Swap(action));
         match action {
-            Action::Lock(terms) => act(SwapAction::Lock(terms)).await?,
+            Action::Lock(terms) => {
+                // Credit that has been paid for is locked again whatever became of its name.
+                let is_named =
+                    order.side() == Side::Sell && !swap.notes.is_unnamed && !swap.has_revealed();
+                let name = ledger::name_of_sale(uplink, order.nonce).filter(|_| is_named);
+                act(name.map_or(SwapAction::Lock(terms), |name| SwapAction::NamedLock(terms, name)))
+                    .await?
+            }
             Action::TakeBack => act(SwapAction::Refund(order.id())).await?,
             Action::Unlock(preimage) => ledger::unlock(uplink, order.id(), preimage).await?,
             Action::Post(message) if posted.iter().any(|(known, _)| *known == message) => {}

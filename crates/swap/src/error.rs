@@ -31,7 +31,7 @@ pub enum SwapError {
         "the swap contract is being deployed; trading starts once the chain has made that final"
     )]
     Deploying,
-    #[error("that id has been used for another swap")]
+    #[error("that id has been used for another swap, here or by another copy of this key")]
     ReusedId,
     #[error(
         "this wallet has lately sold {0} already; to sell as much again, add --id and a new name"

@@ -5,8 +5,9 @@ use std::time::Duration;
 use tokio::time::timeout;
 use tollgate_protocol::rpc::RpcError;
 use tollgate_protocol::{
-    AccountId, Action, Checkpoint, Letter, ListedOffer, LockId, LockState, Preimage, Query,
-    SecretKey, SwapQuery, SwapTx, Timestamp, Transaction, TxResult, codec,
+    AccountId, AccountTx, Action, Checkpoint, Digest, Letter, ListedOffer, LockId, LockState,
+    Preimage, Query, SecretKey, SwapQuery, SwapTx, Timestamp, Transaction, TxResult, Version,
+    codec,
 };
 use tollgate_uplink::{Answer, CallError, Uplink};
 
@@ -75,6 +76,25 @@ pub async fn unlock(uplink: &Uplink, id: LockId, preimage: Preimage) -> Result<(
 /// Only for an action that does no harm if it runs again under another nonce.
 pub async fn act(uplink: &Uplink, key: &SecretKey, action: Action) -> Result<(), CallError> {
     in_time(async { uplink.submit(uplink.sign_order(key, action).await?).await }).await.map(drop)
+}
+
+/// The name under which the ledger remembers that a customer has locked credit for the order with this nonce, if it
+/// takes names.
+pub fn name_of_sale(uplink: &Uplink, nonce: [u8; 16]) -> Option<Digest> {
+    let has_names = uplink.latest().is_some_and(|tip| tip.version >= Version::THIRD);
+    has_names.then(|| Digest::of("tollgate/swap/name/1", &nonce))
+}
+
+pub async fn has_used(
+    uplink: &Uplink,
+    account: AccountId,
+    name: Digest,
+) -> Result<bool, CallError> {
+    let query = Query::Executed(vec![AccountTx::name_id(account, name)]);
+    match in_time(uplink.submit(Transaction::query(query))).await?.result {
+        TxResult::Executed(answers) => Ok(answers == [true]),
+        _ => Err(CallError::Forged),
+    }
 }
 
 async fn read(uplink: &Uplink, query: SwapQuery) -> Result<Answer, CallError> {

@@ -84,7 +84,7 @@ impl Driver {
         if self.ways.account.network().genesis().version < Version::THIRD
             && account.memo.is_none()
             && account.bonds.is_empty()
-            && outbox.may_lack_unnamed(self.keys.id(), account.next_nonce)
+            && outbox.may_lack_unnamed(self.keys.id(), account.next_nonce, now)
             && outbox.ask_once(request, now)
         {
             return Err(PaymentError::MayRepeat(

@@ -368,13 +368,25 @@ impl Outbox {
         self.put(Entry { outcome: Outcome::NotDone, serial: Some(serial), ..entry });
     }
 
-    /// Whether the account's last transaction is none of these, and none of these ran under a name. The account may
-    /// then have made payments that neither this record nor the ledger knows of.
-    pub fn may_lack_unnamed(&self, signer: AccountId, next_nonce: u64) -> bool {
-        let live = self.entries().filter(|entry| entry.outcome != Outcome::NotDone);
-        let mut own = live.flat_map(|entry| &entry.order).filter(|order| signer == order.signer());
-        !next_nonce.is_multiple_of(AccountState::NONCES_PER_LOG)
-            && !own.any(|order| is_remembered(order) || order.unverified().nonce + 1 >= next_nonce)
+    /// Whether the account has transactions that are not among these, and that may have had no names. Repeats of those
+    /// are expected for a week after the first of these that has one.
+    pub fn may_lack_unnamed(&self, signer: AccountId, next_nonce: u64, now: Timestamp) -> bool {
+        let mut end = next_nonce;
+        let mut known = BTreeSet::new();
+        for entry in self.entries().filter(|entry| entry.outcome != Outcome::NotDone) {
+            let Some(order) = entry.order.as_ref().filter(|it| signer == it.signer()) else {
+                continue;
+            };
+            known.insert(order.unverified().nonce);
+            if is_remembered(order) {
+                if now.ms_since(entry.time) > 7 * DAY_MS {
+                    return false;
+                }
+                end = end.min(order.unverified().nonce);
+            }
+        }
+        let first = next_nonce - next_nonce % AccountState::NONCES_PER_LOG;
+        (first..end).any(|nonce| !known.contains(&nonce))
     }
 
     /// Notes that the user is being asked about a request that has no transaction. It says `false` if she just was.

@@ -42,6 +42,13 @@ pub enum Relays {
 }
 
 impl Relays {
+    /// Has the relays of a client that is not running close its channels.
+    pub(crate) async fn release_channels(&self, wallet: &Wallet) {
+        if let Self::Saved(access) = self {
+            access.release_channels(wallet).await;
+        }
+    }
+
     fn invitation(&self) -> anyhow::Result<Invitation> {
         let invitation = match self {
             Self::Client(client) => client.invitation(),

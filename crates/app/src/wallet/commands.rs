@@ -296,10 +296,14 @@ impl Session {
             ownership => ownership?,
         };
         // The session's uplink may lead through the owner, which is now this wallet.
-        let (uplink, _relays) = self.owner.find_ledger(&ownership).await?;
+        let (uplink, relays) = self.owner.find_ledger(&ownership).await?;
         let (wallet, _owner) = Owner::with_wallet(&ownership, self.key.clone(), data, &uplink)?;
         let _progress = spinner(COLLECTING);
-        let collected = owner::collect(&wallet).await;
+        let mut collected = owner::collect(&wallet).await;
+        if !self.files.is_prober && collected.as_ref().is_ok_and(|it| it.channels > Amount::ZERO) {
+            relays.release_channels(&wallet).await;
+            collected = owner::collect(&wallet).await;
+        }
         wallet.stop().await?;
         collected.map(Some)
     }

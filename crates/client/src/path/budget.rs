@@ -166,8 +166,10 @@ mod tests {
         for mbps in [5, 50, 200] {
             let (sizes, stalled) = download(Rate::mbps(mbps), 6000);
             assert_eq!(stalled, 0, "at {mbps} Mbps");
-            assert!(sizes.is_sorted() && sizes.len() < 12, "at {mbps} Mbps: {sizes:?}");
-            assert!(sizes.last() > Some(&ChannelSize::FIRST));
+            // Whole steps are renewals.
+            let opened = sizes.iter().filter(|size| size.value() != TopUpPolicy::STEP);
+            assert!(sizes.is_sorted() && opened.count() < 12, "at {mbps} Mbps: {sizes:?}");
+            assert_eq!(sizes.last().unwrap().value(), TopUpPolicy::STEP);
         }
     }
 

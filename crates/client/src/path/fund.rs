@@ -285,6 +285,7 @@ impl<'a> ChannelFunder<'a> {
         let means = self.means(status);
         let lasting = status.channels.iter().rfind(|channel| !self.is_passing(channel));
         if let (TopUp::Renew(price), Some(channel)) = (self.budget.top_up(means), lasting) {
+            let _reserved = self.treasury.reserve(price);
             match self.wallet.renew_channel(channel.terms.id, price).await {
                 // It has closed, or its purse is spent.
                 Err(error)
@@ -296,7 +297,7 @@ impl<'a> ChannelFunder<'a> {
     }
 
     async fn open_channel(&self, size: ChannelSize) -> Result<Funding, WalletError> {
-        let _reserved = self.treasury.reserve(size);
+        let _reserved = self.treasury.reserve(size.value());
         let relay = self.session.relay();
         if self.lane == Lane::Hidden {
             let log = self.paths.roster.lock().dial_log.clone();

@@ -8,6 +8,7 @@ mod greeting;
 pub(crate) mod links;
 mod longevity;
 pub(crate) mod membership;
+mod release;
 pub(crate) mod roster;
 
 use tollgate_session::paths::{EndCause, Stall};

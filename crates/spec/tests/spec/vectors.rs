@@ -345,6 +345,7 @@ fn requests(examples: &Examples) -> Vec<Request> {
         Request::Heartbeat(examples.descriptor().into()),
         Request::Withdraw(examples.withdrawal()),
         Request::Mirrors,
+        Request::HasRelays,
         Request::ReportBlocking(examples.blocking_report()),
         Request::CopyPart(Digest([17; 32])),
         Request::ReturnCopies(examples.sign(&examples.relay, returned_copies(examples)).into()),
@@ -481,6 +482,7 @@ fn responses(examples: &Examples) -> Vec<Response> {
             vec![authority.mint(examples.note_request(0))],
         ),
         Response::Mirrors(examples.mirror_list()),
+        Response::HasRelays(true),
         Response::CopyPart(vec![17; 4]),
     ]
 }

@@ -97,6 +97,12 @@ impl Customer {
             return Ok(self.report(&swap));
         }
         let decimals = self.check_sale(chain, sale).await?;
+        if let Some(name) = id.and_then(|id| ledger::name_of_sale(&self.uplink, self.nonce(id)))
+            && ledger::has_used(&self.uplink, self.key.id(), name).await?
+            && self.earlier(request)?.is_none()
+        {
+            return Err(SwapError::ReusedId);
+        }
         let needed = credit.saturating_add(self.uplink.network().params().transfer_fee());
         let owed = self.credit_owed().await?;
         let balance = ledger::in_time(self.uplink.account(self.key.id())).await?.balance;

@@ -92,3 +92,21 @@ async fn on_anvil_a_sale_is_never_both_called_off_and_copied_to_a_relays_own_fol
         assert_eq!((is_copied, is_called_off), (can_write_beside_key, !can_write_beside_key));
     }
 }
+
+#[tokio::test]
+async fn on_anvil_an_id_is_sold_once_by_copies_of_a_key_that_ask_at_once_or_later() {
+    let (rig, _exchange) = market().await;
+    let sell_from = async |folder| {
+        let copy =
+            Customer::new(key("volunteer"), rig.ledger.uplink(), rig.folder.path().join(folder));
+        copy.use_node(&rig.evm.url()).await.unwrap();
+        copy.sell("rent", Amount(2 * GB), rig.sale()).await.map(|_| copy)
+    };
+    let balance = || rig.ledger.ledger(|ledger| ledger.account(key("volunteer").id())).balance;
+    let before = balance();
+    for copy in [sell_from("one").await.unwrap(), sell_from("two").await.unwrap()] {
+        copy.advance().await.ok();
+    }
+    assert_eq!((before - balance()).0 / GB, 2);
+    assert!(matches!(sell_from("three").await, Err(SwapError::ReusedId)));
+}

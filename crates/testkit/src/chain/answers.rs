@@ -110,6 +110,10 @@ impl Chain {
                 self.announce(*descriptor)?;
                 self.sight(relay, from)
             }
+            Request::HasRelays => {
+                let dealt = self.list(|state, now| state.directory.any_deal(now))?;
+                Response::HasRelays(dealt != Response::Listings(Vec::new()))
+            }
             Request::Discover(pass) => {
                 self.list(|state, now| state.directory.discover(&pass, now))?
             }

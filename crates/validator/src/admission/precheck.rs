@@ -41,7 +41,9 @@ pub fn precheck(ledger: LedgerView, transaction: &Transaction) -> Result<(), Ref
                     let is_empty = is_unused(Voucher::account_of(*sponsor, *key));
                     return if is_empty { Err(Refusal::SpentVoucher) } else { Ok(()) };
                 }
-                Action::Swap(SwapAction::Lock(terms)) => terms.amount,
+                Action::Swap(SwapAction::Lock(terms) | SwapAction::NamedLock(terms, _)) => {
+                    terms.amount
+                }
                 // An account that has locked all its credit is soon forgotten, and must still get its refund.
                 Action::Swap(_) => return Ok(()),
                 Action::Deposit(_) => return Err(Refusal::Malformed),

@@ -191,6 +191,10 @@ impl Validator {
                 Response::Announced
             }
             Request::Heartbeat(descriptor) => Box::pin(self.heartbeat(*descriptor, from)).await?,
+            Request::HasRelays => {
+                self.charge_lookup(from)?;
+                Response::HasRelays(Box::pin(self.directory.has_relays()).await?)
+            }
             Request::Mirrors => {
                 self.charge_lookup(from)?;
                 Response::Mirrors(self.blocking.mirrors())

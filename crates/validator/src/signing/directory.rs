@@ -225,6 +225,11 @@ impl DirectoryService {
         self.list(move |directory| directory.discover(&request, now)).await
     }
 
+    pub async fn has_relays(&self) -> Result<bool, RpcError> {
+        let now = self.context.tip().time;
+        Ok(!self.pick(move |directory| directory.any_deal(now)).await?.is_empty())
+    }
+
     pub async fn locate(&self, request: Signed<Locate>) -> Result<Vec<Listing>, RpcError> {
         let draw = self.context.ledger.read().await.draw().cloned();
         let census = self.context.ledger.read().await.census().cloned();

@@ -6,8 +6,9 @@
 use std::collections::BTreeSet;
 
 use futures::{StreamExt, stream};
+use tollgate_protocol::rpc::{Request, Response};
 use tollgate_protocol::{
-    AccountTx, Descriptor, Discover, ExitPolicy, Mirror, Pay, Purchase, Signed,
+    AccountTx, Descriptor, Discover, ExitPolicy, Mirror, Pay, Purchase, Signed, Version,
 };
 
 use super::file::{Saved, Step, Tickets};
@@ -53,6 +54,7 @@ impl Wallet {
         if wanted.is_empty() {
             return Ok(());
         }
+        self.ensure_relays().await?;
         let life = self.latest_epoch()..=self.latest_epoch().plus(AccountTx::LIFE_EPOCHS);
         let tickets = saved.tickets.filter(|tickets| life.contains(&tickets.valid_through));
         let tickets = tickets.unwrap_or_else(|| Tickets {
@@ -62,7 +64,7 @@ impl Wallet {
         saved.record(self, Step::Buying(tickets)).await?;
         let mirrors = self.account_uplink().mirrors(&BTreeSet::new()).await;
         let mirrors = &Vec::from_iter(mirrors.unwrap_or_default());
-        // Only a pass shows whether any relay is listed, so the first is bought alone.
+        // Under version 2, only a pass shows whether any relay is listed, so the first is bought alone.
         let wanted = Vec::from_iter(wanted);
         for wanted in [wanted[..1].to_vec(), wanted[1..].to_vec()] {
             let deals = stream::iter(wanted).map(|deal| self.buy_deal(tickets, deal, mirrors));
@@ -73,6 +75,20 @@ impl Wallet {
             }
         }
         Ok(())
+    }
+
+    /// Fails if each validator that answers says that a pass would show no relay.
+    pub(super) async fn ensure_relays(&self) -> Result<(), CampaignError> {
+        let uplink = self.account_uplink();
+        if uplink.latest().is_none_or(|tip| tip.version < Version::THIRD) {
+            return Ok(());
+        }
+        let none = Response::HasRelays(false);
+        if uplink.ask(&Request::HasRelays, Some).await.ok().is_none_or(|first| first != none) {
+            return Ok(());
+        }
+        let others = uplink.ask_several(&Request::HasRelays).await.unwrap_or_default();
+        others.contains(&Response::HasRelays(true)).then_some(()).ok_or(CampaignError::NoRelay)
     }
 
     async fn buy_deal(

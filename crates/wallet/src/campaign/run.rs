@@ -57,6 +57,9 @@ impl Wallet {
             return Err(CampaignError::OtherCount { name: order.name, paid });
         }
         self.ensure_funds(&saved).await?;
+        if paid == 0 && saved.lacks_deals() {
+            self.ensure_relays().await?;
+        }
         saved.record(self, Step::Ordered(order.clone())).await?;
         Ok(order.name)
     }

@@ -93,7 +93,7 @@ impl Outbox {
         if is_unfinished && begun.is_none() {
             let of_list = BTreeSet::from_iter((0..runs).flat_map(requests));
             if self.is_finished_by_others(lines, &last, &of_list) {
-                self.end_run(lines, &last)?;
+                self.end_run(lines, &last, again)?;
                 is_unfinished = false;
             }
         }
@@ -215,12 +215,20 @@ impl Outbox {
         !unpaid.is_empty() && Matches::of(&unpaid, later).sent.len() == unpaid.len()
     }
 
-    /// Makes such a run's payments ordinary ones. It refuses if they were not yet, since a resumption may be meant.
-    fn end_run(&mut self, lines: &[Transfer], run: &[RequestId]) -> Result<(), PaymentError> {
+    /// Makes such a run's payments ordinary ones. Since a resumption may be meant, it refuses the first time, and
+    /// whenever the list is not wanted `again`.
+    fn end_run(
+        &mut self,
+        lines: &[Transfer],
+        run: &[RequestId],
+        again: bool,
+    ) -> Result<(), PaymentError> {
         let mut sent = BTreeSet::new();
+        let mut must_ask = !again;
         for (line, request) in lines.iter().zip(run) {
             let entry = self.get(*request).filter(|entry| entry.outcome == Outcome::Done);
-            if let Some(entry) = entry.filter(|entry| entry.list_end.is_some()) {
+            if let Some(entry) = entry {
+                must_ask |= entry.list_end.is_some();
                 sent.insert(line.line);
                 self.change(entry.id, |entry| {
                     entry.list_end = None;
@@ -228,12 +236,12 @@ impl Outbox {
                 });
             }
         }
-        if sent.is_empty() {
+        if !must_ask {
             return Ok(());
         }
         Err(PaymentError::MayRepeat(format!(
-            "these lines were already sent before this list was cut short: {}; the others have been sent since. To pay \
-             them all twice, run this with --again",
+            "these lines were already sent before this list was cut short: {}; the others have had equal \
+             payments since. With --again every line is paid again, so first remove any that should not be",
             numbers(&sent)
         )))
     }

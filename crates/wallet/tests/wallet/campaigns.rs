@@ -233,7 +233,7 @@ async fn no_gift_is_paid_for_if_the_order_is_unsound_or_there_is_no_relay() {
     }
     assert_eq!(world.wallet().await.gift_summaries().await.unwrap(), []);
     let refused = give(world.wallet().await, named(Kind::Invitation, 1)).await;
-    assert!(matches!(refused, Err(CampaignError::NoRelay)) && world.spent() == FEE);
+    assert!(matches!(refused, Err(CampaignError::NoRelay)) && world.spent() == 0);
 }
 
 #[tokio::test(start_paused = true)]
@@ -309,21 +309,20 @@ async fn a_name_costs_nothing_more_on_a_second_machine() {
     }
 }
 
-async fn cost_of_finding_no_relay() -> u64 {
-    let world = World::new(0).await;
+async fn cost_of_finding_no_relay(version: Version) -> u64 {
+    let world = World::founded_at(version, 0).await;
     give(world.wallet().await, named(Kind::Invitation, 1000)).await.unwrap_err();
     world.spent()
 }
 
 #[tokio::test(start_paused = true)]
 async fn finding_no_relay_costs_at_most_one_pass() {
-    assert!(cost_of_finding_no_relay().await <= FEE);
+    assert!(cost_of_finding_no_relay(Version::FIRST).await <= FEE);
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a pass was bought")]
 async fn finding_no_relay_costs_nothing() {
-    assert_eq!(cost_of_finding_no_relay().await, 0, "a pass was bought");
+    assert_eq!(cost_of_finding_no_relay(Version::NEWEST).await, 0, "a pass was bought");
 }
 
 #[tokio::test(start_paused = true)]

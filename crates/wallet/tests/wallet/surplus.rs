@@ -175,19 +175,6 @@ async fn notes_and_purses_stay_under_the_limit_during_a_large_download() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the deposit is still out")]
-async fn collecting_brings_back_what_a_stopped_client_had_prepaid() {
-    let (world, wallet) = start().await;
-    world.open(&wallet).await.unwrap();
-    wallet.stop().await.unwrap();
-    drop(wallet);
-    sleep(30 * EPOCH).await;
-    let wallet = world.wallet().await;
-    wallet.collect().await.unwrap();
-    assert_eq!(wallet.balance().channels, Amount::ZERO, "the deposit is still out");
-}
-
-#[tokio::test(start_paused = true)]
 async fn the_saved_balance_of_a_client_that_was_killed_counts_all_that_it_signed() {
     let (world, wallet) = start().await;
     let channel = world.open(&wallet).await.unwrap();

@@ -235,12 +235,12 @@ async fn a_restored_wallet_asks_before_it_pays_an_id_or_a_list_on_a_ledger_witho
             let backup = if has_backup { world.back_up() } else { Vec::new() };
             world.command(Fate::Answered, request()).await.unwrap();
             world.restore(&backup);
+            world.send(Fate::Answered, THIRD, AMOUNT).await.unwrap();
             let told =
                 world.command(Fate::Answered, request()).await.err().map(|it| it.to_string());
             assert_eq!(world.times_paid(FRIEND), 1, "it was paid again, unasked");
             assert!(told.unwrap().contains("run this again to pay anyway"));
             world.command(Fate::Answered, request()).await.unwrap();
-            world.send_list(&[THIRD], false).await.unwrap();
             assert_eq!(PAYEES.map(|payee| world.times_paid(payee)), [1, 2, 1]);
         }
     }
@@ -280,6 +280,8 @@ async fn a_list_that_was_finished_without_its_sent_lines_is_paid_whole_when_it_i
         world.kill_a_list(&PAYEES, again, 2).await;
         world.send_list(&[THIRD], false).await.unwrap();
         world.send_list(&PAYEES, again).await.unwrap_err();
+        world.redate(days_ago(2));
+        world.send_list(&PAYEES, false).await.unwrap_err();
         assert_eq!(PAYEES.map(|payee| world.times_paid(payee)), [1; 3]);
         world.send_list(&PAYEES, true).await.unwrap();
         assert_eq!(PAYEES.map(|payee| world.times_paid(payee)), [2; 3]);
