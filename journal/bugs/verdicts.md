@@ -266,17 +266,17 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | J47 | An old history pays again | Same as known 3 |
 | J48 | A payment that a declared loss undid is never made again | Fixed: [entry](bug-known-3-restored-wallet-pays-twice.md) |
 | J49 | After 6 epochs, nobody knows whether a payment ran | Fixed: [entry](bug-known-3-restored-wallet-pays-twice.md) |
-| J50 | A validator and a relay link a purse's channels to an address | Open |
-| J51 | Timing links an account to its purses | Open ([entry](bug-n130-restore-shows-live-notes.md)) |
+| J50 | A validator and a relay link a purse's channels to an address | Open ([entry](bug-j50-purses-link.md)). Expected to fail: `nothing_in_the_log_joins_a_users_channels_at_two_relays` |
+| J51 | Timing links an account to its purses | Open ([entry](bug-j50-purses-link.md)). Expected to fail: `a_first_look_at_the_balance_does_not_ask_about_the_account_and_a_purse_together` |
 | J52 | Two hops exceed the allowance of fees | Open |
 | J53 | A sponsor cannot call back a vanished relay's stake | Open ([entry](bug-j53-vanished-relays-stake.md)). Expected to fail: `a_sponsor_gets_back_the_stake_of_a_relay_that_has_vanished` |
 | J54 | Campaigns misread titles, miscount and buy passes again | Partly fixed: [entry](bug-wallet-7-no-relay-costs-credit.md). No fix possible for a title among labels, or for passes whose proofs have expired |
 | J55 | A damaged link beside a whole one is ignored; `redeem` drops relays | Fixed: [entry](bug-field-link-within-a-message.md) |
-| J56 | A recovery never ends if eras last seconds | Open ([entry](bug-n198-recovery-begins-again.md)) |
+| J56 | A recovery never ends if eras last seconds | Open ([entry](bug-n198-recovery-begins-again.md)). Expected to fail: `a_recovery_finishes_though_an_era_lasts_only_two_questions` |
 | J57 | The wallet's random histories have run too few seeds | Fixed: [entry](bug-j57-random-histories.md) |
 | J58 | A halt of the token's chain gives a buyer both halves | Open ([entry](bug-j58-chain-halts-after-claim.md)). Expected to fail: `a_halt_of_the_chain_from_the_claim_until_the_deadline_does_not_give_the_buyer_both_halves` |
 | J59 | Exchanges forget the orders that they watch | Fixed: [entry](bug-j59-orders-only-in-memory.md) |
-| J60 | A declined sale waits 30 hours; the history lacks swaps | Partly fixed: [entry](bug-j60-declined-sale-and-history.md) |
+| J60 | A declined sale waits 30 hours; the history lacks swaps | Fixed: [entry](bug-j60-declined-sale-and-history.md). The wait, and swaps' own listing, are as documented |
 | J61 | An exchange paid beyond its locks' fees | Not a bug: those were the fees of its offers ([entry](bug-j61-exchanges-extra-fees.md)) |
 | J62 | A stray datagram reached an application | Same as record 1 |
 | J63 | Users of a crowded, crawling relay stall for over 30 s | Open ([entry](bug-s5-shrinking-link.md)). Expected to fail: `directed_cancelled_downloads_behind_a_crawling_and_lossy_first_hop_stall_no_user` |
@@ -334,7 +334,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | J115 | An application that has closed is not told of a cut upload | Open ([entry](bug-n202-a-stop-cuts-an-answered-upload.md)). Expected to fail: `an_application_that_has_had_a_whole_answer_learns_that_a_kill_has_cut_its_upload` |
 | J116 | An epoch with no copy left cannot be checked | No fix possible: no copy exists. `verify` names the epoch ([entry](bug-n164-damaged-before-a-restart.md)) |
 | J117 | A hostile rendezvous aims a relay's datagrams | Open ([entry](bug-r7-next-hop-reaches-home.md)). Expected to fail: `a_relay_behind_nat_sends_nothing_to_a_caller_that_its_rendezvous_made_up` |
-| J118 | A restore shows a note that another device may then spend | Open ([entry](bug-n130-restore-shows-live-notes.md)) |
+| J118 | A restore shows a note that another device may then spend | Open ([entry](bug-j50-purses-link.md)). Expected to fail: `a_note_that_a_restore_has_shown_goes_into_no_new_purse_of_another_device` |
 | J119 | A delayed record marks a relay's handshake | Open ([entry](bug-k19-padding-and-cover-site.md)). Expected to fail: `someone_on_the_way_to_the_site_cannot_make_an_early_record_a_late_one` |
 | J120 | A third of the validators, lying or on old disks, halt or fork the log | No fix possible: no partially synchronous consensus tolerates a third of faulty members |
 | manual 1.1 | No witnesses, and a fork | Same as known 2 |

@@ -652,14 +652,26 @@ async fn a_running_client_does_not_show_credit_that_a_killed_command_pays_late()
     let world = World::new();
     let (wallet, _owner) = world.start_owner(Fate::Answered).await;
     assert_eq!(wallet.refresh().await.unwrap().total(), FUNDS);
-    world.kill_a_send(Fate::RequestLost).await;
-    world.replay();
-    assert_eq!(world.balance(FRIEND), AMOUNT);
-    let shown = wallet.known_balance().map(|balance| balance.total());
-    assert!(shown.is_none_or(|shown| shown <= FUNDS - AMOUNT), "{shown:?}");
-    *world.fate.lock() = Fate::Answered;
-    sleep(Duration::from_millis(EPOCH_MS)).await;
-    assert_eq!(wallet.known_balance().unwrap().total(), world.balance(world.key.id()));
+    let shown = || wallet.known_balance().map(|balance| balance.total());
+    for (round, is_followed) in (1..).zip([true, false, true]) {
+        let killed = world.send(Fate::RequestLost, FRIEND, Amount(round * AMOUNT.0));
+        timeout(Duration::from_secs(5), killed).await.unwrap_err();
+        let before = world.balance(FRIEND);
+        world.replay();
+        assert_eq!(world.balance(FRIEND), before + Amount(round * AMOUNT.0));
+        assert!(
+            shown().is_none_or(|shown| shown == world.balance(world.key.id())),
+            "{:?}",
+            shown()
+        );
+        if is_followed {
+            world.send(Fate::Answered, OTHER, AMOUNT).await.unwrap();
+        } else {
+            *world.fate.lock() = Fate::Answered;
+            sleep(Duration::from_secs(10)).await;
+        }
+        assert_eq!(shown(), Some(world.balance(world.key.id())));
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -116,7 +116,7 @@ impl TopUpPolicy {
     /// The top-up for a session whose channel is not about to expire.
     pub fn top_up(&self, means: Means) -> TopUp {
         let size = self.next_size(means);
-        if size.value() == Self::STEP {
+        if size.value() == Self::STEP && self.reserve(means).price() > Self::STEP {
             return TopUp::Renew(Self::STEP);
         }
         if size >= ChannelSize::FIRST
@@ -166,7 +166,7 @@ mod tests {
         for mbps in [5, 50, 200] {
             let (sizes, stalled) = download(Rate::mbps(mbps), 6000);
             assert_eq!(stalled, 0, "at {mbps} Mbps");
-            // Whole steps are renewals.
+            // A whole step's fee is under 0.4% of it.
             let opened = sizes.iter().filter(|size| size.value() != TopUpPolicy::STEP);
             assert!(sizes.is_sorted() && opened.count() < 12, "at {mbps} Mbps: {sizes:?}");
             assert_eq!(sizes.last().unwrap().value(), TopUpPolicy::STEP);

@@ -1170,3 +1170,25 @@ fn a_client_that_cannot_connect_gives_an_app_its_page() {
     assert_eq!(line["waiting_for"], "connection");
     assert!(text(&line["page"]).contains("?key="));
 }
+
+#[test]
+fn a_relays_invitation_whose_link_was_never_printed_is_paid_for_once() {
+    let net = Devnet::without_validators(1);
+    let relay = net.all("relay").remove(0);
+    let config = tollgate_relay::Config::load(Path::new(&relay.command[4])).unwrap();
+    let account: AccountId = tollgate_platform::files::read_key(&config.key).unwrap().id();
+    wallet(&friend(&net), &["send", &account.to_bech32m(), "10GB"]);
+    let invite = || {
+        let flags = ["--config".into(), relay.command[4].clone()];
+        let done = program(&["relay", "invite", "2GB"], &flags).output().unwrap();
+        assert!(done.status.success(), "{}", String::from_utf8_lossy(&done.stderr));
+        String::from_utf8_lossy(&done.stdout).parse::<Invitation>().unwrap().gift.unwrap()
+    };
+    let first = invite();
+    // The history's last line says that the link was printed, so a kill before that leaves all but it.
+    let path = config.key.with_extension("history");
+    let history = fs::read_to_string(&path).unwrap();
+    fs::write(&path, history.rsplit_once('\n').unwrap().0).unwrap();
+    assert_eq!(invite(), first);
+    assert_ne!(invite(), first);
+}

@@ -148,3 +148,56 @@ async fn a_note_that_is_refused_because_its_era_has_just_ended_does_not_link_its
         world.audit(&wallet).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "one relay's channel gives away the other's")]
+async fn nothing_in_the_log_joins_a_users_channels_at_two_relays() {
+    let world = World::new(FUNDS).await;
+    let other_relay = world.another_relay().await.id();
+    let wallet = world.wallet().await;
+    wallet.expect(CLIENT);
+    let one = world.open(&wallet).await.unwrap().key.public();
+    let other = wallet.open_channel(other_relay, SIZE).await.unwrap().key.public();
+    assert!(!are_linked(&world, one, other), "one relay's channel gives away the other's");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "both were asked about within a second")]
+async fn a_first_look_at_the_balance_does_not_ask_about_the_account_and_a_purse_together() {
+    let world = World::new(FUNDS).await;
+    world.open(&world.wallet().await).await.unwrap();
+    sleep(EPOCH).await;
+    let before = world.chain.log().len();
+    let wallet = world.wallet().await;
+    wallet.known_balance();
+    sleep(std::time::Duration::from_secs(1)).await;
+    let seen = world.chain.log().split_off(before);
+    let asks = |is_about: fn(&Query) -> bool| {
+        seen.iter().any(|it| matches!(it, Transaction::Query { query, .. } if is_about(query)))
+    };
+    assert!(
+        !asks(|it| matches!(it, Query::Accounts(_))) || !asks(|it| matches!(it, Query::Purses(_))),
+        "both were asked about within a second"
+    );
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a new purse has the note that was shown")]
+async fn a_note_that_a_restore_has_shown_goes_into_no_new_purse_of_another_device() {
+    let world = World::new(FUNDS).await;
+    let running = world.wallet().await;
+    running.expect(Usage::Client { has_two_lanes: true });
+    world.open(&running).await.unwrap();
+    sleep(2 * EPOCH).await;
+    let folder = tempfile::tempdir().unwrap();
+    world.wallet_in(folder.path(), world.chain.uplink()).await.catch_up().await.unwrap();
+    let mut shown = BTreeSet::new();
+    for transaction in world.chain.log() {
+        if let Transaction::Query { query: Query::Notes(notes), .. } = transaction {
+            shown.extend(notes.into_iter().map(|(_, key)| key));
+        }
+    }
+    let exit = running.open_channel_in(Lane::Hidden, world.relay.id(), SIZE).await.unwrap();
+    let is_linked = shown.into_iter().any(|note| are_linked(&world, note, exit.key.public()));
+    assert!(!is_linked, "a new purse has the note that was shown");
+}
