@@ -10,3 +10,4 @@
 - **Cost.** One question in each case.
 - **Rejected, and wrong guesses.** Ending such a run silently would pay its first lines twice when an interrupted `--again` is resumed after an unrelated, equal payment. One refusal was not enough either: a plain rerun a day later paid them twice (purses 1), so such a list now always needs `--again`.
 - **What is left.** c20f3a7e marked no link. If its campaign's file is lost, repeat the campaign's command before reclaiming single gifts.
+- **The fix's own bugs.** An unnamed batch's name is only in its file, so marking its links stranded them (purses 4), and a refresh did not count as a listing (purses 5): `an_unnamed_batch_whose_file_is_lost_is_among_the_single_gifts`, `a_link_that_a_refresh_has_printed_is_not_handed_out_again`.

@@ -10,5 +10,5 @@
 - **Cost.** 96 bytes and three index entries in every validator's memory, for ever, for each payment or redemption by transfer. One more round trip for an id, a gift or a list. A list that another device has paid needs `--again` once, however long ago that was.
 - **What failed, and wrong guesses.** The first plan named a line after its whole list and its place. An edited list would have got new names, and paid again after a restore. A table with each payment's time would have spared that `--again`, but needed a new snapshot format, where digests fit the table of executed transactions. The name alone cannot settle a pending transaction, since another device may have used it, hence the third digest. A first attempt spent all its time on a design to replace the outbox, and produced nothing.
 - **Under version 2.** Those payments have no names. On a network that was founded at 2, a wallet whose history lacks any of the account's nonces now refuses each id or list once, until a week after its first named payment. The first try looked only at the last nonce, so any other payment lifted it (purses 2): `a_restored_wallet_asks_before_it_pays_an_id_or_a_list_on_a_ledger_without_names`.
-- **What is left.** That check leaves out accounts with notes or a stake. Their withdrawals and bonds take nonces too, and are in no history, so an app's every payment would be refused once. An account that was emptied and forgotten has no nonce to go by. Only the upgrade to version 3 guards those. Without `--id`, the first equal `send` after a killed one is still taken for its repeat.
+- **What is left.** That check leaves out accounts with notes, a stake or swaps (purses 6). Their withdrawals, bonds and locks take nonces too, and are in no history, so an app's every payment would be refused once. An account that was emptied and forgotten has no nonce to go by. Only the upgrade to version 3 guards those. Without `--id`, the first equal `send` after a killed one is still taken for its repeat.
 - **The fix's own bugs.** A tester found that an `--again` which was refused for want of credit still lifted the check, and that equal lines were not told apart. Both are fixed. So is [money 5](bug-money-5-second-device-pays-a-line.md).

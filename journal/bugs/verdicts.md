@@ -203,6 +203,10 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | apps 10 | `sell --id` sells again from a second copy of the key | Fixed: [entry](bug-apps-10-named-sale-made-twice.md) |
 | purses 1 | A cut list that others finished is paid twice a day later | Fixed: [entry](bug-apps-1-cut-batches-and-lists.md) |
 | purses 2 | Under version 2, any payment lifts a restored key's guard | Same as known 3 |
+| purses 3 | An equal payment hides a line that another device paid | Fixed: [entry](bug-money-5-second-device-pays-a-line.md) |
+| purses 4 | An unnamed batch whose file is lost is not listed | Fixed: [entry](bug-apps-1-cut-batches-and-lists.md) |
+| purses 5 | A link that a refresh printed is handed out again | Fixed: [entry](bug-apps-1-cut-batches-and-lists.md) |
+| purses 6 | Under version 2, a sale makes `send --id` ask a false question | Fixed: [entry](bug-known-3-restored-wallet-pays-twice.md) |
 | restores 1 | Witnesses of the last release cosign blocks of which they keep no copy | Fixed: [entry](bug-restores-1-old-witnesses-lose-blocks.md) |
 | scores 1 | A full, busy relay scores a seventh of its link | Fixed: [entry](bug-scores-1-probes-lose-their-priority.md) |
 | scores 2 | `deny_hosts` takes a busy exit's score, and stalls its users | Fixed: [entry](bug-scores-1-probes-lose-their-priority.md) |

@@ -99,9 +99,15 @@ impl Wallet {
         self.driver.history.iter().flat_map(|history| history.ownership.files(EXTENSION)).collect()
     }
 
-    /// Saves the links of a campaign's gifts.
-    pub(crate) async fn keep_links(&self, gifts: Vec<Gift>) -> Result<(), WalletError> {
-        self.append_links(gifts, |_| format!(" {IN_CAMPAIGN}")).await
+    /// Saves the links of a campaign's gifts. Without its file, one that its user did not name can be found only among
+    /// the single gifts.
+    pub(crate) async fn keep_links(
+        &self,
+        gifts: Vec<Gift>,
+        is_named: bool,
+    ) -> Result<(), WalletError> {
+        let mark = if is_named { format!(" {IN_CAMPAIGN}") } else { String::new() };
+        self.append_links(gifts, move |_| mark.clone()).await
     }
 
     /// Saves the links of single gifts, each with its giver and its invitation.

@@ -73,7 +73,7 @@ impl Driver {
     }
 
     /// Refuses a request once if it may have been paid under version 2, which has no names, by a copy of the key that
-    /// the history knows nothing of. An account with notes or a stake also has transactions that are in no history.
+    /// the history knows nothing of. An account with notes, a stake or swaps also has transactions that are in no history.
     pub(crate) fn check_unnamed(
         &self,
         request: RequestId,
@@ -84,6 +84,7 @@ impl Driver {
         if self.ways.account.network().genesis().version < Version::THIRD
             && account.memo.is_none()
             && account.bonds.is_empty()
+            && self.history.iter().all(|history| history.ownership.files("swaps").is_empty())
             && outbox.may_lack_unnamed(self.keys.id(), account.next_nonce, now)
             && outbox.ask_once(request, now)
         {
@@ -117,7 +118,14 @@ impl Driver {
             let outbox = self.outbox.lock();
             let pending = BTreeSet::from_iter(outbox.pending().filter_map(Entry::place_in_series));
             let mut serials = BTreeMap::new();
+            let mut unseen = BTreeMap::new();
             for &Transfer { to, amount, .. } in lines {
+                let unseen =
+                    unseen.entry((to, amount)).or_insert_with(|| outbox.unseen_serials(to, amount));
+                if let Some(serial) = unseen.pop() {
+                    ids.push(self.serial_id(to, amount, serial));
+                    continue;
+                }
                 let serial =
                     serials.entry((to, amount)).or_insert_with(|| outbox.next_serial(to, amount));
                 while pending.contains(&(to, amount, *serial)) {
@@ -144,8 +152,8 @@ impl Driver {
                 (first..first + AT_ONCE).map(|serial| self.serial_id(to, amount, serial)),
             );
             let used = self.have_executed(&ids).await?;
-            if let Some(last) = used.iter().rposition(|is_used| *is_used) {
-                self.outbox.lock().handle_used_serial(to, amount, first + last as u32);
+            for (serial, _) in (first..).zip(&used).filter(|(_, is_used)| **is_used) {
+                self.outbox.lock().handle_used_serial(to, amount, serial, true);
             }
             if used.last() == Some(&false) {
                 return Ok(());

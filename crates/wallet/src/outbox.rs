@@ -360,12 +360,30 @@ impl Outbox {
         last.map_or(0, |(serial, _)| serial + 1)
     }
 
+    /// The serials that other devices have used, and that no list has yet been allowed to repeat.
+    pub fn unseen_serials(&self, to: AccountId, amount: Amount) -> Vec<u32> {
+        let used = self.serials.get(&(to, amount)).into_iter().flatten();
+        let is_unseen = |entry: &Entry| entry.order.is_none() && entry.is_unreported;
+        used.filter(|(_, id)| is_unseen(&self.entries[id])).map(|(serial, _)| *serial).collect()
+    }
+
     /// Notes a serial that was used by a payment which is not recorded here.
-    pub fn handle_used_serial(&mut self, to: AccountId, amount: Amount, serial: u32) {
+    pub fn handle_used_serial(
+        &mut self,
+        to: AccountId,
+        amount: Amount,
+        serial: u32,
+        is_unseen: bool,
+    ) {
         let request = RequestId::of("serial", &(to, amount, serial));
         let entry =
             Entry::new(request.0, request, Timestamp::default(), Event::Sent { amount, to });
-        self.put(Entry { outcome: Outcome::NotDone, serial: Some(serial), ..entry });
+        self.put(Entry {
+            outcome: Outcome::NotDone,
+            serial: Some(serial),
+            is_unreported: is_unseen,
+            ..entry
+        });
     }
 
     /// Whether the account has transactions that are not among these, and that may have had no names. Repeats of those

@@ -101,6 +101,10 @@ impl Wallet {
     pub async fn begin_list(&self, run: &Run) -> Result<(), WalletError> {
         for line in &run.repeats {
             retry(|| self.driver.skip_used_serials(line.to, line.amount)).await?;
+            let mut outbox = self.driver.outbox.lock();
+            for serial in outbox.unseen_serials(line.to, line.amount) {
+                outbox.handle_used_serial(line.to, line.amount, serial, false);
+            }
         }
         Ok(())
     }

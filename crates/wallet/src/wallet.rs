@@ -329,6 +329,15 @@ impl Wallet {
         self.driver.handle(Event::Review);
     }
 
+    /// The same, but it first reads the account if a payment may have run unseen, and the ledger answers soon.
+    pub async fn review(&self) {
+        const TIMEOUT: std::time::Duration = std::time::Duration::from_secs(1);
+        if self.driver.outbox.lock().abandoned_signers().contains(&self.account()) {
+            tokio::time::timeout(TIMEOUT, self.refresh()).await.ok();
+        }
+        self.refresh_later();
+    }
+
     /// Tells the wallet of each total that a tunnel signs, and then tells `next`.
     pub fn observer(&self, next: Option<ReceiptObserver>) -> ReceiptObserver {
         let driver = Arc::downgrade(&self.driver);

@@ -659,6 +659,7 @@ async fn a_running_client_does_not_show_credit_that_a_killed_command_pays_late()
         let before = world.balance(FRIEND);
         world.replay();
         assert_eq!(world.balance(FRIEND), before + Amount(round * AMOUNT.0));
+        wallet.review().await;
         assert!(
             shown().is_none_or(|shown| shown == world.balance(world.key.id())),
             "{:?}",

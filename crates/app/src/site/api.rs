@@ -45,7 +45,7 @@ pub fn routes(site: Arc<Site>) -> Router {
         ([(CONTENT_TYPE, "application/x-ns-proxy-autoconfig")], script)
     };
     let status = async |State(site): State<Arc<Site>>, Running(client)| {
-        client.wallet().refresh_later();
+        client.wallet().review().await;
         let status = client.status();
         let is_whole = status.balance.is_some();
         let status = FullStatus { client: status, tun: site.tun.setting().enabled };

@@ -79,7 +79,7 @@ impl Wallet {
         let Order { amount, life_ms, kind, count, .. } = saved.campaign.order;
         if kind != Kind::Volunteer && !saved.is_kept {
             let gifts = (0..count).map(|place| saved.campaign.seed.gift(place, amount));
-            self.keep_links(gifts.collect()).await?;
+            self.keep_links(gifts.collect(), saved.campaign.order.is_named).await?;
             saved.record(self, Step::Kept).await?;
         }
         let mut campaign = saved.campaign;
@@ -103,7 +103,11 @@ impl Wallet {
         if name == SINGLES {
             return Ok(Gifts::Singles(self.show_singles().await?));
         }
-        let mut saved = self.open_campaign(name).await?;
+        Ok(self.show(self.open_campaign(name).await?).await)
+    }
+
+    /// A campaign for a user who will see its links. It then answers no new order unasked.
+    async fn show(&self, mut saved: Saved) -> Gifts {
         let has_links = saved.campaign.batches.iter().any(Option::is_some);
         if has_links
             && !(saved.is_reported || saved.is_listed)
@@ -111,7 +115,7 @@ impl Wallet {
         {
             tracing::warn!("the listing could not be recorded: {error}");
         }
-        Ok(Gifts::Campaign(saved.campaign.into()))
+        Gifts::Campaign(saved.campaign.into())
     }
 
     /// The totals for every name that has cost anything, oldest first.
@@ -149,7 +153,7 @@ impl Wallet {
             saved.record(self, Step::Stale).await?;
         }
         self.deal_relays(&mut saved).await?;
-        Ok(Gifts::Campaign(saved.campaign.into()))
+        Ok(self.show(saved).await)
     }
 
     /// What campaigns add to the [history](Self::history). One that has no name of its user's has a line for each gift.

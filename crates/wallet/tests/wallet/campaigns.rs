@@ -399,3 +399,21 @@ async fn an_earlier_releases_unfinished_campaign_is_finished_or_reclaimed_from_a
         assert_eq!(world.spent(), count * FEE);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_unnamed_batch_whose_file_is_lost_is_among_the_single_gifts() {
+    let world = World::new(0).await;
+    give(world.wallet().await, unnamed(Kind::Gift, 1)).await.unwrap();
+    std::fs::remove_file(world.folder.path().join("wallet.campaigns")).unwrap();
+    assert_eq!(states(&world, SINGLES).await, [State::Waiting]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_link_that_a_refresh_has_printed_is_not_handed_out_again() {
+    let world = World::new(1).await;
+    let name = world.wallet().await.order_gifts(unnamed(Kind::Invitation, 1)).await.unwrap();
+    world.wallet().await.pay_for(&name).await.unwrap();
+    world.wallet().await.refresh_invitations(&name).await.unwrap();
+    let asked = give(world.wallet().await, unnamed(Kind::Invitation, 1)).await;
+    assert!(matches!(asked, Err(CampaignError::MayRepeat(_))));
+}

@@ -287,3 +287,19 @@ async fn a_list_that_was_finished_without_its_sent_lines_is_paid_whole_when_it_i
         assert_eq!(PAYEES.map(|payee| world.times_paid(payee)), [2; 3]);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_equal_payment_of_a_restored_wallets_own_does_not_hide_a_line_that_was_paid_before() {
+    for own in [rent(AMOUNT), transfer(FRIEND, AMOUNT)] {
+        let world = World::new();
+        world.send_list(&PAYEES, false).await.unwrap();
+        world.restore(&[]);
+        world.command(Fate::Answered, own).await.unwrap();
+        world.redate(days_ago(2));
+        let told = world.send_list(&PAYEES, false).await.unwrap_err().to_string();
+        assert!(told.contains("restored: 1, 2, 3;"), "{told}");
+        world.send_list(&PAYEES, true).await.unwrap();
+        world.redate(days_ago(2));
+        world.send_list(&PAYEES, false).await.unwrap();
+    }
+}
