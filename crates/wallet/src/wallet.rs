@@ -332,7 +332,7 @@ impl Wallet {
     /// The same, but it first reads the account if a payment may have run unseen, and the ledger answers soon.
     pub async fn review(&self) {
         const TIMEOUT: std::time::Duration = std::time::Duration::from_secs(1);
-        if self.driver.outbox.lock().abandoned_signers().contains(&self.account()) {
+        if self.driver.outbox.lock().pending().any(|entry| entry.gift.is_none()) {
             tokio::time::timeout(TIMEOUT, self.refresh()).await.ok();
         }
         self.refresh_later();

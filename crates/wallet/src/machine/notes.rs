@@ -356,7 +356,11 @@ impl Machine {
         let (size, stock) = self.stock(self.record.balance().total());
         // A purchase that is short takes all the notes in hand, and leaves up to one in its purse.
         let held = if is_needed { Amount::ZERO } else { self.record.in_notes() };
-        let kept = self.record.in_purses() + if is_needed { size.value() } else { held };
+        // Up to a note's worth of room is left for the change that channels will bring.
+        let balance = self.record.balance();
+        let in_purses = self.record.in_purses();
+        let with_change = size.value().min(in_purses + balance.channels + balance.returning);
+        let kept = in_purses.max(with_change) + if is_needed { size.value() } else { held };
         let room = self.limit().map_or(stock, |limit| limit.saturating_sub(kept));
         let wanted = stock.saturating_sub(held).min(Amount(room.0 - room.0 % size.value().0));
         let is_low = self.is_prober() || 2 * held.0 <= stock.0;
