@@ -201,6 +201,7 @@ impl Client {
         access.detours.has_path.get_or_init(|| Box::new(has_path));
         let directory =
             Arc::new(Directory::new(treasury.clone(), paths.clone(), access.detours.clone()));
+        let complaints = crate::relays::complaints::run(access.clone());
         let supervisor = Supervisor {
             paths: paths.clone(),
             access: access.clone(),
@@ -240,7 +241,7 @@ impl Client {
         tasks.serve(access.clone().keep_saved(paths.clone()));
         tasks.serve(access.detours.clone().keep_listed(access.uplink().clone()));
         if config.hops != Hops::One {
-            tasks.serve(crate::relays::complaints::run(access.clone()));
+            tasks.serve(complaints);
         }
         treasury.open();
         paths.wake();
@@ -394,7 +395,7 @@ impl Client {
         self.access.try_save().await
     }
 
-    /// Waits up to 5 minutes for the uploads that the proxies have taken, and takes no new connections.
+    /// Waits for the uploads that the proxies have taken, and takes no new connections.
     /// A stop begins with this, unless it has been called before.
     pub async fn finish_uploads(&self) {
         self.all_uploads().finish().await;

@@ -249,7 +249,18 @@ impl Dialer {
         tokio::select! {
             biased;
             slot = slot => slot,
+            slot = self.overflow(to) => Ok(slot),
             never = self.make_room(to) => match never {},
+        }
+    }
+
+    /// Waits for a place on a path that is full, if no other comes.
+    async fn overflow(&self, to: &Destination) -> Slot {
+        let place =
+            |has_waited| self.paths.until(move || self.paths.assign_to_full_path(to, has_waited));
+        match timeout(timers::EVICT_AFTER, place(false)).await {
+            Ok(slot) => slot,
+            Err(_) => place(true).await,
         }
     }
 

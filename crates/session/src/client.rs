@@ -154,6 +154,11 @@ impl ClientSession {
         self.liveness.handle_use(now);
     }
 
+    /// The relay has reached a stream's destination.
+    pub fn handle_granted(&mut self, now: Instant) {
+        self.liveness.handle_payload(now);
+    }
+
     /// The application took these bytes from a stream.
     pub fn handle_taken(&mut self, stream: u32, bytes: ByteCount, now: Instant) {
         self.payer.handle_taken(stream, bytes, now);

@@ -68,6 +68,7 @@ impl Stream {
         if !self.is_granted {
             ready!(self.raw.poll_granted(cx)).map_err(|error| self.fail(error))?;
             self.is_granted = true;
+            self.tunnel.report(ClientSession::handle_granted);
         }
         Poll::Ready(Ok(()))
     }

@@ -294,6 +294,15 @@ impl Tunnel {
         }
     }
 
+    /// Has the relay tell another that this client cannot reach it. An older relay cannot.
+    pub async fn pass_complaint(&self, blocked: &Contact) -> Result<(), TunnelError> {
+        if self.status().version >= Version::THIRD {
+            let request = crate::wire::Request::PassComplaint(blocked.clone());
+            self.connection().exchange(request, bytes::Bytes::new()).await?;
+        }
+        Ok(())
+    }
+
     /// The newest receipt of a channel.
     pub fn receipt(&self, channel: ChannelId) -> Option<Receipt> {
         self.driver.state.lock().session.payer().receipt(channel)
@@ -410,6 +419,9 @@ impl Driver {
 
     async fn listen(&self, control: RawStream) -> Result<(), TunnelError> {
         let version = control.granted().await?;
+        if version >= Version::THIRD {
+            self.connection.link().allow_paid_streams();
+        }
         self.state.lock().version = version.clamp(Version::FIRST, Version::NEWEST);
         let mut messages = Deframer::default();
         while let Some(chunk) = control.data().await? {
@@ -559,22 +571,38 @@ mod tests {
     use super::*;
     use crate::tls::TlsIdentity;
 
+    async fn to_a_relay_that_only_grants(relays: Version) -> Tunnel {
+        let key = SecretKey::generate();
+        let identity = TlsIdentity::of(&key);
+        let contact = identity.info.contact(key.id(), ([192, 0, 2, 1], 443).into());
+        let (near, far) = tokio::io::duplex(1 << 16);
+        tokio::spawn(async move {
+            let connection = identity.accept_uncovered(far).await.unwrap();
+            let mut held = Vec::new();
+            Link::serve(connection, |stream, _| held.push_mut(stream).answer(Ok(relays))).await;
+        });
+        Tunnel::over(near, &contact, &TunnelOptions::default()).await.unwrap()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_session_whose_pong_is_late_lasts_while_its_streams_are_granted() {
+        let tunnel = to_a_relay_that_only_grants(Version::NEWEST).await;
+        let site = crate::Target::Host { host: "site.example".into(), port: 443 };
+        for _ in 0..3 {
+            tokio::time::sleep(Duration::from_secs(30)).await;
+            tunnel.open(&site).await.unwrap();
+        }
+        tokio::time::sleep(Duration::from_secs(50)).await;
+        assert_eq!(tunnel.status().ended, Some(TunnelError::Silent));
+    }
+
     #[tokio::test(start_paused = true)]
     async fn a_session_speaks_the_older_ends_version() {
         let (first, newest) = (Version::FIRST, Version::NEWEST);
         for (relays, common) in
             [(Version(0), first), (first, first), (newest, newest), (Version(255), newest)]
         {
-            let key = SecretKey::generate();
-            let identity = TlsIdentity::of(&key);
-            let contact = identity.info.contact(key.id(), ([192, 0, 2, 1], 443).into());
-            let (near, far) = tokio::io::duplex(1 << 16);
-            tokio::spawn(async move {
-                let connection = identity.accept_uncovered(far).await.unwrap();
-                let mut held = Vec::new();
-                Link::serve(connection, |stream, _| held.push_mut(stream).answer(Ok(relays))).await;
-            });
-            let tunnel = Tunnel::over(near, &contact, &TunnelOptions::default()).await.unwrap();
+            let tunnel = to_a_relay_that_only_grants(relays).await;
             tokio::time::sleep(Duration::from_secs(1)).await;
             assert_eq!((tunnel.status().version, tunnel.status().ended), (common, None));
         }

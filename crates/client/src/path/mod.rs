@@ -165,10 +165,27 @@ impl Paths {
 
     /// Puts a connection on a path that it has not tried.
     pub fn assign(self: &Arc<Self>, to: &Destination, tried: &[SessionId]) -> Option<Slot> {
+        self.slot(|pool, now| pool.assign(to, tried, now))
+    }
+
+    /// See [`Pool::assign_to_full_path`].
+    pub fn assign_to_full_path(
+        self: &Arc<Self>,
+        to: &Destination,
+        has_waited: bool,
+    ) -> Option<Slot> {
+        self.state.lock().pool.full_paths(to).next()?;
+        self.slot(|pool, now| pool.assign_to_full_path(to, has_waited, now))
+    }
+
+    fn slot(
+        self: &Arc<Self>,
+        assign: impl FnOnce(&mut Pool, Instant) -> Option<Assignment>,
+    ) -> Option<Slot> {
         let state = &mut *self.state.lock();
         let now = Instant::now();
         state.update_statuses(now);
-        let assignment = state.pool.assign(to, tried, now)?;
+        let assignment = assign(&mut state.pool, now)?;
         let exit = &state.hops[&assignment.path];
         Some(Slot {
             tunnel: exit.session.as_ref()?.tunnel().clone(),

@@ -1,22 +1,19 @@
 //! Telling a relay that it is blocked.
 //!
 //! A relay that fails a direct dial and then answers through a first hop is alive, and the client's own link works.
-//! The complaint goes that way too, so the relay does not see whose it is.
+//! That hop passes the complaint on for free, so the relay does not see whose it is.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::future::join_all;
 use tokio::time::{Instant, sleep_until, timeout};
-use tollgate_protocol::Contact;
-use tollgate_transport::wire::Request;
-use tollgate_transport::{RelayConnection, Target};
+use tollgate_protocol::{Contact, RelayId};
 
 use super::FailureReason;
 use super::access::Access;
-use super::roster::Entry;
+use super::roster::{Entry, Standing};
 use crate::timers;
 
 const PAUSE: Duration = Duration::from_secs(30);
@@ -24,8 +21,18 @@ const PAUSE: Duration = Duration::from_secs(30);
 const AGAIN_AFTER: Duration = Duration::from_secs(3600);
 
 /// Looks into each relay that has stopped answering, while another works.
-pub(crate) async fn run(access: Arc<Access>) {
+pub(crate) fn run(access: Arc<Access>) -> impl Future<Output = ()> {
+    // The last run may have just complained of these. The first plan forgets their standing.
     let mut checked = BTreeMap::new();
+    for (&relay, entry) in &access.roster.lock().known.relays {
+        if entry.standing == Standing::Failed {
+            checked.insert(relay, Instant::now());
+        }
+    }
+    keep_checking(access, checked)
+}
+
+async fn keep_checking(access: Arc<Access>, mut checked: BTreeMap<RelayId, Instant>) {
     let mut looked_at = Instant::now();
     loop {
         sleep_until(looked_at + PAUSE).await;
@@ -57,7 +64,5 @@ fn suspects(access: &Access) -> Vec<Contact> {
 
 async fn complain_if_blocked(access: &Access, contact: &Contact) -> Option<()> {
     access.links.share(contact).await.err()?;
-    let stream = access.first_hop()?.open_early(&Target::Relay(contact.clone())).await.ok()?;
-    let link = RelayConnection::over(stream, contact).await.ok()?;
-    link.exchange(Request::Complaint, Bytes::new()).await.ok().map(drop)
+    access.first_hop()?.pass_complaint(contact).await.ok()
 }

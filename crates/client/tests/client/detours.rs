@@ -259,7 +259,6 @@ async fn a_newcomer_calls_no_mirror_while_every_validator_is_down() {
 }
 
 #[simulated]
-#[should_panic(expected = "she signed for bytes that no application moved")]
 async fn a_user_signs_only_for_her_applications_bytes_though_a_relay_is_blocked() {
     let world = World::new(&[true, true]).await;
     let blocked = &world.relays[0];

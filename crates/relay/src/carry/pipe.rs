@@ -8,14 +8,14 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
 
 use bytes::{Buf, BufMut, Bytes};
-use tokio::io::{AsyncWrite, AsyncWriteExt};
+use tokio::io::{AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::watch;
 use tokio::time::timeout;
 use tokio_util::io::poll_read_buf;
 use tollgate_limit::connections::{ConnectionCap, Permit};
-use tollgate_protocol::ChannelId;
+use tollgate_protocol::{ChannelId, Contact};
 use tollgate_session::relay::Direction;
-use tollgate_transport::{Buffer, Denial, RawStream, Target, Transport, wire};
+use tollgate_transport::{Buffer, Denial, RawStream, RelayConnection, Target, Transport, wire};
 
 use super::Dial;
 use super::consent::Consent;
@@ -32,6 +32,9 @@ const LARGEST_READ: usize = (254 << 10) - 64;
 const LARGEST_DATAGRAM: usize = 2 + wire::MAX_DATAGRAM_BYTES;
 /// IPv6's and UDP's headers, less the length that is metered and not sent.
 const DATAGRAM_HEADERS: usize = 40 + 8 - 2;
+/// What passing a complaint on sends, which is mostly a handshake, and the most that it reads.
+const COMPLAINT_BYTES: usize = 2500;
+const LONGEST_ANSWER: u64 = 64 << 10;
 
 /// Serves metered streams.
 pub(crate) struct Pipes {
@@ -134,6 +137,34 @@ impl Pipes {
         }
         peer.meter.with(|sessions, session| sessions.handle_stream_end(session, id));
         peer.meter.handle_streams_changed();
+    }
+
+    /// Tells another relay that a paying client cannot reach it.
+    pub(super) async fn pass_complaint(
+        &self,
+        peer: &Peer,
+        blocked: Contact,
+    ) -> Result<Vec<u8>, Denial> {
+        {
+            let mut complaints = peer.complaints.lock();
+            if !complaints.is_open(peer.age()) {
+                return Err(Denial::Busy);
+            }
+            complaints.charge(1.0);
+        }
+        peer.overhead.spend_on_handshake(COMPLAINT_BYTES).await;
+        let (onward, _permit, attempt) = self.dial(peer, Target::Relay(blocked.clone())).await?;
+        let complaint = async {
+            // The client has chosen who answers, so little is read.
+            let (reader, writer) = tokio::io::split(onward);
+            let onward = tokio::io::join(reader.take(LONGEST_ANSWER), writer);
+            let connection = RelayConnection::over(onward, &blocked).await?;
+            connection.open(&wire::Request::Complaint).await?.granted().await
+        };
+        let answer = timeout(timers::DIAL, complaint).await.map_err(|_| Denial::TimedOut)?;
+        answer.map_err(|_| Denial::Refused)?;
+        attempt.succeed();
+        Ok(Vec::new())
     }
 
     /// One of the relay's streams is taken only once there is a channel, or unpaid connections could hold them all.

@@ -93,6 +93,8 @@ pub(super) struct Peer {
     /// The rate limit on ledger requests. It runs on [`Self::age`].
     pub requests: Mutex<Bucket>,
     pub open_requests: Semaphore,
+    /// The rate limit on complaints that are passed on, likewise.
+    pub complaints: Mutex<Bucket>,
     /// Its one place among the requests that wait for a link that crawls.
     pub queued_request: Semaphore,
     pub link: Link,
@@ -124,6 +126,7 @@ impl Peer {
         });
         if credit.0 > 0 {
             self.link.wait_for_lanes();
+            self.link.allow_paid_streams();
             let buffer = credit.0.saturating_mul(4).min(LARGEST_BUFFER);
             self.link.set_buffer(buffer, stream_window.0.min(buffer / 2));
         }
@@ -206,6 +209,7 @@ impl Server {
             dials: DialLimits::new(),
             requests: Mutex::new(Bucket::full(20.0, 200.0, Duration::ZERO)),
             open_requests: Semaphore::new(32),
+            complaints: Mutex::new(Bucket::full(1.0 / 60.0, 16.0, Duration::ZERO)),
             queued_request: Semaphore::new(1),
             has_control: AtomicBool::new(false),
         };
@@ -301,6 +305,9 @@ impl Server {
             (Some(Request::Complaint), false) if is_first() => {
                 blocking.handle_complaint();
                 reply(stream, ready(Ok(Vec::new()))).boxed()
+            }
+            (Some(Request::PassComplaint(blocked)), false) => {
+                reply(stream, pipes.pass_complaint(peer, blocked)).boxed()
             }
             (Some(Request::Udp), false) => reply(stream, udp.offer(peer)).boxed(),
             (Some(Request::Census), false) if is_first() => {

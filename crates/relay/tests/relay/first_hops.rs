@@ -210,6 +210,31 @@ async fn a_download_outlives_the_first_hop_that_took_over_from_its_closed_lane()
     assert_outlives_the_first_hop_that_took_over(false).await;
 }
 
+#[simulated]
+async fn a_session_keeps_a_lane_when_the_hop_that_took_over_is_dropped_and_no_spare_is_left() {
+    let world = World::new().await;
+    let exit = world.relay().await;
+    let relays = [world.relay_with(1, |_| {}).await, world.relay_with(2, |_| {}).await];
+    let (own, _) = world.user(&relays[0], 100 * MB).await;
+    let (other, _) = world.user(&relays[1], 100 * MB).await;
+    let way = own.open(&Target::Relay(exit.contact())).await.unwrap();
+    let tunnel = Tunnel::over(way, &exit.contact(), &TunnelOptions::default()).await.unwrap();
+    tunnel.attach(world.network(), world.channel(exit.id(), 15 * MB)).await.unwrap();
+    tunnel.set_first_hops(vec![own.clone(), other.clone()]);
+    world.download(&tunnel, 2 * MB).await;
+    until("two stripes", || (tunnel.link().lanes().len() >= 4).then_some(())).await;
+    tunnel.link().close_lane(0);
+    sleep(Duration::from_secs(3)).await;
+    for (id, role, _) in tunnel.link().lanes() {
+        if role == tollgate_transport::link::Role::Spare {
+            tunnel.link().close_lane(id);
+        }
+    }
+    tunnel.set_first_hops(vec![own]);
+    sleep(Duration::from_secs(1)).await;
+    timeout(Duration::from_secs(4), world.download(&tunnel, MB)).await.unwrap();
+}
+
 /// The pool drops a first hop whose channel has expired, though its connection stays open.
 #[simulated]
 async fn a_download_outlives_a_first_hop_that_took_over_and_was_then_dropped() {

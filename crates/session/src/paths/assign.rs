@@ -1,7 +1,7 @@
 //! Which path carries a new connection, and what its fate says of that path.
 //!
-//! A site stays on its exit while that path is good, since logins are often tied to an address. A new
-//! site goes where it can expect the most: `quality / (1 + other sites that are downloading there)`.
+//! A site stays on its exit while that path is good, since logins are often tied to an address. It leaves one
+//! that is only slow once a download of its own has taken long. A new site goes where it can expect the most: `quality / (1 + other sites that are downloading there)`.
 //! A path that has not been timed wins a tie, so each is tried without any being favoured by its score.
 //! Ties among the rest are drawn at random, and are common, since speed counts only up to a point
 //! (`demand.rs`). Two hops are taken only if they are worth their price (`length.rs`).
@@ -115,6 +115,8 @@ impl Destination {
 }
 
 impl Pool {
+    /// Streams that are kept for a session's own use.
+    const OWN_STREAMS: usize = 16;
     const MAX_PINS: usize = 1024;
     /// When a path is added, a site that downloads in bulk moves there between connections if it can
     /// expect under this share of that where it is. Three such sites against one just qualify.
@@ -185,6 +187,31 @@ impl Pool {
         if !is_detour {
             self.pin(&to.site, path, now);
         }
+        self.place(to, path, now)
+    }
+
+    /// Puts a connection on a full path whose relay takes more streams. Another path is better, so unless it
+    /// `has_waited` for one, that is only done if none can come, or if others have waited in vain.
+    pub fn assign_to_full_path(
+        &mut self,
+        to: &Destination,
+        has_waited: bool,
+        now: Instant,
+    ) -> Option<Assignment> {
+        let streams = |path: &SessionId| self.sessions[path].connections.len() + Self::OWN_STREAMS;
+        let exits = self.relays.values().filter(|relay| to.is_served_by(relay)).count();
+        let is_last_resort = has_waited
+            || self.full_paths(to).count() == exits
+            || self.full_paths(to).any(|path| streams(&path) > wire::MAX_STREAMS as usize);
+        let roomy = self.full_paths(to).filter(|path| {
+            self.sessions[path].status.has_paid_streams
+                && streams(path) < wire::MAX_PAID_STREAMS as usize
+        });
+        let path = roomy.min_by_key(streams).filter(|_| is_last_resort)?;
+        self.place(to, path, now)
+    }
+
+    fn place(&mut self, to: &Destination, path: SessionId, now: Instant) -> Option<Assignment> {
         let id = self.take_id();
         let site = to.site.clone();
         let connection = Connection { site, active: now, unanswered: None };
@@ -320,8 +347,7 @@ impl Pool {
 
     /// Whether another stream would open at once, with some left for the session's own use.
     pub(super) fn has_free_streams(&self, path: SessionId) -> bool {
-        const RESERVED: usize = 16;
-        self.sessions[&path].connections.len() + RESERVED < wire::MAX_STREAMS as usize
+        self.sessions[&path].connections.len() + Self::OWN_STREAMS < wire::MAX_STREAMS as usize
     }
 
     fn is_timed(&self, path: SessionId) -> bool {
@@ -391,7 +417,16 @@ impl Pool {
         let length = |path| self.hops(path).count();
         let has_wrong_length = length(best) != length(home)
             && (self.class(best), length(best)) < (self.class(home), length(home));
-        self.is_good(home) && (is_in_use || !(is_crowded_out || has_wrong_length))
+        let is_good_enough = self.is_good(home) || !pin.is_bulk && self.is_only_slow(home);
+        is_good_enough && (is_in_use || !(is_crowded_out || has_wrong_length))
+    }
+
+    /// Until when a path that is only slow is kept for the sites that have not had to wait for it.
+    pub(super) fn needed_by_sites_until(&self, path: SessionId) -> Option<Instant> {
+        let exit = self.sessions[&path].relay;
+        let pins = self.pins.values().filter(|pin| pin.exit == exit && !pin.is_bulk);
+        let used = self.is_only_slow(path).then(|| pins.map(|pin| pin.used).max())??;
+        Some(used + self.epoch())
     }
 
     fn pin(&mut self, site: &str, path: SessionId, now: Instant) {

@@ -12,11 +12,10 @@ use super::assign::{Connection, Unanswered};
 use super::backoff::Clock;
 use super::delivery::MODEST_SPEED;
 use super::{Action, Closing, Hops, Pool, Relay, ServiceRecord, Session, SessionId, Stall};
+use crate::Liveness;
 
 /// A path whose quality is no more than this is not good.
 pub(super) const POOR: f64 = 0.5;
-/// An exit gives up on a site that has taken nothing for 75 s.
-const LONGEST_UPLOAD_PAUSE: Duration = Duration::from_secs(80);
 
 /// How a path is doing, best first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -145,11 +144,19 @@ impl Pool {
         let scores = self.hops(path).map(|hop| self.relay_of(hop).candidate.score);
         let speed = self.relative(self.speed(path, read), scores.min().flatten(), read);
         let reliability = self.relay_of(path).history.delivery.reliability();
-        let is_to_be_left = self.is_displaced(path)
+        speed * reliability * if self.is_to_be_left(path) { POOR } else { 1.0 }
+    }
+
+    fn is_to_be_left(&self, path: SessionId) -> bool {
+        self.is_displaced(path)
             || self.is_draining(path)
             || self.is_wasteful(path)
-            || self.is_credit_blocked(path);
-        speed * reliability * if is_to_be_left { POOR } else { 1.0 }
+            || self.is_credit_blocked(path)
+    }
+
+    /// Whether nothing but its speed can be wrong with a path.
+    pub(super) fn is_only_slow(&self, path: SessionId) -> bool {
+        self.is_open(path) && self.is_reliable(path) && !self.is_to_be_left(path)
     }
 
     /// Whether a relay's record is that of a poor path, so that it is not worth connecting to.
@@ -198,7 +205,7 @@ impl Pool {
         for session in self.sessions.values_mut() {
             session.is_uploading = session.status.has_unconfirmed_end
                 || session.status.backlog.0 > 0
-                    && !clock.has_reached(session.backlog_moved + LONGEST_UPLOAD_PAUSE);
+                    && !clock.has_reached(session.backlog_moved + Liveness::LONGEST_UPLOAD_PAUSE);
         }
         for id in self.sessions.keys().copied().collect::<Vec<_>>() {
             if self.sessions.contains_key(&id) {

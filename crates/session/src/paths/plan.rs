@@ -763,7 +763,9 @@ impl Pool {
             } else if good < standing.wanted {
                 continue;
             } else if !self.is_good(id) {
-                self.close(id, self.verdict(id), clock.now);
+                if self.needed_by_sites_until(id).is_none_or(|until| clock.has_reached(until)) {
+                    self.close(id, self.verdict(id), clock.now);
+                }
             } else if (!is_standing || good > self.settings.paths.max(2))
                 && clock.has_reached(idle_until)
             {

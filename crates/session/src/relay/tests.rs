@@ -541,6 +541,20 @@ fn a_proved_probe_has_a_second_of_the_link_on_credit_at_once() {
     assert!((5_800_000..=6_250_000).contains(&pair.carried), "{}", pair.carried);
 }
 
+/// Open: see `journal/bugs/bug-j67-cuts-wear-a-window.md`.
+#[test]
+#[should_panic(expected = "a funded channel stalled")]
+fn a_channel_that_is_cut_every_five_round_trips_keeps_serving() {
+    let mut pair = Pair::new();
+    let terms = terms(pair.attach(1 << 30).id(), 1 << 30);
+    for dead in 0..200 {
+        let served: u64 = (0..5).map(|_| pair.round(dead)).sum();
+        assert!(served > 1000, "a funded channel stalled after {dead} cuts");
+        pair.send(dead, 2_000_000);
+        pair.reconnect(terms);
+    }
+}
+
 /// Without the ledger there is no new channel, so promise 5 rests on this.
 #[test]
 fn a_channel_that_keeps_paying_outlasts_many_dead_connections() {

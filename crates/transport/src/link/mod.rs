@@ -87,6 +87,7 @@ struct State {
     /// Lanes below this number are never taken again.
     retired: LaneId,
     waits_for_lanes: bool,
+    max_streams: u32,
     is_ending: bool,
     ended: Option<LinkError>,
 }
@@ -127,6 +128,7 @@ impl Link {
             lanes: BTreeMap::new(),
             retired: 0,
             waits_for_lanes: false,
+            max_streams: wire::MAX_STREAMS,
             is_ending: false,
             ended: None,
         };
@@ -244,6 +246,11 @@ impl Link {
     /// From now on the link outlives its lanes, and waits for others.
     pub fn wait_for_lanes(&self) {
         self.0.state.lock().waits_for_lanes = true;
+    }
+
+    /// Raises the limit on streams to [`wire::MAX_PAID_STREAMS`].
+    pub fn allow_paid_streams(&self) {
+        self.0.state.lock().max_streams = wire::MAX_PAID_STREAMS;
     }
 
     /// Tells the peer that no more lanes will come, so that it does not wait when these close.
@@ -437,7 +444,7 @@ impl std::fmt::Debug for Link {
 
 impl State {
     fn has_place(&self) -> bool {
-        self.entries.len() < wire::MAX_STREAMS as usize
+        self.entries.len() < self.max_streams as usize
     }
 
     fn close_lane(&mut self, id: LaneId) {

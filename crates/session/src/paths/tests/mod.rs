@@ -577,6 +577,8 @@ fn a_session_with_no_connection_is_kept_while_its_exit_passes_an_upload_on() {
         world.run(60 * SECOND);
         assert!(!is_closed(&world), "it was closed with {left} MB to pass on");
     }
+    world.run(crate::Liveness::LONGEST_UPLOAD_PAUSE - 80 * SECOND);
+    assert!(!is_closed(&world), "it was closed while its site may only have paused");
     world.download("news.example", MB);
     world.run(30 * SECOND);
     assert!(is_closed(&world), "the backlog of a stream that was reset keeps it for ever");
@@ -825,6 +827,19 @@ fn with_two_hops_many_first_hops_that_refuse_the_exit_are_soon_passed_over() {
 }
 
 #[test]
+fn with_two_hops_first_hops_that_answer_and_lead_nowhere_give_way_within_a_minute() {
+    for seed in 0..20 {
+        let mut world = busy(Hops::Two, &[volunteer(20.0), volunteer(20.0), exit(20.0)], seed);
+        for first_hop in &mut world.relays[..2] {
+            *first_hop = Relay { reaches_ledger: false, reaches_relays: false, ..*first_hop };
+        }
+        world.relays.push([volunteer(20.0), exit(20.0)][seed as usize % 2]);
+        world.download("news.example", MB);
+        assert!(world.finish(60 * SECOND).is_some(), "seed {seed}: no path in a minute");
+    }
+}
+
+#[test]
 fn with_two_hops_a_first_hop_that_reaches_no_exit_costs_no_prepaid_one() {
     for reaches_ledger in [false, true] {
         let mut world = busy(Hops::Two, &[volunteer(20.0), exit(20.0)], 0);
@@ -996,9 +1011,7 @@ fn full_paths_are_no_reason_to_give_exits_up_while_the_ledger_is_away() {
     assert_eq!(exposed(300), exposed(200));
 }
 
-/// Open: see `journal/bugs/bug-record-5-site-loses-its-exit.md`.
 #[test]
-#[should_panic(expected = "the bank moved")]
 fn a_site_that_needs_no_speed_keeps_a_slow_exit_while_others_download() {
     let mut world = busy(Hops::One, &[exit(50.0); 4], 0);
     world.fetch("bank.example", 20);
