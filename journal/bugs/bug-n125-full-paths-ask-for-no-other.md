@@ -10,3 +10,8 @@
 - **Cost.** An opening fee for each hop of each further 240 connections. A client with only one exit holds 240 connections, where it held 255, and the next fails after 20 s, not 40.
 - **Tries at breaking it.** [N134](bug-n134-streams-that-only-sites-keep-open.md) is about paths that stay full.
   A tester's 900 connections held on one hop, against 495 before. On two hops 480 did, and no third path opened in 20 s, probably for the allowance of fees.
+
+## J77: only one relay
+
+A session with a channel may now have 768 streams, at a relay of version 3. A path still counts as full at 240, since another path is better. A connection goes beyond that at once if no other exit is known, and otherwise after 5 s.
+`one_relay_carries_three_hundred_connections_at_once` shows it. The 753rd connection on one relay still waits, since the multiplexer tracks 1,024 streams, closing ones included. The relay's total is unchanged.

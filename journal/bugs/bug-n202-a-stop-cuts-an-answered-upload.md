@@ -1,6 +1,6 @@
 # N202: A stop cuts an upload whose application has had a whole answer
 
-**Partly fixed.** A clean stop delivers it. An application that has closed, or has read a whole answer and written its last byte, cannot be told that its upload was cut by a kill, a lost exit, or a stop that gave up after 5 minutes or after 80 s without progress. The site sees a reset.
+**Partly fixed.** A clean stop delivers it. An application that has closed, or has read a whole answer and written its last byte, cannot be told that its upload was cut by a kill, a lost exit, or a stop that gave up after 5 minutes without progress. The site sees a reset.
 
 - **Found by** a tester of [N68's fix](bug-n68-session-closed-under-an-upload.md).
 - **How it showed.** A site ended its side, or answered a plain request, and then read 700 kB at 64 kB/s. The application wrote it all and saw a clean end. The client got SIGTERM, and the site was reset at 130 to 160 kB.
@@ -25,3 +25,12 @@
   The clean end was the exit's: it set its socket to reset only after connecting, so a dial that was cancelled just after the handshake closed cleanly. The socket is now set before.
   Tests: `a_stop_delivers_an_upload_that_the_proxy_has_yet_to_read`, `a_dropped_attempt_is_reset_and_a_dropped_connection_is_not`.
   Cost: 0.2 s on each stop, and a dial that hangs holds a stop until it times out. An idle application that writes and closes in the instant between the wait's end and the reset is still not told; its site sees a reset.
+
+## J78 and J115: slow uploads
+
+- **Cause.** An exit gave a site up after 75 s of a shut window, though it answered every probe. A stop gave up after 80 s without progress, and after 5 minutes whatever the progress.
+- **Fix.** An exit waits nearly 5 minutes for such a site, and a stop as long. A stop has no limit in all, but resets an application that is still writing after 5 minutes, which hears that.
+- **Tests.** `a_stop_delivers_an_upload_whose_site_pauses_for_two_minutes`, and `a_site_that_answers_probes_may_pause_for_longer_than_a_silent_one` on a real socket.
+- **Cost.** A stop takes as long as its uploads, so the systemd unit has no timeout. A site that never reads holds its stream 4 times as long.
+- **What is left.** A site that reads nothing for 5 minutes, and a relay's `drain_seconds`, which its operator sets, still cut an upload.
+- **No fix is possible for J115.** Once the application has read the site's end and sent its own, the kernel has acknowledged everything and TCP has no error left to give. Holding the site's end back would hang every application that waits for it before it sends.

@@ -8,4 +8,4 @@
 - **Fix.** The overdraft never takes two whole quanta in a row. Bulk that has waited for 3 s sends one packet. The first alone mended two of the three seeds.
 - **Tests.** `endless_short_chunks_leave_half_to_a_download_and_gain_only_the_overdraft` and `a_download_moves_while_short_answers_keep_its_only_lane_full`.
 - **Run again.** 562 fresh seeds were clean, spread over six later builds. Only 2 ran on the last of them, so the sweep of 5,000 is still to do. It takes about 15 hours of one core.
-- **What is left.** Downloads take turns at that one packet, so each of 30 in such a session could wait for 90 s.
+- **J68.** Downloads took turns at that one packet, so each of 30 could wait for 90 s. Beyond five downloads the wait now shrinks, so that a round takes about 15 s if the lane allows, at the cost of the short answers. In `each_of_thirty_downloads_moves_while_short_answers_keep_their_only_lane_full`, 8 moved in 30 s before, and now all do.

@@ -9,3 +9,8 @@
   This fits the record, but the record does not show lanes, so we cannot be sure that it is what happened there.
 - **Fix.** Such a lane is closed once its hop is dropped, if a listed hop has a lane.
 - **Tests.** `a_download_outlives_a_first_hop_that_took_over_and_was_then_dropped`, which fails without the fix. Chance had not shown it again: with her habits, 48 two-hop users made 8,384 transfers in 4 minutes, and none failed.
+
+## J65
+
+`a_session_keeps_a_lane_when_the_hop_that_took_over_is_dropped_and_no_spare_is_left` is the test that 6ee5038f lacked, and fails without it. A first try that left the spare lanes open passed either way.
+5,000 fresh seeds had no stall. [Draws 4](bug-draws-4-lagging-stripe.md) is another way in which one first hop held up all downloads. The first run cannot be replayed, so its cause stays inferred.

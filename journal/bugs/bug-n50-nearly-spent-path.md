@@ -11,3 +11,7 @@
 - **Cost.** In a halt a site may change its exit while the old one still has money, which can end a login. So may one that connects in the second or so that a path's last 8 MiB wait for a successor.
 - **Tries at breaking it.** A download that is longer than its own path's money still stops there, since its length is not known beforehand.
   A tester ran downloads, uploads and cancellations in a halt. None stalled until every path was nearly spent; before the fix one stalled beside 66 MB.
+
+## J73: why a longer download cannot be saved
+
+Its exit holds the socket to the site, so it cannot move. The other paths' deposits are payable only to their own relays, and only the ledger can move them. So it goes on only if its exit works unpaid, which any client could claim. It waits, and resumes when the ledger does.

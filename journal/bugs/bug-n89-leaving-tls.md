@@ -9,4 +9,9 @@
 - **Tests.** `plain_text_after_the_end_of_tls_is_delivered` and `either_end_may_leave_tls`. The first case, run again, passes through both proxies.
 - **Cost.** A relay that forges an alert ends the check. It could already pass the check by forging headers.
 - **Tries at breaking it.** By reading, a site that pads its TLS 1.3 alert and then speaks first in plain text is still taken for junk, and its application gets an error.
-  A tester left TLS 1.2 and 1.3 in 16 ways, and all passed. `a_site_may_speak_first_in_plain_text_after_a_padded_alert` is expected to fail.
+  A tester left TLS 1.2 and 1.3 in 16 ways, and all passed.
+
+## J80: a padded alert
+
+A padded alert looks like any data. So if the last records both ways were data, and the 5 bytes in a header's place are text, the check ends. `a_site_may_speak_first_in_plain_text_after_a_padded_alert` shows it.
+Under 1% of dropped bytes now go unnoticed here, and are left to the application's TLS. Bytes that are not text cannot be told from junk, and are still reset.

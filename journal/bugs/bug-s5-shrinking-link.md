@@ -1,8 +1,7 @@
 # S5: When a crowded link shrinks, users get nothing for up to 75 s
 
-**Partly fixed.** With [closing jammed lanes](../multipath.md#crowds-on-a-fallen-link) and [three later changes](../multipath.md#more-margin), the longest stall in its worlds is about 18 s on average. But it still passes 30 s now and then, as it did once [on real programs](../tcp-beside-udp.md#what-is-left).
-With 15% loss as well, `cancels-behind-hop` stalled in 3 draws of 16, for up to 48 s. In that draw the session then reached its idle timeout, and its connections were reset.
-Expected to fail: `directed_cancelled_downloads_behind_a_crawling_and_lossy_first_hop_stall_no_user`, with 20 users on 250 kbps, of whose 8 draws 6 stall, for up to 59 s. The rest of this page is about the old session.
+**Partly fixed.** With 20 two-hop users on 250 kbps and 15% loss, about 4 draws in 10 still have a user who waits over 30 s.
+Expected to fail: `directed_cancelled_downloads_behind_a_crawling_and_lossy_first_hop_stall_no_user`. [The last section](#a-client-that-notices-the-fall-itself) has the newest work, and [multipath](../multipath.md#crowds-on-a-fallen-link) what came before it. The first part of this page is about the old session.
 
 When a first hop with 14 busy two-hop users falls to 300 kbps, one of them can still wait over 30 s [after cancelling a download](bug-n4-cancelled-queue.md), and rarely without.
 
@@ -44,3 +43,44 @@ The redial through that hop took 11 s, and threw away what the old connection ha
 
 So few stalls cannot tell these rows apart, and `cancels-behind-hop` still stalls in about 3% of draws. The tests take the first 8 of each world, so any change that draws them anew has about one chance in four of failing one.
 That happened once more, when new networks began at version 3: 3 of the first 8 draws stalled, and none of the next 32. They passed again after [the knocks](bug-known-8-short-outage-resets.md) were deleted, which may be chance.
+
+## A client that notices the fall itself
+
+We logged each packet's streams, and listed for the worst user of each draw what reached her in every 2 s. Her share is 1 to 2 kB/s, so each needless 2 kB costs her a second or two. These took it:
+
+1. **Short packets to the exit.** Each request, cancellation and acknowledgement of an exit's session crossed the first hop's link as a packet of its own, and so did each answer. In the lossy world, traffic to the exit was 10 to 15 kB/s of 31.
+2. **Late news.** A relay asked for frugality only when its control stream woke, up to 8 s after the fall, and filled the spare lane meanwhile. Its report of a jam had to cross the same link.
+3. **Needless handshakes:** redials of a first hop that had answered again, three spare lanes for what looked like loss, and a second attempt behind the first.
+4. **Ledger replies** of 2 kB, to requests from before the fall, or because an earlier crawl had used up the pause.
+5. **A window of a cancelled download.** An exit sent 16 kB on a new lane before it read the packet that cancelled them.
+
+Now a client closes a lane that was fast and is 3 s late (`transport/src/jam.rs`). It closes an exit's lanes at once, before the first hop repeats them. A frugal ordered lane waits 0.8 s after a short packet.
+A relay looks for a crawl whenever bytes arrive, holds ledger replies too, and says nothing on a joined lane until its client has. A client drops the needless dials, and gives an overloaded relay about 5 s of silence, not 15.
+
+Each row includes those above it, but for the ones in brackets. Figures are the mean of each draw's longest stall in seconds, and the draws that stall. With 8 to 24 draws, a mean is good to about 1 s on the left and 2 s on the right.
+
+| Change | `cancels-behind-hop` | `cancels-behind-lossy-hop` |
+| --- | --- | --- |
+| None | 21.8; 2 of 64 | 45.1; 16 of 16 |
+| The client finds the fall | 20.2; 0 of 12 | |
+| It closes the exit's lane at once | 20.7; 0 of 12 | 38.9; 6 of 8 |
+| Fewer dials | 19.9; 1 of 16 | 38.8; 7 of 8 |
+| Prompt frugality, held replies, one attempt, the exit's lane before the hop's | 17.6; 0 of 16 | 37.0; 7 of 8 |
+| A fall begins a new pause for the ledger | | 34.6; 8 of 12 |
+| (Short packets gathered on the hop's own lanes only) | | 34.0; 7 of 12 |
+| (The estimate of capacity drops at once) | | 31.9; 7 of 12 |
+| (Held sockets may fall to 500 B/s) | | 45.0; 12 of 12 |
+| Short packets gathered on forwarded lanes too | | 29.7; 5 of 20 |
+| 5 s of grace | 16.1; 0 of 20 | 27.5; 3 of 20 |
+| (Closed lanes are reset) | | 29.0; 5 of 20 |
+| A redial counts as a jam, and bulk need not wait out the gap | 16.7; 0 of 48 | 29.1; 9 of 24 |
+| **All the exit's lanes are closed, and a joined lane waits for its client** | 17.4; 0 of 40 | 29.4; 11 of 24 |
+
+The last two rows each removed the cause of a traced stall of 25 s or more, and neither shows in the means. The longest stall of the last row on the left was 25.7 s, so a rare draw there may still pass 30.
+Dropping the estimate at once gained nothing beside the gathering.
+
+Wrong guesses: that finding the fall sooner would do it, and that the needless redials were the cause. Whatever either freed, the short packets took.
+
+- **Tests.** `a_frugal_client_gathers_the_requests_that_its_first_hop_must_pass_on`. The lossy world's test now takes 24 draws, and really fails if their mean is over 37 s.
+- **Cost.** On a crawling link an answer may wait 0.8 s at each of three places. New connections wait while an exit's lane is replaced, and if that handshake fails the session has no old lane to fall back on.
+- **What is left.** In the first 2 s spare lanes fill too. With 15% loss, TCP's backoff on a kernel that cannot cap it silences a socket for 10 to 20 s.

@@ -32,9 +32,9 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | operator 13 | A restart withholds every relay's score | Fixed: [entry](bug-operator-13-restart-withholds-scores.md) |
 | record 1 | An exit gives one user's datagrams to another | Fixed: [entry](bug-record-1-udp-to-another-user.md) |
 | record 2 | One silent lane stops all uploads for nearly a minute | Fixed: [entry](bug-record-2-dead-main-lane.md) |
-| record 3 | A client signs for bytes that no application moved | Open. Expected to fail: `a_user_signs_only_for_her_applications_bytes_though_a_relay_is_blocked` |
+| record 3 | A client signs for bytes that no application moved | Fixed: [entry](bug-record-3-pays-for-complaints.md) |
 | record 4 | A client prepays over a fifth of its wallet | Same as wallet 18 |
-| record 5 | Downloads from other sites move a site to another exit | Open ([entry](bug-record-5-site-loses-its-exit.md)). Expected to fail: `a_site_that_needs_no_speed_keeps_a_slow_exit_while_others_download` |
+| record 5 | Downloads from other sites move a site to another exit | Fixed: [entry](bug-record-5-site-loses-its-exit.md) |
 | record 6 | The ledger never resumes after a quorum is restored | Partly fixed: [entry](bug-record-6-lost-batches.md). Expected to fail: `the_log_goes_on_past_a_final_block_of_which_only_the_votes_are_left` |
 | pay 1 | A prober takes back a former first hop's pay | Fixed: [entry](bug-pay-1-first-hop-clawback.md) |
 | pay 2 | A sponsored relay leaves with a prober's money | Fixed: [entry](bug-pay-2-sponsored-relay-keeps-probes.md) |
@@ -172,9 +172,9 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | clients 2 | Clients call a mirror in a mere halt | No fix possible for what is left: with every validator down, an honest relay says just what a censor's can ([entry](bug-clients-2-mirror-called-in-a-halt.md)). Expected to fail: `a_newcomer_calls_no_mirror_while_every_validator_is_down` |
 | clients 3 | `--json` prints no `page` line until the client connects | Fixed: [entry](bug-clients-3-no-page-line.md) |
 | clients 4 | `--json` before a command is misread | Fixed: [entry](bug-clients-4-json-before-a-command.md) |
-| clients 5 | A rendezvous's reboot breaks invitations | Open ([entry](bug-clients-5-rendezvous-reboot.md)) |
+| clients 5 | A rendezvous's reboot breaks invitations | Fixed: [entry](bug-clients-5-rendezvous-reboot.md) |
 | draws 1 | One prober stops a contested score for two epochs | Open ([entry](bug-draws-1-contested-score-withheld-twice.md)). Expected to fail: `under_other_draws_too_one_prober_stops_a_contested_score_for_one_epoch_only` |
-| draws 2 | Behind a crawling first hop, a timeout cuts a live connection | Open ([entry](bug-draws-2-cut-behind-a-crawl.md)). Expected to fail: `directed_cancelled_downloads_behind_a_crawling_and_lossy_first_hop_stall_no_user` |
+| draws 2 | Behind a crawling first hop, a timeout cuts a live connection | Fixed: [entry](bug-draws-2-cut-behind-a-crawl.md) |
 | device 1 | A vanished container's downloads leave in the clear, and are paid for | Fixed: [entry](bug-device-1-gone-guest-leaks.md) |
 | device 2 | A UDP flow whose address has gone is paid for | Fixed: [entry](bug-device-2-stream-outlives-its-socket.md) |
 | device 3 | Turning the TUN on cuts accepted connections on high ports | Partly fixed: [entry](bug-device-3-tun-cuts-a-busy-login.md). Expected to fail: `a_login_whose_send_has_failed_survives_the_tun_on_a_shared_port` |
@@ -283,25 +283,25 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | J60 | A declined sale waits 30 hours; the history lacks swaps | Fixed: [entry](bug-j60-declined-sale-and-history.md). The wait, and swaps' own listing, are as documented |
 | J61 | An exchange paid beyond its locks' fees | Not a bug: those were the fees of its offers ([entry](bug-j61-exchanges-extra-fees.md)) |
 | J62 | A stray datagram reached an application | Same as record 1 |
-| J63 | Users of a crowded, crawling relay stall for over 30 s | Open ([entry](bug-s5-shrinking-link.md)). Expected to fail: `directed_cancelled_downloads_behind_a_crawling_and_lossy_first_hop_stall_no_user` |
+| J63 | Users of a crowded, crawling relay stall for over 30 s | Partly fixed: [entry](bug-s5-shrinking-link.md). Expected to fail: `directed_cancelled_downloads_behind_a_crawling_and_lossy_first_hop_stall_no_user` |
 | J64 | A short outage resets connections | Same as known 8 |
-| J65 | A two-hop stall of 47 s, whose fix is unconfirmed | Open ([entry](bug-n290-bulk-stops-with-the-other-first-hop.md)) |
+| J65 | A two-hop stall of 47 s, whose fix is unconfirmed | Fixed: [entry](bug-n290-bulk-stops-with-the-other-first-hop.md) |
 | J66 | An idle session with a worn window is closed | Open ([entry](bug-n234-a-session-short-of-credit-is-closed.md)) |
-| J67 | Repeated cuts wear out a funded channel's window | Open ([entry](bug-s1-cancelled-downloads.md)) |
-| J68 | Small requests starve downloads on a slow lane | Open ([entry](bug-n250-short-chunks-starve-downloads.md)) |
-| J69 | First hops that lead nowhere stall a user for a minute | Open |
+| J67 | Repeated cuts wear out a funded channel's window | Open ([entry](bug-j67-cuts-wear-a-window.md)). Expected to fail: `a_channel_that_is_cut_every_five_round_trips_keeps_serving` |
+| J68 | Small requests starve downloads on a slow lane | Fixed: [entry](bug-n250-short-chunks-starve-downloads.md) |
+| J69 | First hops that lead nowhere stall a user for a minute | Fixed: [entry](bug-j69-first-hops-lead-nowhere.md) |
 | J70 | A two-hop user can run out of usable exits | Open ([entry](bug-n26-locked-out-beside-prepaid-exits.md)) |
 | J71 | In a halt, a relay that moves is not found | Open ([entry](bug-n105-restart-in-a-halt.md)). Expected to fail: `a_validator_that_loses_its_disk_in_a_halt_serves_its_directory`, `a_validator_with_an_old_disk_serves_no_relay_that_has_left` |
 | J72 | A moved relay is lost after 8 passes; one blocked rendezvous cuts off a relay | Open |
-| J73 | Without the ledger, a download stops at its own path's deposit | Open ([entry](bug-n50-nearly-spent-path.md)). Expected to fail: `without_the_ledger_a_download_outlasts_its_own_paths_deposit` |
-| J74 | Many dead destinations shut out a live one | Open ([entry](bug-n147-dead-destinations.md)). Expected to fail: `a_scan_of_the_web_shuts_out_no_new_web_site`, `retries_of_a_dead_site_shut_out_no_site_that_has_restarted` |
+| J73 | Without the ledger, a download stops at its own path's deposit | No fix possible: [entry](bug-n50-nearly-spent-path.md). Expected to fail: `without_the_ledger_a_download_outlasts_its_own_paths_deposit` |
+| J74 | Many dead destinations shut out a live one | Partly fixed: [entry](bug-n147-dead-destinations.md). Expected to fail: `a_scan_of_the_web_shuts_out_no_new_web_site` |
 | J75 | Unexplained pauses of about 5 s | Open |
 | J76 | Unexplained crawls after a link was mended | Open ([entry](bug-n120-crawling-exit.md)) |
-| J77 | With one relay, connections beyond 240 fail | Open ([entry](bug-n125-full-paths-ask-for-no-other.md)). Expected to fail: `one_relay_carries_three_hundred_connections_at_once` |
-| J78 | A clean stop or a drain gives up a slow upload | Open ([entry](bug-n202-a-stop-cuts-an-answered-upload.md)). Expected to fail: `a_stop_delivers_an_upload_whose_site_pauses_for_two_minutes` |
+| J77 | With one relay, connections beyond 240 fail | Partly fixed: [entry](bug-n125-full-paths-ask-for-no-other.md). Left: one relay carries 752 |
+| J78 | A clean stop or a drain gives up a slow upload | Partly fixed: [entry](bug-n202-a-stop-cuts-an-answered-upload.md). Left: a pause of 5 minutes, and a relay's `drain_seconds` |
 | J79 | A client stays with an exit that drops uploads or sends some junk | Open ([entry](bug-n44-junk-and-dropped-uploads.md)). Expected to fail: `an_exit_that_spoils_all_that_it_brings_from_eight_sites_is_wasteful` |
-| J80 | A site that leaves TLS after a padded alert is reset | Open ([entry](bug-n89-leaving-tls.md)). Expected to fail: `a_site_may_speak_first_in_plain_text_after_a_padded_alert` |
-| J81 | A vanished device's UDP flows are paid for 150 s more | Open ([entry](bug-n222-a-vanished-device.md)) |
+| J80 | A site that leaves TLS after a padded alert is reset | Fixed: [entry](bug-n89-leaving-tls.md) |
+| J81 | A vanished device's UDP flows are paid for 150 s more | Partly fixed: [entry](bug-n222-a-vanished-device.md). Left: the first 31 s are paid for |
 | J82 | A classifier recognises connections | Open ([entry](bug-j82-censors-and-floods.md)). Expected to fail: `a_user_sends_no_record_of_a_size_that_chromium_never_sent` |
 | J83 | A censor with credit lists most relays | Open ([entry](bug-j82-censors-and-floods.md)). Expected to fail: `a_censor_with_fewer_passes_than_there_are_relays_lists_under_half` |
 | J84 | Era 0 names no witnesses | Open |
@@ -335,7 +335,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | J112 | One relay and one validator confine a newcomer | No fix possible: all that she hears comes from the two, and they need only keep silent ([entry](bug-k15-one-validator-deals.md)). Expected to fail: `a_newcomer_whose_only_relay_forwards_to_a_lying_validator_learns_of_others` |
 | J113 | A balance is too high after a kill, or beside a second device | Partly fixed: [entry](bug-j113-killed-client-shows-too-much.md). Left: a second device. Expected to fail: `a_running_wallet_does_not_show_what_a_copy_has_spent_on_their_channel` |
 | J114 | A relay that loses its disk exceeds its quota | Open ([entry](bug-n67-quota-after-a-lost-disk.md)). Expected to fail: `an_empty_disk_gives_no_new_quota_to_a_relay_that_cannot_reach_the_ledger` |
-| J115 | An application that has closed is not told of a cut upload | Open ([entry](bug-n202-a-stop-cuts-an-answered-upload.md)). Expected to fail: `an_application_that_has_had_a_whole_answer_learns_that_a_kill_has_cut_its_upload` |
+| J115 | An application that has closed is not told of a cut upload | No fix possible: [entry](bug-n202-a-stop-cuts-an-answered-upload.md). Expected to fail: `an_application_that_has_had_a_whole_answer_learns_that_a_kill_has_cut_its_upload` |
 | J116 | An epoch with no copy left cannot be checked | No fix possible: no copy exists. `verify` names the epoch ([entry](bug-n164-damaged-before-a-restart.md)) |
 | J117 | A hostile rendezvous aims a relay's datagrams | Open ([entry](bug-r7-next-hop-reaches-home.md)). Expected to fail: `a_relay_behind_nat_sends_nothing_to_a_caller_that_its_rendezvous_made_up` |
 | J118 | A restore shows a note that another device may then spend | Open ([entry](bug-j50-purses-link.md)). Expected to fail: `a_note_that_a_restore_has_shown_goes_into_no_new_purse_of_another_device` |
@@ -413,6 +413,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | scores 4 | A prober's host without its source address drops probes | Fixed: [entry](bug-scores-4-host-without-its-source.md) |
 | device 9 | A leak test fails now and then with no leak | Fixed: [entry](bug-device-9-grep-breaks-its-pipe.md) |
 | draws 3 | A client looks for a moved exit only after its session has timed out | Partly fixed: [entry](bug-draws-3-moved-exit-sought-late.md) |
+| draws 4 | A first hop is paid for bytes that a lagging stripe keeps from being read | Fixed: [entry](bug-draws-4-lagging-stripe.md) |
 | apps 5 | Bypassed domains fail if the machine is its own resolver | Fixed: [entry](bug-apps-5-own-resolver.md) |
 | owners 1 | An export without a file of notes drops whole blocks | Fixed: [entry](bug-owners-1-lost-file-drops-blocks.md) |
 | owners 5 | The runbook discards blocks that witnesses hold | Fixed: [entry](bug-owners-5-runbook-discards-copies.md) |
