@@ -50,3 +50,8 @@ When a crowded relay suddenly falls from 30 Mbps to a few hundred kbps, a one-ho
   It has costs. On a full link of 400 kbps applications got 12 to 30% fewer bytes, though several times more small requests were answered. At 160 kB/s a first hop's overhead rose from 2.0 to 3.6%, which its user pays. Two-hop users' small requests still mostly went unanswered.
   One client that could reach only one relay of six stayed unconnected for 90 s, which was not traced or repeated.
 - **The check of the promises** then ran [eight seeds](../promise-check.md#three-seeds-at-5bb23095), in which no funded user stalled for over 25 s. But two sessions stayed at 1 to 2 kB/s for 33 and 53 s after their links were mended, as some may have before this fix. That was not traced, and has no test.
+
+## J75 and J76, on the new session
+
+Neither showed again. 32 draws of `slowed-exit` had no violation, and their longest stall was 21 s. `a_download_is_fast_again_soon_after_its_link_has_crawled_for_a_minute` passed with no change, on one hop and on two.
+Both use simulated TCP. J75's pauses of 5 s when UDP is cut, and J76's client that reached one relay of six, were not run again.

@@ -7,4 +7,4 @@
   Then nothing was signed for one second, between two requests. `ChannelFunder::carry_on_or` took the session for stuck, with 243 MB left. One hop had the same fault.
 - **Fix.** A session with money left is kept while it has connections, unless it has nothing unread and has carried nothing for 75 s. New connections already prefer other paths.
 - **Test.** `a_session_that_is_short_of_credit_cuts_neither_paused_downloads_nor_a_quiet_connection`, which fails without the fix.
-- **What is left.** On such a session, 75 s in which every connection is idle cannot be told from being stuck, and still end it.
+- **J66.** 75 s in which every connection was idle still ended such a session. Now only an upload that waits shows it stuck: `an_idle_connection_outlasts_minutes_on_a_worn_window`. If a window were ever shut to the last byte, a download on it would wait until a channel can be added.

@@ -13,3 +13,7 @@
 - **Cost.** Half an hour without a path, counted from the client's start. A lost bet locks one exit's change up until its channel expires, and leaves less prepaid for a partition.
   The last undialled exit is never dialled ([N27](bug-n27-last-exit-saw-the-address.md)), so a user who can reach nothing else still needs a new invitation.
 - **Tries at breaking it.** A tester ran it in real time. She was served after 1,802 s, with one prepaid exit dialled.
+
+## J70
+
+No fix is possible, for the reason under "Why it cannot be a minute". Expected to fail: `with_two_hops_a_client_who_reaches_only_her_prepaid_exits_is_served_within_minutes`. A user who has dialled every exit has no private one, and the client rightly halts.

@@ -286,17 +286,17 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | J63 | Users of a crowded, crawling relay stall for over 30 s | Partly fixed: [entry](bug-s5-shrinking-link.md). Expected to fail: `directed_cancelled_downloads_behind_a_crawling_and_lossy_first_hop_stall_no_user` |
 | J64 | A short outage resets connections | Same as known 8 |
 | J65 | A two-hop stall of 47 s, whose fix is unconfirmed | Fixed: [entry](bug-n290-bulk-stops-with-the-other-first-hop.md) |
-| J66 | An idle session with a worn window is closed | Open ([entry](bug-n234-a-session-short-of-credit-is-closed.md)) |
+| J66 | An idle session with a worn window is closed | Fixed: [entry](bug-n234-a-session-short-of-credit-is-closed.md) |
 | J67 | Repeated cuts wear out a funded channel's window | Open ([entry](bug-j67-cuts-wear-a-window.md)). Expected to fail: `a_channel_that_is_cut_every_five_round_trips_keeps_serving` |
 | J68 | Small requests starve downloads on a slow lane | Fixed: [entry](bug-n250-short-chunks-starve-downloads.md) |
 | J69 | First hops that lead nowhere stall a user for a minute | Fixed: [entry](bug-j69-first-hops-lead-nowhere.md) |
-| J70 | A two-hop user can run out of usable exits | Open ([entry](bug-n26-locked-out-beside-prepaid-exits.md)) |
+| J70 | A two-hop user can run out of usable exits | No fix possible: [entry](bug-n26-locked-out-beside-prepaid-exits.md). Expected to fail: `with_two_hops_a_client_who_reaches_only_her_prepaid_exits_is_served_within_minutes` |
 | J71 | In a halt, a relay that moves is not found | Open ([entry](bug-n105-restart-in-a-halt.md)). Expected to fail: `a_validator_that_loses_its_disk_in_a_halt_serves_its_directory`, `a_validator_with_an_old_disk_serves_no_relay_that_has_left` |
-| J72 | A moved relay is lost after 8 passes; one blocked rendezvous cuts off a relay | Open |
+| J72 | A moved relay is lost after 8 passes; one blocked rendezvous cuts off a relay | Partly fixed: [entry](bug-j72-lost-pass.md). Left: a blocked rendezvous |
 | J73 | Without the ledger, a download stops at its own path's deposit | No fix possible: [entry](bug-n50-nearly-spent-path.md). Expected to fail: `without_the_ledger_a_download_outlasts_its_own_paths_deposit` |
 | J74 | Many dead destinations shut out a live one | Partly fixed: [entry](bug-n147-dead-destinations.md). Expected to fail: `a_scan_of_the_web_shuts_out_no_new_web_site` |
-| J75 | Unexplained pauses of about 5 s | Open |
-| J76 | Unexplained crawls after a link was mended | Open ([entry](bug-n120-crawling-exit.md)) |
+| J75 | Unexplained pauses of about 5 s | Partly fixed: [entry](bug-n120-crawling-exit.md). Left: the pauses when UDP is cut were not run again |
+| J76 | Unexplained crawls after a link was mended | Partly fixed: [entry](bug-n120-crawling-exit.md). The crawl no longer shows. Left: the slow start was not run again |
 | J77 | With one relay, connections beyond 240 fail | Partly fixed: [entry](bug-n125-full-paths-ask-for-no-other.md). Left: one relay carries 752 |
 | J78 | A clean stop or a drain gives up a slow upload | Partly fixed: [entry](bug-n202-a-stop-cuts-an-answered-upload.md). Left: a pause of 5 minutes, and a relay's `drain_seconds` |
 | J79 | A client stays with an exit that drops uploads or sends some junk | Open ([entry](bug-n44-junk-and-dropped-uploads.md)). Expected to fail: `an_exit_that_spoils_all_that_it_brings_from_eight_sites_is_wasteful` |

@@ -316,7 +316,7 @@ impl<'a> ChannelFunder<'a> {
         // is only worn grows back as it is used.
         sleep(before.responsiveness.timeout).await;
         let is_stuck =
-            before.remaining.0 == 0 || before.credit_blocked && !self.has_live_connections();
+            before.remaining.0 == 0 || before.credit_blocked && !self.has_live_connections(&before);
         if is_stuck && self.session.tunnel().status().remaining == before.remaining {
             return Err(departure);
         }
@@ -325,10 +325,13 @@ impl<'a> ChannelFunder<'a> {
 
     /// Whether its connections may only have paused, at their sites or their applications. Those of an exit
     /// behind it do not count, since they outlive it.
-    fn has_live_connections(&self) -> bool {
+    ///
+    /// A worn window still passes a little, so a session that carries nothing is idle, unless an upload waits.
+    fn has_live_connections(&self, before: &TunnelStatus) -> bool {
+        let is_idle = before.backlog.0 == 0;
         let has_unread = self.session.tunnel().link().buffered() > 0;
         self.paths.state.lock().pool.has_connections(self.id)
-            && (has_unread || self.carried_at.elapsed() < Liveness::GIVE_UP_AFTER)
+            && (is_idle || has_unread || self.carried_at.elapsed() < Liveness::GIVE_UP_AFTER)
     }
 }
 

@@ -370,6 +370,7 @@ impl Directory {
             });
             let score = row.and_then(|row| row.capacity_bps);
             has_news |= self.paths.roster.lock().learn(descriptor, score, now);
+            self.paths.roster.lock().handle_shown(descriptor.contact.relay, pass.key());
             shown.push(descriptor.contact.relay);
         }
         let new: Vec<_> = shown.iter().filter(|relay| !known.contains(relay)).copied().collect();

@@ -5,7 +5,8 @@ use std::net::SocketAddr;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::{
-    Contact, Descriptor, Discover, Epoch, ExitPolicy, Rate, RelayId, Timestamp, is_public,
+    Contact, Descriptor, Discover, Epoch, ExitPolicy, PublicKey, Rate, RelayId, Timestamp,
+    is_public,
 };
 use tollgate_session::paths::{EndCause, History};
 use tollgate_wallet::{Introduction, Pass};
@@ -59,6 +60,9 @@ pub(crate) struct Entry {
     /// Why its last session ended, unless another has been funded since.
     #[borsh(skip)]
     pub avoided: Option<FailureReason>,
+    /// The passes that have shown it in this run.
+    #[borsh(skip)]
+    shown_by: BTreeSet<PublicKey>,
 }
 
 /// Whether the client's passes show a relay. The first two are encoded as format 1's `Option` was.
@@ -294,7 +298,28 @@ impl RelayTable {
 
     pub fn keep_pass(&mut self, pass: Pass) {
         self.known.passes.insert(0, pass);
-        self.known.passes.truncate(Self::MAX_PASSES);
+        while self.known.passes.len() > Self::MAX_PASSES {
+            let keys = Vec::from_iter(self.known.passes.iter().map(Pass::key));
+            let place = self.least_needed(&keys);
+            self.known.passes.remove(place);
+            for entry in self.known.relays.values_mut() {
+                entry.shown_by.remove(&keys[place]);
+            }
+        }
+    }
+
+    pub fn handle_shown(&mut self, relay: RelayId, pass: PublicKey) {
+        if let Some(entry) = self.known.relays.get_mut(&relay) {
+            entry.shown_by.insert(pass);
+        }
+    }
+
+    /// The oldest of these passes that is not the only way to find a prepaid relay, should that move.
+    fn least_needed(&self, passes: &[PublicKey]) -> usize {
+        let is_needed = |pass| {
+            self.known.relays.values().any(|it| it.is_prepaid && it.shown_by.iter().eq([pass]))
+        };
+        (1..passes.len()).rfind(|&place| !is_needed(&passes[place])).unwrap_or(passes.len() - 1)
     }
 
     fn insert(&mut self, contact: Contact, exit: Option<ExitPolicy>) -> &mut Entry {
@@ -327,6 +352,7 @@ impl RelayTable {
             standing: Standing::Unknown,
             is_in_use: false,
             avoided: None,
+            shown_by: BTreeSet::new(),
         });
         entry.contact = contact;
         entry.other = None;
@@ -368,6 +394,18 @@ mod tests {
         let saved = borsh::to_vec(&table.known.to_save(Epoch(0))).unwrap();
         let Known { relays, .. } = borsh::from_slice(&saved).unwrap();
         assert_eq!(Vec::from_iter(relays.values().map(Entry::has_failed)), [true, false]);
+    }
+
+    #[test]
+    fn the_only_pass_that_shows_a_prepaid_relay_outlasts_newer_ones() {
+        let mut table = empty_table();
+        let relay = RelayId([0; 32]);
+        let passes = Vec::from_iter((1..=9).map(|number| RelayId([number; 32]).key()));
+        table.insert(introduction(0, true).contact, None).is_prepaid = true;
+        table.handle_shown(relay, passes[8]);
+        assert_eq!(table.least_needed(&passes), 7);
+        table.handle_shown(relay, passes[2]);
+        assert_eq!(table.least_needed(&passes), 8);
     }
 
     #[test]

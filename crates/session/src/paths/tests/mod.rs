@@ -691,6 +691,18 @@ fn with_two_hops_a_client_whose_first_hops_stay_blocked_is_served_within_an_hour
     }
 }
 
+/// No fix is possible: see `journal/bugs/bug-n26-locked-out-beside-prepaid-exits.md`.
+#[test]
+#[should_panic(expected = "she has no path beside two prepaid exits")]
+fn with_two_hops_a_client_who_reaches_only_her_prepaid_exits_is_served_within_minutes() {
+    let mut world = busy(Hops::Two, &[volunteer(20.0), exit(20.0)], 0);
+    world.relays.push(exit(20.0));
+    world.prepay(2);
+    world.relays[0].state = State::Blocked;
+    world.download("news.example", MB);
+    assert!(world.finish(120 * SECOND).is_some(), "she has no path beside two prepaid exits");
+}
+
 /// A client with one first hop and three prepaid exits, all of which have just gone silent.
 fn offline_with_prepaid_exits() -> World {
     let mut world = busy(Hops::Two, &[volunteer(20.0), exit(20.0)], 0);
