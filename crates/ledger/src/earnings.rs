@@ -133,30 +133,6 @@ impl Earnings {
         self.owed -= bytes.price();
     }
 
-    /// The least length at which the epoch that is closing pays every scored relay in full. It is `None` unless some
-    /// relay that `is_listed` has no score and is owed more than its spare cap, and so has a use for the rest.
-    pub fn length_needed_by_scored(
-        &self,
-        scores: &[Score],
-        is_listed: impl Fn(RelayId) -> bool,
-    ) -> Option<u64> {
-        let mut needed_ms = 0;
-        let mut is_rest_wanted = false;
-        for (&relay, index) in &self.indexes {
-            let uncovered = self.relays[index.0 as usize].uncovered();
-            if uncovered == ByteCount::ZERO {
-                continue;
-            }
-            if let Ok(place) = scores.binary_search_by_key(&relay, |score| score.relay) {
-                let score = scores[place].bps.0.max(1);
-                needed_ms = needed_ms.max((u128::from(uncovered.0) * 8_000).div_ceil(score.into()));
-            } else {
-                is_rest_wanted |= is_listed(relay);
-            }
-        }
-        is_rest_wanted.then(|| u64::try_from(needed_ms).unwrap_or(u64::MAX))
-    }
-
     /// Closes an epoch of `length_ms` for every relay. Returns its rows, and the relays that it has let go of.
     /// Those and the `scores` are in order of relay.
     pub fn settle(
@@ -230,12 +206,6 @@ impl Earnings {
 impl RelayEarnings {
     /// Held pay is grouped so that a relay has about this many buckets, however long the horizon.
     const HELD_BUCKETS: u64 = 8;
-
-    /// What it is owed beyond its spare cap.
-    fn uncovered(&self) -> ByteCount {
-        let owed = self.held.total().saturating_add(self.signed - self.probe);
-        owed.saturating_sub(self.spare_cap.total())
-    }
 
     fn settle(
         &mut self,

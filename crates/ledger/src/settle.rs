@@ -7,8 +7,7 @@
 //! can be saved in an earlier epoch than its report, unless the report is late.
 //!
 //! Only a score turns hours into cap. So if an outage has made an epoch long, and its committees have
-//! failed, the extra hours go to the next. If only a few have failed, the hours go on that no scored relay needs.
-//! Nobody who has joined since is on the next one's roster.
+//! failed, the extra hours go to the next. Nobody who has joined since is on that one's roster.
 
 use std::mem::replace;
 use std::sync::Arc;
@@ -32,13 +31,7 @@ impl BlockRun<'_> {
         let State { clock, earnings, probes, stakes, accounts, fees, refunds, .. } = self.state;
         let ended = probes.end_epoch(self.params, span.epoch);
         if is_patchy {
-            clock.carry_over(self.params, &mut span, 0);
-        } else if span.is_long(self.params)
-            && self.state.upgrades.version() >= Version::THIRD
-            && let Some(kept_ms) =
-                earnings.length_needed_by_scored(&scores, |id| self.state.scorer.was_listed(id))
-        {
-            clock.carry_over(self.params, &mut span, kept_ms);
+            clock.carry_over(self.params, &mut span);
         }
         for (prober, refund) in refunds.repay(*fees) {
             *fees -= refund;

@@ -173,13 +173,11 @@ impl Clock {
         Some(concluded.of)
     }
 
-    /// Gives the extra hours of an epoch that has just been concluded, beyond `kept_ms`, to the running one, if they
-    /// are many. Hours that it was itself left go no further.
-    pub fn carry_over(&mut self, params: &Params, concluded: &mut Span, kept_ms: u64) {
-        let kept_ms = kept_ms.max(params.epoch_ms);
-        let extra_ms = concluded.length_ms().saturating_sub(kept_ms);
-        if extra_ms > params.epoch_ms / 2 && !concluded.inherited {
-            concluded.end = concluded.start.plus_ms(kept_ms);
+    /// Gives the extra hours of an epoch that has just been concluded to the running one, if they are
+    /// many. Hours that it was itself left go no further.
+    pub fn carry_over(&mut self, params: &Params, concluded: &mut Span) {
+        if concluded.is_long(params) && !concluded.inherited {
+            concluded.end = concluded.start.plus_ms(params.epoch_ms);
             self.running.start = concluded.end;
             self.running.inherited = true;
         }

@@ -94,11 +94,9 @@ fn a_relay_that_is_always_full_loses_none_of_a_backlog_whose_epoch_was_withheld(
     assert_eq!(paid_held_burned(world.row(true)), [CAP, 0, 0]);
     world.time = world.time.plus_ms(2 * EPOCH_MS);
     world.claim(&key, 4 * CAP).unwrap();
-    // The outage's hours go to the next epoch, and no further.
-    for _ in 0..2 {
-        world.measure_at(Rate::ZERO);
-        assert_eq!(paid_held_burned(world.row(false)), [0, 3 * CAP, 0]);
-    }
+    // Only its own score is withheld, so the outage's hours go no further.
+    world.measure_at(Rate::ZERO);
+    assert_eq!(paid_held_burned(world.row(false)), [0, 3 * CAP, 0]);
     for epoch in 1..=3 * params().hold_epochs {
         world.claim(&key, (4 + epoch) * CAP).unwrap();
         assert_eq!(paid_held_burned(world.row(true)), [CAP, 3 * CAP, 0]);
@@ -159,55 +157,6 @@ fn a_new_tag_is_no_move_just_after_a_restart_and_is_one_later() {
     }
 }
 
-/// What two scored relays are paid in the epoch of an outage and in the next, in halves of [`CAP`]. Probers miss
-/// the first relay in the outage. Each has carried so many halves.
-fn paid_when_one_is_missed(carried: [u64; 2]) -> [[u64; 2]; 2] {
-    let mut world = World::new();
-    let channels = [0, 1].map(|index| world.open_to(index).0);
-    let settle = |world: &mut World, first: Rate| {
-        world.draw();
-        for (on, speed) in (0..).zip([first, SPEED, SPEED]) {
-            world.block((0..PROBERS).map(|by| world.report(by, on, speed, &[])).collect());
-        }
-        let rows = world.settle().payouts;
-        let row = |index| rows.iter().find(|row| row.relay == relay(index).id()).unwrap();
-        [0, 1].map(|index| 2 * row(index).paid_bytes.0 / CAP)
-    };
-    // They are full, so they have no spare cap.
-    for halves in [[0, 0], carried] {
-        for index in 0..2 {
-            let receipt = world.receipt(&channels[index], CAP + halves[index] * CAP / 2);
-            world.submit(world.claims(&relay(index as u32), vec![receipt], &[]));
-        }
-        if world.settled.is_empty() {
-            assert_eq!(settle(&mut world, SPEED), [2, 2]);
-            world.time = world.time.plus_ms(4 * EPOCH_MS);
-        }
-    }
-    let paid = [Rate::ZERO, SPEED].map(|first| settle(&mut world, first));
-    let [long, next] = [1, 2].map(|epoch| &world.settled[epoch].summary);
-    assert_eq!(long.end_ms, next.start_ms, "an hour is in two epochs, or in none");
-    paid
-}
-
-#[test]
-fn a_relay_that_alone_is_missed_in_an_outage_is_paid_for_it_by_its_next_score() {
-    assert_eq!(paid_when_one_is_missed([8, 1]), [[0, 1], [8, 0]]);
-}
-
-#[test]
-fn an_outages_hours_go_on_only_as_far_as_that_delays_no_scored_relay() {
-    assert_eq!(paid_when_one_is_missed([5, 5]), [[0, 5], [5, 0]]);
-    assert_eq!(paid_when_one_is_missed([8, 8])[0], [0, 8]);
-}
-
-/// Open: journal/bugs/bug-j36-pay-beyond-the-caps.md.
-#[test]
-#[should_panic(expected = "its backlog still waits")]
-fn a_relay_that_is_missed_in_an_outage_beside_a_full_one_is_paid_for_it_by_its_next_score() {
-    assert_eq!(paid_when_one_is_missed([8, 8])[1][0], 8, "its backlog still waits");
-}
-
 /// Open: journal/bugs/bug-j36-pay-beyond-the-caps.md.
 #[test]
 #[should_panic(expected = "its pay was burned")]
@@ -219,4 +168,17 @@ fn a_relay_that_probers_missed_in_an_outage_is_paid_for_those_hours_though_it_so
     world.row(true);
     world.skip(params().unbond_epochs + params().hold_epochs + 2);
     assert_eq!(world.ledger.supply().burned, Amount::ZERO, "its pay was burned");
+}
+
+#[test]
+fn a_scored_relay_that_claims_late_keeps_an_outages_cap_though_an_unscored_one_is_owed_pay() {
+    let mut world = World::new();
+    let [(key, _), (other, _)] = [0, 1].map(|index| world.open_to(index));
+    world.submit(world.claims(&relay(1), vec![world.receipt(&other, 900)], &[]));
+    world.settle();
+    world.draw();
+    world.time = world.time.plus_ms(4 * EPOCH_MS);
+    world.row(true);
+    world.claim(&key, 4 * CAP).unwrap();
+    assert_eq!(paid_held_burned(world.row(false)), [4 * CAP, 0, 0]);
 }
