@@ -7,4 +7,5 @@
 - **Cause.** Both start afresh on a new log, and bond if they find no bond, since the restart may have lost it.
 - **Fix.** Each remembers whether the old log showed that its owner had left, and then does not bond. What the new log shows does not count, or a lost bond would pass for a departure.
 - **Tests.** `a_running_relay_knows_that_it_has_left_and_not_that_a_restart_has_lost_its_bond`, `a_prober_that_has_seen_its_owner_leave_does_not_bond_again_when_it_starts_afresh`.
-- **Cost.** None. A node that never saw the departure still bonds: one that was unstaked in the old log's last two minutes, or a relay that has rested ever since.
+- **A second find (relays 2).** A resting relay announces nothing, and so never noticed. It now reads its account: `a_paused_relay_knows_that_it_has_left`.
+- **Cost.** One read every two minutes from each resting relay. A node that never saw the departure still bonds: one that was unstaked in the old log's last two minutes.

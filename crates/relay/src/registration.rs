@@ -14,8 +14,8 @@ use tollgate_platform::{clock, files};
 use tollgate_protocol::rpc::{Request, Response, RpcError};
 use tollgate_protocol::{
     AccountState, Action, AddressTag, Amount, Certified, Contact, Descriptor, Epoch, IpPrefix,
-    Locate, Params, Rate, Refusal, Role, RoutedPrefix, Sighting, Signed, Timestamp, TxResult,
-    ValidatorId, Voucher,
+    Locate, NetworkId, Params, Rate, Refusal, Role, RoutedPrefix, Sighting, Signed, Timestamp,
+    TxResult, ValidatorId, Voucher,
 };
 use tollgate_uplink::{Announced, Backoff, CallError, Homes, Uplink};
 
@@ -81,7 +81,11 @@ pub(crate) async fn run(
                 registration.error.take_if(|error| matches!(error, RegistrationError::NoLedger(_)));
             });
         }
-        let _ = status.wait_for(|status| status.drain_reason.is_none()).await;
+        tokio::select! {
+            biased;
+            _ = status.wait_for(|status| status.drain_reason.is_none()) => {}
+            () = registrar.watch_for_departure(log) => {}
+        }
         let claimed = *claim.borrow();
         let error = registrar.renew(claimed).await.err();
         let is_done = error.is_none();
@@ -200,6 +204,21 @@ impl Registrar {
                 Err(self.departure().await?.unwrap_or(error))
             }
             outcome => outcome,
+        }
+    }
+
+    /// Notes, for ever, whether this `log` shows that it has left. It does not announce while it rests, so no refusal tells it.
+    async fn watch_for_departure(&self, log: NetworkId) {
+        let network = self.host.uplink.network();
+        loop {
+            sleep(announce_pause(network.params())).await;
+            if self.registered.is_some()
+                && let Ok(departure) = self.departure().await
+                && network.log() == log
+            {
+                self.registration
+                    .send_modify(|registration| registration.has_left = departure.is_some());
+            }
         }
     }
 

@@ -645,3 +645,16 @@ fn claims_cross_a_crowded_link_that_has_just_shrunk() {
     let hit = 1.0 - (1.0 - world.run(1.0).dropped).powi(3);
     assert!(hit < 0.15, "{hit} of claims lose a packet");
 }
+
+#[test]
+fn a_fast_relay_that_begins_to_pay_off_does_not_repay_its_last_quantum_at_the_slow_rate() {
+    let now = Duration::ZERO;
+    let mut scheduler = super::round_robin::RoundRobin::new(Rate::mbps(150), now);
+    let flow = scheduler.join(false);
+    scheduler.handle_request(flow, now);
+    assert!(scheduler.poll_grant(now).is_some());
+    scheduler.set_limits(Limits { paying_off: Some(Rate(30_000)), ..scheduler.limits() });
+    scheduler.handle_request(flow, now);
+    scheduler.poll_grant(now);
+    assert!(scheduler.poll_timeout(now) < Some(Duration::from_secs(2)));
+}

@@ -73,3 +73,15 @@ async fn a_running_relay_knows_that_it_has_left_and_not_that_a_restart_has_lost_
     until("its bond to be missed", || newcomer.overview().health().err()).await;
     assert_eq!([leaver.has_left(), newcomer.has_left()], [true, false]);
 }
+
+#[simulated]
+async fn a_paused_relay_knows_that_it_has_left() {
+    let world = World::with(Params::for_epoch_ms(20_000)).await;
+    let relay = world.relay().await;
+    relay.change_limits(&tollgate_relay::Config { paused: true, ..world.config(0) }).unwrap();
+    until("the pause", || relay.overview().resting).await;
+    let uplink = world.chain.uplink();
+    let order = uplink.sign_order(&key(0), Action::Unbond(Role::Relay)).await.unwrap();
+    uplink.submit(order).await.unwrap();
+    until("it to notice", || relay.has_left().then_some(())).await;
+}
