@@ -236,6 +236,11 @@ impl Outbox {
                 });
             }
         }
+        // The line that was under way may have answered another request, and still names this run.
+        let of_run = self.entries().filter(|entry| entry.list_end.as_ref() == run.last());
+        for id in Vec::from_iter(of_run.map(|entry| entry.id)) {
+            self.change(id, |entry| entry.list_end = None);
+        }
         if !must_ask {
             return Ok(());
         }

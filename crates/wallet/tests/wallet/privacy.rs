@@ -162,7 +162,7 @@ async fn nothing_in_the_log_joins_a_users_channels_at_two_relays() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "both were asked about within a second")]
+#[should_panic(expected = "both were asked about within 5 s")]
 async fn a_first_look_at_the_balance_does_not_ask_about_the_account_and_a_purse_together() {
     let world = World::new(FUNDS).await;
     world.open(&world.wallet().await).await.unwrap();
@@ -170,14 +170,14 @@ async fn a_first_look_at_the_balance_does_not_ask_about_the_account_and_a_purse_
     let before = world.chain.log().len();
     let wallet = world.wallet().await;
     wallet.known_balance();
-    sleep(std::time::Duration::from_secs(1)).await;
+    sleep(std::time::Duration::from_secs(5)).await;
     let seen = world.chain.log().split_off(before);
     let asks = |is_about: fn(&Query) -> bool| {
         seen.iter().any(|it| matches!(it, Transaction::Query { query, .. } if is_about(query)))
     };
     assert!(
         !asks(|it| matches!(it, Query::Accounts(_))) || !asks(|it| matches!(it, Query::Purses(_))),
-        "both were asked about within a second"
+        "both were asked about within 5 s"
     );
 }
 

@@ -275,9 +275,13 @@ async fn a_restored_client_asks_before_it_pays_an_id_on_a_ledger_without_names()
 
 #[tokio::test(start_paused = true)]
 async fn a_list_that_was_finished_without_its_sent_lines_is_paid_whole_when_it_is_wanted_again() {
-    for again in [false, true] {
+    for (again, is_under_way) in [(false, false), (true, false), (false, true)] {
         let world = World::new();
         world.kill_a_list(&PAYEES, again, 2).await;
+        if is_under_way {
+            world.look_at_history().await;
+            assert!(world.command(Fate::RequestLost, list(&PAYEES, again)).await.is_err());
+        }
         world.send_list(&[THIRD], false).await.unwrap();
         world.send_list(&PAYEES, again).await.unwrap_err();
         world.redate(days_ago(2));
