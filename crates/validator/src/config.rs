@@ -262,7 +262,12 @@ pub fn export(config: &Config, to: &Path, declares_loss: bool) -> Result<Handove
     };
     let losses = if declares_loss { Losses::ReplayAll } else { Losses::Refuse };
     let (handover, ledger) = match replay(losses) {
-        Err(StartError::Export(ExportError::Diverged(_))) => replay(Losses::EndEarly)?,
+        Err(StartError::Export(why @ ExportError::Diverged(_))) => {
+            tracing::warn!(
+                "{why}, so this export undoes that epoch, and every payment after the block that it ends at"
+            );
+            replay(Losses::EndEarly)?
+        }
         replayed => replayed?,
     };
     let write = || {
@@ -355,6 +360,7 @@ pub fn start(config: &Config, hooks: Hooks) -> Result<Handle, StartError> {
             // To run an upgrade is to say that its log has not begun. Unlike a ceremony, it can be repeated.
             resume_at: config.resume_at.or((!may_have_run).then_some(0)),
             high_water,
+            trusts_disk: mark.is_none(),
             ..prior
         },
         set_high_water: Box::new(move |height| mark.iter().for_each(|mark| mark.set(height))),

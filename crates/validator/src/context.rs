@@ -128,7 +128,7 @@ impl Context {
             is_record_damaged: hearing.is_damaged(),
             remembered: hearing.known_height(&self.network),
             resume_at: hearing.resume_at(),
-            high_water: hearing.high_water(),
+            high_water: hearing.high_water(engine.acknowledged),
             witnesses: chain.witnesses_heard(self.me, hearing),
             bonded: hearing.bonded,
             unwitnessed_for: chain.unwitnessed_for(now),

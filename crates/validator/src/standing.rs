@@ -12,6 +12,9 @@ use tollgate_engine::Standstill;
 use crate::head::hearing::Heard;
 use crate::timers;
 
+/// The most final blocks that a current validator has yet to execute when it is killed.
+const MAX_UNEXECUTED_BLOCKS: u64 = 16;
+
 /// All that a [`Standing`] follows from.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Facts {
@@ -202,6 +205,8 @@ impl Facts {
         let is_vouched_for = is_witnessed || self.resume_at == Some(self.height);
         // A member that votes has heard enough. Relays cannot know a restart's newcomers before its first block.
         let has_heard_enough = voters > max_faults || (self.height == 0 && is_witnessed);
+        // A mark far below the disk is from before the validator ran somewhere else.
+        let has_followed = |mark: u64| self.height <= mark + MAX_UNEXECUTED_BLOCKS.min(mark);
         match self.bonded {
             _ if self.witnesses == Heard::TooFew => Some(Standing::AwaitingWitnesses),
             _ if has_heard_enough => None,
@@ -213,7 +218,7 @@ impl Facts {
             }
             _ if is_vouched_for || has_everyone => None,
             // Relays may have seen nothing since a backup, and the absent member may have the rest.
-            Heard::Enough if self.high_water.is_some() => None,
+            Heard::Enough if self.high_water.is_some_and(has_followed) => None,
             _ => Some(Standing::AwaitingMembers),
         }
     }
@@ -317,7 +322,9 @@ mod tests {
         let standing = |high_water| Standing::of(&Facts { high_water, ..heard });
         assert!(standing(Some(100)).may_vote());
         assert_eq!(standing(Some(101)), Standing::RolledBack);
-        assert_eq!(standing(None), Standing::AwaitingMembers);
+        for stale in [None, Some(0), Some(50)] {
+            assert_eq!(standing(stale), Standing::AwaitingMembers);
+        }
     }
 
     #[test]

@@ -29,6 +29,8 @@ pub struct Prior {
     pub resume_at: Option<u64>,
     /// The last block that it executed, if its machine has not been rebooted since. No backup brings this back.
     pub high_water: Option<u64>,
+    /// Whoever embeds it keeps no such mark, and answers for its disk.
+    pub trusts_disk: bool,
 }
 
 /// Whether enough of some group have testified.
@@ -105,8 +107,8 @@ impl Hearing {
         self.prior.resume_at
     }
 
-    pub fn high_water(&self) -> Option<u64> {
-        self.prior.high_water
+    pub fn high_water(&self, height: u64) -> Option<u64> {
+        if self.prior.trusts_disk { Some(height) } else { self.prior.high_water }
     }
 
     pub fn see_height(&mut self, certified: u64) {

@@ -11,6 +11,8 @@ use tollgate_protocol::WitnessId;
 
 /// A witness that is up offers its copies twice a second.
 const OTHERS_FIRST: Duration = Duration::from_secs(5);
+/// The same, once they have had none of the blocks before.
+const OTHERS_AGAIN: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Returns {
@@ -18,6 +20,8 @@ pub struct Returns {
     given: BTreeMap<WitnessId, Vec<CopiedBlock>>,
     /// The first block that is lacking, and when a copy of that first came.
     lacking: Option<(u64, Duration)>,
+    /// It has had to take blocks from too few witnesses.
+    has_taken_alone: bool,
 }
 
 /// What a validator knows as copies come.
@@ -50,7 +54,9 @@ impl Returns {
         // Of two final blocks at one height, the earlier is the one that was dropped.
         let is_dropped =
             self.given.values().filter_map(first_of).any(|other| other.time > first.time);
-        let takes_all = need.has_heard_witnesses && need.now >= since + OTHERS_FIRST && !is_dropped;
+        let wait = if self.has_taken_alone { OTHERS_AGAIN } else { OTHERS_FIRST };
+        let takes_all = need.has_heard_witnesses && need.now >= since + wait && !is_dropped;
+        self.has_taken_alone |= takes_all;
         let is_agreed = |block: CopiedBlock| {
             let holders = self.given.values().filter(|given| given.binary_search(&block).is_ok());
             holders.count() > need.max_faults

@@ -291,14 +291,16 @@ impl Heads {
     fn need(&self) -> Need {
         let context = &self.context;
         let facts = context.facts(true);
+        // The list may have changed since the block that is lacking.
+        let of_tip = context.chain.read(|chain| chain.tip().witnesses.max_faults());
         let furthest = context.hearing.read(|hearing| hearing.remembered.head.clone());
         let now = context.now();
         Need {
             height: facts.height + 1,
-            max_faults: furthest.map_or(0, |head| head.unverified().witnesses.max_faults()),
-            // With no quorum of witnesses the log stays halted, but an export should have what is left.
-            has_heard_witnesses: facts.witnesses != Heard::TooFew
-                || now >= self.started + ABSENT_MEMBERS_FIRST,
+            max_faults: furthest
+                .map_or(0, |head| head.unverified().witnesses.max_faults())
+                .max(of_tip),
+            has_heard_witnesses: facts.witnesses != Heard::TooFew,
             now,
         }
     }

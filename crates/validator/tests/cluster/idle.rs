@@ -34,3 +34,40 @@ async fn a_network_restarts_without_a_file_of_idle_channels_that_every_survivor_
         panic!("no way to restart: {error}");
     }
 }
+
+/// Open: `journal/bugs/bug-owners-1-lost-file-drops-blocks.md`.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "the export has undone a settled epoch")]
+async fn an_export_keeps_an_epoch_that_counted_a_receipt_of_a_lost_channel() {
+    let mut rig = Rig::started(2_000).await;
+    let channel = rig.open_channel().await;
+    eventually("the channel to be flushed", async || files_of_idle_channels(&rig, 0).pop()).await;
+    let snapshots = async || rig.metric(0, "snapshots_total").await;
+    let enough = snapshots().await + 2;
+    eventually("snapshots without it", async || (snapshots().await >= enough).then_some(())).await;
+    rig.stop(0).await;
+    let earlier = tempfile::tempdir().unwrap();
+    let copy_missing = |from: PathBuf, to: PathBuf| {
+        std::process::Command::new("cp").arg("-an").arg(from.join(".")).arg(to).output().unwrap();
+    };
+    copy_missing(rig.data(0), earlier.path().into());
+    rig.start(0);
+
+    let claims = rig.claims(&rig.relay, vec![rig.receipt(&channel, 100)]);
+    eventually("a claim", async || rig.through(0).submit(claims.clone()).await.ok()).await;
+    let epoch = Some(rig.validator(0).status().epoch);
+    let is_settled = async || (rig.validator(0).status().settled_epoch > epoch).then_some(());
+    eventually("its epoch", is_settled).await;
+    rig.stop(0).await;
+    // As if the log had halted before its next snapshot.
+    fs::remove_dir_all(rig.data(0).join("snapshots")).unwrap();
+    copy_missing(earlier.path().into(), rig.data(0));
+    for file in files_of_idle_channels(&rig, 0) {
+        fs::remove_file(file).unwrap();
+    }
+    let config = rig.config(0);
+    let export = move || tollgate_validator::export(&config, &config.data.join("handover"), true);
+    let settled = std::thread::spawn(export).join().unwrap().unwrap().checkpoint().settled;
+    rig.finish().await;
+    assert!(settled >= epoch, "the export has undone a settled epoch");
+}
