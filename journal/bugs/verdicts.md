@@ -434,7 +434,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | device 10 | A restarted exit can give a user the UDP port that another just had | Open ([entry](bug-device-10-restart-forgets-ports.md)). Expected to fail: `a_restarted_exit_gives_nobody_a_port_that_another_user_just_had` |
 | heals 1 | An export without a file of idle channels can undo a settled epoch | Open ([entry](bug-owners-1-lost-file-drops-blocks.md)). Expected to fail: `an_export_keeps_an_epoch_that_counted_a_receipt_of_a_lost_channel` |
 | heals 2 | A dead branch returns once the list of witnesses has shrunk | Fixed: [entry](bug-ledger-3-dead-branch.md) |
-| heals 3 | With no witnesses and a member down, upgrading two at once needs `--resume-at` | Open: it is a cost of known 2's fix ([entry](bug-known-2-no-witnesses-fork.md)) |
+| heals 3 | With no witnesses and a member down, upgrading two at once needs `--resume-at` | Open: it is a cost of known 2's fix ([entry](bug-known-2-no-witnesses-fork.md)). Expected to fail: `with_no_witnesses_and_no_mark_it_goes_on_beside_a_member_that_never_stopped` |
 | heals 4 | A stale high-water mark vouches for an old disk | Fixed: [entry](bug-known-2-no-witnesses-fork.md) |
 | heals 5 | A heal from one witness is four times slower | Fixed: [entry](bug-ledger-3-dead-branch.md) |
-| heals 6 | After root's validator is killed, the folder's owner cannot start it | Open ([entry](bug-known-6-root-writes-through-a-link.md)) |
+| heals 6 | After root's validator is killed, the folder's owner cannot start it | Open ([entry](bug-known-6-root-writes-through-a-link.md)). Expected to fail: `what_root_writes_is_its_owners_again_after_a_kill` |

@@ -90,3 +90,19 @@ fn give_back(folder: &Path, (user, group): (u32, u32)) -> io::Result<()> {
     }
     chown(folder, Some(user), Some(group))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Open: journal/bugs/bug-known-6-root-writes-through-a-link.md.
+    #[test]
+    #[should_panic(expected = "its owner is locked out")]
+    fn what_root_writes_is_its_owners_again_after_a_kill() {
+        let folder = tempfile::tempdir().unwrap();
+        chown(folder.path(), Some(65534), None).expect("this test needs root");
+        let engine = folder.path().join("engine");
+        std::mem::forget(ReservedFolder::take(&engine).unwrap());
+        assert_eq!(fs::metadata(engine).unwrap().uid(), 65534, "its owner is locked out");
+    }
+}

@@ -348,4 +348,13 @@ mod tests {
         let reappointing = Standing::of(&Facts { wants_other_witnesses: true, ..unwitnessed });
         assert!(reappointing.may_vote() && reappointing.problem().is_some());
     }
+
+    /// Open: journal/bugs/bug-known-2-no-witnesses-fork.md.
+    #[test]
+    #[should_panic(expected = "it waits for the member that is down")]
+    fn with_no_witnesses_and_no_mark_it_goes_on_beside_a_member_that_never_stopped() {
+        let standstill = Some(Standstill { voters: 1, ..COLD });
+        let upgraded = Facts { witnesses: Heard::Nobody, standstill, ..after_a_power_cut() };
+        assert!(Standing::of(&upgraded).may_vote(), "it waits for the member that is down");
+    }
 }
