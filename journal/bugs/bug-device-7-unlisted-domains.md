@@ -7,6 +7,6 @@
 - **Cause.** A site's name was known by a label on the public suffix list. That has `za` only with second levels, and lacks other naming systems.
 - **Fix.** `za`, `alt`, `eth`, `bit`, `crypto`, `loki` and `ygg` count as top-level domains.
 - **Tests.** `a_sites_name_with_any_search_domain_after_it_is_not_asked_directly`.
-- **A second fix.** No list can be whole, but a search asks for the bare name first. For 30 s after `news.geek`, no name that begins with it is asked locally: `a_search_list_takes_no_name_under_an_unknown_top_level_domain_round_the_tun`. So a lookup of `films.nas` hides `films.nas.lan` for as long.
+- **A second fix.** No list can be whole, but a search asks for the bare name first. For 30 s after `news.geek`, no name that begins with it is asked locally: `a_search_list_takes_no_name_under_an_unknown_top_level_domain_round_the_tun`. At first that let a lookup of `films.nas` hide `films.nas.lan` (lanes 5, found by an outside test). A search for an `A` record ends at the fake IP, so those queries are now exempt.
 - **Rejected.** Refusing every local name of several labels, which home servers use. Asking the router for `geek.lan` first (RFC 9156): some deny a name that only has children.
 - **What is left.** With `ndots` above 1, the search comes before the bare name. A name under a top-level domain that no list has then looks like `films.nas.lan`, and is asked locally. Expected to fail: `a_sites_name_under_an_unknown_top_level_domain_is_not_asked_directly`.

@@ -438,3 +438,5 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | heals 4 | A stale high-water mark vouches for an old disk | Fixed: [entry](bug-known-2-no-witnesses-fork.md) |
 | heals 5 | A heal from one witness is four times slower | Fixed: [entry](bug-ledger-3-dead-branch.md) |
 | heals 6 | After root's validator is killed, the folder's owner cannot start it | Open ([entry](bug-known-6-root-writes-through-a-link.md)). Expected to fail: `what_root_writes_is_its_owners_again_after_a_kill` |
+| lanes 1 | UDP by name loses a server that is only on IPv6 | Fixed: [entry](bug-traffic-14-udp-first-address.md) |
+| lanes 5 | A short name's lookup hides its full local name | Fixed: [entry](bug-device-7-unlisted-domains.md) |

@@ -134,6 +134,8 @@ impl Dns {
             _ if !is_address && !name.contains('.') && scope::is_public_suffix(name) => {
                 Scope::Public
             }
+            // A site's name has a stand-in, which ends a search for this type.
+            _ if kind == TYPE::A.into() => self.scope(name),
             _ => self.recent.lock().handle_query(name, self.scope(name), Instant::now()),
         };
         if matches!(scope, Scope::Private | Scope::Searched) {

@@ -30,13 +30,9 @@ impl UdpFlow {
     pub fn open(
         ports: &UdpPorts,
         user: ChannelId,
-        mut addresses: Vec<SocketAddr>,
+        addresses: Vec<SocketAddr>,
         source: Option<IpAddr>,
     ) -> Option<Self> {
-        // Many UDP servers listen only on IPv4, and under a TUN that is what the application asked for.
-        if let Some(place) = addresses.iter().position(SocketAddr::is_ipv4) {
-            addresses[..=place].rotate_right(1);
-        }
         let ports = ports.clone();
         let mut untried = addresses.into_iter().map(move |to| {
             let any: IpAddr = if to.is_ipv4() {
@@ -52,12 +48,40 @@ impl UdpFlow {
         Some(Self { port, search, outgoing: Vec::new(), incoming: Bytes::new() })
     }
 
+    /// Moves a flow that has had no answer to its next address, if this error is its address's refusal.
+    fn handle_error(&mut self, error: &io::Error) {
+        use io::ErrorKind::{
+            ConnectionRefused, HostUnreachable, NetworkUnreachable, PermissionDenied,
+        };
+        if matches!(
+            error.kind(),
+            ConnectionRefused | HostUnreachable | NetworkUnreachable | PermissionDenied
+        ) && let Some((port, sent)) = self.search.as_mut().and_then(Search::handle_refusal)
+        {
+            self.port = port;
+            self.outgoing.splice(..0, sent);
+        }
+    }
+
     fn poll_answer(&mut self, cx: &mut Context<'_>, answer: &mut ReadBuf<'_>) -> Poll<()> {
-        while let Poll::Ready(received) = self.port.socket.poll_recv(cx, answer) {
-            // An error reports an ICMP message about one datagram, and does not end a flow.
-            if received.is_ok() {
-                self.search = None;
-                return Poll::Ready(());
+        // An error alone does not make a socket readable.
+        if self.search.is_some()
+            && let Ok(Some(error)) = self.port.socket.take_error()
+        {
+            self.handle_error(&error);
+        }
+        loop {
+            if !self.outgoing.is_empty() {
+                let _ = Pin::new(&mut *self).poll_flush(cx);
+            }
+            match self.port.socket.poll_recv(cx, answer) {
+                Poll::Ready(Ok(())) => {
+                    self.search = None;
+                    return Poll::Ready(());
+                }
+                // An error reports an ICMP message about one datagram, and does not end a flow.
+                Poll::Ready(Err(error)) => self.handle_error(&error),
+                Poll::Pending => break,
             }
         }
         let Some(search) = &mut self.search else { return Poll::Pending };
@@ -102,26 +126,31 @@ impl AsyncWrite for UdpFlow {
 
     /// What has been written is paid for, so it waits for room in the socket.
     fn poll_flush(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        let Self { port: UdpPort { socket, .. }, outgoing, search, .. } = self.get_mut();
-        let mut rest = &outgoing[..];
+        let flow = self.get_mut();
+        let mut done = 0;
+        let mut is_retry = false;
         let flushed = loop {
-            let Some((datagram, after)) = wire::split_datagram(rest) else {
+            let Some((datagram, after)) = wire::split_datagram(&flow.outgoing[done..]) else {
                 break Poll::Ready(Ok(()));
             };
-            let sent = match socket.poll_send(cx, datagram) {
+            match flow.port.socket.poll_send(cx, datagram) {
+                Poll::Pending => break Poll::Pending,
                 // That may have been an ICMP message about an earlier datagram.
-                Poll::Ready(Err(_)) => socket.poll_send(cx, datagram),
-                sent => sent,
-            };
-            if sent.is_pending() {
-                break Poll::Pending;
+                Poll::Ready(Err(error)) if !is_retry => {
+                    flow.outgoing.drain(..std::mem::take(&mut done));
+                    flow.handle_error(&error);
+                    is_retry = true;
+                }
+                Poll::Ready(_) => {
+                    if let Some(search) = &mut flow.search {
+                        search.handle_sent(datagram);
+                    }
+                    done = flow.outgoing.len() - after.len();
+                    is_retry = false;
+                }
             }
-            if let Some(search) = search {
-                search.handle_sent(datagram);
-            }
-            rest = after;
         };
-        *outgoing = rest.to_vec();
+        flow.outgoing = flow.outgoing[done..].to_vec();
         flushed
     }
 
@@ -231,6 +260,27 @@ mod tests {
             tokio::time::timeout(Duration::from_secs(1), flow.read_u8()).await.unwrap_err();
             let mut byte = [9];
             first.recv(&mut byte).await.unwrap();
+            assert_eq!(byte, [sent]);
+        }
+    }
+
+    #[tokio::test]
+    async fn a_one_way_flow_that_its_first_address_refuses_arrives_whole_at_the_next() {
+        let (server, working) = site().await;
+        let (_, refusing) = site().await;
+        let addresses = vec![refusing, working];
+        let mut flow =
+            UdpFlow::open(&UdpPorts::default(), ChannelId([0; 32]), addresses, None).unwrap();
+        for sent in 0..5 {
+            say(&mut flow, &[sent]).await;
+        }
+        tokio::spawn(async move { flow.read_u8().await });
+        for sent in 0..5 {
+            let mut byte = [9];
+            tokio::time::timeout(Duration::from_secs(30), server.recv(&mut byte))
+                .await
+                .unwrap()
+                .unwrap();
             assert_eq!(byte, [sent]);
         }
     }

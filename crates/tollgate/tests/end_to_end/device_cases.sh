@@ -342,7 +342,7 @@ unknown_domain() {
   start --invite "$invitation"
   for domain in lan fritz.box; do
     printf 'nameserver 192.168.3.1\nsearch %s\n' $domain >resolv.conf
-    user getent hosts news.geek >/dev/null
+    user getent hosts news.geek films.nas >/dev/null
     user getent ahostsv4 films.nas.$domain | grep "^$domestic" >/dev/null
   done
   fails grep geek resolver.log
