@@ -408,7 +408,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [N165](bugs/bug-n165-dial-log-and-a-linked-key.md) | A command whose key is a symbolic link dials a two-hop client's exit | Fixed |
 | [N145](bugs/bug-n145-pruned-before-a-restart.md) | After a restart of the network, nobody could fetch the epochs that its survivors had pruned | Fixed |
 | [N146](bugs/bug-n146-probers-health.md) | A prober said "measuring" with no ledger, and "waiting" after it had left | Fixed |
-| [N147](bugs/bug-n147-dead-destinations.md) | One application's dead destinations made the user's other connections fail or wait | **Partly fixed** |
+| [N147](bugs/bug-n147-dead-destinations.md) | One application's dead destinations made the user's other connections fail or wait | Partly fixed |
 | [N164](bugs/bug-n164-damaged-before-a-restart.md) | One damaged epoch kept a restarted network from ever admitting a validator | Fixed |
 | [N140](bugs/bug-n140-return-in-an-outage.md) | An invited user's client exits if it starts in an outage with lost or damaged data | Fixed |
 | [N141](bugs/bug-n141-commands-dial-dead-relays.md) | Wallet commands choose relays that are blocked or dead, beside a client that knows better | Fixed |
@@ -493,9 +493,9 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [clients 2](bugs/bug-clients-2-mirror-called-in-a-halt.md) | In a halt, clients call a mirror though no relay is blocked | Partly fixed |
 | [clients 3](bugs/bug-clients-3-no-page-line.md) | Under `--json`, a client that cannot connect prints no `page` line | Fixed |
 | [clients 4](bugs/bug-clients-4-json-before-a-command.md) | `tollgate-client` misreads `--json` before a command | Fixed |
-| [clients 5](bugs/bug-clients-5-rendezvous-reboot.md) | A rendezvous relay's reboot breaks the invitations to a relay behind NAT | Open |
+| [clients 5](bugs/bug-clients-5-rendezvous-reboot.md) | A rendezvous relay's reboot breaks the invitations to a relay behind NAT | Fixed |
 | [draws 1](bugs/bug-draws-1-contested-score-withheld-twice.md) | One prober can stop a contested score for two epochs | Open |
-| [known 6](bugs/bug-known-6-root-writes-through-a-link.md) | A command run as root writes through a planted link | Partly fixed |
+| [known 6](bugs/bug-known-6-root-writes-through-a-link.md) | A command run as root writes through a planted link | Fixed |
 | [known 7](bugs/bug-known-7-far-offsets-crash-a-relay.md) | Five unpaid links crash a relay | Fixed |
 | [pay 1](bugs/bug-pay-1-first-hop-clawback.md) | A prober takes back a former first hop's pay | Fixed |
 | [pay 2](bugs/bug-pay-2-sponsored-relay-keeps-probes.md) | A prober never gets its probes back from a sponsored relay that has left | Fixed |
@@ -506,7 +506,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [field](bugs/bug-field-kept-fake-ip.md) | A fake IP that is kept through a restart leads to another site | Fixed |
 | [field, review 9](bugs/bug-field-tun-guesses-what-is-local.md) | The TUN guesses what is local, and who resolves it, once | Fixed |
 | [J91](bugs/bug-j91-mirror-round-the-tun.md) | An application can follow the client round the TUN to a mirror | Partly fixed |
-| [J92](bugs/bug-j92-tun-switch-forgotten.md) | The TUN switch is forgotten at a restart | Partly fixed |
+| [J92](bugs/bug-j92-tun-switch-forgotten.md) | The TUN switch is forgotten at a restart | Fixed |
 | [known 9](bugs/bug-known-9-tun-crash-goes-direct.md) | After a crash under the TUN, traffic goes directly | Fixed |
 | [review 8](bugs/bug-review-8-tun-rules-deleted.md) | Other programs delete the TUN's rules | Fixed |
 | [traffic 1](bugs/bug-traffic-1-tun-upload-loses-its-end.md) | Under the TUN, an upload loses its last bytes and ends cleanly | Fixed |
@@ -520,8 +520,8 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [core 1](bugs/bug-core-1-witness-outage.md) | An outage of the witnesses leaks files | Fixed |
 | [core 2](bugs/bug-core-2-backup-before-witnesses.md) | Backups from before the witnesses' appointment fork the ledger | Fixed |
 | [core 3](bugs/bug-core-3-absent-nominee.md) | A nominee that never starts blocks every new era | Fixed |
-| [core 4](bugs/bug-core-4-reappointing-runs-on.md) | Deadlines run out while validators are reappointing | Fixed |
-| [core 5](bugs/bug-core-5-stale-blocked.md) | `/v1/blocked` gives a wrong list | Partly fixed |
+| [core 4](bugs/bug-core-4-reappointing-runs-on.md) | Deadlines run out while validators are reappointing | Partly fixed |
+| [core 5](bugs/bug-core-5-stale-blocked.md) | `/v1/blocked` gives a wrong list | Fixed |
 | [core 6](bugs/bug-core-6-lost-cache-folder.md) | A validator that has lost one folder of a cache exits at every start | Fixed |
 | [core 7](bugs/bug-core-7-slow-table.md) | An answer that takes over 120 s to read is cut off | Fixed |
 | [core 8](bugs/bug-core-8-early-leaver.md) | A leaver that stops when the manual allows halts the ledger | Fixed |
@@ -538,25 +538,25 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [field](bugs/bug-field-settings-dropped.md) | Settings are silently dropped | Fixed |
 | [J6](bugs/bug-j6-first-snapshot-of-an-era.md) | A quorum that loses its disks in an era's first moments halts the log | Fixed |
 | [J20 to J24](bugs/bug-j20-to-j24-halts-and-clocks.md) | Five limits that the journal had recorded | Partly fixed |
-| [J33](bugs/bug-j33-paused-in-a-census.md) | A relay that is paused for a census is dealt no users until the next | Open |
+| [J33](bugs/bug-j33-paused-in-a-census.md) | A relay that is paused for a census is dealt no users until the next | Partly fixed |
 | [J36](bugs/bug-j36-pay-beyond-the-caps.md) | An overloaded or unmeasured relay loses the pay that its caps never cover | Open |
 | [J58](bugs/bug-j58-chain-halts-after-claim.md) | A halt of the token's chain gives a dishonest buyer both halves | Open |
-| [J59](bugs/bug-j59-orders-only-in-memory.md) | Other exchanges forget a buyer's order when they restart, or in a flood | Partly fixed |
-| [J60](bugs/bug-j60-declined-sale-and-history.md) | A declined sale waits for 30 hours, and the history lacks swaps and passed-on earnings | Partly fixed |
+| [J59](bugs/bug-j59-orders-only-in-memory.md) | Other exchanges forget a buyer's order when they restart, or in a flood | Fixed |
+| [J60](bugs/bug-j60-declined-sale-and-history.md) | A declined sale waits for 30 hours, and the history lacks swaps and passed-on earnings | Fixed |
 | [J61](bugs/bug-j61-exchanges-extra-fees.md) | An exchange paid up to 4 MiB beyond its locks' fees | Not a bug |
-| [J113](bugs/bug-j113-killed-client-shows-too-much.md) | A killed client's saved balance is too high | Open |
+| [J113](bugs/bug-j113-killed-client-shows-too-much.md) | A killed client's saved balance is too high | Partly fixed |
 | [known 1](bugs/bug-known-1-large-blocks-not-copied.md) | With four witnesses, a restore after a bulk gift loses confirmed transfers | Fixed |
-| [known 2](bugs/bug-known-2-no-witnesses-fork.md) | Without witnesses, restored validators fork after 60 s | Partly fixed |
-| [known 3](bugs/bug-known-3-restored-wallet-pays-twice.md) | A restored wallet pays twice | Fixed |
+| [known 2](bugs/bug-known-2-no-witnesses-fork.md) | Without witnesses, restored validators fork after 60 s | Fixed |
+| [known 3](bugs/bug-known-3-restored-wallet-pays-twice.md) | A restored wallet pays twice | Partly fixed |
 | [known 4](bugs/bug-known-4-lone-survivor.md) | A restart from one survivor silently loses a confirmed transfer | Fixed |
-| [known 5](bugs/bug-known-5-lost-notes-file.md) | One lost file of notes makes a restart impossible | Partly fixed |
+| [known 5](bugs/bug-known-5-lost-notes-file.md) | One lost file of notes makes a restart impossible | Fixed |
 | [known 8](bugs/bug-known-8-short-outage-resets.md) | An outage of 4 s resets a young download | Fixed |
 | [manual 3.3, 3.4, 3.7, 3.8, 3.9 and 3.14](bugs/bug-manual-3-weakened-tests.md) | Tests were weakened while their bugs stayed | Fixed |
 | [manual 3.5](bugs/bug-manual-3.5-udp-port-and-stun.md) | A relay loses UDP for good, or gives up on STUN after a second | Fixed |
 | [manual 4.1](bugs/bug-manual-4.1-damaged-swap-file.md) | A swap whose file is damaged is skipped | Fixed |
 | [manual 4.7](bugs/bug-manual-4.7-dust-not-refunded.md) | A payment of 1% or less is never refunded | Fixed |
 | [operator 2](bugs/bug-operator-2-export-ignores-known-height.md) | A disk that is rolled back is exported | Fixed |
-| [operator 4](bugs/bug-operator-4-restored-first-start.md) | Backups from before a restart's first start fork | Partly fixed |
+| [operator 4](bugs/bug-operator-4-restored-first-start.md) | Backups from before a restart's first start fork | Fixed |
 | [operator 5](bugs/bug-operator-5-short-export.md) | One flipped bit gives a short export with status 0 | Fixed |
 | [operator 6](bugs/bug-operator-6-restart-file-lacks-approvals.md) | A relay with a restart's own network file lets no invited user in | Fixed |
 | [operator 7](bugs/bug-operator-7-restart-with-other-witnesses.md) | A restart that replaces a witness certifies nothing | Fixed |
@@ -578,7 +578,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [pay 14](bugs/bug-pay-14-earned-overstated.md) | `relay status` counts pay that was taken back as earned | Fixed |
 | [pay lead 1](bugs/bug-pay-lead-1-saving-limits-bonds-again.md) | Saving limits bonds a relay that has unstaked | Fixed |
 | [record 2](bugs/bug-record-2-dead-main-lane.md) | One silent connection stops all uploads for a minute | Fixed |
-| [record 5](bugs/bug-record-5-site-loses-its-exit.md) | A site changes its exit because others download | Open |
+| [record 5](bugs/bug-record-5-site-loses-its-exit.md) | A site changes its exit because others download | Fixed |
 | [record 6](bugs/bug-record-6-lost-batches.md) | A restored quorum and its survivor wait for ever | Partly fixed |
 | [review 10, 11 and walk 1, 4](bugs/bug-review-10-alerts.md) | What operators are told | Fixed |
 | [review 10](bugs/bug-review-10-no-alert-for-an-exchange.md) | A stuck exchange raises no alert | Fixed |
@@ -620,29 +620,87 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [wallet 2](bugs/bug-wallet-2-resumed-list-pays-twice.md) | A list that is resumed late, or corrected, pays its finished lines twice | Fixed |
 | [wallet 4](bugs/bug-wallet-4-pass-on-stop-ignored.md) | `pass-on --stop` does not stop a relay that cannot write beside its key | Fixed |
 | [wallet 6](bugs/bug-wallet-6-killed-reclaim-says-taken.md) | After a killed reclaim, a gift that came back is listed as taken | Fixed |
-| [wallet 7](bugs/bug-wallet-7-no-relay-costs-credit.md) | Finding that no relay is listed costs credit | Partly fixed |
+| [wallet 7](bugs/bug-wallet-7-no-relay-costs-credit.md) | Finding that no relay is listed costs credit | Fixed |
 | [wallet 8](bugs/bug-wallet-8-interrupted-gift-pays-twice.md) | An interrupted gift, or a reload of Invite a friend, pays twice | Fixed |
 | [wallet 9](bugs/bug-wallet-9-notes-counted-twice.md) | After a new era, a stopped wallet counts its notes twice | Fixed |
 | [wallet 10](bugs/bug-wallet-10-pass-on-unlogged.md) | A transfer of `pass-on` is in no log | Fixed |
 | [wallet 11](bugs/bug-wallet-11-gifts-file-names-no-giver.md) | A reclaim takes another key's gifts | Fixed |
 | [wallet 13](bugs/bug-wallet-13-name-paid-again.md) | A name is paid for again from a second machine | Fixed |
 | [wallet 16](bugs/bug-wallet-16-spreadsheet-error-skipped.md) | A list skips a row whose account is a spreadsheet's error | Fixed |
-| [wallet 17](bugs/bug-wallet-17-prepaid-stays-out.md) | Prepaid credit does not come back in minutes after a stop | Open |
-| [wallet 18](bugs/bug-wallet-18-stated-bounds.md) | Stated bounds fail in plain use | Partly fixed |
-| [wallet 19](bugs/bug-wallet-19-two-devices-stall.md) | Two busy devices with one phrase stall each other | Partly fixed |
+| [wallet 17](bugs/bug-wallet-17-prepaid-stays-out.md) | Prepaid credit does not come back in minutes after a stop | Fixed |
+| [wallet 18](bugs/bug-wallet-18-stated-bounds.md) | Stated bounds fail in plain use | Fixed |
+| [wallet 19](bugs/bug-wallet-19-two-devices-stall.md) | Two busy devices with one phrase stall each other | Fixed |
 | [device 9](bugs/bug-device-9-grep-breaks-its-pipe.md) | A leak test fails now and then with no leak | Fixed |
-| [draws 2](bugs/bug-draws-2-cut-behind-a-crawl.md) | Behind a crawling first hop, a timeout cuts a connection after 5 s of silence | Open |
+| [draws 2](bugs/bug-draws-2-cut-behind-a-crawl.md) | Behind a crawling first hop, a timeout cuts a connection after 5 s of silence | Fixed |
 | [draws 3](bugs/bug-draws-3-moved-exit-sought-late.md) | A client looks for a moved exit only after its session has timed out | Partly fixed |
 | [J1, J7](bugs/bug-j1-overload-and-memory.md) | Overload may outlast its cause, and memory may not level off | Open |
 | [manual 3.4](bugs/bug-manual-3.4-stall-hides-others.md) | S5's expected stall could hide other violations | Partly fixed |
 | [money 1, 4, 6, 7, 8, 9 and 10](bugs/bug-money-1-named-payments.md) | Holes in the first version of named payments | Fixed |
-| [money 5](bugs/bug-money-5-second-device-pays-a-line.md) | A second device pays a list's line again | Partly fixed |
-| [pages 4](bugs/bug-pages-4-the-page-misreports.md) | The page misreports what a form did | Partly fixed |
+| [money 5](bugs/bug-money-5-second-device-pays-a-line.md) | A second device pays a list's line again | Fixed |
+| [pages 4](bugs/bug-pages-4-the-page-misreports.md) | The page misreports what a form did | Fixed |
 | [restores 1](bugs/bug-restores-1-old-witnesses-lose-blocks.md) | C20f3a7e's witnesses cosign blocks of which they keep no copy | Fixed |
 | [scores 1 and 2](bugs/bug-scores-1-probes-lose-their-priority.md) | A busy relay that is full, or has `deny_hosts`, scores far too low | Fixed |
-| [scores 3](bugs/bug-scores-3-first-hops-refusal.md) | A prober blames a relay when its own first hop refuses to forward | Open |
-| [scores 4](bugs/bug-scores-4-host-without-its-source.md) | A prober's further host that has lost its source address drops its probes | Open |
+| [scores 3](bugs/bug-scores-3-first-hops-refusal.md) | A prober blames a relay when its own first hop refuses to forward | Fixed |
+| [scores 4](bugs/bug-scores-4-host-without-its-source.md) | A prober's further host that has lost its source address drops its probes | Fixed |
 | [T10](bugs/bug-t10-page-without-a-score.md) | The pages' test failed on a relay with no score | Fixed |
+| [apps 1 to 4](bugs/bug-apps-1-cut-batches-and-lists.md) | Batches and lists that were cut short are paid twice, or not at all | Fixed |
+| [apps 5](bugs/bug-apps-5-own-resolver.md) | Bypassed domains fail if the machine is its own resolver | Fixed |
+| [apps 6](bugs/bug-apps-6-timeout-wakes-nobody.md) | Half of a vanished guest's connections keep their streams | Fixed |
+| [apps 7](bugs/bug-apps-7-reload-forgets-guests.md) | A firewall reload deafens a guest's quiet connections | Fixed |
+| [apps 8](bugs/bug-apps-8-forwarders-port.md) | A kept socket to a link-local resolver is deaf after a crash | Fixed |
+| [apps 9](bugs/bug-apps-9-range-by-name.md) | A site in a bypassed range goes by the exit when it is visited by name | Not a bug |
+| [apps 10](bugs/bug-apps-10-named-sale-made-twice.md) | `sell --id` sells again from a second copy of the key | Fixed |
+| [device 10](bugs/bug-device-10-restart-forgets-ports.md) | A restarted exit forgets which UDP ports are in quarantine | Open |
+| [draws 4](bugs/bug-draws-4-lagging-stripe.md) | A first hop is paid for 2 MB that a lagging stripe keeps from being read | Fixed |
+| [field 3](bugs/bug-field-3-tun-holds-a-detour.md) | The TUN cuts off a local detour | Open |
+| [field 13](bugs/bug-field-13-quotation-mark.md) | The HTTP proxy refuses a query with a quotation mark | Fixed |
+| [field 16](bugs/bug-field-16-empty-paths.md) | Label lists and empty paths are misread | Fixed |
+| [J11 and J12](bugs/bug-j11-j12-late-claims.md) | Two liars, or a full link, make a relay's pay an epoch late | Open |
+| [J28, J40 and J41](bugs/bug-j28-rings-of-probers.md) | What a minority of probers can do | Open |
+| [J29 and J30](bugs/bug-j29-j30-cheap-identities.md) | Cheap identities are dealt too many users | Open |
+| [J34 and J35](bugs/bug-j34-j35-unclaimed-receipts.md) | A relay loses receipts that it has not claimed | Open |
+| [J37](bugs/bug-j37-tiny-quota.md) | A relay with a tiny quota is never paid in full | Partly fixed |
+| [J38](bugs/bug-j38-honest-scores-read-low.md) | Honest relays score under 0.9 of their links | Open |
+| [J39](bugs/bug-j39-neighbours-delay-a-newcomer.md) | Neighbours lower or delay a newcomer's score | Open |
+| [J42 and J43](bugs/bug-j42-j43-probers-refunds.md) | A prober gets back too little, or too much | Open |
+| [J44 and manual 1.19](bugs/bug-j44-cheap-exhaustion.md) | A stranger, or a few fees, can use up a relay's quota or its places | Open |
+| [J45](bugs/bug-j45-two-beacons.md) | An era's last leader chooses between two beacons | Open |
+| [J50, J51 and J118](bugs/bug-j50-purses-link.md) | What validators can link through a purse | Open |
+| [J53](bugs/bug-j53-vanished-relays-stake.md) | A sponsor cannot call back a vanished relay's stake | Open |
+| [J57](bugs/bug-j57-random-histories.md) | The wallet's random histories had run too few seeds | Fixed |
+| [J67](bugs/bug-j67-cuts-wear-a-window.md) | Repeated cuts wear out a funded channel's window | Open |
+| [J69](bugs/bug-j69-first-hops-lead-nowhere.md) | First hops that lead nowhere stall a user for a minute | Fixed |
+| [J72](bugs/bug-j72-lost-pass.md) | A moved relay is lost after 8 passes, and one blocked rendezvous cuts a relay off | Partly fixed |
+| [J82](bugs/bug-j82-censors-and-floods.md) | What a censor or a flooder can still do (also J83, J87, J90, J95) | Open |
+| [J88](bugs/bug-j88-false-network-file.md) | A false network file takes a wallet's credit | Partly fixed |
+| [J99](bugs/bug-j99-memory-benchmark.md) | A relay needs more memory than its guide said, and its benchmark fails | Fixed |
+| [J100](bugs/bug-j100-closed-port.md) | A relay does not notice that a firewall has closed its port | Fixed |
+| [J104](bugs/bug-j104-new-limits-cut-streams.md) | New limits restart a relay, and cut long streams | Fixed |
+| [ledger 1](bugs/bug-ledger-1-absent-witness.md) | A witness that was away while the list changed never cosigns again | Fixed |
+| [ledger 2](bugs/bug-ledger-2-killed-heal.md) | A restart during a heal gives settled epochs other certificates | Fixed |
+| [ledger 3](bugs/bug-ledger-3-dead-branch.md) | A witness gives back blocks that an earlier restore had dropped | Fixed |
+| [ledger 4](bugs/bug-ledger-4-mixed-backups.md) | Backups of different ages never bring back empty disks in a later era | Fixed |
+| [ledger 5](bugs/bug-ledger-5-few-files.md) | A validator that is short of open files deletes its sound log | Fixed |
+| [manual 1.16](bugs/bug-manual-1-16-uncertified-address.md) | A relay and one validator make a client dial any address | Open |
+| [manual 1.29](bugs/bug-manual-1-29-open-proxy.md) | An open proxy with no password runs after a warning | Fixed |
+| [manual 1.31](bugs/bug-manual-1.31-verify-passes-a-lost-epoch.md) | `verify` succeeds though an epoch was lost | Fixed |
+| [manual 4.2](bugs/bug-manual-4-2-damaged-dial-log.md) | A two-hop client goes on with a damaged log of dials | Fixed |
+| [manual 4.3](bugs/bug-manual-4.3-refused-payment-runs-later.md) | A refused payment can still run later | Fixed |
+| [manual 4.6](bugs/bug-manual-4.6-eras-not-saved.md) | A node that could not save the validators' new keys never tried again | Fixed |
+| [owners 1](bugs/bug-owners-1-lost-file-drops-blocks.md) | An export without a file of notes also drops whole blocks | Partly fixed |
+| [owners 2](bugs/bug-owners-2-statement-after-a-loss.md) | After a declared loss a relay's statement is frozen, or wrong for good | Fixed |
+| [owners 3](bugs/bug-owners-3-restart-bonds-a-leaver.md) | A restart of the network bonds a relay or prober that has left | Fixed |
+| [owners 4](bugs/bug-owners-4-new-status-old-relay.md) | `relay status` says that a running relay of the last release has earned 0 B | Fixed |
+| [owners 5, owners 6](bugs/bug-owners-5-runbook-discards-copies.md) | The runbook misleads operators after a restore | Partly fixed |
+| [owners 7](bugs/bug-owners-7-restart-drops-census-figures.md) | A restart of the network drops every census figure | Fixed |
+| [owners 9](bugs/bug-owners-9-disk-found-after-a-write-off.md) | A disk that turns up after a write-off executes that block whole | Open |
+| [owners 10](bugs/bug-owners-10-sponsored-stake-called-own.md) | A sponsored relay that has left says that its stake is back in its account | Fixed |
+| [pages 13, 14](bugs/bug-pages-13-14-a-relays-forms.md) | A relay's forms lose or mix up what was typed | Fixed |
+| [pay leads 5, 11 and 12](bugs/bug-pay-leads-5-11-12.md) | Sinks take users' places, a stop is lost, and a halt empties the directory | Fixed |
+| [record 3](bugs/bug-record-3-pays-for-complaints.md) | A client signs for bytes that no application moved | Fixed |
+| [relays 3](bugs/bug-relays-3-lower-limit-freezes-users.md) | Saving a nearly spent quota freezes a busy relay's users | Fixed |
+| [review 12](bugs/bug-review-12-replay-window.md) | The UDP replay window reopens | Fixed |
+| [traffic 14](bugs/bug-traffic-14-udp-first-address.md) | UDP to a name goes only to its first address | Fixed |
 
 ## Old words
 
