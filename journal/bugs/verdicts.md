@@ -1,7 +1,6 @@
 # A verdict for every known bug
 
-This table has every bug that was known at c20f3a7e, or has been found since. Of 384 entries, 159 are fixed, 32 partly fixed and 123 open. 60 repeat another, 5 are not bugs, and 5 cannot be fixed.
-95 of the open and partly fixed ones have no test that is expected to fail.
+This table has the bugs that were known at c20f3a7e, or have been found since. An open row that names no test has no expected failure yet.
 
 A bug is named by the test that found it, and a number. `J` rows are faults that this journal admitted, and `manual` rows are those in the manual,
 the source and the tests' history. Both kinds were read and not run, so some of the open ones may no longer happen. Where an open row links to an
@@ -440,3 +439,9 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | heals 6 | After root's validator is killed, the folder's owner cannot start it | Open ([entry](bug-known-6-root-writes-through-a-link.md)). Expected to fail: `what_root_writes_is_its_owners_again_after_a_kill` |
 | lanes 1 | UDP by name loses a server that is only on IPv6 | Fixed: [entry](bug-traffic-14-udp-first-address.md) |
 | lanes 5 | A short name's lookup hides its full local name | Fixed: [entry](bug-device-7-unlisted-domains.md) |
+| stops 1 | `wallet collect` keeps a stopped client from starting for up to an epoch | Open |
+| stops 2 | A stop cuts an upload whose site reads 250 bytes a second | Open |
+| lanes 2 | After a two-hop run, a stream under `auto` ends with its first hop | Open |
+| lanes 3 | After a two-hop run, a start with fewer hops cannot use funded channels | Open |
+| lanes 4 | Under `auto`, an exit sees a two-hop channel beside a direct one | Open |
+| owners 8 | After a declared loss of over 2 days, relays go unpaid | Open |
