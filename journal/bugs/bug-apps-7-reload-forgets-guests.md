@@ -1,6 +1,6 @@
 # apps 7: A firewall reload deafens a guest's quiet connections
 
-**Fixed.**
+**Partly fixed.**
 
 - **Found by** an outside test.
 - **How it showed.** After `nft flush ruleset`, a site's message had not reached a container in 170 s. The fix of device 1 had caused it.

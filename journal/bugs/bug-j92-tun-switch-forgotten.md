@@ -1,6 +1,6 @@
 # J92: The TUN switch is forgotten at a restart
 
-**Fixed.**
+**Partly fixed.**
 
 - **Found by** reading.
 - **How it showed.** After a restart, traffic went directly.
@@ -13,3 +13,4 @@
 - **A third fix: fewer hops after two.** `--hops two` is not remembered, so the next plain start dialled the exit and showed it the same channel. That tied her address to every site that she had visited with two hops. The guard compared two lanes, which are the same under `auto` and `one`. A session now shows its relay either the address or such a channel, never both, also when it is resumed or left: `an_exit_is_not_shown_its_two_hop_channel_by_a_start_with_fewer_hops`. A direct session pays for a new channel, so it needs the ledger, and the old one's change waits for its expiry.
 - **What failed.** Keeping those channels from every client with fewer hops. That cut off a blocked user in a halt: `dialling_a_blocked_exit_does_not_keep_it_from_being_a_second_hop_without_the_ledger`.
 - **Rejected for `auto`.** Never dialling an exit that has served behind a first hop. It hides nothing that `auto` hides otherwise: without the block, the same sites would have gone to that exit directly. It would also end a download that can now move to one hop.
+- **What is left.** [lanes 4](bug-lanes-2-fewer-hops-after-two.md).

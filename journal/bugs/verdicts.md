@@ -312,9 +312,9 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | J87 | Active probing tells a relay from its cover site | Open ([entry](bug-j82-censors-and-floods.md)). Expected to fail: `a_hello_that_is_replayed_after_a_restart_gets_a_strangers_answer` |
 | J88 | A false network file takes a wallet's credit | Partly fixed: [entry](bug-j88-false-network-file.md). No fix possible for payments that its user makes on that ledger's word |
 | J89 | Old sightings and forged checks aim a relay's datagrams | Open ([entry](bug-r7-next-hop-reaches-home.md)). Expected to fail: `a_first_hop_sends_nothing_to_an_address_that_its_next_hop_has_left` |
-| J90 | Cheap floods slow a relay, or shut out newcomers | Open ([entry](bug-j82-censors-and-floods.md)). Expected to fail: `a_newcomer_at_a_flooders_address_reaches_the_ledger` |
+| J90 | Cheap floods slow a relay, or shut out newcomers | Open ([entry](bug-j82-censors-and-floods.md)) |
 | J91 | Mirrors see users, and applications can follow the client round the TUN | Partly fixed: [entry](bug-j91-mirror-round-the-tun.md). Left: mirrors are public, and are called with no disguise. Expected to fail: `a_hello_to_a_mirror_offers_http_as_a_browsers_does` |
-| J92 | The TUN's switch is forgotten; an exit may later be dialled directly | Fixed: [entry](bug-j92-tun-switch-forgotten.md), for the switch and for an exit that was used with `hops = "two"`. `"auto"` still dials its own exits, by design |
+| J92 | The TUN's switch is forgotten; an exit may later be dialled directly | Partly fixed: [entry](bug-j92-tun-switch-forgotten.md). Left: lanes 4. `"auto"` also dials its own exits, by design |
 | J93 | A relay behind NAT can cost a two-hop user an exit | Open ([entry](bug-n102-rendezvous-with-a-new-key.md)). Expected to fail: `a_relay_that_falsely_names_an_exit_as_its_rendezvous_does_not_cost_that_exit` |
 | J94 | Another local user can put up a false page | No fix possible: any local user can serve any page on a free port, and no Tollgate code runs then ([entry](bug-w9-page-key.md)) |
 | J95 | A channel makes an exit send 256 unanswered datagrams a second | Open ([entry](bug-j82-censors-and-floods.md)). Expected to fail: `more_flows_send_no_more_to_a_host_that_never_answers` |
@@ -427,7 +427,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | ledger 5 | Short of open files, a validator deletes its log | Fixed: [entry](bug-ledger-5-few-files.md) |
 | owners 9 | A disk that turns up after a write-off is `forked` | Open ([entry](bug-owners-9-disk-found-after-a-write-off.md)). Expected to fail: `a_disk_that_is_found_after_a_write_off_follows_the_log` |
 | apps 6 | Half of a vanished guest's connections keep their streams | Fixed: [entry](bug-apps-6-timeout-wakes-nobody.md) |
-| apps 7 | A firewall reload deafens a guest's quiet connections | Fixed: [entry](bug-apps-7-reload-forgets-guests.md) |
+| apps 7 | A firewall reload deafens a guest's quiet connections | Partly fixed: [entry](bug-apps-7-reload-forgets-guests.md). Left: a guest that first spoke in the second before the reload |
 | apps 8 | A kept socket to a link-local resolver is deaf after a crash | Fixed: [entry](bug-apps-8-forwarders-port.md) |
 | apps 9 | A site in a bypassed range goes by the exit when it is visited by name | Not a bug: only an exit or the censor could say where a name leads ([entry](bug-apps-9-range-by-name.md)) |
 | device 10 | A restarted exit can give a user the UDP port that another just had | Open ([entry](bug-device-10-restart-forgets-ports.md)). Expected to fail: `a_restarted_exit_gives_nobody_a_port_that_another_user_just_had` |
@@ -441,7 +441,6 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | lanes 5 | A short name's lookup hides its full local name | Fixed: [entry](bug-device-7-unlisted-domains.md) |
 | stops 1 | `wallet collect` keeps a stopped client from starting for up to an epoch | Open |
 | stops 2 | A stop cuts an upload whose site reads 250 bytes a second | Open |
-| lanes 2 | After a two-hop run, a stream under `auto` ends with its first hop | Open |
-| lanes 3 | After a two-hop run, a start with fewer hops cannot use funded channels | Open |
-| lanes 4 | Under `auto`, an exit sees a two-hop channel beside a direct one | Open |
-| owners 8 | After a declared loss of over 2 days, relays go unpaid | Open |
+| lanes 2 | After two hops, `auto` resets a stream whose only first hop dies | Not a bug: resuming it directly is J92's leak ([entry](bug-lanes-2-fewer-hops-after-two.md)) |
+| lanes 3 | After two hops, `auto` is cut off beside funded channels | Partly fixed: [entry](bug-lanes-2-fewer-hops-after-two.md). Left: an empty wallet's last channels may go unused |
+| lanes 4 | One session shows a two-hop channel and a direct one | Open ([entry](bug-lanes-2-fewer-hops-after-two.md)). Expected to fail: `a_two_hop_channel_is_not_used_beside_one_that_was_shown_with_the_address` |

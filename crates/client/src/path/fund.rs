@@ -239,6 +239,17 @@ impl<'a> ChannelFunder<'a> {
         Ok(has_offered)
     }
 
+    /// Whether the relay has a funded channel that this session may not show.
+    fn withholds_a_channel(&self) -> bool {
+        let has_hidden = self.wallet.channels().iter().any(|channel| {
+            channel.relay == self.session.relay()
+                && channel.open
+                && channel.signed_bytes < channel.deposit_bytes
+                && self.wallet.lane_of(channel.id) == Some(Lane::Hidden)
+        });
+        has_hidden && !self.session.try_show(Secret::HiddenChannel)
+    }
+
     async fn add_channel(&mut self, status: &TunnelStatus) -> Result<(), FailureReason> {
         let is_credit_top_up =
             status.credit_blocked && status.remaining >= self.budget.reserve(self.means(status));
@@ -266,6 +277,10 @@ impl<'a> ChannelFunder<'a> {
                     Err(error) => self.carry_on_or(error.into()).await?,
                 }
                 Ok(())
+            }
+            // The pool then turns to a first hop, behind which that channel can be used.
+            Err(_) if status.channels.is_empty() && self.withholds_a_channel() => {
+                Err(FailureReason::NoLedger)
             }
             Err(_) if status.channels.is_empty() && !is_refusal(&opened) => Ok(()),
             Err(WalletError::Empty { .. }) => self.carry_on_or(FailureReason::Unfunded).await,

@@ -347,3 +347,35 @@ async fn a_session_that_has_shown_a_two_hop_channel_is_not_resumed_directly() {
         assert_eq!(client.status().paths[0].hops.len(), 2, "the exit has seen both");
     }
 }
+
+#[simulated]
+async fn a_two_hop_user_who_starts_with_default_hops_in_a_halt_is_served() {
+    let world = World::new(&[false, true]).await;
+    world.client(Config { hops: Hops::Two, ..world.config() }, 1).await.stop().await.unwrap();
+    world.ledger_up.send_replace(false);
+    let client = world.client(Config { invite: None, ..world.config() }, 0).await;
+    let began = tokio::time::Instant::now();
+    while let Err(error) = world.fetch(&client, 1000).await {
+        assert!(began.elapsed() < Duration::from_secs(60), "{error}");
+    }
+}
+
+/// Open: see `journal/bugs/bug-lanes-2-fewer-hops-after-two.md`.
+#[simulated]
+#[should_panic(expected = "one session has shown both")]
+async fn a_two_hop_channel_is_not_used_beside_one_that_was_shown_with_the_address() {
+    let world = World::new(&[false, true]).await;
+    let user = Some([127, 0, 0, 7].into());
+    let mut totals = Vec::new();
+    for (hops, barred) in [(Hops::Two, None), (Hops::Auto, None), (Hops::Auto, user)] {
+        *world.relays[1].wire.barred.lock() = barred;
+        let client = world.client(Config { hops, source: user, ..world.config() }, 1).await;
+        world.fetch(&client, 1000).await.unwrap();
+        client.stop().await.unwrap();
+        let mut hidden = client.wallet().channels();
+        hidden.retain(|it| client.wallet().lane_of(it.id) == Some(tollgate_wallet::Lane::Hidden));
+        totals.push(hidden[0].signed_bytes);
+    }
+    assert_eq!(totals[1], totals[0]);
+    assert_eq!(totals[2], totals[0], "one session has shown both");
+}
