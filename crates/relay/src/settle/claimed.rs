@@ -1,4 +1,4 @@
-//! Receipts that the ledger has acknowledged, kept until their claim windows end in case it goes back.
+//! Receipts that the ledger has acknowledged, kept in case it goes back.
 //!
 //! There is a file for each epoch, with each channel's highest receipt of that epoch.
 
@@ -10,26 +10,31 @@ use std::time::Duration;
 
 use tokio::time::sleep;
 use tollgate_platform::files::{self, FileError, Problem};
-use tollgate_protocol::{Claims, Epoch, Params, Receipt, SecretKey, Signed, Transaction, TxResult};
+use tollgate_protocol::{
+    Checkpoint, Claims, Epoch, Params, Receipt, SecretKey, Signed, Transaction, TxResult,
+};
 use tollgate_uplink::{Backoff, CallError, Uplink};
 
 use super::claims::submit_claims;
 
 const FORMAT: u32 = 1;
 const LOOK_EVERY: Duration = Duration::from_secs(1);
+/// A restart from a backup opens claim windows again, so receipts outlast theirs by this many epochs. That is 90 days
+/// at the default length.
+const OLDEST_BACKUP_EPOCHS: u64 = 90 * 144;
 
 #[derive(Clone)]
 pub(crate) struct Claimed {
     folder: PathBuf,
     /// No channel takes a receipt this many epochs after it took another.
-    kept_epochs: u64,
+    window_epochs: u64,
 }
 
 impl Claimed {
     pub fn new(data: &Path, params: &Params) -> Self {
         Self {
             folder: data.join("claimed"),
-            kept_epochs: params.channel_epochs + params.claim_epochs + 1,
+            window_epochs: params.channel_epochs + params.claim_epochs + 1,
         }
     }
 
@@ -39,8 +44,8 @@ impl Claimed {
             let path = self.folder.join(epoch.0.to_string());
             if !path.exists() {
                 files::create_folder(&self.folder)?;
-                for (_, old) in self.files()?.filter(|(old, _)| old.plus(self.kept_epochs) < *epoch)
-                {
+                let kept_epochs = self.window_epochs + OLDEST_BACKUP_EPOCHS;
+                for (_, old) in self.files()?.filter(|(old, _)| old.plus(kept_epochs) < *epoch) {
                     fs::remove_file(&old).map_err(FileError::at(&old))?;
                 }
             }
@@ -50,7 +55,7 @@ impl Claimed {
         Ok(())
     }
 
-    /// Claims them all again whenever the ledger may have lost some. A receipt that it still has changes nothing.
+    /// Claims them again whenever the ledger may have lost some. A receipt that it still has changes nothing.
     pub async fn claim_after_losses(self, key: SecretKey, uplink: Uplink) {
         let mut made_good = 0;
         loop {
@@ -59,9 +64,10 @@ impl Claimed {
             if losses == made_good {
                 continue;
             }
+            let Some(Checkpoint { epoch, .. }) = uplink.latest() else { continue };
             let this = self.clone();
-            let Ok(Ok(receipts)) = tollgate_runtime::spawn_blocking(move || this.all()).await
-            else {
+            let read = move || this.claimable_in(epoch);
+            let Ok(Ok(receipts)) = tollgate_runtime::spawn_blocking(read).await else {
                 continue;
             };
             let mut refused = 0;
@@ -73,8 +79,11 @@ impl Claimed {
         }
     }
 
-    fn all(&self) -> Result<Vec<Receipt>, FileError> {
-        let files: Result<Vec<_>, _> = self.files()?.map(|(_, path)| read(&path)).collect();
+    /// Those whose channels a ledger in this epoch may have. Later files are from epochs that a loss has undone.
+    fn claimable_in(&self, epoch: Epoch) -> Result<Vec<Receipt>, FileError> {
+        let near =
+            self.files()?.filter(|(saved, _)| saved.0.abs_diff(epoch.0) <= self.window_epochs);
+        let files: Result<Vec<_>, _> = near.map(|(_, path)| read(&path)).collect();
         Ok(highest(files?.into_iter().flatten()))
     }
 
@@ -132,9 +141,9 @@ mod tests {
     fn a_folder_that_cannot_be_listed_does_not_pass_for_an_empty_one() {
         let folder = tempfile::tempdir().unwrap();
         let claimed = Claimed::new(folder.path(), &Params::for_epoch_ms(600_000));
-        assert!(claimed.all().unwrap().is_empty());
+        assert!(claimed.claimable_in(Epoch(0)).unwrap().is_empty());
         fs::write(&claimed.folder, "").unwrap();
-        assert!(claimed.all().is_err());
+        assert!(claimed.claimable_in(Epoch(0)).is_err());
     }
 
     #[test]
@@ -146,10 +155,31 @@ mod tests {
             let key = SecretKey::from_seed([channel; 32]);
             let receipt = *Receipt::sign(NetworkId([0; 32]), &key, ByteCount(total));
             claimed.add(&[(Epoch(epoch), vec![receipt])].into()).unwrap();
-            claimed.all().unwrap().iter().map(|kept| kept.total.0).sum::<u64>()
+            claimed.claimable_in(Epoch(epoch)).unwrap().iter().map(|kept| kept.total.0).sum::<u64>()
         };
         assert_eq!([add(0, 1, 100), add(1, 1, 300), add(1, 1, 200)], [100, 300, 300]);
         let window = params.channel_epochs + params.claim_epochs;
         assert_eq!([add(2 + window, 2, 1), add(3 + window, 2, 2)], [301, 2]);
+    }
+
+    #[test]
+    fn a_ledger_that_goes_back_for_months_is_given_the_receipts_of_the_channels_that_it_had() {
+        let folder = tempfile::tempdir().unwrap();
+        let params = Params::for_epoch_ms(600_000);
+        let claimed = Claimed::new(folder.path(), &params);
+        let add = |epoch, channel| {
+            let key = SecretKey::from_seed([channel; 32]);
+            let receipt = *Receipt::sign(NetworkId([0; 32]), &key, ByteCount(100));
+            claimed.add(&[(epoch, vec![receipt])].into()).unwrap();
+            receipt
+        };
+        let backup = Epoch(1_000);
+        let last_chance = backup.plus(params.channel_epochs + params.claim_epochs);
+        let undone = highest([add(backup, 1), add(last_chance, 2)].into_iter());
+        add(backup.plus(90 * 144), 3);
+        assert_eq!(claimed.claimable_in(backup).unwrap(), undone);
+
+        add(backup.plus(100 * 144), 4);
+        assert_eq!(claimed.files().unwrap().count(), 2, "the folder must not grow for ever");
     }
 }
