@@ -2,16 +2,18 @@
 //!
 //! A run is in order of deadline, so the channels that fall due are read in sequence. To find one by its id, each
 //! run has a hash table in memory, of 4.5 bytes a record, which says what pages to look on. That is no state: it is
-//! built from the file, under a secret of this process, and building it checks the file against its digest.
+//! built from the file, under a secret of this validator's, and building it checks the file against its digest. A copy on
+//! disk spares the next start from reading the runs.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_ledger::{FlushedRun, IdleAnswers, IdleChannel, IdleLookups, Slot};
-use tollgate_protocol::{ChannelId, Epoch};
+use tollgate_protocol::{ChannelId, Epoch, codec};
 
 use crate::storage::catalogue::Catalogue;
-use crate::storage::disk::Disk;
+use crate::storage::disk::{Disk, INDEXES_DIR, SYNC_BYTES};
 use crate::storage::page::{CONTENT_BYTES, Counts};
 use crate::storage::segment::{Damaged, Segment};
 use crate::wire::message::Span;
@@ -19,11 +21,13 @@ use crate::wire::message::Span;
 const RECORDS_PER_PAGE: usize = CONTENT_BYTES / IdleChannel::BYTES;
 /// Half a cache line of entries, or up to twice that.
 const ENTRIES_PER_BUCKET: u64 = 8;
+/// Keys a saved index's checksum, so that one of another format is built again.
+const INDEX_FORMAT: &str = "tollgate/idle-index/1";
 
 /// The indexes of some runs.
 #[derive(Clone)]
 pub struct IdleFiles {
-    /// For multiply-shift hashing (Dietzfelbinger et al., 1997), so that chosen ids cannot pile up.
+    /// For multiply-shift hashing (Dietzfelbinger et al., 1997), so that chosen ids cannot pile up in a new index.
     secret: u64,
     runs: BTreeMap<Epoch, Arc<RunIndex>>,
 }
@@ -37,8 +41,10 @@ pub struct PageId {
 
 /// An id's hash is `bucket, tag`, and an entry is `tag, page`. In a run of 5 million a tag has 15 bits, so 1 lookup in
 /// 3,000 reads a page for nothing.
+#[derive(BorshSerialize, BorshDeserialize)]
 pub struct RunIndex {
     segment: Segment,
+    secret: u64,
     bucket_bits: u32,
     page_bits: u32,
     /// Where each bucket's entries begin, and where the last one's end.
@@ -81,9 +87,30 @@ impl IdleFiles {
         let mut hashes = Vec::with_capacity(segment.counts.all as usize);
         for (number, content) in (0..).zip(segment.certified_pages(disk)) {
             let records = PageId { segment, number }.records(&content?);
-            hashes.extend(records.iter().map(|(_, record)| self.hash(record.id())));
+            hashes.extend(records.iter().map(|(_, record)| hash(self.secret, record.id())));
         }
-        Ok(RunIndex::of(segment, &hashes))
+        Ok(RunIndex::of(segment, self.secret, &hashes))
+    }
+
+    /// The same, unless the index was saved before. It blocks.
+    pub fn load_or_index(&self, disk: &dyn Disk, segment: Segment) -> Result<RunIndex, Damaged> {
+        // A fork's file of the same name may have pages that pass their own checksums.
+        segment.read_index(disk).ok_or(Damaged(segment))?;
+        if let Some(saved) = RunIndex::load(disk, segment) {
+            return Ok(saved);
+        }
+        let index = self.index(disk, segment)?;
+        index.save(disk);
+        Ok(index)
+    }
+
+    /// Deletes the saved indexes of all other runs. It blocks.
+    pub fn prune(&self, disk: &dyn Disk) {
+        for name in disk.list(INDEXES_DIR) {
+            if !name.parse().is_ok_and(|run| self.runs.contains_key(&Epoch(run))) {
+                disk.remove(&format!("{INDEXES_DIR}/{name}"));
+            }
+        }
     }
 
     pub fn insert(&mut self, index: RunIndex) {
@@ -92,13 +119,12 @@ impl IdleFiles {
 
     /// The pages that have all that is looked up, unless a run is not indexed.
     pub fn pages(&self, lookups: &IdleLookups) -> Option<Vec<PageId>> {
-        let hashes = Vec::from_iter(lookups.ids.iter().map(|&id| self.hash(id)));
         let page = |place: u32| u64::from(place) / RECORDS_PER_PAGE as u64;
         let mut pages = Vec::new();
         for name in &lookups.runs {
             let index = self.runs.get(name)?;
             let mut numbers =
-                BTreeSet::from_iter(hashes.iter().flat_map(|&hash| index.pages(hash)));
+                BTreeSet::from_iter(lookups.ids.iter().flat_map(|&id| index.pages(id)));
             for (_, places) in lookups.due.iter().filter(|(run, _)| run == name) {
                 numbers.extend(page(places.start)..=page(places.end - 1));
             }
@@ -122,10 +148,10 @@ impl IdleFiles {
         let pages = self.pages(lookups).expect("a ledger's runs are in its catalogue");
         Ok(lookups.answer(read(disk, &pages, lookups)?))
     }
+}
 
-    fn hash(&self, id: ChannelId) -> u64 {
-        u64::from_le_bytes(std::array::from_fn(|place| id.0[place])).wrapping_mul(self.secret)
-    }
+fn hash(secret: u64, id: ChannelId) -> u64 {
+    u64::from_le_bytes(std::array::from_fn(|place| id.0[place])).wrapping_mul(secret)
 }
 
 /// Every record of a run that has just been found whole. It blocks.
@@ -168,10 +194,11 @@ impl PageId {
 
 impl RunIndex {
     /// A counting sort, by bucket.
-    fn of(segment: Segment, hashes: &[u64]) -> Self {
+    fn of(segment: Segment, secret: u64, hashes: &[u64]) -> Self {
         let bucket_bits = (segment.counts.all / ENTRIES_PER_BUCKET).max(2).ilog2();
         let mut index = Self {
             segment,
+            secret,
             bucket_bits,
             page_bits: segment.pages.next_power_of_two().ilog2(),
             starts: vec![0; (1 << bucket_bits) + 1],
@@ -194,9 +221,26 @@ impl RunIndex {
         index
     }
 
-    /// The pages that an id with this hash may be on.
-    fn pages(&self, hash: u64) -> impl Iterator<Item = u64> {
-        let (bucket, tag) = self.split(hash);
+    fn save(&self, disk: &dyn Disk) {
+        let mut bytes = codec::encode(self);
+        bytes.extend(blake3::derive_key(INDEX_FORMAT, &bytes));
+        let file = index_file(self.segment);
+        disk.remove(&file);
+        bytes.chunks(SYNC_BYTES).for_each(|part| disk.append(&file, part));
+    }
+
+    fn load(disk: &dyn Disk, segment: Segment) -> Option<Self> {
+        let file = disk.read(&index_file(segment), 0, usize::MAX)?;
+        let (bytes, checksum) = file.split_last_chunk()?;
+        if blake3::derive_key(INDEX_FORMAT, bytes) != *checksum {
+            return None;
+        }
+        Self::try_from_slice(bytes).ok().filter(|index| index.segment == segment)
+    }
+
+    /// The pages that an id may be on.
+    fn pages(&self, id: ChannelId) -> impl Iterator<Item = u64> {
+        let (bucket, tag) = self.split(hash(self.secret, id));
         let entries = &self.entries[self.starts[bucket] as usize..self.starts[bucket + 1] as usize];
         let pages = entries.iter().map(move |entry| u64::from(entry ^ tag));
         pages.filter(|page| page >> self.page_bits == 0)
@@ -207,6 +251,10 @@ impl RunIndex {
             (hash << self.bucket_bits >> u32::BITS) as u32 >> self.page_bits << self.page_bits;
         ((hash >> (u64::BITS - self.bucket_bits)) as usize, tag)
     }
+}
+
+fn index_file(run: Segment) -> String {
+    format!("{INDEXES_DIR}/{}", run.span.start.0)
 }
 
 /// A validator's files of idle channels, with no validator around them, for measuring a ledger.
@@ -354,5 +402,41 @@ mod tests {
         assert!(world.archive.files.index(&world.disk, segment).is_err());
         assert_eq!(world.archive.catalogue.repair(&world.disk), []);
         assert!(world.archive.files.index(&world.disk, segment).is_ok());
+    }
+
+    #[test]
+    fn a_start_reads_no_run_whose_index_it_has_saved_and_trusts_no_damaged_index() {
+        let world = World::new();
+        let disk = &world.disk;
+        let segment = *world.archive.catalogue.runs().next().unwrap();
+        let start = |secret| IdleFiles::new(secret).load_or_index(disk, segment);
+        let pages = |index: RunIndex| {
+            Vec::from_iter((0..CHANNELS).flat_map(|number| index.pages(id(number))))
+        };
+        let secret = IdleFiles::default().secret;
+        let expected = pages(start(secret).unwrap());
+
+        // Whoever reads a page of the run now fails.
+        let run = disk.read(&segment.span.file(), 0, usize::MAX).unwrap();
+        let mut garbled = run.clone();
+        garbled[..segment.index_range().start as usize].fill(0);
+        disk.write(&segment.span.file(), &garbled);
+        assert_eq!(pages(start(!secret).expect("it has read the run")), expected);
+
+        disk.write(&segment.span.file(), &run);
+        let saved = disk.read(&index_file(segment), 0, usize::MAX).unwrap();
+        let mut flipped = saved.clone();
+        flipped[saved.len() / 2] ^= 1;
+        for damaged in [&flipped[..], &saved[..saved.len() / 2], &[]] {
+            disk.write(&index_file(segment), damaged);
+            assert_eq!(pages(start(secret).unwrap()), expected);
+        }
+        disk.remove(&segment.span.file());
+        assert!(start(secret).is_err());
+
+        world.archive.files.prune(disk);
+        assert!(disk.exists(&index_file(segment)));
+        IdleFiles::default().prune(disk);
+        assert!(!disk.exists(&index_file(segment)));
     }
 }

@@ -148,7 +148,7 @@ impl IdleStore {
             let build = |segment| {
                 let disk = context.disk.clone();
                 let reader = reader.clone();
-                context.host.compute(move || reader.index(&*disk, segment))
+                context.host.compute(move || reader.load_or_index(&*disk, segment))
             };
             let built: Vec<_> =
                 stream::iter(new).map(build).buffered(INDEXED_AT_ONCE).collect().await;
@@ -163,7 +163,10 @@ impl IdleStore {
                 }
             }
             if is_whole {
-                self.indexed.set((catalogue.flushed, Arc::new(files.clone())));
+                let files = Arc::new(files.clone());
+                self.indexed.set((catalogue.flushed, files.clone()));
+                let disk = context.disk.clone();
+                context.host.compute(move || files.prune(&*disk)).await;
             }
         }
     }
