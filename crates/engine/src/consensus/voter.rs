@@ -165,7 +165,9 @@ fn start<E: Runtime>(
     let [votes, certificates, repair] =
         [votes, link(Topic::Certificates), link(Topic::Repair)].map(Link::split);
     let paced = Paced { inner: context.child("simplex"), own: pacemaker };
-    simplex::Engine::new(paced, config).start(votes, certificates, repair)
+    let simplex = simplex::Engine::new(paced, config).start(votes, certificates, repair);
+    // The automaton's tasks end with this, their parent. One with a block that was never sent would wait for ever.
+    context.spawn(async |_| drop(simplex.await))
 }
 
 impl<R: Reporter<Activity = Activity<Scheme, Digest>>> Reporter for Follower<R> {

@@ -18,7 +18,7 @@ mod survey;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use commonware_runtime::{Runner, Supervisor, deterministic};
+use commonware_runtime::{Metrics, Runner, Supervisor, deterministic};
 use parking_lot::Mutex;
 use rand::distr::uniform::{SampleRange, SampleUniform};
 use rand::rngs::StdRng;
@@ -130,6 +130,13 @@ impl Simulation {
             host.sleep(Duration::from_millis(20)).await;
         }
         host.uptime() - started
+    }
+
+    /// How many tasks are running, on all machines together.
+    pub fn running_tasks(&self) -> u64 {
+        let metrics = self.0.host.context().map(|context| context.encode()).unwrap_or_default();
+        let gauges = metrics.lines().filter(|line| line.starts_with("runtime_tasks_running{"));
+        gauges.filter_map(|line| line.rsplit(' ').next()?.parse::<u64>().ok()).sum()
     }
 
     /// Where each machine's engine has got to, a line each.
