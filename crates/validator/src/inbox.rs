@@ -158,6 +158,7 @@ async fn serve(validator: &Validator, want: Fetch) -> Option<Vec<u8>> {
         Fetch::Deal(_) => None,
         Fetch::Eras(after) => Some(codec::encode(&validator.context.network.eras_after(after))),
         Fetch::WriteOff(block) => Some(validator.write_offs.serve(block)),
+        Fetch::Pledges => Some(validator.write_offs.serve_all()),
         Fetch::Blocked(after) => Some(validator.blocking.serve(after)),
         Fetch::Manifest => validator.snapshots.serve_manifest(),
         Fetch::Snapshot { height, chunk } => validator.snapshots.serve_chunk(height, chunk).await,

@@ -6,14 +6,19 @@
 //!
 //! That takes a pledge from every member. One that has pledged never executes the batches, even if they turn up, so
 //! no two members execute a block differently.
+//!
+//! A disk that was given up for lost has the batches, and no pledge. So each start asks peers what was written off.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use futures::StreamExt;
 use futures::future::join_all;
+use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
+use tokio::sync::OnceCell;
 use tollgate_engine::{Block, Committee};
 use tollgate_protocol::{Digest, Network, Signed, Statement, ValidatorId, Version, codec};
 
@@ -22,12 +27,14 @@ use crate::head::hearing::Heard;
 use crate::storage::batches::BatchStore;
 use crate::storage::disk::Disk;
 use crate::sync::peers::Peers;
+use crate::timers;
 use crate::wire::batch::Entry;
-use crate::wire::message::Fetch;
+use crate::wire::message::{CHUNK_BYTES, Fetch};
 
 const FILE: &str = "committee/write-offs";
 /// Far longer than a batch takes to arrive. Asking too soon costs only the messages.
 const ASK_EVERY: Duration = Duration::from_secs(1);
+const CONNECTION_POLL: Duration = Duration::from_millis(20);
 
 pub struct WriteOffs {
     context: Arc<Context>,
@@ -36,6 +43,9 @@ pub struct WriteOffs {
     pledges: Mutex<Pledges>,
     /// The name, height and batches of the last block that the executor had to wait for.
     awaited: Mutex<Option<(Digest, u64, Vec<Entry>)>>,
+    /// What peers had when this validator started, and when it stops waiting for that.
+    peers_pledges: OnceCell<Pledges>,
+    asking_ends: OnceLock<Duration>,
 }
 
 /// Genuine pledges, by block and signer.
@@ -70,12 +80,8 @@ pub fn in_chain(block: Digest) -> Digest {
 impl Pledges {
     /// Those on a disk. It blocks.
     pub fn load(network: &Network, disk: &dyn Disk) -> Self {
-        let bytes = disk.read(FILE, 0, usize::MAX).unwrap_or_default();
-        let saved: Vec<_> = codec::decode(&bytes, bytes.len()).unwrap_or_default();
         let mut pledges = Self::default();
-        for pledge in &saved {
-            pledges.add(network, pledge);
-        }
+        pledges.add_encoded(network, &disk.read(FILE, 0, usize::MAX).unwrap_or_default());
         pledges
     }
 
@@ -83,6 +89,16 @@ impl Pledges {
     pub fn write_off(&self, network: &Network, block: &Block, committee: &Committee) -> bool {
         let name = name_of(network, block);
         committee.members().iter().all(|&member| self.0.contains_key(&(name, member)))
+    }
+
+    fn encode(&self) -> Vec<u8> {
+        codec::encode(&Vec::from_iter(self.0.values()))
+    }
+
+    fn add_encoded(&mut self, network: &Network, bytes: &[u8]) {
+        for pledge in codec::decode::<Vec<_>>(bytes, bytes.len()).unwrap_or_default() {
+            self.add(network, &pledge);
+        }
     }
 
     fn add(&mut self, network: &Network, signed: &Signed<Pledge>) {
@@ -96,7 +112,15 @@ impl WriteOffs {
     /// It blocks.
     pub fn open(context: Arc<Context>, peers: Arc<Peers>, store: Arc<BatchStore>) -> Arc<Self> {
         let pledges = Mutex::new(Pledges::load(&context.network, &*context.disk));
-        Arc::new(Self { context, peers, store, pledges, awaited: Mutex::default() })
+        Arc::new(Self {
+            context,
+            peers,
+            store,
+            pledges,
+            awaited: Mutex::default(),
+            peers_pledges: OnceCell::new(),
+            asking_ends: OnceLock::new(),
+        })
     }
 
     /// What comes of gathering the next block's batches, unless the block is written off.
@@ -108,6 +132,12 @@ impl WriteOffs {
     ) -> Option<T> {
         let Context { network, host, me, .. } = &*self.context;
         let name = name_of(network, block);
+        if !batches.is_empty() && self.may_have_write_offs() {
+            let heard = self.peers_pledges.get_or_init(|| self.ask_for_all()).await;
+            if heard.write_off(network, block, &self.context.committee()) {
+                self.keep(name, &Vec::from_iter(heard.0.values().cloned())).await;
+            }
+        }
         if !self.pledges.lock().0.contains_key(&(name, *me)) {
             tokio::select! {
                 biased;
@@ -133,6 +163,46 @@ impl WriteOffs {
     /// Answers [`Fetch::WriteOff`].
     pub fn serve(&self, name: Digest) -> Vec<u8> {
         codec::encode(&Report { missing: self.missing(name), pledges: self.pledges_of(name) })
+    }
+
+    /// Answers [`Fetch::Pledges`].
+    pub fn serve_all(&self) -> Vec<u8> {
+        self.pledges.lock().encode()
+    }
+
+    fn may_have_write_offs(&self) -> bool {
+        self.context.tip().version >= Version::THIRD
+            && self.context.chain.read(|chain| !chain.tip().witnesses.is_empty())
+    }
+
+    /// The pledges that `f + 1` members have, or those who answer in time. Going on without them is safe: whoever
+    /// executes a written-off block whole is contradicted by the witnesses, and shows nothing of it.
+    async fn ask_for_all(&self) -> Pledges {
+        let context = &self.context;
+        let ends = *self.asking_ends.get_or_init(|| context.now() + timers::PEER_ANSWER);
+        let ask = async |member| {
+            while !context.engine.status().reachable.contains(&member) {
+                context.host.sleep(CONNECTION_POLL).await;
+            }
+            self.peers.ask(member, Fetch::Pledges).await
+        };
+        let committee = context.committee();
+        let others = committee.members().iter().copied().filter(|member| *member != context.me);
+        let mut asked: FuturesUnordered<_> = others.map(ask).collect();
+        let mut answers = Vec::new();
+        while answers.len() <= committee.max_faults()
+            && let Some(Some(answer)) =
+                context.host.within(ends.saturating_sub(context.now()), asked.next()).await
+        {
+            answers.extend(answer.filter(|answer| answer.len() <= CHUNK_BYTES));
+        }
+        let network = context.network.clone();
+        let check = move || {
+            let mut heard = Pledges::default();
+            answers.iter().for_each(|answer| heard.add_encoded(&network, answer));
+            heard
+        };
+        context.host.compute(check).await
     }
 
     fn pledges_of(&self, name: Digest) -> Vec<Signed<Pledge>> {
@@ -224,7 +294,7 @@ impl WriteOffs {
             }
         }
         if pledges.0.len() > known {
-            let bytes = codec::encode(&Vec::from_iter(pledges.0.values()));
+            let bytes = pledges.encode();
             let disk = self.context.disk.clone();
             self.context.host.compute(move || disk.write(FILE, &bytes)).await;
             *self.pledges.lock() = pledges;

@@ -72,6 +72,8 @@ pub enum Fetch {
     WriteOff(Digest),
     /// Some of the reports of blocking that it has taken after this one, and the last one's number. From version 3.
     Blocked(ReportNumber),
+    /// Every pledge to write off a block that it has. From version 3.
+    Pledges,
 }
 
 /// A report's place among those that one validator has taken.

@@ -146,9 +146,7 @@ fn blocks_that_one_restore_has_dropped_do_not_come_back_from_a_witness_at_the_ne
     });
 }
 
-/// Open: journal/bugs/bug-owners-9-disk-found-after-a-write-off.md.
 #[test]
-#[should_panic(expected = "it has executed what was written off")]
 fn a_disk_that_is_found_after_a_write_off_follows_the_log() {
     after_the_loss(BATCHES, false, async |cluster, clients, all, images| {
         let found = cluster.hosts[0].machine.image();
@@ -159,5 +157,20 @@ fn a_disk_that_is_found_after_a_write_off_follows_the_log() {
         cluster.simulation.wait(crate::IN_CALM).await;
         let status = cluster.hosts[0].status();
         assert_eq!(status.problem, None, "it has executed what was written off");
+    });
+}
+
+/// Open: journal/bugs/bug-owners-9-disk-found-after-a-write-off.md.
+#[test]
+#[should_panic(expected = "no disk has the pledges")]
+fn the_log_goes_on_when_every_disk_is_put_back_from_before_a_write_off() {
+    after_the_loss(BATCHES, false, async |cluster, clients, all, images| {
+        let found = Vec::from_iter(cluster.hosts.iter().map(|site| site.machine.image()));
+        restore(cluster, images.into_iter().take(3));
+        all.iter().for_each(|witness| witness.is_down.set(false));
+        assert_nothing_is_lost(cluster, clients, &cluster.hosts).await;
+        restore(cluster, found);
+        cluster.simulation.wait(crate::IN_CALM).await;
+        assert_eq!(cluster.hosts[0].status().problem, None, "no disk has the pledges");
     });
 }
