@@ -25,6 +25,9 @@ const EXPORT_FORMAT: u32 = 1;
 const IF_FINISHED: &str = "If another founder has finished, copy its network.toml and founding.bin, \
                            and compare the network's id with the rest.";
 
+/// Each invited user downloads the genesis through a relay, which sends no reply of over 2 MiB. This many take 400 kB.
+const MAX_ACCOUNTS: usize = 10_000;
+
 /// Found a network together with its other first validators.
 ///
 /// Every founder runs this at about the same time, with the same plan. They make the network's key
@@ -318,6 +321,11 @@ impl Plan {
     }
 
     fn fresh(&self) -> anyhow::Result<Genesis> {
+        ensure!(
+            self.accounts.len() <= MAX_ACCOUNTS,
+            "the plan has over {MAX_ACCOUNTS} accounts, and every invited user would have to download them; fund one, \
+             and pay the others from it with `tollgate wallet send-list`"
+        );
         let params = match (self.epoch_ms, &self.params) {
             (Some(epoch_ms), None) => Params::for_epoch_ms(epoch_ms),
             (None, Some(given)) => complete(given.clone()).context("bad [params] in the plan")?,
@@ -381,5 +389,16 @@ mod tests {
         note_first_start(&key, Digest::ZERO).unwrap();
         assert_eq!(high_water.get(), Some(7));
         high_water.forget();
+    }
+
+    #[test]
+    fn a_plan_whose_genesis_would_be_too_long_for_invited_users_is_refused() {
+        let mut plan: Plan = toml::from_str("name = 'a'\nepoch_ms = 10000\nfounders = []").unwrap();
+        let account = Authority::validator_key().id();
+        let funds = Allocation { account, amount: tollgate_protocol::Amount(1) };
+        plan.accounts = vec![funds; MAX_ACCOUNTS];
+        assert!(plan.fresh().is_ok());
+        plan.accounts.push(funds);
+        assert!(plan.fresh().is_err_and(|refusal| refusal.to_string().contains("send-list")));
     }
 }

@@ -4,9 +4,9 @@ use std::net::{IpAddr, Ipv4Addr};
 
 use bytes::Bytes;
 use futures::future::join_all;
-use tollgate_protocol::rpc::{self, Request};
-use tollgate_protocol::{Contact, Digest, codec};
-use tollgate_testkit::simulated;
+use tollgate_protocol::rpc::{self, Request, Response};
+use tollgate_protocol::{AccountId, Amount, Contact, Digest, Params, codec};
+use tollgate_testkit::{Chain, Pace, simulated};
 use tollgate_transport::punch::PunchRequest;
 use tollgate_transport::{RelayConnection, Tunnel, TunnelOptions, wire};
 
@@ -86,4 +86,23 @@ async fn a_guest_that_asks_for_streams_holds_none_of_the_relays() {
     // Requests are read in order, so those before this one are in hand.
     unpaid.rpc(rpc::encode(&Request::Network).into()).await.unwrap();
     assert_eq!(relay.overview().streams, 0);
+}
+
+#[simulated]
+async fn newcomers_get_the_longest_genesis_without_the_validators() {
+    let strangers = (1..10_000).map(|number| AccountId(Digest::of("test", &number).0));
+    let funds = Vec::from_iter(strangers.chain([key(0).id()]).map(|id| (id, Amount(1 << 40))));
+    let chain = Chain::start_at(Pace::Manual, Params::for_epoch_ms(EPOCH_MS), &funds);
+    let world = World { chain, ..World::new().await };
+    let relay = world.relay().await;
+    world.chain.cut(true);
+    for _ in 0..20 {
+        let newcomer = RelayConnection::connect(&relay.contact(), None).await.unwrap();
+        let reply = newcomer.rpc(rpc::encode(&Request::Network).into()).await.unwrap();
+        let Ok(Ok(Response::Network(file))) = rpc::decode_reply(&reply) else {
+            panic!("no genesis")
+        };
+        assert_eq!(&file.genesis, world.network().genesis());
+        tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+    }
 }
