@@ -171,7 +171,9 @@ impl Verdict {
             text += &format!("\nThese epochs are lost, and were not checked at all: {lost}.");
         }
         if let Some(last) = self.last_pruned.max(self.lost_epochs.last().copied()) {
-            text += &format!(" Every epoch after {last} was checked in full.");
+            text += &format!(
+                " Every epoch after {last} was checked in full, except that what each relay brought into them was taken on trust."
+            );
             if *silent_validators > 0 {
                 text += &format!(
                     "\n{silent_validators} of the validators did not answer, and may have kept more."
