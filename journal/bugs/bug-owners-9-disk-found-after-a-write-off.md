@@ -1,9 +1,12 @@
 # owners 9: a disk that turns up after a write-off executes that block whole
 
-**Open.**
+**Partly fixed.**
 
 - **Found by** an outside test.
 - **How it showed.** An operator started from the disk that had been given up for lost. It became `forked`, answered nothing, and had to be emptied.
-- **Cause.** Its pledge was on the disk that it replaced, and a validator that has the batches asks nobody.
-- **Tests.** `a_disk_that_is_found_after_a_write_off_follows_the_log` is expected to fail.
-- **What is left.** Asking peers before each replayed block would slow every start. A validator that finds itself `forked` could fetch all pledges, and replay from its snapshot.
+- **Cause.** Its pledge was on the disk that it replaced, and a validator that had the batches asked nobody.
+- **Fix.** Before its first block with batches, a validator asks for the pledges of `f + 1` members, for up to 5 s. It acts only on a whole committee's. If nobody answers in time it becomes `forked` as before, and asks again at its next start.
+- **Tests.** `a_disk_that_is_found_after_a_write_off_follows_the_log`. Expected to fail: `the_log_goes_on_when_every_disk_is_put_back_from_before_a_write_off`.
+- **Cost.** One new question between validators, under version 3. With witnesses, a start waits one round trip before it replays, or 5 s if it is alone.
+- **Rejected, and wrong guesses.** We first thought that peers had to be asked before each replayed block. Write-offs are so rare that one answer holds them all.
+- **What is left.** If every operator replaces her current disk with the one from before the write-off, only witnesses have the pledges, and all are `forked` until a current disk is started.

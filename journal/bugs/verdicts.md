@@ -229,24 +229,24 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | J4 | With no witnesses, the real log is not revived once relays follow a fork | No fix possible: both logs then have certified payments, so operators must give one up. That remedy is now tested ([entry](bug-n148-fork-adopted.md)) |
 | J5 | A lost file of notes | Same as known 5 |
 | J6 | Disks lost in an era's first moments halt the log | Fixed: [entry](bug-j6-first-snapshot-of-an-era.md) |
-| J7 | A validator's memory was never seen to level off | Open ([entry](bug-j1-overload-and-memory.md)) |
+| J7 | A validator's memory was never seen to level off | Partly fixed: [entry](bug-j7-j9-memory.md). Left: J9, and no long run at Driftway's size. Expected to fail: `old_summaries_leave_the_memory` |
 | J8 | Free withdrawals grow the permanent record | Open ([entry](bug-n168-notes-are-kept-for-ever.md)). Expected to fail: `nobody_adds_to_the_permanent_record_for_free` |
-| J9 | Memos, batches and summaries stay in memory for ever | Open |
+| J9 | Memos, batches and summaries stay in memory for ever | Open ([entry](bug-j7-j9-memory.md)). Expected to fail: `old_summaries_leave_the_memory` |
 | J10 | One unexplained halt after a freeze | Open |
 | J11 | Two lying validators make a relay's pay an epoch late | Open ([entry](bug-j11-j12-late-claims.md)). Expected to fail: `claims_reach_an_honest_validator_within_the_grace_though_the_first_two_sit_on_them` |
 | J12 | Claims have no priority on a full link | Open ([entry](bug-j11-j12-late-claims.md)). Expected to fail: `claims_cross_a_crowded_link_that_has_just_shrunk` |
-| J13 | Payouts miss 2.5 s under overload, liars or slow disks | Open |
+| J13 | Payouts miss 2.5 s under overload, liars or slow disks | Open ([entry](bug-j13-late-payouts.md)). Expected to fail: `relays_are_paid_within_five_seconds_though_every_disk_is_slow` |
 | J14 | Repeated outages delay a backlog | Open ([entry](bug-n47-backlog-behind-later-outages.md)). Expected to fail: `a_backlog_is_paid_within_an_epoch_though_more_outages_follow` |
-| J15 | Founders with no survivor can restart from a false state | Open ([entry](bug-k14-restart-trusts-one-file.md)) |
-| J16 | A restart from few or lying survivors may be short or false | Open |
-| J17 | 2^60 hashes find two notes with one fingerprint | Open |
-| J18 | Thousands of prefixes and a GPU crowd out users' requests | Open |
-| J19 | One lying validator wastes the others' threads and disk | Open |
+| J15 | Founders with no survivor can restart from a false state | Fixed: [entry](bug-j15-j16-restart-without-survivors.md) |
+| J16 | A restart from few or lying survivors may be short or false | No fix possible: [entry](bug-j15-j16-restart-without-survivors.md) |
+| J17 | 2^60 hashes find two notes with one fingerprint | Open ([entry](bug-j17-to-j19-what-attackers-can-waste.md)). Expected to fail: `a_paid_notes_fingerprint_is_too_long_for_a_birthday_attack` |
+| J18 | Thousands of prefixes and a GPU crowd out users' requests | Open ([entry](bug-j17-to-j19-what-attackers-can-waste.md)). Expected to fail: `a_flood_from_thousands_of_prefixes_leaves_a_user_her_free_reads` |
+| J19 | One lying validator wastes the others' threads and disk | Open ([entry](bug-j17-to-j19-what-attackers-can-waste.md)). Expected to fail: `a_liar_that_fetches_nothing_has_no_snapshots_kept_for_it` |
 | J20 | Nothing is final while every sync takes 4 s | Fixed: it no longer happens ([entry](bug-j20-to-j24-halts-and-clocks.md)) |
 | J21 | The log waits for an absent member in three cases | No fix possible: the absent member may hold the only copy of a certified block ([entry](bug-j20-to-j24-halts-and-clocks.md)). Expected to fail: `the_log_goes_on_with_one_of_four_dead_and_anothers_disk_lost` |
 | J22 | Wrong clocks leave the ledger's time wrong | Fixed: [entry](bug-j20-to-j24-halts-and-clocks.md) |
 | J23 | A backfill gives up an epoch whose holder is away | Fixed: [entry](bug-j20-to-j24-halts-and-clocks.md) |
-| J24 | A start reads every idle channel before some blocks can run | Open ([entry](bug-j20-to-j24-halts-and-clocks.md)) |
+| J24 | A start reads every idle channel before some blocks can run | Partly fixed: [entry](bug-j24-start-reads-idle-channels.md). Left: reads of idle channels are priced as if in memory |
 | J25 | Unexplained alarms on starved cores | Open |
 | J26 | Probers with too little bandwidth void every census | Open ([entry](bug-n43-inflated-scores.md)). Expected to fail: `identities_in_different_prefixes_on_one_link_together_score_only_that_link` |
 | J27 | A ring keeps rented figures by voiding censuses | Open ([entry](bug-n270-rented-figures-last.md)). Expected to fail: `a_ring_that_rents_links_for_one_census_loses_their_figures_in_the_next_two` |
@@ -306,9 +306,9 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | J81 | A vanished device's UDP flows are paid for 150 s more | Partly fixed: [entry](bug-n222-a-vanished-device.md). Left: the first 31 s are paid for |
 | J82 | A classifier recognises connections | Open ([entry](bug-j82-censors-and-floods.md)). Expected to fail: `a_user_sends_no_record_of_a_size_that_chromium_never_sent` |
 | J83 | A censor with credit lists most relays | Open ([entry](bug-j82-censors-and-floods.md)). Expected to fail: `a_censor_with_fewer_passes_than_there_are_relays_lists_under_half` |
-| J84 | Era 0 names no witnesses | Open |
-| J85 | On an upgraded network, a later quorum can pose as the founders | Open ([entry](bug-k13-past-keys.md)) |
-| J86 | A retired quorum's keys keep secrets and some power | Open ([entry](bug-k13-past-keys.md)) |
+| J84 | Era 0 names no witnesses | Open ([entry](bug-j84-to-j86-old-keys.md)). Expected to fail: `two_founders_cannot_restart_a_witnessed_network_on_its_first_day` |
+| J85 | On an upgraded network, a later quorum can pose as the founders | Open ([entry](bug-j84-to-j86-old-keys.md)). Expected to fail: `the_key_that_a_network_of_format_1_hands_on_is_not_its_founders` |
+| J86 | A retired quorum's keys keep secrets and some power | Open ([entry](bug-j84-to-j86-old-keys.md)). Expected to fail: `the_directorys_secret_changes_with_the_keys` |
 | J87 | Active probing tells a relay from its cover site | Open ([entry](bug-j82-censors-and-floods.md)). Expected to fail: `a_hello_that_is_replayed_after_a_restart_gets_a_strangers_answer` |
 | J88 | A false network file takes a wallet's credit | Partly fixed: [entry](bug-j88-false-network-file.md). No fix possible for payments that its user makes on that ledger's word |
 | J89 | Old sightings and forged checks aim a relay's datagrams | Open ([entry](bug-r7-next-hop-reaches-home.md)). Expected to fail: `a_first_hop_sends_nothing_to_an_address_that_its_next_hop_has_left` |
@@ -318,13 +318,13 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | J93 | A relay behind NAT can cost a two-hop user an exit | Open ([entry](bug-n102-rendezvous-with-a-new-key.md)). Expected to fail: `a_relay_that_falsely_names_an_exit_as_its_rendezvous_does_not_cost_that_exit` |
 | J94 | Another local user can put up a false page | No fix possible: any local user can serve any page on a free port, and no Tollgate code runs then ([entry](bug-w9-page-key.md)) |
 | J95 | A channel makes an exit send 256 unanswered datagrams a second | Open ([entry](bug-j82-censors-and-floods.md)). Expected to fail: `more_flows_send_no_more_to_a_host_that_never_answers` |
-| J96 | The upgrade from format 1 mishandles lost epochs | Open |
-| J97 | The upgrade from format 1 stops traffic, and adds fields to old epochs | Open |
-| J98 | After that upgrade, a relay's statement can count too little | Open |
+| J96 | The upgrade from format 1 mishandles lost epochs | Open ([entry](bug-j96-to-j98-format-1.md)). Expected to fail: `two_epochs_in_a_row_that_an_upgrade_found_lost_are_taken_when_they_turn_up` |
+| J97 | The upgrade from format 1 stops traffic, and adds fields to old epochs | No fix possible: [entry](bug-j96-to-j98-format-1.md) |
+| J98 | After that upgrade, a relay's statement can count too little | Open ([entry](bug-j96-to-j98-format-1.md)). Expected to fail: `nothing_is_left_out_when_the_shared_rows_are_gone_and_the_ledger_has_gone_on` |
 | J99 | A relay needs more memory than its guide said; a benchmark fails | Fixed: [entry](bug-j99-memory-benchmark.md) |
 | J100 | A relay does not notice that a firewall closed its port | Fixed: [entry](bug-j100-closed-port.md) |
 | J101 | A restored relay can bring back a retired secret | Open ([entry](bug-n104-restored-relay-loses-its-secret.md)). Expected to fail: `a_rotation_is_not_undone_though_only_a_silent_validator_heard_of_it` |
-| J102 | A large genesis uses up the validators' allowance | Open |
+| J102 | A large genesis uses up the validators' allowance | Fixed: [entry](bug-j102-large-genesis.md) |
 | J103 | The default rate limits are untried with 40,000 relays | Open |
 | J104 | New limits restart a relay, and cut long streams | Fixed: [entry](bug-j104-new-limits-cut-streams.md) |
 | J105 | A relay that favours probes inflates its score | Open ([entry](bug-n43-inflated-scores.md)). Expected to fail: `a_relay_that_favours_probes_scores_only_what_it_offers_users`, `a_fast_link_on_call_scores_within_a_quarter_of_the_mean_link` |
@@ -406,7 +406,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | manual 4.1 | A swap with a damaged file is skipped | Fixed: [entry](bug-manual-4.1-damaged-swap-file.md) |
 | manual 4.2 | A two-hop client goes on with a damaged log of dials | Fixed: [entry](bug-manual-4-2-damaged-dial-log.md) |
 | manual 4.3 | A refused transaction can still run later | Fixed: [entry](bug-manual-4.3-refused-payment-runs-later.md) |
-| manual 4.4 | `verify` cannot check the books across a lost or pruned epoch | Open |
+| manual 4.4 | `verify` cannot check the books across a lost or pruned epoch | No fix possible: [entry](bug-j15-j16-restart-without-survivors.md) |
 | manual 4.5 | A relay loses unsaved receipts | Same as J34 |
 | manual 4.6 | A node that cannot save new validators' keys only warns | Fixed: [entry](bug-manual-4.6-eras-not-saved.md) |
 | manual 4.7 | A tiny payment is never refunded | Fixed: [entry](bug-manual-4.7-dust-not-refunded.md) |
@@ -419,13 +419,13 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | apps 5 | Bypassed domains fail if the machine is its own resolver | Fixed: [entry](bug-apps-5-own-resolver.md) |
 | owners 1 | An export without a file of notes drops whole blocks | Partly fixed: [entry](bug-owners-1-lost-file-drops-blocks.md). Left: heals 1 |
 | owners 5 | The runbook discards blocks that witnesses hold | Fixed: [entry](bug-owners-5-runbook-discards-copies.md) |
-| owners 6 | Backups from before a restart are `catching_up` for good | Partly fixed: [entry](bug-owners-5-runbook-discards-copies.md) |
+| owners 6 | Backups from before a restart are `catching_up` for good | Partly fixed: [entry](bug-owners-6-backups-before-a-restart.md). Left: nothing heals the old log. Expected to fail: `backups_from_before_a_restart_lose_none_of_the_epochs_that_witnesses_have` |
 | ledger 1 | A witness that missed a change of the list never cosigns again | Fixed: [entry](bug-ledger-1-absent-witness.md) |
 | ledger 2 | A restart during a heal changes certificates | Fixed: [entry](bug-ledger-2-killed-heal.md) |
 | ledger 3 | A witness gives back a dead branch | Fixed: [entry](bug-ledger-3-dead-branch.md) |
 | ledger 4 | Backups of different ages do not heal empty disks | Fixed: [entry](bug-ledger-4-mixed-backups.md) |
 | ledger 5 | Short of open files, a validator deletes its log | Fixed: [entry](bug-ledger-5-few-files.md) |
-| owners 9 | A disk that turns up after a write-off is `forked` | Open ([entry](bug-owners-9-disk-found-after-a-write-off.md)). Expected to fail: `a_disk_that_is_found_after_a_write_off_follows_the_log` |
+| owners 9 | A disk that turns up after a write-off is `forked` | Partly fixed: [entry](bug-owners-9-disk-found-after-a-write-off.md). Left: every disk is put back at once. Expected to fail: `the_log_goes_on_when_every_disk_is_put_back_from_before_a_write_off` |
 | apps 6 | Half of a vanished guest's connections keep their streams | Fixed: [entry](bug-apps-6-timeout-wakes-nobody.md) |
 | apps 7 | A firewall reload deafens a guest's quiet connections | Partly fixed: [entry](bug-apps-7-reload-forgets-guests.md). Left: a guest that first spoke in the second before the reload |
 | apps 8 | A kept socket to a link-local resolver is deaf after a crash | Fixed: [entry](bug-apps-8-forwarders-port.md) |
@@ -444,3 +444,6 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | lanes 2 | After two hops, `auto` resets a stream whose only first hop dies | Not a bug: resuming it directly is J92's leak ([entry](bug-lanes-2-fewer-hops-after-two.md)) |
 | lanes 3 | After two hops, `auto` is cut off beside funded channels | Partly fixed: [entry](bug-lanes-2-fewer-hops-after-two.md). Left: an empty wallet's last channels may go unused |
 | lanes 4 | One session shows a two-hop channel and a direct one | Open ([entry](bug-lanes-2-fewer-hops-after-two.md)). Expected to fail: `a_two_hop_channel_is_not_used_beside_one_that_was_shown_with_the_address` |
+| owners leads 1, 5 | The history lists undone channels; advice on pay in a bond is wrong | Open ([entry](bug-owners-leads.md)) |
+| owners leads 2, 6 | After a loss, sponsors are not told to repeat, and lost bytes are called in flight | Fixed: [entry](bug-owners-leads.md) |
+| owners 8 | Relays are unpaid after a declared loss of over two days | Fixed: [entry](bug-owners-8-old-backup-unpaid-channels.md), for backups of up to 90 days |

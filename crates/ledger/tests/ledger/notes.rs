@@ -294,3 +294,11 @@ fn a_purse_that_has_erased_its_memo_is_forgotten() {
     world.skip(AccountTx::LIFE_EPOCHS + 3);
     assert_eq!(world.ledger.account(refunder.id()), AccountState::default());
 }
+
+/// Open: journal/bugs/bug-j17-to-j19-what-attackers-can-waste.md.
+#[test]
+#[should_panic(expected = "two notes with one fingerprint take only 2^60 hashes")]
+fn a_paid_notes_fingerprint_is_too_long_for_a_birthday_attack() {
+    let work_bits = 8 * size_of::<tollgate_ledger::Fingerprint>() / 2;
+    assert!(work_bits >= 100, "two notes with one fingerprint take only 2^{work_bits} hashes");
+}

@@ -211,3 +211,18 @@ fn a_certificate_has_one_encoding_and_in_era_0_that_of_format_1() {
         decode(&codec::encode(&(checkpoint(1, 0, 0), 0x7e_u8, 0_u64, 0_u8, signature))).is_err()
     );
 }
+
+/// Open: journal/bugs/bug-j84-to-j86-old-keys.md.
+#[test]
+#[should_panic(expected = "later committees hold the founders' key")]
+fn the_key_that_a_network_of_format_1_hands_on_is_not_its_founders() {
+    let validators = Authority::default();
+    validators.begin_era(end().0);
+    let network = validators.network();
+    assert_eq!(network.genesis().mint.len(), crate::Denomination::COUNT, "format 1 had no more");
+    let tag = validators.certify(crate::IpPrefix::of([192, 0, 2, 1].into()).routed());
+    assert!(tag.verify(network).is_ok());
+    // Whoever can make this tag has the key that certified era 1.
+    let founders = Authority::default().certify(*tag.unverified());
+    assert!(founders.verify(network).is_err(), "later committees hold the founders' key");
+}

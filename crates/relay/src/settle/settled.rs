@@ -173,4 +173,13 @@ mod tests {
         assert!([2, 4].iter().all(|&epoch| settled.with_row(&record(epoch)).is_none()));
         assert!(settled.with_row(&record(3)).unwrap().with_totals(&ledger(0..3), &read).is_none());
     }
+
+    /// Open: journal/bugs/bug-j96-to-j98-format-1.md.
+    #[test]
+    #[should_panic(expected = "it counts too little")]
+    fn nothing_is_left_out_when_the_shared_rows_are_gone_and_the_ledger_has_gone_on() {
+        let own = Settled::own(sum(0..6).unwrap(), Some(Epoch(5)));
+        let settled = own.with_totals(&ledger(2..8), &VecDeque::from([record(5)])).unwrap();
+        assert_eq!(settled.totals(), sum(0..8).unwrap(), "it counts too little");
+    }
 }

@@ -314,4 +314,14 @@ mod tests {
         assert_eq!(admitted(Params::for_epoch_ms(600_000).open_fee), 10_000);
         assert!(admitted(Amount::ZERO) < 300);
     }
+
+    /// Open: journal/bugs/bug-j17-to-j19-what-attackers-can-waste.md.
+    #[test]
+    #[should_panic(expected = "the flood has taken her allowance")]
+    fn a_flood_from_thousands_of_prefixes_leaves_a_user_her_free_reads() {
+        let charges = charges();
+        let read = |number| charges.collect(Category::Feeless, origin(number), 1_000, MINUTE);
+        (1..=20_000).for_each(|number| drop(read(number)));
+        assert!(read(0).is_ok(), "the flood has taken her allowance");
+    }
 }

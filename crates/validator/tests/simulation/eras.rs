@@ -10,9 +10,10 @@ use tollgate_engine::HandoverStep;
 use tollgate_engine::simulation::{Image, Simulation};
 use tollgate_engine::wire::{Interceptor, Topic, Transport};
 use tollgate_protocol::rpc::{Request, Response, RpcError};
+use tollgate_protocol::testing::Authority;
 use tollgate_protocol::{
-    Action, BadCertificate, Checkpoint, Digest, Epoch, EpochSummary, EraNumber, Genesis, Network,
-    Params, Query, Role, RoutedPrefix, ValidatorId, Witnesses,
+    Action, BadCertificate, Checkpoint, Digest, Epoch, EpochSummary, Era, EraNumber, EraProof,
+    Genesis, Network, Params, Query, Restart, Role, RoutedPrefix, ValidatorId, Witnesses,
 };
 use tollgate_validator::Standing;
 
@@ -511,5 +512,43 @@ fn two_backups_of_different_ages_bring_back_two_empty_disks_in_a_later_era() {
             reach(&cluster, &cluster.hosts, 2).await;
         };
         witnessed(&cluster, &all, story).await;
+    });
+}
+
+/// Open: journal/bugs/bug-j84-to-j86-old-keys.md.
+#[test]
+#[should_panic(expected = "no witness approved that restart")]
+fn two_founders_cannot_restart_a_witnessed_network_on_its_first_day() {
+    crate::restores::with_witnesses(async |cluster, _, _| {
+        let network = &cluster.network;
+        let last = network.newest_era();
+        let Genesis { key: false_key, mint, .. } = Authority::default().network().genesis().clone();
+        let era = Era {
+            number: last.number.next(),
+            previous: network.digest_of(last.number).unwrap(),
+            key: false_key,
+            mint,
+            restart: Some(Restart { handover: Digest::ZERO, lost: None }),
+            ..Era::clone(&last)
+        };
+        let approvals = [0, 1].map(|founder| era.approve(network.id(), &key(founder))).into();
+        let node = Network::new(network.genesis().clone()).unwrap();
+        node.follow(&network.saved_eras().proofs);
+        node.follow(&[EraProof { era, certificate: None, approvals }]);
+        assert_eq!(node.era(), last.number, "no witness approved that restart");
+    });
+}
+
+/// Open: journal/bugs/bug-j84-to-j86-old-keys.md.
+#[test]
+#[should_panic(expected = "the retired keys give the directory's secret")]
+fn the_directorys_secret_changes_with_the_keys() {
+    Simulation::run(0, async |simulation| {
+        let cluster = short_eras(&simulation, Witnesses::default());
+        reach(&cluster, &cluster.hosts, 1).await;
+        let retired = cluster.certify(DirectorySecret).await;
+        reach(&cluster, &cluster.hosts, 2).await;
+        let secret = cluster.certify(DirectorySecret).await;
+        assert_ne!(retired, secret, "the retired keys give the directory's secret");
     });
 }

@@ -272,6 +272,18 @@ fn wrong_clocks_and_slow_disks_shut_no_claims_out() {
     });
 }
 
+/// Open: journal/bugs/bug-j13-late-payouts.md.
+#[test]
+#[should_panic(expected = "slow disks made the payout late")]
+fn relays_are_paid_within_five_seconds_though_every_disk_is_slow() {
+    tell(async |world| {
+        let sites = &world.cluster.hosts;
+        let slow = || sites.iter().for_each(|site| site.machine.disk().set_sync_time(ms(250)));
+        let waited_ms = world.wait_ms("syncs of 250 ms", 3_000, &CLAIMS_MS, slow).await;
+        assert!(waited_ms <= 5_000, "slow disks made the payout late: {waited_ms} ms");
+    });
+}
+
 /// The longest that the log stands still when one of four busy validators dies, so long after the start, and its
 /// last messages reach only its nearest peer.
 fn stall_ms(dies_ms: u64) -> u64 {

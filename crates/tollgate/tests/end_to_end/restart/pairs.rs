@@ -184,3 +184,21 @@ fn a_restart_from_the_true_disk_ends_a_fork_that_the_relay_has_followed() {
     wait("a download", || origin.try_download(&client, Proxy::Socks, 100_000).ok());
     all_saved(&operators.net, &true_disk);
 }
+
+/// Open: journal/bugs/bug-owners-6-backups-before-a-restart.md.
+#[test]
+#[should_panic(expected = "answered 410 to /v1/epochs/")]
+fn backups_from_before_a_restart_lose_none_of_the_epochs_that_witnesses_have() {
+    let mut operators = Operators::new("4");
+    operators.back_up();
+    operators.pay();
+    let validator = operators.net.all("validator").remove(0);
+    let epoch = validator.read("/v1/status")["epoch"].as_u64().unwrap();
+    wait("two epochs", || (validator.settled() > Some(epoch)).then_some(()));
+    operators.carry_out(Restart);
+    let payouts = format!("/v1/epochs/{epoch}/payouts");
+    let settled = wait("that epoch", || validator.get(&payouts));
+
+    operators.reboot("validator", restore);
+    assert_eq!(wait("that epoch again", || validator.get(&payouts)), settled);
+}

@@ -226,3 +226,49 @@ impl Index {
         self.root(summary.epoch) == Some(summary.root())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use borsh::BorshDeserialize;
+    use tollgate_protocol::testing::Authority;
+
+    use super::*;
+
+    /// So many summaries, each of which names the one before, and their roots.
+    fn chain(epochs: u64) -> (Vec<Summary>, Vec<Digest>) {
+        let authority = Authority::default();
+        let blank = EpochSummary::deserialize(&mut &[0; 256][..]).unwrap();
+        let mut previous = Digest::ZERO;
+        let settle = |epoch| {
+            let summary = EpochSummary { epoch: Epoch(epoch), previous, ..blank.clone() };
+            previous = summary.root();
+            (authority.certify(summary), previous)
+        };
+        (0..epochs).map(settle).unzip()
+    }
+
+    /// Open: journal/bugs/bug-j7-j9-memory.md.
+    #[test]
+    #[should_panic(expected = "every summary is in memory")]
+    fn old_summaries_leave_the_memory() {
+        let (summaries, roots) = chain(5 * History::default().recent_epochs.get());
+        let mut index = Index::default();
+        index.add_summaries(summaries);
+        index.follow(&roots, Vec::new());
+        index.prune();
+        assert!(index.summaries.len() < roots.len(), "every summary is in memory");
+    }
+
+    /// Open: journal/bugs/bug-j96-to-j98-format-1.md.
+    #[test]
+    #[should_panic(expected = "the older one is refused")]
+    fn two_epochs_in_a_row_that_an_upgrade_found_lost_are_taken_when_they_turn_up() {
+        let (summaries, mut roots) = chain(3);
+        roots[0] = Digest::ZERO;
+        let mut index = Index::default();
+        index.follow(&roots, Vec::new());
+        assert!(index.needs(&summaries[1]));
+        index.add_summaries(summaries[1..].to_vec());
+        assert!(index.needs(&summaries[0]), "the older one is refused");
+    }
+}
