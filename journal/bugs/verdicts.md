@@ -417,7 +417,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | draws 3 | A client looks for a moved exit only after its session has timed out | Partly fixed: [entry](bug-draws-3-moved-exit-sought-late.md) |
 | draws 4 | A first hop is paid for bytes that a lagging stripe keeps from being read | Fixed: [entry](bug-draws-4-lagging-stripe.md) |
 | apps 5 | Bypassed domains fail if the machine is its own resolver | Fixed: [entry](bug-apps-5-own-resolver.md) |
-| owners 1 | An export without a file of notes drops whole blocks | Partly fixed: [entry](bug-owners-1-lost-file-drops-blocks.md). Left: heals 1 |
+| owners 1 | An export without a file of notes drops whole blocks | Fixed: [entry](bug-owners-1-lost-file-drops-blocks.md) |
 | owners 5 | The runbook discards blocks that witnesses hold | Fixed: [entry](bug-owners-5-runbook-discards-copies.md) |
 | owners 6 | Backups from before a restart are `catching_up` for good | Partly fixed: [entry](bug-owners-6-backups-before-a-restart.md). Left: nothing heals the old log. Expected to fail: `backups_from_before_a_restart_lose_none_of_the_epochs_that_witnesses_have` |
 | ledger 1 | A witness that missed a change of the list never cosigns again | Fixed: [entry](bug-ledger-1-absent-witness.md) |
@@ -431,7 +431,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | apps 8 | A kept socket to a link-local resolver is deaf after a crash | Fixed: [entry](bug-apps-8-forwarders-port.md) |
 | apps 9 | A site in a bypassed range goes by the exit when it is visited by name | Not a bug: only an exit or the censor could say where a name leads ([entry](bug-apps-9-range-by-name.md)) |
 | device 10 | A restarted exit can give a user the UDP port that another just had | Open ([entry](bug-device-10-restart-forgets-ports.md)). Expected to fail: `a_restarted_exit_gives_nobody_a_port_that_another_user_just_had` |
-| heals 1 | An export without a file of idle channels can undo a settled epoch | Open ([entry](bug-owners-1-lost-file-drops-blocks.md)). Expected to fail: `an_export_keeps_an_epoch_that_counted_a_receipt_of_a_lost_channel` |
+| heals 1 | An export without a file of idle channels can undo a settled epoch | Fixed: [entry](bug-heals-1-export-undoes-an-epoch.md) |
 | heals 2 | A dead branch returns once the list of witnesses has shrunk | Fixed: [entry](bug-ledger-3-dead-branch.md) |
 | heals 3 | With no witnesses and a member down, upgrading two at once needs `--resume-at` | Open: it is a cost of known 2's fix ([entry](bug-known-2-no-witnesses-fork.md)). Expected to fail: `with_no_witnesses_and_no_mark_it_goes_on_beside_a_member_that_never_stopped` |
 | heals 4 | A stale high-water mark vouches for an old disk | Fixed: [entry](bug-known-2-no-witnesses-fork.md) |

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::path::{Path, PathBuf};
 
 use commonware_cryptography::Digestible;
-use tollgate_protocol::{Network, ValidatorId};
+use tollgate_protocol::{Digest, Network, ValidatorId};
 
 use crate::block::Framed;
 use crate::consensus::salvage::Salvage;
@@ -57,6 +57,11 @@ impl Replay {
     /// The block after the last acknowledged one, unless the log ends here.
     pub fn peek(&self) -> Option<&Block> {
         self.blocks.front().map(|next| &next.block)
+    }
+
+    /// That block's [digest](crate::Log::digest).
+    pub fn digest(&self) -> Option<Digest> {
+        self.blocks.front().map(|next| Digest(next.digest().0))
     }
 
     /// Moves past that block, as [`Log::acknowledge`](crate::Log::acknowledge) does.

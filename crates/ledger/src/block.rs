@@ -6,7 +6,7 @@ use tollgate_protocol::{
     Timestamp, Verified,
 };
 
-use crate::Lazy;
+use crate::{IdleChannel, Lazy, Nullifier, Slot};
 
 /// One finalized block of the log.
 #[derive(Clone, Copy, Debug)]
@@ -34,6 +34,10 @@ pub struct Executed {
     pub checkpoint: Checkpoint,
     /// What else happened, in order.
     pub events: Vec<Event>,
+    /// The nullifiers that its lookups found, on disk or in memory, in order.
+    pub found: Vec<Nullifier>,
+    /// The idle channels that it moved back to the active table, as they were before.
+    pub woken: Vec<(Slot, IdleChannel)>,
 }
 
 /// Something that the validators must act on.

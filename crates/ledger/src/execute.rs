@@ -43,6 +43,7 @@ impl Ledger {
         let claiming = state.clock.claiming();
         let time = state.clock.advance(params, block.time);
         let now = Now { params, epoch: state.clock.running().epoch };
+        let found = state.notes.nullifiers.found(&state.notes.keysets, &results);
         state.notes.nullifiers.set_results(results);
         state.channels.recall(claiming, now.epoch);
 
@@ -85,7 +86,7 @@ impl Ledger {
 
         let BlockRun { state, events, .. } = run;
         state.notes.nullifiers.set_results(LookupResults::new());
-        state.channels.idle_mut().set_answers(Default::default());
+        let woken = state.channels.idle_mut().end_block();
         // Payouts wait for the blocks of a grace, and for the one that ends it.
         if claiming == now.epoch {
             state.channels.sweep(claiming, now.epoch);
@@ -102,7 +103,7 @@ impl Ledger {
             version: state.upgrades.version(),
             upgrade_at: state.upgrades.upgrade_at(),
         });
-        Executed { outcomes, paid, tree, checkpoint, events }
+        Executed { outcomes, paid, tree, checkpoint, events, found, woken }
     }
 }
 

@@ -178,6 +178,15 @@ impl Nullifiers {
         tables.find_map(|(_, table)| Some(table.get(&lookup.fingerprint)?.denomination))
     }
 
+    /// Those that were looked up and exist, in order.
+    pub fn found(&self, keysets: &Keysets, results: &LookupResults) -> Vec<Nullifier> {
+        let find = |(lookup, flushed): (&Lookup, &Option<_>)| {
+            let denomination = flushed.or_else(|| self.find_recent(keysets, lookup))?;
+            Some(Nullifier { fingerprint: lookup.fingerprint, denomination })
+        };
+        results.iter().filter_map(find).collect()
+    }
+
     pub fn set_results(&mut self, results: LookupResults) {
         self.results = results;
     }

@@ -26,7 +26,7 @@ use crate::admission::rate_limits::RateLimits;
 use crate::api::server;
 use crate::assembly::{Setup, newest_sound, resume_from};
 use crate::context::Versions;
-use crate::execution::restart::{self, ExportError, Handover, InitialState, Losses};
+use crate::execution::restart::{self, ExportError, Handover, InitialState};
 use crate::head::appointment::WitnessChoice;
 use crate::head::hearing::{Hearing, Prior, REMEMBERED_FILE};
 use crate::signing::validator_list;
@@ -252,24 +252,13 @@ pub fn export(config: &Config, to: &Path, declares_loss: bool) -> Result<Handove
     let engine_folder = folder.path(ENGINE);
     let disk: Arc<dyn Disk> = Arc::new(folder);
     eras::restore(&network, &*disk);
-    let replay = |losses| -> Result<_, StartError> {
-        let (_, loaded) = newest_sound(&network, &*disk, Version::NEWEST)?;
-        let head_state = loaded.as_ref().map(|(position, _)| position.head_state.clone());
-        let (resume, origin) = resume_from(loaded, || config.genesis(&network))?;
-        let log = Replay::open(&network, &config.founding()?, resume, &engine_folder)?;
-        let log = (log, head_state.unwrap_or_default());
-        Ok(restart::export(&network, &disk, origin, log, config.history, losses)?)
-    };
-    let losses = if declares_loss { Losses::ReplayAll } else { Losses::Refuse };
-    let (handover, ledger) = match replay(losses) {
-        Err(StartError::Export(why @ ExportError::Diverged(_))) => {
-            tracing::warn!(
-                "{why}, so this export undoes that epoch, and every payment after the block that it ends at"
-            );
-            replay(Losses::EndEarly)?
-        }
-        replayed => replayed?,
-    };
+    let (_, loaded) = newest_sound(&network, &*disk, Version::NEWEST)?;
+    let head_state = loaded.as_ref().map(|(position, _)| position.head_state.clone());
+    let (resume, origin) = resume_from(loaded, || config.genesis(&network))?;
+    let log = Replay::open(&network, &config.founding()?, resume, &engine_folder)?;
+    let log = (log, head_state.unwrap_or_default());
+    let (handover, ledger) =
+        restart::export(&network, &disk, origin, log, config.history, declares_loss)?;
     let write = || {
         let file = File::create_new(to)?;
         handover.write(&ledger, &file)?;

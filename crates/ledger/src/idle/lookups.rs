@@ -11,11 +11,11 @@ use crate::channels::Channel;
 use crate::table::Record;
 
 /// A channel's record, as it is kept on disk.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct IdleChannel(pub(super) Channel);
 
 /// Where a record is on disk.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct Slot {
     /// The [name](crate::FlushedRun::name) of its run.
     pub run: Epoch,
@@ -145,6 +145,16 @@ impl Ledger {
     /// Whether any channel is on disk.
     pub fn has_flushed_channels(&self) -> bool {
         self.state.channels.idle().on_disk().next().is_some()
+    }
+
+    /// Whether these answers have every record that falls due in the next block.
+    pub fn has_due_channels(&self, answers: &IdleAnswers) -> bool {
+        let runs = &self.state.channels.idle().runs;
+        self.idle_lookups([]).due.into_iter().all(|(name, mut places)| {
+            let run = runs.iter().find(|run| run.name == name).expect("the run was just seen");
+            places
+                .all(|place| run.is_taken(place) || answers.at(Slot { run: name, place }).is_some())
+        })
     }
 
     /// Gives the next block the answers to its [lookups](Self::idle_lookups).

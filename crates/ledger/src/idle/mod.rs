@@ -41,6 +41,9 @@ state! {
         /// For the block that is running.
         #[borsh(skip)]
         answers: IdleAnswers,
+        /// What that block has taken back.
+        #[borsh(skip)]
+        woken: Vec<(Slot, IdleChannel)>,
     }
 
     struct Run {
@@ -87,6 +90,12 @@ impl Idle {
 
     pub fn set_answers(&mut self, answers: IdleAnswers) {
         self.answers = answers;
+    }
+
+    /// Forgets the answers, and returns the records that the block has taken back.
+    pub fn end_block(&mut self) -> Vec<(Slot, IdleChannel)> {
+        self.answers = IdleAnswers::default();
+        std::mem::take(&mut self.woken)
     }
 
     /// An idle channel, for the block that is running.
@@ -224,6 +233,7 @@ impl Idle {
         debug_assert!(active.find(channel.key()).is_none(), "a channel is in one place");
         self.count -= 1;
         self.escrow -= channel.escrow();
+        self.woken.push((slot, IdleChannel(channel.clone())));
         let run = self.run(slot.run);
         Arc::make_mut(&mut run.taken)[slot.place as usize / 64] |= 1 << (slot.place % 64);
         let group = run.deadlines.partition_point(|&(_, end)| end <= slot.place);

@@ -32,6 +32,7 @@ use crate::mempool::checking::Transactions;
 use crate::mempool::dissemination::Mempool;
 use crate::signing::checkpoints::Certifier;
 use crate::signing::mint::Mint;
+use crate::storage::reads::BlockReads;
 use crate::storage::snapshot::{Loaded, Manifest, Position};
 use crate::sync::epochs::Archive;
 use crate::sync::idle::IdleStore;
@@ -46,6 +47,8 @@ const WATCH_EVERY: Duration = Duration::from_millis(300);
 const LONG_LOG: u64 = 32;
 /// All that a silent peer can add to that replay.
 const SHORTCUT_WITHIN: Duration = Duration::from_secs(2);
+/// How many blocks' [`BlockReads`] may wait for the disk before the next block does.
+const MAX_UNSAVED_READS: usize = 8;
 
 /// The parts that final blocks feed.
 pub struct Executor {
@@ -75,6 +78,7 @@ struct Cursor<'a> {
     unsaved_bytes: u64,
     /// Held by the one chore that runs beside the log.
     beside: Arc<Semaphore>,
+    unsaved_reads: Arc<Semaphore>,
 }
 
 /// Where a ledger is, even before its first block.
@@ -153,7 +157,10 @@ impl Executor {
     /// Executes the log until the engine stops.
     pub async fn run(self, log: Log, uncertified: Vec<Uncertified>) -> Stop {
         let beside = Arc::new(Semaphore::new(1));
-        Cursor { executor: &self, log, beside, unsaved_bytes: 0 }.run(uncertified).await
+        let unsaved_reads = Arc::new(Semaphore::new(MAX_UNSAVED_READS));
+        Cursor { executor: &self, log, beside, unsaved_reads, unsaved_bytes: 0 }
+            .run(uncertified)
+            .await
     }
 }
 
@@ -275,7 +282,7 @@ impl Cursor<'_> {
             (executed, ledger.downgrade(), payload, chore)
         };
         let (executed, ledger, payload, chore) = context.host.compute(execute).await;
-        let Executed { outcomes, paid, tree, checkpoint, events } = executed;
+        let Executed { outcomes, paid, tree, checkpoint, events, found, woken } = executed;
         context.metrics.executed(&ledger, &checkpoint, outcomes.len(), context.now() - began);
 
         // An old disk that replays its own blocks must not vouch for itself.
@@ -311,6 +318,7 @@ impl Cursor<'_> {
         }
         log_upgrade(context, &before, &checkpoint);
         admission.backlog(|backlog| backlog.served(&claimants, context.now()));
+        self.save_reads(height, digest, BlockReads { nullifiers: found, channels: woken }).await;
 
         self.unsaved_bytes += payload.size() as u64;
         // A retired key is not enough for a peer to take a snapshot.
@@ -332,6 +340,20 @@ impl Cursor<'_> {
                 checkpoint.settled,
             );
         }
+    }
+
+    async fn save_reads(&self, height: u64, block: Digest, reads: BlockReads) {
+        if reads.is_empty() {
+            return;
+        }
+        let turn = self.unsaved_reads.clone().acquire_owned().await;
+        let context = &self.executor.context;
+        let host = context.host.clone();
+        let disk = context.disk.clone();
+        context.spawn(async move {
+            host.compute(move || reads.save(&*disk, height, block)).await;
+            drop(turn);
+        });
     }
 
     /// This comes before all else that follows from a block, which must wait for the block's cosignatures.

@@ -8,6 +8,7 @@
 //! It has new keys and a new log, so nothing that the old committee signs afterwards counts in it.
 //! `docs/recovery.md` has the procedure.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{self, BufReader, Read, Write};
 use std::path::{Path, PathBuf};
@@ -16,12 +17,13 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_engine::Replay;
 use tollgate_ledger::{
-    BadSnapshot, Event, FlushedNullifiers, IdleAnswers, Ledger, Lookup, LookupResults, Nullifier,
-    Settlement, Snapshot,
+    BadSnapshot, Event, FlushedNullifiers, Ledger, Lookup, LookupResults, Nullifier, Settlement,
+    Snapshot,
 };
 use tollgate_protocol::{
-    BadGenesis, Boundary, Checkpoint, Digest, DrawProof, Epoch, Era, EraProof, Genesis, Loss,
-    Network, Restart, Transaction, UnknownVersion, Version,
+    BadGenesis, Body, Boundary, Checked, Checkpoint, Denomination, Digest, DrawProof, Epoch, Era,
+    EraNumber, EraProof, Genesis, Loss, Network, Restart, Transaction, UnknownVersion, Verified,
+    Version,
 };
 
 use crate::execution::executor;
@@ -34,6 +36,7 @@ use crate::storage::catalogue::Catalogue;
 use crate::storage::disk::{BATCHES_DIR, Disk};
 use crate::storage::epoch_files::EpochFiles;
 use crate::storage::idle::{self, IdleFiles};
+use crate::storage::reads::BlockReads;
 use crate::storage::segment::{Damaged, Segment};
 use crate::sync::epochs::History;
 use crate::wire::batch::Payload;
@@ -87,7 +90,10 @@ pub enum ExportError {
         "{0}; copy that from a backup or run beside another survivor, or, if nobody has it, export again with --declare-loss"
     )]
     Undeclared(Shortfall),
-    #[error("without the lost files, epoch {0} would settle otherwise than it did")]
+    #[error(
+        "without the lost files, the settled epoch {0} would change; copy them from a backup, or restart from \
+         another survivor's export"
+    )]
     Diverged(Epoch),
     #[error(transparent)]
     Outdated(#[from] UnknownVersion),
@@ -111,18 +117,6 @@ pub enum Shortfall {
         "{0} is damaged or missing, and without it those channels are closed, with any unclaimed receipts unpaid"
     )]
     Channels(String),
-    #[error("the final block {0} cannot be executed without {1}")]
-    Lookup(u64, String),
-}
-
-/// What an export does about a [`Shortfall`].
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Losses {
-    Refuse,
-    /// Replays every block as if the lost files were empty. Only a transaction about a lost record has another outcome.
-    ReplayAll,
-    /// Ends before the first block that reads a lost file.
-    EndEarly,
 }
 
 impl From<Ledger> for InitialState {
@@ -276,13 +270,13 @@ pub(crate) fn export(
     InitialState { mut ledger, mut carried, is_placeholder }: InitialState,
     (mut log, mut head_state): (Replay, HeadState),
     history: History,
-    losses: Losses,
+    declares_loss: bool,
 ) -> Result<(Handover, Snapshot), ExportError> {
     if is_placeholder {
         return Err(ExportError::Empty);
     }
     let lack = |shortfall| {
-        if losses == Losses::Refuse {
+        if !declares_loss {
             return Err(ExportError::Undeclared(shortfall));
         }
         tracing::warn!("declaring a loss: {shortfall}");
@@ -290,8 +284,7 @@ pub(crate) fn export(
     };
     let mut lost_notes = None;
     let mut lost_runs = Vec::new();
-    let lost = carried.catalogue.repair(&**disk);
-    for &segment in &lost {
+    for segment in carried.catalogue.repair(&**disk) {
         // The new ledger would stop at the first lookup in a page that nobody has.
         if segment.span.is_run() {
             lack(Shortfall::Channels(segment.span.file()))?;
@@ -308,15 +301,10 @@ pub(crate) fn export(
         );
     }
     carried.catalogue.segments.retain(|segment| !lost_runs.contains(segment));
-    let mut readable = carried.catalogue.clone();
-    if losses == Losses::ReplayAll {
-        readable.segments.retain(|segment| !lost.contains(segment));
-        close_lost_runs(&mut ledger, &readable, &**disk, &std::mem::take(&mut lost_runs));
-    }
     let store = BatchStore::open(disk.clone());
     let pledges = Pledges::load(network, &**disk);
     let mut idle = IdleFiles::default();
-    while let Some(block) = log.peek() {
+    while let Some((block, digest)) = log.peek().zip(log.digest()) {
         ledger.version().check_known(Version::NEWEST)?;
         let mut payload = Payload::decode(&block.payload).expect("an honest voter passed it");
         if pledges.write_off(network, block, log.engine_state().committee()) {
@@ -329,25 +317,32 @@ pub(crate) fn export(
         };
         let transactions = batches.iter().flat_map(|batch| batch.transactions()).collect();
         let transactions = Transaction::check_prevalidated(network, transactions);
-        let mut recalled = LookupResults::new();
-        let looked_up =
-            Lookup::all(ledger.era(), &transactions).into_iter().try_for_each(|lookup| {
-                recalled.insert(lookup, readable.find(&**disk, &lookup)?);
-                Ok(())
-            });
-        if let Err(Damaged(segment)) = looked_up {
-            lack(Shortfall::Lookup(block.height, segment.span.file()))?;
-            break;
-        }
+        let saved = BlockReads::load(&**disk, block.height, digest);
+        let recalled = find_nullifiers(
+            &carried.catalogue,
+            &**disk,
+            ledger.era(),
+            &transactions,
+            saved.as_ref(),
+        );
         let lookups = ledger.idle_lookups(&transactions);
-        let answers = match lost_runs.iter().find(|run| lookups.runs.contains(&run.span.start)) {
-            None => idle.answer(&carried.catalogue, &**disk, &lookups)?,
-            Some(_) if lookups.is_empty() => IdleAnswers::default(),
-            Some(run) => {
-                lack(Shortfall::Lookup(block.height, run.span.file()))?;
-                break;
-            }
-        };
+        let is_lost = |name: &Epoch| lost_runs.iter().any(|run| run.span.start == *name);
+        let mut kept = lookups.clone();
+        kept.runs.retain(|name| !is_lost(name));
+        let mut records = idle.find(&carried.catalogue, &**disk, &kept)?;
+        records.extend(
+            saved.unwrap_or_default().channels.into_iter().filter(|(slot, _)| is_lost(&slot.run)),
+        );
+        let answers = lookups.answer(records);
+        if !lost_runs.is_empty() && !ledger.has_due_channels(&answers) {
+            close_lost_runs(
+                &mut ledger,
+                &carried.catalogue,
+                &**disk,
+                &std::mem::take(&mut lost_runs),
+            );
+            continue;
+        }
         ledger.provide(answers);
         let executed = executor::apply(
             &mut ledger,
@@ -383,9 +378,7 @@ pub(crate) fn export(
     let has_changed = |it: &&Uncertified| {
         files.head(it.epoch()).is_some_and(|stored| *stored.unverified() != it.summary)
     };
-    if losses == Losses::ReplayAll
-        && let Some(changed) = carried.uncertified.iter().find(has_changed)
-    {
+    if let Some(changed) = carried.uncertified.iter().find(has_changed) {
         return Err(ExportError::Diverged(changed.epoch()));
     }
     carried.uncertified.retain(|it| files.read(it.epoch(), it.summary.root()).is_none());
@@ -398,7 +391,7 @@ pub(crate) fn export(
         }
     }
 
-    close_lost_runs(&mut ledger, &readable, &**disk, &lost_runs);
+    close_lost_runs(&mut ledger, &carried.catalogue, &**disk, &lost_runs);
     // Flushing makes the result the same whichever snapshot the replay began from.
     let mut snapshot = ledger.snapshot();
     let flushed = snapshot.flush_nullifiers();
@@ -406,6 +399,33 @@ pub(crate) fn export(
         carried.catalogue.forfeit_through(&lost);
     }
     Handover::seal(network, &**disk, snapshot, flushed, carried)
+}
+
+/// Answers a block's lookups. Where that takes a lost file, the answer is what was `saved` as the block ran.
+///
+/// With nothing saved, a note that is spent counts as fresh, as an honest wallet's is. One that is reclaimed counts as
+/// spent: a restored wallet offers spent ones too.
+fn find_nullifiers(
+    catalogue: &Catalogue,
+    disk: &dyn Disk,
+    era: EraNumber,
+    transactions: &[Verified<Checked>],
+    saved: Option<&BlockReads>,
+) -> LookupResults {
+    let mut reclaimed = BTreeSet::new();
+    for checked in transactions {
+        if let Ok(Body::Reclaim(reclaim)) = &checked.body {
+            reclaimed.extend(reclaim.notes.iter().map(|note| Lookup::spent(note.keyset, note.key)));
+        }
+    }
+    let answer = |lookup| {
+        let found = catalogue.find(disk, &lookup).unwrap_or_else(|_| match saved {
+            Some(saved) => saved.find(&lookup),
+            None => reclaimed.contains(&lookup).then_some(Denomination::SMALLEST),
+        });
+        (lookup, found)
+    };
+    Lookup::all(era, transactions).into_iter().map(answer).collect()
 }
 
 fn close_lost_runs(ledger: &mut Ledger, kept: &Catalogue, disk: &dyn Disk, lost: &[Segment]) {

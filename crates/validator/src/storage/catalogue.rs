@@ -60,12 +60,15 @@ impl Catalogue {
 
     /// Answers a lookup from this disk alone. It blocks.
     pub fn find(&self, disk: &dyn Disk, lookup: &Lookup) -> Result<Found, Damaged> {
+        let mut otherwise = Ok(None);
         for segment in self.candidates(lookup) {
-            if let Some(nullifier) = segment.find(disk, lookup.fingerprint)? {
-                return Ok(Some(nullifier.denomination));
+            match segment.find(disk, lookup.fingerprint) {
+                Ok(Some(nullifier)) => return Ok(Some(nullifier.denomination)),
+                Ok(None) => {}
+                Err(damaged) => otherwise = Err(damaged),
             }
         }
-        Ok(None)
+        otherwise
     }
 
     /// Reads every segment, and repairs those that are damaged. Returns those that it could not. It blocks.

@@ -20,6 +20,7 @@ pub const EPOCHS_DIR: &str = "epochs";
 pub const NOTES_DIR: &str = "notes";
 pub const SNAPSHOTS_DIR: &str = "snapshots";
 pub const BATCHES_DIR: &str = "batches";
+pub const READS_DIR: &str = "reads";
 /// Of idle channels. They can be built again.
 pub const INDEXES_DIR: &str = "indexes";
 const COMMITTEE_DIR: &str = "committee";

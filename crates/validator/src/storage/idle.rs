@@ -135,18 +135,18 @@ impl IdleFiles {
         Some(pages)
     }
 
-    /// Answers a ledger whose runs are in this catalogue, from this disk alone. It blocks.
-    pub fn answer(
+    /// The records that are looked up in this catalogue's runs, from this disk alone. It blocks.
+    pub fn find(
         &mut self,
         catalogue: &Catalogue,
         disk: &dyn Disk,
         lookups: &IdleLookups,
-    ) -> Result<IdleAnswers, Damaged> {
+    ) -> Result<Vec<(Slot, IdleChannel)>, Damaged> {
         for segment in self.follow(catalogue) {
             self.insert(self.index(disk, segment)?);
         }
         let pages = self.pages(lookups).expect("a ledger's runs are in its catalogue");
-        Ok(lookups.answer(read(disk, &pages, lookups)?))
+        read(disk, &pages, lookups)
     }
 }
 
@@ -279,7 +279,7 @@ impl IdleArchive {
 
     /// Answers a ledger's lookups, unless a file is damaged. It blocks.
     pub fn answer(&mut self, disk: &dyn Disk, lookups: &IdleLookups) -> Option<IdleAnswers> {
-        self.files.answer(&self.catalogue, disk, lookups).ok()
+        Some(lookups.answer(self.files.find(&self.catalogue, disk, lookups).ok()?))
     }
 
     /// The size of its files.

@@ -9,6 +9,7 @@ pub mod epoch_files;
 pub mod eras;
 pub mod idle;
 pub mod page;
+pub mod reads;
 pub mod secrets;
 pub mod segment;
 pub mod snapshot;

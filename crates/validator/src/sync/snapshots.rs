@@ -24,11 +24,13 @@ use crate::head::cosignatures;
 use crate::storage::batches::BatchStore;
 use crate::storage::catalogue::Catalogue;
 use crate::storage::disk::SYNC_BYTES;
+use crate::storage::reads::BlockReads;
 use crate::storage::snapshot::{self, Loaded, Manifest, Position, SnapshotDigest};
 use crate::sync::epochs::Archive;
 use crate::sync::eras;
 use crate::sync::nullifiers::NullifierStore;
 use crate::sync::peers::Peers;
+use crate::wire::batch::Batch;
 use crate::wire::message::{Fetch, PeerMessage};
 
 const KEPT: usize = 2;
@@ -348,6 +350,10 @@ impl Snapshots {
                 context.engine.prune(oldest);
                 let batches = batches.clone();
                 host.compute(move || batches.prune(oldest)).await;
+                let disk = context.disk.clone();
+                // They stay for as long as their blocks' batches may.
+                let through = oldest.saturating_sub(Batch::LIFE_BLOCKS);
+                host.compute(move || BlockReads::prune(&*disk, through)).await;
             }
         }
     }

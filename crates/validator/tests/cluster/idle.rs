@@ -3,6 +3,9 @@
 use std::fs;
 use std::path::PathBuf;
 
+use tollgate_protocol::Epoch;
+use tollgate_validator::{ExportError, StartError};
+
 use crate::rig::{Rig, eventually};
 
 fn files_of_idle_channels(rig: &Rig, validator: usize) -> Vec<PathBuf> {
@@ -35,10 +38,10 @@ async fn a_network_restarts_without_a_file_of_idle_channels_that_every_survivor_
     }
 }
 
-/// Open: `journal/bugs/bug-owners-1-lost-file-drops-blocks.md`.
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "the export has undone a settled epoch")]
-async fn an_export_keeps_an_epoch_that_counted_a_receipt_of_a_lost_channel() {
+/// The epoch that counted the receipt, and the last one settled in an export that lacks this folder too.
+async fn export_after_a_claim_on_a_lost_channel(
+    also_lost: Option<&str>,
+) -> (Option<Epoch>, Result<Option<Epoch>, StartError>) {
     let mut rig = Rig::started(2_000).await;
     let channel = rig.open_channel().await;
     eventually("the channel to be flushed", async || files_of_idle_channels(&rig, 0).pop()).await;
@@ -65,9 +68,24 @@ async fn an_export_keeps_an_epoch_that_counted_a_receipt_of_a_lost_channel() {
     for file in files_of_idle_channels(&rig, 0) {
         fs::remove_file(file).unwrap();
     }
+    if let Some(folder) = also_lost {
+        fs::remove_dir_all(rig.data(0).join(folder)).unwrap();
+    }
     let config = rig.config(0);
     let export = move || tollgate_validator::export(&config, &config.data.join("handover"), true);
-    let settled = std::thread::spawn(export).join().unwrap().unwrap().checkpoint().settled;
+    let exported = std::thread::spawn(export).join().unwrap();
     rig.finish().await;
-    assert!(settled >= epoch, "the export has undone a settled epoch");
+    (epoch, exported.map(|handover| handover.checkpoint().settled))
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_export_keeps_an_epoch_that_counted_a_receipt_of_a_lost_channel() {
+    let (epoch, settled) = export_after_a_claim_on_a_lost_channel(None).await;
+    assert!(settled.unwrap() >= epoch, "the export has undone a settled epoch");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_export_that_cannot_keep_a_settled_epoch_is_refused_even_with_a_declared_loss() {
+    let (_, settled) = export_after_a_claim_on_a_lost_channel(Some("reads")).await;
+    assert!(matches!(settled, Err(StartError::Export(ExportError::Diverged(_)))), "{settled:?}");
 }
