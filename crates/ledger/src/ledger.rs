@@ -18,6 +18,7 @@ use crate::earnings::Earnings;
 use crate::gifts::Batch;
 use crate::locks::Locks;
 use crate::measurement::Scorer;
+use crate::missed::MissedOutages;
 use crate::notes::Notes;
 use crate::probes::Probes;
 use crate::purses::Purses;
@@ -104,6 +105,7 @@ state! {
         pub board: Board,
         pub census: Census,
         pub purses: Purses,
+        pub missed: MissedOutages,
     }
 }
 

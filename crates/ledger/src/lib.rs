@@ -45,6 +45,7 @@ mod lazy;
 mod ledger;
 mod locks;
 mod measurement;
+mod missed;
 mod notes;
 mod nullifiers;
 mod page;

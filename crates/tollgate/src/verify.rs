@@ -5,6 +5,7 @@ mod books;
 mod census;
 #[cfg(test)]
 mod histories;
+mod outages;
 mod sources;
 
 use std::path::PathBuf;
