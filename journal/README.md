@@ -506,7 +506,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [field](bugs/bug-field-kept-fake-ip.md) | A fake IP that is kept through a restart leads to another site | Fixed |
 | [field, review 9](bugs/bug-field-tun-guesses-what-is-local.md) | The TUN guesses what is local, and who resolves it, once | Fixed |
 | [J91](bugs/bug-j91-mirror-round-the-tun.md) | An application can follow the client round the TUN to a mirror | Partly fixed |
-| [J92](bugs/bug-j92-tun-switch-forgotten.md) | The TUN switch is forgotten at a restart | Fixed |
+| [J92](bugs/bug-j92-tun-switch-forgotten.md) | The TUN switch is forgotten at a restart | Partly fixed |
 | [known 9](bugs/bug-known-9-tun-crash-goes-direct.md) | After a crash under the TUN, traffic goes directly | Fixed |
 | [review 8](bugs/bug-review-8-tun-rules-deleted.md) | Other programs delete the TUN's rules | Fixed |
 | [traffic 1](bugs/bug-traffic-1-tun-upload-loses-its-end.md) | Under the TUN, an upload loses its last bytes and ends cleanly | Fixed |
@@ -634,7 +634,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [draws 2](bugs/bug-draws-2-cut-behind-a-crawl.md) | Behind a crawling first hop, a timeout cuts a connection after 5 s of silence | Fixed |
 | [draws 3](bugs/bug-draws-3-moved-exit-sought-late.md) | A client looks for a moved exit only after its session has timed out | Partly fixed |
 | [J1, J7](bugs/bug-j1-overload-and-memory.md) | Overload may outlast its cause, and memory may not level off | Open |
-| [manual 3.4](bugs/bug-manual-3.4-stall-hides-others.md) | S5's expected stall could hide other violations | Partly fixed |
+| [manual 3.4](bugs/bug-manual-3.4-stall-hides-others.md) | S5's expected stall could hide other violations | Fixed |
 | [money 1, 4, 6, 7, 8, 9 and 10](bugs/bug-money-1-named-payments.md) | Holes in the first version of named payments | Fixed |
 | [money 5](bugs/bug-money-5-second-device-pays-a-line.md) | A second device pays a list's line again | Fixed |
 | [pages 4](bugs/bug-pages-4-the-page-misreports.md) | The page misreports what a form did | Fixed |
@@ -646,7 +646,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [apps 1 to 4](bugs/bug-apps-1-cut-batches-and-lists.md) | Batches and lists that were cut short are paid twice, or not at all | Fixed |
 | [apps 5](bugs/bug-apps-5-own-resolver.md) | Bypassed domains fail if the machine is its own resolver | Fixed |
 | [apps 6](bugs/bug-apps-6-timeout-wakes-nobody.md) | Half of a vanished guest's connections keep their streams | Fixed |
-| [apps 7](bugs/bug-apps-7-reload-forgets-guests.md) | A firewall reload deafens a guest's quiet connections | Fixed |
+| [apps 7](bugs/bug-apps-7-reload-forgets-guests.md) | A firewall reload deafens a guest's quiet connections | Partly fixed |
 | [apps 8](bugs/bug-apps-8-forwarders-port.md) | A kept socket to a link-local resolver is deaf after a crash | Fixed |
 | [apps 9](bugs/bug-apps-9-range-by-name.md) | A site in a bypassed range goes by the exit when it is visited by name | Not a bug |
 | [apps 10](bugs/bug-apps-10-named-sale-made-twice.md) | `sell --id` sells again from a second copy of the key | Fixed |
@@ -693,7 +693,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [owners 4](bugs/bug-owners-4-new-status-old-relay.md) | `relay status` says that a running relay of the last release has earned 0 B | Fixed |
 | [owners 5, owners 6](bugs/bug-owners-5-runbook-discards-copies.md) | The runbook misleads operators after a restore | Partly fixed |
 | [owners 7](bugs/bug-owners-7-restart-drops-census-figures.md) | A restart of the network drops every census figure | Fixed |
-| [owners 9](bugs/bug-owners-9-disk-found-after-a-write-off.md) | A disk that turns up after a write-off executes that block whole | Open |
+| [owners 9](bugs/bug-owners-9-disk-found-after-a-write-off.md) | A disk that turns up after a write-off executes that block whole | Partly fixed |
 | [owners 10](bugs/bug-owners-10-sponsored-stake-called-own.md) | A sponsored relay that has left says that its stake is back in its account | Fixed |
 | [pages 13, 14](bugs/bug-pages-13-14-a-relays-forms.md) | A relay's forms lose or mix up what was typed | Fixed |
 | [pay leads 5, 11 and 12](bugs/bug-pay-leads-5-11-12.md) | Sinks take users' places, a stop is lost, and a halt empties the directory | Fixed |
@@ -701,6 +701,18 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [relays 3](bugs/bug-relays-3-lower-limit-freezes-users.md) | Saving a nearly spent quota freezes a busy relay's users | Fixed |
 | [review 12](bugs/bug-review-12-replay-window.md) | The UDP replay window reopens | Fixed |
 | [traffic 14](bugs/bug-traffic-14-udp-first-address.md) | UDP to a name goes only to its first address | Fixed |
+| [J7, J9](bugs/bug-j7-j9-memory.md) | A validator's memory does not level off | Partly fixed |
+| [J13](bugs/bug-j13-late-payouts.md) | Payouts are late under overload, liars or slow disks | Open |
+| [J15, J16, manual 4.4](bugs/bug-j15-j16-restart-without-survivors.md) | What cannot be checked once the data is gone | Partly fixed |
+| [J17 to J19](bugs/bug-j17-to-j19-what-attackers-can-waste.md) | What an attacker can still forge or waste | Open |
+| [J24](bugs/bug-j24-start-reads-idle-channels.md) | A start reads every idle channel first | Partly fixed |
+| [J84 to J86](bugs/bug-j84-to-j86-old-keys.md) | Founders and retired keys keep some power | Open |
+| [J96 to J98](bugs/bug-j96-to-j98-format-1.md) | What the upgrade from format 1 leaves | Open |
+| [J102](bugs/bug-j102-large-genesis.md) | A large genesis shuts invited users out | Fixed |
+| [lanes 2, 3, 4](bugs/bug-lanes-2-fewer-hops-after-two.md) | A start with fewer hops after two | Partly fixed |
+| [owners 6](bugs/bug-owners-6-backups-before-a-restart.md) | Backups from before a restart do not heal | Partly fixed |
+| [owners 8](bugs/bug-owners-8-old-backup-unpaid-channels.md) | After a long declared loss, relays are not paid for channels that survive | Fixed |
+| [owners leads 1, 2, 5 and 6](bugs/bug-owners-leads.md) | What commands say after a loss | Partly fixed |
 
 ## Old words
 

@@ -391,7 +391,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | manual 3.1 | N43's three expected failures were removed | Fixed: they are back, at their first targets ([entry](bug-n43-inflated-scores.md)) |
 | manual 3.2 | The test of a restored quorum was given witnesses | Same as known 2 |
 | manual 3.3 | Six expected failures became tests of the bad behaviour | Fixed: [entry](bug-manual-3-weakened-tests.md) |
-| manual 3.4 | A known stall could hide other violations | Partly fixed: [entry](bug-manual-3.4-stall-hides-others.md) |
+| manual 3.4 | A known stall could hide other violations | Fixed: [entry](bug-manual-3.4-stall-hides-others.md) |
 | manual 3.5 | A relay loses UDP for good, or gives up on STUN after 1 s | Fixed: [entry](bug-manual-3.5-udp-port-and-stun.md) |
 | manual 3.6 | An overloaded exit is left sooner | Same as known 8 |
 | manual 3.7 | The simulation lets any relay be paid for an unanswered download | Fixed: [entry](bug-manual-3-weakened-tests.md) |
