@@ -21,13 +21,13 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use tokio_util::task::TaskTracker;
 use tollgate_platform::files::{self, FileError};
 use tollgate_platform::home::{Home, Listener, Ownership, Stream};
-use tollgate_protocol::SecretKey;
+use tollgate_protocol::{Amount, SecretKey};
 use tollgate_uplink::Uplink;
-use tollgate_wallet::{Gift, GiftRequest, Wallet, WalletError};
+use tollgate_wallet::{Balance, Gift, GiftRequest, Wallet, WalletError};
 
 pub(crate) use self::caller::{Caller, LedgerAccess};
-use self::service::{Holdings, Relays};
-pub(crate) use self::service::{Service, collect, search};
+use self::service::{Holdings, Relays, collect};
+pub(crate) use self::service::{Service, search};
 use self::wire::Peer;
 pub(crate) use self::wire::{GiftsAction, OwnersError, Reply, Report, Request};
 
@@ -92,6 +92,32 @@ pub async fn give(
     caller.finish().await;
     reply?;
     gift.context(Reply::WRONG)
+}
+
+/// Moves what a stopped client or prober holds into its account, and has these `relays` close their channels for that.
+/// Like any command it steps down for a client that starts, since the change can take an epoch.
+pub(crate) async fn collect_stopped(
+    ownership: Ownership,
+    key: SecretKey,
+    data: &Path,
+    uplink: Uplink,
+    relays: Option<Relays>,
+) -> anyhow::Result<Balance> {
+    let wallet = Wallet::open_as(&ownership, key, data, uplink.clone(), uplink)?;
+    let owner = Owner::start_as(&ownership, true);
+    let service = owner.service();
+    service.serve(Holdings { wallet: wallet.clone(), relays: Relays::None });
+    let collecting = async {
+        let balance = collect(&wallet).await?;
+        let Some(relays) = relays.filter(|_| balance.channels > Amount::ZERO) else {
+            return Ok(balance);
+        };
+        relays.release_channels(&wallet).await;
+        collect(&wallet).await
+    };
+    let collected = service.stopped.run_until_cancelled(collecting).await;
+    wallet.stop().await?;
+    collected.context("a client or another command has taken the wallet over; nothing is lost, and running this again collects the rest")?
 }
 
 impl Owner {

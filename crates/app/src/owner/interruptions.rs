@@ -893,3 +893,28 @@ async fn equal_commands_whose_owner_is_killed_share_neither_links_nor_a_run() {
         }
     }
 }
+
+#[tokio::test]
+async fn a_client_starts_while_a_command_is_still_collecting() {
+    let world = World::new();
+    let (wallet, owner) = world.start_owner(Fate::Answered).await;
+    wallet.expect(Usage::Client { has_two_lanes: false });
+    while wallet.balance().notes == Amount::ZERO {
+        sleep(Duration::from_millis(1)).await;
+    }
+    wallet.stop().await.unwrap();
+    drop((wallet, owner));
+
+    // This mint signs nothing, so the command waits.
+    let ownership = take_over(&Home::of(&world.key_file(), None)).await.unwrap();
+    let data = world.folder.path().join("data");
+    let uplink = world.uplink(Fate::RequestLost);
+    let collect = super::collect_stopped(ownership, world.key.clone(), &data, uplink, None);
+    let start = async {
+        sleep(Duration::from_millis(500)).await;
+        world.start_owner(Fate::Answered).await
+    };
+    let (collected, (wallet, _owner)) = tokio::join!(collect, start);
+    assert!(collected.unwrap_err().to_string().contains("has taken the wallet over"));
+    assert_eq!(wallet.balance().total(), FUNDS);
+}

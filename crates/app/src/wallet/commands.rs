@@ -297,15 +297,9 @@ impl Session {
         };
         // The session's uplink may lead through the owner, which is now this wallet.
         let (uplink, relays) = self.owner.find_ledger(&ownership).await?;
-        let (wallet, _owner) = Owner::with_wallet(&ownership, self.key.clone(), data, &uplink)?;
+        let relays = (!self.files.is_prober).then_some(relays);
         let _progress = spinner(COLLECTING);
-        let mut collected = owner::collect(&wallet).await;
-        if !self.files.is_prober && collected.as_ref().is_ok_and(|it| it.channels > Amount::ZERO) {
-            relays.release_channels(&wallet).await;
-            collected = owner::collect(&wallet).await;
-        }
-        wallet.stop().await?;
-        collected.map(Some)
+        owner::collect_stopped(ownership, self.key.clone(), data, uplink, relays).await.map(Some)
     }
 
     /// Prints each payment as it is made, and says whether there was any.
