@@ -31,6 +31,10 @@ pub enum SwapError {
         "the swap contract is being deployed; trading starts once the chain has made that final"
     )]
     Deploying,
+    #[error(
+        "unpaid orders have nearly filled their room; swaps and refunds go on, and trading resumes once enough have lapsed"
+    )]
+    Flooded,
     #[error("that id has been used for another swap, here or by another copy of this key")]
     ReusedId,
     #[error(

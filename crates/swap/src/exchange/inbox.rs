@@ -2,7 +2,9 @@
 //!
 //! Only someone who knows an order can refund its vault, and tokens can arrive there at any time. So an order is
 //! watched, ever more rarely, for 4 weeks, and for as long as its vault holds more than dust. An order costs its writer
-//! nothing, so the others have a bounded number of places in memory. The rest wait in the [`Overflow`], and none is dropped.
+//! nothing, so the others have a bounded number of places in memory. The rest wait in the [`Overflow`].
+//!
+//! That has a limit too. Well before it, the exchange stops trading, so that nobody pays for an order that it cannot keep.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -65,9 +67,19 @@ enum Quota {
 }
 
 impl Inbox {
+    /// One that keeps so many orders on disk, in place of a million.
+    pub fn with_room_on_disk(orders: usize) -> Self {
+        Self { overflow: Overflow::new(orders / PAGE_ORDERS), ..Self::default() }
+    }
+
     /// How many orders wait for their customers to pay.
     pub fn count(&self) -> usize {
         self.entries.values().filter(|entry| entry.is_urgent).count()
+    }
+
+    /// Whether it may soon have no room for new orders. Empty vaults are then watched for a day after their deadlines.
+    pub fn is_flooded(&mut self) -> bool {
+        self.overflow.is_crowded()
     }
 
     /// Takes in an order that was posted to the exchange that has this account and this offer.
@@ -81,6 +93,7 @@ impl Inbox {
         if (order.chain, order.token) != (offer.chain, offer.token)
             || order.deadline() > now.plus_ms(Order::LIFE_MS)
             || self.entries.contains_key(&order.id())
+            || self.overflow.is_full()
         {
             return;
         }
@@ -155,7 +168,8 @@ impl Inbox {
         if vault.preimage.zip(view.locked()).is_some_and(|(own, lock)| own.hash() == lock.hash) {
             return Some(swap);
         }
-        if age_ms > KEPT_MS && !is_paid {
+        let kept_ms = if self.is_flooded() { Order::UNLOCK_MS } else { KEPT_MS };
+        if age_ms > kept_ms && !is_paid {
             self.remove(id);
         }
         None

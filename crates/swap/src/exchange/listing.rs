@@ -38,7 +38,11 @@ impl Exchange {
     pub(super) async fn list(&mut self, node: &Node, offer: &Offer) -> Result<(), SwapError> {
         let (board, now) = self.read_board().await?;
         self.watchtower.handle_board(&board, self.key.id(), offer);
-        let ready = prepare(node, offer, now).await;
+        let ready = if self.inbox.is_flooded() {
+            Err(SwapError::Flooded)
+        } else {
+            prepare(node, offer, now).await
+        };
         if let Ok(budget) = ready {
             self.last_ready = Some((Instant::now(), budget));
         }

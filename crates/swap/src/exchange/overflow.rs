@@ -7,6 +7,9 @@ use tollgate_protocol::Timestamp;
 
 use super::inbox::Watched;
 
+/// A million orders, in about 300 MB. One look at each takes 6 days.
+const MAX_PAGES: usize = 4096;
+
 /// Orders, each with the time of its next look.
 pub(super) type Page = Vec<(Watched, Timestamp)>;
 
@@ -17,7 +20,6 @@ pub(super) struct PageId {
     pub nonce: u64,
 }
 
-#[derive(Default)]
 pub(super) struct Overflow {
     /// The pages that are only in memory.
     pub unsaved: BTreeMap<PageId, Page>,
@@ -25,9 +27,42 @@ pub(super) struct Overflow {
     pub saved: BTreeMap<PageId, Option<Page>>,
     /// The pages on disk whose orders are back in the inbox.
     pub spent: Vec<PageId>,
+    max_pages: usize,
+    was_crowded: bool,
+}
+
+impl Default for Overflow {
+    fn default() -> Self {
+        Self::new(MAX_PAGES)
+    }
 }
 
 impl Overflow {
+    pub fn new(max_pages: usize) -> Self {
+        Self {
+            unsaved: BTreeMap::new(),
+            saved: BTreeMap::new(),
+            spent: Vec::new(),
+            max_pages,
+            was_crowded: false,
+        }
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.pages() >= self.max_pages
+    }
+
+    /// Whether it has been 3/4 full since it was last under half full.
+    pub fn is_crowded(&mut self) -> bool {
+        let least = if self.was_crowded { self.max_pages / 2 } else { self.max_pages / 4 * 3 };
+        self.was_crowded = self.pages() >= least;
+        self.was_crowded
+    }
+
+    fn pages(&self) -> usize {
+        self.unsaved.len() + self.saved.len()
+    }
+
     pub fn push(&mut self, page: Page) {
         if let Some(due) = page.iter().map(|(_, due)| *due).min() {
             self.unsaved.insert(PageId { due, nonce: tollgate_runtime::random() }, page);

@@ -129,3 +129,23 @@ async fn orders_that_a_flood_has_moved_to_disk_are_refunded_across_restarts() {
         restart(&mut desk, hours).await;
     }
 }
+
+#[test]
+fn a_flood_stops_trading_well_before_orders_are_turned_away_and_costs_no_earlier_one() {
+    let mut desk = Desk { inbox: Inbox::with_room_on_disk(4096), ..Desk::new() };
+    let own = desk.world.order.exchange;
+    let first = desk.add(own, 150_000, 0);
+    while !desk.inbox.is_flooded() {
+        desk.add(OTHER_EXCHANGE, 150_000, 0);
+        assert!(desk.orders < 19_500, "it never stops trading");
+    }
+    let last = desk.add(own, 150_000, 0);
+    while desk.orders < 20_500 {
+        desk.add(OTHER_EXCHANGE, 150_000, 0);
+    }
+    let beyond = desk.add(OTHER_EXCHANGE, 150_000, 150_000);
+    desk.vaults.extend([(first, 150_000), (last, 150_000)]);
+    desk.refund_at(31);
+    assert_eq!(Vec::from_iter(desk.vaults.into_keys()), [beyond]);
+    assert!(!desk.inbox.is_flooded());
+}
