@@ -20,7 +20,9 @@ pub struct Session {
 /// No session shows its relay both, or that could tie the user to what she did with two hops.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Secret {
+    /// Her address, or a channel that may be shown with it.
     Address,
+    /// A channel that has paid for two-hop traffic, or been shown beside one that has.
     HiddenChannel,
 }
 

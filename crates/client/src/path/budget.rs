@@ -132,6 +132,8 @@ impl TopUpPolicy {
 
 #[cfg(test)]
 mod tests {
+    use tollgate_protocol::Params;
+
     use super::*;
 
     const PLENTY: Amount = Amount(100_000_000_000);
@@ -139,37 +141,53 @@ mod tests {
     const EPOCH: Duration = Duration::from_secs(600);
     const TICK: Duration = Duration::from_millis(100);
 
-    /// The sizes opened, and the ticks spent stalled, when an opening takes two seconds.
-    fn download(rate: Rate, ticks: u32) -> (Vec<ChannelSize>, u32) {
+    /// The top-ups, and the ticks spent stalled, when a top-up takes two seconds.
+    fn download(rate: Rate, ticks: u32) -> (Vec<TopUp>, u32) {
         let mut budget = TopUpPolicy::new(ChannelSize::FIRST, EPOCH);
         let mut left = ChannelSize::FIRST.value().buys();
-        let mut opening = None::<(u32, ChannelSize)>;
-        let mut sizes = Vec::new();
+        let mut opening = None::<(u32, TopUp)>;
+        let mut top_ups = Vec::new();
         let mut stalled = 0;
         for tick in 0..ticks {
             left += opening
                 .take_if(|(due, _)| *due == tick)
-                .map_or(ByteCount(0), |(_, size)| size.value().buys());
+                .map_or(ByteCount(0), |(_, top_up)| price(&top_up).buys());
             let carried = rate.over_ms(100).min(left);
             stalled += u32::from(carried < rate.over_ms(100));
             left -= carried;
             budget.record(carried, TICK);
             if opening.is_none() && left < budget.reserve(RICH) {
-                sizes.push(opening.insert((tick + 20, budget.next_size(RICH))).1);
+                top_ups.push(opening.insert((tick + 20, budget.top_up(RICH))).1);
             }
         }
-        (sizes, stalled)
+        (top_ups, stalled)
+    }
+
+    fn price(top_up: &TopUp) -> Amount {
+        match top_up {
+            TopUp::Open(size) => size.value(),
+            TopUp::Renew(price) => *price,
+        }
     }
 
     #[test]
     fn a_long_download_never_stalls_and_moves_up_to_larger_channels() {
+        let params = Params::for_epoch_ms(EPOCH.as_millis() as u64);
+        let fee = |top_up: &TopUp| match top_up {
+            TopUp::Open(_) => params.open_fee,
+            TopUp::Renew(_) => params.renewal_fee(),
+        };
         for mbps in [5, 50, 200] {
-            let (sizes, stalled) = download(Rate::mbps(mbps), 6000);
+            let (top_ups, stalled) = download(Rate::mbps(mbps), 6000);
             assert_eq!(stalled, 0, "at {mbps} Mbps");
-            // A whole step's fee is under 0.4% of it.
-            let opened = sizes.iter().filter(|size| size.value() != TopUpPolicy::STEP);
-            assert!(sizes.is_sorted() && opened.count() < 12, "at {mbps} Mbps: {sizes:?}");
-            assert_eq!(sizes.last().unwrap().value(), TopUpPolicy::STEP);
+            assert!(top_ups.iter().map(price).is_sorted(), "at {mbps} Mbps: {top_ups:?}");
+            assert_eq!(top_ups.last().map(price), Some(TopUpPolicy::STEP));
+            let fees: Amount = top_ups.iter().map(fee).sum();
+            assert!(fees.0 < 12 * params.open_fee.0, "at {mbps} Mbps: {top_ups:?}");
+            let needed = Rate::mbps(mbps).over_ms(600_000).price() + ChannelSize::LARGEST.value();
+            let steps = needed.0.div_ceil(TopUpPolicy::STEP.0);
+            // Besides those, the first is smaller, and the last may overshoot the reserve.
+            assert!(top_ups.len() as u64 <= steps + 2, "at {mbps} Mbps: {top_ups:?}");
         }
     }
 
@@ -193,7 +211,7 @@ mod tests {
 
     #[test]
     fn a_day_of_chat_keeps_to_the_first_size() {
-        assert_eq!(download(Rate(20_000), 864_000).0, [ChannelSize::FIRST; 3]);
+        assert_eq!(download(Rate(20_000), 864_000).0, [TopUp::Open(ChannelSize::FIRST); 3]);
     }
 
     #[test]

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout};
 use tollgate_protocol::rpc::RpcError;
-use tollgate_protocol::{ByteCount, Epoch};
+use tollgate_protocol::{ByteCount, ChannelId, Epoch};
 use tollgate_session::Liveness;
 use tollgate_session::paths::{SessionId, Shortage};
 use tollgate_transport::{
@@ -18,30 +18,40 @@ use tollgate_wallet::{ChannelSize, Lane, Wallet, WalletError};
 use super::Paths;
 use super::budget::{Means, TopUp, TopUpPolicy};
 use crate::relays::FailureReason;
+use crate::relays::dial_log::DialLog;
 use crate::session::{Secret, Session};
 use crate::treasury::Treasury;
 
 /// The open channels to a session's relay that have money left which it has not been shown, oldest first.
-fn spare_channels(wallet: &Wallet, session: &Session) -> Vec<Funding> {
+fn unattached_channels(wallet: &Wallet, session: &Session) -> Vec<ChannelId> {
     let status = session.tunnel().status();
     let mut channels = wallet.channels();
     channels.retain(|channel| {
         channel.relay == session.relay()
+            && channel.open
             && channel.signed_bytes < channel.deposit_bytes
             && status.channels.iter().all(|attached| {
                 attached.terms.id != channel.id || attached.terms.deposit < channel.deposit_bytes
             })
-            && (wallet.lane_of(channel.id) != Some(Lane::Hidden)
-                || channel.open && session.try_show(Secret::HiddenChannel))
     });
-    channels.iter().filter_map(|channel| wallet.funding(channel.id)).collect()
+    channels.iter().map(|channel| channel.id).collect()
+}
+
+/// Those of them that the session may show. Given the choice, it keeps the right to be resumed by a direct dial.
+fn spare_channels(wallet: &Wallet, log: &DialLog, session: &Session) -> Vec<Funding> {
+    let mut channels = unattached_channels(wallet, session);
+    channels.sort_by_key(|id| log.secret_of(wallet, *id) != Secret::Address);
+    channels.retain(|id| session.try_show(log.secret_of(wallet, *id)));
+    channels.into_iter().filter_map(|id| wallet.funding(id)).collect()
 }
 
 /// Attaches whatever else the wallet has at a relay, such as a successor that is still being opened.
 /// A relay closes only what it has been shown, and the rest waits for expiry.
-pub(super) async fn gather(wallet: &Wallet, session: &Session) {
+pub(super) async fn gather(wallet: &Wallet, paths: &Paths, session: &Session) {
     timeout(2 * Liveness::MAX_TIMEOUT, wallet.finish_purchases()).await.ok();
-    join_all(spare_channels(wallet, session).into_iter().map(|spare| session.attach(spare))).await;
+    let log = paths.roster.lock().dial_log.clone();
+    let spares = spare_channels(wallet, &log, session);
+    join_all(spares.into_iter().map(|spare| session.attach(spare))).await;
 }
 
 /// The traffic between two looks at a tunnel's channels. A fall in what remains is no measure of it,
@@ -63,6 +73,7 @@ pub(super) struct ChannelFunder<'a> {
     paths: &'a Paths,
     treasury: &'a Treasury,
     wallet: &'a Wallet,
+    log: DialLog,
     epoch: Duration,
     budget: TopUpPolicy,
     /// The tunnel's channels at the last look.
@@ -97,6 +108,7 @@ impl<'a> ChannelFunder<'a> {
             paths,
             treasury,
             wallet,
+            log: paths.roster.lock().dial_log.clone(),
             epoch,
             budget: TopUpPolicy::new(treasury.first_size(), epoch),
             seen: Vec::new(),
@@ -218,9 +230,14 @@ impl<'a> ChannelFunder<'a> {
     /// Offers the channels that the wallet already has, all in one round trip, and says whether
     /// there were any.
     async fn attach_spares(&mut self) -> Result<bool, FailureReason> {
+        if self.lane == Lane::Hidden && !self.log.contains(self.session.relay()) {
+            for id in unattached_channels(self.wallet, self.session) {
+                self.adopt(id).await;
+            }
+        }
         let status = self.session.tunnel().status();
         let live = status.channels.iter().filter(|channel| channel.remaining().0 > 0);
-        let mut spares = spare_channels(self.wallet, self.session);
+        let mut spares = spare_channels(self.wallet, &self.log, self.session);
         spares.truncate(wire::MAX_CHANNELS.saturating_sub(live.count()));
         let verdicts = join_all(spares.into_iter().map(|spare| self.session.attach(spare))).await;
         if verdicts.iter().any(Result::is_ok) {
@@ -241,13 +258,16 @@ impl<'a> ChannelFunder<'a> {
 
     /// Whether the relay has a funded channel that this session may not show.
     fn withholds_a_channel(&self) -> bool {
-        let has_hidden = self.wallet.channels().iter().any(|channel| {
-            channel.relay == self.session.relay()
-                && channel.open
-                && channel.signed_bytes < channel.deposit_bytes
-                && self.wallet.lane_of(channel.id) == Some(Lane::Hidden)
-        });
-        has_hidden && !self.session.try_show(Secret::HiddenChannel)
+        let channels = unattached_channels(self.wallet, self.session);
+        channels.into_iter().any(|id| !self.session.try_show(self.log.secret_of(self.wallet, id)))
+    }
+
+    /// Gives this session's secret to a channel that has not been shown with the other.
+    async fn adopt(&self, id: ChannelId) {
+        let is_hidden = self.lane == Lane::Hidden || !self.session.try_show(Secret::Address);
+        let secret = if is_hidden { Secret::HiddenChannel } else { Secret::Address };
+        self.session.try_show(secret);
+        self.log.set_secret(self.wallet, id, secret).await;
     }
 
     async fn add_channel(&mut self, status: &TunnelStatus) -> Result<(), FailureReason> {
@@ -268,6 +288,7 @@ impl<'a> ChannelFunder<'a> {
                     // Only now is it known what the wallet holds.
                     self.budget = TopUpPolicy::new(self.treasury.first_size(), self.epoch);
                 }
+                self.adopt(funding.key.id()).await;
                 match self.session.attach(funding).await {
                     Ok(_) => self.paths.clear_trouble(self.id),
                     // Carrying on would let a relay have channel after channel opened.
@@ -279,8 +300,8 @@ impl<'a> ChannelFunder<'a> {
                 Ok(())
             }
             // The pool then turns to a first hop, behind which that channel can be used.
-            Err(_) if status.channels.is_empty() && self.withholds_a_channel() => {
-                Err(FailureReason::NoLedger)
+            Err(_) if status.remaining.0 == 0 && self.withholds_a_channel() => {
+                self.carry_on_or(FailureReason::NoLedger).await
             }
             Err(_) if status.channels.is_empty() && !is_refusal(&opened) => Ok(()),
             Err(WalletError::Empty { .. }) => self.carry_on_or(FailureReason::Unfunded).await,

@@ -334,7 +334,7 @@ impl SessionTask {
         self.dependents.wait().await;
         let command = *self.commands.borrow();
         if command == Command::Release || (command == Command::Serve && tasks.is_leaving()) {
-            fund::gather(&treasury.wallet, &session).await;
+            fund::gather(&treasury.wallet, &self.supervisor.paths, &session).await;
             session.release().await;
         } else {
             session.tunnel().close().await;

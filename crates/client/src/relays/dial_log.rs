@@ -18,7 +18,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 use tollgate_platform::files::{self, FileError, Problem};
 use tollgate_platform::home::{Ownership, WeakOwnership};
-use tollgate_protocol::{ChannelId, Contact, RelayId};
+use tollgate_protocol::{ChannelId, Contact, Digest, RelayId};
+use tollgate_wallet::{Lane, Wallet};
+
+use crate::session::Secret;
 
 /// Clones share it.
 #[derive(Clone)]
@@ -43,7 +46,8 @@ struct Contents {
     spares_exits: bool,
     dialled: Vec<RelayId>,
     /// The channels that this device has held at relays which had not seen its address. One that has been
-    /// ordered, and not seen yet, stands here under its relay's key.
+    /// ordered, and not seen yet, stands here under its relay's key. One whose secret is not its lane's also has a
+    /// [mark](secret_mark).
     exit_channels: Vec<ChannelId>,
 }
 
@@ -189,6 +193,24 @@ impl DialLog {
         self.current.lock().exit_channels.contains(&channel)
     }
 
+    /// What a session gives away by showing a channel. Unless it was [set](Self::set_secret), its lane says.
+    pub fn secret_of(&self, wallet: &Wallet, channel: ChannelId) -> Secret {
+        let is_set = |secret| self.is_exit_channel(secret_mark(channel, secret));
+        let is_hidden = is_set(Secret::HiddenChannel)
+            || wallet.lane_of(channel) == Some(Lane::Hidden) && !is_set(Secret::Address);
+        if is_hidden { Secret::HiddenChannel } else { Secret::Address }
+    }
+
+    /// Writes down which secret a channel is about to be shown with.
+    pub async fn set_secret(&self, wallet: &Wallet, channel: ChannelId, secret: Secret) {
+        if self.secret_of(wallet, channel) != secret {
+            let mark = secret_mark(channel, secret);
+            push_new(&mut self.current.lock().exit_channels, mark, Self::MAX_EXIT_CHANNELS);
+            // It holds for this run even so, and goes to disk with the next dial.
+            self.save().await.ok();
+        }
+    }
+
     pub fn reserve_exit(&self, exit: RelayId) -> ExitReservation {
         let reservation = Arc::new(exit);
         let mut exits = self.exits.lock();
@@ -227,6 +249,11 @@ impl Contents {
     }
 }
 
+fn secret_mark(channel: ChannelId, secret: Secret) -> ChannelId {
+    let is_hidden = secret == Secret::HiddenChannel;
+    ChannelId(Digest::of("tollgate/dial-log/secret/1", &(channel, is_hidden)).0)
+}
+
 fn append_new<T: Copy + Ord>(list: &mut Vec<T>, items: Vec<T>) {
     let known = BTreeSet::from_iter(list.iter().copied());
     list.extend(items.into_iter().filter(|item| !known.contains(item)));
@@ -245,7 +272,7 @@ fn push_new<T: PartialEq>(list: &mut Vec<T>, item: T, most: usize) -> bool {
 #[cfg(test)]
 mod tests {
     use tollgate_platform::home::Home;
-    use tollgate_protocol::{Digest, Rendezvous};
+    use tollgate_protocol::Rendezvous;
 
     use super::*;
 

@@ -107,6 +107,11 @@ impl LinkCache {
         self.dial_log.contains(contact.relay)
     }
 
+    /// The local address that dials leave from, if one is set.
+    pub fn source(&self) -> Option<IpAddr> {
+        self.source
+    }
+
     pub fn is_any_up(&self) -> bool {
         self.ready(|_| ()).is_some()
     }

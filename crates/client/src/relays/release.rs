@@ -8,10 +8,10 @@ use tokio::time::{sleep, timeout};
 use tollgate_protocol::{Contact, RelayId};
 use tollgate_session::Liveness;
 use tollgate_transport::{Funding, TunnelError, TunnelOptions};
-use tollgate_wallet::{Lane, Wallet};
+use tollgate_wallet::Wallet;
 
 use super::access::Access;
-use crate::session::Session;
+use crate::session::{Secret, Session};
 
 type Deposits = BTreeMap<RelayId, (Contact, Vec<Funding>)>;
 
@@ -20,7 +20,8 @@ impl Access {
     /// shown the user's address that has not seen it: such a one is reached through another, or keeps its channel.
     pub async fn release_channels(&self, wallet: &Wallet) {
         let was_returning = wallet.balance().returning;
-        let options = &TunnelOptions::default();
+        let options =
+            &TunnelOptions { source: self.links.source(), uses_udp: false, observer: None };
         let (dialled, hidden) = self.deposits(wallet);
         let dial = async |(contact, channels): (Contact, _)| {
             let connect = async {
@@ -52,13 +53,14 @@ impl Access {
 
     /// The open channels that may be shown on a direct connection, and the others.
     fn deposits(&self, wallet: &Wallet) -> (Deposits, Deposits) {
+        let log = self.roster.lock().dial_log.clone();
         let mut dialled = Deposits::new();
         let mut hidden = Deposits::new();
         for channel in wallet.channels() {
             let entry = self.roster.lock().known.relays.get(&channel.relay).cloned();
             let Some((entry, funding)) = entry.zip(wallet.funding(channel.id)) else { continue };
             let is_dialled = self.links.has_dialled(&entry.contact)
-                && wallet.lane_of(channel.id) != Some(Lane::Hidden);
+                && log.secret_of(wallet, channel.id) == Secret::Address;
             let deposits = if is_dialled { &mut dialled } else { &mut hidden };
             deposits.entry(channel.relay).or_insert((entry.contact, Vec::new())).1.push(funding);
         }

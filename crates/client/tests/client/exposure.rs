@@ -360,9 +360,7 @@ async fn a_two_hop_user_who_starts_with_default_hops_in_a_halt_is_served() {
     }
 }
 
-/// Open: see `journal/bugs/bug-lanes-2-fewer-hops-after-two.md`.
 #[simulated]
-#[should_panic(expected = "one session has shown both")]
 async fn a_two_hop_channel_is_not_used_beside_one_that_was_shown_with_the_address() {
     let world = World::new(&[false, true]).await;
     let user = Some([127, 0, 0, 7].into());
@@ -378,4 +376,29 @@ async fn a_two_hop_channel_is_not_used_beside_one_that_was_shown_with_the_addres
     }
     assert_eq!(totals[1], totals[0]);
     assert_eq!(totals[2], totals[0], "one session has shown both");
+}
+
+#[simulated]
+async fn a_channel_that_two_hops_took_over_is_never_shown_with_the_address() {
+    let world = World::new(&[false, true]).await;
+    let exit = world.relays[1].id();
+    let client = world.client(Config { hops: Hops::Two, ..world.config() }, 1).await;
+    let wallet = client.wallet();
+    let hidden = wallet.open_to(exit);
+    let size = tollgate_wallet::ChannelSize::FIRST;
+    let earlier = wallet.open_channel(exit, size).await.unwrap().key.id();
+    hidden.iter().for_each(|channel| wallet.give_back(channel.key.id()));
+    client.stop().await.unwrap();
+    drop(client);
+
+    let mut totals = Vec::new();
+    for hops in [Hops::Two, Hops::One] {
+        let client = world.client(Config { hops, ..world.config() }, 1).await;
+        world.fetch(&client, 1000).await.unwrap();
+        client.stop().await.unwrap();
+        let channels = client.wallet().channels();
+        totals.push(channels.iter().find(|it| it.id == earlier).unwrap().signed_bytes.0);
+    }
+    assert!(totals[0] > 0);
+    assert_eq!(totals[1], totals[0], "it was shown on a direct connection");
 }
