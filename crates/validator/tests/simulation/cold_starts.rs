@@ -7,13 +7,13 @@ use tollgate_protocol::Witnesses;
 use tollgate_protocol::rpc::Request;
 use tollgate_validator::Standing;
 
-use crate::IN_CALM;
 use crate::cluster::{Cluster, RELAY, Site, key};
 use crate::restores::{
-    assert_nothing_is_lost, assert_wait, back_up, customers, four_validators, newest_head, restore,
-    resume_without_the_absent, testify, with_witnesses, without_witnesses,
+    assert_nothing_is_lost, assert_wait, back_up, call_after_a_start, customers, four_validators,
+    newest_head, restore, resume_without_the_absent, testify, with_witnesses, without_witnesses,
 };
 use crate::witnesses::{ids, witnessed, witnesses};
+use crate::{IN_CALM, soon};
 
 /// These operators name the witnesses, one at a time.
 pub async fn appoint(cluster: &Cluster, sites: &[Site], witnesses: &Witnesses) {
@@ -102,6 +102,37 @@ fn with_no_witnesses_a_clients_head_or_the_machines_memory_stops_a_restore_of_ev
             assert_wait(cluster, &cluster.hosts, Standing::RolledBack).await;
         });
     }
+}
+
+#[test]
+fn with_no_witnesses_and_a_member_down_the_others_reboot_or_upgrade_one_at_a_time() {
+    without_witnesses(async |cluster, clients| {
+        let survivors = &cluster.hosts[..3];
+        cluster.hosts[3].machine.kill();
+        for site in survivors {
+            site.machine.cut_power();
+            site.machine.boot();
+            assert_nothing_is_lost(cluster, clients, survivors).await;
+        }
+    });
+}
+
+/// To all three this looks like two reboots beside a member that is down.
+#[test]
+fn with_no_witnesses_two_old_disks_wait_beside_a_member_that_never_stopped_but_was_cut_off() {
+    without_witnesses(async |cluster, clients| {
+        let simulation = &cluster.simulation;
+        let machines = simulation.machines();
+        let head = newest_head(&cluster.hosts[2]).await;
+        simulation.partition(&machines[2..3], &[0, 1, 3].map(|place| machines[place].clone()));
+        let images = [0, 1].map(|place| machines[place].image());
+        soon(simulation, "a payment", clients.pay()).await;
+        machines[3].kill();
+        restore(cluster, images);
+        simulation.heal();
+        call_after_a_start(cluster, &cluster.hosts[..2], &head).await;
+        assert_wait(cluster, &cluster.hosts[..2], Standing::AwaitingMembers).await;
+    });
 }
 
 #[test]

@@ -453,9 +453,35 @@ fn an_eras_first_snapshot_is_not_given_up_when_its_signatures_come_after_the_nex
     });
 }
 
-/// Open: journal/bugs/bug-core-4-reappointing-runs-on.md.
 #[test]
-#[should_panic(expected = "an era has begun after a block that no witness has")]
+fn an_era_that_ends_as_witnesses_are_replaced_waits_until_their_successors_have_its_last_block() {
+    Simulation::run(0, async |simulation| {
+        let all = witnesses([0, 1, 2, 3, 4, 5, 6, 7]);
+        let cluster = short_eras(&simulation, ids(&all[..4]));
+        let story = async {
+            reach(&cluster, &cluster.hosts, 1).await;
+            let status = || cluster.hosts[0].status();
+            while status().handover != Some(HandoverStep::Dealt) || status().height % 24 < 18 {
+                simulation.wait(Duration::from_millis(1)).await;
+            }
+            let era = status().era;
+            all.iter().for_each(|witness| witness.is_down.set(true));
+            simulation.wait(Duration::from_secs(10)).await;
+            cluster.hosts.iter().for_each(|site| site.name_witnesses(ids(&all[4..])));
+            all[4..6].iter().for_each(|witness| witness.is_down.set(false));
+            simulation.wait(Duration::from_secs(60)).await;
+            assert_eq!(cluster.network.era(), era, "an era has begun with two witnesses of four");
+            for successor in &all[4..6] {
+                assert_eq!(successor.height(), status().height);
+            }
+            all[6].is_down.set(false);
+            reach(&cluster, &cluster.hosts, era.0 + 2).await;
+        };
+        simulation.host().within(9 * IN_CALM, witnessed(&cluster, &all, story)).await.unwrap();
+    });
+}
+
+#[test]
 fn no_era_begins_without_cosignatures_while_operators_name_different_witnesses() {
     Simulation::run(0, async |simulation| {
         let all = witnesses([0, 1, 2, 3, 4, 5, 6, 7]);

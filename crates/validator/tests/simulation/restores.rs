@@ -361,7 +361,7 @@ pub async fn resume_without_the_absent(cluster: &Cluster, sites: &[Site], head: 
     expect_votes(cluster, sites).await;
 }
 
-async fn call_after_a_start(cluster: &Cluster, sites: &[Site], head: &Certified<Head>) {
+pub async fn call_after_a_start(cluster: &Cluster, sites: &[Site], head: &Certified<Head>) {
     cluster.simulation.wait(Duration::from_secs(2)).await;
     for site in sites {
         testify(cluster, site, &key(RELAY), head).await.unwrap();
@@ -544,6 +544,22 @@ fn with_no_witnesses_a_kill_of_all_with_one_dead_heals_once_the_relay_has_called
         let survivors = &cluster.hosts[..3];
         cluster.hosts[3].machine.kill();
         survivors.iter().for_each(Site::restart_process);
+        call_after_a_start(cluster, survivors, &head).await;
+        expect_votes(cluster, survivors).await;
+        assert_nothing_is_lost(cluster, clients, survivors).await;
+    });
+}
+
+/// Open: journal/bugs/bug-heals-3-lost-mark.md.
+#[test]
+#[should_panic(expected = "the survivors to vote")]
+fn with_no_witnesses_a_power_cut_with_one_dead_heals_once_the_relay_has_called() {
+    without_witnesses(async |cluster, clients| {
+        assert_nothing_is_lost(cluster, clients, &cluster.hosts).await;
+        let head = newest_head(&cluster.hosts[3]).await;
+        let survivors = &cluster.hosts[..3];
+        cluster.hosts.iter().for_each(|site| site.machine.cut_power());
+        survivors.iter().for_each(|site| site.machine.boot());
         call_after_a_start(cluster, survivors, &head).await;
         expect_votes(cluster, survivors).await;
         assert_nothing_is_lost(cluster, clients, survivors).await;
