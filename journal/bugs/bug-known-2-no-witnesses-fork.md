@@ -11,4 +11,4 @@
 - **Cost.** Without witnesses, a power cut of a whole quorum needs `--resume-at` if a member or most relays stay away. Three tests had demanded that it heal by itself. Their disks and messages are exactly those of the fork, so they now demand the wait, and then that the operators' word heals it. Each block takes four more system calls.
 - **What no fix can give.** Suppose that there are no witnesses, every disk is restored, every machine is rebooted, and no caller has seen a later block. The validators then have the same files and get the same messages as after a power cut. The same holds if a quorum resumes from images of its memory, where no process starts at all. Only an outsider that signs before each answer can tell, and that is a witness.
 - **Rejected.** Waiting for operators after every power cut, even with everyone present. No copy of the later blocks is left in that case, so the wait would save nothing, and would tell the operators only of their own restore.
-- **Tries at breaking it.** A mark that was left behind at a move vouched for any later backup (heals 4). It now counts only within 16 blocks of the disk: `with_no_witnesses_only_a_disk_that_its_machine_vouches_for_goes_on_without_a_member`. The cost is wider than we thought (heals 3): there is no mark at the first start after an upgrade, in a new container, or, by reading, under systemd's `DynamicUser`. Each of those waits as after a reboot.
+- **Tries at breaking it.** A mark that was left behind at a move vouched for any later backup (heals 4). It now counts only within 16 blocks of the disk: `with_no_witnesses_only_a_disk_that_its_machine_vouches_for_goes_on_without_a_member`. The cost was wider than we thought: see [heals 3](bug-heals-3-lost-mark.md).

@@ -11,7 +11,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | core 1 | Validators leak files while witnesses are down | Fixed: [entry](bug-core-1-witness-outage.md) |
 | core 2 | Backups older than the witnesses' appointment fork the log | Fixed: [entry](bug-core-2-backup-before-witnesses.md) |
 | core 3 | An absent nominee blocks every new era | Fixed: [entry](bug-core-3-absent-nominee.md) |
-| core 4 | Claim windows run out while validators reappoint | Partly fixed: [entry](bug-core-4-reappointing-runs-on.md). Expected to fail: `no_era_begins_without_cosignatures_while_operators_name_different_witnesses` |
+| core 4 | Claim windows run out while validators reappoint | Fixed: [entry](bug-core-4-reappointing-runs-on.md) |
 | core 5 | A cut-off validator serves a wrong `/v1/blocked` | Fixed: [entry](bug-core-5-stale-blocked.md) |
 | core 6 | A lost cache folder stops a validator from starting | Fixed: [entry](bug-core-6-lost-cache-folder.md) |
 | core 7 | A slowly read answer is cut after 120 s | Fixed: [entry](bug-core-7-slow-table.md) |
@@ -434,10 +434,12 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | device 10 | A restarted exit can give a user the UDP port that another just had | Open ([entry](bug-device-10-restart-forgets-ports.md)). Expected to fail: `a_restarted_exit_gives_nobody_a_port_that_another_user_just_had` |
 | heals 1 | An export without a file of idle channels can undo a settled epoch | Fixed: [entry](bug-heals-1-export-undoes-an-epoch.md) |
 | heals 2 | A dead branch returns once the list of witnesses has shrunk | Fixed: [entry](bug-ledger-3-dead-branch.md) |
-| heals 3 | With no witnesses and a member down, upgrading two at once needs `--resume-at` | Open: it is a cost of known 2's fix ([entry](bug-known-2-no-witnesses-fork.md)). Expected to fail: `with_no_witnesses_and_no_mark_it_goes_on_beside_a_member_that_never_stopped` |
+| heals 3 | With no witnesses and a member down, upgrading two at once needs `--resume-at` | Partly fixed: [entry](bug-heals-3-lost-mark.md). No fix possible for two reboots or upgrades at once. Expected to fail: `with_no_witnesses_and_no_mark_it_goes_on_beside_a_member_that_never_stopped`, `with_no_witnesses_a_power_cut_with_one_dead_heals_once_the_relay_has_called` |
 | heals 4 | A stale high-water mark vouches for an old disk | Fixed: [entry](bug-known-2-no-witnesses-fork.md) |
 | heals 5 | A heal from one witness is four times slower | Fixed: [entry](bug-ledger-3-dead-branch.md) |
 | heals 6 | After root's validator is killed, the folder's owner cannot start it | Open ([entry](bug-known-6-root-writes-through-a-link.md)). Expected to fail: `what_root_writes_is_its_owners_again_after_a_kill` |
+| audit 1 | Restored validators refuse blocks after witnesses were replaced | Fixed: [entry](bug-audit-1-replaced-witnesses.md) |
+| audit 2 | A backup that is too old blocks a heal | Fixed: [entry](bug-audit-2-stale-backups.md) |
 | lanes 1 | UDP by name loses a server that is only on IPv6 | Fixed: [entry](bug-traffic-14-udp-first-address.md) |
 | lanes 5 | A short name's lookup hides its full local name | Fixed: [entry](bug-device-7-unlisted-domains.md) |
 | stops 1 | `wallet collect` keeps a stopped client from starting for up to an epoch | Fixed: [entry](bug-stops-1-collect-locks-a-client-out.md) |

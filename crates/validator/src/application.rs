@@ -127,8 +127,11 @@ impl Application for EngineAdapter {
     }
 
     async fn complete_era(&self, draft: Era) -> Era {
-        let context = self.0.find(Weak::upgrade).await.context.clone();
-        era::complete(&context, draft).await
+        let validator = self.0.find(Weak::upgrade).await;
+        let context = validator.context.clone();
+        let heads = validator.heads.clone();
+        drop(validator);
+        era::complete(&context, &heads, draft).await
     }
 
     /// All but what it takes to follow the log and the committee. The rest includes the directory's

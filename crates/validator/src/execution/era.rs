@@ -3,6 +3,7 @@
 use tollgate_protocol::{Epoch, Era, EraNumber, Params, Witnesses};
 
 use crate::context::Context;
+use crate::head::service::Heads;
 use crate::timers;
 
 /// Whether a committee that has not changed needs new keys all the same, in this epoch.
@@ -16,21 +17,31 @@ pub fn is_over(params: &Params, era: &Era, epoch: Epoch, appointed: Option<&Witn
     age >= params.era_epochs() || (has_other_witnesses && !is_new_network)
 }
 
-/// Completes the engine's draft, once the old era's last block is cosigned.
-pub async fn complete(context: &Context, draft: Era) -> Era {
+/// Completes the engine's draft, once a quorum of witnesses has the old era's last block.
+pub async fn complete(context: &Context, heads: &Heads, draft: Era) -> Era {
     let height = draft.start.height;
     context.reach(height).await;
     let start = context.ledger.read().await.boundary();
-    let witnesses = context.chain.read(|chain| Some(chain.head(height)?.witnesses.clone()));
-    let Some(witnesses) = witnesses.filter(|_| start.height == height) else {
+    let head = context.chain.read(|chain| chain.head(height).cloned());
+    let Some(head) = head.filter(|_| start.height == height) else {
         // The block that begins the era has come meanwhile.
         return std::future::pending().await;
     };
     // Witnesses that are gone for good are replaced in blocks, and none can come before this certificate.
-    while context.host.within(timers::UNWITNESSED_AFTER, context.cosigned(height)).await.is_none()
-        && !context.chain.read(|chain| *chain.wanted() != witnesses)
-    {}
-    Era { witnesses, start, ..draft }
+    let successors_have_it = async {
+        context.host.sleep(timers::UNWITNESSED_AFTER).await;
+        context.chain.until(|chain| *chain.wanted() != head.witnesses).await;
+        // A newcomer only collects the others' signatures, and witnesses may not know it yet.
+        if context.engine.status().signers.contains(&context.me) {
+            heads.entrust_to_successors(&head).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        () = context.cosigned(height) => {}
+        () = successors_have_it => {}
+    }
+    Era { witnesses: head.witnesses, start, ..draft }
 }
 
 #[cfg(test)]

@@ -46,6 +46,8 @@ struct Offers {
     /// From the newest that is cosigned on.
     certified: BTreeMap<u64, Certified<Head>>,
     witnesses: BTreeMap<WitnessId, Offered>,
+    /// The height of an era's last head, if that is offered to witnesses that it does not name.
+    for_successors: Option<u64>,
 }
 
 /// A witness has several requests waiting, so that a head need not wait for the answer to the last.
@@ -105,6 +107,19 @@ impl Heads {
     pub async fn endorses(&self, head: &Head) -> bool {
         self.context.reach(head.height()).await;
         self.context.chain.read(|chain| chain.head(head.height()) == Some(head))
+    }
+
+    /// Offers an era's last head to the witnesses that this validator's operator has named, and waits until a quorum
+    /// of them has it.
+    pub async fn entrust_to_successors(&self, head: &Head) {
+        let successors = self.context.chain.read(|chain| chain.wanted().clone());
+        self.offers.update(|offers| offers.for_successors = Some(head.height()));
+        let has_quorum = |offers: &Offers| {
+            let offered = successors.iter().filter_map(|witness| offers.witnesses.get(&witness));
+            offered.filter(|offered| offered.own == Some(head.ancestry)).count()
+                >= successors.quorum()
+        };
+        self.offers.until(has_quorum).await;
     }
 
     /// Whether a head is surely not on this log. An old one is judged by its epoch's root.
@@ -171,7 +186,7 @@ impl Heads {
         if !has_rejoined {
             // An old disk does not know who has bonded or been appointed since.
             self.note(&testimony.remembered)?;
-            if is_known {
+            if is_known || self.may_restore(key.into()) {
                 context.hearing.update(|hearing| hearing.heard.insert(key));
             }
             if self.may_restore(key.into()) && context.tip().height < testimony.remembered.height()
@@ -294,13 +309,13 @@ impl Heads {
         // The list may have changed since the block that is lacking.
         let of_tip = context.chain.read(|chain| chain.tip().witnesses.max_faults());
         let furthest = context.hearing.read(|hearing| hearing.remembered.head.clone());
+        let latest = furthest.map(|head| head.unverified().witnesses.clone()).unwrap_or_default();
+        let of_latest = context.hearing.read(|hearing| hearing.of_witnesses(&latest));
         let now = context.now();
         Need {
             height: facts.height + 1,
-            max_faults: furthest
-                .map_or(0, |head| head.unverified().witnesses.max_faults())
-                .max(of_tip),
-            has_heard_witnesses: facts.witnesses != Heard::TooFew,
+            max_faults: latest.max_faults().max(of_tip),
+            has_heard_witnesses: facts.witnesses != Heard::TooFew || of_latest == Heard::Enough,
             now,
         }
     }
@@ -419,7 +434,8 @@ impl Offers {
     fn next_for(&self, witness: WitnessId, may_repeat: bool) -> Option<&Certified<Head>> {
         let (&height, head) = self.certified.last_key_value()?;
         let offered = self.witnesses.get(&witness)?;
-        let is_due = head.unverified().witnesses.contains(witness)
+        let is_named = head.unverified().witnesses.contains(witness);
+        let is_due = (is_named || self.for_successors == Some(height))
             && height > offered.own.map_or(0, |own| own.height)
             && (may_repeat || height > offered.height);
         is_due.then_some(head)

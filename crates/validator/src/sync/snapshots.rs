@@ -199,10 +199,8 @@ impl Snapshots {
         let context = &self.context;
         let mut offers = BTreeMap::new();
         let without_offer = Mutex::new(vec![context.me]);
-        let empty = Mutex::new(Vec::from_iter(self.kept.lock().is_empty().then_some(context.me)));
         let ask = async |peer| {
             let Some(offer) = self.peers.answer_of(peer, Fetch::Manifest).await? else {
-                empty.lock().push(peer);
                 without_offer.lock().push(peer);
                 return None;
             };
@@ -250,10 +248,11 @@ impl Snapshots {
                 || backing > era.max_liars()
                 || (is_last_disk && backing > 0)
         });
-        // Backups of different ages offer different ones, and with so many empty disks no quorum can seal a newer.
-        let empty = era.members.iter().filter(|member| empty.lock().contains(member)).count();
-        let has_everyone = empty + backers.len() == era.members.len();
-        if offers.is_empty() && !status.has_rejoined && empty > era.max_liars() && has_everyone {
+        // Backups of different ages offer different ones, and with so many stranded no quorum can seal a newer.
+        let stranded =
+            era.members.iter().filter(|member| without_offer.lock().contains(member)).count();
+        let has_everyone = stranded + backers.len() == era.members.len();
+        if offers.is_empty() && !status.has_rejoined && stranded > era.max_liars() && has_everyone {
             backers.retain(|_, offer| offer.height() <= era.start.height);
             return backers;
         }

@@ -5,6 +5,7 @@ use std::time::Duration;
 use tollgate_protocol::Witnesses;
 use tollgate_validator::Standing;
 
+use crate::cluster::Site;
 use crate::cold_starts::appoint;
 use crate::restores::{
     assert_nothing_is_lost, back_up, call_until_they_vote, restore, with_witnesses,
@@ -66,6 +67,22 @@ fn a_witness_that_was_away_while_the_list_changed_cosigns_again() {
         assert_ne!(cluster.hosts[0].status().standing, Standing::Voting);
         all[3].is_down.set(true);
         all[2].is_down.set(false);
+        assert_nothing_is_lost(cluster, clients, &cluster.hosts).await;
+    });
+}
+
+#[test]
+fn the_one_witness_that_is_left_of_a_backups_list_gives_its_blocks_back() {
+    with_witnesses(async |cluster, clients, all| {
+        let images = back_up(cluster, clients).await;
+        appoint(cluster, &cluster.hosts, &ids(&all[3..7])).await;
+        all[..3].iter().for_each(|witness| witness.is_down.set(true));
+        // On a busy log, newcomers are sent nothing that is so old.
+        all[4..].iter().for_each(|witness| witness.journal.borrow_mut().clear());
+        assert_nothing_is_lost(cluster, clients, &cluster.hosts).await;
+        cluster.hosts.iter().for_each(Site::restore_configuration);
+        restore(cluster, images);
+        call_until_they_vote(cluster, &cluster.hosts).await;
         assert_nothing_is_lost(cluster, clients, &cluster.hosts).await;
     });
 }

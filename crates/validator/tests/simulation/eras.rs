@@ -507,11 +507,21 @@ fn no_era_begins_without_cosignatures_while_operators_name_different_witnesses()
 
 #[test]
 fn two_backups_of_different_ages_bring_back_two_empty_disks_in_a_later_era() {
+    bring_back_two(|_| Image::default());
+}
+
+#[test]
+fn two_backups_of_different_ages_bring_back_two_that_predate_the_witnesses_copies() {
+    bring_back_two(|site| site.machine.image());
+}
+
+fn bring_back_two(old_disk: fn(&Site) -> Image) {
     Simulation::run(0, async |simulation| {
         let all = witnesses([0, 1, 2, 3]);
         let cluster = short_eras(&simulation, ids(&all));
         let story = async {
             reach(&cluster, &cluster.hosts, 1).await;
+            let old_disks = Vec::from_iter(cluster.hosts[2..].iter().map(old_disk));
             simulation.wait(Duration::from_secs(15)).await;
             all.iter().for_each(|witness| witness.journal.borrow_mut().clear());
             let mut images = Vec::new();
@@ -522,7 +532,7 @@ fn two_backups_of_different_ages_bring_back_two_empty_disks_in_a_later_era() {
             reach(&cluster, &cluster.hosts, 2).await;
             simulation.wait(Duration::from_secs(3)).await;
             let height = cluster.hosts[0].status().cosigned_height;
-            images.resize(4, Image::default());
+            images.extend(old_disks);
             restore(&cluster, images);
             cluster.hosts.iter().for_each(|site| site.machine.kill());
             // The empty disks start once the backups have healed, and so hear of final blocks at once.

@@ -122,6 +122,15 @@ fn witnesses_heal_a_log_that_is_stuck_at_a_lost_block_once_its_survivor_is_resto
 
 #[test]
 fn blocks_that_one_restore_has_dropped_do_not_come_back_from_a_witness_at_the_next() {
+    restore_twice(false);
+}
+
+#[test]
+fn blocks_that_one_restore_has_dropped_do_not_come_back_once_the_list_has_shrunk() {
+    restore_twice(true);
+}
+
+fn restore_twice(does_list_shrink: bool) {
     crate::restores::with_witnesses(async |cluster, clients, all| {
         let wait = async |seconds| cluster.simulation.wait(Duration::from_secs(seconds)).await;
         let set_down =
@@ -136,6 +145,9 @@ fn blocks_that_one_restore_has_dropped_do_not_come_back_from_a_witness_at_the_ne
         call_until_they_vote(cluster, &cluster.hosts).await;
         set_down(ahead, false);
         assert_nothing_is_lost(cluster, clients, &cluster.hosts).await;
+        if does_list_shrink {
+            crate::cold_starts::appoint(cluster, &cluster.hosts, &ids(&all[..3])).await;
+        }
 
         set_down(others, true);
         restore(cluster, images);
