@@ -24,6 +24,8 @@ pub(crate) struct Lookups {
     /// Without those on the machine itself, whose own queries would come back to the interface.
     pub resolvers: Vec<SocketAddr>,
     pub search: Vec<String>,
+    /// A name with fewer dots is tried under the search domains first.
+    pub ndots: usize,
 }
 
 impl Lookups {
@@ -40,6 +42,7 @@ impl Lookups {
 
     fn add(&mut self, text: &[u8]) {
         let (file, _unknown_lines) = resolv_conf::Config::parse_with_errors(text);
+        self.ndots = self.ndots.max(file.ndots as usize);
         let domains = file.get_last_search_or_domain();
         self.search.extend(domains.map(|domain| domain.trim_matches('.').to_ascii_lowercase()));
         self.search.retain(|domain| !domain.is_empty());
@@ -107,6 +110,6 @@ mod tests {
         lookups
             .add(b"nameserver 198.18.0.2\nnameserver\tfe80::1%7 # router\nnameserver 10.0.0.1\n");
         let resolvers = ["[fe80::1%7]:53", "10.0.0.1:53"].map(|it| it.parse().unwrap()).into();
-        assert_eq!(lookups, Lookups { resolvers, search: vec!["fritz.box".into()] });
+        assert_eq!(lookups, Lookups { resolvers, search: vec!["fritz.box".into()], ndots: 1 });
     }
 }

@@ -95,6 +95,11 @@ impl Dns {
         let answer = match self.judge(&name, question.qtype, asked) {
             Verdict::Answer(code, record) => return reply(code, record),
             Verdict::Direct(resolvers) => {
+                if let Some(parent) = doubtful_parent(&name)
+                    && !resolvers::exists(resolvers.clone(), &parent, transport).await
+                {
+                    return reply(RCODE::NameError, None);
+                }
                 resolvers::ask_any(resolvers, message, transport).await.ok()
             }
             Verdict::Exit => timeout(IDLE, self.ask_exit(message, transport)).await.ok().flatten(),
@@ -146,6 +151,10 @@ impl Dns {
         }
         match (scope, kind) {
             (Scope::Void | Scope::Private, _) => no_such_name,
+            // A stand-in would end the search before it came to the site's own name.
+            (Scope::Public, _) if scope::early_search(name, &Lookups::read()).is_some() => {
+                no_such_name
+            }
             (_, QTYPE::TYPE(TYPE::A)) => match self.client.stand_ins().address_of(name) {
                 Some(address) => Verdict::Answer(RCODE::NoError, Some(RData::A(address.into()))),
                 None => Verdict::Answer(RCODE::ServerFailure, None),
@@ -181,6 +190,15 @@ impl Dns {
         });
         answers.recv().await
     }
+}
+
+/// `geek.lan`, if `news.geek.lan` may be a search for a site that has not been asked for by its own name yet. The
+/// resolver hears the whole name only if it has that parent (RFC 9156).
+fn doubtful_parent(name: &str) -> Option<String> {
+    let lookups = Lookups::read();
+    let (host, domain) = scope::early_search(name, &lookups)?;
+    let (_, label) = host.rsplit_once('.')?;
+    (!label.starts_with('_')).then(|| format!("{label}.{domain}"))
 }
 
 async fn ask_over(

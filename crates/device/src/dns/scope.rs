@@ -4,6 +4,8 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
 use tollgate_protocol::HostRule;
 
+use crate::machine::Lookups;
+
 /// Domains that only private networks have (RFC 6762 and its appendix G, RFC 8375).
 const PRIVATE_DOMAINS: [&str; 9] =
     ["local", "lan", "home", "internal", "intranet", "private", "corp", "localdomain", "home.arpa"];
@@ -49,6 +51,14 @@ impl Scope {
             Self::Public
         }
     }
+}
+
+/// Reads a name as one of several labels and a search domain, if a search would ask for that before the bare name.
+pub(super) fn early_search<'a>(name: &'a str, lookups: &'a Lookups) -> Option<(&'a str, &'a str)> {
+    let domains = lookups.search.iter().filter(|domain| !is_public_suffix(domain));
+    let splits = domains.filter_map(|domain| Some((under(name, domain)?, domain.as_str())));
+    let (host, domain) = splits.min_by_key(|(host, _)| host.len())?;
+    (1..lookups.ndots).contains(&host.matches('.').count()).then_some((host, domain))
 }
 
 pub(super) fn is_public_suffix(domain: &str) -> bool {

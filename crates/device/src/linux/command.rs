@@ -12,12 +12,8 @@ pub(super) fn run(
     arguments: &[&str],
     input: &str,
 ) -> Result<String, SetupError> {
-    let mut command = Command::new(program);
-    // It runs as root, and a user's own path may lack the system's programs.
-    command.env("PATH", "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin");
-    // Ctrl-C must not leave a change half made.
-    command.process_group(0);
-    command.args(arguments).stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
+    let mut command = system_program(program);
+    command.args(arguments).stdout(Stdio::piped()).stderr(Stdio::piped());
     let missing = |error| SetupError::Missing(program, error);
     let mut child = command.spawn().map_err(missing)?;
     if let Some(mut stdin) = child.stdin.take() {
@@ -31,4 +27,14 @@ pub(super) fn run(
     } else {
         Err(SetupError::Command(program, text(&output.stderr)))
     }
+}
+
+/// Its input is a pipe.
+pub(super) fn system_program(program: &str) -> Command {
+    let mut command = Command::new(program);
+    // It runs as root, and a user's own path may lack the system's programs.
+    command.env("PATH", "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin");
+    // Ctrl-C must not leave a change half made.
+    command.process_group(0).stdin(Stdio::piped());
+    command
 }

@@ -1,6 +1,7 @@
 //! A TUN interface on Linux, and the commands that route a machine into it.
 
 mod command;
+mod held;
 mod link_local;
 mod rules;
 mod servers;

@@ -21,6 +21,8 @@ pub(super) const NAME: &str = "tollgate0";
 pub(super) const MARK: u32 = 0x746f_6c6c;
 /// On forwarded packets that go into the interface.
 const FORWARDED: u32 = MARK + 1;
+/// On answers that the held table has let out, since the plain one may have lost their guest.
+const ANSWER: u32 = MARK & 0xff00_0000;
 const OWN_IPV6: Ipv6Addr = Ipv6Addr::new(0xfd74, 0x6f6c, 0x6c67, 0, 0, 0, 0, 1);
 /// The table that sends everything into the interface.
 const ALL: u32 = MARK;
@@ -32,6 +34,14 @@ const LAST_RULE: u32 = FIRST_RULE + 9;
 const DEFAULT_PREFIX: u8 = 7;
 /// For `nft -f`. The first line lets the second succeed.
 pub(super) const FILTER_REMOVAL: &str = "table inet tollgate\ndelete table inet tollgate\n";
+
+/// A copy of the filter.
+#[derive(Clone, Copy)]
+pub(super) enum Table {
+    Plain,
+    /// See [`super::held`].
+    Held,
+}
 
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Family {
@@ -50,7 +60,7 @@ impl Family {
 }
 
 /// The ranges that are reached directly.
-#[derive(PartialEq)]
+#[derive(Clone, PartialEq)]
 pub(super) struct Ranges(Vec<IpNet>);
 
 impl Ranges {
@@ -91,7 +101,11 @@ impl Ranges {
 
     /// For `nft -f`. It replaces any earlier rules in one step. Guests are remembered for as long as conntrack
     /// keeps an idle connection.
-    pub fn filter(&self, servers: &Servers, forwarder: Option<Ports>) -> String {
+    pub fn filter(&self, table: Table, servers: &Servers, forwarder: Option<Ports>) -> String {
+        let (table, flags, forward_priority) = match table {
+            Table::Plain => ("tollgate", "", "filter"),
+            Table::Held => ("tollgate_held", "flags owner;", "filter - 1"),
+        };
         let link_local = forwarder.map(link_local_chains).unwrap_or_default();
         let list = |family| Vec::from_iter(self.of(family).map(IpNet::to_string)).join(", ");
         let ipv4 = list(Family::V4);
@@ -106,9 +120,9 @@ impl Ranges {
             let _ = writeln!(answers, "tcp sport {port} tcp flags & (syn | ack) != syn accept");
         }
         format!(
-            "table inet tollgate
-            flush table inet tollgate
-            table inet tollgate {{
+            "table inet {table} {{ {flags} }}
+            flush table inet {table}
+            table inet {table} {{ {flags}
             set guests4 {{ type ipv4_addr . ifname; flags dynamic, timeout; timeout 5d; size 65535; }}
             set guests6 {{ type ipv6_addr . ifname; flags dynamic, timeout; timeout 5d; size 65535; }}
             chain direct {{
@@ -136,12 +150,13 @@ impl Ranges {
                 meta mark set {FORWARDED}
             }}
             chain forward {{
-                type filter hook forward priority filter
+                type filter hook forward priority {forward_priority}
                 meta mark {FORWARDED} oifname != {NAME} reject
                 oifname {NAME} update @guests4 {{ ip saddr . iifname }}
                 oifname {NAME} update @guests6 {{ ip6 saddr . iifname }}
-                iifname {NAME} ip daddr . oifname @guests4 accept
-                iifname {NAME} ip6 daddr . oifname @guests6 accept
+                iifname {NAME} ip daddr . oifname @guests4 meta mark set {ANSWER}
+                iifname {NAME} ip6 daddr . oifname @guests6 meta mark set {ANSWER}
+                iifname {NAME} meta mark {ANSWER} accept
                 iifname {NAME} reject
             }}
             {link_local}

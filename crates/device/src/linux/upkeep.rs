@@ -10,8 +10,9 @@ use parking_lot::Mutex;
 
 use super::SetupError;
 use super::command::run;
+use super::held::Holder;
 use super::link_local::Ports;
-use super::rules::{self, Family, NAME, Ranges};
+use super::rules::{self, Family, NAME, Ranges, Table};
 use super::servers::Servers;
 use crate::dns::RESOLVER_ADDRESS;
 
@@ -32,6 +33,7 @@ struct Wanted {
     ranges: Ranges,
     servers: Servers,
     forwarder: Option<Ports>,
+    holder: Holder,
     /// How `nft` lists the whole filter.
     filter: Option<String>,
     /// How it last listed the sets of guests. A guest that they lack hears nothing until it sends.
@@ -48,6 +50,7 @@ impl Upkeep {
             bypassed,
             servers: Servers::read()?,
             forwarder,
+            holder: Holder::start().map_err(|error| SetupError::Missing("nft", error))?,
             filter: None,
             guests: String::new(),
             families: Vec::new(),
@@ -107,7 +110,7 @@ impl Wanted {
         }
         let ranges = Ranges::now(&self.bypassed);
         if ranges != self.ranges {
-            self.filter = load_filter(&ranges.filter(&self.servers, self.forwarder))?;
+            self.set_filter_for(&ranges)?;
             for &family in &self.families {
                 run("ip", &[family.flag(), "-batch", "-"], &ranges.routes(family, &self.ranges))?;
             }
@@ -123,7 +126,12 @@ impl Wanted {
     }
 
     fn set_filter(&mut self) -> Result<(), SetupError> {
-        self.filter = load_filter(&self.ranges.filter(&self.servers, self.forwarder))?;
+        self.set_filter_for(&self.ranges.clone())
+    }
+
+    fn set_filter_for(&mut self, ranges: &Ranges) -> Result<(), SetupError> {
+        self.holder.load(&ranges.filter(Table::Held, &self.servers, self.forwarder));
+        self.filter = load_filter(&ranges.filter(Table::Plain, &self.servers, self.forwarder))?;
         Ok(())
     }
 

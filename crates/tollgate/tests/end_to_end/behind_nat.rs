@@ -179,6 +179,16 @@ fn a_guests_quiet_connection_still_hears_after_a_firewall_reload() {
 }
 
 #[test]
+fn a_firewall_reload_lets_nothing_out_and_forgets_no_guest_even_before_a_repair() {
+    run("device_cases.sh", Some("reload_before_a_repair"));
+}
+
+#[test]
+fn a_search_that_comes_before_the_bare_name_finds_the_site_and_keeps_it_from_the_router() {
+    run("device_cases.sh", Some("many_dots"));
+}
+
+#[test]
 fn a_socket_to_a_link_local_resolver_is_still_answered_after_a_crash() {
     run("device_cases.sh", Some("kept_resolver_socket"));
 }

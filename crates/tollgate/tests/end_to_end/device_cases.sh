@@ -366,6 +366,37 @@ reload_with_guest() {
   wait $guest
 }
 
+# The client is paused, so that no repair can come between.
+reload_before_a_repair() {
+  add_container
+  start --invite "$invitation"
+  ip netns exec box python3 "$programs" await_message $foreign >guest.log 2>&1 &
+  guest=$!
+  eventually grep begun guest.log
+  kill -STOP $client
+  user nft 'flush ruleset; table ip boxes { chain out { type nat hook postrouting priority 100; iifname inner masquerade; }; }'
+  ask escape $foreign 192.168.3.2
+  fails timeout 2 ip netns exec box python3 "$programs" address $foreign
+  kill -CONT $client
+  eventually grep 'it is back' user.log
+  # As for a guest that was too new to be in the client's copy.
+  sleep 2
+  user nft flush set inet tollgate guests4
+  echo go >go
+  wait $guest
+}
+
+many_dots() {
+  start --invite "$invitation"
+  for domain in lan fritz.box; do
+    printf 'nameserver 192.168.3.1\nsearch %s\noptions ndots:3\n' $domain >resolv.conf
+    user getent ahostsv4 blocked.example | grep '^198.19.* blocked.example$' >/dev/null
+    user getent ahostsv4 news.absent | grep '^198.19.* news.absent$' >/dev/null
+    user getent ahostsv4 films.nas | grep "^$domestic" >/dev/null
+  done
+  fails grep 'blocked\|news' resolver.log
+}
+
 kept_resolver_socket() {
   start --invite "$invitation"
   ask ask_twice fe80::1%eth >asker.log 2>&1 &
