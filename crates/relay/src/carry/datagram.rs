@@ -168,6 +168,11 @@ mod tests {
     use super::*;
     use crate::carry::consent::{CONSENT_LASTS, Consent};
 
+    fn open(addresses: Vec<SocketAddr>) -> UdpFlow {
+        let folder = tempfile::tempdir().unwrap();
+        UdpFlow::open(&UdpPorts::load(folder.path()), ChannelId([0; 32]), addresses, None).unwrap()
+    }
+
     /// Writes 50 datagrams in pieces that do not follow the frames, and counts those that arrive.
     async fn flood(
         flow: &mut UdpFlow,
@@ -191,13 +196,7 @@ mod tests {
         let bind = || std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
         let victim = bind();
         victim.set_read_timeout(Some(Duration::from_millis(200))).unwrap();
-        let mut flow = UdpFlow::open(
-            &UdpPorts::default(),
-            ChannelId([0; 32]),
-            vec![victim.local_addr().unwrap()],
-            None,
-        )
-        .unwrap();
+        let mut flow = open(vec![victim.local_addr().unwrap()]);
         let mut consent = Consent::new();
         let exit = flow.port.socket.local_addr().unwrap();
         assert_eq!(flood(&mut flow, &mut consent, &victim).await, 17);
@@ -237,8 +236,7 @@ mod tests {
             }
         });
         let addresses = vec![refusing, losing, working];
-        let mut flow =
-            UdpFlow::open(&UdpPorts::default(), ChannelId([0; 32]), addresses, None).unwrap();
+        let mut flow = open(addresses);
         for byte in [1, 2] {
             say(&mut flow, &[byte]).await;
             let mut frame = [0; 3];
@@ -253,8 +251,7 @@ mod tests {
         let (first, address) = site().await;
         let (_second, other) = site().await;
         let addresses = vec![address, other];
-        let mut flow =
-            UdpFlow::open(&UdpPorts::default(), ChannelId([0; 32]), addresses, None).unwrap();
+        let mut flow = open(addresses);
         for sent in 0..5 {
             say(&mut flow, &[sent]).await;
             tokio::time::timeout(Duration::from_secs(1), flow.read_u8()).await.unwrap_err();
@@ -269,8 +266,7 @@ mod tests {
         let (server, working) = site().await;
         let (_, refusing) = site().await;
         let addresses = vec![refusing, working];
-        let mut flow =
-            UdpFlow::open(&UdpPorts::default(), ChannelId([0; 32]), addresses, None).unwrap();
+        let mut flow = open(addresses);
         for sent in 0..5 {
             say(&mut flow, &[sent]).await;
         }

@@ -66,7 +66,7 @@ impl Internet {
             guard: AddressGuard::new(config),
             source: config.source,
             sources: SourceAddresses::default(),
-            udp_ports: UdpPorts::default(),
+            udp_ports: UdpPorts::load(&config.data),
             limit: Mutex::new(config.limit()),
             resolver: Resolver::default(),
             uplink: uplink.clone(),

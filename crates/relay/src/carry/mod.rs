@@ -17,6 +17,7 @@ mod meter;
 mod overhead;
 mod own_network;
 mod pipe;
+mod port_range;
 mod priority;
 mod quarantine;
 mod rendezvous;
