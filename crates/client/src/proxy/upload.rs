@@ -138,7 +138,7 @@ impl Upload {
 
     /// Waits until the exit has passed the burst on, or never will.
     async fn passed_on(self) {
-        let mut least_backlog = u64::MAX;
+        let mut seen_backlog = ByteCount::ZERO;
         let mut seen_bytes = 0;
         let mut bytes_before_stop = 0;
         let mut stop_began = Instant::now();
@@ -153,10 +153,10 @@ impl Upload {
             }
             let status = self.tunnel.status();
             let mut progress = self.progress.lock();
-            if std::mem::replace(&mut seen_bytes, progress.burst_bytes) != progress.burst_bytes
-                || status.backlog.0 < least_backlog
-            {
-                least_backlog = status.backlog.0;
+            let has_written =
+                std::mem::replace(&mut seen_bytes, progress.burst_bytes) != progress.burst_bytes;
+            let has_shrunk = std::mem::replace(&mut seen_backlog, status.backlog) > status.backlog;
+            if has_written || has_shrunk {
                 progress.moved = Instant::now();
             }
             if !is_draining {

@@ -1013,6 +1013,10 @@ async fn a_refusal_arrives_whole_at_an_application_that_stops_its_upload_and_hal
 
 #[simulated]
 async fn a_stop_delivers_an_upload_whose_site_pauses_for_two_minutes() {
+    stop_while_a_site_pauses(Duration::from_secs(120)).await;
+}
+
+async fn stop_while_a_site_pauses(pause: Duration) {
     let world = World::new(&[true]).await;
     let client = world.client(world.config(), 1).await;
     let (mut application, mut site) = answered_early(&client, false).await;
@@ -1021,7 +1025,7 @@ async fn a_stop_delivers_an_upload_whose_site_pauses_for_two_minutes() {
     application.shutdown().await.unwrap();
     let mut arrived = Vec::new();
     let reading = async {
-        tokio::time::sleep(Duration::from_secs(120)).await;
+        tokio::time::sleep(pause).await;
         site.read_to_end(&mut arrived).await
     };
     let (stopped, read) = tokio::join!(client.stop(), reading);
@@ -1030,6 +1034,65 @@ async fn a_stop_delivers_an_upload_whose_site_pauses_for_two_minutes() {
         "the upload was given up at {} bytes: {stopped:?}, {read:?}",
         arrived.len()
     );
+}
+
+#[simulated]
+async fn a_stop_delivers_an_upload_whose_site_reads_a_hundred_bytes_a_second() {
+    let world = World::new(&[true]).await;
+    let client = world.client(world.config(), 1).await;
+    let (mut application, mut site) = answered_early(&client, false).await;
+    for _ in 0..10 {
+        application.write_all(&[0; 40_000]).await.unwrap();
+        site.read_exact(&mut vec![0; 40_000]).await.unwrap();
+        tokio::time::sleep(Duration::from_millis(600)).await;
+    }
+    let upload = content(700_000);
+    timeout(Duration::from_secs(10), application.write_all(&upload)).await.unwrap().unwrap();
+    application.shutdown().await.unwrap();
+    let reading = async {
+        for (pieces, expected) in upload.chunks(1000).enumerate() {
+            if pieces < 200 {
+                tokio::time::sleep(Duration::from_secs(10)).await;
+            }
+            let mut piece = [0; 1000];
+            let read = site.read_exact(&mut piece).await;
+            assert!(read.is_ok() && piece == expected, "it was given up at {pieces} kB");
+        }
+        assert_eq!(site.read(&mut [0]).await.unwrap(), 0);
+    };
+    tokio::join!(client.stop(), reading).0.unwrap();
+}
+
+/// Its application has written it all and closed, and its site has read none.
+async fn unread_upload(client: &Client, upload: &[u8]) -> TcpStream {
+    let (mut application, site) = answered_early(client, false).await;
+    timeout(Duration::from_secs(10), application.write_all(upload)).await.unwrap().unwrap();
+    application.shutdown().await.unwrap();
+    site
+}
+
+/// Open: see `journal/bugs/bug-n202-a-stop-cuts-an-answered-upload.md`.
+#[simulated]
+#[should_panic(expected = "the relay's stop has cut it")]
+async fn a_stopping_relay_delivers_an_upload_that_outlasts_its_drain() {
+    let mut world = World::new(&[true]).await;
+    let client = world.client(world.config(), 1).await;
+    let upload = content(700_000);
+    let mut site = unread_upload(&client, &upload).await;
+    let mut arrived = Vec::new();
+    let reading = async {
+        tokio::time::sleep(Duration::from_secs(60)).await;
+        site.read_to_end(&mut arrived).await
+    };
+    tokio::join!(world.relays.remove(0).relay.stop(), reading).0.unwrap();
+    assert!(arrived == upload, "the relay's stop has cut it");
+}
+
+/// Open: see `journal/bugs/bug-n202-a-stop-cuts-an-answered-upload.md`.
+#[simulated]
+#[should_panic(expected = "the upload was given up")]
+async fn a_stop_delivers_an_upload_whose_site_pauses_for_ten_minutes() {
+    stop_while_a_site_pauses(Duration::from_secs(600)).await;
 }
 
 #[simulated]

@@ -4,6 +4,9 @@
 //! answers every probe. But a site that answers as it reads stops reading while its answer is held up, and
 //! behind a slow application that takes minutes. So the timeout is put off while the site acknowledges
 //! probes, and either direction has moved lately or its download is waiting here.
+//!
+//! Linux also wakes a writer only once half of the queue has left, which takes a slow reader many minutes. The client
+//! would take that for a stuck upload. So each look lets a blocked write replace what the site has taken.
 
 use std::io;
 use std::pin::Pin;
@@ -28,6 +31,8 @@ pub(super) struct SiteStream {
     /// When either direction was last seen to move, or the download to wait.
     active_at: Instant,
     is_put_off: bool,
+    /// What the site took between the last two looks, unless something has been written since.
+    freed: usize,
 }
 
 impl SiteStream {
@@ -48,6 +53,7 @@ impl SiteStream {
             acked_before: 0,
             active_at: Instant::now(),
             is_put_off: false,
+            freed: 0,
         }
     }
 
@@ -68,9 +74,9 @@ impl SiteStream {
         let has_moved = std::mem::replace(&mut self.read_before, self.bytes_read) < self.bytes_read;
         // The site's end counts as a byte, and is never read.
         let is_waiting = info.bytes_received > self.bytes_read + 1;
-        let has_taken =
-            std::mem::replace(&mut self.acked_before, info.bytes_acked) < info.bytes_acked;
-        if has_moved || is_waiting || has_taken {
+        let acked_before = std::mem::replace(&mut self.acked_before, info.bytes_acked);
+        self.freed = info.bytes_acked.saturating_sub(acked_before) as usize;
+        if has_moved || is_waiting || self.freed > 0 {
             self.active_at = Instant::now();
         }
         // Anything older will have timed out by the next look.
@@ -110,7 +116,11 @@ impl AsyncWrite for SiteStream {
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
         self.watch(cx)?;
-        Pin::new(&mut self.stream).poll_write(cx, bytes)
+        let freed = std::mem::take(&mut self.freed).min(bytes.len());
+        match Pin::new(&mut self.stream).poll_write(cx, bytes) {
+            Poll::Pending if freed > 0 => self.stream.poll_write_past_limit(cx, &bytes[..freed]),
+            written => written,
+        }
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
@@ -173,5 +183,20 @@ mod tests {
         stream.read_exact(&mut [0; 6]).await.unwrap();
         let waiting = timeout(10 * TIMEOUT, tokio::io::copy(&mut zeroes, &mut stream)).await;
         assert!(matches!(waiting, Ok(Err(_))), "{waiting:?}");
+    }
+
+    #[tokio::test]
+    async fn a_blocked_write_moves_once_the_site_has_taken_a_little_of_a_long_queue() {
+        let listener = tokio::net::TcpSocket::new_v4().unwrap();
+        listener.set_recv_buffer_size(8192).unwrap();
+        listener.bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let listener = listener.listen(1).unwrap();
+        let stream = TcpStream::connect(listener.local_addr().unwrap(), None).await.unwrap();
+        stream.limit_unsent(512 << 10);
+        let mut stream = SiteStream::new(stream, TIMEOUT);
+        let mut site = listener.accept().await.unwrap().0;
+        while timeout(TIMEOUT / 3, stream.write(&[0; 1 << 14])).await.is_ok() {}
+        site.read_exact(&mut [0; 1 << 14]).await.unwrap();
+        timeout(5 * TIMEOUT, stream.write(&[0; 100])).await.expect("it looks stuck").unwrap();
     }
 }
