@@ -170,6 +170,7 @@ pub fn start_with(
     tasks.spawn(scheduler.clone().run());
     tasks.spawn(server.clone().listen(listener));
     tasks.spawn(server.cover.clone().follow_site());
+    tasks.spawn(server.cover.clone().save_hellos());
     tasks.spawn(server.backlog.clone().enforce());
     tasks.spawn(claimer.run());
     tasks.spawn(payouts.run());

@@ -3,7 +3,6 @@
 //! The relay never answers such a peer itself, so there is no imitation to catch out. Junk, old
 //! versions of TLS, half a hello and replays all cross unchanged, and the site decides when to hang up.
 
-use std::collections::HashSet;
 use std::future::pending;
 use std::io;
 use std::net::{IpAddr, SocketAddr};
@@ -26,6 +25,7 @@ use tollgate_transport::http3::Opening;
 use tollgate_transport::monitor::{Monitored, Socket};
 use tollgate_transport::tls::{ProvedHello, Recognition, Shape, SiteKey, TlsIdentity, UnfitSite};
 
+use super::hellos::SeenHellos;
 use crate::timers;
 use crate::{Config, CoverSite};
 
@@ -59,7 +59,7 @@ pub(crate) struct Cover {
     /// `None` until the first attempt to measure the site is over.
     shapes: watch::Sender<Option<Vec<Shape>>>,
     handshake_timeout: Mutex<Duration>,
-    hellos: Mutex<SeenHellos>,
+    hellos: SeenHellos,
     allowance: Mutex<Bucket>,
     started: Instant,
 }
@@ -89,7 +89,7 @@ impl Cover {
             source: config.source,
             disguise: config.disguise(),
             handshake_timeout: Mutex::new(timers::HANDSHAKE),
-            hellos: Mutex::default(),
+            hellos: SeenHellos::load(&config.data),
             allowance: Mutex::new(Bucket::full(
                 Self::speed(config.limit()),
                 BURST_BYTES,
@@ -106,6 +106,11 @@ impl Cover {
     /// The bytes a second that the site's visitors get of a relay with this limit.
     fn speed(limit: Rate) -> f64 {
         (limit.0 / 8 / SPEED_DIVISOR) as f64
+    }
+
+    /// Runs for ever.
+    pub async fn save_hellos(self: Arc<Self>) {
+        self.hellos.keep_saved().await;
     }
 
     /// Measures the site's handshake, now and every so often.
@@ -207,7 +212,7 @@ impl Cover {
         let mut forwarded = 0;
         loop {
             match identity.recognize(&received) {
-                Recognition::Proved(hello) if self.hellos.lock().insert(hello.id()) => {
+                Recognition::Proved(hello) if self.hellos.insert(hello.id()) => {
                     return Some(hello);
                 }
                 Recognition::Proved(_) | Recognition::Foreign => break,
@@ -329,26 +334,5 @@ impl Cover {
             *self.reached_at.lock() = Some(address);
         }
         Ok(site)
-    }
-}
-
-/// The hellos that were accepted lately. There is no timestamp to bound it by, since a user whose
-/// clock is wrong must still get in. An older replay gets a flight of the site's sizes, and no more.
-#[derive(Default)]
-struct SeenHellos {
-    newer: HashSet<u64>,
-    older: HashSet<u64>,
-}
-
-impl SeenHellos {
-    /// Over a day's worth at one handshake a second, in about 2 MB.
-    const GENERATION: usize = 100_000;
-
-    /// Whether it is new.
-    fn insert(&mut self, hello: u64) -> bool {
-        if self.newer.len() >= Self::GENERATION {
-            self.older = std::mem::take(&mut self.newer);
-        }
-        !self.older.contains(&hello) && self.newer.insert(hello)
     }
 }

@@ -11,6 +11,7 @@ mod cover;
 mod datagram;
 mod dial_limits;
 mod egress;
+mod hellos;
 mod lanes;
 mod ledger;
 mod meter;

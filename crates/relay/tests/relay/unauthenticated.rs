@@ -267,9 +267,7 @@ async fn with_no_site_a_replayed_session_gets_only_an_alert() {
     assert_eq!(record_sizes(&answer(relay.contact().address, first_record(&session)).await), [2]);
 }
 
-/// Open: see `journal/bugs/bug-j82-censors-and-floods.md`.
 #[simulated]
-#[should_panic(expected = "the relay answered a replay itself")]
 async fn a_hello_that_is_replayed_after_a_restart_gets_a_strangers_answer() {
     let world = World::new().await;
     let relay = world.relay().await;
