@@ -162,6 +162,21 @@ async fn a_stream_to_a_device_that_has_vanished_is_not_paid_for_until_it_is_back
     if tollgate_testkit::ran_apart(&["unshare", "--net"]) {
         return;
     }
+    stream_to_a_device_that_vanished(Duration::from_secs(40)).await;
+}
+
+/// Open: see `journal/bugs/bug-n222-a-vanished-device.md`.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "bytes were paid for")]
+async fn a_stream_to_a_device_that_has_just_vanished_is_not_paid_for() {
+    // The other process passes only by failing as expected.
+    if tollgate_testkit::ran_apart(&["unshare", "--net"]) {
+        panic!("bytes were paid for");
+    }
+    stream_to_a_device_that_vanished(Duration::ZERO).await;
+}
+
+async fn stream_to_a_device_that_vanished(ago: Duration) {
     tollgate_testkit::ip("link set lo up");
     let world = World::new(&[true]).await;
     let client = world.client(world.config(), 1).await;
@@ -171,7 +186,7 @@ async fn a_stream_to_a_device_that_has_vanished_is_not_paid_for_until_it_is_back
     let (_, exit) = site.recv_from(&mut [0; 10]).await.unwrap();
 
     tollgate_testkit::ip("route add blackhole 127.0.0.2 table local");
-    tokio::time::sleep(Duration::from_secs(40)).await;
+    tokio::time::sleep(ago).await;
     for _ in 0..50 {
         site.send_to(&[0; 1000], exit).await.unwrap();
         tokio::time::sleep(Duration::from_millis(100)).await;
