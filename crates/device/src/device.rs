@@ -34,15 +34,21 @@ pub struct Settings {
     pub local_resolver: Option<IpAddr>,
 }
 
-/// Carries the IP packets of a TUN descriptor until it fails. Dropping the future resets every connection.
+/// Carries the IP packets of a TUN descriptor until it fails or is `replaced`. It then reads no more, and passes on the
+/// uploads that it has acknowledged. Dropping the future resets every connection.
 ///
 /// The client's own sockets must be [kept out of the TUN](tollgate_runtime::protect).
-pub async fn carry(client: Arc<Client>, tun: OwnedFd, settings: Settings) -> io::Result<()> {
-    carry_until(client, tun, settings, std::future::pending()).await
+pub async fn carry(
+    client: Arc<Client>,
+    tun: OwnedFd,
+    settings: Settings,
+    replaced: impl Future<Output = ()>,
+) -> io::Result<()> {
+    carry_among(client.uploads(), client, tun, settings, replaced).await
 }
 
-/// The same until `stop`. It then waits for the uploads that it has taken, as a client's stop does, and resets
-/// the connections that are left.
+/// The same until `stop`. It goes on reading while it waits for the uploads that it has taken, as a client's stop
+/// does, and resets the connections that are left.
 pub async fn carry_until(
     client: Arc<Client>,
     tun: OwnedFd,
@@ -50,6 +56,20 @@ pub async fn carry_until(
     stop: impl Future<Output = ()>,
 ) -> io::Result<()> {
     let uploads = client.uploads();
+    let stopped = async {
+        stop.await;
+        uploads.finish().await;
+    };
+    carry_among(uploads.clone(), client, tun, settings, stopped).await
+}
+
+async fn carry_among(
+    uploads: Uploads,
+    client: Arc<Client>,
+    tun: OwnedFd,
+    settings: Settings,
+    stopped: impl Future<Output = ()>,
+) -> io::Result<()> {
     let mut device = Device {
         tun: Tun::new(tun)?,
         flows: client.flows(),
@@ -58,10 +78,6 @@ pub async fn carry_until(
         connections: HashMap::new(),
         direct_flows: HashMap::new(),
         tasks: JoinSet::new(),
-    };
-    let stopped = async {
-        stop.await;
-        uploads.finish().await;
     };
     let outcome = tokio::select! {
         failed = device.run() => failed,

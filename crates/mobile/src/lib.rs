@@ -14,7 +14,8 @@ use std::sync::Arc;
 use futures::FutureExt;
 use parking_lot::{Mutex, RwLock};
 use tokio::runtime::Runtime;
-use tokio_util::task::AbortOnDropHandle;
+use tokio::task::{AbortHandle, JoinSet};
+use tokio_util::sync::{CancellationToken, DropGuard};
 use tollgate_app::Embedded;
 use tollgate_client::{Config, Hops};
 use tollgate_device::Settings;
@@ -80,8 +81,16 @@ pub struct Gift {
 pub struct Tollgate {
     /// Until it is stopped, which frees its folder.
     running: RwLock<Option<Arc<Embedded>>>,
-    tun: Mutex<Option<AbortOnDropHandle<std::io::Result<()>>>>,
+    tuns: Mutex<Tuns>,
     runtime: Runtime,
+}
+
+#[derive(Default)]
+struct Tuns {
+    /// Those of replaced TUNs go on until their uploads have been passed on.
+    tasks: JoinSet<std::io::Result<()>>,
+    /// Dropping it tells that task that its TUN is replaced.
+    current: Option<(AbortHandle, DropGuard)>,
 }
 
 #[uniffi::export]
@@ -106,7 +115,7 @@ impl Tollgate {
         let runtime = runtime.map_err(anyhow::Error::from)?;
         let config = config.within(options.folder.as_ref());
         let running = runtime.block_on(Embedded::start(config, options.seed_phrase.as_deref()))?;
-        Ok(Self { running: RwLock::new(Some(Arc::new(running))), tun: Mutex::new(None), runtime })
+        Ok(Self { running: RwLock::new(Some(Arc::new(running))), tuns: Mutex::default(), runtime })
     }
 
     /// Carries a TUN's IP packets, in place of any earlier one's. It works on a copy of the descriptor, which
@@ -124,14 +133,20 @@ impl Tollgate {
         #[allow(unsafe_code, reason = "a descriptor crosses the boundary as a number")]
         let tun = unsafe { BorrowedFd::borrow_raw(tun) }.try_clone_to_owned();
         let tun = tun.map_err(TollgateError::bad_input)?;
-        let carrying = tollgate_device::carry(self.running()?.client().clone(), tun, settings);
-        *self.tun.lock() = Some(AbortOnDropHandle::new(self.runtime.spawn(carrying)));
+        let client = self.running()?.client().clone();
+        let replaced = CancellationToken::new();
+        let carrying =
+            tollgate_device::carry(client, tun, settings, replaced.clone().cancelled_owned());
+        let mut tuns = self.tuns.lock();
+        while tuns.tasks.try_join_next().is_some() {}
+        let task = tuns.tasks.spawn_on(carrying, self.runtime.handle());
+        tuns.current = Some((task, replaced.drop_guard()));
         Ok(())
     }
 
     /// Whether it has a TUN, which has not failed.
     pub fn is_carrying(&self) -> bool {
-        self.tun.lock().as_ref().is_some_and(|task| !task.is_finished())
+        self.tuns.lock().current.as_ref().is_some_and(|(task, _)| !task.is_finished())
     }
 
     /// Whether the network has moved to a new log. If so, stop this client and make another.
@@ -207,11 +222,8 @@ impl Tollgate {
         let Some(running) = self.running.write().take() else { return Ok(()) };
         let stopped = self.runtime.block_on(async move {
             let stopped = running.client().stop().await;
-            let tun = self.tun.lock().take();
-            if let Some(task) = tun {
-                task.abort();
-                task.await.ok();
-            }
+            let mut tuns = std::mem::take(&mut *self.tuns.lock());
+            tuns.tasks.shutdown().await;
             stopped
         });
         Ok(stopped.map_err(anyhow::Error::from)?)

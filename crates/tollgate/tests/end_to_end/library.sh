@@ -35,3 +35,9 @@ for example in "$@"; do
   grep -A1 -x redeemed "$name.log" | grep '^refused: ' >/dev/null
   echo "$name: TCP and UDP were carried, a gift was taken, and a bad link was refused"
 done
+
+ip netns exec user-router tc qdisc add dev wan root tbf rate 4mbit burst 20k latency 100ms
+user python3 "$(dirname "$programs")/new_tun.py" "$(gift --invite)" $foreign >new_tun.log
+eventually grep "$foreign got" sites.log
+grep "$foreign got 1500000" sites.log >/dev/null
+echo "An acknowledged upload outlived its TUN"
