@@ -1,11 +1,11 @@
 # apps 7: A firewall reload deafens a guest's quiet connections
 
-**Partly fixed.**
+**Fixed.**
 
 - **Found by** an outside test.
-- **How it showed.** After `nft flush ruleset`, a site's message had not reached a container in 170 s. The fix of device 1 had caused it.
-- **Cause.** Answers may leave only by the link that their guest spoke on. Only the kernel's sets knew that, and they came back empty.
-- **Fix.** Each look at the rules copies the sets, and a repair loads the last copy.
-- **Tests.** `a_guests_quiet_connection_still_hears_after_a_firewall_reload`.
-- **Rejected.** Letting answers out by any link for a while after a repair, which is device 1's leak.
-- **Cost.** 2 more runs of `nft` a second. A guest whose very first packet came in the second before a reload is in no copy, and hears again once it sends.
+- **How it showed.** After `nft flush ruleset`, a site's message had not reached a container in 170 s. The fix of device 1 had caused it. A lead of the same test proved true as well: until the repair, up to 1 s later, a bound socket went round the tunnel. Guests had no filter either.
+- **Cause.** Answers may leave only by the link that their guest spoke on. Only the kernel's sets knew that, and the reload took them with the filter.
+- **Fix.** The filter has a second copy, in a table that a child `nft` owns, and that no other process can flush. It goes when the client does, so the plain copy still guards a crash. Each look at the rules also copies the sets, and a repair loads the last copy.
+- **Tests.** `a_guests_quiet_connection_still_hears_after_a_firewall_reload`, `a_firewall_reload_lets_nothing_out_and_forgets_no_guest_even_before_a_repair`.
+- **Cost.** One more process, 2 more runs of `nft` a second, and each packet passes the filter twice. Linux before 5.12 has no owned tables, and so only the repair.
+- **Rejected, and wrong guesses.** The copies alone, which miss a guest that first spoke in the last second. Letting answers out by any link after a repair, which is device 1's leak. Rebuilding the sets from the neighbour table, which lacks routed guests. An owner that outlives a crash, since no command could then open the machine.

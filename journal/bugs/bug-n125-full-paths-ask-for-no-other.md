@@ -15,3 +15,4 @@
 
 A session with a channel may now have 768 streams, at a relay of version 3. A path still counts as full at 240, since another path is better. A connection goes beyond that at once if no other exit is known, and otherwise after 5 s.
 `one_relay_carries_three_hundred_connections_at_once` shows it. The 753rd connection on one relay still waits, since the multiplexer tracks 1,024 streams, closing ones included. The relay's total is unchanged.
+Expected to fail: `one_relay_carries_a_thousand_connections_at_once`.

@@ -32,5 +32,6 @@
 - **Fix.** An exit waits nearly 5 minutes for such a site, and a stop as long. A stop has no limit in all, but resets an application that is still writing after 5 minutes, which hears that.
 - **Tests.** `a_stop_delivers_an_upload_whose_site_pauses_for_two_minutes`, and `a_site_that_answers_probes_may_pause_for_longer_than_a_silent_one` on a real socket.
 - **Cost.** A stop takes as long as its uploads, so the systemd unit has no timeout. A site that never reads holds its stream 4 times as long.
-- **What is left.** A site that reads nothing for 5 minutes, and a relay's `drain_seconds`, which its operator sets, still cut an upload.
+- **What is left.** A site that reads nothing for 5 minutes, and a relay's `drain_seconds`, which its operator sets, still cut an upload. Expected to fail: `a_stop_delivers_an_upload_whose_site_pauses_for_ten_minutes`, `a_stopping_relay_delivers_an_upload_that_outlasts_its_drain`.
+  Without the first limit a hung site holds a stop for ever, and without the second any user holds a volunteer's. In both the site sees a reset. A site that reads at all is [waited for](bug-stops-2-slow-upload-looks-stuck.md).
 - **No fix is possible for J115.** Once the application has read the site's end and sent its own, the kernel has acknowledged everything and TCP has no error left to give. Holding the site's end back would hang every application that waits for it before it sends.

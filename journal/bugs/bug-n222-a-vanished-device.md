@@ -14,3 +14,4 @@
 
 An association whose device has answered no keepalive and sent nothing for 31 s takes no more datagrams, and so pays for none, until the device is back. Ending its flows then would have changed their ports at the exit after a short absence.
 `a_stream_to_a_device_that_has_vanished_is_not_paid_for_until_it_is_back` shows it. The first 31 s are still paid for, and a device that returns gets up to 256 kB of old datagrams for each flow.
+Expected to fail: `a_stream_to_a_device_that_has_just_vanished_is_not_paid_for`. SOCKS5 acknowledges no datagram, so quicker probes could only shorten that time, and would keep a phone's radio awake.

@@ -180,7 +180,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | device 4 | One user's short UDP flows shut others out of a destination | Fixed: [entry](bug-device-4-quarantine-shuts-users-out.md) |
 | device 5 | The switch cuts an upload to a bypassed domain | Fixed: [entry](bug-device-5-switch-cuts-a-trickle.md) |
 | device 6 | The TUN's routes and address are not put back | Fixed: [entry](bug-device-6-upkeep-misses.md) |
-| device 7 | A few names still reach the router by the search list | Partly fixed: [entry](bug-device-7-unlisted-domains.md). Left: an unlisted top-level domain with `ndots` above 1. Expected to fail: `a_sites_name_under_an_unknown_top_level_domain_is_not_asked_directly` |
+| device 7 | A few names still reach the router by the search list | Partly fixed: [entry](bug-device-7-unlisted-domains.md). Left: an unlisted top-level domain with `ndots` above 1, in a guest or behind a router that claims every name. Expected to fail: `a_sites_name_under_an_unknown_top_level_domain_is_not_asked_directly` |
 | device 8 | Through SOCKS5, datagrams to a closed socket are paid for | Fixed: [entry](bug-device-2-stream-outlives-its-socket.md) |
 | upgrade 1 | `verify` accuses validators after an epoch with no committee | Fixed: [entry](bug-upgrade-1-verify-lacks-a-draw.md) |
 | upgrade 2 | A node exits if it may not enter a folder above its own | Fixed: [entry](bug-upgrade-2-closed-parent.md) |
@@ -295,22 +295,22 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | J69 | First hops that lead nowhere stall a user for a minute | Fixed: [entry](bug-j69-first-hops-lead-nowhere.md) |
 | J70 | A two-hop user can run out of usable exits | No fix possible: [entry](bug-n26-locked-out-beside-prepaid-exits.md). Expected to fail: `with_two_hops_a_client_who_reaches_only_her_prepaid_exits_is_served_within_minutes` |
 | J71 | In a halt, a relay that moves is not found | Open ([entry](bug-n105-restart-in-a-halt.md)). Expected to fail: `a_validator_that_loses_its_disk_in_a_halt_serves_its_directory`, `a_validator_with_an_old_disk_serves_no_relay_that_has_left` |
-| J72 | A moved relay is lost after 8 passes; one blocked rendezvous cuts off a relay | Partly fixed: [entry](bug-j72-lost-pass.md). Left: a blocked rendezvous |
+| J72 | A moved relay is lost after 8 passes; one blocked rendezvous cuts off a relay | Partly fixed: [entry](bug-j72-lost-pass.md). Left: a blocked rendezvous. Expected to fail: `a_relay_behind_nat_serves_a_user_for_whom_its_rendezvous_is_blocked` |
 | J73 | Without the ledger, a download stops at its own path's deposit | No fix possible: [entry](bug-n50-nearly-spent-path.md). Expected to fail: `without_the_ledger_a_download_outlasts_its_own_paths_deposit` |
 | J74 | Many dead destinations shut out a live one | Partly fixed: [entry](bug-n147-dead-destinations.md). Expected to fail: `a_scan_of_the_web_shuts_out_no_new_web_site` |
 | J75 | Unexplained pauses of about 5 s | Partly fixed: [entry](bug-n120-crawling-exit.md). Left: the pauses when UDP is cut were not run again |
 | J76 | Unexplained crawls after a link was mended | Partly fixed: [entry](bug-n120-crawling-exit.md). The crawl no longer shows. Left: the slow start was not run again |
-| J77 | With one relay, connections beyond 240 fail | Partly fixed: [entry](bug-n125-full-paths-ask-for-no-other.md). Left: one relay carries 752 |
-| J78 | A clean stop or a drain gives up a slow upload | Partly fixed: [entry](bug-n202-a-stop-cuts-an-answered-upload.md). Left: a pause of 5 minutes, and a relay's `drain_seconds` |
+| J77 | With one relay, connections beyond 240 fail | Partly fixed: [entry](bug-n125-full-paths-ask-for-no-other.md). Left: one relay carries 752. Expected to fail: `one_relay_carries_a_thousand_connections_at_once` |
+| J78 | A clean stop or a drain gives up a slow upload | Partly fixed: [entry](bug-n202-a-stop-cuts-an-answered-upload.md). Left: a pause of 5 minutes, and a relay's `drain_seconds`. Expected to fail: `a_stop_delivers_an_upload_whose_site_pauses_for_ten_minutes`, `a_stopping_relay_delivers_an_upload_that_outlasts_its_drain` |
 | J79 | A client stays with an exit that drops uploads or sends some junk | Open ([entry](bug-n44-junk-and-dropped-uploads.md)). Expected to fail: `an_exit_that_spoils_all_that_it_brings_from_eight_sites_is_wasteful` |
 | J80 | A site that leaves TLS after a padded alert is reset | Fixed: [entry](bug-n89-leaving-tls.md) |
-| J81 | A vanished device's UDP flows are paid for 150 s more | Partly fixed: [entry](bug-n222-a-vanished-device.md). Left: the first 31 s are paid for |
+| J81 | A vanished device's UDP flows are paid for 150 s more | Partly fixed: [entry](bug-n222-a-vanished-device.md). Left: the first 31 s are paid for. Expected to fail: `a_stream_to_a_device_that_has_just_vanished_is_not_paid_for` |
 | J82 | A classifier recognises connections | Open ([entry](bug-j82-censors-and-floods.md)). Expected to fail: `a_user_sends_no_record_of_a_size_that_chromium_never_sent` |
 | J83 | A censor with credit lists most relays | Open ([entry](bug-j82-censors-and-floods.md)). Expected to fail: `a_censor_with_fewer_passes_than_there_are_relays_lists_under_half` |
 | J84 | Era 0 names no witnesses | Open ([entry](bug-j84-to-j86-old-keys.md)). Expected to fail: `two_founders_cannot_restart_a_witnessed_network_on_its_first_day` |
 | J85 | On an upgraded network, a later quorum can pose as the founders | Open ([entry](bug-j84-to-j86-old-keys.md)). Expected to fail: `the_key_that_a_network_of_format_1_hands_on_is_not_its_founders` |
 | J86 | A retired quorum's keys keep secrets and some power | Open ([entry](bug-j84-to-j86-old-keys.md)). Expected to fail: `the_directorys_secret_changes_with_the_keys` |
-| J87 | Active probing tells a relay from its cover site | Open ([entry](bug-j82-censors-and-floods.md)). Expected to fail: `a_hello_that_is_replayed_after_a_restart_gets_a_strangers_answer` |
+| J87 | Active probing tells a relay from its cover site | Partly fixed: [entry](bug-j82-censors-and-floods.md). Left: timing and throttling. Expected to fail: `a_long_download_from_the_site_is_no_slower_through_the_relay` |
 | J88 | A false network file takes a wallet's credit | Partly fixed: [entry](bug-j88-false-network-file.md). No fix possible for payments that its user makes on that ledger's word |
 | J89 | Old sightings and forged checks aim a relay's datagrams | Open ([entry](bug-r7-next-hop-reaches-home.md)). Expected to fail: `a_first_hop_sends_nothing_to_an_address_that_its_next_hop_has_left` |
 | J90 | Cheap floods slow a relay, or shut out newcomers | Open ([entry](bug-j82-censors-and-floods.md)) |
@@ -414,6 +414,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | manual 4.8 | A prober that cannot disclose loses its probes' cost | Same as J42 |
 | scores 3 | A prober blames a relay for its own first hop's refusal | Fixed: [entry](bug-scores-3-first-hops-refusal.md) |
 | scores 4 | A prober's host without its source address drops probes | Fixed: [entry](bug-scores-4-host-without-its-source.md) |
+| links 1 | The library cuts an acknowledged upload when its TUN is replaced | Fixed: [entry](bug-links-1-new-tun-cuts-upload.md) |
 | device 9 | A leak test fails now and then with no leak | Fixed: [entry](bug-device-9-grep-breaks-its-pipe.md) |
 | draws 3 | A client looks for a moved exit only after its session has timed out | Partly fixed: [entry](bug-draws-3-moved-exit-sought-late.md) |
 | draws 4 | A first hop is paid for bytes that a lagging stripe keeps from being read | Fixed: [entry](bug-draws-4-lagging-stripe.md) |
@@ -428,10 +429,10 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | ledger 5 | Short of open files, a validator deletes its log | Fixed: [entry](bug-ledger-5-few-files.md) |
 | owners 9 | A disk that turns up after a write-off is `forked` | Partly fixed: [entry](bug-owners-9-disk-found-after-a-write-off.md). Left: every disk is put back at once. Expected to fail: `the_log_goes_on_when_every_disk_is_put_back_from_before_a_write_off` |
 | apps 6 | Half of a vanished guest's connections keep their streams | Fixed: [entry](bug-apps-6-timeout-wakes-nobody.md) |
-| apps 7 | A firewall reload deafens a guest's quiet connections | Partly fixed: [entry](bug-apps-7-reload-forgets-guests.md). Left: a guest that first spoke in the second before the reload |
+| apps 7 | A firewall reload deafens a guest's quiet connections | Fixed: [entry](bug-apps-7-reload-forgets-guests.md) |
 | apps 8 | A kept socket to a link-local resolver is deaf after a crash | Fixed: [entry](bug-apps-8-forwarders-port.md) |
 | apps 9 | A site in a bypassed range goes by the exit when it is visited by name | Not a bug: only an exit or the censor could say where a name leads ([entry](bug-apps-9-range-by-name.md)) |
-| device 10 | A restarted exit can give a user the UDP port that another just had | Open ([entry](bug-device-10-restart-forgets-ports.md)). Expected to fail: `a_restarted_exit_gives_nobody_a_port_that_another_user_just_had` |
+| device 10 | A restarted exit can give a user the UDP port that another just had | Fixed: [entry](bug-device-10-restart-forgets-ports.md) |
 | heals 1 | An export without a file of idle channels can undo a settled epoch | Fixed: [entry](bug-heals-1-export-undoes-an-epoch.md) |
 | heals 2 | A dead branch returns once the list of witnesses has shrunk | Fixed: [entry](bug-ledger-3-dead-branch.md) |
 | heals 3 | With no witnesses and a member down, upgrading two at once needs `--resume-at` | Partly fixed: [entry](bug-heals-3-lost-mark.md). No fix possible for two reboots or upgrades at once. Expected to fail: `with_no_witnesses_and_no_mark_it_goes_on_beside_a_member_that_never_stopped`, `with_no_witnesses_a_power_cut_with_one_dead_heals_once_the_relay_has_called` |
@@ -443,7 +444,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | lanes 1 | UDP by name loses a server that is only on IPv6 | Fixed: [entry](bug-traffic-14-udp-first-address.md) |
 | lanes 5 | A short name's lookup hides its full local name | Fixed: [entry](bug-device-7-unlisted-domains.md) |
 | stops 1 | `wallet collect` keeps a stopped client from starting for up to an epoch | Fixed: [entry](bug-stops-1-collect-locks-a-client-out.md) |
-| stops 2 | A stop cuts an upload whose site reads 250 bytes a second | Open |
+| stops 2 | A stop cuts an upload whose site reads 250 bytes a second | Fixed: [entry](bug-stops-2-slow-upload-looks-stuck.md) |
 | lanes 2 | After two hops, `auto` resets a stream whose only first hop dies | Not a bug: resuming it directly is J92's leak ([entry](bug-lanes-2-fewer-hops-after-two.md)) |
 | lanes 3 | After two hops, `auto` is cut off beside funded channels | Partly fixed: [entry](bug-lanes-2-fewer-hops-after-two.md). Left: an empty wallet's last channels may go unused |
 | lanes 4 | One session shows a two-hop channel and a direct one | Fixed: [entry](bug-lanes-2-fewer-hops-after-two.md) |

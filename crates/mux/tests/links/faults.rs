@@ -314,3 +314,45 @@ fn no_packet_makes_a_session_panic() {
     }
     assert!(accepted > 50_000, "{accepted}");
 }
+
+#[test]
+fn transfers_both_ways_pause_only_briefly_whenever_udp_is_cut() {
+    for seed in 0..40 {
+        let mut world = World::new(seed, &[Conditions::new(20.0, 80, 0.0); 2]);
+        world.add_user(&TLS_AND_UDP);
+        world.run(1.0);
+        let id = world.open(0, ENDLESS, ENDLESS);
+        world.run(1.0 + 0.3 * seed as f64);
+        world.change(1, |link| link.loss = 1.0);
+        world.run(6.0);
+        let rate = world.mbps(Side::Relay, 1.0)[0].min(world.mbps(Side::Client, 1.0)[0]);
+        let [down, up] = world.users[0].ends.each_ref().map(|end| end.transfers[&id].longest_gap);
+        assert!(
+            rate > 15.0 && down.max(up) < Duration::from_secs(2),
+            "{seed}: {rate} {down:?} {up:?}"
+        );
+    }
+}
+
+#[test]
+fn transfers_pause_only_briefly_when_a_first_hop_dies_just_after_udp_was_policed() {
+    for seed in 0..40 {
+        let mut world = World::new(seed, &[Conditions::new(10.0, 80, 0.0); 3]);
+        world.add_user(&[TLS_AND_UDP[0], TLS_AND_UDP[1], (Carrier::Ordered, Role::Main, 2)]);
+        world.run(1.0);
+        let id = world.open(0, ENDLESS, ENDLESS);
+        world.run(3.0);
+        world.change(1, |link| *link = Conditions { mbps: 0.16, is_policed: true, ..*link });
+        world.run(0.25 * seed as f64);
+        for link in [0, 1] {
+            world.change(link, |link| link.longest_packet = Some(0));
+        }
+        world.run(8.0);
+        let rate = world.mbps(Side::Relay, 1.0)[0].min(world.mbps(Side::Client, 1.0)[0]);
+        let [down, up] = world.users[0].ends.each_ref().map(|end| end.transfers[&id].longest_gap);
+        assert!(
+            rate > 5.0 && down.max(up) < Duration::from_secs(3),
+            "{seed}: {rate} {down:?} {up:?}"
+        );
+    }
+}

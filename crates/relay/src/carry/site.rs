@@ -193,6 +193,7 @@ mod tests {
         let listener = listener.listen(1).unwrap();
         let stream = TcpStream::connect(listener.local_addr().unwrap(), None).await.unwrap();
         stream.limit_unsent(512 << 10);
+        stream.limit_backoff(LONGEST_RTO, TIMEOUT);
         let mut stream = SiteStream::new(stream, TIMEOUT);
         let mut site = listener.accept().await.unwrap().0;
         while timeout(TIMEOUT / 3, stream.write(&[0; 1 << 14])).await.is_ok() {}

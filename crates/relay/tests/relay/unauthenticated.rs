@@ -291,3 +291,21 @@ async fn a_user_sends_no_record_of_a_size_that_chromium_never_sent() {
         assert!(!is_marked, "one rule on sizes picks the user out");
     }
 }
+
+/// Open: see `journal/bugs/bug-j82-censors-and-floods.md`.
+#[simulated]
+#[should_panic(expected = "the relay throttles its site")]
+async fn a_long_download_from_the_site_is_no_slower_through_the_relay() {
+    let world = World::new().await;
+    let mut config = Config { claim_mbps: 100.0, ..world.config(0) };
+    cover_with(&mut config, world.origin);
+    let relay = world.start(0, config, Default::default()).await;
+    let mut times = Vec::new();
+    for _ in 0..3 {
+        let began = tokio::time::Instant::now();
+        let page = answer(relay.contact().address, &(6 * MB).to_be_bytes()).await;
+        assert_eq!(page.len() as u64, 6 * MB);
+        times.push(began.elapsed());
+    }
+    assert!(times[2] < 2 * times[0], "the relay throttles its site: {times:?}");
+}

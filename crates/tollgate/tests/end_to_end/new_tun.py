@@ -2,15 +2,18 @@
 
 import fcntl
 import os
-import pathlib
+import socket
 import struct
 import subprocess
 import sys
+import termios
+import time
 
 import tollgate
 
 TUNSETIFF = 0x400454CA
 IFF_TUN_NO_PI = 0x1001
+PORT = 8080
 
 
 def carry_new_tun(client: tollgate.Tollgate, name: str, site: str) -> None:
@@ -25,10 +28,15 @@ def carry_new_tun(client: tollgate.Tollgate, name: str, site: str) -> None:
 def main(invitation: str, site: str) -> None:
     client = tollgate.Tollgate(tollgate.Options(folder="replacer", invitation=invitation), None)
     carry_new_tun(client, "first0", site)
-    programs = pathlib.Path(__file__).with_name("whole_device.py")
-    subprocess.run([sys.executable, programs, "upload", site, "1500000"], check=True)
+    with socket.create_connection((site, PORT)) as upload:
+        upload.sendall(b"u" + site.ljust(20).encode() + bytes(1_500_000))
+        upload.shutdown(socket.SHUT_WR)
+        while any(fcntl.ioctl(upload, termios.TIOCOUTQ, bytes(4))):
+            time.sleep(0.005)
     carry_new_tun(client, "second0", site)
-    subprocess.run([sys.executable, programs, "address", site], check=True)
+    with socket.create_connection((site, PORT), 90) as visit:
+        visit.sendall(b"a")
+        assert visit.recv(1)
     client.stop()
 
 
