@@ -86,7 +86,7 @@ impl Uplink {
         let mut backoff = Backoff::between(Duration::from_millis(100), LONGEST_PAUSE);
         let mut overdue_tries = 0;
         while overdue_tries < TRIES_WHEN_OVERDUE {
-            overdue_tries += usize::from(self.latest().and_then(|tip| tip.settled) > Some(epoch));
+            let is_overdue = self.latest().and_then(|tip| tip.settled) > Some(epoch);
             let error = match self.payout(epoch, relay).await {
                 Ok((Some(row), summary)) => return Followed::Row(row, summary),
                 Ok((None, summary)) => return Followed::Absent(summary),
@@ -94,6 +94,11 @@ impl Uplink {
             };
             backoff.pause().await;
             on_error(&error);
+            // A node that is cut off still hears of later epochs, from its users' proofs.
+            let was_answered = error != CallError::Unanswered(RpcError::Unreachable);
+            if is_overdue && (was_answered || self.account(relay.account()).await.is_ok()) {
+                overdue_tries += 1;
+            }
         }
         Followed::Unavailable
     }

@@ -552,6 +552,40 @@ async fn a_relay_slows_down_before_its_quota_ends_with_pay_held() {
     assert!(world.download(&newcomer, 1_000).await >= 1_000);
 }
 
+#[simulated]
+async fn a_relay_that_is_cut_off_and_hears_of_later_epochs_from_a_user_skips_no_row() {
+    let world = World::with(Params::for_epoch_ms(20_000)).await;
+    let (tell, read) = tokio::sync::watch::channel(Vec::new());
+    let on_paid: tollgate_relay::PayoutObserver =
+        Arc::new(move |settled| tell.send_modify(|epochs| epochs.push(settled.summary.epoch.0)));
+    let hooks = RelayHooks { on_paid: Some(on_paid), ..RelayHooks::default() };
+    let is_cut = Arc::new(AtomicBool::new(false));
+    let validator = Arc::new(Severable(world.chain.clone(), is_cut.clone()));
+    let relay = world.start_behind(validator, 0, world.config(0), hooks).await;
+    relay.listed().await;
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    is_cut.store(true, Relaxed);
+    world.chain.run_until(|checkpoint| checkpoint.settled >= Some(Epoch(6)));
+    let _user = world.user(&relay, MB).await;
+    tokio::time::sleep(Duration::from_secs(120)).await;
+    is_cut.store(false, Relaxed);
+    until("the last row", || read.borrow().contains(&6).then_some(())).await;
+    assert_eq!(*read.borrow(), [0, 1, 2, 3, 4, 5, 6]);
+}
+
+/// A validator that is out of reach while the flag is set.
+struct Severable(Arc<Chain>, Arc<AtomicBool>);
+
+#[async_trait]
+impl Route for Severable {
+    async fn exchange(&self, request: Bytes) -> Result<Bytes, RpcError> {
+        if self.1.load(Relaxed) {
+            return Err(RpcError::Unreachable);
+        }
+        self.0.exchange(request).await
+    }
+}
+
 /// A validator that has kept no row at all.
 struct HasPrunedAll(Arc<Chain>);
 
