@@ -141,16 +141,29 @@ impl Payouts {
         self.earnings.accounts.lock().handle_undone(unsettled);
         let newest = || self.earnings.accounts.lock().epochs().back().cloned();
         while let Some(own) = newest() {
-            let row = match self.uplink.follow_payout(own.epoch, self.id, |_| {}).await {
-                Followed::Row(row, summary) => (Some(row), summary.end_ms),
-                Followed::Absent(summary) => (None, summary.end_ms),
-                Followed::Unavailable => return,
-            };
-            if row == (own.payout, own.end_ms) {
-                return;
+            if self.correction(&own).await.is_none() {
+                break;
             }
             self.earnings.accounts.lock().handle_undone(own.epoch);
         }
+        // An older release read on after undone rows, so those may also lie under good ones.
+        let restarted = self.uplink.network().origin().start.unsettled;
+        let kept = self.earnings.accounts.lock().epochs().clone();
+        for own in kept.iter().filter(|own| own.epoch >= restarted) {
+            let Some(record) = self.correction(own).await else { break };
+            self.earnings.accounts.lock().correct(record);
+        }
+    }
+
+    /// The ledger's record of the same epoch, if it has one that differs.
+    async fn correction(&self, own: &EpochRecord) -> Option<EpochRecord> {
+        let (payout, end_ms) = match self.uplink.follow_payout(own.epoch, self.id, |_| {}).await {
+            Followed::Row(row, summary) => (Some(row), summary.end_ms),
+            Followed::Absent(summary) => (None, summary.end_ms),
+            Followed::Unavailable => return None,
+        };
+        let record = EpochRecord { epoch: own.epoch, end_ms, payout, measurement: None };
+        ((payout, end_ms) != (own.payout, own.end_ms)).then_some(record)
     }
 
     /// Takes the accounts on to the sums that `later` gives, and returns whether it gave any.

@@ -1,8 +1,16 @@
 //! A relay that comes back to a network which was restarted from a backup.
 
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tollgate_protocol::rpc::{Request, RpcError};
 use tollgate_protocol::*;
 use tollgate_relay::{Relay, Statement};
 use tollgate_testkit::simulated;
+use tollgate_uplink::Route;
 
 use crate::world::*;
 
@@ -84,4 +92,41 @@ async fn a_paused_relay_knows_that_it_has_left() {
     let order = uplink.sign_order(&key(0), Action::Unbond(Role::Relay)).await.unwrap();
     uplink.submit(order).await.unwrap();
     until("it to notice", || relay.has_left().then_some(())).await;
+}
+
+/// A validator that shows no payouts before this epoch, and notes which it is asked for.
+struct ShowsFrom(Arc<dyn Route>, Epoch, Mutex<Vec<u64>>);
+
+#[async_trait]
+impl Route for ShowsFrom {
+    async fn exchange(&self, request: Bytes) -> Result<Bytes, RpcError> {
+        if let Request::Payout(epoch, _) = rpc::decode_request(&request).unwrap() {
+            self.2.lock().push(epoch.0);
+            if epoch < self.1 {
+                return Err(RpcError::Pruned);
+            }
+        }
+        self.0.exchange(request).await
+    }
+}
+
+#[simulated]
+async fn undone_rows_that_lie_under_good_ones_are_read_again_once() {
+    let world = World::new().await;
+    let backup = world.chain.backup();
+    for _ in 0..3 {
+        earn(&world, MB).await;
+    }
+    world.chain.restart_from(&backup);
+    world.chain.run_until(|tip| tip.settled >= Some(Epoch(8)));
+    let rereads = async |first| {
+        let validator = Arc::new(ShowsFrom(world.chain.clone(), Epoch(first), Mutex::default()));
+        let relay =
+            world.start_behind(validator.clone(), 0, world.config(0), Default::default()).await;
+        tokio::time::sleep(Duration::from_secs(30)).await;
+        assert_eq!(relay.overview().latest.unwrap().epoch, Epoch(8));
+        relay.stop().await.unwrap();
+        validator.2.lock().contains(&1)
+    };
+    assert_eq!([rereads(3).await, rereads(0).await, rereads(0).await], [false, true, false]);
 }
