@@ -1,9 +1,8 @@
 # J42 and J43: A prober gets back too little, or too much
 
-**Open.** The first two come from a reading of the journal, and the third from an outside test's. No fix was built.
+**Open.** Both come from a reading of the journal. No fix was built.
 
 | Bug | Cause | Why the obvious fix fails | Expected to fail |
 | --- | --- | --- | --- |
 | J42. A killed prober that stays away for 12 epochs loses one epoch's probes | The ledger keeps each epoch's allowances and closed channels only so long | Those are about 6 MB an epoch at 40,000 relays, besides the channels, and any limit has the same edge. Disclosing before the probe shows it to a colluding validator. | `a_killed_prober_gets_its_probes_back_though_it_stays_away_for_long` |
 | J43. A prober takes eight credit windows unsigned, at no cost | Opening fees go back for eight channels of a probe | An honest pull from four machines needs all eight, and the ledger cannot see unsigned bytes | `a_prober_that_opens_eight_channels_and_signs_for_nothing_pays_some_fee` |
-| pay lead 9. A short probe of a relay under 0.5 Mbps cannot be proved | No delivery statement is signed under 16 KiB | Statements go to every user, so a lower floor adds a dozen to each session on the slowest links. It costs probers pay only if such relays have over 1/5 of all capacity. | `a_short_probe_of_a_relay_of_300_kbps_gets_a_statement` |

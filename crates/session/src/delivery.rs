@@ -15,7 +15,9 @@ pub(crate) struct Deliveries {
 
 impl Deliveries {
     /// Less is no probe of any relay, and not worth a signature.
-    const LEAST: ByteCount = ByteCount(16 << 10);
+    const LEAST: ByteCount = ByteCount(2 << 10);
+    /// Under this, a statement waits for the sum to double. That still proves over half of a probe.
+    const SMALL: ByteCount = ByteCount(16 << 10);
 
     /// Counts payload that was sent to the client.
     pub fn handle_sent(&mut self, bytes: ByteCount) {
@@ -23,14 +25,15 @@ impl Deliveries {
     }
 
     /// Puts what was sent since the last receipt down to this channel. It returns a statement each time
-    /// that the sum has grown by a quarter, so a gigabyte takes 50 signatures.
+    /// that the sum has grown by a quarter, so a gigabyte takes about 50 signatures.
     pub fn handle_receipt(&mut self, channel: ChannelId) -> Option<Delivery> {
         if self.current.take_if(|current| current.channel != channel).is_some() {
             self.stated = ByteCount::ZERO;
         }
         let current = self.current.get_or_insert(Delivery { channel, bytes: ByteCount::ZERO });
         current.bytes += std::mem::take(&mut self.unpaid);
-        if current.bytes < Self::LEAST.max(self.stated + ByteCount(self.stated.0 / 4)) {
+        let doubled = self.stated.saturating_add(self.stated).clamp(Self::LEAST, Self::SMALL);
+        if current.bytes < doubled.max(self.stated + ByteCount(self.stated.0 / 4)) {
             return None;
         }
         self.stated = current.bytes;
@@ -67,12 +70,23 @@ mod tests {
         assert_eq!(deliveries.handle_receipt(SECOND), None);
     }
 
-    /// Open: journal/bugs/bug-j42-j43-probers-refunds.md.
     #[test]
-    #[should_panic(expected = "no statement came")]
     fn a_short_probe_of_a_relay_of_300_kbps_gets_a_statement() {
         let mut deliveries = Deliveries::default();
         deliveries.handle_sent(ByteCount(7_500));
         assert!(deliveries.handle_receipt(FIRST).is_some(), "no statement came");
+    }
+
+    #[test]
+    fn small_downloads_get_three_statements_and_the_last_always_covers_over_half() {
+        let mut deliveries = Deliveries::default();
+        let mut stated = vec![0];
+        for sent in 1..Deliveries::SMALL.0 {
+            deliveries.handle_sent(ByteCount(1));
+            stated.extend(deliveries.handle_receipt(FIRST).map(|statement| statement.bytes.0));
+            // The short probe of the slowest relay.
+            assert!(sent < 2_500 || 2 * stated[stated.len() - 1] > sent, "{sent}: {stated:?}");
+        }
+        assert_eq!(stated[1..], [2 << 10, 4 << 10, 8 << 10]);
     }
 }
