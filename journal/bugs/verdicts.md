@@ -45,7 +45,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | pay 8 | Small datagrams take an exit over its speed limit | Fixed: [entry](bug-pay-8-small-datagrams.md) |
 | pay 9 | `exit.deny_hosts` can take a relay's score | Fixed: [entry](bug-pay-9-deny-hosts.md) |
 | pay 10 | Lifting a quota does not raise the score | Fixed: [entry](bug-pay-10-raised-claim.md) |
-| pay 11 | Probes use over a tenth of a small quota | Partly fixed: [entry](bug-pay-11-small-quota.md). Left: quotas under about 11 GB. Expected to fail: `probes_take_a_tenth_of_a_quota_of_5_gb` |
+| pay 11 | Probes use over a tenth of a small quota | Fixed: [entry](bug-pay-11-small-quota.md) |
 | pay 12 | A census outlives its 48 epochs | Fixed: [entry](bug-pay-12-census-outlives.md) |
 | pay 13 | Listening on port 0 ignores `public_address` | Fixed: [entry](bug-pay-13-listen-port-zero.md) |
 | pay 14 | `relay status` counts pay that was taken back | Fixed: [entry](bug-pay-14-earned-overstated.md) |
@@ -212,7 +212,11 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | pay leads | Saving limits bonds a relay that has unstaked | Fixed: [entry](bug-pay-lead-1-saving-limits-bonds-again.md) |
 | pay leads 5, 11, 12 | Sinks take users' places; a stop is lost; a halt empties the directory | Fixed: [entry](bug-pay-leads-5-11-12.md) |
 | pay lead 10 | The page's speed does not slow a relay that has another limit | Fixed: [entry](bug-j104-new-limits-cut-streams.md) |
-| pay lead 9 | A short probe of a very slow relay cannot be proved | Open ([entry](bug-j42-j43-probers-refunds.md)). Expected to fail: `a_short_probe_of_a_relay_of_300_kbps_gets_a_statement` |
+| pay lead 9 | A short probe of a very slow relay cannot be proved | Fixed: [entry](bug-pay-lead-9-slow-probe-unproved.md) |
+| links 2 | A relay behind NAT redials a resting rendezvous every 2 s | Fixed: [entry](bug-links-2-resting-rendezvous-redialled.md) |
+| keepers 3 | A cut-off relay drops settled epochs from its statement | Fixed: [entry](bug-keepers-3-cut-off-relay-skips-rows.md) |
+| keepers 5 | An upgraded relay keeps undone payouts | Fixed: [entry](bug-keepers-5-undone-rows-under-good-ones.md) |
+| relays lead 1 | A score stops rising before it reaches the link | Fixed: [entry](bug-relays-lead-1-score-stays-low.md) |
 | owners 2 | A relay's statement is frozen or wrong after a declared loss | Fixed: [entry](bug-owners-2-statement-after-a-loss.md) |
 | owners 3 | A restart of the network bonds a node that has left | Fixed: [entry](bug-owners-3-restart-bonds-a-leaver.md) |
 | owners 4 | `relay status` shows no earnings for the last release's relay | Fixed: [entry](bug-owners-4-new-status-old-relay.md) |
@@ -256,7 +260,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | J31 | A client leaves with its credit window unpaid | Open ([entry](bug-n45-credit-window-discount.md)). Expected to fail: `a_client_that_widens_its_window_and_runs_has_paid_for_all_that_it_took` |
 | J32 | Neighbours that take turns cut a score | Open ([entry](bug-l7-neighbours-take-turns.md)). Expected to fail: `one_false_pull_lets_neighbours_that_take_turns_take_nothing_from_a_steady_relay` |
 | J33 | A short pause in a census costs a relay its users | Partly fixed: [entry](bug-j33-paused-in-a-census.md). Left: one epoch, or a block with no repeat to spare. Expected to fail: `an_honest_relay_that_is_paused_for_one_window_is_still_dealt_users` |
-| J34 | A relay's crash or lost disk loses unclaimed receipts | Open ([entry](bug-j34-j35-unclaimed-receipts.md)). Expected to fail: `a_relay_that_is_killed_is_paid_for_its_last_second_though_its_user_never_returns` |
+| J34 | A relay's crash or lost disk loses unclaimed receipts | Partly fixed: [entry](bug-j34-j35-unclaimed-receipts.md). Left: a power cut or a lost disk. Expected to fail: `a_relay_that_loses_power_is_paid_for_its_last_second_though_its_user_never_returns` |
 | J35 | A relay cut off beyond the claim window loses receipts | No fix possible: [entry](bug-j34-j35-unclaimed-receipts.md) |
 | J36 | An overloaded or unmeasured relay's held pay is burned | Partly fixed: [entry](bug-j36-pay-beyond-the-caps.md). Left: a relay that leaves before it is scored. Expected to fail: `a_relay_that_probers_missed_in_an_outage_is_paid_for_those_hours_though_it_soon_leaves` |
 | J37 | A relay with a tiny quota is never paid in full | Partly fixed: [entry](bug-j37-tiny-quota.md). Expected to fail: `users_with_no_other_relay_get_the_full_speed_for_nine_tenths_of_a_quota` |
@@ -313,7 +317,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | J87 | Active probing tells a relay from its cover site | Partly fixed: [entry](bug-j82-censors-and-floods.md). Left: timing and throttling. Expected to fail: `a_long_download_from_the_site_is_no_slower_through_the_relay` |
 | J88 | A false network file takes a wallet's credit | Partly fixed: [entry](bug-j88-false-network-file.md). No fix possible for payments that its user makes on that ledger's word |
 | J89 | Old sightings and forged checks aim a relay's datagrams | Open ([entry](bug-r7-next-hop-reaches-home.md)). Expected to fail: `a_first_hop_sends_nothing_to_an_address_that_its_next_hop_has_left` |
-| J90 | Cheap floods slow a relay, or shut out newcomers | Open ([entry](bug-j82-censors-and-floods.md)) |
+| J90 | Cheap floods slow a relay, or shut out newcomers | Open ([entry](bug-j82-censors-and-floods.md)). Expected to fail: `a_flood_from_a_newcomers_own_address_does_not_push_her_out` |
 | J91 | Mirrors see users, and applications can follow the client round the TUN | Partly fixed: [entry](bug-j91-mirror-round-the-tun.md). Left: mirrors are public, and are called with no disguise. Expected to fail: `a_hello_to_a_mirror_offers_http_as_a_browsers_does` |
 | J92 | The TUN's switch is forgotten; an exit may later be dialled directly | Partly fixed: [entry](bug-j92-tun-switch-forgotten.md). Left: lanes 4. `"auto"` also dials its own exits, by design |
 | J93 | A relay behind NAT can cost a two-hop user an exit | Open ([entry](bug-n102-rendezvous-with-a-new-key.md)). Expected to fail: `a_relay_that_falsely_names_an_exit_as_its_rendezvous_does_not_cost_that_exit` |

@@ -113,7 +113,7 @@ impl Findings {
         move || {
             let draw = scorer.committees().map(Arc::clone);
             let mut scored = scorer.settle(&params, version);
-            let is_patchy = scored.is_patchy();
+            let is_patchy = scored.is_patchy(version);
             let rows = &mut scored.measurements;
             let shares = round.map(|round| round.shares(&params, rows)).unwrap_or_default();
             if let Some((restarted, draw)) = restarted.zip(draw.as_ref()) {

@@ -19,7 +19,7 @@ use crate::short_probe::{self, ShortProbe};
 use crate::state::ChannelUse;
 use crate::timers;
 use crate::trace::pull_window;
-use crate::{PlannedProbe, ProbeNotice, Trace};
+use crate::{PlannedProbe, ProbeNotice, Trace, plan};
 
 /// A relay, and a flow to it from each machine of the selection.
 pub struct ProbeTarget<'a> {
@@ -239,8 +239,15 @@ impl<'a> ProbeTarget<'a> {
             return None;
         }
         let size = self.relay.pull_bytes(params).min(self.affordable());
-        let fetched =
-            self.fetch(round, size, pull_window(params), self.claim_if_slow(params)).await;
+        // With no pause to earn it priority, a pull would find only a user's share of a rise.
+        let may_have_risen =
+            self.relay.pulls > 0 && self.relay.claim.0 / 5 * 4 > self.relay.expected.0;
+        let claim = if may_have_risen && plan::pause_ms(params) == 0 {
+            ClaimWhen::Now
+        } else {
+            self.claim_if_slow(params)
+        };
+        let fetched = self.fetch(round, size, pull_window(params), claim).await;
         match fetched.fault {
             None => Some(fetched.trace.sustained_rate(params, size)),
             Some(Fault::Relay(_)) => Some(Rate::ZERO),

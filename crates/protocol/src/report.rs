@@ -270,6 +270,9 @@ impl Measurement {
                 "A score needs two long downloads, or one that agrees with the short probes."
             }
             Reason::NoCommittee => "The network has too few probers to draw a committee.",
+            Reason::NoQuorum if self.claim_bps == Rate::ZERO => {
+                "The relay claimed no speed, so that probes would not use up its small quota."
+            }
             Reason::NoQuorum => "Too few of the committee's probers reported.",
             Reason::Failed => "Too many of the committee's probers got nothing through the relay.",
             Reason::OpenProbeChannels => {

@@ -114,6 +114,8 @@ impl Default for Config {
 impl Config {
     /// The lowest speed that a relay may have.
     pub(crate) const SLOWEST: Rate = Rate(100_000);
+    /// At this claim probes take 1/75 of what their score pays for, and a first score 1/75 of the least quota.
+    const ON_DEMAND: Rate = Rate::mbps(1);
 
     /// Reads a configuration. Its paths count from its own folder.
     pub fn load(path: &Path) -> Result<Self, FileError> {
@@ -133,15 +135,31 @@ impl Config {
         self.claim().min(cost.claim_for(budget.saturating_sub(cost.overhead)).max(floor))
     }
 
-    /// About what probes take of its quota in a month.
+    /// What it claims while it is owed pay, if its quota is too small for it to be probed in every epoch. In other
+    /// epochs it claims nothing, and from version 3 probers then leave it alone.
+    pub(crate) fn claim_on_demand(&self, params: &Params) -> Option<Rate> {
+        let is_too_small = self.steady_probe_bytes(params).0 > self.quota()?.0 / 10;
+        is_too_small.then(|| self.claim().min(Self::ON_DEMAND))
+    }
+
+    /// About what probes take of its quota in a month in which users take the rest.
     pub(crate) fn monthly_probe_bytes(&self, params: &Params) -> ByteCount {
-        let cost = ProbeCost::of(params);
-        self.claim_within_quota(params).over_ms(cost.payload_ms).saturating_add(cost.overhead)
+        match self.claim_on_demand(params).zip(self.quota()) {
+            Some((claim, quota)) => {
+                probe_rate_at(claim, params).over_ms(quota.0.saturating_mul(8_000) / claim.0.max(1))
+            }
+            None => self.steady_probe_bytes(params),
+        }
+    }
+
+    /// The same, if they come in every epoch.
+    pub(crate) fn steady_probe_bytes(&self, params: &Params) -> ByteCount {
+        ProbeCost::of(params).at(self.claim_within_quota(params))
     }
 
     /// The same, as a mean rate.
     pub(crate) fn probe_rate(&self, params: &Params) -> Rate {
-        Rate(self.monthly_probe_bytes(params).0 / (MONTH_MS / 8_000))
+        probe_rate_at(self.claim_within_quota(params), params)
     }
 
     /// The same with another's speed, quota, hours and pause, which are what can change while a relay runs.
@@ -241,6 +259,11 @@ impl Config {
 
 const MONTH_MS: u64 = 31 * 24 * 3_600_000;
 
+/// The mean rate that probes take of a relay while it has this claim.
+pub(crate) fn probe_rate_at(claim: Rate, params: &Params) -> Rate {
+    Rate(ProbeCost::of(params).at(claim).0 / (MONTH_MS / 8_000))
+}
+
 /// What a month of routine probes costs a relay.
 struct ProbeCost {
     /// Their payload, in time at the claimed rate.
@@ -260,6 +283,10 @@ impl ProbeCost {
             payload_ms: epochs.saturating_mul(params.probe_budget_ms()),
             overhead: ByteCount(probes.saturating_mul(Self::OVERHEAD_PER_PROBE)),
         }
+    }
+
+    fn at(&self, claim: Rate) -> ByteCount {
+        claim.over_ms(self.payload_ms).saturating_add(self.overhead)
     }
 
     /// The claim at which their payload is so large.
@@ -308,9 +335,7 @@ mod tests {
         assert_probes_take_a_tenth(15);
     }
 
-    /// Open: journal/bugs/bug-pay-11-small-quota.md.
     #[test]
-    #[should_panic(expected = "probes take")]
     fn probes_take_a_tenth_of_a_quota_of_5_gb() {
         assert_probes_take_a_tenth(5);
     }

@@ -107,6 +107,14 @@ pub(crate) struct Sources {
     pub blocking: Arc<Blocking>,
 }
 
+impl Sources {
+    /// [`Config::claim_on_demand`], if the ledger runs a version that has it.
+    pub fn claim_on_demand(&self) -> Option<Rate> {
+        self.uplink.latest().filter(|tip| tip.version >= tollgate_protocol::Version::THIRD)?;
+        self.config.borrow().claim_on_demand(self.uplink.network().params())
+    }
+}
+
 impl Overview {
     pub(crate) fn of(relay: &Sources) -> Self {
         relay.earnings.count_carried();
@@ -132,7 +140,7 @@ impl Overview {
             went_back: relay.uplink.went_back(),
             era: relay.uplink.network().era(),
             rivals: relay.uplink.network().rivals(),
-            claim_bps: *relay.claim.borrow(),
+            claim_bps: status.claim_on_demand.unwrap_or(*relay.claim.borrow()),
             limit_bps: relay.scheduler.limit(),
             score_bps: latest.as_ref().and_then(|record| record.payout?.capacity_bps),
             traffic_bps: relay.traffic.lock().iter().copied().collect(),
@@ -235,11 +243,23 @@ impl Overview {
     }
 
     /// Settings that do not have the effect that they seem to.
-    fn add_settings_notices(&mut self, Sources { config, uplink, .. }: &Sources) {
+    fn add_settings_notices(&mut self, relay: &Sources) {
+        let Sources { config, uplink, .. } = relay;
         let config = config.borrow().clone();
         let claim = config.claim_within_quota(uplink.network().params());
-        let probes = config.monthly_probe_bytes(uplink.network().params());
-        if config.quota().is_some_and(|quota| probes.0 > quota.0 / 10) {
+        let probes = config.steady_probe_bytes(uplink.network().params());
+        if let Some(claim) = relay.claim_on_demand() {
+            let what = format!(
+                "The relay claims {claim}, and only while it is owed pay, so that probes take no more \
+                 than a tenth of its quota: about {}.",
+                config.monthly_probe_bytes(uplink.network().params())
+            );
+            self.add_notice(
+                false,
+                what,
+                "With a larger `monthly_quota_gb` it is scored in every epoch.",
+            );
+        } else if config.quota().is_some_and(|quota| probes.0 > quota.0 / 10) {
             let what = format!(
                 "The relay claims {claim}, and probes still take about {probes} a month, which is \
                  over a tenth of its quota."

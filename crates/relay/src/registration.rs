@@ -86,7 +86,7 @@ pub(crate) async fn run(
             _ = status.wait_for(|status| status.drain_reason.is_none()) => {}
             () = registrar.watch_for_departure(log) => {}
         }
-        let claimed = *claim.borrow();
+        let claimed = status.borrow().claim_on_demand.unwrap_or(*claim.borrow());
         let error = registrar.renew(claimed).await.err();
         let is_done = error.is_none();
         let is_unanswered = matches!(error, Some(RegistrationError::NoLedger(_)));

@@ -33,6 +33,7 @@ use crate::settle::Earnings;
 use crate::settle::claimed::Claimed;
 use crate::settle::claims::{Books, Claimer};
 use crate::settle::payouts::Payouts;
+use crate::settle::recent::Recent;
 use crate::settle::store::Store;
 use crate::status::{self, Status};
 use crate::tasks::Tasks;
@@ -181,7 +182,7 @@ pub fn start_with(
         traffic,
         status.clone(),
     ));
-    tasks.spawn(crate::settle::quota::pace(sources.clone()));
+    tasks.spawn(crate::settle::quota::pace(sources.clone(), status.clone()));
     tasks.spawn(maintenance::expire_channels(uplink.clone(), sessions.clone()));
     tasks.spawn(maintenance::follow_ledger(
         id,
@@ -337,6 +338,9 @@ impl Relay {
         earnings.count_carried();
         self.disk_done.cancel();
         let saved = self.disk.await.ok().flatten().unwrap_or(Ok(()));
+        if saved.is_ok() {
+            Recent::new(&self.config.borrow().data).clear();
+        }
         self.mapper.release().await;
         saved
     }
@@ -379,7 +383,11 @@ fn assemble_server(
         tasks: tasks.clone(),
         running: Default::default(),
     };
+    let recent = Recent::new(&config.data);
+    recent.begin_file();
+    tasks.spawn(recent.clone().rotate());
     let control = Control {
+        recent,
         key: key.clone(),
         uplink: uplink.clone(),
         status: status.subscribe(),

@@ -1,6 +1,7 @@
 //! Whether a relay is working, and whether it can reach the ledger.
 
 use tokio::sync::watch;
+use tollgate_protocol::Rate;
 
 use crate::DrainReason;
 
@@ -17,6 +18,8 @@ pub(crate) struct Status {
     pub is_ledger_reachable: bool,
     /// A write to the data folder has failed, and none is tried any more.
     pub has_disk_failed: bool,
+    /// What it claims just now in place of its usual claim, if it is [probed on demand](crate::settle::quota).
+    pub claim_on_demand: Option<Rate>,
 }
 
 /// Changes the status, and wakes its watchers if that made a difference.

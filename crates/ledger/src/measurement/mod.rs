@@ -67,10 +67,14 @@ struct StoredReport {
 
 impl Scored {
     /// Whether over a fifth of the scores are withheld for want of reports.
-    pub fn is_patchy(&self) -> bool {
+    pub fn is_patchy(&self, version: Version) -> bool {
         let unheard =
             |row: &&Measurement| matches!(row.reason, Reason::NoCommittee | Reason::NoQuorum);
-        5 * self.measurements.iter().filter(unheard).count() > self.measurements.len()
+        let due = self
+            .measurements
+            .iter()
+            .filter(|row| !roster::asks_for_no_probes(row.claim_bps, version));
+        5 * due.clone().filter(unheard).count() > due.count()
     }
 }
 
@@ -267,7 +271,7 @@ impl Scorer {
         let mut records = Vec::with_capacity(results.len());
         let mut scores = Vec::with_capacity(results.len());
         for ((row, history), relay) in results.into_iter().zip(&roster.relays) {
-            let record = RelayRecord::after(&row, relay.tag, history, self.records.get(&row.relay));
+            let record = RelayRecord::after(&row, relay, history, self.records.get(&row.relay));
             // An empty pull took a prober's time too. But a stranger must not spend a prefix's budget.
             if record.is_known_in(relay.tag) {
                 pulled.extend(ordered_pulls(&row, relay).map(|place| (relay.tag, place)));

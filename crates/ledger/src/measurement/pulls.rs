@@ -171,7 +171,9 @@ pub(super) fn wanted(
         return Wanted::Urgent(QUORUM);
     }
     // Pulls ask only for the claim, so they say nothing of a higher one, however small the step.
-    if version >= Version::THIRD && now == claim && claim.0 / 20 * 19 > then.max(sustained).0 {
+    // Nor do they say what lies beyond the roster's ceiling, to which they and their probes were then both cut.
+    let were_cut = now == claim || then == sustained;
+    if version >= Version::THIRD && were_cut && now.0 / 20 * 19 > then.max(sustained).0 {
         return Wanted::Check(QUORUM);
     }
     // Short probes have lowered the score already, but they read a slow link high. If some failed, the

@@ -50,7 +50,7 @@ impl RelayRecord {
 
     pub fn after(
         row: &Measurement,
-        tag: AddressTag,
+        &RosterRelay { tag, barred: is_barred, .. }: &RosterRelay,
         history: ScoreHistory,
         before: Option<&Self>,
     ) -> Self {
@@ -59,7 +59,6 @@ impl RelayRecord {
             _ => 0,
         };
         // A relay can choose to be barred, so that must wipe out nothing that would order a pull.
-        let is_barred = row.reason == Reason::OpenProbeChannels;
         let is_unheard = is_barred || matches!(row.reason, Reason::NoQuorum | Reason::NoCommittee);
         let has_answered = !is_unheard && row.reason != Reason::Failed;
         let answered =
@@ -113,6 +112,11 @@ impl RelayRecord {
     }
 }
 
+/// Whether a relay with this claim is left alone. It could have no score, and may have no quota to spare.
+pub(super) fn asks_for_no_probes(claim: Rate, version: Version) -> bool {
+    claim == Rate::ZERO && version >= Version::THIRD
+}
+
 pub(super) fn fill_in(
     params: &Params,
     version: Version,
@@ -129,6 +133,7 @@ pub(super) fn fill_in(
     parallel::map(relays, |&(mut relay)| {
         let record = record(&relay);
         relay.claim = relay.claim.min(FASTEST);
+        relay.barred |= asks_for_no_probes(relay.claim, version);
         // A pull takes the links of a whole prefix, and anyone can register under any tag. So only
         // a relay that has answered there orders one, or one that has the prefix to itself.
         let is_occupied = occupied.contains(&relay.tag);

@@ -20,6 +20,7 @@ use tollgate_protocol::{
 };
 
 use super::pulls::{self, majority};
+use super::roster::asks_for_no_probes;
 
 /// A tenth of the probers may lie, which is 2.7 of the 27 probes in three epochs.
 const FORGIVEN_FAILURES: u64 = 2;
@@ -151,7 +152,13 @@ fn unscored(
         tickets: evidence.tickets,
         sustained_bps: pulls::sustained(&evidence.before, version),
         capacity_bps: None,
-        reason: if relay.barred { Reason::OpenProbeChannels } else { Reason::NoCommittee },
+        reason: if asks_for_no_probes(relay.claim, version) {
+            Reason::NoQuorum
+        } else if relay.barred {
+            Reason::OpenProbeChannels
+        } else {
+            Reason::NoCommittee
+        },
         claim_bps: relay.claim,
         before: evidence.before,
         open_probe_channels: Vec::new(),
@@ -182,7 +189,7 @@ fn score(
     let mut history = row.before.clone();
     note_prefix_pulls(&mut history, &row, relay, prefix_pulls);
     let places = row.committee.len();
-    if places == 0 || row.reason == Reason::OpenProbeChannels {
+    if places == 0 || relay.barred {
         return (row, history);
     }
     // No honest prober reports a higher figure.

@@ -94,7 +94,7 @@ impl Part {
 
     /// The relays at which the prober holds places, and which are where their tags say.
     async fn duties(&self, roster: &Roster) -> Result<Vec<Duty>, CallError> {
-        let ids = roster.relays.iter().map(|relay| relay.id);
+        let ids = roster.relays.iter().filter(|relay| relay.claim.0 > 0).map(|relay| relay.id);
         let drawn = Vec::from_iter(ids.filter(|&id| !self.ticket.places(id).is_empty()));
         let mut listed = self.prober.locate(roster.epoch, &drawn).await?;
         let mut duties = Vec::new();

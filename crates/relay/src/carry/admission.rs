@@ -225,4 +225,16 @@ mod tests {
         let newcomer = admission.enter([198, 51, 100, 1].into());
         assert!(newcomer.make_room(now + Admission::IDLE), "the newcomer was shut out");
     }
+
+    /// Open: journal/bugs/bug-j82-censors-and-floods.md.
+    #[test]
+    #[should_panic(expected = "the newcomer was pushed out")]
+    fn a_flood_from_a_newcomers_own_address_does_not_push_her_out() {
+        let budget = Budget::within(1 << 16, 8);
+        let admission = Arc::new(Admission::new(&budget));
+        let enter = || admission.enter([192, 0, 2, 1].into());
+        let newcomer = enter();
+        let _flood = Vec::from_iter(std::iter::repeat_with(enter).take(budget.unpaid));
+        assert!(!newcomer.evicted.is_cancelled(), "the newcomer was pushed out");
+    }
 }

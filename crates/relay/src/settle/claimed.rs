@@ -120,7 +120,7 @@ fn read(path: &Path) -> Result<Vec<Receipt>, FileError> {
     }
 }
 
-fn highest(receipts: impl Iterator<Item = Receipt>) -> Vec<Receipt> {
+pub(super) fn highest(receipts: impl Iterator<Item = Receipt>) -> Vec<Receipt> {
     let mut by_channel = BTreeMap::new();
     for receipt in receipts {
         let kept = by_channel.entry(receipt.channel).or_insert(receipt);

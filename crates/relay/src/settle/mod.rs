@@ -8,6 +8,7 @@ mod earnings;
 mod format1;
 pub(crate) mod payouts;
 pub(crate) mod quota;
+pub(crate) mod recent;
 mod settled;
 mod statement;
 pub(crate) mod store;

@@ -2,37 +2,52 @@
 //!
 //! While it is *paying off*, a relay tells clients that it is draining, so those with another relay move there.
 //! It still serves probes, and slowly serves users who stay.
+//!
+//! Probes' handshakes alone would take over a tenth of a small quota. Such a relay is *probed on demand*: it claims a
+//! speed only while its spare cap does not cover what it is owed.
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use tokio::sync::watch;
 use tokio::time::sleep;
 use tollgate_protocol::{ByteCount, Rate};
 
+use crate::config::probe_rate_at;
 use crate::overview::Sources;
 use crate::schedule::Limits;
+use crate::status::{self, Status};
 
 const TICK: Duration = Duration::from_secs(1);
 
 /// Has the relay pay off whenever the rest of the quota is needed to stay measured until the relay is paid.
-pub(crate) async fn pace(relay: Arc<Sources>) {
+pub(crate) async fn pace(relay: Arc<Sources>, status: watch::Sender<Status>) {
     loop {
         let config = relay.config.borrow().clone();
-        if config.quota().is_none() && !relay.scheduler.is_paying_off() {
+        let is_sparing =
+            relay.scheduler.is_paying_off() || status.borrow().claim_on_demand.is_some();
+        if config.quota().is_none() && !is_sparing {
             sleep(TICK).await;
             continue;
         }
         relay.earnings.count_carried();
         let (statement, row, used) = relay.sessions.with(|sessions| {
             let accounts = relay.earnings.accounts.lock();
-            let row = accounts.epochs().back().and_then(|record| record.payout);
+            let row = accounts.epochs().iter().rev().find_map(|record| record.payout);
             (accounts.statement(&sessions.claims), row, accounts.carried_this_month())
         });
         let unpaid = statement.unsaved_bytes + statement.settling_bytes + statement.held_bytes;
-        let uncovered =
-            unpaid.saturating_sub(row.map_or(ByteCount::ZERO, |row| row.spare_cap_bytes));
-        let rate = row.and_then(|row| row.capacity_bps).unwrap_or(*relay.claim.borrow());
-        let needed = reserve(uncovered, rate, config.probe_rate(relay.uplink.network().params()));
+        let spare_cap = row.map_or(ByteCount::ZERO, |row| row.spare_cap_bytes);
+        let on_demand = relay.claim_on_demand();
+        let claim = on_demand.map(|claim| if unpaid < spare_cap { Rate::ZERO } else { claim });
+        status::change(&status, |status| status.claim_on_demand = claim);
+
+        let params = relay.uplink.network().params();
+        let rate =
+            row.and_then(|row| row.capacity_bps).or(on_demand).unwrap_or(*relay.claim.borrow());
+        let probes =
+            on_demand.map_or(config.probe_rate(params), |claim| probe_rate_at(claim, params));
+        let needed = reserve(unpaid.saturating_sub(spare_cap), rate, probes);
         let left = config.quota().map(|quota| quota.saturating_sub(used));
         relay.scheduler.change_limits(|limits| {
             let was_short = limits.paying_off.is_some();

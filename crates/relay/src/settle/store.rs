@@ -1,4 +1,4 @@
-//! A relay's data folder: three files, each replaced whole, and the [`Claimed`] receipts.
+//! A relay's data folder: three files, each replaced whole, and the [`Claimed`] and [`Recent`] receipts.
 //!
 //! `receipts` is the only one that holds money. It has just the unacknowledged receipts, so it is
 //! small enough to write every second. `channels` and `accounts` are written when receipts have been
@@ -20,6 +20,7 @@ use tollgate_session::relay::StoredChannel;
 
 use super::claimed::Claimed;
 use super::format1::OldAccounts;
+use super::recent::Recent;
 use super::{Accounts, Unsaved};
 
 const FORMAT: u32 = 8;
@@ -44,16 +45,34 @@ pub(crate) struct Archive {
 impl Archive {
     /// Any of these may be unacknowledged, and claiming one twice does no harm.
     fn receipts(&self) -> Vec<Unsaved> {
-        let since = self.checkpoint.map(|checkpoint| checkpoint.epoch).unwrap_or_default();
-        let bytes = ByteCount::ZERO;
-        let claim = |receipt: Receipt| Unsaved {
+        self.channels.iter().filter_map(|kept| Some(self.claim(kept.receipt?))).collect()
+    }
+
+    /// Adds to what is `unsaved` those of the `recent` receipts that came after the last write.
+    fn with_recent(&self, unsaved: Vec<Unsaved>, recent: Vec<Receipt>) -> Vec<Unsaved> {
+        let kept = self.channels.iter().filter_map(|kept| kept.receipt);
+        let kept = BTreeMap::from_iter(kept.map(|receipt| (receipt.channel, receipt.total)));
+        let mut claims =
+            BTreeMap::from_iter(unsaved.into_iter().map(|claim| (claim.channel, claim)));
+        for receipt in recent {
+            if kept.get(&receipt.channel) < Some(&receipt.total) {
+                let claim = claims.entry(receipt.channel).or_insert(self.claim(receipt));
+                claim.receipt =
+                    claim.receipt.filter(|held| held.total > receipt.total).or(Some(receipt));
+            }
+        }
+        claims.into_values().collect()
+    }
+
+    /// It counts for no bytes, so the accounts take those from the ledger's rows.
+    fn claim(&self, receipt: Receipt) -> Unsaved {
+        Unsaved {
             channel: receipt.channel,
             receipt: Some(receipt),
-            bytes,
-            since,
+            bytes: ByteCount::ZERO,
+            since: self.checkpoint.map(|checkpoint| checkpoint.epoch).unwrap_or_default(),
             close: false,
-        };
-        self.channels.iter().filter_map(|kept| kept.receipt).map(claim).collect()
+        }
     }
 }
 
@@ -85,6 +104,7 @@ impl Store {
             None => (copy.0, archive.receipts()),
         };
         store.serial = serial;
+        let unsaved = archive.with_recent(unsaved, Recent::new(folder).read(owner.0));
         Ok((store, unsaved, archive))
     }
 

@@ -1,0 +1,11 @@
+# relays lead 1: A score stops rising before it reaches the link
+
+**Fixed.**
+
+- **Found by** an outside test.
+- **How it showed.** An owner raised her relay from 0.5 to 10 Mbps. Eight epochs later an idle relay scored 8.0, and a busy one 3.7.
+- **Cause.** Two. No figure is over 4 times the expected rate, and a further rise of under 1/4 ordered no pulls: so a newcomer of 240 Mbps also stayed at 200. And an epoch under 16 s has no room for the pause that earns a probe priority. A user's share confirmed the expected rate, so the pull never claimed priority, and measured that share.
+- **Fix.** From version 3, pulls that were cut to the ceiling are repeated once short probes read 1/20 more. In an epoch with no pause, an ordered pull that may find a rise claims priority at once. Such pulls are public anyway.
+- **Tests.** `a_link_that_is_a_little_faster_than_its_first_pulls_could_show_is_pulled_once_more`, `a_burst_above_a_rate_that_just_fills_the_first_pulls…`, `in_short_epochs_a_busy_relay_that_raises_its_claim_scores_more_than_a_users_share`.
+- **Cost.** Three more pulls, once, for such a relay.
+- **Rejected, and wrong guesses.** The first guess was that empty pulls had spent the prefix's budget. The rows showed that none were wanted. The second was the scheduler's brake on a relay that is over its cap, but 3.3 Mbps was simply a third of the link.
