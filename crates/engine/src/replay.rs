@@ -7,6 +7,7 @@ use commonware_cryptography::Digestible;
 use tollgate_protocol::{Digest, Network, ValidatorId};
 
 use crate::block::Framed;
+use crate::consensus::copies::{self, BlockCopy};
 use crate::consensus::salvage::Salvage;
 use crate::{Block, EngineState, Founding, StartError};
 
@@ -26,7 +27,15 @@ impl Replay {
         resume: Option<EngineState>,
         folder: &Path,
     ) -> Result<Self, StartError> {
-        let position = EngineState::resume(network, founding, resume)?;
+        Self::after(network, EngineState::resume(network, founding, resume)?, folder)
+    }
+
+    /// The same from a certified snapshot's engine state, which needs no founding file.
+    pub fn after(
+        network: &Network,
+        position: EngineState,
+        folder: &Path,
+    ) -> Result<Self, StartError> {
         let salvage = Salvage::read(folder, position.height() + 1)
             .map_err(|error| StartError::UnreadableLog(error.to_string()))?;
         let mut blocks = VecDeque::new();
@@ -42,6 +51,17 @@ impl Replay {
         }
         let incomplete = is_short.then(|| Salvage::blocks_folder(folder));
         Ok(Self { network: network.clone(), position, blocks, incomplete })
+    }
+
+    /// If it has no block left, takes those of these copies that lead on from it, and are proved final.
+    pub fn extend(&mut self, copies: &[BlockCopy]) {
+        let Self { network, position, blocks, .. } = self;
+        if blocks.is_empty() {
+            let check =
+                |votes, last: &Framed| position.check_finalization(network.log(), votes, last);
+            let proved = copies::proved(position, copies, check).flat_map(|(way, _)| way);
+            blocks.extend(proved.map(|(_, framed)| framed));
+        }
     }
 
     /// The folder that lacks the block after this replay's last, if the disk shows that the log went on.

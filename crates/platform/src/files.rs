@@ -170,6 +170,11 @@ pub fn rename(from: &Path, to: &Path) -> io::Result<()> {
     })
 }
 
+/// Makes a hard link. Root follows links as in [`open`].
+pub fn link(from: &Path, to: &Path) -> io::Result<()> {
+    in_folder(from, |from| in_folder(to, |to| fs::hard_link(from, to)))
+}
+
 /// Deletes a file. Root follows links as in [`open`].
 pub fn remove(path: &Path) -> io::Result<()> {
     in_folder(path, |name| fs::remove_file(name))

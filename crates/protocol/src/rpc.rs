@@ -103,6 +103,8 @@ message! {
         ReturnCopies(Box<Signed<crate::ReturnedCopies>>),
         /// Whether a pass would show any relay. From version 3.
         HasRelays,
+        /// Gives back copies of the log that the last restart ended. With no piece, it asks for a `Behind`.
+        ReturnEndedLog(Option<Box<Signed<crate::ReturnedCopies>>>),
     }
 
     /// What a validator answers. The variants follow those of [`Request`].

@@ -170,6 +170,7 @@ impl Validator {
         let validator = Arc::new(Self {
             write_offs: WriteOffs::open(context.clone(), peers.clone(), store),
             heads: Heads::start(context.clone(), peers.clone(), mempool.clone()),
+            ended_log: Default::default(),
             grace: Grace::start(&context, admission.clone(), mempool.clone()),
             draws: Draws::start(&context, admission.clone()),
             directory: DirectoryService::start(context.clone(), archive.clone(), workers),

@@ -1,6 +1,7 @@
 //! A validator on a real machine: its configuration file, and starting it.
 
 use std::fs::{self, File};
+use std::io::BufReader;
 use std::mem::ManuallyDrop;
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
@@ -26,11 +27,13 @@ use crate::admission::rate_limits::RateLimits;
 use crate::api::server;
 use crate::assembly::{Setup, newest_sound, resume_from};
 use crate::context::Versions;
-use crate::execution::restart::{self, ExportError, Handover, InitialState};
+use crate::execution::export::{self, ExportError};
+use crate::execution::rebuild::Rebuild;
+use crate::execution::restart::{Handover, InitialState};
 use crate::head::appointment::WitnessChoice;
 use crate::head::hearing::{Hearing, Prior, REMEMBERED_FILE};
 use crate::signing::validator_list;
-use crate::storage::disk::{Disk, Folder};
+use crate::storage::disk::{Disk, FOUNDING_FILE, Folder};
 use crate::storage::eras;
 use crate::storage::snapshot::OtherRelease;
 use crate::sync::epochs::History;
@@ -227,6 +230,13 @@ impl Config {
         Ok(InitialState::inherit(network, file)?)
     }
 
+    /// The head of the handover that this network's last restart names.
+    fn handover(&self, network: &Network) -> Option<Handover> {
+        let file = File::open(self.genesis_snapshot.as_ref()?).ok()?;
+        let handover = Handover::read(&mut BufReader::new(file)).ok()?;
+        (handover.digest() == network.origin().restart?.handover).then_some(handover)
+    }
+
     fn open_data(&self, network: &Network) -> Result<Folder, StartError> {
         let folder = Folder::open(network, &self.data)?;
         if tollgate_engine::is_of_another_format(&folder.path(ENGINE)) {
@@ -258,7 +268,7 @@ pub fn export(config: &Config, to: &Path, declares_loss: bool) -> Result<Handove
     let log = Replay::open(&network, &config.founding()?, resume, &engine_folder)?;
     let log = (log, head_state.unwrap_or_default());
     let (handover, ledger) =
-        restart::export(&network, &disk, origin, log, config.history, declares_loss)?;
+        export::export(&network, &disk, origin, log, config.history, declares_loss)?;
     let write = || {
         let file = File::create_new(to)?;
         handover.write(&ledger, &file)?;
@@ -326,8 +336,14 @@ pub fn start(config: &Config, hooks: Hooks) -> Result<Handle, StartError> {
         return Err(tollgate_engine::StartError::WrongFounding.into());
     }
     disk.claim(&network);
+    if !disk.exists(FOUNDING_FILE) {
+        disk.write(FOUNDING_FILE, &founding.to_bytes());
+    }
     let log = network.log();
     let engine_folder = ReservedFolder::take(&disk.path(ENGINE))?;
+    let rebuild = Rebuild::prepare(&network, &config.data, || config.handover(&network));
+    let rebuild =
+        rebuild.inspect_err(|error| tracing::error!("the old log cannot be replayed: {error}"));
     let setup = Setup {
         network: network.clone(),
         key: identity.clone(),
@@ -382,6 +398,9 @@ pub fn start(config: &Config, hooks: Hooks) -> Result<Handle, StartError> {
         validator.clone(),
     ));
     validator.context.spawn(validator_list::show_to_absent(validator.clone()));
+    if let Ok(Some(rebuild)) = rebuild {
+        validator.context.spawn(rebuild.run(validator.clone()));
+    }
     let engine_folder = ManuallyDrop::new(engine_folder);
     Ok(Handle { validator, api, host, log, engine_folder, _folder: folder })
 }

@@ -48,7 +48,8 @@ pub use config::{
     Config, Handle, Hooks, StartError, Stopped, Wrapper, export, has_voted, remembered, start,
 };
 pub use context::Versions;
-pub use execution::restart::{ExportError, Handover, InitialState, Shortfall};
+pub use execution::export::{ExportError, Shortfall};
+pub use execution::restart::{Handover, InitialState};
 pub use head::appointment::WitnessChoice;
 pub use head::hearing::Prior;
 pub use standing::Standing;

@@ -16,6 +16,7 @@ use crate::admission::read_barrier::ReadBarrier;
 use crate::admission::service::Admission;
 use crate::context::Context;
 use crate::execution::beacon::Draws;
+use crate::execution::rebuild::EndedLog;
 use crate::execution::write_off::WriteOffs;
 use crate::head::chain::Chain;
 use crate::head::service::Heads;
@@ -49,6 +50,7 @@ pub struct Validator {
     pub(crate) snapshots: Arc<Snapshots>,
     pub(crate) write_offs: Arc<WriteOffs>,
     pub(crate) heads: Arc<Heads>,
+    pub(crate) ended_log: EndedLog,
     pub(crate) draws: Arc<Draws>,
     pub(crate) directory: Arc<DirectoryService>,
     pub(crate) blocking: Arc<Blocking>,

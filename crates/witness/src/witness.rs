@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::JoinHandle;
@@ -19,7 +19,7 @@ use tollgate_protocol::{
 use tollgate_uplink::{CallError, Route, Uplink, exchange};
 use tollgate_web::ListenError;
 
-use crate::copies::give_back;
+use crate::copies::{give_back, send_in_pieces};
 use crate::journal::{self, Journal};
 use crate::record::{Entry, Record};
 use crate::status::{Answer, Status, View};
@@ -156,13 +156,14 @@ impl Shared {
                     requests.push(self.attend(route.clone(), validator, place == 0));
                 }
             }
+            let returns = join_all(routes.iter().map(|route| self.return_ended_log(&**route)));
             let changed = async {
                 while Arc::ptr_eq(&routes, &self.uplink.routes()) {
                     sleep(REVIEW_EVERY).await;
                 }
             };
             tokio::select! {
-                _ = join_all(requests), if !routes.is_empty() => {}
+                _ = join(join_all(requests), returns), if !routes.is_empty() => {}
                 () = changed => {}
             }
         }
@@ -217,14 +218,36 @@ impl Shared {
     /// Gives a validator the copies from this height on. If it takes none in pieces, as before protocol 3, they are
     /// returned for the next testimony.
     async fn return_copies(&self, to: (ValidatorId, u128), first: u64) -> Vec<Vec<u8>> {
-        let data = self.data.clone();
-        let log = self.log;
-        let read = tokio::task::spawn_blocking(move || journal::read_copies(&data, log, first));
-        let copies = read.await.expect("it does not panic");
+        let copies = self.read_copies(self.log, first).await;
         let network = self.uplink.network().id();
         let ask = |request| self.ask(to.0, request);
         let is_done = copies.is_empty() || give_back(network, &self.key, to, &copies, ask).await;
         if is_done { Vec::new() } else { copies }
+    }
+
+    /// Serves a validator whose disk is from before the last restart.
+    async fn return_ended_log(&self, route: &dyn Route) -> Option<()> {
+        let ended = self.uplink.network().before_restart()?;
+        let validator = route.validator()?;
+        let send = |piece| self.ask(validator, Request::ReturnEndedLog(piece));
+        loop {
+            let mut pause = REVIEW_EVERY;
+            if let Some(Response::Behind(Some(first))) = send(None).await {
+                let copies = self.read_copies(ended.log(), first).await;
+                if !copies.is_empty() {
+                    let send = |piece| send(Some(piece));
+                    send_in_pieces(ended.id(), &self.key, (validator, 0), &copies, send).await;
+                    pause = PAUSE;
+                }
+            }
+            sleep(pause).await;
+        }
+    }
+
+    async fn read_copies(&self, log: NetworkId, first: u64) -> Vec<Vec<u8>> {
+        let data = self.data.clone();
+        let read = tokio::task::spawn_blocking(move || journal::read_copies(&data, log, first));
+        read.await.expect("it does not panic")
     }
 
     async fn ask(&self, validator: ValidatorId, request: Request) -> Option<Response> {

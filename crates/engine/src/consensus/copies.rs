@@ -7,15 +7,14 @@ use commonware_codec::{Decode, DecodeExt, Encode};
 use commonware_consensus::simplex::types::Activity;
 use commonware_consensus::types::Height;
 use commonware_consensus::{Epochable, Reporter};
-use commonware_cryptography::certificate::Provider;
-use commonware_cryptography::{Digested, Digestible};
+use commonware_cryptography::{Digested, Digestible, blake3};
 use commonware_parallel::Sequential;
-use tollgate_protocol::Timestamp;
+use tollgate_protocol::{NetworkId, Timestamp};
 
-use super::Finalization;
 use super::archive::Committees;
+use super::{Finalization, Scheme};
 use crate::block::Framed;
-use crate::{Block, Engine, MAX_VALIDATORS};
+use crate::{Block, Engine, EngineState, MAX_VALIDATORS};
 
 /// A final block, or the votes that made it so, or both.
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
@@ -32,7 +31,7 @@ pub struct CopiedBlock {
     pub height: u64,
     /// When it was proposed.
     pub time: Timestamp,
-    digest: commonware_cryptography::blake3::Digest,
+    digest: blake3::Digest,
 }
 
 impl BlockCopy {
@@ -81,25 +80,12 @@ impl Engine {
         let mut restored = Vec::new();
         let Some(mut marshal) = self.0.marshal.get() else { return restored };
         let at = self.0.position.get();
-        let mut parent = at.digest();
-        let decoded = copies.iter().filter_map(|copy| Framed::decode(copy.block.clone()).ok());
-        let later = decoded.filter(|framed| framed.block.height > at.height());
-        let blocks = BTreeMap::from_iter(later.map(|framed| (framed.digest(), framed)));
         let committees = Committees(self.0.clone());
-        for votes in copies.into_iter().filter_map(|copy| copy.finalization) {
-            let claimed = Finalization::decode_cfg(votes.clone(), &MAX_VALIDATORS).ok();
-            let last = claimed.and_then(|claimed| blocks.get(&claimed.proposal.payload));
-            let reached = at.height() + restored.len() as u64;
-            let ancestors = std::iter::successors(last, |framed| blocks.get(&framed.parent));
-            let way = Vec::from_iter(ancestors.take_while(|framed| framed.block.height > reached));
-            if way.last().is_none_or(|first| first.parent != parent) {
-                continue;
-            }
-            let Some(finalization) = committees.check(votes, way[0]) else { continue };
-            for framed in way.into_iter().rev() {
-                parent = framed.digest();
+        let check = |votes, last: &Framed| committees.check(votes, last);
+        for (way, finalization) in proved(&at, &copies, check) {
+            for (digest, framed) in way {
                 restored.push(framed.block.clone());
-                let block = Digested::precomputed(framed.clone(), parent);
+                let block = Digested::precomputed(framed, digest);
                 if !marshal.verified(finalization.round(), block).await {
                     return restored;
                 }
@@ -113,10 +99,49 @@ impl Engine {
 impl Committees {
     /// Decodes a finalization, if it is a known committee's for this block.
     pub(super) fn check(&self, finalization: Vec<u8>, framed: &Framed) -> Option<Finalization> {
-        let finalization = Finalization::decode_cfg(finalization, &MAX_VALIDATORS).ok()?;
-        let committee = self.scoped(finalization.epoch())?;
+        self.0.position.get().check_finalization(self.0.log, finalization, framed)
+    }
+}
+
+impl EngineState {
+    /// Decodes a finalization, if it is this term's or the last one's committee's for this block.
+    pub(crate) fn check_finalization(
+        &self,
+        log: NetworkId,
+        votes: Vec<u8>,
+        framed: &Framed,
+    ) -> Option<Finalization> {
+        let finalization = Finalization::decode_cfg(votes, &MAX_VALIDATORS).ok()?;
+        let scheme = Scheme::verifier(log, self.committee_of(finalization.epoch().get())?);
         let is_sound = finalization.proposal.payload == framed.digest()
-            && finalization.verify(&mut rand::rng(), &committee, &Sequential);
+            && finalization.verify(&mut rand::rng(), &scheme, &Sequential);
         is_sound.then_some(finalization)
     }
+}
+
+/// The blocks among these copies that lead on from `at`, oldest first, in runs that each end with one that passes `check`.
+pub(crate) fn proved(
+    at: &EngineState,
+    copies: &[BlockCopy],
+    check: impl Fn(Vec<u8>, &Framed) -> Option<Finalization>,
+) -> impl Iterator<Item = (Vec<(blake3::Digest, Framed)>, Finalization)> {
+    let mut parent = at.digest();
+    let mut reached = at.height();
+    let decoded = copies.iter().filter_map(|copy| Framed::decode(copy.block.clone()).ok());
+    let later = decoded.filter(|framed| framed.block.height > at.height());
+    let blocks = BTreeMap::from_iter(later.map(|framed| (framed.digest(), framed)));
+    let finalizations = Vec::from_iter(copies.iter().filter_map(|copy| copy.finalization.clone()));
+    finalizations.into_iter().filter_map(move |votes| {
+        let claimed = Finalization::decode_cfg(votes.clone(), &MAX_VALIDATORS).ok()?;
+        let last = blocks.get_key_value(&claimed.proposal.payload);
+        let ancestors =
+            std::iter::successors(last, |(_, framed)| blocks.get_key_value(&framed.parent));
+        let way = Vec::from_iter(ancestors.take_while(|(_, framed)| framed.block.height > reached));
+        way.last().filter(|(_, first)| first.parent == parent)?;
+        let finalization = check(votes, way[0].1)?;
+        parent = *way[0].0;
+        reached += way.len() as u64;
+        let way = way.into_iter().rev().map(|(digest, framed)| (*digest, framed.clone()));
+        Some((way.collect(), finalization))
+    })
 }

@@ -13,7 +13,7 @@
 
 mod archive;
 mod builder;
-mod copies;
+pub(crate) mod copies;
 mod gossip;
 mod guard;
 mod limits;

@@ -346,6 +346,7 @@ fn requests(examples: &Examples) -> Vec<Request> {
         Request::Withdraw(examples.withdrawal()),
         Request::Mirrors,
         Request::HasRelays,
+        Request::ReturnEndedLog(None),
         Request::ReportBlocking(examples.blocking_report()),
         Request::CopyPart(Digest([17; 32])),
         Request::ReturnCopies(examples.sign(&examples.relay, returned_copies(examples)).into()),

@@ -135,6 +135,9 @@ impl Validator {
             Request::Testify(testimony) => Box::pin(self.heads.take_testimony(&testimony)).await?,
             Request::CopyPart(digest) => Box::pin(self.heads.copy_part(digest)).await?,
             Request::ReturnCopies(piece) => Box::pin(self.heads.take_copies(&piece)).await?,
+            Request::ReturnEndedLog(piece) => {
+                self.ended_log.take(&self.context, piece.as_deref())?
+            }
             Request::Tip => Response::Tip(self.certifier.newest().await),
             Request::Clock => Response::Clock(self.context.host.now()),
             Request::Submit(sent) => {
@@ -422,6 +425,7 @@ fn service(request: &Request) -> Service {
         | Request::Testify(_)
         | Request::CopyPart(_)
         | Request::ReturnCopies(_)
+        | Request::ReturnEndedLog(_)
         | Request::Eras(_)
         | Request::ShowEras(_) => Service::Recovery,
         Request::Sighting(_) => Service::Sightings,

@@ -3,6 +3,9 @@
 pub mod beacon;
 pub mod era;
 pub mod executor;
+pub mod export;
+pub mod rebuild;
+pub mod replay;
 pub mod restart;
 pub mod uncertified;
 pub mod write_off;

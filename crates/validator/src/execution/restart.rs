@@ -2,44 +2,29 @@
 //!
 //! A validator signs a checkpoint only when that block and its batches are on its disk, and a
 //! certificate takes a quorum of `n - f`. Any `f + 1` validators therefore include one whose disk has
-//! everything that was ever acknowledged. [`export`] replays one disk to its end and gives a
+//! everything that was ever acknowledged. [`export`](crate::export) replays one disk to its end and gives a
 //! [`Handover`]. The new founders hold a ceremony for an era that names its digest, and the survivors approve that era.
 //!
 //! It has new keys and a new log, so nothing that the old committee signs afterwards counts in it.
 //! `docs/recovery.md` has the procedure.
 
-use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{self, BufReader, Read, Write};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tollgate_engine::Replay;
-use tollgate_ledger::{
-    BadSnapshot, Event, FlushedNullifiers, Ledger, Lookup, LookupResults, Nullifier, Settlement,
-    Snapshot,
-};
+use tollgate_ledger::{BadSnapshot, FlushedNullifiers, Ledger, Nullifier, Settlement, Snapshot};
 use tollgate_protocol::{
-    BadGenesis, Body, Boundary, Checked, Checkpoint, Denomination, Digest, DrawProof, Epoch, Era,
-    EraNumber, EraProof, Genesis, Loss, Network, Restart, Transaction, UnknownVersion, Verified,
-    Version,
+    BadGenesis, Boundary, Checkpoint, Digest, DrawProof, Epoch, Era, EraProof, Genesis, Loss,
+    Network, Restart, Version,
 };
 
-use crate::execution::executor;
+use crate::execution::export::ExportError;
 use crate::execution::uncertified::Uncertified;
-use crate::execution::write_off::Pledges;
-use crate::head::appointment::HeadState;
 use crate::head::hearing;
-use crate::storage::batches::BatchStore;
 use crate::storage::catalogue::Catalogue;
-use crate::storage::disk::{BATCHES_DIR, Disk};
-use crate::storage::epoch_files::EpochFiles;
-use crate::storage::idle::{self, IdleFiles};
-use crate::storage::reads::BlockReads;
-use crate::storage::segment::{Damaged, Segment};
-use crate::sync::epochs::History;
-use crate::wire::batch::Payload;
+use crate::storage::disk::Disk;
 
 const HEADER: [u8; 19] = *b"tollgate/handover/7";
 
@@ -76,47 +61,10 @@ pub struct Handover {
     pub(crate) eras: Vec<EraProof>,
 }
 
-/// Why a disk gave no handover.
-#[derive(Debug, thiserror::Error)]
-#[allow(missing_docs, reason = "each variant's message describes it")]
-pub enum ExportError {
-    #[error("this validator has executed no block")]
-    Empty,
-    #[error(
-        "{0} is damaged or missing; copy it from another survivor's data folder, or restart from another survivor's export"
-    )]
-    Damaged(String),
-    #[error(
-        "{0}; copy that from a backup or run beside another survivor, or, if nobody has it, export again with --declare-loss"
-    )]
-    Undeclared(Shortfall),
-    #[error(
-        "without the lost files, the settled epoch {0} would change; copy them from a backup, or restart from \
-         another survivor's export"
-    )]
-    Diverged(Epoch),
-    #[error(transparent)]
-    Outdated(#[from] UnknownVersion),
-}
-
-/// What a handover lacks. A restart from it is a loss, which its founders must declare.
-#[derive(Debug, thiserror::Error)]
-#[allow(missing_docs, reason = "each variant's message describes it")]
-pub enum Shortfall {
-    #[error("the final block {0} is damaged or missing in {folder}", folder = .1.display())]
-    Block(u64, PathBuf),
-    #[error(
-        "a batch of the final block {0} is damaged or missing in the data folder's {BATCHES_DIR}/"
-    )]
-    Batch(u64),
-    #[error(
-        "{0} is damaged or missing, and without it the unspent notes that were bought until then are lost"
-    )]
-    Notes(String),
-    #[error(
-        "{0} is damaged or missing, and without it those channels are closed, with any unclaimed receipts unpaid"
-    )]
-    Channels(String),
+impl Carried {
+    pub fn has(&self, epoch: Epoch) -> bool {
+        self.uncertified.iter().any(|carried| carried.epoch() == epoch)
+    }
 }
 
 impl From<Ledger> for InitialState {
@@ -237,7 +185,7 @@ impl Handover {
         Self::seal(network, disk, snapshot, flushed, carried)
     }
 
-    fn seal(
+    pub(crate) fn seal(
         network: &Network,
         disk: &dyn Disk,
         snapshot: Snapshot,
@@ -259,184 +207,5 @@ impl Handover {
     pub fn write(&self, ledger: &Snapshot, mut to: impl Write) -> io::Result<()> {
         to.write_all(&borsh::to_vec(&(HEADER, self, &self.eras))?)?;
         ledger.write(to).map(drop)
-    }
-}
-
-/// Executes the blocks of `log` for as long as they and their batches are on the disk. A final block that is not
-/// may have been signed for here, and damaged since.
-pub(crate) fn export(
-    network: &Network,
-    disk: &Arc<dyn Disk>,
-    InitialState { mut ledger, mut carried, is_placeholder }: InitialState,
-    (mut log, mut head_state): (Replay, HeadState),
-    history: History,
-    declares_loss: bool,
-) -> Result<(Handover, Snapshot), ExportError> {
-    if is_placeholder {
-        return Err(ExportError::Empty);
-    }
-    let lack = |shortfall| {
-        if !declares_loss {
-            return Err(ExportError::Undeclared(shortfall));
-        }
-        tracing::warn!("declaring a loss: {shortfall}");
-        Ok(())
-    };
-    let mut lost_notes = None;
-    let mut lost_runs = Vec::new();
-    for segment in carried.catalogue.repair(&**disk) {
-        // The new ledger would stop at the first lookup in a page that nobody has.
-        if segment.span.is_run() {
-            lack(Shortfall::Channels(segment.span.file()))?;
-            lost_runs.push(segment);
-            continue;
-        } else if carried.catalogue.is_hot(&segment) {
-            lack(Shortfall::Notes(segment.span.file()))?;
-            lost_notes = Some(segment);
-            continue;
-        }
-        tracing::warn!(
-            file = segment.span.file(),
-            "a past era's file is damaged or missing; reclaims that need it will wait for a copy"
-        );
-    }
-    carried.catalogue.segments.retain(|segment| !lost_runs.contains(segment));
-    let store = BatchStore::open(disk.clone());
-    let pledges = Pledges::load(network, &**disk);
-    let mut idle = IdleFiles::default();
-    while let Some((block, digest)) = log.peek().zip(log.digest()) {
-        ledger.version().check_known(Version::NEWEST)?;
-        let mut payload = Payload::decode(&block.payload).expect("an honest voter passed it");
-        if pledges.write_off(network, block, log.engine_state().committee()) {
-            payload.batches.clear();
-        }
-        let batches = payload.batches.iter().map(|entry| store.read(entry.digest, 0).pop());
-        let Some(batches) = batches.collect::<Option<Vec<_>>>() else {
-            lack(Shortfall::Batch(block.height))?;
-            break;
-        };
-        let transactions = batches.iter().flat_map(|batch| batch.transactions()).collect();
-        let transactions = Transaction::check_prevalidated(network, transactions);
-        let saved = BlockReads::load(&**disk, block.height, digest);
-        let recalled = find_nullifiers(
-            &carried.catalogue,
-            &**disk,
-            ledger.era(),
-            &transactions,
-            saved.as_ref(),
-        );
-        let lookups = ledger.idle_lookups(&transactions);
-        let is_lost = |name: &Epoch| lost_runs.iter().any(|run| run.span.start == *name);
-        let mut kept = lookups.clone();
-        kept.runs.retain(|name| !is_lost(name));
-        let mut records = idle.find(&carried.catalogue, &**disk, &kept)?;
-        records.extend(
-            saved.unwrap_or_default().channels.into_iter().filter(|(slot, _)| is_lost(&slot.run)),
-        );
-        let answers = lookups.answer(records);
-        if !lost_runs.is_empty() && !ledger.has_due_channels(&answers) {
-            close_lost_runs(
-                &mut ledger,
-                &carried.catalogue,
-                &**disk,
-                &std::mem::take(&mut lost_runs),
-            );
-            continue;
-        }
-        ledger.provide(answers);
-        let executed = executor::apply(
-            &mut ledger,
-            log.engine_state(),
-            block,
-            &payload,
-            &transactions,
-            recalled,
-        );
-        for event in executed.events {
-            match event {
-                Event::Frozen(_) => carried.draw = None,
-                Event::Drawn(proof) => carried.draw = Some(Arc::new(proof)),
-                Event::Settled(settlement) => {
-                    let Settlement { summary, payouts, measurements, .. } = *settlement;
-                    let draw = carried.draw.clone();
-                    carried.uncertified.push(Uncertified { summary, payouts, measurements, draw });
-                }
-            }
-        }
-        let before = log.engine_state();
-        head_state
-            .count(payload.witnesses.map(|named| (block.proposer, named)), before.committee());
-        let wants_new_keys =
-            executor::wants_new_keys(network.params(), &ledger, before, &head_state);
-        log.acknowledge(&ledger.nominees(wants_new_keys), wants_new_keys);
-    }
-    if let (None, Some(folder)) = (log.peek(), log.incomplete()) {
-        lack(Shortfall::Block(log.engine_state().height() + 1, folder.into()))?;
-    }
-    ledger.version().check_known(Version::NEWEST)?;
-    let files = EpochFiles { network, disk: &**disk };
-    let has_changed = |it: &&Uncertified| {
-        files.head(it.epoch()).is_some_and(|stored| *stored.unverified() != it.summary)
-    };
-    if let Some(changed) = carried.uncertified.iter().find(has_changed) {
-        return Err(ExportError::Diverged(changed.epoch()));
-    }
-    carried.uncertified.retain(|it| files.read(it.epoch(), it.summary.root()).is_none());
-    // Another survivor may have these rows, and may not join the new network.
-    let roots = (0..).map(Epoch).zip(ledger.roots());
-    for (epoch, &root) in roots.skip(history.oldest_recent(ledger.roots().len()).0 as usize) {
-        let is_carried = carried.uncertified.iter().any(|it| it.epoch() == epoch);
-        if !is_carried && !files.is_sound(epoch, root) {
-            return Err(ExportError::Damaged(EpochFiles::name(epoch)));
-        }
-    }
-
-    close_lost_runs(&mut ledger, &carried.catalogue, &**disk, &lost_runs);
-    // Flushing makes the result the same whichever snapshot the replay began from.
-    let mut snapshot = ledger.snapshot();
-    let flushed = snapshot.flush_nullifiers();
-    if let Some(lost) = lost_notes {
-        carried.catalogue.forfeit_through(&lost);
-    }
-    Handover::seal(network, &**disk, snapshot, flushed, carried)
-}
-
-/// Answers a block's lookups. Where that takes a lost file, the answer is what was `saved` as the block ran.
-///
-/// With nothing saved, a note that is spent counts as fresh, as an honest wallet's is. One that is reclaimed counts as
-/// spent: a restored wallet offers spent ones too.
-fn find_nullifiers(
-    catalogue: &Catalogue,
-    disk: &dyn Disk,
-    era: EraNumber,
-    transactions: &[Verified<Checked>],
-    saved: Option<&BlockReads>,
-) -> LookupResults {
-    let mut reclaimed = BTreeSet::new();
-    for checked in transactions {
-        if let Ok(Body::Reclaim(reclaim)) = &checked.body {
-            reclaimed.extend(reclaim.notes.iter().map(|note| Lookup::spent(note.keyset, note.key)));
-        }
-    }
-    let answer = |lookup| {
-        let found = catalogue.find(disk, &lookup).unwrap_or_else(|_| match saved {
-            Some(saved) => saved.find(&lookup),
-            None => reclaimed.contains(&lookup).then_some(Denomination::SMALLEST),
-        });
-        (lookup, found)
-    };
-    Lookup::all(era, transactions).into_iter().map(answer).collect()
-}
-
-fn close_lost_runs(ledger: &mut Ledger, kept: &Catalogue, disk: &dyn Disk, lost: &[Segment]) {
-    if !lost.is_empty() {
-        let lost = Vec::from_iter(lost.iter().map(|run| run.span.start));
-        ledger.close_lost_runs(&lost, kept.runs().flat_map(|run| idle::records(disk, *run)));
-    }
-}
-
-impl From<Damaged> for ExportError {
-    fn from(Damaged(segment): Damaged) -> Self {
-        Self::Damaged(segment.span.file())
     }
 }

@@ -24,6 +24,7 @@ use tollgate_protocol::{Digest, Network, Signed, Statement, ValidatorId, Version
 
 use crate::context::Context;
 use crate::head::hearing::Heard;
+use crate::head::notices::Notices;
 use crate::storage::batches::BatchStore;
 use crate::storage::disk::Disk;
 use crate::sync::peers::Peers;
@@ -91,6 +92,13 @@ impl Pledges {
         committee.members().iter().all(|&member| self.0.contains_key(&(name, member)))
     }
 
+    /// Adds those of a block that witnesses have given back.
+    pub fn add_returned(&mut self, network: &Network, block: &Block, notices: &Notices) {
+        for pledge in notices.returned(name_of(network, block)) {
+            self.add(network, &pledge);
+        }
+    }
+
     fn encode(&self) -> Vec<u8> {
         codec::encode(&Vec::from_iter(self.0.values()))
     }
@@ -133,7 +141,8 @@ impl WriteOffs {
         let Context { network, host, me, .. } = &*self.context;
         let name = name_of(network, block);
         if !batches.is_empty() && self.may_have_write_offs() {
-            let heard = self.peers_pledges.get_or_init(|| self.ask_for_all()).await;
+            let mut heard = self.peers_pledges.get_or_init(|| self.ask_for_all()).await.clone();
+            heard.add_returned(network, block, &self.context.notices.lock());
             if heard.write_off(network, block, &self.context.committee()) {
                 self.keep(name, &Vec::from_iter(heard.0.values().cloned())).await;
             }
@@ -196,6 +205,11 @@ impl WriteOffs {
         {
             answers.extend(answer.filter(|answer| answer.len() <= CHUNK_BYTES));
         }
+        // If every disk is old, the pledges come with the witnesses' first copies.
+        let stored = context.engine.status().finalized;
+        while context.now() < ends && self.may_be_behind_witnesses(stored) {
+            context.host.sleep(CONNECTION_POLL).await;
+        }
         let network = context.network.clone();
         let check = move || {
             let mut heard = Pledges::default();
@@ -203,6 +217,18 @@ impl WriteOffs {
             heard
         };
         context.host.compute(check).await
+    }
+
+    /// Whether the log stands at this height, and witnesses may know that it went on.
+    fn may_be_behind_witnesses(&self, height: u64) -> bool {
+        let Context { chain, engine, hearing, network, .. } = &*self.context;
+        let status = engine.status();
+        let witnesses = chain.read(|chain| chain.tip().witnesses.clone());
+        let may_know_more = hearing.read(|hearing| {
+            hearing.of_witnesses(&witnesses) != Heard::Enough
+                || hearing.known_height(network) > height
+        });
+        !status.has_rejoined && status.finalized <= height && may_know_more
     }
 
     fn pledges_of(&self, name: Digest) -> Vec<Signed<Pledge>> {

@@ -10,7 +10,7 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 use tollgate_directory::DirectorySecret;
-use tollgate_engine::{BlockCopy, Watch};
+use tollgate_engine::{BlockCopy, CopiedBlock, Watch};
 use tollgate_protocol::{
     Certified, Digest, Extension, OfferedCopy, ReturnedCopies, WitnessId, codec,
 };
@@ -39,10 +39,13 @@ pub struct Copies {
     /// It follows from the directory's secret, which every committee has.
     key: Watch<Option<[u8; 32]>>,
     recent: Mutex<BTreeMap<u64, Arc<Recent>>>,
-    /// What each witness has so far given back in pieces.
-    returned: Mutex<BTreeMap<WitnessId, Vec<u8>>>,
+    pub pieces: Pieces,
     returns: Mutex<Returns>,
 }
+
+/// What each witness has so far given back in pieces.
+#[derive(Default)]
+pub struct Pieces(Mutex<BTreeMap<WitnessId, Vec<u8>>>);
 
 struct Recent {
     /// The batches of each part. The first has the block too.
@@ -66,7 +69,7 @@ impl Copies {
             mempool,
             key: Watch::default(),
             recent: Mutex::default(),
-            returned: Mutex::default(),
+            pieces: Pieces::default(),
             returns: Mutex::default(),
         });
         let this = copies.clone();
@@ -76,7 +79,7 @@ impl Copies {
                 Some(saved) => saved,
                 None => this.context.engine.sign(DirectorySecret).await,
             };
-            this.key.set(Some(Digest::of("tollgate/copy-key/1", &secret).0));
+            this.key.set(Some(key_of(&secret)));
         });
         copies
     }
@@ -133,22 +136,6 @@ impl Copies {
         self.seal_part(height, &block, place).await
     }
 
-    /// Takes a piece of what a witness gives back, and returns the copies if it completes them.
-    pub fn assemble(&self, witness: WitnessId, piece: &ReturnedCopies) -> Option<Vec<Vec<u8>>> {
-        let mut returned = self.returned.lock();
-        let mut bytes = returned.remove(&witness).filter(|_| piece.offset > 0).unwrap_or_default();
-        let length = bytes.len() + piece.bytes.len();
-        if piece.offset != bytes.len() as u64 || length > ReturnedCopies::MAX_BYTES {
-            return None;
-        }
-        bytes.extend(&piece.bytes);
-        if piece.is_last {
-            return codec::decode(&bytes, length).ok();
-        }
-        returned.insert(witness, bytes);
-        None
-    }
-
     /// Puts back what leads on from the log, and returns the last height of that.
     pub async fn restore(
         &self,
@@ -158,20 +145,8 @@ impl Copies {
     ) -> Option<u64> {
         let key = self.key.get()?;
         let context = self.context.clone();
-        let open = move || {
-            let opened =
-                copies.into_iter().filter_map(|sealed| secrets::open::<Content>(key, &sealed));
-            let (blocks, batches): (Vec<_>, Vec<_>) = opened.unzip();
-            let notices = context.notices.lock().take_back(batches.iter().flatten());
-            if let Some(notices) = notices {
-                context.disk.write(notices::FILE, &notices);
-            }
-            let batches =
-                batches.into_iter().flatten().filter_map(|bytes| Batch::parse(bytes.into()));
-            let blocks =
-                Vec::from_iter(blocks.into_iter().map(|copy: BlockCopy| (copy.identify(), copy)));
-            (blocks, BTreeMap::from_iter(batches.map(|batch| (batch.digest, batch))))
-        };
+        let open =
+            move || open(&context, key, copies, |all| context.disk.write(notices::FILE, &all));
         let (blocks, mut batches) = self.context.host.compute(open).await;
         let blocks = self.returns.lock().choose(witness, blocks, need);
         let blocks = self.context.engine.restore_blocks(blocks).await;
@@ -236,6 +211,46 @@ impl Copies {
         let content: Content = (framed, batches);
         Some(self.context.host.compute(move || secrets::seal(key, nonce.0, &content)).await)
     }
+}
+
+impl Pieces {
+    /// Takes a piece of what a witness gives back, and returns the copies if it completes them.
+    pub fn assemble(&self, witness: WitnessId, piece: &ReturnedCopies) -> Option<Vec<Vec<u8>>> {
+        let mut returned = self.0.lock();
+        let mut bytes = returned.remove(&witness).filter(|_| piece.offset > 0).unwrap_or_default();
+        let length = bytes.len() + piece.bytes.len();
+        if piece.offset != bytes.len() as u64 || length > ReturnedCopies::MAX_BYTES {
+            return None;
+        }
+        bytes.extend(&piece.bytes);
+        if piece.is_last {
+            return codec::decode(&bytes, length).ok();
+        }
+        returned.insert(witness, bytes);
+        None
+    }
+}
+
+pub fn key_of(secret: &Certified<DirectorySecret>) -> [u8; 32] {
+    Digest::of("tollgate/copy-key/1", secret).0
+}
+
+/// The blocks and the batches in these copies. It takes back their notices too. It blocks.
+pub fn open(
+    context: &Context,
+    key: [u8; 32],
+    copies: Vec<Vec<u8>>,
+    save_notices: impl FnOnce(Vec<u8>),
+) -> (Vec<(Option<CopiedBlock>, BlockCopy)>, BTreeMap<Digest, Batch>) {
+    let opened = copies.into_iter().filter_map(|sealed| secrets::open::<Content>(key, &sealed));
+    let (blocks, batches): (Vec<_>, Vec<_>) = opened.unzip();
+    let notices = context.notices.lock().take_back(batches.iter().flatten());
+    if let Some(notices) = notices {
+        save_notices(notices);
+    }
+    let batches = batches.into_iter().flatten().filter_map(|bytes| Batch::parse(bytes.into()));
+    let blocks = Vec::from_iter(blocks.into_iter().map(|copy: BlockCopy| (copy.identify(), copy)));
+    (blocks, BTreeMap::from_iter(batches.map(|batch| (batch.digest, batch))))
 }
 
 /// Keeps every block that no quorum of witnesses has, and the last few of the rest.

@@ -2,9 +2,9 @@
 
 pub mod appointment;
 pub mod chain;
-mod copies;
+pub mod copies;
 pub mod cosignatures;
 pub mod hearing;
 pub mod notices;
-mod returns;
+pub mod returns;
 pub mod service;

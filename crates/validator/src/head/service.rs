@@ -266,7 +266,7 @@ impl Heads {
             return Err(RpcError::Forbidden);
         }
         let piece = signed.verify(context.network.id()).or(Err(RpcError::Forbidden))?;
-        Ok(match self.copies.assemble(witness, piece) {
+        Ok(match self.copies.pieces.assemble(witness, piece) {
             Some(copies) => Response::Behind(self.restore(witness, copies).await),
             None => Response::Shown,
         })

@@ -26,6 +26,8 @@ pub const INDEXES_DIR: &str = "indexes";
 const COMMITTEE_DIR: &str = "committee";
 /// A certified list of validators.
 pub const LIST_FILE: &str = "committee/list";
+/// A copy of the founding file, for replaying this log once the configuration names a restart's.
+pub const FOUNDING_FILE: &str = "committee/founding";
 /// Has one empty file, named for the genesis that the log belongs to.
 const GENESIS_DIR: &str = "genesis";
 /// Small syncs along the way keep one huge one from stalling the log's own.
@@ -110,6 +112,11 @@ impl Folder {
             ))));
         }
         Ok(folder)
+    }
+
+    /// The same log, with its epochs and nullifiers under another path.
+    pub(crate) fn with_history_in(self, path: &Path) -> Self {
+        Self { history: path.to_owned(), ..self }
     }
 
     /// Binds the folder to this genesis.

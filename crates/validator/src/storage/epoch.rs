@@ -5,6 +5,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use tollgate_ledger::Settlement;
 use tollgate_protocol::merkle::Tree;
 use tollgate_protocol::{
     Certified, Digest, DrawProof, Epoch, EpochSummary, Measurement, Payout, Piece, RelayId, Row,
@@ -101,6 +102,16 @@ impl<R: Row + Clone> Table<R> {
 }
 
 impl Settled {
+    pub(crate) fn of(
+        summary: Certified<EpochSummary>,
+        settlement: Settlement,
+        draw: Option<Arc<DrawProof>>,
+    ) -> Self {
+        let payouts = Table::with_tree(settlement.payouts, settlement.payout_tree);
+        let probes = Table::with_tree(settlement.measurements, settlement.measurement_tree);
+        Self { summary, payouts, probes, draw }
+    }
+
     /// Which epoch it is.
     pub fn epoch(&self) -> Epoch {
         self.summary.unverified().epoch

@@ -6,9 +6,10 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use chacha20poly1305::aead::Aead;
 use chacha20poly1305::{ChaCha20Poly1305, KeyInit, Nonce};
-use tollgate_protocol::codec;
+use tollgate_protocol::{NetworkId, SecretKey, codec};
 
 use crate::context::Context;
+use crate::storage::disk::Disk;
 
 pub const DIRECTORY: &str = "secrets/directory";
 pub const GATEWAY: &str = "secrets/gateway";
@@ -17,11 +18,21 @@ const NONCE_BYTES: usize = 12;
 
 /// It blocks.
 pub fn load<T: BorshDeserialize>(context: &Context, file: &str) -> Option<T> {
-    open(key(context, file), &context.disk.read(file, 0, usize::MAX)?)
+    load_from(&*context.disk, &context.key, context.network.log(), file)
+}
+
+/// The same from any log's folder.
+pub fn load_from<T: BorshDeserialize>(
+    disk: &dyn Disk,
+    identity: &SecretKey,
+    log: NetworkId,
+    file: &str,
+) -> Option<T> {
+    open(key(identity, log, file), &disk.read(file, 0, usize::MAX)?)
 }
 
 pub async fn save(context: &Context, file: &'static str, secret: &impl BorshSerialize) {
-    let bytes = seal(key(context, file), context.host.random(), secret);
+    let bytes = seal(key(&context.key, context.network.log(), file), context.host.random(), secret);
     let disk = context.disk.clone();
     context.host.compute(move || disk.write(file, &bytes)).await;
 }
@@ -39,6 +50,6 @@ pub fn open<T: BorshDeserialize>(key: [u8; 32], bytes: &[u8]) -> Option<T> {
     codec::decode(&opened, opened.len()).ok()
 }
 
-fn key(context: &Context, file: &str) -> [u8; 32] {
-    context.key.derive("tollgate/saved-secret/1", &(context.network.log(), file))
+fn key(identity: &SecretKey, log: NetworkId, file: &str) -> [u8; 32] {
+    identity.derive("tollgate/saved-secret/1", &(log, file))
 }

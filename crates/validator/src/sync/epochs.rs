@@ -29,7 +29,7 @@ use tollgate_protocol::{
 use self::backfill::Age;
 use self::index::Index;
 use crate::context::Context;
-use crate::storage::epoch::{Settled, Table};
+use crate::storage::epoch::Settled;
 use crate::storage::epoch_files::{self, EpochFiles, Summary};
 use crate::sync::peers::Peers;
 use crate::timers;
@@ -72,6 +72,8 @@ pub struct Archive {
     /// Held while an old epoch is read, so readers of history get one core between them. The thread
     /// that reads holds it, since a reader who hangs up does not stop that thread.
     older: Arc<tokio::sync::Mutex<()>>,
+    /// Held while an inherited epoch is written, which the backfill and a rebuild may both do.
+    inheriting: tokio::sync::Mutex<()>,
     last_read: Mutex<VecDeque<Arc<Settled>>>,
     /// Those that lead to the newest draw.
     draw_changes: tokio::sync::Mutex<Option<Arc<DrawChanges>>>,
@@ -83,11 +85,20 @@ impl Archive {
     pub fn start(context: Arc<Context>, peers: Arc<Peers>, history: History) -> Arc<Self> {
         let index = Watch::new(Index::new(history));
         let older = Default::default();
+        let inheriting = Default::default();
         let last_read = Default::default();
         let history = Default::default();
         let draw_changes = Default::default();
-        let archive =
-            Arc::new(Self { context, peers, index, older, last_read, draw_changes, history });
+        let archive = Arc::new(Self {
+            context,
+            peers,
+            index,
+            older,
+            inheriting,
+            last_read,
+            draw_changes,
+            history,
+        });
         archive.context.spawn(archive.clone().backfill(Age::Recent));
         archive.context.spawn(archive.clone().backfill(Age::Old));
         archive.context.spawn(archive.clone().scrub());
@@ -131,10 +142,7 @@ impl Archive {
 
     /// Certifies and keeps an epoch that the ledger has settled.
     pub fn add(self: &Arc<Self>, settlement: Settlement, draw: Option<Arc<DrawProof>>) {
-        let Settlement { summary, payouts, measurements, payout_tree, measurement_tree } =
-            settlement;
-        let payouts = Table::with_tree(payouts, payout_tree);
-        let probes = Table::with_tree(measurements, measurement_tree);
+        let summary = settlement.summary.clone();
         let this = self.clone();
         self.update(|index| index.begin(&summary));
         self.context.spawn(async move {
@@ -149,7 +157,7 @@ impl Archive {
             };
             context.notices.lock().send(topic_of(summary.unverified().epoch), &summary);
             // Relays need not wait for the file: until it is written, the log is kept.
-            let settled = Arc::new(Settled { summary, payouts, probes, draw });
+            let settled = Arc::new(Settled::of(summary, settlement, draw));
             this.update(|index| index.publish(settled.clone()));
             this.store(settled).await;
         });
@@ -373,7 +381,10 @@ impl Archive {
         self.context.host.compute(check).await
     }
 
-    async fn store(&self, settled: Arc<Settled>) {
+    /// Writes an epoch's file.
+    pub async fn store(&self, settled: Arc<Settled>) {
+        let is_inherited = self.is_inherited(settled.epoch());
+        let _turn = if is_inherited { Some(self.inheriting.lock().await) } else { None };
         let summary = settled.summary.clone();
         let bytes = self.on_disk(move |files| files.write(&settled)).await;
         self.enter_file(summary, bytes).await;

@@ -172,9 +172,7 @@ fn a_disk_that_is_found_after_a_write_off_follows_the_log() {
     });
 }
 
-/// Open: journal/bugs/bug-owners-9-disk-found-after-a-write-off.md.
 #[test]
-#[should_panic(expected = "no disk has the pledges")]
 fn the_log_goes_on_when_every_disk_is_put_back_from_before_a_write_off() {
     after_the_loss(BATCHES, false, async |cluster, clients, all, images| {
         let found = Vec::from_iter(cluster.hosts.iter().map(|site| site.machine.image()));

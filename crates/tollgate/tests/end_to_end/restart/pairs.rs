@@ -185,9 +185,7 @@ fn a_restart_from_the_true_disk_ends_a_fork_that_the_relay_has_followed() {
     all_saved(&operators.net, &true_disk);
 }
 
-/// Open: journal/bugs/bug-owners-6-backups-before-a-restart.md.
 #[test]
-#[should_panic(expected = "answered 410 to /v1/epochs/")]
 fn backups_from_before_a_restart_lose_none_of_the_epochs_that_witnesses_have() {
     let mut operators = Operators::new("4");
     operators.back_up();
@@ -201,4 +199,27 @@ fn backups_from_before_a_restart_lose_none_of_the_epochs_that_witnesses_have() {
 
     operators.reboot("validator", restore);
     assert_eq!(wait("that epoch again", || validator.get(&payouts)), settled);
+}
+
+#[test]
+fn backups_from_before_a_restart_lose_none_of_the_notes_that_witnesses_have() {
+    let mut operators = Operators::new("4");
+    let config = operators.net.client().command.remove(4);
+    let use_notes = |net: &mut Devnet| {
+        let client = net.client();
+        wait("its notes", || attempt(&["wallet", "collect", "--config", &config]).ok());
+        net.restart(&client);
+        let notes = || {
+            attempt(&["wallet", "balance", "--config", &config]).ok()?["where"]["notes"].as_u64()
+        };
+        wait("new notes", || notes().filter(|&notes| notes > 0));
+        net.stop(&client, Signal::TERM);
+    };
+    operators.back_up();
+    use_notes(&mut operators.net);
+    operators.net.settle(2);
+    operators.carry_out(Restart);
+    operators.reboot("validator", restore);
+    use_notes(&mut operators.net);
+    operators.pay();
 }

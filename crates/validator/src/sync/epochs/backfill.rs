@@ -16,6 +16,7 @@ use tollgate_protocol::{Digest, Epoch, Holdings, ValidatorId};
 
 use super::Archive;
 use super::index::{Gap, Index};
+use crate::execution::rebuild;
 use crate::storage::epoch::Settled;
 use crate::storage::epoch_file::{self, Unpacker};
 use crate::storage::epoch_files::EpochFiles;
@@ -51,6 +52,8 @@ struct Round<'a> {
     listed: BTreeSet<Epoch>,
     /// How many members may be unheard, or say that they have something, when the wait for it ends.
     doubters: usize,
+    /// Inherited epochs may yet come from a [`rebuild`].
+    is_rebuilding: bool,
     /// For how many epochs in a row each peer has used up its turns.
     failures: Mutex<BTreeMap<ValidatorId, usize>>,
 }
@@ -90,10 +93,15 @@ impl Archive {
                 self.survey(waiting_since.is_none() && self.index.read(is_waiting)).await;
             let is_patient =
                 context.now() < *waiting_since.get_or_insert(context.now()) + AWAIT_ALL_PEERS;
+            let survey = |files: EpochFiles| {
+                (files.list().collect(), files.disk.exists(&rebuild::workspace(files.network)))
+            };
+            let (listed, is_rebuilding) = self.on_disk(survey).await;
             let round = Round {
                 archive: &self,
                 holdings,
-                listed: self.on_disk(|files| files.list().collect()).await,
+                listed,
+                is_rebuilding,
                 doubters: if is_patient { 0 } else { context.committee().max_faults() },
                 failures: Mutex::default(),
             };
@@ -165,6 +173,7 @@ impl Round<'_> {
                 |peer, holdings: &Holdings| holdings.lacks_rows(epoch) || unsound.contains(&peer);
             (gap.lacks_summary && !self.is_gone(|_, holdings| holdings.lacks_summary(epoch)))
                 || (gap.lacks_rows && !self.is_gone(lacks_rows))
+                || (self.is_rebuilding && archive.is_inherited(epoch))
         });
         if !is_awaited && archive.index.read(|index| index.awaited.contains(&epoch)) {
             archive.update(|index| index.awaited.remove(&epoch));

@@ -1,0 +1,339 @@
+//! Makes again the files that a restarted network inherited, on a disk that was restored from before the restart.
+//!
+//! A handover names epochs and nullifiers that the old log's last blocks made. If every disk is older than those, only
+//! the witnesses' copies of the old log have them. So a validator replays that log from its own last snapshot of it.
+//! It keeps an epoch only if the ledger has its root, and a segment only if the handover has its digest.
+//!
+//! The work is to do for as long as its [`workspace`] exists, so a kill only starts it again.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use tollgate_engine::{BlockCopy, Founding, Replay, Watch};
+use tollgate_ledger::Ledger;
+use tollgate_platform::files::{self, FileError};
+use tollgate_protocol::rpc::{Reply, Response, RpcError};
+use tollgate_protocol::{Digest, Epoch, Network, ReturnedCopies, Signed, Version, WitnessId};
+
+use crate::assembly::{newest_sound, resume_from};
+use crate::context::Context;
+use crate::execution::executor::tip_of;
+use crate::execution::replay::{Replayer, Step};
+use crate::execution::restart::{Carried, Handover, InitialState};
+use crate::head::copies::{self, Pieces};
+use crate::head::returns::{Need, Returns};
+use crate::storage::batches::BatchStore;
+use crate::storage::disk::{Disk, FOUNDING_FILE, Folder, NOTES_DIR, SNAPSHOTS_DIR};
+use crate::storage::epoch::Settled;
+use crate::storage::epoch_files::EpochFiles;
+use crate::storage::secrets;
+use crate::storage::segment::{Damaged, Segment};
+use crate::validator::Validator;
+use crate::wire::batch::Batch;
+use crate::wire::message::Span;
+
+/// For the next block, while the new log runs. Meanwhile no inherited epoch is called pruned.
+const COPIES_TIMEOUT: Duration = Duration::from_secs(600);
+/// The same once only certificates are lacking, which the new committee can give too.
+const CERTIFICATES_TIMEOUT: Duration = Duration::from_secs(10);
+const TICK: Duration = Duration::from_secs(1);
+
+/// Where witnesses leave their copies of the ended log.
+#[derive(Default)]
+pub struct EndedLog {
+    /// The first block that is lacking.
+    wanted: Watch<Option<u64>>,
+    pieces: Pieces,
+    returned: Watch<BTreeMap<WitnessId, Vec<Vec<u8>>>>,
+}
+
+/// A rebuild that is to do.
+pub struct Rebuild {
+    /// The network as it was before the restart.
+    ended: Network,
+    handover: Handover,
+    live: Folder,
+    /// The ended log's folder, with the workspace for its segments.
+    old: Arc<Folder>,
+    workspace: PathBuf,
+}
+
+/// A rebuild that is under way.
+struct Progress {
+    replayer: Replayer,
+    store: BatchStore,
+    /// What a witness gave last.
+    blocks: Vec<BlockCopy>,
+    batches: BTreeMap<Digest, Batch>,
+    has_flushed: bool,
+    lacking_since: Duration,
+}
+
+/// It has hard links to the old snapshot's segments, which the new log would prune.
+pub fn workspace(network: &Network) -> String {
+    format!("{NOTES_DIR}/rebuild-{:.12}", network.log())
+}
+
+impl EndedLog {
+    /// Answers [`Request::ReturnEndedLog`](tollgate_protocol::rpc::Request::ReturnEndedLog).
+    pub fn take(&self, context: &Context, piece: Option<&Signed<ReturnedCopies>>) -> Reply {
+        let wanted = self.wanted.get();
+        let Some(signed) = piece.filter(|_| wanted.is_some()) else {
+            return Ok(Response::Behind(wanted));
+        };
+        let network = &context.network;
+        let witness: WitnessId = signed.signer();
+        let origin = network.origin();
+        let last = network.number_of(origin.previous).and_then(|last| network.era_at(last));
+        if !last.into_iter().chain([origin]).any(|era| era.witnesses.contains(witness)) {
+            return Err(RpcError::Forbidden);
+        }
+        let piece = signed.verify(network.id()).ok().filter(|piece| piece.to == context.me);
+        if let Some(copies) = self.pieces.assemble(witness, piece.ok_or(RpcError::Forbidden)?) {
+            self.returned.update(|returned| returned.insert(witness, copies));
+        }
+        Ok(Response::Shown)
+    }
+}
+
+impl Rebuild {
+    /// Sets the ended log's segments aside, if this disk lacks what that log made. Call it before the validator starts.
+    pub fn prepare(
+        network: &Network,
+        data: &Path,
+        handover: impl FnOnce() -> Option<Handover>,
+    ) -> Result<Option<Self>, FileError> {
+        let Some(ended) = network.before_restart() else { return Ok(None) };
+        let live = Folder::of(network, data);
+        let workspace = live.path(&workspace(network));
+        let old = Arc::new(Folder::of(&ended, data).with_history_in(&workspace));
+        let is_begun = workspace.exists();
+        let has_old_log = old.exists(FOUNDING_FILE) || !old.list(SNAPSHOTS_DIR).is_empty();
+        let is_old = has_old_log && live.list(SNAPSHOTS_DIR).is_empty();
+        let handover = (is_begun || is_old).then(handover).flatten();
+        let Some(handover) = handover else {
+            fs::remove_dir_all(workspace).ok();
+            return Ok(None);
+        };
+        let rebuild = Self { ended, handover, live, old, workspace };
+        if !is_begun && !rebuild.is_needed() {
+            return Ok(None);
+        }
+        rebuild.link_segments().inspect_err(|_| _ = fs::remove_dir_all(&rebuild.workspace))?;
+        Ok(Some(rebuild))
+    }
+
+    pub async fn run(self, validator: Arc<Validator>) {
+        tracing::warn!("this disk is from before the restart, so the old log's end is replayed");
+        let this = Arc::new(self);
+        match this.replay(&validator).await {
+            Ok(()) => tracing::info!("the old log's end is replayed"),
+            Err(why) => tracing::error!(
+                "the old log cannot be replayed, since {why}; its last epochs and notes must come from a peer or a later backup"
+            ),
+        }
+        validator.ended_log.wanted.set(None);
+        validator.ended_log.returned.set(BTreeMap::new());
+        validator.context.host.compute(move || fs::remove_dir_all(&this.workspace).ok()).await;
+    }
+
+    fn link_segments(&self) -> Result<(), FileError> {
+        files::create_folder(&self.old.path(NOTES_DIR))?;
+        for span in self.live.list(NOTES_DIR).iter().filter_map(|name| Span::parse(name)) {
+            let link = self.old.path(&span.file());
+            if !link.exists() {
+                files::link(&self.live.path(&span.file()), &link).map_err(FileError::at(&link))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The newest inherited epoch that is not in the handover itself.
+    fn last_epoch(&self) -> Option<Epoch> {
+        let mut newest_first =
+            std::iter::successors(self.handover.checkpoint.settled, |it| it.previous());
+        newest_first.find(|&epoch| !self.handover.carried.has(epoch))
+    }
+
+    /// It blocks.
+    fn is_needed(&self) -> bool {
+        let mut segments = self.handover.carried.catalogue.segments.iter();
+        segments.any(|segment| segment.read_index(&self.live).is_none())
+            || self.last_epoch().is_some_and(|epoch| !self.live.exists(&EpochFiles::name(epoch)))
+    }
+
+    async fn replay(self: &Arc<Self>, validator: &Validator) -> Result<(), String> {
+        let context = &validator.context;
+        let this = self.clone();
+        let mut progress = context.host.compute(move || this.open()).await?;
+        let mut returns = Returns::default();
+        loop {
+            let this = self.clone();
+            let shared = context.clone();
+            let step;
+            (step, progress) =
+                context.host.compute(move || (this.step(&shared, &mut progress), progress)).await;
+            self.keep_epochs(validator, &mut progress.replayer.carried, false).await?;
+            let tip = tip_of(&progress.replayer.ledger);
+            let has_all = progress.has_flushed && tip.settled >= self.last_epoch();
+            if has_all && progress.replayer.carried.uncertified.is_empty() {
+                return Ok(());
+            }
+            let is_at_end = tip.height >= self.handover.checkpoint.height;
+            if step? == Step::Executed && !is_at_end {
+                continue;
+            }
+            let this = self.clone();
+            if !has_all && !context.host.compute(move || this.is_needed()).await {
+                return Ok(());
+            }
+            let timeout = if has_all { CERTIFICATES_TIMEOUT } else { COPIES_TIMEOUT };
+            let lacking = tip.height + 1;
+            if validator.ended_log.wanted.update(|wanted| wanted.replace(lacking)) != Some(lacking)
+                || !context.engine.status().has_rejoined
+            {
+                progress.lacking_since = context.now();
+            }
+            let has_witnesses = !context.network.origin().witnesses.is_empty();
+            if is_at_end || !has_witnesses || context.now() > progress.lacking_since + timeout {
+                let certify = self.keep_epochs(validator, &mut progress.replayer.carried, true);
+                context.host.within(COPIES_TIMEOUT, certify).await.transpose()?;
+                return has_all
+                    .then_some(())
+                    .ok_or(format!("no witness gives its block {lacking}"));
+            }
+            self.take_copies(validator, &mut returns, &mut progress, lacking).await?;
+        }
+    }
+
+    /// It blocks.
+    fn open(&self) -> Result<Box<Progress>, String> {
+        let (_, loaded) = newest_sound(&self.ended, &*self.old, Version::NEWEST)
+            .map_err(|why| why.to_string())?;
+        let head_state = loaded.as_ref().map(|(position, _)| position.head_state.clone());
+        let founding = self.old.read(FOUNDING_FILE, 0, usize::MAX);
+        let founding = founding.and_then(|bytes| Founding::from_bytes(&bytes).ok());
+        let genesis = || {
+            let began_empty = founding.as_ref().is_some_and(|founding| founding.base().is_none())
+                && self.ended.origin().restart.is_none()
+                && self.ended.genesis().snapshot.is_none();
+            began_empty.then(|| Ledger::new(&self.ended)).ok_or("this disk has no snapshot of it")
+        };
+        let (resume, InitialState { ledger, carried, .. }) = resume_from(loaded, genesis)?;
+        let folder = self.old.path(crate::config::ENGINE);
+        let open = || match resume {
+            Some(position) => Replay::after(&self.ended, position, &folder),
+            None => Replay::open(&self.ended, &founding.expect("it was just read"), None, &folder),
+        };
+        // The engine's storage brings its own runtime, which cannot start inside the validator's.
+        let log = std::thread::scope(|threads| threads.spawn(open).join());
+        let log = log.expect("it does not panic").map_err(|why| why.to_string())?;
+        let log = (log, head_state.unwrap_or_default());
+        Ok(Box::new(Progress {
+            replayer: Replayer::new(&self.ended, self.old.clone(), ledger, carried, log),
+            store: BatchStore::open(self.old.clone()),
+            blocks: Vec::new(),
+            batches: BTreeMap::new(),
+            has_flushed: false,
+            lacking_since: Duration::ZERO,
+        }))
+    }
+
+    /// Executes the next block, and writes the segments once all their epochs are over. It blocks.
+    fn step(&self, context: &Context, progress: &mut Progress) -> Result<Step, String> {
+        let Progress { replayer, store, blocks, batches, has_flushed, .. } = progress;
+        let damaged = |Damaged(segment): Damaged| format!("{} is damaged", segment.span.file());
+        replayer.log.extend(blocks);
+        if let Some(block) = replayer.log.peek() {
+            replayer.pledges.add_returned(&self.ended, block, &context.notices.lock());
+        }
+        let batch = |digest| batches.get(&digest).cloned().or_else(|| store.read(digest, 0).pop());
+        let step = replayer.step(batch).map_err(damaged)?;
+        let wanted = &self.handover.carried.catalogue;
+        if !*has_flushed && tip_of(&replayer.ledger).epoch >= wanted.flushed {
+            *has_flushed = true;
+            let mut flushed = replayer.ledger.snapshot().flush_nullifiers();
+            // An era may have begun later in this epoch.
+            flushed.keysets = wanted.keysets.clone();
+            let made = replayer.carried.catalogue.extend(&*self.old, flushed).map_err(damaged)?;
+            for segment in made.segments.iter().filter(|made| wanted.segments.contains(made)) {
+                self.install(segment).map_err(|why| why.to_string())?;
+            }
+        }
+        Ok(step)
+    }
+
+    /// The replay may still read the segment, so it stays in the workspace too.
+    fn install(&self, segment: &Segment) -> io::Result<()> {
+        if segment.is_whole(&self.live) || !segment.is_whole(&*self.old) {
+            return Ok(());
+        }
+        let draft = self.old.path(&format!("{NOTES_DIR}/outgoing"));
+        files::remove(&draft).ok();
+        files::link(&self.old.path(&segment.span.file()), &draft)?;
+        files::rename(&draft, &self.live.path(&segment.span.file()))
+    }
+
+    /// Stores the replayed epochs whose first certificates are found, and with `may_certify` the rest too.
+    async fn keep_epochs(
+        &self,
+        Validator { context, archive, .. }: &Validator,
+        replayed: &mut Carried,
+        may_certify: bool,
+    ) -> Result<(), String> {
+        for settled in std::mem::take(&mut replayed.uncertified) {
+            let epoch = settled.epoch();
+            let root = context.ledger.read().await.roots().get(epoch.0 as usize).copied();
+            if Some(epoch) > self.last_epoch() || self.handover.carried.has(epoch) {
+                continue;
+            } else if root != Some(settled.summary.root()) {
+                return Err(format!("it settles epoch {epoch} otherwise than the handover"));
+            }
+            let mut found = archive.summaries(epoch, 1);
+            let summary = match found.pop_if(|found| *found.unverified() == settled.summary) {
+                Some(first) => first,
+                None if may_certify => context.sign(settled.summary.clone()).await,
+                None => {
+                    replayed.uncertified.push(settled);
+                    continue;
+                }
+            };
+            let (settlement, draw) = settled.into_parts();
+            archive.store(Arc::new(Settled::of(summary, settlement, draw))).await;
+        }
+        Ok(())
+    }
+
+    /// Waits a little for witnesses' copies.
+    async fn take_copies(
+        &self,
+        Validator { context, ended_log, .. }: &Validator,
+        returns: &mut Returns,
+        progress: &mut Progress,
+        height: u64,
+    ) -> Result<(), String> {
+        context.host.within(TICK, ended_log.returned.until(|all| !all.is_empty())).await;
+        for (witness, sealed) in ended_log.returned.update(std::mem::take) {
+            let shared = context.clone();
+            let old = self.old.clone();
+            let log = self.ended.log();
+            let open = move || {
+                let secret = secrets::load_from(&*old, &shared.key, log, secrets::DIRECTORY)?;
+                Some(copies::open(&shared, copies::key_of(&secret), sealed, drop))
+            };
+            let opened = context.host.compute(open).await;
+            let (blocks, batches) = opened.ok_or("this disk lacks the key to its copies")?;
+            let max_faults = context.network.origin().witnesses.max_faults();
+            let need = Need { height, max_faults, has_heard_witnesses: true, now: context.now() };
+            let blocks = returns.choose(witness, blocks, need);
+            if blocks.iter().any(|copy| copy.identify().is_some()) {
+                (progress.blocks, progress.batches) = (blocks, batches);
+            }
+        }
+        Ok(())
+    }
+}
