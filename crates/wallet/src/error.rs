@@ -44,7 +44,8 @@ pub enum PaymentError {
     #[error("nothing was sent: {0}")]
     Unsent(WalletError),
     #[error(
-        "{0} in the account (`tollgate wallet collect` moves any notes and purses there); nothing was changed"
+        "{0} in the account (`tollgate wallet collect` moves any notes and purses there, and `wallet balance` shows any \
+         pay that a bond still keeps); nothing was changed"
     )]
     Short(Refusal),
     #[error("nothing was sent, because {0}")]

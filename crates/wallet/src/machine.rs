@@ -80,6 +80,8 @@ pub struct Machine {
     rival_spent: Option<Instant>,
     /// Live channels that this run has signed on. A higher total on one is another device's.
     signed_here: BTreeSet<ChannelId>,
+    /// The channels that were open at a restart of the network, which may have undone them.
+    from_old_log: BTreeSet<ChannelId>,
     /// Indexes beyond the outline whose blinded notes a stranger has paid for.
     prepaid: BTreeSet<u32>,
     actions: Vec<Action>,
@@ -100,6 +102,8 @@ pub struct Now {
     pub era: EraNumber,
     /// The [log](tollgate_protocol::Network::log) that is running.
     pub log: NetworkId,
+    /// The epoch in which that began.
+    pub log_began: Epoch,
 }
 
 /// What a wallet keeps notes for.
@@ -256,6 +260,7 @@ impl Now {
             epoch: latest.zip(uplink.now()).map(likely),
             era: network.era(),
             log: network.log(),
+            log_began: network.origin().start.epoch,
         }
     }
 }
@@ -286,6 +291,7 @@ impl Machine {
             watched: None,
             rival_spent: None,
             signed_here: BTreeSet::new(),
+            from_old_log: BTreeSet::new(),
             prepaid: BTreeSet::new(),
             actions: Vec::new(),
             after_save: None,
@@ -608,7 +614,12 @@ impl Machine {
         self.record.log = self.now.log;
         self.record.sweep = Default::default();
         self.record.first_gift = self.record.first_gift.map(|(gift, _)| (gift, None));
-        for channel in self.record.channels.values_mut() {
+        for (&id, channel) in &mut self.record.channels {
+            if channel.is_live() {
+                self.from_old_log.insert(id);
+            } else if self.params.opening(channel.terms.expires) > self.now.log_began {
+                channel.stage = Stage::Undone;
+            }
             if matches!(channel.stage, Stage::Open(_)) {
                 channel.stage = Stage::Unproved;
             }

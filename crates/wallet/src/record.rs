@@ -66,6 +66,9 @@ pub struct ChannelRecord {
     pub expires: Epoch,
     /// Whether it can still be used.
     pub open: bool,
+    /// Whether a restart of the network has lost the block that opened it, so that it cost nothing.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_lost: bool,
 }
 
 /// All that a wallet saves.
@@ -356,6 +359,8 @@ pub(crate) enum Stage {
     /// Of no more use, and not yet seen closed.
     Returning,
     Closed,
+    /// A restart of the network has lost the block that opened it.
+    Undone,
 }
 
 impl Channel {
@@ -364,7 +369,7 @@ impl Channel {
     }
 
     pub fn is_live(&self) -> bool {
-        self.stage != Stage::Closed
+        !matches!(self.stage, Stage::Closed | Stage::Undone)
     }
 
     pub fn purse(&self) -> Option<PurseId> {
@@ -445,7 +450,7 @@ impl Record {
             match channel.stage {
                 Stage::Unproved | Stage::Open(_) => balance.channels += channel.left(),
                 Stage::Returning => balance.returning += channel.left(),
-                Stage::Closed => {}
+                Stage::Closed | Stage::Undone => {}
             }
         }
         balance
@@ -460,6 +465,7 @@ impl Record {
             signed_bytes: channel.signed,
             expires: channel.terms.expires,
             open: matches!(channel.stage, Stage::Open(_)),
+            is_lost: channel.stage == Stage::Undone,
         };
         let mut channels: Vec<_> = self.channels.values().map(describe).collect();
         channels.sort_by_key(|channel| (channel.expires, channel.deposit_bytes));

@@ -124,12 +124,12 @@ impl Wallet {
                 });
             }
         }
-        for &ChannelRecord { relay, signed_bytes, expires, .. } in channels {
+        for &ChannelRecord { relay, signed_bytes, expires, is_lost, .. } in channels {
             history.push(Movement {
                 time_ms: self.uplink().start_of(params.opening(expires)).unwrap_or_default(),
                 event: Event::Channel { relay, signed_bytes, fee: params.open_fee },
-                outcome: Outcome::Done,
-                is_lost: false,
+                outcome: if is_lost { Outcome::NotDone } else { Outcome::Done },
+                is_lost,
                 gifts: None,
             });
         }

@@ -513,7 +513,7 @@ impl Machine {
         channel.terms = terms;
         channel.signed = channel.signed.max(saved);
         // The client gives back a channel that has run out, which a renewal may just have mended.
-        if channel.stage != Stage::Closed {
+        if channel.is_live() {
             channel.stage = Stage::Open(proof);
         }
         if terms.deposit != expected {

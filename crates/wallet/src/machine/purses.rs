@@ -290,7 +290,14 @@ impl Machine {
                 None => {
                     unseen_change += known.terms.deposit.price();
                     least += known.left().saturating_sub(Denomination::SMALLEST.value());
-                    known.stage = Stage::Closed;
+                    // One from the restart's own epoch may instead have closed, and been forgotten by now.
+                    let began = self.now.log_began;
+                    let is_early =
+                        self.now.certified <= Some(began.plus(self.params.closed_epochs));
+                    let first_undone = if is_early { began } else { began.next() };
+                    let is_undone = self.from_old_log.remove(&channel)
+                        && self.params.opening(known.terms.expires) >= first_undone;
+                    known.stage = if is_undone { Stage::Undone } else { Stage::Closed };
                 }
             }
         }
@@ -433,8 +440,9 @@ impl Machine {
             let change = Amount(left.0 - left.0 % Denomination::SMALLEST.value().0);
             purse.into_iter().for_each(|purse| purse.balance += change);
             self.save();
-        } else if !closed && (!channel.is_live() || is_renewed && channel.stage != Stage::Returning)
-        {
+        } else if closed {
+            channel.stage = Stage::Closed;
+        } else if !channel.is_live() || is_renewed && channel.stage != Stage::Returning {
             // A closed one is open again only if the ledger has gone back.
             channel.stage = Stage::Unproved;
         }
