@@ -3,6 +3,7 @@
 //! The ledger's totals begin anew if a relay leaves and comes back, and may begin late after an upgrade.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::{ByteCount, Epoch, RelayRecord, RelayTotals};
@@ -63,11 +64,11 @@ impl Settled {
         Self { earlier: self.earlier, ..Self::default() }
     }
 
-    /// The same with the ledger's totals, unless those are older. `read` has the rows that the relay has kept.
+    /// The same with the ledger's totals, unless those are older, or cannot be told from its own yet. `read` has the rows that the relay has kept.
     pub fn with_totals(self, record: &RelayRecord, read: &VecDeque<EpochRecord>) -> Option<Self> {
         let before = match (self.current, record.totals) {
             (Some(own), Some(ledger)) if own.since < ledger.since => {
-                without(own, self.overlap(ledger, read))
+                without(own, self.overlap(ledger, record.unsettled, read)?)
             }
             (Some(own), None) => own,
             _ => RelayTotals::default(),
@@ -80,15 +81,24 @@ impl Settled {
         })
     }
 
-    /// The part of the ledger's totals that is counted here too. If its rows are gone, it is at most all of them.
-    fn overlap(&self, ledger: RelayTotals, read: &VecDeque<EpochRecord>) -> RelayTotals {
-        let shared = ledger.since..self.next.unwrap_or_default();
-        if !shared.is_empty() && read.front().is_none_or(|oldest| oldest.epoch > ledger.since) {
-            return ledger;
+    /// The part of the ledger's totals that is counted here too: the shared rows, or else all but the later rows. There
+    /// is none while those are still being read. If rows of both kinds are gone, it is an upper bound.
+    fn overlap(
+        &self,
+        ledger: RelayTotals,
+        unsettled: Epoch,
+        read: &VecDeque<EpochRecord>,
+    ) -> Option<RelayTotals> {
+        let next = self.next.unwrap_or_default();
+        let sum = |epochs: Range<Epoch>| {
+            let rows = read.iter().filter(|record| epochs.contains(&record.epoch));
+            rows.filter_map(totals_of).fold(RelayTotals::default(), RelayTotals::followed_by)
+        };
+        if next <= ledger.since || read.front().is_some_and(|oldest| oldest.epoch <= ledger.since) {
+            return Some(sum(ledger.since..next));
         }
-        let rows =
-            read.iter().filter(|record| shared.contains(&record.epoch)).filter_map(totals_of);
-        rows.fold(RelayTotals::default(), RelayTotals::followed_by)
+        let has_read_all = read.back().is_some_and(|newest| newest.epoch.next() >= unsettled);
+        (has_read_all || next >= unsettled).then(|| without(ledger, sum(next..unsettled)))
     }
 
     fn traced(&self) -> ByteCount {
@@ -118,8 +128,6 @@ fn without(all: RelayTotals, later: RelayTotals) -> RelayTotals {
 
 #[cfg(test)]
 mod tests {
-    use std::ops::Range;
-
     use tollgate_protocol::{RelayId, Timestamp, testing};
 
     use super::*;
@@ -174,12 +182,25 @@ mod tests {
         assert!(settled.with_row(&record(3)).unwrap().with_totals(&ledger(0..3), &read).is_none());
     }
 
+    #[test]
+    fn without_the_shared_rows_the_ledgers_totals_wait_for_the_later_rows_and_nothing_is_left_out()
+    {
+        let mut own = Settled::own(sum(0..6).unwrap(), Some(Epoch(5)));
+        let mut read = VecDeque::from([record(5)]);
+        for epoch in [6, 7] {
+            own = own.with_totals(&ledger(2..8), &read).unwrap_or(own);
+            own = own.with_row(&record(epoch)).unwrap_or(own);
+            read.push_back(record(epoch));
+        }
+        assert_eq!(own.with_totals(&ledger(2..8), &read).unwrap().totals(), sum(0..8).unwrap());
+    }
+
     /// Open: journal/bugs/bug-j96-to-j98-format-1.md.
     #[test]
     #[should_panic(expected = "it counts too little")]
     fn nothing_is_left_out_when_the_shared_rows_are_gone_and_the_ledger_has_gone_on() {
         let own = Settled::own(sum(0..6).unwrap(), Some(Epoch(5)));
-        let settled = own.with_totals(&ledger(2..8), &VecDeque::from([record(5)])).unwrap();
+        let settled = own.with_totals(&ledger(2..8), &[5, 7].map(record).into()).unwrap();
         assert_eq!(settled.totals(), sum(0..8).unwrap(), "it counts too little");
     }
 }
