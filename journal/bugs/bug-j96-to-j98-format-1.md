@@ -1,9 +1,23 @@
 # J96 to J98: what the upgrade from format 1 leaves
 
-**Open.** All were found by reading the journal, and no fix was built.
+**Partly fixed.** All were found by reading the journal.
 
-| | What happens | Verdict |
-| --- | --- | --- |
-| J96 | With two epochs in a row lost, the older one's root is zero, and a copy that turns up is refused | Expected to fail: `two_epochs_in_a_row_that_an_upgrade_found_lost_are_taken_when_they_turn_up`. The newer one's summary does give that root. But each era commits to the ledger's roots, zero included, so a node could not check the epoch. It would take a transaction that mends the root. |
-| J97 | Traffic stops while all nodes upgrade together, and old epochs' JSON gains three fields | No fix possible. Both programs are released: e217baac speaks only its own protocol, and readers of c20f3a7e rely on those fields. The [procedure](../../docs/operations.md#upgrading-from-format-1) says that all stop, and no certified value changes. |
-| J98 | With pruned rows, a relay's statement can count too little | Expected to fail: `nothing_is_left_out_when_the_shared_rows_are_gone_and_the_ledger_has_gone_on`. Two sums that overlap do not give their union. The relay could fetch the rows after its own last one, while validators have them. Its pay is not affected. |
+## J96: with two epochs in a row lost, a copy of the older is refused for good
+
+Fixed. The ledger's root for it is zero. We thought that only a transaction could mend that, since each era commits to the roots. But the newer epoch's summary names it, and the ledger does have that one's root. So validators and `verify` now follow the summaries back. No era vouches for such an epoch, so a request for one relay's row of it is still answered `Pruned`: its asker could not check the answer, and would try for ever.
+
+Tests: `two_epochs_in_a_row_that_an_upgrade_found_lost_are_taken_when_they_turn_up`, `two_epochs_that_the_upgrade_went_without_are_shown_and_verified_once_they_are_found`.
+
+## J97: traffic stops while all nodes upgrade, and old epochs' JSON gains fields
+
+Open. We had called a fix impossible, and a second reader showed that it is not: this release could speak both protocols, and could leave `era`, `dealt_bps` and `census` out of old epochs. Neither is built. The first means keeping the whole earlier payment protocol. The second would change those answers once more for every network that c20f3a7e has upgraded. No certified value changes.
+
+Expected to fail: `the_upgrade_adds_no_field_to_a_settled_epochs_answers`.
+
+## J98: with pruned rows, a relay's statement counts too little
+
+Partly fixed. The relay's own sums and the ledger's overlap, and without the shared rows it took all of the ledger's for shared. That dropped every epoch that had settled since it last ran. It now waits until it has read those later rows, which give the overlap too.
+
+Test: `without_the_shared_rows_the_ledgers_totals_wait_for_the_later_rows_and_nothing_is_left_out`.
+
+A relay reads at most 144 epochs back. If it first starts over a day after the upgrade, it still leaves out the epochs that it skips, though its pay is right. Expected to fail: `nothing_is_left_out_when_the_shared_rows_are_gone_and_the_ledger_has_gone_on`. The month's count in zones with half hours was not looked at.

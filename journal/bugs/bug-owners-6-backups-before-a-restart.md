@@ -1,11 +1,12 @@
 # owners 6: backups from before a restart do not heal
 
-**Partly fixed.**
+**Fixed.**
 
 - **Found by** an outside test.
-- **How it showed.** Every disk was restored from before a restart, and all validators stayed `catching_up`, though witnesses had both logs.
-- **Cause.** The handover names files of notes and epochs that only the old log's last blocks made. Validators of the new log ask witnesses only for its own blocks.
-- **Fix.** [They now say `rolled_back`](bug-owners-5-runbook-discards-copies.md), and the runbook asks for a new backup after a restart.
-- **Tests.** `backups_from_before_a_restart_lose_none_of_the_epochs_that_witnesses_have` is expected to fail.
-- **Rejected, and wrong guesses.** Putting the files in `handover.bin` was considered, and not built. Nobody knows at the export how old a later restore's backup will be, so it would need the whole history. Nor can the old network be started to heal first, since witnesses that have approved a restart refuse its log.
-- **What is left.** If the new log needs no lost file of notes, it goes on, and the rows of the epochs between the backup and the restart are gone with only a warning, and no declared loss. That is what the test shows. Witnesses would have to serve a retired log's copies, and an offline command replay them on the old disk, as `export` does, until it has the handover's digest.
+- **How it showed.** Every disk was restored from before a restart, and all validators stayed `catching_up`, though witnesses had both logs. If no block needed a lost file of notes, the log went on, and the epochs between the backup and the restart answered 410.
+- **Cause.** The handover names files of notes and epochs that only the old log's last blocks made. Validators of the new log asked witnesses only for its own blocks.
+- **Fix.** A validator that starts from a handover, and lacks its files, replays the old log beside the new one. Witnesses give it their copies with `ReturnEndedLog`. It keeps an epoch only if the ledger has its root, and a file of notes only if the handover has its digest. Meanwhile it calls none of those epochs pruned.
+- **Tests.** `backups_from_before_a_restart_lose_none_of_the_epochs_that_witnesses_have`, `backups_from_before_a_restart_lose_none_of_the_notes_that_witnesses_have`.
+- **Cost.** One new request, which a restarted network's witnesses send each validator every 2 s. During the replay a validator holds two ledgers. Each log's folder gains a copy of its founding file.
+- **Rejected, and wrong guesses.** Putting the files in `handover.bin` would take the whole history, since nobody knows how old a later restore's backup will be. We thought that the replay needed an offline command, and that every backup has a snapshot to start from. The first test's had none, and by then the configuration names the new founding file. The new log also prunes the old snapshot's files of notes, so the replay keeps hard links to them.
+- **Limits.** It reaches back over one restart, and as far as witnesses keep copies, of which they prune the old log's first. After 10 minutes with no block it logs an error, and the validator goes on without those epochs, which `verify` then reports.

@@ -323,9 +323,9 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | J93 | A relay behind NAT can cost a two-hop user an exit | Open ([entry](bug-n102-rendezvous-with-a-new-key.md)). Expected to fail: `a_relay_that_falsely_names_an_exit_as_its_rendezvous_does_not_cost_that_exit` |
 | J94 | Another local user can put up a false page | No fix possible: any local user can serve any page on a free port, and no Tollgate code runs then ([entry](bug-w9-page-key.md)) |
 | J95 | A channel makes an exit send 256 unanswered datagrams a second | Open ([entry](bug-j82-censors-and-floods.md)). Expected to fail: `more_flows_send_no_more_to_a_host_that_never_answers` |
-| J96 | The upgrade from format 1 mishandles lost epochs | Open ([entry](bug-j96-to-j98-format-1.md)). Expected to fail: `two_epochs_in_a_row_that_an_upgrade_found_lost_are_taken_when_they_turn_up` |
-| J97 | The upgrade from format 1 stops traffic, and adds fields to old epochs | No fix possible: [entry](bug-j96-to-j98-format-1.md) |
-| J98 | After that upgrade, a relay's statement can count too little | Open ([entry](bug-j96-to-j98-format-1.md)). Expected to fail: `nothing_is_left_out_when_the_shared_rows_are_gone_and_the_ledger_has_gone_on` |
+| J96 | The upgrade from format 1 mishandles lost epochs | Fixed: [entry](bug-j96-to-j98-format-1.md) |
+| J97 | The upgrade from format 1 stops traffic, and adds fields to old epochs | Open ([entry](bug-j96-to-j98-format-1.md)). Expected to fail: `the_upgrade_adds_no_field_to_a_settled_epochs_answers` |
+| J98 | After that upgrade, a relay's statement can count too little | Partly fixed: [entry](bug-j96-to-j98-format-1.md). Left: a relay that first starts over a day later. Expected to fail: `nothing_is_left_out_when_the_shared_rows_are_gone_and_the_ledger_has_gone_on` |
 | J99 | A relay needs more memory than its guide said; a benchmark fails | Fixed: [entry](bug-j99-memory-benchmark.md) |
 | J100 | A relay does not notice that a firewall closed its port | Fixed: [entry](bug-j100-closed-port.md) |
 | J101 | A restored relay can bring back a retired secret | Open ([entry](bug-n104-restored-relay-loses-its-secret.md)). Expected to fail: `a_rotation_is_not_undone_though_only_a_silent_validator_heard_of_it` |
@@ -425,13 +425,13 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | apps 5 | Bypassed domains fail if the machine is its own resolver | Fixed: [entry](bug-apps-5-own-resolver.md) |
 | owners 1 | An export without a file of notes drops whole blocks | Fixed: [entry](bug-owners-1-lost-file-drops-blocks.md) |
 | owners 5 | The runbook discards blocks that witnesses hold | Fixed: [entry](bug-owners-5-runbook-discards-copies.md) |
-| owners 6 | Backups from before a restart are `catching_up` for good | Partly fixed: [entry](bug-owners-6-backups-before-a-restart.md). Left: nothing heals the old log. Expected to fail: `backups_from_before_a_restart_lose_none_of_the_epochs_that_witnesses_have` |
+| owners 6 | Backups from before a restart are `catching_up` for good | Fixed: [entry](bug-owners-6-backups-before-a-restart.md) |
 | ledger 1 | A witness that missed a change of the list never cosigns again | Fixed: [entry](bug-ledger-1-absent-witness.md) |
 | ledger 2 | A restart during a heal changes certificates | Fixed: [entry](bug-ledger-2-killed-heal.md) |
 | ledger 3 | A witness gives back a dead branch | Fixed: [entry](bug-ledger-3-dead-branch.md) |
 | ledger 4 | Backups of different ages do not heal empty disks | Fixed: [entry](bug-ledger-4-mixed-backups.md) |
 | ledger 5 | Short of open files, a validator deletes its log | Fixed: [entry](bug-ledger-5-few-files.md) |
-| owners 9 | A disk that turns up after a write-off is `forked` | Partly fixed: [entry](bug-owners-9-disk-found-after-a-write-off.md). Left: every disk is put back at once. Expected to fail: `the_log_goes_on_when_every_disk_is_put_back_from_before_a_write_off` |
+| owners 9 | A disk that turns up after a write-off is `forked` | Fixed: [entry](bug-owners-9-disk-found-after-a-write-off.md) |
 | apps 6 | Half of a vanished guest's connections keep their streams | Fixed: [entry](bug-apps-6-timeout-wakes-nobody.md) |
 | apps 7 | A firewall reload deafens a guest's quiet connections | Fixed: [entry](bug-apps-7-reload-forgets-guests.md) |
 | apps 8 | A kept socket to a link-local resolver is deaf after a crash | Fixed: [entry](bug-apps-8-forwarders-port.md) |
@@ -453,5 +453,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | lanes 3 | After two hops, `auto` is cut off beside funded channels | Partly fixed: [entry](bug-lanes-2-fewer-hops-after-two.md). Left: an empty wallet's last channels may go unused |
 | lanes 4 | One session shows a two-hop channel and a direct one | Fixed: [entry](bug-lanes-2-fewer-hops-after-two.md) |
 | owners leads 1, 5 | The history lists undone channels; advice on pay in a bond is wrong | Open ([entry](bug-owners-leads.md)) |
+| lanes 4 | One session shows a two-hop channel and a direct one | Open ([entry](bug-lanes-2-fewer-hops-after-two.md)). Expected to fail: `a_two_hop_channel_is_not_used_beside_one_that_was_shown_with_the_address` |
+| owners leads 1, 5 | The history lists undone channels; advice on pay in a bond is wrong | Fixed: [entry](bug-owners-leads.md) |
 | owners leads 2, 6 | After a loss, sponsors are not told to repeat, and lost bytes are called in flight | Fixed: [entry](bug-owners-leads.md) |
 | owners 8 | Relays are unpaid after a declared loss of over two days | Fixed: [entry](bug-owners-8-old-backup-unpaid-channels.md), for backups of up to 90 days |

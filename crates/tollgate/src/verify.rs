@@ -82,12 +82,13 @@ pub async fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
         bail!("{rivals} {}", Rivals::ADVICE);
     }
     let offered = offered?;
-    let roots = certified_roots(&uplink).await;
+    let mut roots = certified_roots(&uplink).await;
     let epochs = roots.as_ref().map_or(offered, |roots| roots.len() as u64);
     // The file may be old, and it takes `f + 1` of those who sit now to say that rows are pruned.
     let last_settled = Epoch(epochs.saturating_sub(1));
     let (endpoints, max_liars) = sitting_validators(&network, &endpoints, last_settled).await;
     let sources = Sources::new(&network, &endpoints, max_liars).await;
+    trace_missing_roots(&sources, roots.as_deref_mut().unwrap_or_default()).await?;
     let root = |epoch| Some(roots.as_ref()?[epoch as usize]).filter(|root| *root != Digest::ZERO);
     let fetches = stream::iter(0..epochs).map(|epoch| fetch(&sources, Epoch(epoch), root(epoch)));
     let mut fetches = stream::iter((0..).map(Epoch)).zip(fetches.buffered(EPOCHS_AT_ONCE));
@@ -183,6 +184,19 @@ impl Verdict {
         }
         text
     }
+}
+
+/// The ledger lacks some roots of epochs that the upgrade from format 1 found lost. Each summary names the one before.
+async fn trace_missing_roots(sources: &Sources, roots: &mut [Digest]) -> anyhow::Result<()> {
+    for next in (1..roots.len()).rev() {
+        if roots[next - 1] == Digest::ZERO
+            && roots[next] != Digest::ZERO
+            && let Some(summary) = sources.summary(Epoch(next as u64), Some(roots[next])).await?
+        {
+            roots[next - 1] = summary.previous;
+        }
+    }
+    Ok(())
 }
 
 /// As much of an epoch as is still to be had.

@@ -262,7 +262,14 @@ impl Uplink {
         epoch: Epoch,
         root: Option<Digest>,
     ) -> Option<EpochSummary> {
-        let summary = summary.verify(self.network()).ok()?;
+        // A root vouches for its summary even if no later era does.
+        let summary = match root {
+            Some(_) => summary
+                .verify(self.network())
+                .or_else(|_| summary.verify_in_own_era(self.network())),
+            None => summary.verify(self.network()),
+        };
+        let summary = summary.ok()?;
         (summary.epoch == epoch && root.is_none_or(|root| root == summary.root()))
             .then(|| summary.clone())
     }

@@ -6,6 +6,7 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output, Stdio};
 
+use rustix::process::Signal;
 use serde::Deserialize;
 use serde_json::Value;
 use tempfile::TempDir;
@@ -116,6 +117,61 @@ fn validators_that_lack_different_epochs_come_to_one_state_or_are_told_what_to_d
     assert!(refusal.contains("epochs/1 is missing"), "{refusal}");
     let options = [&since_2[..], &["--accept-lost-epochs"]].concat();
     assert_eq!(digest("validator-3", &options).unwrap(), expected);
+}
+
+#[test]
+fn two_epochs_that_the_upgrade_went_without_are_shown_and_verified_once_they_are_found() {
+    in_own_network(|| {
+        let (mut net, expected, validators) = upgraded_without(&[1, 2]);
+        wait("new keys", || {
+            (validators[0].read("/v1/status")["era"].as_u64() > Some(0)).then_some(())
+        });
+        net.stop(&validators[0], Signal::TERM);
+        for file in ["epochs/1", "epochs/2"] {
+            fs::copy(net.path("validator-4/data").join(file), validators[0].data.join(file))
+                .unwrap();
+        }
+        net.restart(&validators[0]);
+        let network = net.path("network.toml").display().to_string();
+        let verify = || tollgate(&["verify", "--network", &network]).status.success();
+        wait("whole books", || verify().then_some(()));
+        let path = "/v1/epochs/1/payouts";
+        assert!(extends(&validators[0].read(path), &expected.answers[path]));
+    });
+}
+
+/// Open: journal/bugs/bug-j96-to-j98-format-1.md.
+#[test]
+#[should_panic(expected = "a settled epoch's answer has changed")]
+fn the_upgrade_adds_no_field_to_a_settled_epochs_answers() {
+    in_own_network(|| {
+        let (_net, expected, validators) = upgraded_without(&[]);
+        let path = "/v1/epochs/1/payouts";
+        if validators[0].read(path) != expected.answers[path] {
+            // Only what it prints reaches the outer test.
+            println!("a settled epoch's answer has changed");
+            panic!("{path}");
+        }
+    });
+}
+
+/// Upgrades and starts all validators but the fourth, which stopped early, with these epochs' files lost.
+fn upgraded_without(epochs: &[u64]) -> (Devnet, Expected, Vec<Node>) {
+    let mut net = Devnet::stopped(unpack("founded"));
+    let expected = serde_json::from_slice(&fs::read(net.path("expected.json")).unwrap()).unwrap();
+    let mut validators = net.all("validator");
+    validators.remove(3);
+    for validator in &validators {
+        for epoch in epochs {
+            fs::remove_file(validator.data.join(format!("epochs/{epoch}"))).unwrap();
+        }
+        let mut command = Command::new(PROGRAM);
+        command.args(["--json", "validator", "upgrade", "--export", "upgrade.bin"]);
+        command.args(["--accept-lost-epochs", "--totals-since", "3"]);
+        json(command.current_dir(net.path(&validator.name)).output().unwrap());
+    }
+    validators.iter().for_each(|validator| net.restart(validator));
+    (net, expected, validators)
 }
 
 fn loses_nothing(archive: &str) {

@@ -164,10 +164,12 @@ impl Validator {
                 Response::Holdings(self.archive.holdings())
             }
             Request::Payout(epoch, relay) => {
-                Response::Payout(self.archive.row(self.near(epoch)?, relay).await?.into())
+                let epoch = self.archive.provable(self.near(epoch)?)?;
+                Response::Payout(self.archive.row(epoch, relay).await?.into())
             }
             Request::Measurement(epoch, relay) => {
-                Response::Measurement(self.archive.row(self.near(epoch)?, relay).await?.into())
+                let epoch = self.archive.provable(self.near(epoch)?)?;
+                Response::Measurement(self.archive.row(epoch, relay).await?.into())
             }
             Request::Payouts(epoch, number) => {
                 let (summary, piece) = Box::pin(self.piece(epoch, number, from)).await?;

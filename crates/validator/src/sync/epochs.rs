@@ -242,6 +242,15 @@ impl Archive {
         }
     }
 
+    /// The epoch, unless no era vouches for it. Only a reader of the next epoch's summary can check such a one.
+    pub fn provable(&self, epoch: Epoch) -> Result<Epoch, RpcError> {
+        if self.index.read(|index| index.is_unlisted(epoch)) {
+            Err(RpcError::Pruned)
+        } else {
+            Ok(epoch)
+        }
+    }
+
     /// Whether this validator settled the epoch the same way.
     pub async fn endorses(&self, summary: &EpochSummary) -> bool {
         self.index.find(|index| index.root(summary.epoch)).await == summary.root()

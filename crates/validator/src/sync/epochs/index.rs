@@ -51,8 +51,25 @@ impl Index {
         self.roots.get(..usize::try_from(end.0).ok()?)
     }
 
+    /// Where the ledger [lacks](Self::is_unlisted) a root, the later summaries give it. Without them it is zero.
     pub fn root(&self, epoch: Epoch) -> Option<Digest> {
-        self.roots.get(usize::try_from(epoch.0).ok()?).copied()
+        let later = self.roots.get(usize::try_from(epoch.0).ok()?..)?;
+        let Some(distance) = later.iter().position(|root| *root != Digest::ZERO) else {
+            return later.first().copied();
+        };
+        let step_back =
+            |root, after| Some(self.summary_with(epoch.plus(after), root)?.unverified().previous);
+        Some(
+            (1..=distance as u64)
+                .rev()
+                .try_fold(later[distance], step_back)
+                .unwrap_or(Digest::ZERO),
+        )
+    }
+
+    /// Whether the upgrade from format 1 found this epoch and the next one lost.
+    pub fn is_unlisted(&self, epoch: Epoch) -> bool {
+        usize::try_from(epoch.0).is_ok_and(|place| self.roots.get(place) == Some(&Digest::ZERO))
     }
 
     /// The first epoch for which it does not have the same root as these.
@@ -259,9 +276,7 @@ mod tests {
         assert!(index.summaries.len() < roots.len(), "every summary is in memory");
     }
 
-    /// Open: journal/bugs/bug-j96-to-j98-format-1.md.
     #[test]
-    #[should_panic(expected = "the older one is refused")]
     fn two_epochs_in_a_row_that_an_upgrade_found_lost_are_taken_when_they_turn_up() {
         let (summaries, mut roots) = chain(3);
         roots[0] = Digest::ZERO;
