@@ -8,4 +8,4 @@
 - **Fix.** An index has its own secret, and is saved in `indexes/` with its run's digest and a checksum. One that is missing, torn or another run's is built again. A start reads 4.5 bytes for each channel, a fourteenth as much.
 - **Tests.** `a_start_reads_no_run_whose_index_it_has_saved_and_trusts_no_damaged_index`.
 - **Cost.** 7% more disk for idle channels. A damaged page is now found by the scrub or by its first read, as a page of nullifiers is, and no longer by the start.
-- **What is left.** The first start of this release, and the first after a restart of the network, still read every run. A block that names many idle channels still waits for a page each, and is priced as if they were in memory. That has no test.
+- **What is left.** The first start of this release, and the first after a restart of the network, still read every run. A block that names many idle channels still waits for a page each, and is priced as if they were in memory. A higher price would lock out c20f3a7e's wallets, which refuse any above their own reckoning, as [N168](bug-n168-notes-are-kept-for-ever.md) found. Expected to fail: `a_question_about_idle_channels_may_be_charged_for_their_pages`.

@@ -250,7 +250,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | J21 | The log waits for an absent member in three cases | No fix possible: the absent member may hold the only copy of a certified block ([entry](bug-j20-to-j24-halts-and-clocks.md)). Expected to fail: `the_log_goes_on_with_one_of_four_dead_and_anothers_disk_lost` |
 | J22 | Wrong clocks leave the ledger's time wrong | Fixed: [entry](bug-j20-to-j24-halts-and-clocks.md) |
 | J23 | A backfill gives up an epoch whose holder is away | Fixed: [entry](bug-j20-to-j24-halts-and-clocks.md) |
-| J24 | A start reads every idle channel before some blocks can run | Partly fixed: [entry](bug-j24-start-reads-idle-channels.md). Left: reads of idle channels are priced as if in memory |
+| J24 | A start reads every idle channel before some blocks can run | Partly fixed: [entry](bug-j24-start-reads-idle-channels.md). Left: reads of idle channels are priced as if in memory. Expected to fail: `a_question_about_idle_channels_may_be_charged_for_their_pages` |
 | J25 | Unexplained alarms on starved cores | Open |
 | J26 | Probers with too little bandwidth void every census | Open ([entry](bug-n43-inflated-scores.md)). Expected to fail: `identities_in_different_prefixes_on_one_link_together_score_only_that_link` |
 | J27 | A ring keeps rented figures by voiding censuses | Open ([entry](bug-n270-rented-figures-last.md)). Expected to fail: `a_ring_that_rents_links_for_one_census_loses_their_figures_in_the_next_two` |
@@ -452,7 +452,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | lanes 2 | After two hops, `auto` resets a stream whose only first hop dies | Not a bug: resuming it directly is J92's leak ([entry](bug-lanes-2-fewer-hops-after-two.md)) |
 | lanes 3 | After two hops, `auto` is cut off beside funded channels | Partly fixed: [entry](bug-lanes-2-fewer-hops-after-two.md). Left: an empty wallet's last channels may go unused |
 | lanes 4 | One session shows a two-hop channel and a direct one | Fixed: [entry](bug-lanes-2-fewer-hops-after-two.md) |
-| owners leads 1, 5 | The history lists undone channels; advice on pay in a bond is wrong | Open ([entry](bug-owners-leads.md)) |
+| keepers 4 | `verify` calls rows pruned if their only holder restarts | Fixed: [entry](bug-keepers-4-verify-calls-rows-pruned.md) |
 | lanes 4 | One session shows a two-hop channel and a direct one | Open ([entry](bug-lanes-2-fewer-hops-after-two.md)). Expected to fail: `a_two_hop_channel_is_not_used_beside_one_that_was_shown_with_the_address` |
 | owners leads 1, 5 | The history lists undone channels; advice on pay in a bond is wrong | Fixed: [entry](bug-owners-leads.md) |
 | owners leads 2, 6 | After a loss, sponsors are not told to repeat, and lost bytes are called in flight | Fixed: [entry](bug-owners-leads.md) |

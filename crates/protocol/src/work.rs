@@ -226,6 +226,16 @@ fn reports_us(reports: &Reports) -> usize {
 mod tests {
     use super::*;
 
+    /// Open: journal/bugs/bug-j24-start-reads-idle-channels.md.
+    #[test]
+    #[should_panic(expected = "it is priced as if they were in memory")]
+    fn a_question_about_idle_channels_may_be_charged_for_their_pages() {
+        let ids = vec![crate::ChannelId([1; 32]); Transaction::MAX_ITEMS];
+        let pages_us = (LOOKUP_ON_DISK * ids.len()) as u64;
+        let question = Transaction::Query { nonce: 0, query: Query::Channels(ids) };
+        assert!(question.max_cost_us() >= pages_us, "it is priced as if they were in memory");
+    }
+
     #[test]
     fn a_proof_solves_only_its_own_challenge() {
         let challenge = Challenge { seed: 1, hashes: 1 << 16 };

@@ -94,7 +94,14 @@ impl Settled {
             let rows = read.iter().filter(|record| epochs.contains(&record.epoch));
             rows.filter_map(totals_of).fold(RelayTotals::default(), RelayTotals::followed_by)
         };
-        if next <= ledger.since || read.front().is_some_and(|oldest| oldest.epoch <= ledger.since) {
+        let has_kept_all = self.current.is_some_and(|own| {
+            let kept = sum(Epoch(0)..next);
+            (own.signed_bytes, own.paid_bytes) == (kept.signed_bytes, kept.paid_bytes)
+        });
+        if next <= ledger.since
+            || has_kept_all
+            || read.front().is_some_and(|oldest| oldest.epoch <= ledger.since)
+        {
             return Some(sum(ledger.since..next));
         }
         let has_read_all = read.back().is_some_and(|newest| newest.epoch.next() >= unsettled);

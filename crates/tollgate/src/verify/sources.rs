@@ -48,9 +48,12 @@ impl Sources {
         Self::over(network, endpoints.iter().map(route).collect(), max_liars).await
     }
 
-    /// How many validators have not said what they have.
+    /// How many validators have not said what they have, or have not sent it.
     pub fn silent(&self) -> usize {
-        self.validators.iter().filter(|source| source.holdings.borrow().is_none()).count()
+        self.validators
+            .iter()
+            .filter(|source| source.holdings.borrow().is_none() || source.has_bluffed.get())
+            .count()
     }
 
     /// An epoch's summary, with this root if one is given. `None` means that it is lost.
@@ -267,6 +270,13 @@ mod tests {
             }
             assert_eq!(began.elapsed(), Duration::ZERO);
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_archive_that_stops_answering_counts_as_silent() {
+        let sources = sources([Pruned, Pruned, Pruned, Bluffs]).await;
+        has_rows(&sources, 0).await;
+        assert_eq!(sources.silent(), 1);
     }
 
     #[tokio::test(start_paused = true)]

@@ -32,6 +32,7 @@ const COSIGNED_BYTES: usize = 2 * Payload::MAX_BYTES;
 
 /// A block, and a list of its batches and of [notices](super::notices).
 type Content = (BlockCopy, Vec<Vec<u8>>);
+type Opened = (Vec<(Option<CopiedBlock>, BlockCopy)>, BTreeMap<Digest, Batch>);
 
 pub struct Copies {
     context: Arc<Context>,
@@ -241,7 +242,7 @@ pub fn open(
     key: [u8; 32],
     copies: Vec<Vec<u8>>,
     save_notices: impl FnOnce(Vec<u8>),
-) -> (Vec<(Option<CopiedBlock>, BlockCopy)>, BTreeMap<Digest, Batch>) {
+) -> Opened {
     let opened = copies.into_iter().filter_map(|sealed| secrets::open::<Content>(key, &sealed));
     let (blocks, batches): (Vec<_>, Vec<_>) = opened.unzip();
     let notices = context.notices.lock().take_back(batches.iter().flatten());
