@@ -18,11 +18,11 @@ use crate::earnings::Earnings;
 use crate::gifts::Batch;
 use crate::locks::Locks;
 use crate::measurement::Scorer;
-use crate::missed::MissedOutages;
 use crate::notes::Notes;
 use crate::probes::Probes;
 use crate::purses::Purses;
 use crate::refunds::Refunds;
+use crate::snapshot::Tail;
 use crate::stakes::{Entry, Stakes};
 use crate::table::Table;
 use crate::totals::Totals;
@@ -105,7 +105,7 @@ state! {
         pub board: Board,
         pub census: Census,
         pub purses: Purses,
-        pub missed: MissedOutages,
+        pub tail: Tail,
     }
 }
 

@@ -41,6 +41,7 @@ mod format1;
 mod gifts;
 mod idle;
 mod keysets;
+mod lapses;
 mod lazy;
 mod ledger;
 mod locks;

@@ -5,15 +5,14 @@
 //! An epoch's usual length is never made up for, so a relay gains nothing by hiding from its probers.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io::{self, Read, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::{Epoch, Measurement, Params, RelayId};
 
 use crate::clock::Span;
 
-/// The last part of a snapshot. It takes no bytes while it is empty, as it always is before version 3.
-#[derive(Clone, Debug, Default)]
+/// See the module.
+#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct MissedOutages(Vec<Outage>);
 
 state! {
@@ -27,6 +26,11 @@ state! {
 }
 
 impl MissedOutages {
+    /// Whether there are none.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     /// Ends an epoch with these rows. Returns the milliseconds of earlier outages that each of its scores covers.
     pub fn settle(
         &mut self,
@@ -54,19 +58,5 @@ impl MissedOutages {
             !outage.relays.is_empty() && outage.epoch.plus(params.cap_epochs) > span.epoch
         });
         covered
-    }
-}
-
-impl BorshSerialize for MissedOutages {
-    fn serialize<W: Write>(&self, to: &mut W) -> io::Result<()> {
-        if self.0.is_empty() { Ok(()) } else { self.0.serialize(to) }
-    }
-}
-
-impl BorshDeserialize for MissedOutages {
-    fn deserialize_reader<R: Read>(from: &mut R) -> io::Result<Self> {
-        let mut rest = Vec::new();
-        from.read_to_end(&mut rest)?;
-        if rest.is_empty() { Ok(Self::default()) } else { borsh::from_slice(&rest).map(Self) }
     }
 }

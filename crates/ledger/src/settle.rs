@@ -46,7 +46,7 @@ impl BlockRun<'_> {
         }
         let length_ms = span.length_ms();
         let missed_ms = if self.state.upgrades.version() >= Version::THIRD {
-            self.state.missed.settle(self.params, span, &measurements)
+            self.state.tail.missed.settle(self.params, span, &measurements)
         } else {
             BTreeMap::new()
         };
@@ -54,6 +54,7 @@ impl BlockRun<'_> {
             earnings.settle(self.params, length_ms, &missed_ms, &scores, &probes.debtors(), |id| {
                 stakes.bond(Role::Relay, id.account()).is_some()
             });
+        self.unbond_vanished(&scores, &payouts);
         // A validator's unbonding delay starts only when its vote is no longer needed.
         let returns = self.unbonding_ends();
         for validator in self.state.validators.needed() {

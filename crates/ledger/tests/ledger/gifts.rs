@@ -210,9 +210,7 @@ fn a_probe_that_a_sponsored_relay_has_spent_is_repaid_though_it_cost_a_tenth_of_
     assert_a_late_prober_is_repaid_and_the_sponsor_too(Params { relay_stake, ..params() }, false);
 }
 
-/// Open: journal/bugs/bug-j53-vanished-relays-stake.md.
 #[test]
-#[should_panic(expected = "the stake is still locked")]
 fn a_sponsor_gets_back_the_stake_of_a_relay_that_has_vanished() {
     let mut world = with_a_sponsored_relay(&params());
     let before = world.balance(&user(0));
@@ -221,4 +219,25 @@ fn a_sponsor_gets_back_the_stake_of_a_relay_that_has_vanished() {
         world.settle();
     }
     assert_eq!(world.balance(&user(0)) - before, params().relay_stake, "the stake is still locked");
+}
+
+#[test]
+fn a_sponsored_relay_that_pauses_for_three_weeks_at_a_time_keeps_its_stake_across_snapshots() {
+    let mut world = with_a_sponsored_relay(&params());
+    for _ in 0..3 {
+        for _ in 0..3 * params().hold_epochs {
+            world.measure_at(Rate::ZERO);
+            world.settle();
+        }
+        let mut bytes = Vec::new();
+        let digest = world.ledger.snapshot().write(&mut bytes).unwrap();
+        let (copy, _) =
+            tollgate_ledger::Ledger::restore(world.authority.network(), &bytes[..]).unwrap();
+        assert_eq!(copy.snapshot().write(std::io::sink()).unwrap(), digest);
+        for _ in 0..3 {
+            world.measure_at(SPEED);
+            world.settle();
+        }
+    }
+    assert_eq!(world.ledger.account(relay(0).id()).bonds[0].returns, None);
 }
