@@ -79,9 +79,11 @@ impl Customer {
             _ => {}
         }
         self.share_folder()?;
-        self.change_settings(|settings| settings.standing_order = order.zip(Some(chain))).await?;
+        let disk = self
+            .change_settings(|settings| settings.standing_order = order.zip(Some(chain)))
+            .await?;
         let last: Timestamp = self.store.load(ORDERED_AT).unwrap_or_default();
-        Ok(self.store.writer().await?.save(ORDERED_AT, clock::now().max(last.plus_ms(1))).await?)
+        Ok(disk.save(ORDERED_AT, clock::now().max(last.plus_ms(1))).await?)
     }
 
     /// Ends it, and fails if the relay may have one in a folder that this process does not know.

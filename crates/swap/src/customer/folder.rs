@@ -49,7 +49,7 @@ impl Customer {
                 continue;
             }
             let disk = self.store.writer().await?;
-            merge_settings(&other, &self.store, &disk).await?;
+            merge_settings(&other, &self.store, &disk, false).await?;
             for mut swap in other.swaps(None)?.swaps {
                 if self.store.find(&swap)?.is_none() && may_copy(&other, &mut swap).await {
                     let label: Label = other.load(&label_name(&swap)).unwrap_or_default();
@@ -72,7 +72,7 @@ impl Customer {
         for other in self.other_folders() {
             // A folder that it cannot write stays unmarked, and commands then say that they have found no relay.
             if let Ok(disk) = other.writer().await
-                && merge_settings(&self.store, &other, &disk).await.is_ok()
+                && merge_settings(&self.store, &other, &disk, true).await.is_ok()
             {
                 drop(disk);
                 mark(&other).await.ok();
@@ -101,13 +101,21 @@ impl Customer {
     }
 }
 
-/// The later standing order holds, and the nodes of both.
-async fn merge_settings(other: &Store, store: &Store, disk: &Writer) -> Result<(), SwapError> {
+/// The later standing order holds, and the nodes of both. A command that was killed may have left an order with the
+/// last one's time, and that gives way to the relay's.
+async fn merge_settings(
+    other: &Store,
+    store: &Store,
+    disk: &Writer,
+    is_from_relay: bool,
+) -> Result<(), SwapError> {
     let Ok(own) = store.load::<Settings>(SETTINGS) else { return Ok(()) };
     let mut merged: Settings = other.load(SETTINGS).unwrap_or_default();
     let [own_time, others_time]: [Timestamp; 2] =
         [store, other].map(|store| store.load(ORDERED_AT).unwrap_or_default());
-    if own_time >= others_time && store.0.join(SETTINGS).exists() {
+    let yields_tie = is_from_relay && other.0.join(SETTINGS).exists();
+    let is_later = own_time > others_time || own_time == others_time && !yields_tie;
+    if is_later && store.0.join(SETTINGS).exists() {
         merged.standing_order = own.standing_order;
     }
     if !own.nodes.is_empty() {
@@ -182,6 +190,27 @@ mod tests {
                 order.filter(|_| command.has_found_relay())
             );
         }
+    }
+
+    #[tokio::test]
+    async fn a_stop_that_was_killed_halfway_is_not_shown_as_in_force() {
+        let folder = tempfile::tempdir().unwrap();
+        let [key_file, data] = ["relay.key", "data"].map(|name| folder.path().join(name));
+        fs::create_dir_all(data.join("relay.swaps")).unwrap();
+        let key = SecretKey::generate();
+        let uplink = Chain::start(Params::for_epoch_ms(60_000), &[]).uplink();
+        let relay =
+            Customer::of_daemon(key.clone(), uplink.clone(), &Home::of(&key_file, Some(&data)));
+        let command = Customer::of_command(key, uplink, &Home::of(&key_file, None)).await.unwrap();
+        let to = Destination::Account(AccountId([1; 32]));
+        command
+            .set_standing_order(Some(StandingOrder { every: Amount(1 << 30), to }))
+            .await
+            .unwrap();
+        relay.pass_on().await.unwrap();
+        command.change_settings(|settings| settings.standing_order = None).await.unwrap();
+        relay.pass_on().await.unwrap();
+        assert_eq!(command.standing_order().unwrap(), relay.standing_order().unwrap());
     }
 
     #[cfg(target_os = "linux")]

@@ -152,6 +152,7 @@ impl Customer {
             settings.chain = chain;
         })
         .await
+        .map(drop)
     }
 
     /// Opens purchases' locks with a preimage that was read from the chain by other means. A seller may have used its
@@ -262,14 +263,19 @@ impl Customer {
         Ok(self.store.load(SETTINGS)?)
     }
 
-    async fn change_settings(&self, change: impl FnOnce(&mut Settings)) -> Result<(), SwapError> {
+    /// Returns the folder's lock.
+    async fn change_settings(
+        &self,
+        change: impl FnOnce(&mut Settings),
+    ) -> Result<crate::store::Writer, SwapError> {
         let disk = self.store.writer().await?;
         let mut settings = match self.store.load(SETTINGS) {
             Err(FileError { problem: Problem::Damaged, .. }) => Settings::default(),
             loaded => loaded?,
         };
         change(&mut settings);
-        Ok(disk.save(SETTINGS, settings).await?)
+        disk.save(SETTINGS, settings).await?;
+        Ok(disk)
     }
 }
 
