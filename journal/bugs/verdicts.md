@@ -111,7 +111,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | traffic 16 | The HTTP proxy cuts a site's refusal of an upload | Fixed: [entry](bug-traffic-16-http-refusal-is-cut.md) |
 | known 1 | Witnesses cannot give back a large block | Fixed: [entry](bug-known-1-large-blocks-not-copied.md) |
 | known 2 | With no witnesses, restored validators fork | Fixed: [entry](bug-known-2-no-witnesses-fork.md). No fix is possible where no validator and no caller has a trace of the later blocks, or for images of memory |
-| known 3 | A restored wallet pays twice | Partly fixed: [entry](bug-known-3-restored-wallet-pays-twice.md). Left: a client's or a relay's payments under protocol version 2. Expected to fail: `a_restored_client_asks_before_it_pays_an_id_on_a_ledger_without_names` |
+| known 3 | A restored wallet pays twice | Partly fixed: [entry](bug-known-3-restored-wallet-pays-twice.md). Left: under protocol version 2, keys with a stake or swaps, and emptied accounts. Expected to fail: `a_restored_relay_asks_before_it_pays_an_id_on_a_ledger_without_names` |
 | known 4 | A restart from one survivor silently loses a transfer | Fixed: [entry](bug-known-4-lone-survivor.md) |
 | known 5 | One lost file of notes prevents a restart | Fixed: [entry](bug-known-5-lost-notes-file.md) |
 | known 6 | Root writes through a planted link | Fixed: [entry](bug-known-6-root-writes-through-a-link.md) |
@@ -278,14 +278,16 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | J49 | After 6 epochs, nobody knows whether a payment ran | Fixed: [entry](bug-known-3-restored-wallet-pays-twice.md) |
 | J50 | A validator and a relay link a purse's channels to an address | Open ([entry](bug-j50-purses-link.md)). Expected to fail: `nothing_in_the_log_joins_a_users_channels_at_two_relays` |
 | J51 | Timing links an account to its purses | Open ([entry](bug-j50-purses-link.md)). Expected to fail: `a_first_look_at_the_balance_does_not_ask_about_the_account_and_a_purse_together` |
-| J52 | Two hops exceed the allowance of fees | Open |
-| J53 | A sponsor cannot call back a vanished relay's stake | Open ([entry](bug-j53-vanished-relays-stake.md)). Expected to fail: `a_sponsor_gets_back_the_stake_of_a_relay_that_has_vanished` |
-| J54 | Campaigns misread titles, miscount and buy passes again | Partly fixed: [entry](bug-wallet-7-no-relay-costs-credit.md). No fix possible for a title among labels, or for passes whose proofs have expired |
+| J52 | Two hops exceed the allowance of fees | Partly fixed: [entry](bug-j52-extra-passes.md). Left: a liar who is the only route wastes a pass every 3 epochs. Expected to fail: `a_liar_who_denies_passes_for_hours_costs_the_wallet_nothing` |
+| J53 | A sponsor cannot call back a vanished relay's stake | Fixed: [entry](bug-j53-vanished-relays-stake.md) |
+| J54 | Campaigns misread titles, miscount and buy passes again | Open: passes that were on their way are bought again after 6 epochs ([entry](bug-wallet-7-no-relay-costs-credit.md)). No fix possible for a title among labels; the rest is fixed. Expected to fail: `invitations_that_are_resumed_after_hours_pay_for_each_pass_once` |
 | J55 | A damaged link beside a whole one is ignored; `redeem` drops relays | Fixed: [entry](bug-field-link-within-a-message.md) |
 | J56 | A recovery never ends if eras last seconds | Open ([entry](bug-n198-recovery-begins-again.md)). Expected to fail: `a_recovery_finishes_though_an_era_lasts_only_two_questions` |
 | J57 | The wallet's random histories have run too few seeds | Fixed: [entry](bug-j57-random-histories.md) |
 | J58 | A halt of the token's chain gives a buyer both halves | Open ([entry](bug-j58-chain-halts-after-claim.md)). Expected to fail: `a_halt_of_the_chain_from_the_claim_until_the_deadline_does_not_give_the_buyer_both_halves` |
 | J59 | Exchanges forget the orders that they watch | Fixed: [entry](bug-j59-orders-only-in-memory.md) |
+| purses leads | A closed channel's total comes back; a killed stop is shown as in force | Fixed: [entry](bug-purses-leads.md) |
+| keepers 2 | A payment through an earlier release's running client has no name | Fixed: [entry](bug-keepers-2-id-through-an-old-client.md) |
 | orders 1 | A flood of orders takes an exchange's disk without limit | Fixed: [entry](bug-orders-1-flood-fills-the-disk.md) |
 | J60 | A declined sale waits 30 hours; the history lacks swaps | Fixed: [entry](bug-j60-declined-sale-and-history.md). The wait, and swaps' own listing, are as documented |
 | J61 | An exchange paid beyond its locks' fees | Not a bug: those were the fees of its offers ([entry](bug-j61-exchanges-extra-fees.md)) |

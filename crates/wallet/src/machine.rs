@@ -82,6 +82,8 @@ pub struct Machine {
     signed_here: BTreeSet<ChannelId>,
     /// The channels that were open at a restart of the network, which may have undone them.
     from_old_log: BTreeSet<ChannelId>,
+    /// Passes that were refused with no certificate, and may have run. Each purse's next pass repeats its own.
+    denied_passes: BTreeMap<PurseId, Ticket>,
     /// Indexes beyond the outline whose blinded notes a stranger has paid for.
     prepaid: BTreeSet<u32>,
     actions: Vec<Action>,
@@ -292,6 +294,7 @@ impl Machine {
             rival_spent: None,
             signed_here: BTreeSet::new(),
             from_old_log: BTreeSet::new(),
+            denied_passes: BTreeMap::new(),
             prepaid: BTreeSet::new(),
             actions: Vec::new(),
             after_save: None,

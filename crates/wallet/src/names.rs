@@ -73,7 +73,7 @@ impl Driver {
     }
 
     /// Refuses a request once if it may have been paid under version 2, which has no names, by a copy of the key that
-    /// the history knows nothing of. An account with notes, a stake or swaps also has transactions that are in no history.
+    /// the history knows nothing of. An account with a stake or swaps also has transactions that are in no history.
     pub(crate) fn check_unnamed(
         &self,
         request: RequestId,
@@ -82,7 +82,6 @@ impl Driver {
         let now = self.earliest_now();
         let mut outbox = self.outbox.lock();
         if self.ways.account.network().genesis().version < Version::THIRD
-            && account.memo.is_none()
             && account.bonds.is_empty()
             && self.history.iter().all(|history| history.ownership.files("swaps").is_empty())
             && outbox.may_lack_unnamed(self.keys.id(), account.next_nonce, now)
@@ -95,6 +94,18 @@ impl Driver {
             ));
         }
         Ok(())
+    }
+
+    /// Records that a withdrawal or a deposit is about to take this nonce, so that it leaves no gap in the history. It
+    /// says whether that is news.
+    pub(crate) async fn note_withdrawal(&self, nonce: u64) -> bool {
+        let is_new = self.ways.account.network().genesis().version < Version::THIRD
+            && self.outbox.lock().handle_withdrawal(nonce);
+        if is_new {
+            // Without it, a later payment only asks first.
+            self.save_outbox().await.ok();
+        }
+        is_new
     }
 
     /// A transfer whose name only makes the ledger remember whether it ran.

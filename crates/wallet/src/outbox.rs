@@ -12,6 +12,7 @@
 //! 6. From version 3, every transfer has a [name](crate::names), so rule 2 holds even if this record is lost.
 
 pub(crate) mod list;
+mod unnamed;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -384,38 +385,6 @@ impl Outbox {
             is_unreported: is_unseen,
             ..entry
         });
-    }
-
-    /// Whether the account has transactions that are not among these, and that may have had no names. Repeats of those
-    /// are expected for a week after the first of these that has one.
-    pub fn may_lack_unnamed(&self, signer: AccountId, next_nonce: u64, now: Timestamp) -> bool {
-        let mut end = next_nonce;
-        let mut known = BTreeSet::new();
-        for entry in self.entries().filter(|entry| entry.outcome != Outcome::NotDone) {
-            let Some(order) = entry.order.as_ref().filter(|it| signer == it.signer()) else {
-                continue;
-            };
-            known.insert(order.unverified().nonce);
-            if is_remembered(order) {
-                if now.ms_since(entry.time) > 7 * DAY_MS {
-                    return false;
-                }
-                end = end.min(order.unverified().nonce);
-            }
-        }
-        let first = next_nonce - next_nonce % AccountState::NONCES_PER_LOG;
-        (first..end).any(|nonce| !known.contains(&nonce))
-    }
-
-    /// Notes that the user is being asked about a request that has no transaction. It says `false` if she just was.
-    pub fn ask_once(&mut self, request: RequestId, now: Timestamp) -> bool {
-        let question = RequestId::of("question", &request.0);
-        if self.get(question).is_some_and(|entry| entry.was_just_asked_about(now)) {
-            return false;
-        }
-        let entry = Entry::new(question.0, question, now, Event::Other);
-        self.put(Entry { outcome: Outcome::NotDone, asked: Some(now), ..entry });
-        true
     }
 
     /// The requests for this event whose callers went away before they were told how it ended.

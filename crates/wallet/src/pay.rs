@@ -236,8 +236,13 @@ impl Payment<'_> {
                         Some(refusal) => return Ok(Err(PaymentError::Short(refusal))),
                         None => {}
                     }
+                    // The id of a gift from a client's page lasts only as long as that page.
+                    let may_be_old = match event {
+                        Event::Gave { .. } => reading.0.memo.is_none(),
+                        event => event != Event::Other,
+                    };
                     if origin == Origin::KeepsId
-                        && event != Event::Other
+                        && may_be_old
                         && let Err(error) = driver.check_unnamed(request, &reading.0)
                     {
                         return Ok(Err(error));

@@ -60,17 +60,25 @@ impl Totals {
         let known = self.channels.get(&id).map(|(slot, _)| *slot);
         let slot = known.or_else(|| self.free_slots.pop_first()).unwrap_or(self.channels.len());
         self.channels.insert(id, (slot, total));
-        if let Some(file) = &mut self.file
-            && file.seek(SeekFrom::Start((slot * SLOT_BYTES) as u64)).is_ok()
-        {
-            file.write_all(&codec::encode(&(id, total, checksum(id, total)))).ok();
-        }
+        self.write(slot, &codec::encode(&(id, total, checksum(id, total))));
     }
 
     /// Lets other channels have the slots of those that are not wanted.
     pub fn retain(&mut self, is_wanted: impl Fn(ChannelId) -> bool) {
         let unwanted = self.channels.extract_if(.., |id, _| !is_wanted(*id));
-        self.free_slots.extend(unwanted.map(|(_, (slot, _))| slot));
+        for slot in Vec::from_iter(unwanted.map(|(_, (slot, _))| slot)) {
+            // After a declared loss, a new channel may get the same id.
+            self.write(slot, &[0; SLOT_BYTES]);
+            self.free_slots.insert(slot);
+        }
+    }
+
+    fn write(&mut self, slot: usize, bytes: &[u8]) {
+        if let Some(file) = &mut self.file
+            && file.seek(SeekFrom::Start((slot * SLOT_BYTES) as u64)).is_ok()
+        {
+            file.write_all(bytes).ok();
+        }
     }
 }
 
@@ -104,5 +112,14 @@ mod tests {
             fs::write(Totals::path(folder.path()), flipped).unwrap();
             assert_eq!(saved(), [0, 7, 0]);
         }
+    }
+
+    #[test]
+    fn a_channel_whose_id_recurs_after_a_declared_loss_does_not_get_the_old_total() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut totals = Totals::open(folder.path());
+        totals.raise(IDS[0], ByteCount(5));
+        totals.retain(|_| false);
+        assert_eq!(Totals::read(folder.path()).get(IDS[0]), ByteCount::ZERO);
     }
 }

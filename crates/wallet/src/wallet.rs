@@ -11,7 +11,7 @@ use tollgate_platform::clock;
 use tollgate_platform::home::{Home, Ownership};
 use tollgate_protocol::{
     AccountId, Amount, ByteCount, ChannelId, Epoch, Network, NetworkId, PublicKey, RelayId,
-    SecretKey, Timestamp,
+    SecretKey, Timestamp, Version,
 };
 use tollgate_transport::{Funding, ReceiptObserver};
 use tollgate_uplink::{CallError, Uplink};
@@ -491,7 +491,7 @@ impl Wallet {
     }
 }
 
-/// A key's saved outbox, to which are added any gifts of a record in the first release's format.
+/// A key's saved outbox, with what an earlier release's record knows of its gifts and nonces.
 fn read_outbox(
     owner: &Ownership,
     key: &SecretKey,
@@ -507,6 +507,11 @@ fn read_outbox(
         if known.is_none_or(|known| known.id != gift.id && known.outcome != Outcome::Done) {
             outbox.put(gift);
         }
+    }
+    if network.genesis().version < Version::THIRD
+        && let Some(end) = folder.and_then(Store::inherited_nonce)
+    {
+        outbox.inherit_nonces(end);
     }
     Ok((history, outbox))
 }

@@ -195,7 +195,7 @@ impl Service {
             turn.ok().context("other gifts are being made; nothing was changed")
         };
         Ok(match request {
-            Request::StepDown => Reply::Done,
+            Request::StepDown | Request::HasNames => Reply::Done,
             Request::Genesis => {
                 let network = wallet.network();
                 Reply::Encoded(codec::encode(&(network.genesis(), network.saved_eras().proofs)))

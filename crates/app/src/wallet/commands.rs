@@ -132,6 +132,7 @@ impl Session {
             Some(id) => (RequestId::named(id), Origin::KeepsId),
             None => (RequestId::random(), Origin::Command),
         };
+        self.owner.ensure_names(&self.uplink).await?;
         self.pay(Request::Send { request, to: to.account, amount, origin }).await.map(drop)
     }
 
@@ -139,6 +140,7 @@ impl Session {
     pub async fn send_list(&self, file: &Path, again: bool) -> anyhow::Result<()> {
         let (recipients, lines): (Vec<_>, _) = list::parse(&text::read(file)?)?.into_iter().unzip();
         recipient::check(&recipients, &self.uplink, self.output).await?;
+        self.owner.ensure_names(&self.uplink).await?;
         self.pay(Request::SendList { lines, again, run: None }).await.map(drop)
     }
 

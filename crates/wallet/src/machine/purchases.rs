@@ -190,6 +190,17 @@ impl Machine {
         let purse = chosen.and_then(|id| self.record.purses.get(&id));
         let available = purse.map_or(Amount::ZERO, |purse| purse.available(&self.params));
         let is_renewal = matches!(want.request, Request::Renew(..));
+        // Only a note begins a purse's second term. Without one, its lane would go on needing a first pass.
+        if matches!(want.request, Request::Pass(_))
+            && self.needs_pass(want.lane)
+            && purse
+                .is_some_and(|purse| purse.intake.is_none() && purse.balance < self.worth_a_pass())
+        {
+            return match self.fill(want, chosen, Amount::ZERO) {
+                Step::Fail => self.last_resort(want),
+                step => step,
+            };
+        }
         if let (Some(id), Some(purse)) = (chosen, purse) {
             let is_closed = purse.intake.is_none() && (available >= want.least || is_renewal);
             if available >= want.most || is_closed {
@@ -411,6 +422,12 @@ impl Machine {
             while used.contains(&ticket) {
                 ticket.nonce += 1;
             }
+        } else if let Some(&denied) = self.denied_passes.get(&id)
+            && order.purchase == Purchase::Pass
+            && denied.valid_through >= epoch
+            && !used.contains(&denied)
+        {
+            ticket = denied;
         } else {
             ticket.nonce = self.random.random_range(1 << 32..u64::MAX);
         }
@@ -465,6 +482,12 @@ impl Machine {
         purse.intake.take_if(|_| id.lane == Lane::Probe);
         for (index, _) in &order.notes {
             self.record.notes.remove(index);
+        }
+        if self.denied_passes.get(&id) == Some(&ticket) {
+            // A check may have counted its price already.
+            self.denied_passes.remove(&id);
+            self.record.may_lack_credit = true;
+            self.doubt_purse(id);
         }
         let owner = self.waiting(|waiting| waiting.job == Some(Job::Pay(id, ticket))).pop();
         let reply = match answer {
@@ -540,6 +563,11 @@ impl Machine {
         let incoming = purse.incoming();
         for (index, note) in order.notes.iter().filter(|(index, _)| !incoming.contains_key(index)) {
             self.record.notes.entry(*index).and_modify(|it| *it = NoteState::Shown(*note, id));
+        }
+        if order.purchase == Purchase::Pass && is_hearsay {
+            self.denied_passes.insert(id, ticket);
+        } else if order.purchase == Purchase::Pass {
+            self.denied_passes.remove(&id);
         }
         let is_hopeless = matches!(refusal, UnknownRelay | UnknownChannel | ClosedChannel);
         if matches!(refusal, Refusal::WrongNonce { .. }) {

@@ -186,8 +186,9 @@ impl Outbox {
         }
         let mut reasons = Vec::new();
         if !sent.is_empty() {
+            let how = if doubtful.is_empty() { "again" } else { "with --again" };
             reasons.push(format!(
-                "these lines were already sent before this list was cut short: {}; run this again to pay only the \
+                "these lines were already sent before this list was cut short: {}; run this {how} to pay only the \
                  others, and send these afterwards if they are to be paid twice",
                 numbers(sent.keys())
             ));

@@ -39,9 +39,16 @@ impl World {
         let authority = Authority::new(Params::for_epoch_ms(EPOCH_MS), funds.collect());
         let chain = Chain::new(authority.founded_at(version), Pace::Manual);
         chain.run_until(|_| true);
+        let world = Self { chain, key: key(0), folder: tempfile::tempdir().unwrap() };
+        world.announce(relays, 1).await;
+        world
+    }
+
+    async fn announce(&self, relays: u8, serial: u64) {
+        let chain = &self.chain;
         let uplink = chain.uplink();
         for number in 1..=relays {
-            let key = key(number);
+            let key = SecretKey::from_seed([number; 32]);
             let contact = Contact {
                 relay: key.id(),
                 address: ([10, 0, number, 1], 443).into(),
@@ -54,10 +61,9 @@ impl World {
             let bond = Action::Relay { stake: FUNDS, claim: Rate::mbps(50), tag: prefix.tag() };
             uplink.submit(uplink.sign_order(&key, bond).await.unwrap()).await.unwrap();
             let exit = Some(ExitPolicy::default());
-            let descriptor = Descriptor { contact, exit, prefix: Some(prefix), serial: 1 };
+            let descriptor = Descriptor { contact, exit, prefix: Some(prefix), serial };
             uplink.announce(Signed::new(chain.network().id(), &key, descriptor)).await.unwrap();
         }
-        Self { chain, key: key(0), folder: tempfile::tempdir().unwrap() }
     }
 
     async fn wallet_over(&self, uplink: Uplink) -> Wallet {
@@ -416,4 +422,20 @@ async fn a_link_that_a_refresh_has_printed_is_not_handed_out_again() {
     world.wallet().await.refresh_invitations(&name).await.unwrap();
     let asked = give(world.wallet().await, unnamed(Kind::Invitation, 1)).await;
     assert!(matches!(asked, Err(CampaignError::MayRepeat(_))));
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a pass was bought twice")]
+async fn invitations_that_are_resumed_after_hours_pay_for_each_pass_once() {
+    let work = async |wallet| give(wallet, named(Kind::Invitation, 4)).await;
+    for after in 0.. {
+        let world = World::new(4).await;
+        if !world.kill(after, work).await {
+            break;
+        }
+        world.chain.run_until(|checkpoint| checkpoint.epoch.0 > 2 * AccountTx::LIFE_EPOCHS);
+        world.announce(4, 2).await;
+        work(world.wallet().await).await.unwrap();
+        assert_eq!(world.spent(), 4 * (AMOUNT.0 + FEE) + 2 * FEE, "a pass was bought twice");
+    }
 }

@@ -259,7 +259,6 @@ async fn a_send_that_the_ledger_refuses_for_its_fee_is_over_and_its_id_is_free()
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it was paid again, unasked")]
 async fn a_restored_client_asks_before_it_pays_an_id_on_a_ledger_without_names() {
     let world = World::without_names();
     let (wallet, owner) = world.start_owner(Fate::Answered).await;
@@ -306,4 +305,42 @@ async fn an_equal_payment_of_a_restored_wallets_own_does_not_hide_a_line_that_wa
         world.redate(days_ago(2));
         world.send_list(&PAYEES, false).await.unwrap();
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_earlier_releases_withdrawals_raise_no_question_and_its_backup_does() {
+    let world = World::without_names();
+    let data = world.folder.path().join("data");
+    let (wallet, owner) = world.start_owner(Fate::Answered).await;
+    wallet.expect(Usage::Client { has_two_lanes: false });
+    while wallet.balance().notes == Amount::ZERO {
+        sleep(Duration::from_millis(1)).await;
+    }
+    wallet.stop().await.unwrap();
+    drop((wallet, owner));
+    let record = std::fs::read(data.join("wallet")).unwrap();
+    for is_backup in [false, true] {
+        world.restore(&[]);
+        std::fs::write(data.join("wallet"), &record).unwrap();
+        std::fs::remove_file(data.join("totals")).unwrap();
+        let (wallet, _owner) = world.start_owner(Fate::Answered).await;
+        let payment = wallet.payment(RequestId::named("rent"));
+        assert_eq!(payment.send(FRIEND, AMOUNT, Origin::KeepsId).await.is_err(), is_backup);
+        wallet.stop().await.unwrap();
+    }
+    assert_eq!(world.times_paid(FRIEND), 1);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it was paid again, unasked")]
+async fn a_restored_relay_asks_before_it_pays_an_id_on_a_ledger_without_names() {
+    let world = World::without_names();
+    let uplink = world.uplink(Fate::Answered);
+    let stake = uplink.network().params().relay_stake;
+    let bond = Action::Relay { stake, claim: Rate::mbps(1), tag: AddressTag([0; 16]) };
+    uplink.submit(uplink.sign_order(&world.key, bond).await.unwrap()).await.unwrap();
+    world.command(Fate::Answered, rent(AMOUNT)).await.unwrap();
+    world.restore(&[]);
+    world.command(Fate::Answered, rent(AMOUNT)).await.ok();
+    assert_eq!(world.times_paid(FRIEND), 1, "it was paid again, unasked");
 }
