@@ -73,9 +73,8 @@ async fn chromium_loads_an_https_page_through_two_hops_by_either_proxy() {
     assert_eq!(*world.departures.lock(), [], "real TLS must not be taken for junk");
 }
 
-/// Serves a page that only a whole, long script can complete.
-async fn site() -> u16 {
-    let listener = listen();
+pub fn http_2_acceptor() -> (tokio_rustls::TlsAcceptor, rustls::pki_types::CertificateDer<'static>)
+{
     let site = rcgen::generate_simple_self_signed(["localhost".to_owned()]).unwrap();
     let mut config = rustls::ServerConfig::builder_with_provider(
         rustls::crypto::aws_lc_rs::default_provider().into(),
@@ -86,7 +85,13 @@ async fn site() -> u16 {
     .with_single_cert(vec![site.cert.der().clone()], site.signing_key.into())
     .unwrap();
     config.alpn_protocols = vec![b"h2".to_vec()];
-    let tls = tokio_rustls::TlsAcceptor::from(std::sync::Arc::new(config));
+    (std::sync::Arc::new(config).into(), site.cert.der().clone())
+}
+
+/// Serves a page that only a whole, long script can complete.
+async fn site() -> u16 {
+    let listener = listen();
+    let (tls, _) = http_2_acceptor();
     let port = listener.local_addr().unwrap().port();
     let answer = async |request: Request<Incoming>| {
         let (kind, body) = match request.uri().path() {

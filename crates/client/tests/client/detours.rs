@@ -6,6 +6,9 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use base64::prelude::*;
+use hyper::body::Incoming;
+use hyper::service::service_fn;
+use hyper_util::rt::{TokioExecutor, TokioIo};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, copy_bidirectional};
 use tokio::time::{Instant, sleep};
 use tollgate_client::{Client, Config, Detour};
@@ -227,10 +230,7 @@ async fn neither_a_command_nor_a_newcomer_calls_a_mirror_in_a_halt() {
     assert_eq!(requests.load(Relaxed), 0, "a command called the mirror");
 }
 
-/// Open: see `journal/bugs/bug-j91-mirror-round-the-tun.md`.
-#[simulated]
-#[should_panic(expected = "no browser sends this hello")]
-async fn a_hello_to_a_mirror_offers_http_as_a_browsers_does() {
+async fn hello_to_a_mirror_has(bytes: &[u8]) -> bool {
     let world = World::new(&[true]).await;
     let mirror = listen();
     let mirrors = vec![format!("https://{}", mirror.local_addr().unwrap()).parse().unwrap()];
@@ -243,8 +243,57 @@ async fn a_hello_to_a_mirror_offers_http_as_a_browsers_does() {
         hello
     };
     let (hello, _) = tokio::join!(hello, world.try_client(Config { mirrors, ..world.config() }));
-    let alpn = b"\x02h2\x08http/1.1";
-    assert!(hello.windows(alpn.len()).any(|part| part == alpn), "no browser sends this hello");
+    hello.windows(bytes.len()).any(|part| part == bytes)
+}
+
+#[simulated]
+async fn a_hello_to_a_mirror_offers_http_as_a_browsers_does() {
+    assert!(hello_to_a_mirror_has(b"\x02h2\x08http/1.1").await, "no browser sends this hello");
+}
+
+/// Open: see `journal/bugs/bug-j91-mirror-round-the-tun.md`.
+#[simulated]
+#[should_panic(expected = "no browser sends this hello")]
+async fn a_hello_to_a_mirror_offers_the_old_ciphers_that_browsers_do() {
+    let rsa_suites = [0, 0x9c, 0, 0x9d, 0, 0x2f, 0, 0x35];
+    assert!(hello_to_a_mirror_has(&rsa_suites).await, "no browser sends this hello");
+}
+
+/// A web server that speaks only HTTP/2, in front of a mirror.
+fn start_mirror_behind_http_2(world: &World) -> Mirror {
+    let origin = listen();
+    let origin_address = origin.local_addr().unwrap();
+    tokio::spawn(serve_mirror(origin, None, world.chain.uplink()));
+    let forward = move |request: hyper::Request<Incoming>| async move {
+        assert_eq!((request.uri().scheme_str(), request.uri().path()), (Some("https"), "/a/path"));
+        let stream = TokioIo::new(TcpStream::connect(origin_address, None).await.unwrap());
+        let (mut sender, connection) = hyper::client::conn::http1::handshake(stream).await?;
+        tokio::spawn(connection);
+        sender.send_request(request).await
+    };
+    let (tls, certificate) = crate::browser::http_2_acceptor();
+    let front = listen();
+    let mirror =
+        format!("https://{}/a/path#{}", front.local_addr().unwrap(), Mirror::pin_of(&certificate));
+    tokio::spawn(async move {
+        while let Ok((stream, _)) = front.accept().await {
+            let Ok(stream) = tls.accept(stream).await else { continue };
+            let server = hyper::server::conn::http2::Builder::new(TokioExecutor::new());
+            tokio::spawn(server.serve_connection(TokioIo::new(stream), service_fn(forward)));
+        }
+    });
+    mirror.parse().unwrap()
+}
+
+#[simulated]
+async fn a_newcomer_joins_by_a_mirror_whose_front_speaks_only_http_2() {
+    let mut world = World::new(&[true]).await;
+    let config = Config { mirrors: vec![start_mirror_behind_http_2(&world)], ..world.config() };
+    world.relays[0].reachable.send_replace(false);
+    world.add_wired(1, true).await;
+    let since = Instant::now();
+    let client = world.try_client(config).await.unwrap();
+    assert_online_within_a_minute(&world, &client, since).await;
 }
 
 /// Open: see `journal/bugs/bug-clients-2-mirror-called-in-a-halt.md`.
