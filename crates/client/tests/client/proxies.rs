@@ -1084,7 +1084,8 @@ async fn a_stopping_relay_delivers_an_upload_that_outlasts_its_drain() {
         tokio::time::sleep(Duration::from_secs(60)).await;
         site.read_to_end(&mut arrived).await
     };
-    tokio::join!(world.relays.remove(0).relay.stop(), reading).0.unwrap();
+    let exit = world.relays.remove(0);
+    tokio::join!(exit.relay.stop(), reading).0.unwrap();
     assert!(arrived == upload, "the relay's stop has cut it");
 }
 

@@ -165,6 +165,9 @@ impl Pool {
     ) -> Option<Assignment> {
         self.used = now;
         let mut paths: Vec<_> = self.eligible(Some(to), tried).collect();
+        if self.roomy_paths(to).any(|path| !self.refuses_streams(path)) {
+            paths.retain(|&path| !self.refuses_streams(path));
+        }
         let pin = self.pins.get(&to.site).copied();
         let home = self.home(&to.site);
         let is_home_eligible = home.is_some_and(|home| paths.contains(&home));
@@ -200,15 +203,28 @@ impl Pool {
     ) -> Option<Assignment> {
         let streams = |path: &SessionId| self.sessions[path].connections.len() + Self::OWN_STREAMS;
         let exits = self.relays.values().filter(|relay| to.is_served_by(relay)).count();
+        let refusing =
+            self.eligible(Some(to), &[]).filter(|&path| self.refuses_streams(path)).count();
         let is_last_resort = has_waited
-            || self.full_paths(to).count() == exits
+            || self.full_paths(to).count() + refusing == exits
             || self.full_paths(to).any(|path| streams(&path) > wire::MAX_STREAMS as usize);
-        let roomy = self.full_paths(to).filter(|path| {
-            self.sessions[path].status.has_paid_streams
-                && streams(path) < wire::MAX_PAID_STREAMS as usize
-        });
-        let path = roomy.min_by_key(streams).filter(|_| is_last_resort)?;
+        let rank =
+            |path: &SessionId| (self.refuses_streams(*path), self.health(*path), streams(path));
+        let path = self.roomy_paths(to).min_by_key(rank).filter(|_| is_last_resort)?;
         self.place(to, path, now)
+    }
+
+    /// The full paths whose relays take more streams.
+    fn roomy_paths(&self, to: &Destination) -> impl Iterator<Item = SessionId> {
+        self.full_paths(to).filter(|path| {
+            let session = &self.sessions[path];
+            session.status.has_paid_streams
+                && session.connections.len() + Self::OWN_STREAMS < wire::MAX_PAID_STREAMS as usize
+        })
+    }
+
+    fn refuses_streams(&self, path: SessionId) -> bool {
+        self.sessions[&path].status.is_draining
     }
 
     fn place(&mut self, to: &Destination, path: SessionId, now: Instant) -> Option<Assignment> {
