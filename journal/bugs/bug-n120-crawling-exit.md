@@ -54,4 +54,5 @@ When a crowded relay suddenly falls from 30 Mbps to a few hundred kbps, a one-ho
 ## J75 and J76, on the new session
 
 Neither showed again. 32 draws of `slowed-exit` had no violation, and their longest stall was 21 s. `a_download_is_fast_again_soon_after_its_link_has_crawled_for_a_minute` passed with no change, on one hop and on two.
-Both use simulated TCP. J75's pauses of 5 s when UDP is cut, and J76's client that reached one relay of six, were not run again.
+Nor did the pauses of 5 s, at 40 moments of each fault: `transfers_both_ways_pause_only_briefly_whenever_udp_is_cut` (1.1 s at most), and `transfers_pause_only_briefly_when_a_first_hop_dies_just_after_udp_was_policed`, where a second hop is already in use.
+`a_client_that_can_reach_one_relay_of_six_is_soon_served` passed too. All of these use simulated links, so a cause in the kernel's TCP would not show, and the first sightings stay unexplained.
