@@ -18,3 +18,22 @@ We ran c20f3a7e and 9d79b035 in turns, three times each, on 32 cores of an other
 The flood's median fell by 12%. Its slow runs are those in which the host was busy, and the quietest matches c20f3a7e, so the true cost may be less. It was not profiled.
 With witnesses, who now store every block, the median is 9% under c20f3a7e's with none. The relay is within the old range, and the clients' median is 8% higher.
 The TUN's [new TCP](tun-tcp.md) was not timed.
+
+## After the later fixes
+
+These added a write for each receipt at clients and relays, a file for each block that reads from disk, a lock in the relay's scheduler, and the indexes of idle channels.
+We ran the same way, in turns. The flood is at ab9b6092, and the rest at 7edc3597, which comes before the relay's write for each receipt.
+
+    tollgate-lab crowd --newcomers-per-s 1000 --regulars-per-s 200 --seconds 20 --warm-up-s 5 --out crowd
+
+| | c20f3a7e | Version 3 |
+| --- | --- | --- |
+| Flood: receipts a second, thousands | 237, 222, 244, 189 | 255, 243, 160, 175 |
+| Flood: the wait for the host's CPUs, s | 0.1, 2.1, 1.8, 30.7 | 0.4, 1.0, 70.9, 46.7 |
+| Crowd: a newcomer's first byte, 99th percentile, s | 4.51, 4.57, 4.52 | 4.54, 4.57, 4.54 |
+| Crowd: a validator's cores | 1.76, 1.87, 1.85 | 1.86, 1.88, 1.87 |
+| A relay's CPU, s/GB | 13.6, 13.6, 12.8 | 12.9, 14.6, 14.1 |
+| Its clients' CPU, s/GB | 47.0, 51.4, 44.0 | 47.3, 54.2, 51.9 |
+
+The flood follows the host's load, not the commit: both quiet runs of version 3 match or beat c20f3a7e's. So the 12% above was probably the host's too.
+The relay's median is 4% higher, and the clients' 10%. The ranges overlap, but the clients have now been higher twice.
