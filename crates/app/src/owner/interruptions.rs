@@ -168,6 +168,14 @@ impl World {
         assert!(!self.kept.lock().is_empty());
     }
 
+    async fn assert_a_repeat_is_refused_once(self: &Arc<Self>) {
+        let told = self.send(Fate::Answered, FRIEND, AMOUNT).await.unwrap_err().to_string();
+        assert!(told.contains("run this again"), "{told}");
+        assert_eq!(self.balance(FRIEND), AMOUNT);
+        self.send(Fate::Answered, FRIEND, AMOUNT).await.unwrap();
+        assert_eq!(self.balance(FRIEND), AMOUNT + AMOUNT);
+    }
+
     /// Runs a list that has a line for that payment.
     async fn check_list(self: &Arc<Self>) -> anyhow::Result<()> {
         self.send_list(&[FRIEND], false).await
@@ -434,11 +442,7 @@ async fn a_send_that_may_be_a_repeat_or_a_second_payment_is_refused_once() {
         if !is_forgotten {
             world.redate(days_ago(2));
         }
-        let told = world.send(Fate::Answered, FRIEND, AMOUNT).await.unwrap_err().to_string();
-        assert!(told.contains("run this again"), "{told}");
-        assert_eq!(world.balance(FRIEND), AMOUNT);
-        world.send(Fate::Answered, FRIEND, AMOUNT).await.unwrap();
-        assert_eq!(world.balance(FRIEND), AMOUNT + AMOUNT);
+        world.assert_a_repeat_is_refused_once().await;
     }
 }
 
@@ -800,16 +804,18 @@ async fn two_lists_at_once_do_not_both_pay_a_line_that_they_share() {
     assert_eq!(world.balance(FRIEND), AMOUNT);
 }
 
+async fn kill_after(life_ms: u64, owner: impl Sized) -> anyhow::Result<()> {
+    sleep(Duration::from_millis(life_ms)).await;
+    drop(owner);
+    Ok(())
+}
+
 #[tokio::test(start_paused = true)]
 async fn commands_whose_owner_is_killed_at_any_moment_each_pay_once() {
     for life_ms in (0..600).step_by(25) {
         let world = World::new();
         let owner = world.start_owner(Fate::Answered).await;
-        let kill = async {
-            sleep(Duration::from_millis(life_ms)).await;
-            drop(owner);
-            Ok(())
-        };
+        let kill = kill_after(life_ms, owner);
         let send = || world.send(Fate::Answered, FRIEND, AMOUNT);
         tokio::try_join!(kill, send(), send(), send(), world.send_list(&[OTHER; 2], true)).unwrap();
         world.replay();
@@ -882,11 +888,7 @@ async fn equal_commands_whose_owner_is_killed_share_neither_links_nor_a_run() {
         for life_ms in (0..600).step_by(50) {
             let world = World::new();
             let owner = world.start_owner(Fate::Answered).await;
-            let kill = async {
-                sleep(Duration::from_millis(life_ms)).await;
-                drop(owner);
-                Ok(())
-            };
+            let kill = kill_after(life_ms, owner);
             let ask = || world.command(Fate::Answered, request());
             tokio::try_join!(kill, ask(), ask(), ask()).unwrap();
             assert_eq!((FUNDS - world.balance(world.key.id())).0 / AMOUNT.0, 3, "{life_ms}");

@@ -87,14 +87,18 @@ closed_socket() {
   eventually has_no_flow
 }
 
-listening_port() {
-  ask peer $foreign 192.168.3.2 user.log >peer.log 2>&1 &
-  peer=$!
+log_in_to_peer() {
   eventually grep listening peer.log
   router ip address add 198.51.100.7/32 dev lo
   router python3 "$programs" log_in 198.51.100.7 192.168.3.2 >login.log 2>&1 &
   login=$!
   eventually grep accepted peer.log
+}
+
+listening_port() {
+  ask peer $foreign 192.168.3.2 user.log >peer.log 2>&1 &
+  peer=$!
+  log_in_to_peer
   start --invite "$invitation"
   wait $peer
   wait $login
@@ -284,11 +288,7 @@ failed_sends() {
   exec 3<>steps
   ask busy_peer $foreign 192.168.3.2 "${1:-exclusive}" <steps >peer.log 2>&1 &
   peer=$!
-  eventually grep listening peer.log
-  router ip address add 198.51.100.7/32 dev lo
-  router python3 "$programs" log_in 198.51.100.7 192.168.3.2 >login.log 2>&1 &
-  login=$!
-  eventually grep accepted peer.log
+  log_in_to_peer
   user tc qdisc add dev eth root pfifo limit 0
   echo >&3
   eventually grep sent peer.log

@@ -48,11 +48,7 @@ async fn a_send_that_is_repeated_days_after_its_transaction_expired_is_refused_o
             world.check_list().await.unwrap_err();
         }
         world.redate(days_ago(2));
-        let told = world.send(Fate::Answered, FRIEND, AMOUNT).await.unwrap_err().to_string();
-        assert!(told.contains("run this again"), "{told}");
-        assert_eq!(world.balance(FRIEND), AMOUNT);
-        world.send(Fate::Answered, FRIEND, AMOUNT).await.unwrap();
-        assert_eq!(world.balance(FRIEND), AMOUNT + AMOUNT);
+        world.assert_a_repeat_is_refused_once().await;
     }
 }
 
