@@ -7,5 +7,7 @@
 - **Cause.** The vault's deadline is a time, and the lock's is counted in the ledger's epochs. Neither side can see the other.
 - **Tests.** `a_halt_of_the_chain_from_the_claim_until_the_deadline_does_not_give_the_buyer_both_halves`.
 - **Cost.** The test is expected to fail.
-- **What failed, and wrong guesses.** These were reasoned through, and not built. A deadline in blocks protects the seller, but a long halt then outlasts the lock, and a dishonest seller takes her credit back and claims too. A deadline in both only moves the limit to about a day, and needs a new contract. With the deployed contract no fix is possible: it refuses a claim after a time, and a claim shows its preimage before any block has it.
-- **A design that should work.** We had thought that any commitment needs a timeout of its own. It does not, if the ledger decides. The seller commits on the chain with the buyer's consent, and shows no secret. That ends the vault's deadline. The vault then pays the seller for a secret that the buyer shows to take the credit, and refunds for one that the seller shows to take it back. It needs a new contract, a new kind of lock, and a buyer who can see the commitment, and was not built.
+- **What failed.** We gave the swaps' model a deadline in blocks, so that a halt stops the vault's clock. That test then passed. But a seller who holds her claim back through a halt of 48 hours took her credit back, and then claimed the tokens too; at 4 and 24 hours she could not. `nobody_loses_under_random_crashes_halts_reorganisations_and_lost_messages` failed as well, at seed 22. So it only moves the loss, and was not kept.
+- **No fix is possible with the released contract.** A seller may vanish once she is paid, so what her claim shows must be enough for the buyer to take the credit. The claim is public before any block has it, and the ledger cannot see whether one does. The contract refunds after its deadline, whatever the ledger has done.
+- **Nor with another, while neither side can read the other.** Each side then knows only its own clock, and what the two parties send it. Each party must get her money back if the other vanishes, so each side has a timeout. Some message is the first to complete one half, and shows what completes the other. If the side that it was sent to halts before it runs, the other half completes. After the halt, either that side's timeout has passed, and its sender loses both halves, or the halt has stopped that clock, and she could have held her message back until the other side's timeout and kept both. A design chooses only which halt is the dangerous one, and how long it must be.
+- **A wrong guess.** We had sketched a commitment on the chain that ends the vault's deadline, after which the ledger decides. But the ledger cannot see that commitment, so the seller must release the credit afterwards, and if she vanishes first the tokens are stranded for ever. What would work is a contract that checks the validators' certificates, or validators who follow every token's chain.

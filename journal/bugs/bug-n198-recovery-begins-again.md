@@ -1,7 +1,7 @@
 # N198: A recovery that is slower than generations pass begins again for ever
 
 **Fixed** by [the wallet's state machine](../wallet-machine.md). A memo says where to look, so the questions of a recovery do not grow with the network's age, and no note expires. `a_recovery_that_is_slower_than_eras_pass_finishes` has the scenario, with eras of 5 questions.
-With eras of 2 questions it never ends, since an answer that an era's end overtakes is not believed. Real eras last weeks.
+Eras of 2 questions were [J56](bug-j56-overtaken-answers.md).
 
 The rest tells how it stood before. Where founders limit `redeem_generations` and make generations only seconds long, a wallet whose recovery outlasts a note's life can go on searching, and show no balance; no credit was lost.
 

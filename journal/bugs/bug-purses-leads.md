@@ -16,3 +16,5 @@ These were read, and left as they are:
 - A second two-hop device avoids the first one's exits, since it cannot know whether they have seen an address.
 - A first hop of an earlier release carries no complaints, since it lacks the message.
 - The names of payments have no limit but their fee, which [known 3](bug-known-3-restored-wallet-pays-twice.md) records as its cost.
+- `gather` skips channels that are not open, but those have no proof to show.
+- The page's "You can give up to" counts only the account, and so errs low. Purses cannot be given unless they are collected.

@@ -282,9 +282,9 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | J53 | A sponsor cannot call back a vanished relay's stake | Fixed: [entry](bug-j53-vanished-relays-stake.md) |
 | J54 | Campaigns misread titles, miscount and buy passes again | Open: passes that were on their way are bought again after 6 epochs ([entry](bug-wallet-7-no-relay-costs-credit.md)). No fix possible for a title among labels; the rest is fixed. Expected to fail: `invitations_that_are_resumed_after_hours_pay_for_each_pass_once` |
 | J55 | A damaged link beside a whole one is ignored; `redeem` drops relays | Fixed: [entry](bug-field-link-within-a-message.md) |
-| J56 | A recovery never ends if eras last seconds | Open ([entry](bug-n198-recovery-begins-again.md)). Expected to fail: `a_recovery_finishes_though_an_era_lasts_only_two_questions` |
+| J56 | A recovery never ends if eras last seconds | Fixed: [entry](bug-j56-overtaken-answers.md) |
 | J57 | The wallet's random histories have run too few seeds | Fixed: [entry](bug-j57-random-histories.md) |
-| J58 | A halt of the token's chain gives a buyer both halves | Open ([entry](bug-j58-chain-halts-after-claim.md)). Expected to fail: `a_halt_of_the_chain_from_the_claim_until_the_deadline_does_not_give_the_buyer_both_halves` |
+| J58 | A halt of the token's chain gives a buyer both halves | No fix possible while neither the chain nor the ledger reads the other ([entry](bug-j58-chain-halts-after-claim.md)). Expected to fail: `a_halt_of_the_chain_from_the_claim_until_the_deadline_does_not_give_the_buyer_both_halves` |
 | J59 | Exchanges forget the orders that they watch | Fixed: [entry](bug-j59-orders-only-in-memory.md) |
 | purses leads | A closed channel's total comes back; a killed stop is shown as in force | Fixed: [entry](bug-purses-leads.md) |
 | keepers 2 | A payment through an earlier release's running client has no name | Fixed: [entry](bug-keepers-2-id-through-an-old-client.md) |
@@ -455,7 +455,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | stops 1 | `wallet collect` keeps a stopped client from starting for up to an epoch | Fixed: [entry](bug-stops-1-collect-locks-a-client-out.md) |
 | stops 2 | A stop cuts an upload whose site reads 250 bytes a second | Fixed: [entry](bug-stops-2-slow-upload-looks-stuck.md) |
 | lanes 2 | After two hops, `auto` resets a stream whose only first hop dies | Not a bug: resuming it directly is J92's leak ([entry](bug-lanes-2-fewer-hops-after-two.md)) |
-| lanes 3 | After two hops, `auto` is cut off beside funded channels | Partly fixed: [entry](bug-lanes-2-fewer-hops-after-two.md). Left: an empty wallet's last channels may go unused |
+| lanes 3 | After two hops, `auto` is cut off beside funded channels | Fixed: [entry](bug-lanes-2-fewer-hops-after-two.md) |
 | lanes 4 | One session shows a two-hop channel and a direct one | Fixed: [entry](bug-lanes-2-fewer-hops-after-two.md) |
 | keepers 4 | `verify` calls rows pruned if their only holder restarts | Fixed: [entry](bug-keepers-4-verify-calls-rows-pruned.md) |
 | lanes 4 | One session shows a two-hop channel and a direct one | Open ([entry](bug-lanes-2-fewer-hops-after-two.md)). Expected to fail: `a_two_hop_channel_is_not_used_beside_one_that_was_shown_with_the_address` |

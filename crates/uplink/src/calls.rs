@@ -108,7 +108,14 @@ impl Uplink {
             let result = (outcome.transaction == digest).then(|| outcome.result.clone())?;
             Some((Answer { result, checkpoint, proof }, signatures))
         };
-        let (answer, signatures) = self.ask(&request, proven).await?;
+        let (answer, signatures) = loop {
+            let era = self.network().era();
+            match self.ask(&request, proven).await {
+                // An honest answer may have been certified by the keys that have just been retired.
+                Err(_) if self.network().era() > era => {}
+                answered => break answered?,
+            }
+        };
         self.memorise(|memory| memory.see_checkpoint(answer.proof.checkpoint()));
         self.observe(answer.checkpoint);
         if let Some(asked) = read_at {
