@@ -40,7 +40,7 @@ mod linux {
     use std::os::unix::fs::MetadataExt;
     use std::path::Path;
 
-    use rustix::fs::{CWD, Mode, OFlags, openat, readlinkat};
+    use rustix::fs::{CWD, Mode, OFlags, PROC_SUPER_MAGIC, fstatfs, openat, readlinkat};
 
     /// The kernel's own limit.
     const MAX_LINKS: usize = 40;
@@ -72,7 +72,15 @@ mod linux {
                     return Err(rustix::io::Errno::LOOP.into());
                 }
                 let text = readlinkat(&entry, "", Vec::new())?;
-                (found.uid(), self.follow(folder, Path::new(OsStr::from_bytes(text.as_bytes())))?)
+                // The kernel's links to open pipes, such as `/dev/fd/63`, hold no path.
+                let is_pipe = text.as_bytes().starts_with(b"pipe:")
+                    && fstatfs(&entry)?.f_type == PROC_SUPER_MAGIC;
+                let target = if is_pipe {
+                    openat(within, name, flags - OFlags::NOFOLLOW, Mode::empty())?.into()
+                } else {
+                    self.follow(folder, Path::new(OsStr::from_bytes(text.as_bytes())))?
+                };
+                (found.uid(), target)
             } else if let Some(folder) = folder.filter(|_| !found.is_dir() && found.nlink() > 1) {
                 // A hard link has no owner of its own, so it counts as the folder's.
                 (folder.metadata()?.uid(), entry)
@@ -95,6 +103,19 @@ mod linux {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[cfg(target_os = "linux")]
+    #[test]
+    fn a_secret_can_come_from_a_pipe() {
+        use std::io::Write;
+        use std::os::fd::AsRawFd;
+
+        let (from, mut to) = io::pipe().unwrap();
+        to.write_all(b"secret").unwrap();
+        drop(to);
+        let path = format!("/dev/fd/{}", from.as_raw_fd());
+        assert_eq!(crate::files::read_secret(path.as_ref()).unwrap(), "secret");
+    }
 
     /// Its user may be unable to search the folders above the current one.
     #[test]
