@@ -1,4 +1,4 @@
-# upgrade leads 2 and 3: root cannot read a key from a pipe
+# upgrade lead 3: root cannot read a key from a pipe
 
 **Fixed.**
 
@@ -10,3 +10,5 @@
 - **Cost.** None.
 
 Lead 2 was that a sponsored relay's guarantee is skipped if it still has held pay when its stake returns. By reading, that is no bug. The guarantee pays the part of a debt that held pay does not cover, and the debt stays for as long as any pay is held. The rest is taken as that pay is released, as from any relay.
+
+Lead 5 was a restored prober that once ended 1 MB below the others. In a second run all four were within 60 kB, so it was not reproduced.

@@ -460,6 +460,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | keepers 4 | `verify` calls rows pruned if their only holder restarts | Fixed: [entry](bug-keepers-4-verify-calls-rows-pruned.md) |
 | lanes 4 | One session shows a two-hop channel and a direct one | Open ([entry](bug-lanes-2-fewer-hops-after-two.md)). Expected to fail: `a_two_hop_channel_is_not_used_beside_one_that_was_shown_with_the_address` |
 | upgrade lead 3 | Root cannot read a key from a pipe | Fixed: [entry](bug-upgrade-leads.md) |
+| replays 1 | An export with no declared loss undoes a transfer | Fixed: [entry](bug-replays-1-export-guesses-unasked.md) |
 | owners leads 1, 5 | The history lists undone channels; advice on pay in a bond is wrong | Fixed: [entry](bug-owners-leads.md) |
 | owners leads 2, 6 | After a loss, sponsors are not told to repeat, and lost bytes are called in flight | Fixed: [entry](bug-owners-leads.md) |
 | owners 8 | Relays are unpaid after a declared loss of over two days | Fixed: [entry](bug-owners-8-old-backup-unpaid-channels.md), for backups of up to 90 days |

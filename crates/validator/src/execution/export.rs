@@ -58,6 +58,10 @@ pub enum Shortfall {
         "{0} is damaged or missing, and without it those channels are closed, with any unclaimed receipts unpaid"
     )]
     Channels(String),
+    #[error(
+        "the final block {0} read {1}, and without it reclaimed notes may be taken back, with any payment made from them"
+    )]
+    Lookup(u64, String),
 }
 
 /// Executes the blocks of `log` for as long as they and their batches are on the disk. A final block that is not
@@ -108,6 +112,9 @@ pub(crate) fn export(
                 break;
             }
         }
+    }
+    if let Some((height, segment)) = replayer.first_guess {
+        lack(Shortfall::Lookup(height, segment.span.file()))?;
     }
     replayer.close_lost_runs();
     let Replayer { ledger, mut carried, log, .. } = replayer;

@@ -28,6 +28,8 @@ pub struct Replayer {
     pub carried: Carried,
     pub log: Replay,
     pub pledges: Pledges,
+    /// The first block that may have run otherwise than it did, and the file that it lacked.
+    pub first_guess: Option<(u64, Segment)>,
     network: Network,
     disk: Arc<dyn Disk>,
     head_state: HeadState,
@@ -58,6 +60,7 @@ impl Replayer {
             carried,
             log,
             pledges: Pledges::load(network, &*disk),
+            first_guess: None,
             network: network.clone(),
             disk,
             head_state,
@@ -83,8 +86,18 @@ impl Replayer {
     }
 
     pub fn step(&mut self, batch: impl Fn(Digest) -> Option<Batch>) -> Result<Step, Damaged> {
-        let Self { ledger, carried, log, pledges, network, disk, head_state, idle, lost_runs } =
-            self;
+        let Self {
+            ledger,
+            carried,
+            log,
+            pledges,
+            first_guess,
+            network,
+            disk,
+            head_state,
+            idle,
+            lost_runs,
+        } = self;
         let next = log.peek().zip(log.digest()).filter(|_| ledger.version() <= Version::NEWEST);
         let Some((block, digest)) = next else { return Ok(Step::Ended) };
         let mut payload = Payload::decode(&block.payload).expect("an honest voter passed it");
@@ -98,13 +111,14 @@ impl Replayer {
         let transactions = batches.iter().flat_map(|batch| batch.transactions()).collect();
         let transactions = Transaction::check_prevalidated(network, transactions);
         let saved = BlockReads::load(&**disk, block.height, digest);
-        let recalled = find_nullifiers(
+        let (recalled, guessed) = find_nullifiers(
             &carried.catalogue,
             &**disk,
             ledger.era(),
             &transactions,
             saved.as_ref(),
         );
+        *first_guess = first_guess.or(guessed.map(|segment| (block.height, segment)));
         let lookups = ledger.idle_lookups(&transactions);
         let is_lost = |name: &Epoch| lost_runs.iter().any(|run| run.span.start == *name);
         let mut kept = lookups.clone();
@@ -144,28 +158,33 @@ impl Replayer {
 /// Answers a block's lookups. Where that takes a lost file, the answer is what was `saved` as the block ran.
 ///
 /// With nothing saved, a note that is spent counts as fresh, as an honest wallet's is. One that is reclaimed counts as
-/// spent: a restored wallet offers spent ones too.
+/// spent: a restored wallet offers spent ones too. It also returns a file that it had to guess about.
 fn find_nullifiers(
     catalogue: &Catalogue,
     disk: &dyn Disk,
     era: EraNumber,
     transactions: &[Verified<Checked>],
     saved: Option<&BlockReads>,
-) -> LookupResults {
+) -> (LookupResults, Option<Segment>) {
     let mut reclaimed = BTreeSet::new();
     for checked in transactions {
         if let Ok(Body::Reclaim(reclaim)) = &checked.body {
             reclaimed.extend(reclaim.notes.iter().map(|note| Lookup::spent(note.keyset, note.key)));
         }
     }
+    let mut guessed = None;
     let answer = |lookup| {
-        let found = catalogue.find(disk, &lookup).unwrap_or_else(|_| match saved {
+        let found = catalogue.find(disk, &lookup).unwrap_or_else(|Damaged(segment)| match saved {
             Some(saved) => saved.find(&lookup),
-            None => reclaimed.contains(&lookup).then_some(Denomination::SMALLEST),
+            None => {
+                guessed = Some(segment);
+                reclaimed.contains(&lookup).then_some(Denomination::SMALLEST)
+            }
         });
         (lookup, found)
     };
-    Lookup::all(era, transactions).into_iter().map(answer).collect()
+    let results = Lookup::all(era, transactions).into_iter().map(answer).collect();
+    (results, guessed)
 }
 
 #[cfg(test)]
@@ -195,7 +214,7 @@ mod tests {
         let reclaim = Reclaim::new(network.id(), key.id(), &[(era.into(), key.clone())]);
         let block = Transaction::check_prevalidated(&network, vec![Transaction::Reclaim(reclaim)]);
         let is_spent = |saved: Option<&BlockReads>| {
-            find_nullifiers(&catalogue, &MemoryDisk::default(), era, &block, saved)[&spent]
+            find_nullifiers(&catalogue, &MemoryDisk::default(), era, &block, saved).0[&spent]
                 .is_some()
         };
         assert!(is_spent(None));

@@ -110,6 +110,31 @@ async fn a_past_eras_file_that_every_validator_has_lost_delays_only_the_reclaims
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_export_that_would_have_to_guess_what_a_reclaim_paid_needs_a_declared_loss() {
+    let (mut rig, [_, unspent]) = with_a_past_era().await;
+    rig.stop(0).await;
+    let earlier = tempfile::tempdir().unwrap();
+    crate::idle::copy_missing(rig.data(0), earlier.path().into());
+    rig.start(0);
+    reclaim(&rig, 0, &unspent).await;
+    rig.stop(0).await;
+    // As if the log had halted before its next snapshot.
+    fs::remove_dir_all(rig.data(0).join("snapshots")).unwrap();
+    crate::idle::copy_missing(earlier.path().into(), rig.data(0));
+    fs::remove_dir_all(rig.data(0).join("reads")).ok();
+    for file in fs::read_dir(rig.data(0).join("notes")).unwrap().flatten() {
+        if file.file_name().to_string_lossy().starts_with("0-") {
+            fs::remove_file(file.path()).unwrap();
+        }
+    }
+    let config = rig.config(0);
+    let export = move || tollgate_validator::export(&config, &config.data.join("handover"), false);
+    let refusal = std::thread::spawn(export).join().unwrap().err().map(|why| why.to_string());
+    rig.finish().await;
+    assert!(refusal.as_ref().is_some_and(|why| why.contains("read notes/0-")), "{refusal:?}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_wiped_validator_refuses_a_double_spend_before_it_has_the_old_nullifiers() {
     let (mut rig, [spent, unspent]) = with_a_past_era().await;
     let is_cold = rig.validator(0).status().epoch.plus(6);

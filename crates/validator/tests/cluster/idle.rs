@@ -8,6 +8,10 @@ use tollgate_validator::{ExportError, StartError};
 
 use crate::rig::{Rig, eventually};
 
+pub fn copy_missing(from: PathBuf, to: PathBuf) {
+    std::process::Command::new("cp").arg("-an").arg(from.join(".")).arg(to).output().unwrap();
+}
+
 fn files_of_idle_channels(rig: &Rig, validator: usize) -> Vec<PathBuf> {
     let files = fs::read_dir(rig.data(validator).join("notes")).into_iter().flatten().flatten();
     let files = files.filter(|file| file.file_name().to_string_lossy().starts_with("channels-"));
@@ -50,9 +54,6 @@ async fn export_after_a_claim_on_a_lost_channel(
     eventually("snapshots without it", async || (snapshots().await >= enough).then_some(())).await;
     rig.stop(0).await;
     let earlier = tempfile::tempdir().unwrap();
-    let copy_missing = |from: PathBuf, to: PathBuf| {
-        std::process::Command::new("cp").arg("-an").arg(from.join(".")).arg(to).output().unwrap();
-    };
     copy_missing(rig.data(0), earlier.path().into());
     rig.start(0);
 
