@@ -520,7 +520,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [core 1](bugs/bug-core-1-witness-outage.md) | An outage of the witnesses leaks files | Fixed |
 | [core 2](bugs/bug-core-2-backup-before-witnesses.md) | Backups from before the witnesses' appointment fork the ledger | Fixed |
 | [core 3](bugs/bug-core-3-absent-nominee.md) | A nominee that never starts blocks every new era | Fixed |
-| [core 4](bugs/bug-core-4-reappointing-runs-on.md) | Deadlines run out while validators are reappointing | Partly fixed |
+| [core 4](bugs/bug-core-4-reappointing-runs-on.md) | Deadlines run out while validators are reappointing | Fixed |
 | [core 5](bugs/bug-core-5-stale-blocked.md) | `/v1/blocked` gives a wrong list | Fixed |
 | [core 6](bugs/bug-core-6-lost-cache-folder.md) | A validator that has lost one folder of a cache exits at every start | Fixed |
 | [core 7](bugs/bug-core-7-slow-table.md) | An answer that takes over 120 s to read is cut off | Fixed |
@@ -539,7 +539,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [J6](bugs/bug-j6-first-snapshot-of-an-era.md) | A quorum that loses its disks in an era's first moments halts the log | Fixed |
 | [J20 to J24](bugs/bug-j20-to-j24-halts-and-clocks.md) | Five limits that the journal had recorded | Partly fixed |
 | [J33](bugs/bug-j33-paused-in-a-census.md) | A relay that is paused for a census is dealt no users until the next | Partly fixed |
-| [J36](bugs/bug-j36-pay-beyond-the-caps.md) | An overloaded or unmeasured relay loses the pay that its caps never cover | Open |
+| [J36](bugs/bug-j36-pay-beyond-the-caps.md) | An overloaded or unmeasured relay loses the pay that its caps never cover | Partly fixed |
 | [J58](bugs/bug-j58-chain-halts-after-claim.md) | A halt of the token's chain gives a dishonest buyer both halves | Open |
 | [J59](bugs/bug-j59-orders-only-in-memory.md) | Other exchanges forget a buyer's order when they restart, or in a flood | Fixed |
 | [J60](bugs/bug-j60-declined-sale-and-history.md) | A declined sale waits for 30 hours, and the history lacks swaps and passed-on earnings | Fixed |
@@ -572,7 +572,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [pay 7](bugs/bug-pay-7-endless-pulls.md) | A relay that is faster than its probers is pulled in every epoch | Fixed |
 | [pay 9](bugs/bug-pay-9-deny-hosts.md) | `exit.deny_hosts` can take a relay's whole score | Fixed |
 | [pay 10](bugs/bug-pay-10-raised-claim.md) | Lifting a quota does not raise the score | Fixed |
-| [pay 11](bugs/bug-pay-11-small-quota.md) | Probes use far more than a tenth of a small quota | Partly fixed |
+| [pay 11](bugs/bug-pay-11-small-quota.md) | Probes use far more than a tenth of a small quota | Fixed |
 | [pay 12](bugs/bug-pay-12-census-outlives.md) | A census stays in force beyond its 48 epochs | Fixed |
 | [pay 13](bugs/bug-pay-13-listen-port-zero.md) | `listen = "ADDRESS:0"` ignores `public_address` | Fixed |
 | [pay 14](bugs/bug-pay-14-earned-overstated.md) | `relay status` counts pay that was taken back as earned | Fixed |
@@ -632,7 +632,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [wallet 19](bugs/bug-wallet-19-two-devices-stall.md) | Two busy devices with one phrase stall each other | Fixed |
 | [device 9](bugs/bug-device-9-grep-breaks-its-pipe.md) | A leak test fails now and then with no leak | Fixed |
 | [draws 2](bugs/bug-draws-2-cut-behind-a-crawl.md) | Behind a crawling first hop, a timeout cuts a connection after 5 s of silence | Fixed |
-| [draws 3](bugs/bug-draws-3-moved-exit-sought-late.md) | A client looks for a moved exit only after its session has timed out | Partly fixed |
+| [draws 3](bugs/bug-draws-3-moved-exit-sought-late.md) | A client looks for a moved exit only after its session has timed out | Fixed |
 | [J1, J7](bugs/bug-j1-overload-and-memory.md) | Overload may outlast its cause, and memory may not level off | Open |
 | [manual 3.4](bugs/bug-manual-3.4-stall-hides-others.md) | S5's expected stall could hide other violations | Fixed |
 | [money 1, 4, 6, 7, 8, 9 and 10](bugs/bug-money-1-named-payments.md) | Holes in the first version of named payments | Fixed |
@@ -646,11 +646,11 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [apps 1 to 4](bugs/bug-apps-1-cut-batches-and-lists.md) | Batches and lists that were cut short are paid twice, or not at all | Fixed |
 | [apps 5](bugs/bug-apps-5-own-resolver.md) | Bypassed domains fail if the machine is its own resolver | Fixed |
 | [apps 6](bugs/bug-apps-6-timeout-wakes-nobody.md) | Half of a vanished guest's connections keep their streams | Fixed |
-| [apps 7](bugs/bug-apps-7-reload-forgets-guests.md) | A firewall reload deafens a guest's quiet connections | Partly fixed |
+| [apps 7](bugs/bug-apps-7-reload-forgets-guests.md) | A firewall reload deafens a guest's quiet connections | Fixed |
 | [apps 8](bugs/bug-apps-8-forwarders-port.md) | A kept socket to a link-local resolver is deaf after a crash | Fixed |
 | [apps 9](bugs/bug-apps-9-range-by-name.md) | A site in a bypassed range goes by the exit when it is visited by name | Not a bug |
 | [apps 10](bugs/bug-apps-10-named-sale-made-twice.md) | `sell --id` sells again from a second copy of the key | Fixed |
-| [device 10](bugs/bug-device-10-restart-forgets-ports.md) | A restarted exit forgets which UDP ports are in quarantine | Open |
+| [device 10](bugs/bug-device-10-restart-forgets-ports.md) | A restarted exit forgets which UDP ports are in quarantine | Fixed |
 | [draws 4](bugs/bug-draws-4-lagging-stripe.md) | A first hop is paid for 2 MB that a lagging stripe keeps from being read | Fixed |
 | [field 3](bugs/bug-field-3-tun-holds-a-detour.md) | The TUN cuts off a local detour | Open |
 | [field 13](bugs/bug-field-13-quotation-mark.md) | The HTTP proxy refuses a query with a quotation mark | Fixed |
@@ -658,7 +658,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [J11 and J12](bugs/bug-j11-j12-late-claims.md) | Two liars, or a full link, make a relay's pay an epoch late | Open |
 | [J28, J40 and J41](bugs/bug-j28-rings-of-probers.md) | What a minority of probers can do | Open |
 | [J29 and J30](bugs/bug-j29-j30-cheap-identities.md) | Cheap identities are dealt too many users | Open |
-| [J34 and J35](bugs/bug-j34-j35-unclaimed-receipts.md) | A relay loses receipts that it has not claimed | Open |
+| [J34 and J35](bugs/bug-j34-j35-unclaimed-receipts.md) | A relay loses receipts that it has not claimed | Partly fixed |
 | [J37](bugs/bug-j37-tiny-quota.md) | A relay with a tiny quota is never paid in full | Partly fixed |
 | [J38](bugs/bug-j38-honest-scores-read-low.md) | Honest relays score under 0.9 of their links | Open |
 | [J39](bugs/bug-j39-neighbours-delay-a-newcomer.md) | Neighbours lower or delay a newcomer's score | Open |
@@ -666,7 +666,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [J44 and manual 1.19](bugs/bug-j44-cheap-exhaustion.md) | A stranger, or a few fees, can use up a relay's quota or its places | Open |
 | [J45](bugs/bug-j45-two-beacons.md) | An era's last leader chooses between two beacons | Open |
 | [J50, J51 and J118](bugs/bug-j50-purses-link.md) | What validators can link through a purse | Open |
-| [J53](bugs/bug-j53-vanished-relays-stake.md) | A sponsor cannot call back a vanished relay's stake | Open |
+| [J53](bugs/bug-j53-vanished-relays-stake.md) | A sponsor cannot call back a vanished relay's stake | Fixed |
 | [J57](bugs/bug-j57-random-histories.md) | The wallet's random histories had run too few seeds | Fixed |
 | [J67](bugs/bug-j67-cuts-wear-a-window.md) | Repeated cuts wear out a funded channel's window | Open |
 | [J69](bugs/bug-j69-first-hops-lead-nowhere.md) | First hops that lead nowhere stall a user for a minute | Fixed |
@@ -687,13 +687,13 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [manual 4.2](bugs/bug-manual-4-2-damaged-dial-log.md) | A two-hop client goes on with a damaged log of dials | Fixed |
 | [manual 4.3](bugs/bug-manual-4.3-refused-payment-runs-later.md) | A refused payment can still run later | Fixed |
 | [manual 4.6](bugs/bug-manual-4.6-eras-not-saved.md) | A node that could not save the validators' new keys never tried again | Fixed |
-| [owners 1](bugs/bug-owners-1-lost-file-drops-blocks.md) | An export without a file of notes also drops whole blocks | Partly fixed |
+| [owners 1](bugs/bug-owners-1-lost-file-drops-blocks.md) | An export without a file of notes also drops whole blocks | Fixed |
 | [owners 2](bugs/bug-owners-2-statement-after-a-loss.md) | After a declared loss a relay's statement is frozen, or wrong for good | Fixed |
 | [owners 3](bugs/bug-owners-3-restart-bonds-a-leaver.md) | A restart of the network bonds a relay or prober that has left | Fixed |
 | [owners 4](bugs/bug-owners-4-new-status-old-relay.md) | `relay status` says that a running relay of the last release has earned 0 B | Fixed |
 | [owners 5, owners 6](bugs/bug-owners-5-runbook-discards-copies.md) | The runbook misleads operators after a restore | Partly fixed |
 | [owners 7](bugs/bug-owners-7-restart-drops-census-figures.md) | A restart of the network drops every census figure | Fixed |
-| [owners 9](bugs/bug-owners-9-disk-found-after-a-write-off.md) | A disk that turns up after a write-off executes that block whole | Partly fixed |
+| [owners 9](bugs/bug-owners-9-disk-found-after-a-write-off.md) | A disk that turns up after a write-off executes that block whole | Fixed |
 | [owners 10](bugs/bug-owners-10-sponsored-stake-called-own.md) | A sponsored relay that has left says that its stake is back in its account | Fixed |
 | [pages 13, 14](bugs/bug-pages-13-14-a-relays-forms.md) | A relay's forms lose or mix up what was typed | Fixed |
 | [pay leads 5, 11 and 12](bugs/bug-pay-leads-5-11-12.md) | Sinks take users' places, a stop is lost, and a halt empties the directory | Fixed |
@@ -707,12 +707,33 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [J17 to J19](bugs/bug-j17-to-j19-what-attackers-can-waste.md) | What an attacker can still forge or waste | Open |
 | [J24](bugs/bug-j24-start-reads-idle-channels.md) | A start reads every idle channel first | Partly fixed |
 | [J84 to J86](bugs/bug-j84-to-j86-old-keys.md) | Founders and retired keys keep some power | Open |
-| [J96 to J98](bugs/bug-j96-to-j98-format-1.md) | What the upgrade from format 1 leaves | Open |
+| [J96 to J98](bugs/bug-j96-to-j98-format-1.md) | What the upgrade from format 1 leaves | Partly fixed |
 | [J102](bugs/bug-j102-large-genesis.md) | A large genesis shuts invited users out | Fixed |
-| [lanes 2, 3, 4](bugs/bug-lanes-2-fewer-hops-after-two.md) | A start with fewer hops after two | Partly fixed |
-| [owners 6](bugs/bug-owners-6-backups-before-a-restart.md) | Backups from before a restart do not heal | Partly fixed |
+| [lanes 2, 3, 4](bugs/bug-lanes-2-fewer-hops-after-two.md) | A start with fewer hops after two | Fixed |
+| [owners 6](bugs/bug-owners-6-backups-before-a-restart.md) | Backups from before a restart do not heal | Fixed |
 | [owners 8](bugs/bug-owners-8-old-backup-unpaid-channels.md) | After a long declared loss, relays are not paid for channels that survive | Fixed |
-| [owners leads 1, 2, 5 and 6](bugs/bug-owners-leads.md) | What commands say after a loss | Partly fixed |
+| [owners leads 1, 2, 5 and 6](bugs/bug-owners-leads.md) | What commands say after a loss | Fixed |
+| [audit 1](bugs/bug-audit-1-replaced-witnesses.md) | Restored validators refuse the blocks of the one witness that was not replaced | Fixed |
+| [audit 2](bugs/bug-audit-2-stale-backups.md) | A backup that is too old blocks a heal that an empty disk allows | Fixed |
+| [heals 1](bugs/bug-heals-1-export-undoes-an-epoch.md) | An export without a file of idle channels undoes a settled epoch | Fixed |
+| [heals 3](bugs/bug-heals-3-lost-mark.md) | With no witnesses and a member down, restarts halt the ledger | Partly fixed |
+| [J52](bugs/bug-j52-extra-passes.md) | A client buys more passes than it needs | Partly fixed |
+| [J56](bugs/bug-j56-overtaken-answers.md) | A recovery never ends if an era lasts only two questions | Fixed |
+| [keepers 2](bugs/bug-keepers-2-id-through-an-old-client.md) | A payment through an earlier release's running client has no name | Fixed |
+| [keepers 3](bugs/bug-keepers-3-cut-off-relay-skips-rows.md) | A relay that is cut off drops settled epochs from its statement | Fixed |
+| [keepers 4](bugs/bug-keepers-4-verify-calls-rows-pruned.md) | `verify` calls rows pruned if their only holder restarts during the run | Fixed |
+| [keepers 5](bugs/bug-keepers-5-undone-rows-under-good-ones.md) | A relay that ran c20f3a7e through a declared loss keeps the undone payouts | Fixed |
+| [links 1](bugs/bug-links-1-new-tun-cuts-upload.md) | The library cuts an acknowledged upload when its TUN is replaced | Fixed |
+| [links 2](bugs/bug-links-2-resting-rendezvous-redialled.md) | A relay behind NAT redials a resting rendezvous every 2 s | Fixed |
+| [orders 1](bugs/bug-orders-1-flood-fills-the-disk.md) | A flood of orders takes an exchange's disk without limit | Fixed |
+| [pay lead 9](bugs/bug-pay-lead-9-slow-probe-unproved.md) | A short probe of a relay under 0.5 Mbps cannot be proved | Fixed |
+| [purses leads](bugs/bug-purses-leads.md) | Leads from three tests of the wallet | Fixed |
+| [relays lead 1](bugs/bug-relays-lead-1-score-stays-low.md) | A score stops rising before it reaches the link | Fixed |
+| [replays 1](bugs/bug-replays-1-export-guesses-unasked.md) | An export with no declared loss undoes a certified transfer | Fixed |
+| [stops 1](bugs/bug-stops-1-collect-locks-a-client-out.md) | `wallet collect` keeps a client from starting | Fixed |
+| [stops 2](bugs/bug-stops-2-slow-upload-looks-stuck.md) | A stop cuts an upload whose site reads 250 bytes a second | Fixed |
+| [stops 3](bugs/bug-stops-3-stopping-exit-beside-a-full-one.md) | New connections go to an exit that is stopping, if the other is full | Fixed |
+| [upgrade lead 3](bugs/bug-upgrade-leads.md) | Root cannot read a key from a pipe | Fixed |
 
 ## Old words
 

@@ -320,10 +320,8 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | J88 | A false network file takes a wallet's credit | Partly fixed: [entry](bug-j88-false-network-file.md). No fix possible for payments that its user makes on that ledger's word |
 | J89 | Old sightings and forged checks aim a relay's datagrams | Open ([entry](bug-r7-next-hop-reaches-home.md)). Expected to fail: `a_first_hop_sends_nothing_to_an_address_that_its_next_hop_has_left` |
 | J90 | Cheap floods slow a relay, or shut out newcomers | Open ([entry](bug-j82-censors-and-floods.md)). Expected to fail: `a_flood_from_a_newcomers_own_address_does_not_push_her_out` |
-| J91 | Mirrors see users, and applications can follow the client round the TUN | Partly fixed: [entry](bug-j91-mirror-round-the-tun.md). Left: mirrors are public, and are called with no disguise. Expected to fail: `a_hello_to_a_mirror_offers_http_as_a_browsers_does` |
-| J90 | Cheap floods slow a relay, or shut out newcomers | Open ([entry](bug-j82-censors-and-floods.md)) |
 | J91 | Mirrors see users, and applications can follow the client round the TUN | Partly fixed: [entry](bug-j91-mirror-round-the-tun.md). Left: mirrors are public, and are called with no disguise. Expected to fail: `a_hello_to_a_mirror_offers_the_old_ciphers_that_browsers_do` |
-| J92 | The TUN's switch is forgotten; an exit may later be dialled directly | Partly fixed: [entry](bug-j92-tun-switch-forgotten.md). Left: lanes 4. `"auto"` also dials its own exits, by design |
+| J92 | The TUN's switch is forgotten; an exit may later be dialled directly | Partly fixed: [entry](bug-j92-tun-switch-forgotten.md). Left: `"auto"` dials its own exits, by design |
 | J93 | A relay behind NAT can cost a two-hop user an exit | Open ([entry](bug-n102-rendezvous-with-a-new-key.md)). Expected to fail: `a_relay_that_falsely_names_an_exit_as_its_rendezvous_does_not_cost_that_exit` |
 | J94 | Another local user can put up a false page | No fix possible: any local user can serve any page on a free port, and no Tollgate code runs then ([entry](bug-w9-page-key.md)) |
 | J95 | A channel makes an exit send 256 unanswered datagrams a second | Open ([entry](bug-j82-censors-and-floods.md)). Expected to fail: `more_flows_send_no_more_to_a_host_that_never_answers` |
@@ -458,7 +456,6 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | lanes 3 | After two hops, `auto` is cut off beside funded channels | Fixed: [entry](bug-lanes-2-fewer-hops-after-two.md) |
 | lanes 4 | One session shows a two-hop channel and a direct one | Fixed: [entry](bug-lanes-2-fewer-hops-after-two.md) |
 | keepers 4 | `verify` calls rows pruned if their only holder restarts | Fixed: [entry](bug-keepers-4-verify-calls-rows-pruned.md) |
-| lanes 4 | One session shows a two-hop channel and a direct one | Open ([entry](bug-lanes-2-fewer-hops-after-two.md)). Expected to fail: `a_two_hop_channel_is_not_used_beside_one_that_was_shown_with_the_address` |
 | upgrade lead 3 | Root cannot read a key from a pipe | Fixed: [entry](bug-upgrade-leads.md) |
 | replays 1 | An export with no declared loss undoes a transfer | Fixed: [entry](bug-replays-1-export-guesses-unasked.md) |
 | owners leads 1, 5 | The history lists undone channels; advice on pay in a bond is wrong | Fixed: [entry](bug-owners-leads.md) |
