@@ -94,6 +94,13 @@ impl Invitation {
     pub fn new(network: NetworkId, relays: Vec<Introduction>) -> Self {
         Self { network, relays, gift: None, era: None, mirrors: Vec::new() }
     }
+
+    fn first_in(text: &str) -> Result<Self, BadLink> {
+        let invitation: Self = link::decode(Self::PREFIX, text)?;
+        let is_sound = (1..=Self::MAX_RELAYS).contains(&invitation.relays.len())
+            && invitation.mirrors.len() <= Self::MAX_MIRRORS;
+        if is_sound { Ok(invitation) } else { Err(BadLink::Damaged) }
+    }
 }
 
 /// Either kind of link.
@@ -115,7 +122,7 @@ impl Link {
 
     fn first_in(text: &str) -> Result<Self, BadLink> {
         match text.parse() {
-            Err(BadLink::Prefix(_)) => text.parse().map(Self::Invitation),
+            Err(BadLink::Prefix(_)) => Invitation::first_in(text).map(Self::Invitation),
             gift => gift.map(Self::Gift),
         }
     }
@@ -160,11 +167,13 @@ impl fmt::Display for Invitation {
 impl FromStr for Invitation {
     type Err = BadLink;
 
+    /// Like [`Link`], it refuses a text with two different links.
     fn from_str(text: &str) -> Result<Self, BadLink> {
-        let invitation: Self = link::decode(Self::PREFIX, text)?;
-        let is_sound = (1..=Self::MAX_RELAYS).contains(&invitation.relays.len())
-            && invitation.mirrors.len() <= Self::MAX_MIRRORS;
-        if is_sound { Ok(invitation) } else { Err(BadLink::Damaged) }
+        match text.parse::<Link>() {
+            Ok(Link::Invitation(invitation)) => Ok(invitation),
+            Err(BadLink::Several) => Err(BadLink::Several),
+            _ => Self::first_in(text),
+        }
     }
 }
 
@@ -176,7 +185,8 @@ impl Serialize for Invitation {
 
 impl<'de> Deserialize<'de> for Invitation {
     fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
-        <String as Deserialize>::deserialize(from)?.parse().map_err(serde::de::Error::custom)
+        Self::first_in(&<String as Deserialize>::deserialize(from)?)
+            .map_err(serde::de::Error::custom)
     }
 }
 
@@ -226,6 +236,12 @@ mod tests {
                 }
             }
         }
+    }
+
+    #[test]
+    fn an_invitation_is_not_taken_from_a_message_that_has_another_link() {
+        let message = format!("Join {}\nand take {}", invitation(), Gift::new(Amount(1)));
+        assert_eq!(message.parse::<Invitation>(), Err(BadLink::Several));
     }
 
     #[test]
