@@ -23,7 +23,7 @@ use crate::error::{ConnectError, StartError};
 use crate::path::{Paths, Supervisor};
 use crate::proxy;
 use crate::proxy::uploads::Uploads;
-use crate::relays::access::{Access, Caller, introduce};
+use crate::relays::access::{Access, Caller};
 use crate::relays::dial_log::DialLog;
 use crate::relays::directory::Directory;
 use crate::relays::membership::hears_of_restart;
@@ -372,8 +372,7 @@ impl Client {
 
     /// Learns of an invitation's relays, as a start with that invitation would. It leaves any gift.
     pub fn introduce(&self, invitation: &Invitation) -> Result<(), StartError> {
-        introduce(&mut self.access.roster.lock(), self.wallet().network(), invitation)?;
-        self.access.detours.introduce(invitation);
+        self.access.introduce(invitation)?;
         self.dialer.paths.wake();
         Ok(())
     }

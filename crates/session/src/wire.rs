@@ -59,6 +59,8 @@ pub enum Request {
     Complaint,
     /// Has a first hop make that complaint to this relay, for free. It needs [`Version::THIRD`].
     PassComplaint(Contact),
+    /// The same, but the first hop only shakes hands with that relay, which shows that it is up.
+    CheckRelay(Contact),
 }
 
 /// The newest protocol version that the relay knows, or why it will not do what was asked.

@@ -294,13 +294,16 @@ impl Tunnel {
         }
     }
 
-    /// Has the relay tell another that this client cannot reach it. An older relay cannot.
+    /// Fails unless the relay can shake hands with another. It needs [`Version::THIRD`].
+    pub async fn check_relay(&self, other: &Contact) -> Result<(), TunnelError> {
+        let request = crate::wire::Request::CheckRelay(other.clone());
+        self.connection().exchange(request, Bytes::new()).await.map(drop)
+    }
+
+    /// Has the relay tell another that this client cannot reach it. It needs [`Version::THIRD`].
     pub async fn pass_complaint(&self, blocked: &Contact) -> Result<(), TunnelError> {
-        if self.status().version >= Version::THIRD {
-            let request = crate::wire::Request::PassComplaint(blocked.clone());
-            self.connection().exchange(request, bytes::Bytes::new()).await?;
-        }
-        Ok(())
+        let request = crate::wire::Request::PassComplaint(blocked.clone());
+        self.connection().exchange(request, Bytes::new()).await.map(drop)
     }
 
     /// The newest receipt of a channel.

@@ -27,7 +27,7 @@ pub use saved::{BadDetour, Detour};
 use tokio::time::{Instant, sleep, timeout};
 use tollgate_platform::files::FileError;
 use tollgate_protocol::rpc::{self, Request, RpcError};
-use tollgate_protocol::{Contact, Mirror};
+use tollgate_protocol::{Contact, Mirror, Rendezvous};
 use tollgate_runtime::net::{self, TcpStream};
 use tollgate_session::Liveness;
 use tollgate_transport::RelayConnection;
@@ -134,6 +134,14 @@ impl Detours {
         given.iter().chain(&self.dialer.proxy).any(UpstreamProxy::is_on_this_machine)
     }
 
+    /// Takes what [`Detour::save_in`] has added during a join, and says whether there was anything.
+    pub fn reload(&self) -> bool {
+        let mut written = self.written.lock();
+        let before = std::mem::replace(&mut *written, Saved::load(&self.folder));
+        self.saved.lock().merge(&before, written.clone());
+        *written != before
+    }
+
     /// It blocks.
     pub fn save(&self) -> Result<(), FileError> {
         let mut written = self.written.lock();
@@ -219,8 +227,12 @@ impl DetourRoute {
         let mut ways = Vec::from_iter(mirrors.iter().map(|&it| Way::Mirror(it.clone(), None)));
         for proxy in proxy.and_then(|text| text.parse().ok()).iter().chain(&dialer.proxy) {
             ways.extend(mirrors.iter().map(|&it| Way::Mirror(it.clone(), Some(proxy.clone()))));
-            let open = (self.contacts)().into_iter().filter(|contact| contact.via.is_none());
-            ways.extend(open.map(|contact| Way::Relay(contact.into(), proxy.clone())));
+            for contact in (self.contacts)() {
+                let way = Way::Relay(with_open_port(contact).into(), proxy.clone());
+                if !ways.contains(&way) {
+                    ways.push(way);
+                }
+            }
         }
         ways
     }
@@ -284,6 +296,16 @@ impl Dialer {
             stream = proxy.extend(stream, to).await?;
         }
         Ok(stream)
+    }
+}
+
+/// A proxy cannot punch a hole. A relay's rendezvous is a relay too, and forwards the same requests.
+fn with_open_port(contact: Contact) -> Contact {
+    match contact.via {
+        Some(Rendezvous { relay, address, pin, bridge_secret, disguise }) => {
+            Contact { relay, address, pin, bridge_secret, disguise, via: None }
+        }
+        None => contact,
     }
 }
 

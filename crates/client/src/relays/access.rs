@@ -140,11 +140,12 @@ impl Access {
                 network.clone()
             }
             (None, None, Some(invitation)) => {
-                let usable = invitation.relays.iter().filter(|relay| !(spares_exits && relay.exit));
-                let contacts = Vec::from_iter(usable.map(|relay| relay.contact.clone()));
-                let detour = DetourRoute::new(detours.clone(), Box::new(move || contacts.clone()));
-                let detour = detours.is_any().then_some(&detour);
-                let greeted = greet(invitation, &links, spares_exits, detour).await?;
+                let greeted = loop {
+                    match greet(invitation, &links, spares_exits, &detours).await {
+                        Err(StartError::Unanswered(_)) if detours.reload() => {}
+                        greeted => break greeted?,
+                    }
+                };
                 membership::check(&config.data, account, &greeted.network)?;
                 greeting.insert(greeted).network.clone()
             }
@@ -279,6 +280,27 @@ impl Access {
         Some(Invitation::to(self.uplink.network(), relays, self.detours.for_invitation()))
     }
 
+    /// Adds an invitation's relays and mirrors to those that a stopped client has saved. It leaves a folder alone
+    /// that has joined no network, or another than the one that this was given.
+    pub async fn save_invitation(&self, invitation: &Invitation) -> std::io::Result<()> {
+        let saved = Self::load(&self.folder).map_err(std::io::Error::other)?;
+        let is_own = match saved {
+            Some((network, _)) => network.genesis_hash() == self.uplink.network().genesis_hash(),
+            None => Self::has_joined(&self.folder),
+        };
+        if is_own {
+            self.introduce(invitation).map_err(std::io::Error::other)?;
+            self.try_save().await?;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn introduce(&self, invitation: &Invitation) -> Result<(), StartError> {
+        introduce(&mut self.roster.lock(), self.uplink.network(), invitation)?;
+        self.detours.introduce(invitation);
+        Ok(())
+    }
+
     pub(crate) fn bank(&self) -> &Uplink {
         &self.account_uplink
     }
@@ -402,7 +424,7 @@ impl Access {
 }
 
 /// Adds the relays of an invitation, if it is to this network or to one that this network replaced.
-pub(crate) fn introduce(
+fn introduce(
     roster: &mut RelayTable,
     network: &Network,
     invitation: &Invitation,

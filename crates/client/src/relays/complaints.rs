@@ -1,6 +1,7 @@
 //! Telling a relay that it is blocked.
 //!
-//! A relay that fails a direct dial and then answers through a first hop is alive, and the client's own link works.
+//! A relay that fails a direct dial between two answers to a first hop is alive, and the client's own link works.
+//! With only the later answer, it could have just come back from an outage.
 //! That hop passes the complaint on for free, so the relay does not see whose it is.
 
 use std::collections::BTreeMap;
@@ -9,7 +10,8 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tokio::time::{Instant, sleep_until, timeout};
-use tollgate_protocol::{Contact, RelayId};
+use tollgate_protocol::{Contact, RelayId, Version};
+use tollgate_transport::{Denial, Tunnel, TunnelError};
 
 use super::FailureReason;
 use super::access::Access;
@@ -19,35 +21,51 @@ use crate::timers;
 const PAUSE: Duration = Duration::from_secs(30);
 /// A relay counts a complaint for an hour, so it counts each user once.
 const AGAIN_AFTER: Duration = Duration::from_secs(3600);
+/// For a check that found the relay reachable, or that the first hop did not carry out.
+const RETRY_AFTER: Duration = Duration::from_secs(600);
+/// As long as a first hop gives its own handshake.
+const DIAL_LIMIT: Duration = Duration::from_secs(15);
+/// Each takes two calls, and a first hop makes 32 in a row.
+const MOST_AT_ONCE: usize = 16;
+
+enum Verdict {
+    Reachable,
+    Down,
+    Blocked,
+}
 
 /// Looks into each relay that has stopped answering, while another works.
 pub(crate) fn run(access: Arc<Access>) -> impl Future<Output = ()> {
     // The last run may have just complained of these. The first plan forgets their standing.
-    let mut checked = BTreeMap::new();
+    let mut next_checks = BTreeMap::new();
     for (&relay, entry) in &access.roster.lock().known.relays {
         if entry.standing == Standing::Failed {
-            checked.insert(relay, Instant::now());
+            next_checks.insert(relay, Instant::now() + AGAIN_AFTER);
         }
     }
-    keep_checking(access, checked)
+    keep_checking(access, next_checks)
 }
 
-async fn keep_checking(access: Arc<Access>, mut checked: BTreeMap<RelayId, Instant>) {
+async fn keep_checking(access: Arc<Access>, mut next_checks: BTreeMap<RelayId, Instant>) {
     let mut looked_at = Instant::now();
     loop {
         sleep_until(looked_at + PAUSE).await;
         looked_at = Instant::now();
-        checked.retain(|_, at: &mut Instant| at.elapsed() < AGAIN_AFTER);
-        let mut due = Vec::new();
-        for contact in suspects(&access) {
-            if !checked.contains_key(&contact.relay) && access.first_hop().is_some() {
-                checked.insert(contact.relay, Instant::now());
-                due.push(contact);
-            }
+        next_checks.retain(|_, at| *at > looked_at);
+        if first_hop(&access).is_none() {
+            continue;
         }
+        let mut due = suspects(&access);
+        due.retain(|contact| !next_checks.contains_key(&contact.relay));
+        due.truncate(MOST_AT_ONCE);
+        let check = async |contact: Contact| {
+            let verdict =
+                timeout(2 * timers::CONNECT, complain_if_blocked(&access, &contact)).await;
+            let is_settled = matches!(verdict, Ok(Some(Verdict::Down | Verdict::Blocked)));
+            (contact.relay, looked_at + if is_settled { AGAIN_AFTER } else { RETRY_AFTER })
+        };
         // All at once, since each that is dead takes the whole timeout.
-        let checks = due.iter().map(|contact| complain_if_blocked(&access, contact));
-        timeout(timers::CONNECT, join_all(checks)).await.ok();
+        next_checks.extend(join_all(due.into_iter().map(check)).await);
     }
 }
 
@@ -62,7 +80,27 @@ fn suspects(access: &Access) -> Vec<Contact> {
     roster.known.relays.values().filter(is_suspect).map(|entry| entry.contact.clone()).collect()
 }
 
-async fn complain_if_blocked(access: &Access, contact: &Contact) -> Option<()> {
-    access.links.share(contact).await.err()?;
-    access.first_hop()?.pass_complaint(contact).await.ok()
+async fn complain_if_blocked(access: &Access, contact: &Contact) -> Option<Verdict> {
+    let answers_within =
+        async |limit| matches!(timeout(limit, access.links.share(contact)).await, Ok(Ok(_)));
+    if answers_within(DIAL_LIMIT).await {
+        return Some(Verdict::Reachable);
+    }
+    let asked = Instant::now();
+    match first_hop(access)?.check_relay(contact).await {
+        Err(TunnelError::Denied(Denial::Refused | Denial::TimedOut)) => return Some(Verdict::Down),
+        answer => answer.ok()?,
+    }
+    // A dial that is under way may have begun in the outage.
+    access.links.forget(contact.relay);
+    // Whatever slowed the hop's answer, such as this link, slows each round trip of a handshake.
+    if answers_within(DIAL_LIMIT + 3 * asked.elapsed()).await {
+        return Some(Verdict::Reachable);
+    }
+    first_hop(access)?.pass_complaint(contact).await.ok()?;
+    Some(Verdict::Blocked)
+}
+
+fn first_hop(access: &Access) -> Option<Tunnel> {
+    access.first_hop().filter(|hop| hop.status().version >= Version::THIRD)
 }

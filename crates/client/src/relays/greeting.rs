@@ -1,5 +1,6 @@
 //! Learning a network from the relays of an invitation.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
@@ -13,7 +14,7 @@ use tollgate_wallet::{Introduction, Invitation};
 
 use super::links::{LinkCache, LinkRoute};
 use super::membership;
-use crate::detour::{DetourRoute, RELAYS_FIRST};
+use crate::detour::{DetourRoute, Detours, RELAYS_FIRST};
 use crate::error::StartError;
 use crate::timers;
 
@@ -34,7 +35,7 @@ pub(super) async fn greet(
     invitation: &Invitation,
     links: &LinkCache,
     spares_exits: bool,
-    detour: Option<&DetourRoute>,
+    detours: &Arc<Detours>,
 ) -> Result<Greeting, StartError> {
     const RETRIES: usize = 4;
     let persist = async |contact: &Contact, delay: Duration| {
@@ -57,6 +58,15 @@ pub(super) async fn greet(
             }
         }
     };
+    let ask_by_detour = async |delay: Duration| {
+        sleep(delay).await;
+        // A proxy may dial from the user's own address, so it follows the direct dials, and costs no other exit.
+        let mut contacts =
+            Vec::from_iter(invitation.relays.iter().map(|relay| relay.contact.clone()));
+        contacts.retain(|contact| !spares_exits || links.has_dialled(contact));
+        ask(&DetourRoute::new(detours.clone(), Box::new(move || contacts.clone())), invitation)
+            .await
+    };
     let turns = if spares_exits {
         turns_that_spare_exits(&invitation.relays, |contact| links.has_dialled(contact))
     } else {
@@ -66,9 +76,12 @@ pub(super) async fn greet(
     let mut asked: FuturesUnordered<_> =
         turns.into_iter().map(|(contact, delay)| persist(contact, delay).left_future()).collect();
     let mut limit = timers::GREETING.max(last_turn + Liveness::MAX_TIMEOUT);
-    if let Some(detour) = detour {
-        asked.push(sleep(RELAYS_FIRST).then(|()| ask(detour, invitation)).right_future());
-        limit = limit.max(RELAYS_FIRST + timers::GREETING);
+    if detours.is_any() {
+        asked.push(ask_by_detour(RELAYS_FIRST).right_future());
+        if !last_turn.is_zero() {
+            asked.push(ask_by_detour(last_turn + RELAYS_FIRST).right_future());
+        }
+        limit = last_turn + RELAYS_FIRST + timers::GREETING;
     }
     let mut failure = StartError::Unanswered("no answer in time".into());
     let first = async {

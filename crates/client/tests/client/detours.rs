@@ -11,9 +11,9 @@ use hyper::service::service_fn;
 use hyper_util::rt::{TokioExecutor, TokioIo};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, copy_bidirectional};
 use tokio::time::{Instant, sleep};
-use tollgate_client::{Client, Config, Detour};
+use tollgate_client::{Client, Config, Detour, Hops};
 use tollgate_protocol::rpc::Request;
-use tollgate_protocol::{Mirror, Query, Transaction};
+use tollgate_protocol::{Contact, Mirror, Query, Rendezvous, SecretKey, Transaction};
 use tollgate_relay::{MirrorCertificate, serve_mirror};
 use tollgate_runtime::net::TcpStream;
 use tollgate_testkit::loopback::listen;
@@ -184,6 +184,101 @@ async fn with_no_mirror_another_tools_proxy_brings_new_relays_through_a_blocked_
     }
 }
 
+/// A newcomer for whom every relay so far is blocked, and who has a proxy.
+fn blocked_newcomer(world: &World) -> Config {
+    for member in &world.relays {
+        *member.wire.blackholed.lock() = Some(USER.into());
+    }
+    let proxy = format!("socks5://me:p%40ss@{}", start_proxy()).parse().unwrap();
+    Config { source: Some(USER.into()), upstream_proxy: Some(proxy), ..world.config() }
+}
+
+#[simulated]
+async fn a_newcomer_with_two_hops_joins_by_her_proxy_though_her_invitation_names_only_an_exit() {
+    let mut world = World::new(&[true]).await;
+    let config = Config { hops: Hops::Two, ..blocked_newcomer(&world) };
+    world.add_wired(1, false).await;
+    world.add_wired(2, true).await;
+    let since = Instant::now();
+    let client = world.try_client(config).await.unwrap();
+    assert_online_within_a_minute(&world, &client, since).await;
+}
+
+#[simulated]
+async fn a_newcomers_proxy_calls_her_only_exit_once_her_first_hop_has_proved_dead() {
+    let world = World::new(&[true, false]).await;
+    world.relays[1].reachable.send_replace(false);
+    world.try_client(Config { hops: Hops::Two, ..blocked_newcomer(&world) }).await.unwrap();
+}
+
+#[simulated]
+async fn a_newcomers_proxy_does_not_call_the_exit_that_her_greeting_spares() {
+    let world = World::new(&[true, true]).await;
+    world.relays[0].reachable.send_replace(false);
+    let config = Config { hops: Hops::Two, ..blocked_newcomer(&world) };
+    assert!(world.try_client(config).await.is_err());
+}
+
+#[simulated]
+async fn a_newcomer_whose_only_relay_is_behind_nat_joins_by_her_proxy_and_its_rendezvous() {
+    let mut world = World::new(&[true]).await;
+    let mut config = blocked_newcomer(&world);
+    let hidden = &mut config.invite.as_mut().unwrap().relays[0].contact;
+    let Contact { relay, address, pin, bridge_secret, disguise, .. } = *hidden;
+    hidden.via = Some(Rendezvous { relay, address, pin, bridge_secret, disguise });
+    hidden.relay = SecretKey::generate().id();
+    world.add_wired(1, true).await;
+    let since = Instant::now();
+    let client = world.try_client(config).await.unwrap();
+    assert_online_within_a_minute(&world, &client, since).await;
+}
+
+#[simulated]
+async fn a_detour_that_is_saved_during_a_blocked_join_is_taken_by_that_join() {
+    let world = World::new(&[true]).await;
+    world.relays[0].reachable.send_replace(false);
+    let post = async {
+        sleep(Duration::from_secs(12)).await;
+        Detour::Mirror(start_mirror(&world, true).0).save_in(&world.config().data).unwrap();
+    };
+    tokio::join!(world.try_client(world.config()), post).0.unwrap();
+}
+
+#[simulated]
+async fn a_relay_that_is_down_for_everyone_is_not_called_blocked_whenever_it_returns() {
+    for outage in (20..70).step_by(3) {
+        let world = World::new(&[true, true]).await;
+        let down = &world.relays[0];
+        down.reachable.send_replace(false);
+        let client = world.client(world.config(), 1).await;
+        world.fetch(&client, 1000).await.unwrap();
+        sleep(Duration::from_secs(outage)).await;
+        down.reachable.send_replace(true);
+        sleep(Duration::from_secs(90)).await;
+        assert_eq!(down.relay.overview().blocked, None, "after an outage of {outage} s");
+    }
+}
+
+#[simulated]
+async fn a_relay_that_is_blocked_soon_after_an_outage_is_told_within_minutes() {
+    let world = World::new(&[true, true]).await;
+    let relay = &world.relays[0];
+    relay.reachable.send_replace(false);
+    let client = world.client(Config { source: Some(USER.into()), ..world.config() }, 1).await;
+    world.fetch(&client, 1000).await.unwrap();
+    sleep(Duration::from_secs(28)).await;
+    relay.reachable.send_replace(true);
+    sleep(Duration::from_secs(60)).await;
+    assert_eq!(relay.relay.overview().blocked, None);
+
+    *relay.wire.blackholed.lock() = Some(USER.into());
+    relay.reachable.send_replace(false);
+    sleep(Duration::from_secs(1)).await;
+    relay.reachable.send_replace(true);
+    sleep(Duration::from_secs(15 * 60)).await;
+    assert!(relay.relay.overview().blocked.is_some());
+}
+
 #[simulated]
 async fn a_relay_that_connects_and_forwards_nothing_does_not_keep_a_newcomer_from_her_mirror() {
     let mut world = World::new(&[false]).await;
@@ -294,6 +389,31 @@ async fn a_newcomer_joins_by_a_mirror_whose_front_speaks_only_http_2() {
     let since = Instant::now();
     let client = world.try_client(config).await.unwrap();
     assert_online_within_a_minute(&world, &client, since).await;
+}
+
+/// Open: see `journal/bugs/bug-links-leads.md`.
+#[simulated]
+#[should_panic(expected = "a restart reset the backoff")]
+async fn a_restart_does_not_make_a_blocked_user_buy_passes_faster() {
+    let world = World::under(tollgate_protocol::Params::for_epoch_ms(600_000), &[true]).await;
+    let fee = world.chain.network().params().pass_fee;
+    let fees = || world.chain.ledger(|ledger| ledger.supply()).fees.0 / fee.0;
+    world.relays[0].reachable.send_replace(false);
+    let config = Config { mirrors: vec![start_mirror(&world, true).0], ..world.config() };
+    let run = async || {
+        let before = fees();
+        let client = world.client(config.clone(), 0).await;
+        let began = Instant::now();
+        while began.elapsed() < Duration::from_secs(600) {
+            world.fetch(&client, 1000).await.unwrap_err();
+            sleep(Duration::from_secs(1)).await;
+        }
+        client.stop().await.unwrap();
+        fees() - before
+    };
+    let first = run().await;
+    let second = run().await;
+    assert!(second <= 2, "a restart reset the backoff: {second} passes after {first}");
 }
 
 /// Open: see `journal/bugs/bug-clients-2-mirror-called-in-a-halt.md`.

@@ -139,11 +139,12 @@ impl Pipes {
         peer.meter.handle_streams_changed();
     }
 
-    /// Tells another relay that a paying client cannot reach it.
-    pub(super) async fn pass_complaint(
+    /// Shakes hands with a relay that a paying client cannot reach, and makes her `complaint` if there is one.
+    pub(super) async fn call_relay(
         &self,
         peer: &Peer,
         blocked: Contact,
+        complaint: Option<wire::Request>,
     ) -> Result<Vec<u8>, Denial> {
         {
             let mut complaints = peer.complaints.lock();
@@ -154,14 +155,17 @@ impl Pipes {
         }
         peer.overhead.spend_on_handshake(COMPLAINT_BYTES).await;
         let (onward, _permit, attempt) = self.dial(peer, Target::Relay(blocked.clone())).await?;
-        let complaint = async {
+        let call = async {
             // The client has chosen who answers, so little is read.
             let (reader, writer) = tokio::io::split(onward);
             let onward = tokio::io::join(reader.take(LONGEST_ANSWER), writer);
             let connection = RelayConnection::over(onward, &blocked).await?;
-            connection.open(&wire::Request::Complaint).await?.granted().await
+            if let Some(complaint) = complaint {
+                connection.open(&complaint).await?.granted().await?;
+            }
+            Ok::<_, tollgate_transport::TunnelError>(())
         };
-        let answer = timeout(timers::DIAL, complaint).await.map_err(|_| Denial::TimedOut)?;
+        let answer = timeout(timers::DIAL, call).await.map_err(|_| Denial::TimedOut)?;
         answer.map_err(|_| Denial::Refused)?;
         attempt.succeed();
         Ok(Vec::new())

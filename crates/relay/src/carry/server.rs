@@ -209,7 +209,7 @@ impl Server {
             dials: DialLimits::new(),
             requests: Mutex::new(Bucket::full(20.0, 200.0, Duration::ZERO)),
             open_requests: Semaphore::new(32),
-            complaints: Mutex::new(Bucket::full(1.0 / 60.0, 16.0, Duration::ZERO)),
+            complaints: Mutex::new(Bucket::full(2.0 / 60.0, 32.0, Duration::ZERO)),
             queued_request: Semaphore::new(1),
             has_control: AtomicBool::new(false),
         };
@@ -307,7 +307,10 @@ impl Server {
                 reply(stream, ready(Ok(Vec::new()))).boxed()
             }
             (Some(Request::PassComplaint(blocked)), false) => {
-                reply(stream, pipes.pass_complaint(peer, blocked)).boxed()
+                reply(stream, pipes.call_relay(peer, blocked, Some(Request::Complaint))).boxed()
+            }
+            (Some(Request::CheckRelay(other)), false) => {
+                reply(stream, pipes.call_relay(peer, other, None)).boxed()
             }
             (Some(Request::Udp), false) => reply(stream, udp.offer(peer)).boxed(),
             (Some(Request::Census), false) if is_first() => {
