@@ -461,3 +461,9 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | owners leads 1, 5 | The history lists undone channels; advice on pay in a bond is wrong | Fixed: [entry](bug-owners-leads.md) |
 | owners leads 2, 6 | After a loss, sponsors are not told to repeat, and lost bytes are called in flight | Fixed: [entry](bug-owners-leads.md) |
 | owners 8 | Relays are unpaid after a declared loss of over two days | Fixed: [entry](bug-owners-8-old-backup-unpaid-channels.md), for backups of up to 90 days |
+| links 3 | A short outage gets a relay listed as blocked | Fixed: [entry](bug-links-3-outage-called-blocking.md) |
+| links 4 | Two kinds of newcomer never use their proxy | Fixed: [entry](bug-links-4-proxy-detour-unused.md) |
+| links 6 | `wallet redeem` with a stopped client drops the invitation's relays | Fixed: [entry](bug-links-6-redeem-drops-relays.md) |
+| links 7 | A join silently ignores a second link | Fixed: [entry](bug-links-7-join-ignores-second-link.md) |
+| links 8 | `--invite` and `--network` rewrite a hand-kept `client.toml` | Fixed: [entry](bug-links-8-invite-rewrites-settings.md) |
+| links leads | A detour during a join; `~` and sizes in settings; rare checks for blocking; passes after a restart | Partly fixed: [entry](bug-links-leads.md). Left: a restart resets a blocked user's backoff on passes |

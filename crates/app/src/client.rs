@@ -17,7 +17,7 @@ use tollgate_wallet::Invitation;
 
 use crate::actions;
 use crate::device::{BypassList, Device, Switch, WAY_BACK};
-use crate::folder::{FILE, Home};
+use crate::folder::Home;
 use crate::output::Output;
 use crate::owner::{self, Owner};
 use crate::restarts::{self, Ended};
@@ -195,10 +195,10 @@ async fn serve(
     // A newcomer gets its key once the invitation's relays have answered, and may then wait long for the ledger.
     let is_joining = config.key.exists() && !Access::has_joined(&config.data);
     if is_new && home.config.is_none() && (client.is_some() || is_joining) {
-        files::create_folder(&folder)?;
-        // The file may have been edited during the join.
-        let kept = Config { invite: kept.invite, ..home.read()?.1 };
-        tollgate_config::save_changes(&folder.join(FILE), &kept, "")?;
+        // The data folder has the relays too, so a file that is read-only is no reason to stop.
+        if let Err(error) = home.remember(kept.invite) {
+            tracing::warn!("the invitation or network file was not added to the settings: {error}");
+        }
     }
     let Some(client) = client else { return Ok(Ended::ForGood) };
     device.carry(&client)?;

@@ -5,7 +5,9 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use clap::Args;
-use tollgate_client::Config;
+use tollgate_client::{Access, Config};
+use tollgate_platform::files;
+use tollgate_wallet::Invitation;
 
 /// Where a client's files are.
 #[derive(Args, Clone)]
@@ -42,12 +44,28 @@ impl Home {
                     Err(error) if error.is_missing() => Config::default(),
                     config => config?,
                 };
-                (folder, with_usual_ports(config))
+                let config = without_deleted_network(with_usual_ports(config), &folder);
+                (folder, config)
             }
         };
         config.network =
             self.network.as_ref().map(std::path::absolute).transpose()?.or(config.network);
         Ok((folder, config))
+    }
+
+    /// Puts an invitation, and the flag's network file, in the folder's configuration. The rest of it stays as it is.
+    pub(crate) fn remember(&self, invite: Option<Invitation>) -> anyhow::Result<()> {
+        let (folder, config) = self.read()?;
+        let path = folder.join(FILE);
+        if !path.exists() {
+            files::create_folder(&folder)?;
+            return Ok(tollgate_config::save_changes(&path, &Config { invite, ..config }, "")?);
+        }
+        let mut changes = Vec::from_iter(invite.map(|link| ("invite", Some(link.to_string()))));
+        if let Some(file) = config.network.filter(|_| self.network.is_some()) {
+            changes.push(("network", Some(file.to_str().context("its path is not UTF-8")?.into())));
+        }
+        Ok(files::rewrite(&path, tollgate_config::edited(&path, changes)?.as_bytes())?)
     }
 
     /// The relay or prober that is set up in the current folder, unless a flag names other files.
@@ -91,6 +109,18 @@ impl Home {
 
 /// The configuration's name in a folder.
 pub const FILE: &str = "client.toml";
+
+/// `--network` is remembered, and often names a download. A client that has joined has saved what that vouched for.
+fn without_deleted_network(mut config: Config, folder: &Path) -> Config {
+    let is_deleted =
+        |file: &mut PathBuf| folder.join(file).try_exists().is_ok_and(|exists| !exists);
+    if Access::has_joined(&folder.join(&config.data))
+        && let Some(file) = config.network.take_if(is_deleted)
+    {
+        tracing::warn!("{} is gone, so the ledger is reached only through relays", file.display());
+    }
+    config
+}
 
 /// Fills in each address that is not set, unless another has been given its port.
 fn with_usual_ports(mut config: Config) -> Config {

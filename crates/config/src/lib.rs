@@ -12,26 +12,32 @@ use tollgate_platform::files::{self, FileError, Problem};
 use tollgate_platform::text;
 use tollgate_protocol::{Endpoint, HostRule, Network};
 use toml::{Table, Value};
+use toml_edit::{DocumentMut, Item};
 
 use crate::network_file::LocalNetwork;
 
 /// Reads a configuration. An error names the file, the line and the key.
 pub fn load<T: DeserializeOwned>(path: &Path) -> Result<T, FileError> {
     let text = text::read(path)?;
-    if let Some(setting) = empty_path(&text) {
-        return Err(invalid(path)(format!(
-            "`{setting}` is empty; give it a path, or remove that line"
-        )));
+    if let Some(advice) = bad_path(path, &text) {
+        return Err(invalid(path)(advice));
     }
     toml::from_str(&text).map_err(|error| explain(&error, &text)).map_err(invalid(path))
 }
 
-/// The first setting that should name a file or a folder, and is empty.
-fn empty_path(text: &str) -> Option<&'static str> {
+/// What is wrong with the first setting that would name another file or folder than its author meant.
+fn bad_path(file: &Path, text: &str) -> Option<String> {
     const PATHS: [&str; 6] =
         ["network", "key", "data", "founding", "genesis_snapshot", "restart_from"];
     let settings: Table = text.parse().ok()?;
-    PATHS.into_iter().find(|&name| settings.get(name).and_then(Value::as_str) == Some(""))
+    PATHS.into_iter().find_map(|name| match settings.get(name)?.as_str()? {
+        "" => Some(format!("`{name}` is empty; give it a path, or remove that line")),
+        // A folder that is really named `~` may hold a key.
+        path if Path::new(path).starts_with("~") && !file.with_file_name("~").exists() => Some(
+            format!("`{name}` begins with `~`, which only a shell expands; write the whole path"),
+        ),
+        _ => None,
+    })
 }
 
 /// Text copied from a page can hold characters that only look like spaces or quotes.
@@ -85,6 +91,30 @@ pub fn save_changes<T: Serialize + Default>(
     files::write(path, merge(&changed_lines("", &settings, &defaults), examples).as_bytes())
 }
 
+/// A file's text, with these settings set or removed. It keeps the owner's comments, and the paths as they were written.
+pub fn edited(
+    path: &Path,
+    changes: impl IntoIterator<Item = (&'static str, Option<impl Into<Item>>)>,
+) -> Result<String, FileError> {
+    let mut document: DocumentMut = text::read(path)?.parse().map_err(invalid(path))?;
+    for (key, item) in changes {
+        if let Some(mut item) = item.map(Into::into) {
+            let old = document.get(key).and_then(Item::as_value);
+            if let (Some(new), Some(old)) = (item.as_value_mut(), old) {
+                new.decor_mut().clone_from(old.decor());
+            }
+            document[key] = item;
+        } else if let Some((key, _)) = document.remove_entry(key) {
+            // All the comments since the setting before count as this one's.
+            let comments = key.leaf_decor().prefix().and_then(|it| it.as_str()).unwrap_or_default();
+            let rest = document.trailing().as_str().unwrap_or_default();
+            let trailing = format!("{comments}{rest}");
+            document.set_trailing(trailing);
+        }
+    }
+    Ok(document.to_string())
+}
+
 fn merge(changed: &str, examples: &str) -> String {
     let key = |line: &str| line.trim_start_matches("# ").split(" = ").next().map(str::to_owned);
     let mut unplaced: Vec<_> = changed.lines().collect();
@@ -135,6 +165,16 @@ fn invalid<E: ToString>(path: &Path) -> impl FnOnce(E) -> FileError {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_path_from_the_home_folder_is_refused_unless_a_folder_has_that_name() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("client.toml");
+        std::fs::write(&path, "key = '~/wallet.key'").unwrap();
+        assert!(load::<Table>(&path).unwrap_err().to_string().contains("`key` begins with `~`"));
+        std::fs::create_dir(folder.path().join("~")).unwrap();
+        load::<Table>(&path).unwrap();
+    }
 
     #[test]
     fn a_character_that_only_looks_right_is_named() {

@@ -105,12 +105,36 @@ pub fn write(path: &Path, content: &[u8]) -> Result<(), FileError> {
     write_with(path, |file| file.write_all(content))
 }
 
-/// Like [`write()`], for a file that exists and is to keep its permissions.
+/// Like [`write()`], for a file that exists and is to keep its permissions, and any symbolic link to it.
+///
+/// A file that is a mount point, as in a container, cannot be replaced. It is overwritten, which a power cut can spoil.
 pub fn rewrite(path: &Path, content: &[u8]) -> Result<(), FileError> {
-    write_with(path, |file| {
-        file.set_permissions(fs::metadata(&pin(path)?.path)?.permissions())?;
+    let old = pin(path).map_err(FileError::at(path))?;
+    let target = if path.is_symlink() { old.path.canonicalize() } else { Ok(path.to_owned()) };
+    let target = target.map_err(FileError::at(path))?;
+    let replaced = write_with(&target, |file| {
+        file.set_permissions(fs::metadata(&old.path)?.permissions())?;
         file.write_all(content)
-    })
+    });
+    let overwrite = || {
+        let mut file = File::options().write(true).open(&old.path)?;
+        file.write_all(content)?;
+        file.set_len(content.len() as u64)?;
+        tollgate_runtime::sync(&file)?;
+        remove(&draft_of(&target))
+    };
+    match replaced {
+        Err(FileError { problem: Problem::Io(error), .. })
+            if error.kind() == io::ErrorKind::ResourceBusy =>
+        {
+            overwrite().map_err(FileError::at(path))
+        }
+        replaced => replaced,
+    }
+}
+
+fn draft_of(path: &Path) -> PathBuf {
+    path.with_added_extension("draft")
 }
 
 /// Like [`write()`], for content that is not in memory.
@@ -119,7 +143,7 @@ pub fn write_with(
     fill: impl FnOnce(&mut File) -> io::Result<()>,
 ) -> Result<(), FileError> {
     let attempt = |path: &Path| {
-        let draft = path.with_added_extension("draft");
+        let draft = draft_of(path);
         // A draft that cannot be removed fails the next step.
         fs::remove_file(&draft).ok();
         let mut file = create_new(&draft)?;

@@ -353,11 +353,16 @@ async fn redeem(
     link: Link,
     reporter: Option<&Reporter<'_>>,
 ) -> anyhow::Result<Reply> {
-    let mut saved = Ok(());
-    if let (Link::Invitation(invitation), Relays::Client(client)) = (&link, relays) {
-        client.introduce(invitation)?;
-        saved = client.save_relays().await;
-    }
+    let saved = match (&link, relays) {
+        (Link::Invitation(invitation), Relays::Client(client)) => {
+            client.introduce(invitation)?;
+            client.save_relays().await
+        }
+        (Link::Invitation(invitation), Relays::Saved(access)) => {
+            access.save_invitation(invitation).await
+        }
+        (Link::Gift(_), _) | (_, Relays::None) => Ok(()),
+    };
     // The wallet goes on trying a gift that it has been shown, even if the disk is full now.
     if let Some(gift) = link.gift() {
         // Any answer tells of a restart, which may have undone what the history says.

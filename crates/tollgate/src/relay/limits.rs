@@ -4,9 +4,9 @@ use std::path::Path;
 
 use anyhow::bail;
 use serde::{Deserialize, Serialize};
-use tollgate_platform::{files, text};
+use tollgate_platform::files;
 use tollgate_relay::{Config, Hours};
-use toml_edit::{DocumentMut, Item, value};
+use toml_edit::{Item, value};
 
 /// What a volunteer can set on her page.
 #[derive(PartialEq, Serialize, Deserialize)]
@@ -57,19 +57,7 @@ pub fn edit(
     path: &Path,
     changes: impl IntoIterator<Item = (&'static str, Option<Item>)>,
 ) -> anyhow::Result<()> {
-    let mut document: DocumentMut = text::read(path)?.parse()?;
-    for (key, item) in changes {
-        if let Some(item) = item {
-            document[key] = item;
-        } else if let Some((key, _)) = document.remove_entry(key) {
-            // All the comments since the setting before count as this one's.
-            let comments = key.leaf_decor().prefix().and_then(|it| it.as_str()).unwrap_or_default();
-            let rest = document.trailing().as_str().unwrap_or_default();
-            let trailing = format!("{comments}{rest}");
-            document.set_trailing(trailing);
-        }
-    }
-    let edited = document.to_string();
+    let edited = tollgate_config::edited(path, changes)?;
     if let Some(rule) = toml::from_str::<Config>(&edited)?.validation_error() {
         bail!(BadSetting(rule.into()));
     }
@@ -78,6 +66,8 @@ pub fn edit(
 
 #[cfg(test)]
 mod tests {
+    use tollgate_platform::text;
+
     use super::*;
 
     #[test]

@@ -2,6 +2,7 @@
 
 mod forms;
 mod launch;
+mod remembering;
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
