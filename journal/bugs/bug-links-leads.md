@@ -10,6 +10,7 @@ An outside test saw the first three once each, and read the rest.
 | `key = "~/w.key"` makes a folder named `~` | Only shells expand that | Every role refuses it, unless that folder exists. Expanding it would give a new, empty key to whoever already has one there. | `a_path_from_the_home_folder_is_refused_unless_a_folder_has_that_name` |
 | `first_channel_bytes = "64 MiB"` is refused | The reference gave the default with a unit | It gives the number | |
 | A failed check for blocking is not repeated for an hour | | See [links 3](bug-links-3-outage-called-blocking.md) | |
+| The library keeps an old `local_resolver` after `stop` | | See [links 5](bug-links-5-stopped-library-keeps-folder.md) | |
 | Each restart resets a fully blocked user's backoff on passes | `PassPolicy` is in memory, and starts over when a client becomes blocked | **Open** | `a_restart_does_not_make_a_blocked_user_buy_passes_faster`, expected to fail |
 
 The reset is what brings a newly blocked user back within a minute. The ages of the saved passes do not say whether they were bought in this block, so starting from their count would slow a

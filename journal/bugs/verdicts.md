@@ -463,6 +463,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | owners 8 | Relays are unpaid after a declared loss of over two days | Fixed: [entry](bug-owners-8-old-backup-unpaid-channels.md), for backups of up to 90 days |
 | links 3 | A short outage gets a relay listed as blocked | Fixed: [entry](bug-links-3-outage-called-blocking.md) |
 | links 4 | Two kinds of newcomer never use their proxy | Fixed: [entry](bug-links-4-proxy-detour-unused.md) |
+| links 5 | The library's `stop` keeps its folder while a call waits | Fixed: [entry](bug-links-5-stopped-library-keeps-folder.md) |
 | links 6 | `wallet redeem` with a stopped client drops the invitation's relays | Fixed: [entry](bug-links-6-redeem-drops-relays.md) |
 | links 7 | A join silently ignores a second link | Fixed: [entry](bug-links-7-join-ignores-second-link.md) |
 | links 8 | `--invite` and `--network` rewrite a hand-kept `client.toml` | Fixed: [entry](bug-links-8-invite-rewrites-settings.md) |

@@ -5,6 +5,8 @@
 #![cfg(any(target_os = "linux", target_os = "android"))]
 
 mod error;
+#[cfg(test)]
+mod tests;
 
 use std::net::{IpAddr, SocketAddr};
 use std::os::fd::{AsRawFd, BorrowedFd};
@@ -12,7 +14,7 @@ use std::str::FromStr;
 use std::sync::Arc;
 
 use futures::FutureExt;
-use parking_lot::{Mutex, RwLock};
+use parking_lot::{MappedRwLockReadGuard, Mutex, RwLock, RwLockReadGuard};
 use tokio::runtime::Runtime;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio_util::sync::{CancellationToken, DropGuard};
@@ -20,7 +22,7 @@ use tollgate_app::Embedded;
 use tollgate_client::{Config, Hops};
 use tollgate_device::Settings;
 use tollgate_protocol::Amount;
-use tollgate_runtime::protect::{Protector, protect_with};
+use tollgate_runtime::protect::{Protector, protect_with, resolve_with};
 
 pub use crate::error::TollgateError;
 
@@ -79,8 +81,9 @@ pub struct Gift {
 /// A running client.
 #[derive(uniffi::Object)]
 pub struct Tollgate {
-    /// Until it is stopped, which frees its folder.
-    running: RwLock<Option<Arc<Embedded>>>,
+    /// Until it is stopped, which frees its folder. Each call holds the lock for reading.
+    running: RwLock<Option<Embedded>>,
+    stopping: CancellationToken,
     tuns: Mutex<Tuns>,
     runtime: Runtime,
 }
@@ -110,12 +113,7 @@ impl Tollgate {
             ..Config::default()
         };
         protect_with(protector.map(as_hook));
-        let runtime =
-            tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build();
-        let runtime = runtime.map_err(anyhow::Error::from)?;
-        let config = config.within(options.folder.as_ref());
-        let running = runtime.block_on(Embedded::start(config, options.seed_phrase.as_deref()))?;
-        Ok(Self { running: RwLock::new(Some(Arc::new(running))), tuns: Mutex::default(), runtime })
+        Self::start(config.within(options.folder.as_ref()), options.seed_phrase.as_deref())
     }
 
     /// Carries a TUN's IP packets, in place of any earlier one's. It works on a copy of the descriptor, which
@@ -171,7 +169,7 @@ impl Tollgate {
 
     /// Takes a gift, or an invitation's gift and relays. It is safe to repeat.
     pub fn redeem(&self, link: String) -> Result<(), TollgateError> {
-        Ok(self.runtime.block_on(self.running()?.redeem(link))?)
+        self.wait(async |running| running.redeem(link).await)
     }
 
     /// Makes an invitation's link.
@@ -180,12 +178,12 @@ impl Tollgate {
             return Err(TollgateError::bad_input("a gift needs an amount"));
         }
         let gift = gift.as_ref().map(|gift| (gift.id.as_str(), Amount(gift.amount)));
-        Ok(self.runtime.block_on(self.running()?.invite(gift))?.to_string())
+        Ok(self.wait(async |running| running.invite(gift).await)?.to_string())
     }
 
     /// The JSON of the program's `/v1/offers`.
     pub fn offers(&self) -> Result<String, TollgateError> {
-        to_json(self.runtime.block_on(self.running()?.customer()?.offers()))
+        self.wait(async |running| to_json(running.customer()?.offers().await))
     }
 
     /// Orders credit from an exchange, and returns the JSON of the program's `/v1/buy`. The same id gives the same swap.
@@ -198,18 +196,15 @@ impl Tollgate {
     ) -> Result<String, TollgateError> {
         let choice =
             tollgate_swap::Choice { exchange: Some(parse(&exchange)?), ..Default::default() };
-        let customer = self.running()?.customer()?;
-        to_json(self.runtime.block_on(customer.buy(
-            &id,
-            Amount(amount),
-            parse(&refund_to)?,
-            choice,
-        )))
+        let refund_to = parse(&refund_to)?;
+        self.wait(async |running| {
+            to_json(running.customer()?.buy(&id, Amount(amount), refund_to, choice).await)
+        })
     }
 
     /// The JSON of the program's `/v1/swaps`.
     pub fn swaps(&self) -> Result<String, TollgateError> {
-        to_json(self.running()?.customer()?.swaps())
+        Ok(to_json(self.running()?.customer()?.swaps())?)
     }
 
     /// The 24 words that are the whole wallet.
@@ -219,11 +214,13 @@ impl Tollgate {
 
     /// Finishes uploads, pays what is owed, and hangs up. A process that is killed instead loses no credit.
     pub fn stop(&self) -> Result<(), TollgateError> {
+        self.stopping.cancel();
         let Some(running) = self.running.write().take() else { return Ok(()) };
         let stopped = self.runtime.block_on(async move {
             let stopped = running.client().stop().await;
             let mut tuns = std::mem::take(&mut *self.tuns.lock());
             tuns.tasks.shutdown().await;
+            resolve_with(None);
             stopped
         });
         Ok(stopped.map_err(anyhow::Error::from)?)
@@ -231,8 +228,33 @@ impl Tollgate {
 }
 
 impl Tollgate {
-    fn running(&self) -> anyhow::Result<Arc<Embedded>> {
-        self.running.read().clone().ok_or_else(|| anyhow::anyhow!("the client has been stopped"))
+    fn start(config: Config, phrase: Option<&str>) -> Result<Self, TollgateError> {
+        let runtime =
+            tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build();
+        let runtime = runtime.map_err(anyhow::Error::from)?;
+        let running = runtime.block_on(Embedded::start(config, phrase))?;
+        Ok(Self {
+            running: RwLock::new(Some(running)),
+            stopping: CancellationToken::new(),
+            tuns: Mutex::default(),
+            runtime,
+        })
+    }
+
+    fn running(&self) -> anyhow::Result<MappedRwLockReadGuard<'_, Embedded>> {
+        let running = RwLockReadGuard::try_map(self.running.read(), Option::as_ref);
+        running.map_err(|_| anyhow::anyhow!("the client has been stopped"))
+    }
+
+    /// Carries out a call that waits for the network, unless a stop ends it.
+    fn wait<T>(
+        &self,
+        call: impl AsyncFnOnce(&Embedded) -> anyhow::Result<T>,
+    ) -> Result<T, TollgateError> {
+        const CUT_OFF: &str = "the client was stopped before an answer came; this may still take effect, and is safe to repeat";
+        let running = self.running()?;
+        let outcome = self.runtime.block_on(self.stopping.run_until_cancelled(call(&running)));
+        Ok(outcome.ok_or_else(|| TollgateError::Unreachable(CUT_OFF.into()))??)
     }
 }
 
@@ -245,9 +267,8 @@ fn as_hook(protector: Arc<dyn SocketProtector>) -> Protector {
 
 fn to_json(
     result: Result<impl serde::Serialize, tollgate_swap::SwapError>,
-) -> Result<String, TollgateError> {
-    let json = || anyhow::Ok(serde_json::to_string(&result?)?);
-    Ok(json()?)
+) -> anyhow::Result<String> {
+    Ok(serde_json::to_string(&result?)?)
 }
 
 fn parse<T: FromStr<Err: ToString>>(text: &str) -> Result<T, TollgateError> {
