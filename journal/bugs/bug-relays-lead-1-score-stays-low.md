@@ -1,6 +1,6 @@
 # relays lead 1: A score stops rising before it reaches the link
 
-**Fixed.**
+**Partly fixed.** A relay whose own bad spell has spent its prefix's budget of pulls still waits up to 36 epochs.
 
 - **Found by** an outside test.
 - **How it showed.** An owner raised her relay from 0.5 to 10 Mbps. Eight epochs later an idle relay scored 8.0, and a busy one 3.7.
@@ -8,4 +8,6 @@
 - **Fix.** From version 3, pulls that were cut to the ceiling are repeated once short probes read 1/20 more. In an epoch with no pause, an ordered pull that may find a rise claims priority at once. Such pulls are public anyway.
 - **Tests.** `a_link_that_is_a_little_faster_than_its_first_pulls_could_show_is_pulled_once_more`, `a_burst_above_a_rate_that_just_fills_the_first_pulls…`, `in_short_epochs_a_busy_relay_that_raises_its_claim_scores_more_than_a_users_share`.
 - **Cost.** Three more pulls, once, for such a relay.
-- **Rejected, and wrong guesses.** The first guess was that empty pulls had spent the prefix's budget. The rows showed that none were wanted. The second was the scheduler's brake on a relay that is over its cap, but 3.3 Mbps was simply a third of the link.
+- **Rejected, and wrong guesses.** We dismissed the finder's guess that empty pulls had spent the budget, since its runs showed none wanted. Our two reruns, on busy cores, showed just that. We also blamed the scheduler's brake on a relay that is over its cap, but 3.3 Mbps was simply a third of the link.
+- **What is left.** With epochs of 12 s, a pull of 0.5 Mbps is four TLS records, and many read 0. In both reruns those spent the budget, and the score stayed at 0.25 Mbps, so neither run reached the two fixes. A budget that a raised claim refills would let a neighbour have the prefix pulled for ever, as in [J39](bug-j39-neighbours-delay-a-newcomer.md). Expected to fail: `a_relay_whose_erratic_spell_has_spent_the_budget_has_its_score_back_within_three_epochs`.
+- **Another lead of that test is not a bug.** A pause reset a download after 5 s, with `drain_seconds` at 10. It came at 66.06 MB in both of our runs, which is the channel's whole deposit: a client pays no more into a relay that is draining.

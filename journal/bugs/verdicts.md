@@ -216,7 +216,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | links 2 | A relay behind NAT redials a resting rendezvous every 2 s | Fixed: [entry](bug-links-2-resting-rendezvous-redialled.md) |
 | keepers 3 | A cut-off relay drops settled epochs from its statement | Fixed: [entry](bug-keepers-3-cut-off-relay-skips-rows.md) |
 | keepers 5 | An upgraded relay keeps undone payouts | Fixed: [entry](bug-keepers-5-undone-rows-under-good-ones.md) |
-| relays lead 1 | A score stops rising before it reaches the link | Fixed: [entry](bug-relays-lead-1-score-stays-low.md) |
+| relays lead 1 | A score stops rising before it reaches the link | Partly fixed: [entry](bug-relays-lead-1-score-stays-low.md). Expected to fail: `a_relay_whose_erratic_spell_has_spent_the_budget_has_its_score_back_within_three_epochs` |
 | owners 2 | A relay's statement is frozen or wrong after a declared loss | Fixed: [entry](bug-owners-2-statement-after-a-loss.md) |
 | owners 3 | A restart of the network bonds a node that has left | Fixed: [entry](bug-owners-3-restart-bonds-a-leaver.md) |
 | owners 4 | `relay status` shows no earnings for the last release's relay | Fixed: [entry](bug-owners-4-new-status-old-relay.md) |
@@ -343,7 +343,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | J111 | Former validators read a returning user's passes | Open ([entry](bug-k16-old-keys-and-lists.md)). Expected to fail: `half_of_a_past_committee_that_replays_an_old_checkpoint_reads_no_pass`, `a_former_validator_reads_no_request_of_a_client_whose_clock_is_behind` |
 | J112 | One relay and one validator confine a newcomer | No fix possible: all that she hears comes from the two, and they need only keep silent ([entry](bug-k15-one-validator-deals.md)). Expected to fail: `a_newcomer_whose_only_relay_forwards_to_a_lying_validator_learns_of_others` |
 | J113 | A balance is too high after a kill, or beside a second device | Partly fixed: [entry](bug-j113-killed-client-shows-too-much.md). Left: a second device. Expected to fail: `a_running_wallet_does_not_show_what_a_copy_has_spent_on_their_channel` |
-| J114 | A relay that loses its disk exceeds its quota | Open ([entry](bug-n67-quota-after-a-lost-disk.md)). Expected to fail: `an_empty_disk_gives_no_new_quota_to_a_relay_that_cannot_reach_the_ledger` |
+| J114 | A relay that loses its disk exceeds its quota | Open ([entry](bug-n67-quota-after-a-lost-disk.md)). No fix possible while promise 5 holds. Expected to fail: `an_empty_disk_gives_no_new_quota_to_a_relay_that_cannot_reach_the_ledger` |
 | J115 | An application that has closed is not told of a cut upload | No fix possible: [entry](bug-n202-a-stop-cuts-an-answered-upload.md). Expected to fail: `an_application_that_has_had_a_whole_answer_learns_that_a_kill_has_cut_its_upload` |
 | J116 | An epoch with no copy left cannot be checked | No fix possible: no copy exists. `verify` names the epoch ([entry](bug-n164-damaged-before-a-restart.md)) |
 | J117 | A hostile rendezvous aims a relay's datagrams | Open ([entry](bug-r7-next-hop-reaches-home.md)). Expected to fail: `a_relay_behind_nat_sends_nothing_to_a_caller_that_its_rendezvous_made_up` |
