@@ -10,4 +10,3 @@
 - **Cost.** Three more pulls, once, for such a relay.
 - **Rejected, and wrong guesses.** We dismissed the finder's guess that empty pulls had spent the budget, since its runs showed none wanted. Our two reruns, on busy cores, showed just that. We also blamed the scheduler's brake on a relay that is over its cap, but 3.3 Mbps was simply a third of the link.
 - **What is left.** With epochs of 12 s, a pull of 0.5 Mbps is four TLS records, and many read 0. In both reruns those spent the budget, and the score stayed at 0.25 Mbps, so neither run reached the two fixes. A budget that a raised claim refills would let a neighbour have the prefix pulled for ever, as in [J39](bug-j39-neighbours-delay-a-newcomer.md). Expected to fail: `a_relay_whose_erratic_spell_has_spent_the_budget_has_its_score_back_within_three_epochs`.
-- **Another lead of that test is not a bug.** A pause reset a download after 5 s, with `drain_seconds` at 10. It came at 66.06 MB in both of our runs, which is the channel's whole deposit: a client pays no more into a relay that is draining.

@@ -50,3 +50,18 @@ async fn a_pause_and_a_used_quota_take_effect_and_are_lifted_and_a_bad_limit_cha
         assert_eq!(relay.overview().health(), Ok(()));
     }
 }
+
+#[simulated]
+async fn a_download_that_outlasts_its_channel_can_finish_while_a_paused_relay_drains() {
+    let world = World::new().await;
+    let relay = world.relay().await;
+    let (tunnel, _) = world.user(&relay, 2 * MB).await;
+    let pause = async {
+        until("the first bytes", || (signed(&tunnel) > 0).then_some(())).await;
+        relay.change_limits(&Config { paused: true, ..world.config(0) }).unwrap();
+        until("the pause", || relay.overview().resting).await;
+        assert!(world.attach(&relay, &world.channel(relay.id(), MB)).await.is_err());
+        tunnel.attach(world.network(), world.channel(relay.id(), 3 * MB)).await.unwrap();
+    };
+    tokio::join!(world.download(&tunnel, 3 * MB), pause);
+}
