@@ -18,7 +18,7 @@ mod meter;
 mod overhead;
 mod own_network;
 mod pipe;
-mod port_range;
+mod port_log;
 mod priority;
 mod quarantine;
 mod rendezvous;

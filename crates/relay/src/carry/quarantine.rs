@@ -13,12 +13,12 @@ use tollgate_protocol::ChannelId;
 
 /// As long as a NAT keeps an idle mapping (RFC 4787, REQ-5).
 pub(super) const QUARANTINE: Duration = Duration::from_secs(120);
+/// Half of the dynamic ports (RFC 6335).
+const CROWDED_DESTINATION: usize = 1 << 13;
 /// About 1,000 flows a second.
 const CROWDED_TABLE: usize = 1 << 17;
-/// With 1 port in 32 to be had, as just after a start, 1 flow in 10 million finds none.
-const TRIES: usize = 512;
-/// Of a user's own old ports, which flows to other destinations may have taken since.
-const OWN_TRIES: usize = 64;
+/// With 9 ports in 10 quarantined for its destination, about 1 flow in 1,000 is refused.
+const TRIES: usize = 64;
 const ANY_PORT: u16 = 0;
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -47,12 +47,11 @@ struct Entry {
 type Counts<Key> = HashMap<Key, usize>;
 
 impl Quarantine {
-    /// The ports to try for a new flow, in order, out of a range of this size. 0 leaves the choice to the system.
+    /// The ports to try for a new flow, in order. 0 leaves the choice to the system.
     pub fn candidates(
         &mut self,
         user: ChannelId,
         destination: SocketAddr,
-        range_size: usize,
         now: Instant,
     ) -> Vec<u16> {
         while let Some((&serial, oldest)) = self.entries.first_key_value()
@@ -65,13 +64,12 @@ impl Quarantine {
         let own = self.by_user.range((user, destination, 0)..=(user, destination, u64::MAX));
         let fills_table = self.entries.len() >= CROWDED_TABLE
             && self.per_user.get(&user) >= Some(&share(CROWDED_TABLE));
-        let crowded_destination = range_size / 2;
         let fills_destination = self.per_destination.get(&destination)
-            >= Some(&crowded_destination)
-            && own.clone().nth(share(crowded_destination) - 1).is_some();
+            >= Some(&CROWDED_DESTINATION)
+            && own.clone().nth(share(CROWDED_DESTINATION) - 1).is_some();
         let mut ports = Vec::new();
         if fills_table || fills_destination {
-            ports.extend(own.take(OWN_TRIES).map(|(.., serial)| self.entries[serial].mapping.port));
+            ports.extend(own.take(TRIES).map(|(.., serial)| self.entries[serial].mapping.port));
         }
         if !fills_table {
             ports.extend([ANY_PORT; TRIES]);
@@ -136,16 +134,16 @@ mod tests {
         }
         let late = began + Duration::from_secs(119);
         let new_site = mapping(CROWDED_TABLE).destination;
-        assert!(quarantine.candidates(HEAVY, new_site, 1 << 14, late).is_empty());
-        assert_eq!(quarantine.candidates(HEAVY, mapping(0).destination, 1 << 14, late), [50_000]);
-        assert_eq!(quarantine.candidates(LIGHT, new_site, 1 << 14, late), [ANY_PORT; TRIES]);
+        assert!(quarantine.candidates(HEAVY, new_site, late).is_empty());
+        assert_eq!(quarantine.candidates(HEAVY, mapping(0).destination, late), [50_000]);
+        assert_eq!(quarantine.candidates(LIGHT, new_site, late), [ANY_PORT; TRIES]);
         assert!(
             !quarantine.take(LIGHT, 50_000, mapping(0))
                 && quarantine.take(HEAVY, 50_000, mapping(0))
         );
 
         let over = began + Duration::from_secs(120);
-        assert_eq!(quarantine.candidates(HEAVY, new_site, 1 << 14, over), [ANY_PORT; TRIES]);
+        assert_eq!(quarantine.candidates(HEAVY, new_site, over), [ANY_PORT; TRIES]);
         assert!(quarantine.by_mapping.is_empty() && quarantine.by_user.is_empty());
         assert!(quarantine.per_user.is_empty() && quarantine.per_destination.is_empty());
     }
