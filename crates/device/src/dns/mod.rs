@@ -37,6 +37,8 @@ const HEADER_BYTES: usize = 12;
 const TTL_S: u32 = 5;
 /// How long a connection may wait for its next query, and a query for an exit's answer.
 const IDLE: Duration = Duration::from_secs(30);
+/// Under the 5 s that the C library waits for an answer.
+const SEARCH_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// Clones share it.
 #[derive(Clone)]
@@ -55,6 +57,7 @@ pub(crate) enum Transport {
 
 enum Verdict {
     Answer(RCODE, Option<RData<'static>>),
+    StandIn,
     Direct(Vec<SocketAddr>),
     Exit,
 }
@@ -94,12 +97,17 @@ impl Dns {
         let name = question.qname.to_string().to_ascii_lowercase();
         let answer = match self.judge(&name, question.qtype, asked) {
             Verdict::Answer(code, record) => return reply(code, record),
-            Verdict::Direct(resolvers) => {
-                if let Some(parent) = doubtful_parent(&name)
-                    && !resolvers::exists(resolvers.clone(), &parent, transport).await
+            Verdict::StandIn => {
+                // A stand-in would end a search before it came to the site's own name.
+                if scope::may_be_early_search(&name, &Lookups::read())
+                    && self.is_denied_abroad(message, transport).await
                 {
                     return reply(RCODE::NameError, None);
                 }
+                let address = self.client.stand_ins().address_of(&name);
+                address.and_then(|address| reply(RCODE::NoError, Some(RData::A(address.into()))))
+            }
+            Verdict::Direct(resolvers) => {
                 resolvers::ask_any(resolvers, message, transport).await.ok()
             }
             Verdict::Exit => timeout(IDLE, self.ask_exit(message, transport)).await.ok().flatten(),
@@ -151,14 +159,7 @@ impl Dns {
         }
         match (scope, kind) {
             (Scope::Void | Scope::Private, _) => no_such_name,
-            // A stand-in would end the search before it came to the site's own name.
-            (Scope::Public, _) if scope::early_search(name, &Lookups::read()).is_some() => {
-                no_such_name
-            }
-            (_, QTYPE::TYPE(TYPE::A)) => match self.client.stand_ins().address_of(name) {
-                Some(address) => Verdict::Answer(RCODE::NoError, Some(RData::A(address.into()))),
-                None => Verdict::Answer(RCODE::ServerFailure, None),
-            },
+            (_, QTYPE::TYPE(TYPE::A)) => Verdict::StandIn,
             // These would lead around the stand-in. The exit tries both families.
             (_, QTYPE::TYPE(TYPE::AAAA | TYPE::HTTPS | TYPE::SVCB)) => {
                 Verdict::Answer(RCODE::NoError, None)
@@ -170,6 +171,14 @@ impl Dns {
 
     fn scope(&self, name: &str) -> Scope {
         Scope::of(name, &Lookups::read().search, &self.resolvers.settings.bypass)
+    }
+
+    async fn is_denied_abroad(&self, query: &[u8], transport: Transport) -> bool {
+        let answer = timeout(SEARCH_TIMEOUT, self.ask_exit(query, transport)).await.ok().flatten();
+        matches!(
+            answer.as_deref().map(simple_dns::header_buffer::rcode),
+            Some(Ok(RCODE::NameError))
+        )
     }
 
     async fn ask_exit(&self, query: &[u8], transport: Transport) -> Option<Vec<u8>> {
@@ -190,15 +199,6 @@ impl Dns {
         });
         answers.recv().await
     }
-}
-
-/// `geek.lan`, if `news.geek.lan` may be a search for a site that has not been asked for by its own name yet. The
-/// resolver hears the whole name only if it has that parent (RFC 9156).
-fn doubtful_parent(name: &str) -> Option<String> {
-    let lookups = Lookups::read();
-    let (host, domain) = scope::early_search(name, &lookups)?;
-    let (_, label) = host.rsplit_once('.')?;
-    (!label.starts_with('_')).then(|| format!("{label}.{domain}"))
 }
 
 async fn ask_over(

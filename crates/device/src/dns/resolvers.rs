@@ -113,7 +113,15 @@ impl Resolvers {
     }
 
     async fn look_up_kind(&self, name: &str, kind: TYPE) -> io::Result<Vec<IpAddr>> {
-        let query = query_for(name, kind)?;
+        let mut query = Packet::new_query(tollgate_runtime::random());
+        query.set_flags(PacketFlag::RECURSION_DESIRED);
+        query.questions.push(Question::new(
+            Name::new_unchecked(name),
+            kind.into(),
+            CLASS::IN.into(),
+            false,
+        ));
+        let query = query.build_bytes_vec().map_err(io::Error::other)?;
         let mut answer = ask_any(self.all(), &query, Transport::Udp).await?;
         if header_buffer::has_flags(&answer, PacketFlag::TRUNCATION).unwrap_or(false) {
             answer = ask_any(self.all(), &query, Transport::Tcp).await?;
@@ -127,25 +135,6 @@ impl Resolvers {
         // A stand-in would lead back into the interface.
         Ok(addresses.filter(|&address| !is_made_up(address)).collect())
     }
-}
-
-/// Whether these resolvers know a name, or any under it (RFC 8020).
-pub(super) async fn exists(resolvers: Vec<SocketAddr>, name: &str, transport: Transport) -> bool {
-    let Ok(query) = query_for(name, TYPE::A) else { return false };
-    let answer = ask_any(resolvers, &query, transport).await;
-    matches!(answer.as_deref().map(header_buffer::rcode), Ok(Ok(RCODE::NoError)))
-}
-
-fn query_for(name: &str, kind: TYPE) -> io::Result<Vec<u8>> {
-    let mut query = Packet::new_query(tollgate_runtime::random());
-    query.set_flags(PacketFlag::RECURSION_DESIRED);
-    query.questions.push(Question::new(
-        Name::new_unchecked(name),
-        kind.into(),
-        CLASS::IN.into(),
-        false,
-    ));
-    query.build_bytes_vec().map_err(io::Error::other)
 }
 
 /// The first answer of any resolver. A refusal or a failure counts only if no other has better.

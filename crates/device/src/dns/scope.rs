@@ -53,12 +53,10 @@ impl Scope {
     }
 }
 
-/// Reads a name as one of several labels and a search domain, if a search would ask for that before the bare name.
-pub(super) fn early_search<'a>(name: &'a str, lookups: &'a Lookups) -> Option<(&'a str, &'a str)> {
-    let domains = lookups.search.iter().filter(|domain| !is_public_suffix(domain));
-    let splits = domains.filter_map(|domain| Some((under(name, domain)?, domain.as_str())));
-    let (host, domain) = splits.min_by_key(|(host, _)| host.len())?;
-    (1..lookups.ndots).contains(&host.matches('.').count()).then_some((host, domain))
+/// Whether a search may be asking for this name before a bare one of several labels.
+pub(super) fn may_be_early_search(name: &str, lookups: &Lookups) -> bool {
+    let mut hosts = lookups.search.iter().filter_map(|domain| under(name, domain));
+    hosts.any(|host| (1..lookups.ndots).contains(&host.matches('.').count()))
 }
 
 pub(super) fn is_public_suffix(domain: &str) -> bool {

@@ -199,3 +199,10 @@ fn a_socket_to_a_link_local_resolver_is_still_answered_after_a_crash() {
 fn a_detour_on_the_same_machine_reaches_its_server_under_the_tun() {
     run("device_cases.sh", Some("local_detour"));
 }
+
+/// Open: see `journal/bugs/bug-apps-7-reload-forgets-guests.md`.
+#[test]
+#[should_panic(expected = "Operation not permitted")]
+fn a_firewall_that_was_saved_under_the_tun_can_be_loaded_under_it() {
+    run("device_cases.sh", Some("saved_firewall"));
+}

@@ -390,11 +390,16 @@ many_dots() {
   start --invite "$invitation"
   for domain in lan fritz.box; do
     printf 'nameserver 192.168.3.1\nsearch %s\noptions ndots:3\n' $domain >resolv.conf
-    user getent ahostsv4 blocked.example | grep '^198.19.* blocked.example$' >/dev/null
-    user getent ahostsv4 news.absent | grep '^198.19.* news.absent$' >/dev/null
+    user getent ahostsv4 absent.example | grep '^198.19.* absent.example$' >/dev/null
     user getent ahostsv4 films.nas | grep "^$domestic" >/dev/null
   done
-  fails grep 'blocked\|news' resolver.log
+  user getent ahostsv4 api.dev.fritz.box. | grep '^198.19' >/dev/null
+  fails grep 'absent\|^.nas' resolver.log
+}
+
+saved_firewall() {
+  start --invite "$invitation"
+  user sh -c '(echo flush ruleset; nft list ruleset) >saved; nft -f saved'
 }
 
 kept_resolver_socket() {
