@@ -139,6 +139,7 @@ impl Upload {
     /// Waits until the exit has passed the burst on, or never will.
     async fn passed_on(self) {
         let mut seen_backlog = ByteCount::ZERO;
+        let mut seen_passed = ByteCount::ZERO;
         let mut seen_bytes = 0;
         let mut bytes_before_stop = 0;
         let mut stop_began = Instant::now();
@@ -156,7 +157,10 @@ impl Upload {
             let has_written =
                 std::mem::replace(&mut seen_bytes, progress.burst_bytes) != progress.burst_bytes;
             let has_shrunk = std::mem::replace(&mut seen_backlog, status.backlog) > status.backlog;
-            if has_written || has_shrunk {
+            let has_passed = passed > seen_passed;
+            seen_passed = seen_passed.max(passed);
+            // Other streams move the backlog too, and must not hold a stop.
+            if has_written || has_passed || has_shrunk && !is_draining {
                 progress.moved = Instant::now();
             }
             if !is_draining {

@@ -1063,6 +1063,26 @@ async fn a_stop_delivers_an_upload_whose_site_reads_a_hundred_bytes_a_second() {
     tokio::join!(client.stop(), reading).0.unwrap();
 }
 
+#[simulated]
+async fn other_traffic_does_not_make_a_stop_wait_for_a_stuck_upload() {
+    let world = World::new(&[true]).await;
+    let client = world.client(world.config(), 1).await;
+    let listener = listen();
+    let port = listener.local_addr().unwrap().port();
+    let connect = async || (socks(&client, port, b"").await.1, listener.accept().await.unwrap().0);
+    let (mut application, mut site) = connect().await;
+    let (mut caller, _callee) = connect().await;
+    timeout(Duration::from_secs(10), application.write_all(&content(30_000_000)))
+        .await
+        .unwrap_err();
+    tokio::spawn(async move {
+        while site.write_u8(0).await.is_ok() && caller.write_u8(0).await.is_ok() {
+            tokio::time::sleep(Duration::from_millis(237)).await;
+        }
+    });
+    timeout(Duration::from_secs(330), client.stop()).await.expect("it still waits").unwrap();
+}
+
 /// Its application has written it all and closed, and its site has read none.
 async fn unread_upload(client: &Client, upload: &[u8]) -> TcpStream {
     let (mut application, site) = answered_early(client, false).await;

@@ -92,3 +92,22 @@ async fn a_download_ends_with_its_exit() {
     assert!(connection.read_to_end(&mut Vec::new()).await.is_err());
     world.fetch(&client, 1000).await.unwrap();
 }
+
+/// See `journal/bugs/bug-lanes-2-fewer-hops-after-two.md`.
+#[simulated]
+#[should_panic(expected = "the stream has ended with its first hop")]
+async fn after_two_hops_a_stream_under_default_hops_outlives_its_only_first_hop() {
+    let mut world = World::new(&[false, true]).await;
+    world.client(Config { hops: Hops::Two, ..world.config() }, 1).await.stop().await.unwrap();
+    let user = Some([127, 0, 0, 7].into());
+    *world.relays[1].wire.barred.lock() = user;
+    let client = world.client(Config { source: user, invite: None, ..world.config() }, 1).await;
+    let mut connection = client.connect("localhost", world.origin.port()).await.unwrap();
+    *world.relays[1].wire.barred.lock() = None;
+    world.kill(0).await;
+    let answer = async {
+        connection.write_u64(1000).await?;
+        connection.read_u8().await
+    };
+    answer.await.expect("the stream has ended with its first hop");
+}
