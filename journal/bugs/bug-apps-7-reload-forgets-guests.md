@@ -9,3 +9,4 @@
 - **Tests.** `a_guests_quiet_connection_still_hears_after_a_firewall_reload`, `a_firewall_reload_lets_nothing_out_and_forgets_no_guest_even_before_a_repair`.
 - **Cost.** One more process, 2 more runs of `nft` a second, and each packet passes the filter twice. Linux before 5.12 has no owned tables, and so only the repair.
 - **Rejected, and wrong guesses.** The copies alone, which miss a guest that first spoke in the last second. Letting answers out by any link after a repair, which is device 1's leak. Rebuilding the sets from the neighbour table, which lacks routed guests. An owner that outlives a crash, since no command could then open the machine.
+- **What it broke (ports 6).** The output of `nft list ruleset` names the owned table, so `nft -f` refuses it while the TUN is on. The fix stays, since that is a plain error and the leak was silent. Expected to fail: `a_firewall_that_was_saved_under_the_tun_can_be_loaded_under_it`.

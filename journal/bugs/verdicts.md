@@ -180,7 +180,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | device 4 | One user's short UDP flows shut others out of a destination | Fixed: [entry](bug-device-4-quarantine-shuts-users-out.md) |
 | device 5 | The switch cuts an upload to a bypassed domain | Fixed: [entry](bug-device-5-switch-cuts-a-trickle.md) |
 | device 6 | The TUN's routes and address are not put back | Fixed: [entry](bug-device-6-upkeep-misses.md) |
-| device 7 | A few names still reach the router by the search list | Partly fixed: [entry](bug-device-7-unlisted-domains.md). Left: an unlisted top-level domain with `ndots` above 1, in a guest or behind a router that claims every name. Expected to fail: `a_sites_name_under_an_unknown_top_level_domain_is_not_asked_directly` |
+| device 7 | A few names still reach the router by the search list | Partly fixed: [entry](bug-device-7-unlisted-domains.md). Left: an unlisted top-level domain with `ndots` above 1. Expected to fail: `a_sites_name_under_an_unknown_top_level_domain_is_not_asked_directly` |
 | device 8 | Through SOCKS5, datagrams to a closed socket are paid for | Fixed: [entry](bug-device-2-stream-outlives-its-socket.md) |
 | upgrade 1 | `verify` accuses validators after an epoch with no committee | Fixed: [entry](bug-upgrade-1-verify-lacks-a-draw.md) |
 | upgrade 2 | A node exits if it may not enter a folder above its own | Fixed: [entry](bug-upgrade-2-closed-parent.md) |
@@ -305,8 +305,8 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | J72 | A moved relay is lost after 8 passes; one blocked rendezvous cuts off a relay | Partly fixed: [entry](bug-j72-lost-pass.md). Left: a blocked rendezvous. Expected to fail: `a_relay_behind_nat_serves_a_user_for_whom_its_rendezvous_is_blocked` |
 | J73 | Without the ledger, a download stops at its own path's deposit | No fix possible: [entry](bug-n50-nearly-spent-path.md). Expected to fail: `without_the_ledger_a_download_outlasts_its_own_paths_deposit` |
 | J74 | Many dead destinations shut out a live one | Partly fixed: [entry](bug-n147-dead-destinations.md). Expected to fail: `a_scan_of_the_web_shuts_out_no_new_web_site` |
-| J75 | Unexplained pauses of about 5 s | Fixed: [entry](bug-n120-crawling-exit.md). It no longer shows on simulated links |
-| J76 | Unexplained crawls after a link was mended | Fixed: [entry](bug-n120-crawling-exit.md). It no longer shows on simulated links |
+| J75 | Unexplained pauses of about 5 s | Open: not reproduced on simulated links ([entry](bug-n120-crawling-exit.md)) |
+| J76 | Unexplained crawls after a link was mended | Open: not reproduced on simulated links ([entry](bug-n120-crawling-exit.md)) |
 | J77 | With one relay, connections beyond 240 fail | Partly fixed: [entry](bug-n125-full-paths-ask-for-no-other.md). Left: one relay carries 752. Expected to fail: `one_relay_carries_a_thousand_connections_at_once` |
 | J78 | A clean stop or a drain gives up a slow upload | Partly fixed: [entry](bug-n202-a-stop-cuts-an-answered-upload.md). Left: a pause of 5 minutes, and a relay's `drain_seconds`. Expected to fail: `a_stop_delivers_an_upload_whose_site_pauses_for_ten_minutes`, `a_stopping_relay_delivers_an_upload_that_outlasts_its_drain` |
 | J79 | A client stays with an exit that drops uploads or sends some junk | Open ([entry](bug-n44-junk-and-dropped-uploads.md)). Expected to fail: `an_exit_that_spoils_all_that_it_brings_from_eight_sites_is_wasteful` |
@@ -423,6 +423,14 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | scores 4 | A prober's host without its source address drops probes | Fixed: [entry](bug-scores-4-host-without-its-source.md) |
 | links 1 | The library cuts an acknowledged upload when its TUN is replaced | Fixed: [entry](bug-links-1-new-tun-cuts-upload.md) |
 | stops 3 | New connections go to an exit that is stopping, if the other is full | Fixed: [entry](bug-stops-3-stopping-exit-beside-a-full-one.md) |
+| ports 1 | With `ndots` above 1, public names under a search domain are denied | Fixed: [entry](bug-device-7-unlisted-domains.md) |
+| ports 2 | With `ndots` above 1, a local name is denied if its parent fails | Fixed: [entry](bug-device-7-unlisted-domains.md) |
+| ports 3 | An exit that has just started runs out of UDP ports | Fixed: [entry](bug-device-10-restart-forgets-ports.md) |
+| ports 4 | An exit that has just started gives a socket another's datagrams | Fixed: [entry](bug-device-10-restart-forgets-ports.md) |
+| ports 5 | Quick restarts leave an exit with no UDP | Fixed: [entry](bug-device-10-restart-forgets-ports.md) |
+| ports 6 | A firewall that was saved under the TUN cannot be loaded under it | Open ([entry](bug-apps-7-reload-forgets-guests.md)). Expected to fail: `a_firewall_that_was_saved_under_the_tun_can_be_loaded_under_it` |
+| ports 7 | Other traffic makes a stop wait for a stuck upload | Fixed: [entry](bug-stops-2-slow-upload-looks-stuck.md) |
+| ports 8 | A replaced TUN's upload is cut if its site answers at length while it reads | Open ([entry](bug-links-1-new-tun-cuts-upload.md)) |
 | device 9 | A leak test fails now and then with no leak | Fixed: [entry](bug-device-9-grep-breaks-its-pipe.md) |
 | draws 3 | A client looks for a moved exit only after its session has timed out | Fixed: [entry](bug-draws-3-moved-exit-sought-late.md) |
 | draws 4 | A first hop is paid for bytes that a lagging stripe keeps from being read | Fixed: [entry](bug-draws-4-lagging-stripe.md) |
@@ -440,7 +448,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | apps 7 | A firewall reload deafens a guest's quiet connections | Fixed: [entry](bug-apps-7-reload-forgets-guests.md) |
 | apps 8 | A kept socket to a link-local resolver is deaf after a crash | Fixed: [entry](bug-apps-8-forwarders-port.md) |
 | apps 9 | A site in a bypassed range goes by the exit when it is visited by name | Not a bug: only an exit or the censor could say where a name leads ([entry](bug-apps-9-range-by-name.md)) |
-| device 10 | A restarted exit can give a user the UDP port that another just had | Fixed: [entry](bug-device-10-restart-forgets-ports.md) |
+| device 10 | A restarted exit can give a user the UDP port that another just had | Partly fixed: [entry](bug-device-10-restart-forgets-ports.md). Left: a lost disk, a power cut, and the upgrade. Expected to fail: `an_exit_that_has_lost_its_disk_gives_nobody_a_port_that_another_user_just_had` |
 | heals 1 | An export without a file of idle channels can undo a settled epoch | Fixed: [entry](bug-heals-1-export-undoes-an-epoch.md) |
 | heals 2 | A dead branch returns once the list of witnesses has shrunk | Fixed: [entry](bug-ledger-3-dead-branch.md) |
 | heals 3 | With no witnesses and a member down, upgrading two at once needs `--resume-at` | Partly fixed: [entry](bug-heals-3-lost-mark.md). No fix possible for two reboots or upgrades at once. Expected to fail: `with_no_witnesses_and_no_mark_it_goes_on_beside_a_member_that_never_stopped`, `with_no_witnesses_a_power_cut_with_one_dead_heals_once_the_relay_has_called` |
@@ -455,6 +463,8 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | stops 2 | A stop cuts an upload whose site reads 250 bytes a second | Fixed: [entry](bug-stops-2-slow-upload-looks-stuck.md) |
 | lanes 2 | After two hops, `auto` resets a stream whose only first hop dies | Not a bug: resuming it directly is J92's leak ([entry](bug-lanes-2-fewer-hops-after-two.md)) |
 | lanes 3 | After two hops, `auto` is cut off beside funded channels | Fixed: [entry](bug-lanes-2-fewer-hops-after-two.md) |
+| lanes 2 | After two hops, `auto` resets a stream whose only first hop dies | No fix possible: resuming it directly is J92's leak ([entry](bug-lanes-2-fewer-hops-after-two.md)). Expected to fail: `after_two_hops_a_stream_under_default_hops_outlives_its_only_first_hop` |
+| lanes 3 | After two hops, `auto` is cut off beside funded channels | Partly fixed: [entry](bug-lanes-2-fewer-hops-after-two.md). Left: an empty wallet's last channels may go unused |
 | lanes 4 | One session shows a two-hop channel and a direct one | Fixed: [entry](bug-lanes-2-fewer-hops-after-two.md) |
 | keepers 4 | `verify` calls rows pruned if their only holder restarts | Fixed: [entry](bug-keepers-4-verify-calls-rows-pruned.md) |
 | upgrade lead 3 | Root cannot read a key from a pipe | Fixed: [entry](bug-upgrade-leads.md) |
