@@ -45,7 +45,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | pay 8 | Small datagrams take an exit over its speed limit | Fixed: [entry](bug-pay-8-small-datagrams.md) |
 | pay 9 | `exit.deny_hosts` can take a relay's score | Fixed: [entry](bug-pay-9-deny-hosts.md) |
 | pay 10 | Lifting a quota does not raise the score | Fixed: [entry](bug-pay-10-raised-claim.md) |
-| pay 11 | Probes use over a tenth of a small quota | Fixed: [entry](bug-pay-11-small-quota.md) |
+| pay 11 | Probes use over a tenth of a small quota | Partly fixed: [entry](bug-pay-11-small-quota.md). Left: version 2. Expected to fail: `at_version_2_probes_take_a_tenth_of_a_quota_of_5_gb` |
 | pay 12 | A census outlives its 48 epochs | Fixed: [entry](bug-pay-12-census-outlives.md) |
 | pay 13 | Listening on port 0 ignores `public_address` | Fixed: [entry](bug-pay-13-listen-port-zero.md) |
 | pay 14 | `relay status` counts pay that was taken back | Fixed: [entry](bug-pay-14-earned-overstated.md) |
@@ -280,7 +280,8 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | J50 | A validator and a relay link a purse's channels to an address | Open ([entry](bug-j50-purses-link.md)). Expected to fail: `nothing_in_the_log_joins_a_users_channels_at_two_relays` |
 | J51 | Timing links an account to its purses | Open ([entry](bug-j50-purses-link.md)). Expected to fail: `a_first_look_at_the_balance_does_not_ask_about_the_account_and_a_purse_together` |
 | J52 | Two hops exceed the allowance of fees | Partly fixed: [entry](bug-j52-extra-passes.md). Left: a liar who is the only route wastes a pass every 3 epochs. Expected to fail: `a_liar_who_denies_passes_for_hours_costs_the_wallet_nothing` |
-| J53 | A sponsor cannot call back a vanished relay's stake | Fixed: [entry](bug-j53-vanished-relays-stake.md) |
+| J53 | A sponsor cannot call back a vanished relay's stake | Partly fixed: [entry](bug-j53-vanished-relays-stake.md). Expected to fail: `a_sponsor_gets_back_the_stake_of_a_relay_that_has_vanished_with_pay_held` |
+| stakes 1, 2 | A sponsored relay that is still running is unbonded | Fixed: [entry](bug-stakes-1-2-running-relay-lapses.md) |
 | J54 | Campaigns misread titles, miscount and buy passes again | Open: passes that were on their way are bought again after 6 epochs ([entry](bug-wallet-7-no-relay-costs-credit.md)). No fix possible for a title among labels; the rest is fixed. Expected to fail: `invitations_that_are_resumed_after_hours_pay_for_each_pass_once` |
 | J55 | A damaged link beside a whole one is ignored; `redeem` drops relays | Fixed: [entry](bug-field-link-within-a-message.md) |
 | J56 | A recovery never ends if eras last seconds | Fixed: [entry](bug-j56-overtaken-answers.md) |
@@ -471,7 +472,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | replays 1 | An export with no declared loss undoes a transfer | Fixed: [entry](bug-replays-1-export-guesses-unasked.md) |
 | owners leads 1, 5 | The history lists undone channels; advice on pay in a bond is wrong | Fixed: [entry](bug-owners-leads.md) |
 | owners leads 2, 6 | After a loss, sponsors are not told to repeat, and lost bytes are called in flight | Fixed: [entry](bug-owners-leads.md) |
-| owners 8 | Relays are unpaid after a declared loss of over two days | Fixed: [entry](bug-owners-8-old-backup-unpaid-channels.md), for backups of up to 90 days |
+| owners 8 | Relays are unpaid after a declared loss of over two days | Partly fixed: [entry](bug-owners-8-old-backup-unpaid-channels.md). Left: backups of over 90 days. Expected to fail: `a_ledger_that_goes_back_for_100_days_is_given_its_receipts` |
 | links 3 | A short outage gets a relay listed as blocked | Fixed: [entry](bug-links-3-outage-called-blocking.md) |
 | links 4 | Two kinds of newcomer never use their proxy | Fixed: [entry](bug-links-4-proxy-detour-unused.md) |
 | links 5 | The library's `stop` keeps its folder while a call waits | Fixed: [entry](bug-links-5-stopped-library-keeps-folder.md) |

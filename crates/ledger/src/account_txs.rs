@@ -80,7 +80,9 @@ impl BlockRun<'_> {
             Action::Withdraw(ref asked) => self.withdraw(id, asked),
             Action::Deposit(ref deposit) => self.deposit(id, deposit),
             Action::Relay { stake, claim, tag } => {
-                self.bond(id, Entry::Relay { claim, tag }, stake)
+                self.bond(id, Entry::Relay { claim, tag }, stake)?;
+                self.state.tail.absences.end(id.key().into());
+                Ok(())
             }
             Action::SponsoredRelay { voucher, claim, tag } => {
                 self.bond_sponsored(id, Entry::Relay { claim, tag }, voucher)

@@ -10,10 +10,10 @@ use crate::execute::BlockRun;
 use crate::ledger::State;
 use crate::snapshot::Tail;
 
-/// A relay has vanished after so many times `hold_epochs`, or 4 weeks by default. It has no pay held by then.
+/// A relay has vanished after so many times `hold_epochs`, or 4 weeks by default.
 const HOLDS: u64 = 4;
 
-/// For how many epochs in a row each sponsored relay has had neither a score nor a receipt.
+/// For how many epochs in a row each sponsored relay has had no score, receipt, held pay or registration.
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct Absences(BTreeMap<RelayId, u64>);
 
@@ -21,6 +21,11 @@ impl Absences {
     /// Whether there are none.
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
+    }
+
+    /// A relay has registered, so it is still there.
+    pub fn end(&mut self, relay: RelayId) {
+        self.0.remove(&relay);
     }
 }
 
@@ -39,8 +44,10 @@ impl BlockRun<'_> {
                 return false;
             }
             let row = payouts.binary_search_by_key(relay, |row| row.relay);
-            !row.is_ok_and(|at| payouts[at].signed_bytes > ByteCount::ZERO)
-                && stakes.active(Role::Relay, relay.account()).is_some()
+            // Held pay waits for a score for as long as the relay stays, and leaving would burn it.
+            !row.is_ok_and(|at| {
+                payouts[at].signed_bytes.max(payouts[at].held_bytes) > ByteCount::ZERO
+            }) && stakes.active(Role::Relay, relay.account()).is_some()
         };
         let count =
             |relay| (relay, absences.0.get(&relay).map_or(1, |epochs| epochs.saturating_add(1)));

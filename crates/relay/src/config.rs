@@ -340,6 +340,15 @@ mod tests {
         assert_probes_take_a_tenth(5);
     }
 
+    /// Open: journal/bugs/bug-pay-11-small-quota.md.
+    #[test]
+    #[should_panic(expected = "probes take")]
+    fn at_version_2_probes_take_a_tenth_of_a_quota_of_5_gb() {
+        let config = Config { claim_mbps: 50.0, monthly_quota_gb: Some(5), ..Config::default() };
+        let taken = config.steady_probe_bytes(&Params::for_epoch_ms(600_000));
+        assert!(taken.0 <= 500_000_000, "probes take {taken}");
+    }
+
     fn assert_probes_take_a_tenth(quota_gb: u64) {
         let config =
             Config { claim_mbps: 50.0, monthly_quota_gb: Some(quota_gb), ..Config::default() };

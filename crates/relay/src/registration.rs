@@ -9,13 +9,13 @@ use std::time::Duration;
 
 use futures::future::maybe_done;
 use tokio::sync::{Notify, watch};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use tollgate_platform::{clock, files};
 use tollgate_protocol::rpc::{Request, Response, RpcError};
 use tollgate_protocol::{
     AccountState, Action, AddressTag, Amount, Certified, Contact, Descriptor, Epoch, IpPrefix,
     Locate, NetworkId, Params, Rate, Refusal, Role, RoutedPrefix, Sighting, Signed, Timestamp,
-    TxResult, ValidatorId, Voucher,
+    TxResult, ValidatorId, Version, Voucher,
 };
 use tollgate_uplink::{Announced, Backoff, CallError, Homes, Uplink};
 
@@ -69,7 +69,7 @@ pub(crate) async fn run(
     let former = FormerWays::restore(&host);
     let listing =
         Listing { ip_prefix, is_recorded: false, listening, ingress, former, serial, homes };
-    let mut registrar = Registrar { host, registration, registered: None, listing };
+    let mut registrar = Registrar { host, registration, registered: None, renewed: None, listing };
     let mut backoff = Backoff::default();
     // Each try holds a request open at every validator, so a crowd that kept trying would never get in.
     let patience = Backoff::between(pause / 64, pause / 2);
@@ -102,6 +102,10 @@ pub(crate) async fn run(
             registration.error = error;
             registration.is_listed |= is_done;
         });
+        if is_done {
+            // Announcing needs no quorum, and must not wait for one.
+            timeout(timers::LEDGER_HEALTH, registrar.keep_loan()).await.ok();
+        }
         match &mut registrar.listing.ingress {
             Some(ingress) if is_done => {
                 backoff = Backoff::default();
@@ -124,6 +128,8 @@ struct Registrar {
     host: Host,
     registration: watch::Sender<Registration>,
     registered: Option<(Rate, AddressTag)>,
+    /// When it last [kept its loan](Self::keep_loan).
+    renewed: Option<Epoch>,
     listing: Listing,
 }
 
@@ -151,7 +157,7 @@ struct Serial {
 
 impl Registrar {
     async fn renew(&mut self, claim: Rate) -> Result<(), RegistrationError> {
-        let Self { host, registration, registered, listing } = self;
+        let Self { host, registration, registered, listing, .. } = self;
         if let Some(held) = held_certificate(host, listing.ip_prefix)
             && *registered == Some((claim, held.tag()))
             && registration.borrow().error.is_none()
@@ -208,8 +214,9 @@ impl Registrar {
     }
 
     /// Notes, for ever, whether this `log` shows that it has left. It does not announce while it rests, so no refusal tells it.
-    async fn watch_for_departure(&self, log: NetworkId) {
-        let network = self.host.uplink.network();
+    async fn watch_for_departure(&mut self, log: NetworkId) {
+        let uplink = self.host.uplink.clone();
+        let network = uplink.network();
         loop {
             sleep(announce_pause(network.params())).await;
             if self.registered.is_some()
@@ -219,7 +226,28 @@ impl Registrar {
                 self.registration
                     .send_modify(|registration| registration.has_left = departure.is_some());
             }
+            self.keep_loan().await;
         }
+    }
+
+    /// The ledger unbonds a sponsored relay that shows no life for 4 times `hold_epochs`. One that rests, or has no
+    /// score, shows it by registering again.
+    async fn keep_loan(&mut self) -> Option<()> {
+        let Self { host, registration, registered, renewed, listing } = self;
+        let tip = host.uplink.latest().filter(|tip| tip.version >= Version::THIRD)?;
+        let params = host.uplink.network().params();
+        let account = registration.borrow().account.clone()?;
+        account.bonds.iter().find(|bond| bond.lent > Amount::ZERO && bond.returns.is_none())?;
+        *renewed = renewed.or(registered.and(Some(tip.epoch)));
+        if renewed.is_none_or(|last| last.0.abs_diff(tip.epoch.0) >= params.hold_epochs) {
+            let (claim, tag) = registered.or_else(|| {
+                let certificate = held_certificate(host, listing.ip_prefix)?;
+                Some((host.config.claim_within_quota(params), certificate.tag()))
+            })?;
+            register(host, registration, claim, tag, false).await.ok()?;
+            *renewed = Some(tip.epoch);
+        }
+        Some(())
     }
 
     /// Whether its owner has taken the stake back while it ran.

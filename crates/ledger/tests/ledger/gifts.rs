@@ -241,3 +241,26 @@ fn a_sponsored_relay_that_pauses_for_three_weeks_at_a_time_keeps_its_stake_acros
     }
     assert_eq!(world.ledger.account(relay(0).id()).bonds[0].returns, None);
 }
+
+/// A sponsored relay has had pay held, and no score or receipt, for 8 weeks.
+fn long_unscored_with_pay_held() -> World {
+    let mut world = with_a_sponsored_relay(&params());
+    let (key, _) = world.open();
+    world.claim(&key, 900).unwrap();
+    world.skip(8 * params().hold_epochs);
+    world
+}
+
+#[test]
+fn a_sponsored_relay_loses_no_held_pay_however_long_its_score_is_withheld() {
+    let row = long_unscored_with_pay_held().row(true);
+    assert_eq!(row.map(|row| row.paid_bytes), Some(ByteCount(900)));
+}
+
+/// Open: journal/bugs/bug-j53-vanished-relays-stake.md.
+#[test]
+#[should_panic(expected = "the stake is still locked")]
+fn a_sponsor_gets_back_the_stake_of_a_relay_that_has_vanished_with_pay_held() {
+    let bonds = long_unscored_with_pay_held().ledger.account(relay(0).id()).bonds;
+    assert!(bonds.is_empty(), "the stake is still locked");
+}

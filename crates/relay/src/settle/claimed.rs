@@ -182,4 +182,16 @@ mod tests {
         add(backup.plus(100 * 144), 4);
         assert_eq!(claimed.files().unwrap().count(), 2, "the folder must not grow for ever");
     }
+
+    /// Open: journal/bugs/bug-owners-8-old-backup-unpaid-channels.md.
+    #[test]
+    #[should_panic(expected = "the receipt is gone")]
+    fn a_ledger_that_goes_back_for_100_days_is_given_its_receipts() {
+        let folder = tempfile::tempdir().unwrap();
+        let claimed = Claimed::new(folder.path(), &Params::for_epoch_ms(600_000));
+        let receipt =
+            *Receipt::sign(NetworkId([0; 32]), &SecretKey::from_seed([1; 32]), ByteCount(100));
+        claimed.add(&[(Epoch(0), vec![receipt]), (Epoch(100 * 144), Vec::new())].into()).unwrap();
+        assert_eq!(claimed.claimable_in(Epoch(0)).unwrap(), [receipt], "the receipt is gone");
+    }
 }

@@ -17,6 +17,7 @@ mod restoring;
 mod returning;
 mod settling;
 mod sharing;
+mod sponsored;
 mod udp_lanes;
 mod unauthenticated;
 mod world;
