@@ -1,6 +1,6 @@
 # J102: a large genesis shuts invited users out
 
-**Fixed.**
+**Partly fixed.**
 
 - **Found by** a run of the live lab, whose genesis funded 62,500 accounts.
 - **How it showed.** Each invited user downloaded 2.7 MB through a relay, and the validators' allowance ran out.
@@ -8,3 +8,4 @@
 - **Fix.** `found` refuses a plan with over 10,000 accounts, and names `wallet send-list`. Existing networks and their restarts are not affected.
 - **Tests.** `a_plan_whose_genesis_would_be_too_long_for_invited_users_is_refused`, `newcomers_get_the_longest_genesis_without_the_validators`.
 - **Cost.** Founders with a longer list pay it after the founding.
+- **What is left.** On a network that was already founded with over 52,000 accounts, an invitation alone still admits nobody. The genesis would have to be sent in pieces. Expected to fail: `newcomers_get_a_longer_genesis_that_an_earlier_release_founded`.

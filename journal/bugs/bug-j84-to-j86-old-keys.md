@@ -7,3 +7,5 @@
 | J84 | Era 0 names no witnesses, so two founders of four can declare a restart to a node that hears nobody else | `two_founders_cannot_restart_a_witnessed_network_on_its_first_day` | Witnesses in the genesis, for new networks. Ending era 0 early is not enough, since a node that has only the genesis still begins there. |
 | J85 | On a network of format 1, the key that is handed on for tags is the one that certified era 1 | `the_key_that_a_network_of_format_1_hands_on_is_not_its_founders` | A new lasting key, which only a restart deals today. Committees that have held the old one cannot be made to forget it. |
 | J86 | A retired quorum can compute the directory's secret and the prefixes' tags | `the_directorys_secret_changes_with_the_keys` | New ones in each era. Every relay's tag would then change, and so would what each pass reveals. |
+
+We weighed J84's fix again, and did not build it. It takes over a third of the founders to lie. With witnesses in the genesis, a plan that names a wrong one could no longer be restarted on its first day without a new file for every node.

@@ -13,4 +13,4 @@
   A damaged epoch at the validator itself got past the check: [N197](bug-n197-fork-beside-a-damaged-epoch.md).
   A later tester started the real validator eight times beside a fork that was 1,400 blocks ahead. It kept its log, and exported the same digest. The restart then led to [N186](bug-n186-forked-epochs-after-a-restart.md).
 - **A fork that relays have followed (J4).** Both logs then have certified payments, which may spend the same money, so no rule can keep both. The runbook's restart from the true disk had never been tried. It works: `a_restart_from_the_true_disk_ends_a_fork_that_the_relay_has_followed`. Since [known 2's second fix](bug-known-2-no-witnesses-fork.md), that test needs `--resume-at` to make its fork.
-  The test first waited for the relay's `went_back`, and failed under load: a relay that is killed before it saves a later head has nothing to miss.
+  The test first waited for the relay's `went_back`, and failed under load: a relay that is killed before it saves a later head has nothing to miss. It now waits for such a head before the kill.

@@ -333,7 +333,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | J99 | A relay needs more memory than its guide said; a benchmark fails | Fixed: [entry](bug-j99-memory-benchmark.md) |
 | J100 | A relay does not notice that a firewall closed its port | Fixed: [entry](bug-j100-closed-port.md) |
 | J101 | A restored relay can bring back a retired secret | Open ([entry](bug-n104-restored-relay-loses-its-secret.md)). Expected to fail: `a_rotation_is_not_undone_though_only_a_silent_validator_heard_of_it` |
-| J102 | A large genesis uses up the validators' allowance | Fixed: [entry](bug-j102-large-genesis.md) |
+| J102 | A large genesis uses up the validators' allowance | Partly fixed: [entry](bug-j102-large-genesis.md). Left: networks founded with over 52,000 accounts. Expected to fail: `newcomers_get_a_longer_genesis_that_an_earlier_release_founded` |
 | J103 | The default rate limits are untried with 40,000 relays | Open |
 | J104 | New limits restart a relay, and cut long streams | Fixed: [entry](bug-j104-new-limits-cut-streams.md) |
 | J105 | A relay that favours probes inflates its score | Open ([entry](bug-n43-inflated-scores.md)). Expected to fail: `a_relay_that_favours_probes_scores_only_what_it_offers_users`, `a_fast_link_on_call_scores_within_a_quarter_of_the_mean_link` |

@@ -90,7 +90,18 @@ async fn a_guest_that_asks_for_streams_holds_none_of_the_relays() {
 
 #[simulated]
 async fn newcomers_get_the_longest_genesis_without_the_validators() {
-    let strangers = (1..10_000).map(|number| AccountId(Digest::of("test", &number).0));
+    newcomers_get_a_genesis_of(10_000).await;
+}
+
+/// Open: journal/bugs/bug-j102-large-genesis.md.
+#[simulated]
+#[should_panic(expected = "no genesis")]
+async fn newcomers_get_a_longer_genesis_that_an_earlier_release_founded() {
+    newcomers_get_a_genesis_of(62_500).await;
+}
+
+async fn newcomers_get_a_genesis_of(accounts: i32) {
+    let strangers = (1..accounts).map(|number| AccountId(Digest::of("test", &number).0));
     let funds = Vec::from_iter(strangers.chain([key(0).id()]).map(|id| (id, Amount(1 << 40))));
     let chain = Chain::start_at(Pace::Manual, Params::for_epoch_ms(EPOCH_MS), &funds);
     let world = World { chain, ..World::new().await };
@@ -98,7 +109,7 @@ async fn newcomers_get_the_longest_genesis_without_the_validators() {
     world.chain.cut(true);
     for _ in 0..20 {
         let newcomer = RelayConnection::connect(&relay.contact(), None).await.unwrap();
-        let reply = newcomer.rpc(rpc::encode(&Request::Network).into()).await.unwrap();
+        let reply = newcomer.rpc(rpc::encode(&Request::Network).into()).await.expect("no genesis");
         let Ok(Ok(Response::Network(file))) = rpc::decode_reply(&reply) else {
             panic!("no genesis")
         };

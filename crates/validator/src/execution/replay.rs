@@ -167,7 +167,12 @@ fn find_nullifiers(
     saved: Option<&BlockReads>,
 ) -> (LookupResults, Option<Segment>) {
     let mut reclaimed = BTreeSet::new();
+    let mut decisive = BTreeSet::new();
     for checked in transactions {
+        // A question's answer changes nothing in the ledger.
+        if !matches!(checked.body, Ok(Body::Query(_))) {
+            decisive.extend(Lookup::all(era, std::slice::from_ref(checked)));
+        }
         if let Ok(Body::Reclaim(reclaim)) = &checked.body {
             reclaimed.extend(reclaim.notes.iter().map(|note| Lookup::spent(note.keyset, note.key)));
         }
@@ -177,7 +182,7 @@ fn find_nullifiers(
         let found = catalogue.find(disk, &lookup).unwrap_or_else(|Damaged(segment)| match saved {
             Some(saved) => saved.find(&lookup),
             None => {
-                guessed = Some(segment);
+                guessed = guessed.or(decisive.contains(&lookup).then_some(segment));
                 reclaimed.contains(&lookup).then_some(Denomination::SMALLEST)
             }
         });

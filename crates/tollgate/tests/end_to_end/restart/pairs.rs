@@ -147,6 +147,12 @@ fn a_restart_from_the_true_disk_ends_a_fork_that_the_relay_has_followed() {
     let net = &mut operators.net;
     let relay = net.all("relay").remove(0);
     let mut forked = net.all("validator");
+    let head = || fs::read(relay.data.join("head")).ok();
+    // The first may have been on its way since before the payment.
+    for _ in 0..2 {
+        let before = head();
+        wait("the relay to save a later head", || (head() != before).then_some(()));
+    }
     forked.iter().chain([&relay]).for_each(|node| net.stop(node, Signal::KILL));
     let true_disk = forked.remove(0);
     for validator in &forked {
@@ -167,9 +173,9 @@ fn a_restart_from_the_true_disk_ends_a_fork_that_the_relay_has_followed() {
         net.restart(&validator);
     }
     wait("the fork", || forked[0].is_healthy().then_some(()));
-    let head = || fs::read(relay.data.join("head")).ok();
     let before = head();
     net.restart(&relay);
+    wait("the relay's alarm", || relay.get("/v1/status")?["went_back"]["height"].as_u64());
     wait("the relay to save the fork's head", || (head() != before).then_some(()));
     let epoch = forked[0].read("/v1/status")["epoch"].as_u64();
     wait("the fork to settle", || (forked[0].settled() >= epoch).then_some(()));
