@@ -11,3 +11,4 @@
 - **A second cause.** Stalls of 20 s remained. A trace showed the other device renewing ten times a second. A check reads the channels and then the purse, and a renewal between the two made it start again. And a proof was thrown away if its deposit had risen since the check, while any unproved channel held up all purchases.
 - **Its fix.** A purse may pay once all its channels are found, though its balance is still in doubt. A proof with a higher deposit is taken. Only an opening at the same relay waits for an unproved channel. `a_device_that_renews_all_the_time_does_not_hold_up_the_others_openings` shows it. We had expected the search's size to be the cause, and it was not: each took 50 ms.
 - **Result.** In 11.8 GB, the longest stall was 1 s.
+- **A third cause.** Under load, 2 runs of 3 still stalled for 8 s or more, with a few MB prepaid and the wallet idle. Both devices renew one channel, and a relay refuses a renewal's proof once it has seen a later one. The client offered that proof again and again, and so never came to buying anything. It now opens a channel instead, at most 3 times without traffic: `a_download_goes_on_though_another_device_has_overtaken_its_channels_renewal`. Having the relay take older proofs would undo its limit of one check for each renewal.

@@ -83,7 +83,9 @@ pub(super) struct ChannelFunder<'a> {
     carried_at: Instant,
     /// Bytes have been carried since a channel was last found to need renewal.
     has_traffic: bool,
-    /// Channels added only because the relay said that its credit window was shut.
+    /// The relay refused the last renewal that it was offered, as it does once another device has shown a later one.
+    has_stale_proof: bool,
+    /// Channels added only because of that, or because the relay said that its credit window was shut.
     credit_top_ups: u32,
 }
 
@@ -115,6 +117,7 @@ impl<'a> ChannelFunder<'a> {
             seen_at: Instant::now(),
             carried_at: Instant::now(),
             has_traffic: false,
+            has_stale_proof: false,
             credit_top_ups: 0,
         }
     }
@@ -228,7 +231,7 @@ impl<'a> ChannelFunder<'a> {
     }
 
     /// Offers the channels that the wallet already has, all in one round trip, and says whether
-    /// there were any.
+    /// there were any besides stale renewals.
     async fn attach_spares(&mut self) -> Result<bool, FailureReason> {
         if self.lane == Lane::Hidden && !self.log.contains(self.session.relay()) {
             for id in unattached_channels(self.wallet, self.session) {
@@ -239,7 +242,18 @@ impl<'a> ChannelFunder<'a> {
         let live = status.channels.iter().filter(|channel| channel.remaining().0 > 0);
         let mut spares = spare_channels(self.wallet, &self.log, self.session);
         spares.truncate(wire::MAX_CHANNELS.saturating_sub(live.count()));
-        let verdicts = join_all(spares.into_iter().map(|spare| self.session.attach(spare))).await;
+        let offered = spares.len();
+        let offer = async |spare: Funding| {
+            let is_renewal =
+                status.channels.iter().any(|channel| channel.terms.id == spare.key.id());
+            match self.session.attach(spare).await {
+                Err(TunnelError::Rejected(Rejection::TooMany)) if is_renewal => None,
+                verdict => Some(verdict),
+            }
+        };
+        let verdicts =
+            Vec::from_iter(join_all(spares.into_iter().map(offer)).await.into_iter().flatten());
+        self.has_stale_proof = verdicts.len() < offered;
         if verdicts.iter().any(Result::is_ok) {
             self.paths.clear_trouble(self.id);
         }
@@ -271,8 +285,8 @@ impl<'a> ChannelFunder<'a> {
     }
 
     async fn add_channel(&mut self, status: &TunnelStatus) -> Result<(), FailureReason> {
-        let is_credit_top_up =
-            status.credit_blocked && status.remaining >= self.budget.reserve(self.means(status));
+        let is_credit_top_up = self.has_stale_proof
+            || status.credit_blocked && status.remaining >= self.budget.reserve(self.means(status));
         if is_credit_top_up && self.credit_top_ups >= Self::MAX_CREDIT_TOP_UPS {
             return self.carry_on_or(FailureReason::Unfunded).await;
         }
@@ -299,8 +313,11 @@ impl<'a> ChannelFunder<'a> {
                 }
                 Ok(())
             }
-            // The pool then turns to a first hop, behind which that channel can be used.
-            Err(_) if status.remaining.0 == 0 && self.withholds_a_channel() => {
+            // A new session can use such a channel, behind a first hop if need be.
+            Err(_)
+                if status.remaining.0 == 0
+                    && (self.has_stale_proof || self.withholds_a_channel()) =>
+            {
                 self.carry_on_or(FailureReason::NoLedger).await
             }
             Err(_) if status.channels.is_empty() && !is_refusal(&opened) => Ok(()),
