@@ -166,6 +166,7 @@ async fn a_stream_to_a_device_that_has_vanished_is_not_paid_for_until_it_is_back
 }
 
 /// Open: see `journal/bugs/bug-n222-a-vanished-device.md`.
+#[cfg(target_os = "linux")]
 #[tokio::test(flavor = "multi_thread")]
 #[should_panic(expected = "bytes were paid for")]
 async fn a_stream_to_a_device_that_has_just_vanished_is_not_paid_for() {
@@ -176,6 +177,7 @@ async fn a_stream_to_a_device_that_has_just_vanished_is_not_paid_for() {
     stream_to_a_device_that_vanished(Duration::ZERO).await;
 }
 
+#[cfg(target_os = "linux")]
 async fn stream_to_a_device_that_vanished(ago: Duration) {
     tollgate_testkit::ip("link set lo up");
     let world = World::new(&[true]).await;
