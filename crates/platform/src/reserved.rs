@@ -1,11 +1,14 @@
 //! A folder for a library that opens its files by name, and would follow any link there.
 //!
 //! If root runs in a folder of another user's, it takes that folder for as long as it needs it, so that the user
-//! cannot plant a link meanwhile. For anyone else this only makes the folder.
+//! cannot plant a link meanwhile. A kill leaves it root's, and the user then goes on with a copy.
 
-use std::os::unix::fs::{MetadataExt, PermissionsExt, chown};
+use std::fs::{self, DirBuilder, File};
+use std::io;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt, chown};
 use std::path::Path;
-use std::{fs, io};
+
+use rustix::fs::{Access, CWD, RenameFlags};
 
 use crate::files::{self, FileError};
 use crate::links::{Pinned, pin};
@@ -22,16 +25,23 @@ impl ReservedFolder {
     /// Makes the folder if it is missing, and takes it.
     pub fn take(path: &Path) -> Result<Self, FileError> {
         files::create_folder(path)?;
+        let is_root = rustix::process::geteuid().is_root();
         let attempt = || {
+            if !is_root && is_left_by_root(path)? {
+                take_back(path).map_err(|error| {
+                    let why = format!("it is root's, and cannot be copied ({error}); give it to this user with `chown -R`");
+                    io::Error::new(error.kind(), why)
+                })?;
+            }
             let mut reserved = Self { folder: pin(path)?, owner: None };
-            if rustix::process::geteuid().is_root() {
+            if is_root {
                 // After a kill it is still root's.
                 let owners =
                     [fs::metadata(reserved.path())?, fs::metadata(reserved.path().join(".."))?];
                 reserved.owner = owners.iter().map(|it| (it.uid(), it.gid())).find(|it| it.0 != 0);
             }
-            if let Some((user, _)) = reserved.owner {
-                seize(reserved.path(), user)?;
+            if let Some(owner) = reserved.owner {
+                seize(reserved.path(), owner)?;
             }
             io::Result::Ok(reserved)
         };
@@ -52,15 +62,45 @@ impl Drop for ReservedFolder {
     }
 }
 
-/// A folder is taken before its names are read, so they cannot change afterwards.
-fn seize(folder: &Path, user: u32) -> io::Result<()> {
-    chown(folder, Some(0), None)?;
-    fs::set_permissions(folder, fs::Permissions::from_mode(fs::metadata(folder)?.mode() & 0o755))?;
+fn is_left_by_root(folder: &Path) -> io::Result<bool> {
+    let is_denied = rustix::fs::access(folder, Access::WRITE_OK) == Err(rustix::io::Errno::ACCESS);
+    Ok(is_denied && fs::metadata(folder)?.uid() == 0)
+}
+
+/// Exchanges root's folder for a copy in one step. Only root can delete the original.
+fn take_back(folder: &Path) -> io::Result<()> {
+    let aside = folder.with_added_extension(format!("root-{}", fs::metadata(folder)?.ino()));
+    fs::remove_dir_all(&aside).ok();
+    copy_durably(folder, &aside).inspect_err(|_| _ = fs::remove_dir_all(&aside))?;
+    rustix::fs::renameat_with(CWD, folder, CWD, &aside, RenameFlags::EXCHANGE)?;
+    File::open(folder.join(".."))?.sync_all()?;
+    tracing::warn!(left = %aside.display(), "a run as root was killed, so its files were copied; root may delete what it left");
+    Ok(())
+}
+
+fn copy_durably(from: &Path, to: &Path) -> io::Result<()> {
+    if fs::symlink_metadata(from)?.is_dir() {
+        DirBuilder::new().mode(0o700).create(to)?;
+        for entry in fs::read_dir(from)? {
+            let name = entry?.file_name();
+            copy_durably(&from.join(&name), &to.join(&name))?;
+        }
+    } else {
+        fs::copy(from, to)?;
+    }
+    File::open(to)?.sync_all()
+}
+
+/// A folder is taken before its names are read, so they cannot change afterwards. Its owner's group may still read it.
+fn seize(folder: &Path, (user, group): (u32, u32)) -> io::Result<()> {
+    chown(folder, Some(0), Some(group))?;
+    let mode = (fs::metadata(folder)?.mode() & 0o755) | 0o050;
+    fs::set_permissions(folder, fs::Permissions::from_mode(mode))?;
     for entry in fs::read_dir(folder)? {
         let entry = entry?;
         let found = entry.metadata()?;
         if found.is_dir() {
-            seize(&entry.path(), user)?;
+            seize(&entry.path(), (user, group))?;
         } else if found.is_symlink() || (found.nlink() > 1 && found.uid() != user) {
             let name = entry.file_name();
             let why = format!(
@@ -91,18 +131,29 @@ fn give_back(folder: &Path, (user, group): (u32, u32)) -> io::Result<()> {
     chown(folder, Some(user), Some(group))
 }
 
-#[cfg(test)]
+#[cfg(all(test, target_os = "linux"))]
 mod tests {
     use super::*;
 
-    /// Open: journal/bugs/bug-known-6-root-writes-through-a-link.md.
     #[test]
-    #[should_panic(expected = "its owner is locked out")]
     fn what_root_writes_is_its_owners_again_after_a_kill() {
         let folder = tempfile::tempdir().unwrap();
-        chown(folder.path(), Some(65534), None).expect("this test needs root");
+        chown(folder.path(), Some(65534), Some(65534)).expect("this test needs root");
         let engine = folder.path().join("engine");
         std::mem::forget(ReservedFolder::take(&engine).unwrap());
-        assert_eq!(fs::metadata(engine).unwrap().uid(), 65534, "its owner is locked out");
+        let votes = engine.join("log/votes");
+        fs::create_dir(engine.join("log")).unwrap();
+        fs::write(&votes, "a vote").unwrap();
+        let start_as_owner = || {
+            rustix::thread::set_thread_groups(&[]).unwrap();
+            rustix::thread::set_thread_gid(rustix::fs::Gid::from_raw(65534)).unwrap();
+            rustix::thread::set_thread_uid(rustix::fs::Uid::from_raw(65534)).unwrap();
+            ReservedFolder::take(&engine).unwrap();
+        };
+        std::thread::scope(|scope| scope.spawn(start_as_owner).join().unwrap());
+        for path in [&engine, &votes] {
+            assert_eq!(fs::metadata(path).unwrap().uid(), 65534, "its owner is locked out");
+        }
+        assert_eq!(fs::read(votes).unwrap(), b"a vote");
     }
 }
