@@ -455,7 +455,9 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | heals 3 | With no witnesses and a member down, upgrading two at once needs `--resume-at` | Partly fixed: [entry](bug-heals-3-lost-mark.md). No fix possible for two reboots or upgrades at once. Expected to fail: `with_no_witnesses_and_no_mark_it_goes_on_beside_a_member_that_never_stopped`, `with_no_witnesses_a_power_cut_with_one_dead_heals_once_the_relay_has_called` |
 | heals 4 | A stale high-water mark vouches for an old disk | Fixed: [entry](bug-known-2-no-witnesses-fork.md) |
 | heals 5 | A heal from one witness is four times slower | Fixed: [entry](bug-ledger-3-dead-branch.md) |
-| heals 6 | After root's validator is killed, the folder's owner cannot start it | Open ([entry](bug-known-6-root-writes-through-a-link.md)). Expected to fail: `what_root_writes_is_its_owners_again_after_a_kill` |
+| heals 6 | After root's validator is killed, the folder's owner cannot start it | Fixed: [entry](bug-heals-6-roots-kill.md) |
+| keepers 1 | `backfilling` is false while an absent member has the rows | Fixed: [entry](bug-keepers-1-backfilling-too-early.md) |
+| ledger lead 1 | A distant witness never catches up with a busy log | Fixed: [entry](bug-ledger-lead-lagging-witness.md) |
 | audit 1 | Restored validators refuse blocks after witnesses were replaced | Fixed: [entry](bug-audit-1-replaced-witnesses.md) |
 | audit 2 | A backup that is too old blocks a heal | Fixed: [entry](bug-audit-2-stale-backups.md) |
 | lanes 1 | UDP by name loses a server that is only on IPv6 | Fixed: [entry](bug-traffic-14-udp-first-address.md) |

@@ -154,7 +154,7 @@ impl Validator {
             known_height: facts.finalized.max(facts.remembered),
             cosigned_height: self.context.chain.read(Chain::cosigned).min(tip.height),
             witnesses: self.context.chain.read(witnesses),
-            backfilling: !self.is_whole(),
+            backfilling: !self.is_whole() || self.archive.is_backfilling(),
             settled_epoch: self.archive.newest(),
             epoch: tip.epoch,
             epoch_ends_ms: tip.epoch_ends,

@@ -73,6 +73,23 @@ fn one_dead_validator_stops_nothing_and_a_lost_quorum_stops_only_settlement() {
 }
 
 #[test]
+fn receipts_are_saved_and_epochs_settle_after_every_freeze_of_all_validators() {
+    let net = Devnet::start(ONE_RELAY);
+    let origin = Origin::start();
+    let validators = net.all("validator");
+    // The longest outlasts the leader's timeout, and the time after which a log counts as stalled.
+    for frozen_ms in [200, 200, 200, 1_500, 6_000] {
+        origin.download(&net.client(), Proxy::Socks, 150_000);
+        validators.iter().for_each(|validator| net.signal(validator, Signal::STOP));
+        std::thread::sleep(Duration::from_millis(frozen_ms));
+        validators.iter().for_each(|validator| net.signal(validator, Signal::CONT));
+        all_saved(&net, &validators[0]);
+    }
+    let rows = promises::hold_through(&net, net.settle(3));
+    assert_eq!(earned(&rows), total(&net.channels(), "signed_bytes"));
+}
+
+#[test]
 fn what_was_saved_survives_all_validators_dying_at_once_and_one_losing_its_disk() {
     let mut net = Devnet::start(ONE_RELAY);
     let origin = Origin::start();

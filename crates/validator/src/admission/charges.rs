@@ -237,6 +237,8 @@ impl Charges {
 
 #[cfg(test)]
 mod tests {
+    use tollgate_protocol::{AccountTx, AddressTag, NetworkId, Query, Rate, SecretKey, Signed};
+
     use super::*;
 
     const MINUTE: Duration = Duration::from_secs(60);
@@ -265,6 +267,27 @@ mod tests {
             charges.collect(Category::Feeless, origin(request % addresses), 1_000, now).is_ok()
         };
         (0..600_000).filter(is_free).count() as u32 * 1_000 / 60
+    }
+
+    #[test]
+    fn forty_thousand_relays_bond_within_five_minutes_on_four_validators_default_allowances() {
+        const RELAYS: u32 = 40_000 / 4;
+        let tag = AddressTag([0; 16]);
+        let action = Action::Relay { stake: Amount(1), claim: Rate::mbps(10), tag };
+        let order = AccountTx { nonce: 0, valid_through: Default::default(), action };
+        let key = SecretKey::from_seed([1; 32]);
+        let network = NetworkId([0; 32]);
+        let bond = Transaction::Account(Signed::new(network, &key, order));
+        let read = Transaction::Query { nonce: 0, query: Query::Accounts(vec![key.id()]) };
+        let charges = charges();
+        for relay in 0..RELAYS {
+            for request in [&read, &bond, &read] {
+                let now = 5 * MINUTE * relay / RELAYS;
+                let paid =
+                    charges.collect(Category::of(request), origin(relay), request.cost_us(), now);
+                assert!(matches!(paid, Ok(Payment::Allowance { .. })), "relay {relay}: {paid:?}");
+            }
+        }
     }
 
     #[test]

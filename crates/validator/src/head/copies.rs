@@ -29,6 +29,8 @@ const COMMITTEE_BYTES: usize = 256 << 10;
 const PART_BYTES: usize = 256 << 10;
 /// A witness that lags is offered this much of what a quorum of the others has already.
 const COSIGNED_BYTES: usize = 2 * Payload::MAX_BYTES;
+/// So many times as much is kept, since the log goes on while such a witness fetches the oldest parts.
+const KEPT_PER_OFFERED: usize = 4;
 
 /// A block, and a list of its batches and of [notices](super::notices).
 type Content = (BlockCopy, Vec<Vec<u8>>);
@@ -104,7 +106,7 @@ impl Copies {
             height,
             Arc::new(Recent { parts, size: payload.size(), notices, sealed: OnceCell::new() }),
         );
-        forget_cosigned(&mut recent, cosigned);
+        forget_cosigned(&mut recent, cosigned, KEPT_PER_OFFERED);
     }
 
     /// Seals a block's copy, and says whether that lacks the votes, which only a later block's has.
@@ -115,9 +117,11 @@ impl Copies {
 
     /// The copies of the blocks after one height, up to another.
     pub async fn between(&self, after: u64, last: u64) -> Vec<(u64, Vec<u8>)> {
-        let mut wanted = self.recent.lock().clone();
-        forget_cosigned(&mut wanted, self.context.chain.read(Chain::cosigned));
-        wanted.retain(|height, _| (after + 1..=last).contains(height));
+        let mut wanted = BTreeMap::from_iter(
+            self.recent.lock().range(after + 1..).map(|(&height, block)| (height, block.clone())),
+        );
+        forget_cosigned(&mut wanted, self.context.chain.read(Chain::cosigned), 1);
+        wanted.retain(|height, _| *height <= last);
         let mut copies = Vec::new();
         for (height, block) in wanted {
             let sealed = self.sealed(height, &block).await;
@@ -255,11 +259,12 @@ pub fn open(
 }
 
 /// Keeps every block that no quorum of witnesses has, and the last few of the rest.
-fn forget_cosigned(recent: &mut BTreeMap<u64, Arc<Recent>>, cosigned: u64) {
+/// Leaves so many times as much of what is cosigned as a witness is offered.
+fn forget_cosigned(recent: &mut BTreeMap<u64, Arc<Recent>>, cosigned: u64, times: usize) {
     let mut bytes = 0;
     let surplus = recent.range(..=cosigned).rev().enumerate().find(|(count, (_, block))| {
         bytes += block.size;
-        *count >= Extension::MAX_COPIES || bytes > COSIGNED_BYTES
+        *count >= times * Extension::MAX_COPIES || bytes > times * COSIGNED_BYTES
     });
     if let Some((_, (&height, _))) = surplus {
         *recent = recent.split_off(&(height + 1));

@@ -183,6 +183,11 @@ impl Archive {
         self.index.read(|index| index.awaited.is_empty())
     }
 
+    /// Whether it lacks something that a member may have, even one that is away.
+    pub fn is_backfilling(&self) -> bool {
+        self.index.read(Index::missing) > 0
+    }
+
     pub fn has_recent(&self) -> bool {
         self.index.read(|index| index.first_recent_awaited().is_none())
     }
@@ -467,7 +472,7 @@ impl Archive {
     fn update<T>(&self, change: impl FnOnce(&mut Index) -> T) -> T {
         self.index.update(|index| {
             let result = change(index);
-            self.context.metrics.missing_epochs.set(index.awaited.len() as i64);
+            self.context.metrics.missing_epochs.set(index.missing() as i64);
             result
         })
     }

@@ -180,22 +180,27 @@ impl Interceptor for Starved {
     }
 }
 
+/// Six running validators, and what each message costs them.
+async fn starvable(simulation: &Simulation) -> (Cluster, Arc<Mutex<Duration>>) {
+    let mut cluster = Cluster::new(simulation, 6);
+    let cost = Arc::<Mutex<Duration>>::default();
+    for number in 0..6 {
+        let busy_until = Mutex::default();
+        let starved = Starved { host: simulation.host(), cost: cost.clone(), busy_until };
+        cluster.interceptor = Some(Arc::new(starved));
+        cluster.add(number, false);
+    }
+    let sites = &cluster.hosts;
+    simulation.expect("a start", IN_CALM, || sites.iter().all(|site| site.machine.is_well())).await;
+    simulation.expect("an epoch", IN_CALM, || sites[0].status().settled_epoch.is_some()).await;
+    (cluster, cost)
+}
+
 /// How long an epoch takes to settle among six validators, when a message costs so much and the leader dies.
 fn settling_when_starved(message_ms: u64) -> Duration {
     let story = async |simulation: Simulation| {
-        let mut cluster = Cluster::new(&simulation, 6);
-        let cost = Arc::<Mutex<Duration>>::default();
-        for number in 0..6 {
-            let busy_until = Mutex::default();
-            let starved = Starved { host: simulation.host(), cost: cost.clone(), busy_until };
-            cluster.interceptor = Some(Arc::new(starved));
-            cluster.add(number, false);
-        }
+        let (cluster, cost) = starvable(&simulation).await;
         let sites = &cluster.hosts;
-        simulation
-            .expect("a start", IN_CALM, || sites.iter().all(|site| site.machine.is_well()))
-            .await;
-        simulation.expect("an epoch", IN_CALM, || sites[0].status().settled_epoch.is_some()).await;
         *cost.lock() = Duration::from_millis(message_ms);
         let ending = sites[0].status();
         simulation
@@ -225,4 +230,47 @@ fn validators_that_send_50_messages_a_second_settle_within_30_s_of_their_leaders
     let waited = settling_when_starved(20);
     println!("paid after {waited:?}");
     assert!(waited <= Duration::from_secs(30), "starved validators paid late: {waited:?}");
+}
+
+#[test]
+fn overload_ends_with_its_cause_though_callers_give_up_and_ask_again_throughout() {
+    Simulation::run(1, async |simulation| {
+        let (cluster, cost) = starvable(&simulation).await;
+        let host = simulation.host();
+        let answered = std::cell::Cell::new(0);
+        // Each has one question a second, and asks another validator anew after 500 ms.
+        let call = async |_| loop {
+            let site = &cluster.hosts[simulation.roll(..cluster.hosts.len())];
+            let nonce = simulation.roll(..u128::MAX);
+            let query = Transaction::Query { nonce, query: Query::Accounts(Vec::new()) };
+            let answer = host.within(Duration::from_millis(500), site.ask(Request::Submit(query)));
+            let is_answered = answer.await.flatten().is_some();
+            answered.set(answered.get() + usize::from(is_answered));
+            simulation.wait(Duration::from_millis(if is_answered { 1000 } else { 50 })).await;
+        };
+        let answers_in_five_seconds = async || {
+            answered.set(0);
+            simulation.wait(Duration::from_secs(5)).await;
+            answered.get()
+        };
+        let story = async {
+            *cost.lock() = Duration::from_micros(500);
+            let before = answers_in_five_seconds().await;
+            *cost.lock() *= 10;
+            simulation.wait(Duration::from_secs(8)).await;
+            let during = answers_in_five_seconds().await;
+            *cost.lock() /= 10;
+            simulation.wait(Duration::from_secs(60)).await;
+            let after = answers_in_five_seconds().await;
+            assert!(before > 100 && during < before / 10, "no overload: {before}, {during}");
+            assert!(after > before * 8 / 10, "it has outlasted its cause: {before}, {after}");
+            let status = cluster.hosts[0].status();
+            assert!(status.settled_epoch.unwrap().plus(2) >= status.epoch);
+        };
+        tokio::select! {
+            biased;
+            () = story => {}
+            _ = join_all((0..40).map(call)) => {}
+        }
+    });
 }

@@ -106,3 +106,27 @@ fn the_only_rows_of_an_epoch_come_back_once_their_file_can_be_read_again() {
         assert_eq!(archive.machine.disk().read("epochs/1.damaged"), None);
     });
 }
+
+#[test]
+fn an_archive_with_a_new_disk_is_backfilling_until_it_has_the_rows_of_one_that_was_away() {
+    Simulation::run(0, async |simulation| {
+        let mut cluster = Cluster::new(&simulation, 7);
+        (0..2).for_each(|number| cluster.add(number, false));
+        cluster.history = History { recent_epochs: NonZeroU64::MIN, max_bytes: 1 };
+        (2..7).for_each(|number| cluster.add(number, false));
+        let [replaced, holder, others @ ..] = &cluster.hosts[..] else { unreachable!() };
+        simulation.wait(Duration::from_secs(30)).await;
+        for site in others {
+            reboot(&simulation, site).await;
+            assert_eq!(rows(site).await, Err(RpcError::Pruned));
+        }
+        holder.machine.kill();
+        replaced.machine.restore(Default::default());
+        replaced.machine.boot();
+        simulation.wait(Duration::from_secs(100)).await;
+        assert_eq!(replaced.status().problem, None);
+        holder.machine.boot();
+        simulation.expect("the backfill", IN_CALM, || !replaced.status().backfilling).await;
+        assert_eq!(rows(replaced).await, Ok(()));
+    });
+}

@@ -194,6 +194,33 @@ fn witnesses_give_back_large_blocks_even_from_while_they_were_away() {
 }
 
 #[test]
+fn a_distant_witness_that_was_away_catches_up_while_large_blocks_keep_coming() {
+    with_witnesses(async |cluster, clients, all| {
+        let simulation = &cluster.simulation;
+        let height = || cluster.hosts[0].status().height;
+        let flood = async {
+            for number in 0.. {
+                log_large_claims(cluster, clients, number % 300).await;
+            }
+        };
+        let come_back = async {
+            all[0].delay.set(Duration::from_millis(150));
+            all[0].is_down.set(true);
+            let missed = height() + 2 * tollgate_protocol::Extension::MAX_COPIES as u64;
+            simulation.expect("many blocks", IN_CALM, || height() > missed).await;
+            all[0].is_down.set(false);
+            let has_caught_up = || all[0].height() > missed;
+            simulation.expect("it to catch up", Duration::from_secs(15), has_caught_up).await;
+        };
+        tokio::select! {
+            biased;
+            () = come_back => {}
+            () = flood => {}
+        }
+    });
+}
+
+#[test]
 fn witnesses_that_fetch_no_parts_give_back_a_block_of_50_kb() {
     with_witnesses(async |cluster, clients, all| {
         all.iter().for_each(|witness| witness.fetches_no_parts.set(true));

@@ -3,7 +3,7 @@
 //! Each round asks all peers what they have, and then fetches from those that have it. A missing epoch is
 //! *awaited*: a recent one keeps the validator from counting as caught up, and any keeps a nominee waiting.
 //! That ends when no member has it, or after a minute when a quorum lacks it. The search goes on all the same,
-//! so a wrong verdict loses nothing.
+//! so a wrong verdict loses nothing, and the epoch counts as missing until every member has had its chance.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -47,7 +47,10 @@ pub enum Age {
 /// One try at each gap.
 struct Round<'a> {
     archive: &'a Archive,
-    holdings: BTreeMap<ValidatorId, Holdings>,
+    /// Of the peers that have answered. `None` stands for nonsense.
+    holdings: BTreeMap<ValidatorId, Option<Holdings>>,
+    /// The peers that were heard in the round before, and so have had a chance at every gap that is left.
+    tried: BTreeSet<ValidatorId>,
     /// The epochs that have a file on this disk, sound or not.
     listed: BTreeSet<Epoch>,
     /// How many members may be unheard, or say that they have something, when the wait for it ends.
@@ -72,6 +75,7 @@ impl Archive {
         let context = &self.context;
         let is_waiting = |index: &Index| index.awaited.range(age.epochs(index)).next().is_some();
         let mut waiting_since = None;
+        let mut tried = BTreeSet::new();
         loop {
             if self.index.read(is_waiting) {
                 context.host.sleep(AWAITED_RETRY).await;
@@ -83,7 +87,9 @@ impl Archive {
                 let epochs = age.epochs(index);
                 let gaps = index.gaps(epochs.start, epochs.end);
                 let lacking = BTreeSet::from_iter(gaps.iter().map(|gap| gap.epoch));
-                index.awaited.retain(|epoch| lacking.contains(epoch) || !epochs.contains(epoch));
+                for missing in [&mut index.awaited, &mut index.deferred] {
+                    missing.retain(|epoch| lacking.contains(epoch) || !epochs.contains(epoch));
+                }
                 gaps
             });
             if gaps.is_empty() {
@@ -100,6 +106,7 @@ impl Archive {
             let round = Round {
                 archive: &self,
                 holdings,
+                tried,
                 listed,
                 is_rebuilding,
                 doubters: if is_patient { 0 } else { context.committee().max_faults() },
@@ -109,13 +116,14 @@ impl Archive {
             stream::iter(gaps)
                 .for_each_concurrent(FETCHES_AT_ONCE, |gap| round.fill(gap.epoch))
                 .await;
+            tried = round.holdings.into_keys().collect();
         }
     }
 
-    async fn survey(&self, is_hurried: bool) -> BTreeMap<ValidatorId, Holdings> {
+    async fn survey(&self, is_hurried: bool) -> BTreeMap<ValidatorId, Option<Holdings>> {
         let ask = async |peer| {
             let answer = self.peers.ask(peer, Fetch::Holdings).await?;
-            Some((peer, borsh::from_slice::<Holdings>(&answer).ok()?))
+            Some((peer, borsh::from_slice::<Holdings>(&answer).ok()))
         };
         let mut asked: FuturesUnordered<_> = self.peers.shuffled().into_iter().map(ask).collect();
         let mut holdings = BTreeMap::new();
@@ -168,18 +176,23 @@ impl Round<'_> {
         {
             self.fetch_rows(gap, &mut unsound).await;
         }
-        let is_awaited = gap().is_some_and(|gap| {
-            let lacks_rows =
-                |peer, holdings: &Holdings| holdings.lacks_rows(epoch) || unsound.contains(&peer);
-            (gap.lacks_summary && !self.is_gone(|_, holdings| holdings.lacks_summary(epoch)))
-                || (gap.lacks_rows && !self.is_gone(lacks_rows))
-                || (self.is_rebuilding && archive.is_inherited(epoch))
-        });
-        if !is_awaited && archive.index.read(|index| index.awaited.contains(&epoch)) {
-            archive.update(|index| index.awaited.remove(&epoch));
-            if gap().is_some_and(|gap| gap.lacks_summary || self.listed.contains(&epoch)) {
-                tracing::warn!(%epoch, "no member has a sound file of this epoch; going on without it");
+        let holders = gap().map(|gap| self.possible_holders(gap, &unsound)).unwrap_or_default();
+        let is_awaited = holders.iter().any(|holders| holders.len() > self.doubters)
+            || (self.is_rebuilding && gap().is_some() && archive.is_inherited(epoch));
+        // One that fails in a single round may only have restarted.
+        let has_failed = |holder| self.holdings.contains_key(holder) && self.tried.contains(holder);
+        let is_gone = holders.iter().flatten().all(has_failed);
+        let ends_wait = archive.update(|index| {
+            let ends_wait = !is_awaited && index.awaited.remove(&epoch);
+            if is_gone {
+                index.deferred.remove(&epoch);
+            } else if ends_wait {
+                index.deferred.insert(epoch);
             }
+            ends_wait
+        });
+        if ends_wait && gap().is_some_and(|gap| gap.lacks_summary || self.listed.contains(&epoch)) {
+            tracing::warn!(%epoch, "no member has a sound file of this epoch; going on without it");
         }
     }
 
@@ -258,14 +271,30 @@ impl Round<'_> {
     fn peers(&self) -> Vec<(ValidatorId, &Holdings)> {
         let mut peers = self.archive.peers.shuffled();
         self.archive.peers.put_laggards_last(&mut peers);
-        peers.into_iter().filter_map(|peer| Some((peer, self.holdings.get(&peer)?))).collect()
+        peers
+            .into_iter()
+            .filter_map(|peer| Some((peer, self.holdings.get(&peer)?.as_ref()?)))
+            .collect()
     }
 
-    fn is_gone(&self, lacks: impl Fn(ValidatorId, &Holdings) -> bool) -> bool {
+    /// The members that may have a gap's summary, and those that may have its rows.
+    fn possible_holders(&self, gap: Gap, unsound: &BTreeSet<ValidatorId>) -> [Vec<ValidatorId>; 2] {
         let context = &self.archive.context;
-        let may_have = |&&member: &&ValidatorId| {
-            member != context.me && !self.holdings.get(&member).is_some_and(|it| lacks(member, it))
-        };
-        context.committee().members().iter().filter(may_have).count() <= self.doubters
+        let mut of_summary = Vec::new();
+        let mut of_rows = Vec::new();
+        for &member in context.committee().members().iter().filter(|member| **member != context.me)
+        {
+            let holdings = self.holdings.get(&member).and_then(Option::as_ref);
+            if gap.lacks_summary
+                && !holdings.is_some_and(|holdings| holdings.lacks_summary(gap.epoch))
+            {
+                of_summary.push(member);
+            }
+            let lacks_rows = holdings.is_some_and(|holdings| holdings.lacks_rows(gap.epoch));
+            if gap.lacks_rows && !lacks_rows && !unsound.contains(&member) {
+                of_rows.push(member);
+            }
+        }
+        [of_summary, of_rows]
     }
 }

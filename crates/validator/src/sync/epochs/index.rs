@@ -25,6 +25,8 @@ pub struct Index {
     files: BTreeMap<Epoch, u64>,
     /// Epochs of which something is missing, that peers are expected to have.
     pub awaited: BTreeSet<Epoch>,
+    /// Epochs that are no longer awaited, though a member that is away may have what is missing.
+    pub deferred: BTreeSet<Epoch>,
 }
 
 /// What is missing of one epoch.
@@ -84,6 +86,7 @@ impl Index {
         self.published.split_off(&first);
         self.files.split_off(&first);
         self.awaited.split_off(&first);
+        self.deferred.split_off(&first);
         self.roots = roots.to_vec();
         self.files.extend(sizes);
         let gaps = self.gaps(first, self.end());
@@ -122,6 +125,7 @@ impl Index {
             self.files.insert(summary.epoch, bytes);
             self.pending.remove(&summary.epoch);
             self.awaited.remove(&summary.epoch);
+            self.deferred.remove(&summary.epoch);
         }
     }
 
@@ -212,6 +216,11 @@ impl Index {
             is_gap.then_some(Gap { epoch, root, lacks_summary, lacks_rows })
         };
         (first.0..end.0).rev().map(Epoch).filter_map(gap).collect()
+    }
+
+    /// How many epochs may yet be fetched.
+    pub fn missing(&self) -> usize {
+        self.awaited.len() + self.deferred.len()
     }
 
     pub fn first_pending(&self) -> Option<Epoch> {
