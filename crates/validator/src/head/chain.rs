@@ -170,6 +170,19 @@ impl Chain {
         }
     }
 
+    /// Whether a quorum of those who may have the next block has testified, or all of them that a later list has kept.
+    /// Its newcomers know nothing of that block.
+    pub fn has_heard_holders(&self, hearing: &Hearing, latest: &Witnesses) -> bool {
+        let has_heard_kept = |later: &Witnesses| {
+            let mut kept = self.in_force().iter().filter(|witness| later.contains(*witness));
+            hearing.of_witnesses(later) == Heard::Enough
+                && kept.all(|witness| hearing.heard.contains(&witness.key()))
+        };
+        hearing.of_witnesses(self.in_force()) == Heard::Enough
+            || has_heard_kept(latest)
+            || has_heard_kept(self.wanted())
+    }
+
     /// Whether the log's time must stand still, so that no deadline passes while nothing can be acknowledged.
     ///
     /// It goes by the blocks' own times too, since every start begins [`Self::unwitnessed_for`] afresh.

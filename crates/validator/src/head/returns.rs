@@ -18,7 +18,7 @@ const OTHERS_AGAIN: Duration = Duration::from_secs(1);
 pub struct Returns {
     /// The blocks that each witness gave last.
     given: BTreeMap<WitnessId, Vec<CopiedBlock>>,
-    /// The first block that is lacking, and when a copy of that first came.
+    /// The first block that is lacking, and when a copy of that first came with enough witnesses heard.
     lacking: Option<(u64, Duration)>,
     /// It has had to take blocks from too few witnesses.
     has_taken_alone: bool,
@@ -51,6 +51,8 @@ impl Returns {
         self.given.insert(witness, blocks);
         self.lacking.take_if(|(height, _)| *height != need.height);
         let (_, since) = *self.lacking.get_or_insert((need.height, need.now));
+        // A witness sends no copies until it has been heard.
+        self.lacking.take_if(|_| !need.has_heard_witnesses);
         // Of two final blocks at one height, the earlier is the one that was dropped.
         let is_dropped =
             self.given.values().filter_map(first_of).any(|other| other.time > first.time);

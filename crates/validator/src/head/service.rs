@@ -310,12 +310,15 @@ impl Heads {
         let of_tip = context.chain.read(|chain| chain.tip().witnesses.max_faults());
         let furthest = context.hearing.read(|hearing| hearing.remembered.head.clone());
         let latest = furthest.map(|head| head.unverified().witnesses.clone()).unwrap_or_default();
-        let of_latest = context.hearing.read(|hearing| hearing.of_witnesses(&latest));
+        let has_heard_witnesses = facts.witnesses == Heard::Nobody
+            || context.hearing.read(|hearing| {
+                context.chain.read(|chain| chain.has_heard_holders(hearing, &latest))
+            });
         let now = context.now();
         Need {
             height: facts.height + 1,
             max_faults: latest.max_faults().max(of_tip),
-            has_heard_witnesses: facts.witnesses != Heard::TooFew || of_latest == Heard::Enough,
+            has_heard_witnesses,
             now,
         }
     }

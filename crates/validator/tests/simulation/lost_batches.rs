@@ -122,15 +122,27 @@ fn witnesses_heal_a_log_that_is_stuck_at_a_lost_block_once_its_survivor_is_resto
 
 #[test]
 fn blocks_that_one_restore_has_dropped_do_not_come_back_from_a_witness_at_the_next() {
-    restore_twice(false);
+    restore_twice(&[], 0);
 }
 
 #[test]
 fn blocks_that_one_restore_has_dropped_do_not_come_back_once_the_list_has_shrunk() {
-    restore_twice(true);
+    restore_twice(&[0, 1, 2], 0);
 }
 
-fn restore_twice(does_list_shrink: bool) {
+#[test]
+fn blocks_that_one_restore_has_dropped_do_not_come_back_on_the_word_of_newer_witnesses() {
+    restore_twice(&[0, 1, 4, 5], 0);
+}
+
+#[test]
+fn blocks_that_one_restore_has_dropped_do_not_overtake_the_copies_of_late_witnesses() {
+    restore_twice(&[], 300);
+}
+
+/// Between the restores, a `later_list` is appointed unless it is empty. At the second, the witnesses that have the
+/// true blocks are late, and then so far away.
+fn restore_twice(later_list: &[usize], delay_ms: u64) {
     crate::restores::with_witnesses(async |cluster, clients, all| {
         let wait = async |seconds| cluster.simulation.wait(Duration::from_secs(seconds)).await;
         let set_down =
@@ -145,15 +157,22 @@ fn restore_twice(does_list_shrink: bool) {
         call_until_they_vote(cluster, &cluster.hosts).await;
         set_down(ahead, false);
         assert_nothing_is_lost(cluster, clients, &cluster.hosts).await;
-        if does_list_shrink {
-            crate::cold_starts::appoint(cluster, &cluster.hosts, &ids(&all[..3])).await;
+        if !later_list.is_empty() {
+            let list =
+                later_list.iter().filter_map(|&place| ids(&all[place..=place]).iter().next());
+            let list = Vec::from_iter(list).try_into().unwrap();
+            crate::cold_starts::appoint(cluster, &cluster.hosts, &list).await;
+            all[4..].iter().for_each(|witness| witness.journal.borrow_mut().clear());
         }
 
-        set_down(others, true);
+        let holders = &all[1..4];
+        set_down(holders, true);
         restore(cluster, images);
         wait(30).await;
-        set_down(others, false);
+        holders.iter().for_each(|witness| witness.delay.set(Duration::from_millis(delay_ms)));
+        set_down(holders, false);
         call_until_they_vote(cluster, &cluster.hosts).await;
+        holders.iter().for_each(|witness| witness.delay.set(Duration::ZERO));
         assert_nothing_is_lost(cluster, clients, &cluster.hosts).await;
     });
 }
