@@ -572,7 +572,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [pay 7](bugs/bug-pay-7-endless-pulls.md) | A relay that is faster than its probers is pulled in every epoch | Fixed |
 | [pay 9](bugs/bug-pay-9-deny-hosts.md) | `exit.deny_hosts` can take a relay's whole score | Fixed |
 | [pay 10](bugs/bug-pay-10-raised-claim.md) | Lifting a quota does not raise the score | Fixed |
-| [pay 11](bugs/bug-pay-11-small-quota.md) | Probes use far more than a tenth of a small quota | Fixed |
+| [pay 11](bugs/bug-pay-11-small-quota.md) | Probes use far more than a tenth of a small quota | Partly fixed |
 | [pay 12](bugs/bug-pay-12-census-outlives.md) | A census stays in force beyond its 48 epochs | Fixed |
 | [pay 13](bugs/bug-pay-13-listen-port-zero.md) | `listen = "ADDRESS:0"` ignores `public_address` | Fixed |
 | [pay 14](bugs/bug-pay-14-earned-overstated.md) | `relay status` counts pay that was taken back as earned | Fixed |
@@ -650,7 +650,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [apps 8](bugs/bug-apps-8-forwarders-port.md) | A kept socket to a link-local resolver is deaf after a crash | Fixed |
 | [apps 9](bugs/bug-apps-9-range-by-name.md) | A site in a bypassed range goes by the exit when it is visited by name | Not a bug |
 | [apps 10](bugs/bug-apps-10-named-sale-made-twice.md) | `sell --id` sells again from a second copy of the key | Fixed |
-| [device 10](bugs/bug-device-10-restart-forgets-ports.md) | A restarted exit forgets which UDP ports are in quarantine | Fixed |
+| [device 10](bugs/bug-device-10-restart-forgets-ports.md) | A restarted exit forgets which UDP ports are in quarantine | Partly fixed |
 | [draws 4](bugs/bug-draws-4-lagging-stripe.md) | A first hop is paid for 2 MB that a lagging stripe keeps from being read | Fixed |
 | [field 3](bugs/bug-field-3-tun-holds-a-detour.md) | The TUN cuts off a local detour | Open |
 | [field 13](bugs/bug-field-13-quotation-mark.md) | The HTTP proxy refuses a query with a quotation mark | Fixed |
@@ -666,7 +666,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [J44 and manual 1.19](bugs/bug-j44-cheap-exhaustion.md) | A stranger, or a few fees, can use up a relay's quota or its places | Open |
 | [J45](bugs/bug-j45-two-beacons.md) | An era's last leader chooses between two beacons | Open |
 | [J50, J51 and J118](bugs/bug-j50-purses-link.md) | What validators can link through a purse | Open |
-| [J53](bugs/bug-j53-vanished-relays-stake.md) | A sponsor cannot call back a vanished relay's stake | Fixed |
+| [J53](bugs/bug-j53-vanished-relays-stake.md) | A sponsor cannot call back a vanished relay's stake | Partly fixed |
 | [J57](bugs/bug-j57-random-histories.md) | The wallet's random histories had run too few seeds | Fixed |
 | [J67](bugs/bug-j67-cuts-wear-a-window.md) | Repeated cuts wear out a funded channel's window | Open |
 | [J69](bugs/bug-j69-first-hops-lead-nowhere.md) | First hops that lead nowhere stall a user for a minute | Fixed |
@@ -708,10 +708,10 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [J24](bugs/bug-j24-start-reads-idle-channels.md) | A start reads every idle channel first | Partly fixed |
 | [J84 to J86](bugs/bug-j84-to-j86-old-keys.md) | Founders and retired keys keep some power | Open |
 | [J96 to J98](bugs/bug-j96-to-j98-format-1.md) | What the upgrade from format 1 leaves | Partly fixed |
-| [J102](bugs/bug-j102-large-genesis.md) | A large genesis shuts invited users out | Fixed |
+| [J102](bugs/bug-j102-large-genesis.md) | A large genesis shuts invited users out | Partly fixed |
 | [lanes 2, 3, 4](bugs/bug-lanes-2-fewer-hops-after-two.md) | A start with fewer hops after two | Fixed |
 | [owners 6](bugs/bug-owners-6-backups-before-a-restart.md) | Backups from before a restart do not heal | Fixed |
-| [owners 8](bugs/bug-owners-8-old-backup-unpaid-channels.md) | After a long declared loss, relays are not paid for channels that survive | Fixed |
+| [owners 8](bugs/bug-owners-8-old-backup-unpaid-channels.md) | After a long declared loss, relays are not paid for channels that survive | Partly fixed |
 | [owners leads 1, 2, 5 and 6](bugs/bug-owners-leads.md) | What commands say after a loss | Fixed |
 | [audit 1](bugs/bug-audit-1-replaced-witnesses.md) | Restored validators refuse the blocks of the one witness that was not replaced | Fixed |
 | [audit 2](bugs/bug-audit-2-stale-backups.md) | A backup that is too old blocks a heal that an empty disk allows | Fixed |
@@ -728,12 +728,25 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [orders 1](bugs/bug-orders-1-flood-fills-the-disk.md) | A flood of orders takes an exchange's disk without limit | Fixed |
 | [pay lead 9](bugs/bug-pay-lead-9-slow-probe-unproved.md) | A short probe of a relay under 0.5 Mbps cannot be proved | Fixed |
 | [purses leads](bugs/bug-purses-leads.md) | Leads from three tests of the wallet | Fixed |
-| [relays lead 1](bugs/bug-relays-lead-1-score-stays-low.md) | A score stops rising before it reaches the link | Fixed |
+| [relays lead 1](bugs/bug-relays-lead-1-score-stays-low.md) | A score stops rising before it reaches the link | Partly fixed |
 | [replays 1](bugs/bug-replays-1-export-guesses-unasked.md) | An export with no declared loss undoes a certified transfer | Fixed |
 | [stops 1](bugs/bug-stops-1-collect-locks-a-client-out.md) | `wallet collect` keeps a client from starting | Fixed |
 | [stops 2](bugs/bug-stops-2-slow-upload-looks-stuck.md) | A stop cuts an upload whose site reads 250 bytes a second | Fixed |
 | [stops 3](bugs/bug-stops-3-stopping-exit-beside-a-full-one.md) | New connections go to an exit that is stopping, if the other is full | Fixed |
 | [upgrade lead 3](bugs/bug-upgrade-leads.md) | Root cannot read a key from a pipe | Fixed |
+| [heals 6](bugs/bug-heals-6-roots-kill.md) | After root's validator is killed, the folder's owner cannot start it | Fixed |
+| [keepers 1](bugs/bug-keepers-1-backfilling-too-early.md) | `backfilling` is false while a member that is away has the missing rows | Fixed |
+| [ledger lead 1](bugs/bug-ledger-lead-lagging-witness.md) | A distant witness never catches up with a busy log | Fixed |
+| [links 3](bugs/bug-links-3-outage-called-blocking.md) | A short outage gets a relay listed as blocked | Fixed |
+| [links 4](bugs/bug-links-4-proxy-detour-unused.md) | Two kinds of newcomer never use their proxy | Fixed |
+| [links 5](bugs/bug-links-5-stopped-library-keeps-folder.md) | The library's `stop` does not free its folder while another call waits | Fixed |
+| [links 6](bugs/bug-links-6-redeem-drops-relays.md) | `wallet redeem` with a stopped client drops the invitation's relays | Fixed |
+| [links 7](bugs/bug-links-7-join-ignores-second-link.md) | A join silently ignores a second link | Fixed |
+| [links 8](bugs/bug-links-8-invite-rewrites-settings.md) | `--invite` and `--network` rewrite a hand-kept `client.toml` | Fixed |
+| [links leads](bugs/bug-links-leads.md) | Detours during a join, paths and sizes in settings, and passes after a restart | Partly fixed |
+| [relays lead 5](bugs/bug-relays-lead-5-drain-cut-short.md) | A pause cuts a download before `drain_seconds` are over | Fixed |
+| [replays 2 and 3](bugs/bug-replays-2-3-dead-branch-again.md) | One witness's dead branch gets in before the others are heard | Fixed |
+| [stakes 1 and 2](bugs/bug-stakes-1-2-running-relay-lapses.md) | A sponsored relay that is still running is unbonded | Fixed |
 
 ## Old words
 

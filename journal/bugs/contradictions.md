@@ -8,7 +8,7 @@ Rewording is no fix, so a promise that a bug still breaks stays as it was, and n
 | C1 | Witnesses and a restore of every validator | **Code:** witnesses store each block before they cosign (known 1). Backups older than their copies still need a declared loss. |
 | C2 | Liars cannot choose a newcomer's relays | **Still broken** (J112) |
 | C3 | A flooder shuts nobody out | **Still broken** (J18, J90) |
-| C4 | Both halves of a swap, or neither | **Wording:** each side must be back by its deadline, as with any hash lock. **Still broken** by J58. |
+| C4 | Both halves of a swap, or neither | **Still broken** by J58, and for a side that is not back by its deadline, as with any hash lock (manual 1.22). |
 | C5 | No relay sees both address and destination | **Still broken** (J110). The steps for a restore and for backups now warn of it. |
 | C6 | An account never expires | **Wording:** unless it holds under 64 KiB |
 | C7 | The phrase is the whole wallet | **Wording:** it restores the credit, and the guide names the other files. |

@@ -466,10 +466,8 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | lanes 5 | A short name's lookup hides its full local name | Fixed: [entry](bug-device-7-unlisted-domains.md) |
 | stops 1 | `wallet collect` keeps a stopped client from starting for up to an epoch | Fixed: [entry](bug-stops-1-collect-locks-a-client-out.md) |
 | stops 2 | A stop cuts an upload whose site reads 250 bytes a second | Fixed: [entry](bug-stops-2-slow-upload-looks-stuck.md) |
-| lanes 2 | After two hops, `auto` resets a stream whose only first hop dies | Not a bug: resuming it directly is J92's leak ([entry](bug-lanes-2-fewer-hops-after-two.md)) |
-| lanes 3 | After two hops, `auto` is cut off beside funded channels | Fixed: [entry](bug-lanes-2-fewer-hops-after-two.md) |
 | lanes 2 | After two hops, `auto` resets a stream whose only first hop dies | No fix possible: resuming it directly is J92's leak ([entry](bug-lanes-2-fewer-hops-after-two.md)). Expected to fail: `after_two_hops_a_stream_under_default_hops_outlives_its_only_first_hop` |
-| lanes 3 | After two hops, `auto` is cut off beside funded channels | Partly fixed: [entry](bug-lanes-2-fewer-hops-after-two.md). Left: an empty wallet's last channels may go unused |
+| lanes 3 | After two hops, `auto` is cut off beside funded channels | Fixed: [entry](bug-lanes-2-fewer-hops-after-two.md) |
 | lanes 4 | One session shows a two-hop channel and a direct one | Fixed: [entry](bug-lanes-2-fewer-hops-after-two.md) |
 | keepers 4 | `verify` calls rows pruned if their only holder restarts | Fixed: [entry](bug-keepers-4-verify-calls-rows-pruned.md) |
 | upgrade lead 3 | Root cannot read a key from a pipe | Fixed: [entry](bug-upgrade-leads.md) |
