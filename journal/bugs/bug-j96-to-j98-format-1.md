@@ -6,7 +6,7 @@
 
 Fixed. The ledger's root for it is zero. We thought that only a transaction could mend that, since each era commits to the roots. But the newer epoch's summary names it, and the ledger does have that one's root. So validators and `verify` now follow the summaries back. No era vouches for such an epoch, so a request for one relay's row of it is still answered `Pruned`: its asker could not check the answer, and would try for ever.
 
-Tests: `two_epochs_in_a_row_that_an_upgrade_found_lost_are_taken_when_they_turn_up`, `two_epochs_that_the_upgrade_went_without_are_shown_and_verified_once_they_are_found`.
+Tests: `two_epochs_in_a_row_that_an_upgrade_found_lost_are_taken_when_they_turn_up`, `two_epochs_that_the_upgrade_went_without_are_shown_and_verified_once_they_are_found`. The second first failed under load: it started no relay or prober, so the validators rightly spent 60 of its 90 s waiting for them.
 
 ## J97: traffic stops while all nodes upgrade, and old epochs' JSON gains fields
 

@@ -170,7 +170,10 @@ fn upgraded_without(epochs: &[u64]) -> (Devnet, Expected, Vec<Node>) {
         command.args(["--accept-lost-epochs", "--totals-since", "3"]);
         json(command.current_dir(net.path(&validator.name)).output().unwrap());
     }
-    validators.iter().for_each(|validator| net.restart(validator));
+    // The new log waits a minute for bonded nodes that are away.
+    for node in [validators.clone(), net.all("relay"), net.all("prober")].concat() {
+        net.restart(&node);
+    }
     (net, expected, validators)
 }
 
