@@ -471,6 +471,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | lanes 4 | One session shows a two-hop channel and a direct one | Fixed: [entry](bug-lanes-2-fewer-hops-after-two.md) |
 | keepers 4 | `verify` calls rows pruned if their only holder restarts | Fixed: [entry](bug-keepers-4-verify-calls-rows-pruned.md) |
 | upgrade lead 3 | Root cannot read a key from a pipe | Fixed: [entry](bug-upgrade-leads.md) |
+| stakes 4 | Witnesses that a restart replaced give nothing back | Fixed: [entry](bug-owners-6-backups-before-a-restart.md) |
 | replays 1 | An export with no declared loss undoes a transfer | Fixed: [entry](bug-replays-1-export-guesses-unasked.md) |
 | owners leads 1, 5 | The history lists undone channels; advice on pay in a bond is wrong | Fixed: [entry](bug-owners-leads.md) |
 | owners leads 2, 6 | After a loss, sponsors are not told to repeat, and lost bytes are called in flight | Fixed: [entry](bug-owners-leads.md) |

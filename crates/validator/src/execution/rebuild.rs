@@ -17,7 +17,9 @@ use tollgate_engine::{BlockCopy, Founding, Replay, Watch};
 use tollgate_ledger::Ledger;
 use tollgate_platform::files::{self, FileError};
 use tollgate_protocol::rpc::{Reply, Response, RpcError};
-use tollgate_protocol::{Digest, Epoch, Network, ReturnedCopies, Signed, Version, WitnessId};
+use tollgate_protocol::{
+    Digest, Epoch, Network, ReturnedCopies, Signed, Version, WitnessId, Witnesses,
+};
 
 use crate::assembly::{newest_sound, resume_from};
 use crate::context::Context;
@@ -47,6 +49,8 @@ const TICK: Duration = Duration::from_secs(1);
 pub struct EndedLog {
     /// The first block that is lacking.
     wanted: Watch<Option<u64>>,
+    /// The lists of those who may have it.
+    witnesses: Watch<Vec<Witnesses>>,
     pieces: Pieces,
     returned: Watch<BTreeMap<WitnessId, Vec<Vec<u8>>>>,
 }
@@ -87,9 +91,7 @@ impl EndedLog {
         };
         let network = &context.network;
         let witness: WitnessId = signed.signer();
-        let origin = network.origin();
-        let last = network.number_of(origin.previous).and_then(|last| network.era_at(last));
-        if !last.into_iter().chain([origin]).any(|era| era.witnesses.contains(witness)) {
+        if !self.witnesses.read(|lists| lists.iter().any(|list| list.contains(witness))) {
             return Err(RpcError::Forbidden);
         }
         let piece = signed.verify(network.id()).ok().filter(|piece| piece.to == context.me);
@@ -192,13 +194,20 @@ impl Rebuild {
                 return Ok(());
             }
             let timeout = if has_all { CERTIFICATES_TIMEOUT } else { COPIES_TIMEOUT };
+            // Era 0 names none, and a restart may name others.
+            let witnesses = vec![
+                progress.replayer.head_state.appointed.clone().unwrap_or_default(),
+                self.ended.newest_era().witnesses.clone(),
+                context.network.origin().witnesses.clone(),
+            ];
+            let has_witnesses = witnesses.iter().any(|list| !list.is_empty());
+            validator.ended_log.witnesses.set(witnesses);
             let lacking = tip.height + 1;
             if validator.ended_log.wanted.update(|wanted| wanted.replace(lacking)) != Some(lacking)
                 || !context.engine.status().has_rejoined
             {
                 progress.lacking_since = context.now();
             }
-            let has_witnesses = !context.network.origin().witnesses.is_empty();
             if is_at_end || !has_witnesses || context.now() > progress.lacking_since + timeout {
                 let certify = self.keep_epochs(validator, &mut progress.replayer.carried, true);
                 context.host.within(COPIES_TIMEOUT, certify).await.transpose()?;
@@ -327,7 +336,8 @@ impl Rebuild {
             };
             let opened = context.host.compute(open).await;
             let (blocks, batches) = opened.ok_or("this disk lacks the key to its copies")?;
-            let max_faults = context.network.origin().witnesses.max_faults();
+            let max_faults =
+                ended_log.witnesses.get().iter().map(Witnesses::max_faults).max().unwrap_or(0);
             let need = Need { height, max_faults, has_heard_witnesses: true, now: context.now() };
             let blocks = returns.choose(witness, blocks, need);
             if blocks.iter().any(|copy| copy.identify().is_some()) {

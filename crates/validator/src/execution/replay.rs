@@ -27,12 +27,12 @@ pub struct Replayer {
     /// Each epoch that settles is added to it.
     pub carried: Carried,
     pub log: Replay,
+    pub head_state: HeadState,
     pub pledges: Pledges,
     /// The first block that may have run otherwise than it did, and the file that it lacked.
     pub first_guess: Option<(u64, Segment)>,
     network: Network,
     disk: Arc<dyn Disk>,
-    head_state: HeadState,
     idle: IdleFiles,
     /// Until their channels are closed.
     lost_runs: Vec<Segment>,

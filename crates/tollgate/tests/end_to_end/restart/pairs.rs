@@ -229,3 +229,18 @@ fn backups_from_before_a_restart_lose_none_of_the_notes_that_witnesses_have() {
     use_notes(&mut operators.net);
     operators.pay();
 }
+
+#[test]
+fn witnesses_that_a_restart_has_dropped_still_give_back_the_old_log() {
+    let mut operators = Operators::new("4");
+    operators.pay();
+    operators.back_up();
+    let validator = operators.net.all("validator").remove(0);
+    let epoch = validator.read("/v1/status")["epoch"].as_u64().unwrap() + 1;
+    wait("later epochs", || (validator.settled() > Some(epoch)).then_some(()));
+    operators.witnesses = Witnesses::default();
+    operators.carry_out(Restart);
+    operators.reboot("validator", restore);
+    let file = validator.data.join(format!("epochs/{epoch}"));
+    wait("that epoch's file", || file.exists().then_some(()));
+}
