@@ -9,5 +9,5 @@
 - **Tests.** `backups_from_before_a_restart_lose_none_of_the_epochs_that_witnesses_have`, `backups_from_before_a_restart_lose_none_of_the_notes_that_witnesses_have`.
 - **Cost.** One new request, which a restarted network's witnesses send each validator every 2 s. During the replay a validator holds two ledgers. Each log's folder gains a copy of its founding file.
 - **Rejected, and wrong guesses.** Putting the files in `handover.bin` would take the whole history, since nobody knows how old a later restore's backup will be. We thought that the replay needed an offline command, and that every backup has a snapshot to start from. The first test's had none, and by then the configuration names the new founding file. The new log also prunes the old snapshot's files of notes, so the replay keeps hard links to them.
-- **stakes 4.** An outside test then found that a restart in era 0 with other witnesses did not heal. We took copies only from witnesses that an era names, and era 0 names none. Those appointed on the old log now count too: `witnesses_that_a_restart_has_dropped_still_give_back_the_old_log`.
-- **Limits.** A validator with an empty disk can answer 410 for those epochs until a peer has replayed them. A backup of c20f3a7e's needs a snapshot. c20f3a7e put no epochs' certificates in its copies, so the new committee certifies those epochs again, with the same roots. It reaches back over one restart, and as far as witnesses keep copies, of which they prune the old log's first. After 10 minutes with no block it logs an error, and the validator goes on without those epochs, which `verify` then reports.
+- **stakes 4.** An outside test then found that a restart in era 0 with other witnesses did not heal. We took copies only from witnesses that an era names, and era 0 names none. Those appointed on the old log now count too: `witnesses_that_a_restart_has_dropped_still_give_back_the_old_log`. And an empty validator answered 410 while its peers replayed, since they told it that they lacked those epochs. They no longer do: `an_empty_validator_calls_no_epoch_pruned_that_its_peers_are_replaying`.
+- **Limits.** A backup of c20f3a7e's needs a snapshot. c20f3a7e put no epochs' certificates in its copies, so the new committee certifies those epochs again, with the same roots. It reaches back over one restart, and as far as witnesses keep copies, of which they prune the old log's first. After 10 minutes with no block it logs an error, and the validator goes on without those epochs, which `verify` then reports.

@@ -166,7 +166,7 @@ async fn serve(validator: &Validator, want: Fetch) -> Option<Vec<u8>> {
         Fetch::Summaries { first, count } => {
             Some(codec::encode(&validator.archive.summaries(first, count)))
         }
-        Fetch::Holdings => Some(codec::encode(&validator.archive.holdings())),
+        Fetch::Holdings => Some(codec::encode(&validator.archive.serve_holdings().await)),
         Fetch::Nullifiers { span, offset } => validator.nullifiers.serve(span, offset).await,
         Fetch::NullifierPage { span, page } => validator.nullifiers.serve_page(span, page).await,
     }

@@ -29,6 +29,7 @@ use tollgate_protocol::{
 use self::backfill::Age;
 use self::index::Index;
 use crate::context::Context;
+use crate::execution::rebuild;
 use crate::storage::epoch::Settled;
 use crate::storage::epoch_files::{self, EpochFiles, Summary};
 use crate::sync::peers::Peers;
@@ -298,6 +299,14 @@ impl Archive {
             own.or_else(|| self.returned_certificate(epoch))
         };
         epochs.filter_map(find).collect()
+    }
+
+    /// Answers [`Fetch::Holdings`]. During a [`rebuild`] it says of no epoch that it lacks it, so that peers wait.
+    pub async fn serve_holdings(&self) -> Holdings {
+        let is_rebuilding = self.context.network.origin().restart.is_some()
+            && self.on_disk(|files| files.disk.exists(&rebuild::workspace(files.network))).await;
+        let holdings = self.holdings();
+        if is_rebuilding { Holdings { end: Epoch(0), ..holdings } } else { holdings }
     }
 
     pub fn holdings(&self) -> Holdings {

@@ -193,6 +193,18 @@ fn a_restart_from_the_true_disk_ends_a_fork_that_the_relay_has_followed() {
 
 #[test]
 fn backups_from_before_a_restart_lose_none_of_the_epochs_that_witnesses_have() {
+    lose_no_epoch_from_before_a_restart(restore);
+}
+
+#[test]
+fn an_empty_validator_calls_no_epoch_pruned_that_its_peers_are_replaying() {
+    lose_no_epoch_from_before_a_restart(|validator| match validator.name.as_str() {
+        "validator-1" => fs::remove_dir_all(&validator.data).unwrap(),
+        _ => restore(validator),
+    });
+}
+
+fn lose_no_epoch_from_before_a_restart(restore: impl Fn(&Node)) {
     let mut operators = Operators::new("4");
     operators.back_up();
     operators.pay();
