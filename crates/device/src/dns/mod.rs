@@ -100,6 +100,7 @@ impl Dns {
             Verdict::StandIn => {
                 // A stand-in would end a search before it came to the site's own name.
                 if scope::may_be_early_search(&name, &Lookups::read())
+                    && !self.resolvers.settings.bypass.iter().any(|rule| rule.names(&name))
                     && self.is_denied_abroad(message, transport).await
                 {
                     return reply(RCODE::NameError, None);

@@ -395,6 +395,9 @@ many_dots() {
   done
   user getent ahostsv4 api.dev.fritz.box. | grep '^198.19' >/dev/null
   fails grep 'absent\|^.nas' resolver.log
+  echo 'search domestic.example' >>resolv.conf
+  is_direct db.floor2.domestic.example.
+  fails grep floor2 abroad.log
 }
 
 saved_firewall() {
