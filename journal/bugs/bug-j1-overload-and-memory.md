@@ -11,4 +11,4 @@
 | 4,000 users and 80 relays, for 48 epochs | 0.18 GiB at epoch 7, 0.19 at 19, and 0.20 from 39 to 47. |
 
 - **What that shows.** At this size, overload ends with its cause. The first run's `payout_wait_max_s` was 211, which is not traced. Memory still crept by about 0.5 MiB an epoch, and the run is too small to tell a leak from caches that fill.
-- **Tests.** None, since neither has been reproduced at a size that a test can run.
+- **Tests.** `overload_ends_with_its_cause_though_callers_give_up_and_ask_again_throughout` passes: answers fall below a tenth while validators are starved, and are back a minute later. It models only the cost of messages, and not the ledger's thread. No test is expected to fail, since neither fault has been reproduced at a size that a test can run.

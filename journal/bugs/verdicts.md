@@ -228,7 +228,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | relays 3 | Saving a nearly spent quota freezes a busy relay's users | Fixed: [entry](bug-relays-3-lower-limit-freezes-users.md) |
 | owners lead 4 | Probers blame healthy relays in a restart's epoch | Fixed: [entry](bug-operator-13-restart-withholds-scores.md) |
 | core leads | Votes and resignations are miscounted as the committee shrinks | Fixed: [entry](bug-core-leads-shrinking-committee.md) |
-| J1 | Five times the target load overloads the ledger, with no recovery | Open ([entry](bug-j1-overload-and-memory.md)) |
+| J1 | Five times the target load overloads the ledger, with no recovery | Open, not reproduced on one machine ([entry](bug-j1-overload-and-memory.md)). Passes: `overload_ends_with_its_cause_though_callers_give_up_and_ask_again_throughout` |
 | J2 | Witnesses keep only small blocks | Same as known 1 |
 | J3 | Old disks begin a second log | Same as known 2 |
 | J4 | With no witnesses, the real log is not revived once relays follow a fork | No fix possible: both logs then have certified payments, so operators must give one up. That remedy is now tested ([entry](bug-n148-fork-adopted.md)) |
@@ -237,7 +237,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | J7 | A validator's memory was never seen to level off | Partly fixed: [entry](bug-j7-j9-memory.md). Left: J9, and no long run at Driftway's size. Expected to fail: `old_summaries_leave_the_memory` |
 | J8 | Free withdrawals grow the permanent record | Open ([entry](bug-n168-notes-are-kept-for-ever.md)). Expected to fail: `nobody_adds_to_the_permanent_record_for_free` |
 | J9 | Memos, batches and summaries stay in memory for ever | Open ([entry](bug-j7-j9-memory.md)). Expected to fail: `old_summaries_leave_the_memory` |
-| J10 | One unexplained halt after a freeze | Open |
+| J10 | One unexplained halt after a freeze | Open, not reproduced ([entry](bug-j10-j25-j103-not-reproduced.md)). Passes: `receipts_are_saved_and_epochs_settle_after_every_freeze_of_all_validators` |
 | J11 | Two lying validators make a relay's pay an epoch late | Open ([entry](bug-j11-j12-late-claims.md)). Expected to fail: `claims_reach_an_honest_validator_within_the_grace_though_the_first_two_sit_on_them` |
 | J12 | Claims have no priority on a full link | Open ([entry](bug-j11-j12-late-claims.md)). Expected to fail: `claims_cross_a_crowded_link_that_has_just_shrunk` |
 | J13 | Payouts miss 2.5 s under overload, liars or slow disks | Open ([entry](bug-j13-late-payouts.md)). Expected to fail: `relays_are_paid_within_five_seconds_though_every_disk_is_slow` |
@@ -252,7 +252,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | J22 | Wrong clocks leave the ledger's time wrong | Fixed: [entry](bug-j20-to-j24-halts-and-clocks.md) |
 | J23 | A backfill gives up an epoch whose holder is away | Fixed: [entry](bug-j20-to-j24-halts-and-clocks.md) |
 | J24 | A start reads every idle channel before some blocks can run | Partly fixed: [entry](bug-j24-start-reads-idle-channels.md). Left: reads of idle channels are priced as if in memory. Expected to fail: `a_question_about_idle_channels_may_be_charged_for_their_pages` |
-| J25 | Unexplained alarms on starved cores | Open |
+| J25 | Unexplained alarms on starved cores | Open, not reproduced ([entry](bug-j10-j25-j103-not-reproduced.md)). Seed 7102 now holds on starved cores |
 | J26 | Probers with too little bandwidth void every census | Open ([entry](bug-n43-inflated-scores.md)). Expected to fail: `identities_in_different_prefixes_on_one_link_together_score_only_that_link` |
 | J27 | A ring keeps rented figures by voiding censuses | Open ([entry](bug-n270-rented-figures-last.md)). Expected to fail: `a_ring_that_rents_links_for_one_census_loses_their_figures_in_the_next_two` |
 | J28 | A minority of the probers' stake can void every census | Open ([entry](bug-j28-rings-of-probers.md)). Expected to fail: `probers_with_under_a_third_of_the_stake_cannot_void_every_census` |
@@ -334,7 +334,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | J100 | A relay does not notice that a firewall closed its port | Fixed: [entry](bug-j100-closed-port.md) |
 | J101 | A restored relay can bring back a retired secret | Open ([entry](bug-n104-restored-relay-loses-its-secret.md)). Expected to fail: `a_rotation_is_not_undone_though_only_a_silent_validator_heard_of_it` |
 | J102 | A large genesis uses up the validators' allowance | Partly fixed: [entry](bug-j102-large-genesis.md). Left: networks founded with over 52,000 accounts. Expected to fail: `newcomers_get_a_longer_genesis_that_an_earlier_release_founded` |
-| J103 | The default rate limits are untried with 40,000 relays | Open |
+| J103 | The default rate limits are untried with 40,000 relays | Open for the limit on a port's time ([entry](bug-j10-j25-j103-not-reproduced.md)). Passes: `forty_thousand_relays_bond_within_five_minutes_on_four_validators_default_allowances` |
 | J104 | New limits restart a relay, and cut long streams | Fixed: [entry](bug-j104-new-limits-cut-streams.md) |
 | J105 | A relay that favours probes inflates its score | Open ([entry](bug-n43-inflated-scores.md)). Expected to fail: `a_relay_that_favours_probes_scores_only_what_it_offers_users`, `a_fast_link_on_call_scores_within_a_quarter_of_the_mean_link` |
 | J106 | An exit is paid for junk, and for uploads that it drops | Open ([entry](bug-n44-junk-and-dropped-uploads.md)). Expected to fail: `junk_that_an_application_reads_is_not_paid_for`, `an_upload_that_an_exit_acknowledges_and_drops_is_not_paid_for` |
