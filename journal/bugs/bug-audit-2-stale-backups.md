@@ -8,3 +8,4 @@
 - **Fix.** Every member counts that has no snapshot beyond this validator's height. The stranded one with the latest disk sees all the others so, and goes first.
 - **Tests.** `two_backups_of_different_ages_bring_back_two_that_predate_the_witnesses_copies`.
 - **Cost.** Ledger 4's, for those disks too.
+- **Wrong guesses.** Our first test passed without the fix, since its log was too short to have been pruned.

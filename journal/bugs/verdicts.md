@@ -457,6 +457,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | heals 4 | A stale high-water mark vouches for an old disk | Fixed: [entry](bug-known-2-no-witnesses-fork.md) |
 | heals 5 | A heal from one witness is four times slower | Fixed: [entry](bug-ledger-3-dead-branch.md) |
 | heals 6 | After root's validator is killed, the folder's owner cannot start it | Fixed: [entry](bug-heals-6-roots-kill.md) |
+| late witness | A witness that is ahead returns just as restored validators first vote | Open ([entry](bug-late-witness-at-first-vote.md)). Expected to fail: `a_witness_that_is_ahead_may_return_just_as_restored_validators_first_vote` |
 | replays 2 | New witnesses let a dead branch in | Fixed: [entry](bug-replays-2-3-dead-branch-again.md) |
 | replays 3 | A dead branch overtakes late witnesses | Fixed: [entry](bug-replays-2-3-dead-branch-again.md) |
 | keepers 1 | `backfilling` is false while an absent member has the rows | Fixed: [entry](bug-keepers-1-backfilling-too-early.md) |

@@ -507,21 +507,25 @@ fn no_era_begins_without_cosignatures_while_operators_name_different_witnesses()
 
 #[test]
 fn two_backups_of_different_ages_bring_back_two_empty_disks_in_a_later_era() {
-    bring_back_two(|_| Image::default());
+    bring_back_two(1, |_| Image::default());
 }
 
 #[test]
 fn two_backups_of_different_ages_bring_back_two_that_predate_the_witnesses_copies() {
-    bring_back_two(|site| site.machine.image());
+    bring_back_two(2, |site| site.machine.image());
 }
 
-fn bring_back_two(old_disk: fn(&Site) -> Image) {
+/// The recent backups are from this era, and are restored in the next.
+fn bring_back_two(era: u64, old_disk: fn(&Site) -> Image) {
     Simulation::run(0, async |simulation| {
         let all = witnesses([0, 1, 2, 3]);
         let cluster = short_eras(&simulation, ids(&all));
         let story = async {
-            reach(&cluster, &cluster.hosts, 1).await;
+            simulation.wait(Duration::from_secs(8)).await;
             let old_disks = Vec::from_iter(cluster.hosts[2..].iter().map(old_disk));
+            for era in 1..=era {
+                reach(&cluster, &cluster.hosts, era).await;
+            }
             simulation.wait(Duration::from_secs(15)).await;
             all.iter().for_each(|witness| witness.journal.borrow_mut().clear());
             let mut images = Vec::new();
@@ -529,7 +533,7 @@ fn bring_back_two(old_disk: fn(&Site) -> Image) {
                 simulation.wait(Duration::from_secs(15)).await;
                 images.push(site.machine.image());
             }
-            reach(&cluster, &cluster.hosts, 2).await;
+            reach(&cluster, &cluster.hosts, era + 1).await;
             simulation.wait(Duration::from_secs(3)).await;
             let height = cluster.hosts[0].status().cosigned_height;
             images.extend(old_disks);
@@ -545,7 +549,7 @@ fn bring_back_two(old_disk: fn(&Site) -> Image) {
                 let have_healed = || pair.iter().all(|site| site.status().height >= height);
                 simulation.expect("the last block", 11 * IN_CALM, have_healed).await;
             }
-            reach(&cluster, &cluster.hosts, 2).await;
+            reach(&cluster, &cluster.hosts, era + 1).await;
         };
         witnessed(&cluster, &all, story).await;
     });

@@ -140,6 +140,29 @@ fn blocks_that_one_restore_has_dropped_do_not_overtake_the_copies_of_late_witnes
     restore_twice(&[], 300);
 }
 
+/// Open: journal/bugs/bug-late-witness-at-first-vote.md.
+#[test]
+#[should_panic(expected = "does not follow the snapshot")]
+fn a_witness_that_is_ahead_may_return_just_as_restored_validators_first_vote() {
+    crate::restores::with_witnesses(async |cluster, clients, all| {
+        back_up(cluster, clients).await;
+        let images = Vec::from_iter(cluster.hosts.iter().map(|site| site.machine.image()));
+        all[1..].iter().for_each(|witness| witness.is_down.set(true));
+        cluster.simulation.wait(Duration::from_secs(3)).await;
+        all[0].is_down.set(true);
+        restore(cluster, images);
+        all[1..].iter().for_each(|witness| witness.is_down.set(false));
+        call_until_they_vote(cluster, &cluster.hosts).await;
+        // They can finish no block before it is heard.
+        let machines = cluster.simulation.machines();
+        cluster.simulation.partition(&machines[..2], &machines[2..]);
+        all[0].is_down.set(false);
+        cluster.simulation.wait(Duration::from_secs(2)).await;
+        cluster.simulation.heal();
+        assert_nothing_is_lost(cluster, clients, &cluster.hosts).await;
+    });
+}
+
 /// Between the restores, a `later_list` is appointed unless it is empty. At the second, the witnesses that have the
 /// true blocks are late, and then so far away.
 fn restore_twice(later_list: &[usize], delay_ms: u64) {
@@ -148,13 +171,20 @@ fn restore_twice(later_list: &[usize], delay_ms: u64) {
         let set_down =
             |some: &[Witness], is_down| some.iter().for_each(|it| it.is_down.set(is_down));
         let (ahead, others) = all.split_at(1);
-        let images = back_up(cluster, clients).await;
+        let mut images = back_up(cluster, clients).await;
+        if delay_ms > 0 {
+            // So the first copies to be given back reach into the dropped blocks.
+            images = cluster.hosts.iter().map(|site| site.machine.image()).collect();
+        }
         set_down(others, true);
         wait(3).await;
         set_down(ahead, true);
         restore(cluster, images.clone());
         set_down(others, false);
         call_until_they_vote(cluster, &cluster.hosts).await;
+        if delay_ms > 0 {
+            wait(3).await;
+        }
         set_down(ahead, false);
         assert_nothing_is_lost(cluster, clients, &cluster.hosts).await;
         if !later_list.is_empty() {
