@@ -11,5 +11,6 @@
 - **Rejected.** Refusing every local name of several labels, which home servers use. Asking the router for `geek.lan` first (RFC 9156): some deny a name that only has children.
 - **A third fix.** With `ndots` above 1, the search comes before the bare name. No site then loaded under a public search domain: `site.org.fritz.box` got a fake IP, which ended the search. Such a name is now first asked through an exit, for up to 4 s, and is denied if it is denied there: `a_search_that_comes_before_the_bare_name_finds_the_site_and_keeps_it_from_the_router`.
 - **joins 1.** That lookup first took bypassed names through the exit too, where an intranet's are denied. They are now exempt, so a search domain that is bypassed still ends such a search.
+- **joins 3.** Some zones answer a missing name with no error and no record (RFC 9824). That now counts as a denial too, if both `A` and `AAAA` get it.
 - **Two attempts that were undone,** once an outside test had broken them. Denying such names outright lost `api.dev.acme.com` (ports 1). Asking the router for `geek.lan` before `news.geek.lan` lost local names whose parents it denies or forwards (ports 2), and did nothing against one that claims every name.
 - **What is left.** With `ndots` above 1, a name under a top-level domain that no list has looks like `films.nas.lan`, and is asked locally. Expected to fail: `a_sites_name_under_an_unknown_top_level_domain_is_not_asked_directly`.

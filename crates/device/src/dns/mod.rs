@@ -101,9 +101,9 @@ impl Dns {
                 // A stand-in would end a search before it came to the site's own name.
                 if scope::may_be_early_search(&name, &Lookups::read())
                     && !self.resolvers.settings.bypass.iter().any(|rule| rule.names(&name))
-                    && self.is_denied_abroad(message, transport).await
+                    && let Some(code) = self.denial_abroad(&query, transport).await
                 {
-                    return reply(RCODE::NameError, None);
+                    return reply(code, None);
                 }
                 let address = self.client.stand_ins().address_of(&name);
                 address.and_then(|address| reply(RCODE::NoError, Some(RData::A(address.into()))))
@@ -174,12 +174,20 @@ impl Dns {
         Scope::of(name, &Lookups::read().search, &self.resolvers.settings.bypass)
     }
 
-    async fn is_denied_abroad(&self, query: &[u8], transport: Transport) -> bool {
-        let answer = timeout(SEARCH_TIMEOUT, self.ask_exit(query, transport)).await.ok().flatten();
-        matches!(
-            answer.as_deref().map(simple_dns::header_buffer::rcode),
-            Some(Ok(RCODE::NameError))
-        )
+    /// The code with which the resolver behind an exit says that a name has no address in either family.
+    async fn denial_abroad(&self, query: &Packet<'_>, transport: Transport) -> Option<RCODE> {
+        let denial = async |kind: TYPE| {
+            let mut query = query.clone();
+            query.questions.first_mut()?.qtype = kind.into();
+            let query = query.build_bytes_vec().ok()?;
+            let answer = timeout(SEARCH_TIMEOUT, self.ask_exit(&query, transport)).await.ok()??;
+            let answer = Packet::parse(&answer).ok()?;
+            let code = answer.rcode();
+            (code == RCODE::NameError || code == RCODE::NoError && answer.answers.is_empty())
+                .then_some(code)
+        };
+        let (ipv4, ipv6) = tokio::join!(denial(TYPE::A), denial(TYPE::AAAA));
+        ipv4.filter(|&code| code == RCODE::NameError || ipv6.is_some())
     }
 
     async fn ask_exit(&self, query: &[u8], transport: Transport) -> Option<Vec<u8>> {

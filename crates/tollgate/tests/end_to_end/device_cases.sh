@@ -391,6 +391,7 @@ many_dots() {
   for domain in lan fritz.box; do
     printf 'nameserver 192.168.3.1\nsearch %s\noptions ndots:3\n' $domain >resolv.conf
     user getent ahostsv4 absent.example | grep '^198.19.* absent.example$' >/dev/null
+    user getent ahostsv4 empty.example | grep '^198.19.* empty.example$' >/dev/null
     user getent ahostsv4 films.nas | grep "^$domestic" >/dev/null
   done
   user getent ahostsv4 api.dev.fritz.box. | grep '^198.19' >/dev/null

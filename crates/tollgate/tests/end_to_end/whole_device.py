@@ -93,13 +93,14 @@ def serve(*addresses):
 
 
 def resolve(own, answer):
-    """Logs each name, and gives the same address for all that lack the label `absent`."""
+    """Logs each name, and gives one address for all with no label `absent` or `empty`."""
 
     def reply(query):
         name = query[12 : query.index(0, 12)]
         print(bytes(byte if byte > 32 else ord(".") for byte in name).decode(), flush=True)
-        if b"\6absent" in name:
-            return query[:2] + struct.pack(">5H", 0x8183, 1, 0, 0, 0) + query[12 : 17 + len(name)]
+        if b"\6absent" in name or b"\5empty" in name:
+            flags = 0x8183 if b"\6absent" in name else 0x8180
+            return query[:2] + struct.pack(">5H", flags, 1, 0, 0, 0) + query[12 : 17 + len(name)]
         header = query[:2] + struct.pack(">5H", 0x8180, 1, 1, 0, 0)
         record = struct.pack(">3HIH", 0xC00C, 1, 1, 5, 4) + socket.inet_aton(answer)
         return header + query[12 : 17 + len(name)] + record
