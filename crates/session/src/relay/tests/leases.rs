@@ -203,3 +203,15 @@ proptest! {
         prop_assert_eq!(world.claimed(), world.devices.iter().map(|device| device.taken).sum());
     }
 }
+
+#[test]
+fn copies_that_take_turns_spend_a_deposit_which_lost_debt_has_taken_up() {
+    let mut world = World::new();
+    world.terms.deposit = ByteCount(500_000);
+    world.connect();
+    let first = world.devices[0].id;
+    world.relay.handle_carried(first, Direction::Down(9), world.terms.deposit);
+    world.relay.handle_stream_end(first, 9);
+    world.connect();
+    assert_eq!(world.run(20).iter().sum::<u64>(), 500_000);
+}
