@@ -101,8 +101,9 @@ impl Store {
     }
 
     /// If only earlier releases have used a folder, the account's next nonce as they last saw it. The first kept none.
+    /// A folder that was restored from the phrase vouches for no nonce.
     pub fn inherited_nonce(folder: &Path) -> Option<u64> {
-        if Totals::path(folder).exists() {
+        if Totals::path(folder).exists() || Self::is_restored(folder) {
             return None;
         }
         let record = Self::read(folder).ok()??;

@@ -344,3 +344,32 @@ async fn a_restored_relay_asks_before_it_pays_an_id_on_a_ledger_without_names() 
     world.command(Fate::Answered, rent(AMOUNT)).await.ok();
     assert_eq!(world.times_paid(FRIEND), 1, "it was paid again, unasked");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_phrase_that_an_earlier_release_restored_asks_before_it_pays_an_id() {
+    pay_after_an_earlier_releases_restore(true).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it was paid again, unasked")]
+async fn a_backup_that_an_earlier_release_has_run_on_asks_before_it_pays_an_id() {
+    pay_after_an_earlier_releases_restore(false).await;
+}
+
+async fn pay_after_an_earlier_releases_restore(is_from_phrase: bool) {
+    let world = World::without_names();
+    let data = world.folder.path().join("data");
+    world.command(Fate::Answered, rent(AMOUNT)).await.unwrap();
+    if is_from_phrase {
+        Wallet::restore_later(&data).unwrap();
+    }
+    let (wallet, owner) = world.start_owner(Fate::Answered).await;
+    wallet.refresh().await.unwrap();
+    wallet.stop().await.unwrap();
+    drop((wallet, owner));
+    world.restore(&[]);
+    std::fs::remove_file(data.join("totals")).unwrap();
+    let (wallet, _owner) = world.start_owner(Fate::Answered).await;
+    wallet.payment(RequestId::named("rent")).send(FRIEND, AMOUNT, Origin::KeepsId).await.ok();
+    assert_eq!(world.times_paid(FRIEND), 1, "it was paid again, unasked");
+}
