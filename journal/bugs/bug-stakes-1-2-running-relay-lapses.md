@@ -8,3 +8,4 @@
 - **Fix.** A relay with pay held never lapses. Registering counts as a sign of life, and a sponsored relay registers again every `hold_epochs`, resting or not.
 - **Tests.** `a_sponsored_relay_loses_no_held_pay_however_long_its_score_is_withheld`, `a_running_relay_keeps_its_loan_though_it_rests_or_has_no_score_for_weeks`.
 - **Cost.** One transaction a week. A relay that vanishes with pay held, or that only keeps registering, keeps its sponsor's stake locked.
+- **Our first fix missed a case** (branches 3, from another outside test). A relay that rested through a restart of the network had no valid certificate of its prefix, and so never registered. It now gets a new one, and the second test covers that.

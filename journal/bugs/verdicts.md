@@ -281,6 +281,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | J51 | Timing links an account to its purses | Open ([entry](bug-j50-purses-link.md)). Expected to fail: `a_first_look_at_the_balance_does_not_ask_about_the_account_and_a_purse_together` |
 | J52 | Two hops exceed the allowance of fees | Partly fixed: [entry](bug-j52-extra-passes.md). Left: a liar who is the only route wastes a pass every 3 epochs. Expected to fail: `a_liar_who_denies_passes_for_hours_costs_the_wallet_nothing` |
 | J53 | A sponsor cannot call back a vanished relay's stake | Partly fixed: [entry](bug-j53-vanished-relays-stake.md). Expected to fail: `a_sponsor_gets_back_the_stake_of_a_relay_that_has_vanished_with_pay_held` |
+| branches 3 | A sponsored relay that rests through a restart is unbonded | Fixed: [entry](bug-stakes-1-2-running-relay-lapses.md) |
 | stakes 1, 2 | A sponsored relay that is still running is unbonded | Fixed: [entry](bug-stakes-1-2-running-relay-lapses.md) |
 | J54 | Campaigns misread titles, miscount and buy passes again | Open: passes that were on their way are bought again after 6 epochs ([entry](bug-wallet-7-no-relay-costs-credit.md)). No fix possible for a title among labels; the rest is fixed. Expected to fail: `invitations_that_are_resumed_after_hours_pay_for_each_pass_once` |
 | J55 | A damaged link beside a whole one is ignored; `redeem` drops relays | Fixed: [entry](bug-field-link-within-a-message.md) |

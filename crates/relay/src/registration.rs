@@ -240,10 +240,19 @@ impl Registrar {
         account.bonds.iter().find(|bond| bond.lent > Amount::ZERO && bond.returns.is_none())?;
         *renewed = renewed.or(registered.and(Some(tip.epoch)));
         if renewed.is_none_or(|last| last.0.abs_diff(tip.epoch.0) >= params.hold_epochs) {
-            let (claim, tag) = registered.or_else(|| {
-                let certificate = held_certificate(host, listing.ip_prefix)?;
-                Some((host.config.claim_within_quota(params), certificate.tag()))
-            })?;
+            let (claim, tag) = if let Some(registered) = *registered {
+                registered
+            } else {
+                // A restart of the network voids the certificate that it had.
+                let certificate = match held_certificate(host, listing.ip_prefix) {
+                    Some(held) => held,
+                    None => {
+                        listing.observe(host).await.ok()?;
+                        certify(host, listing.ip_prefix).await.ok()?
+                    }
+                };
+                (host.config.claim_within_quota(params), certificate.tag())
+            };
             register(host, registration, claim, tag, false).await.ok()?;
             *renewed = Some(tip.epoch);
         }
