@@ -1,6 +1,6 @@
 # heals 6: after root's validator is killed, the folder's owner cannot start it
 
-**Fixed.**
+**Partly fixed.**
 
 - **Found by** an outside test.
 - **How it showed.** The owner's start failed, and blamed the disk.
@@ -9,3 +9,4 @@
 - **Tests.** `what_root_writes_is_its_owners_again_after_a_kill`. As an expected failure it looked only at the folder's owner, right after the kill, when no process is left to change that. It now starts as the owner, and checks the files and their content too.
 - **Cost.** The original stays in `data/engine.root-…` until root deletes it. If root's umask hides its files, the start fails, and says to run `chown`.
 - **Rejected.** Having root become the owner, which cannot enter systemd's `/var/lib/private`. A second process to give the folders back, which a power cut kills too.
+- **What is left (branches 4).** If the folder's group is not the owner's, she cannot read it, and is told to run `chown`. Letting everyone read it was rejected, since the folder above may be open. Expected to fail: `what_root_writes_is_its_owners_again_after_a_kill_though_the_group_is_roots`.

@@ -131,14 +131,26 @@ fn give_back(folder: &Path, (user, group): (u32, u32)) -> io::Result<()> {
     chown(folder, Some(user), Some(group))
 }
 
-#[cfg(all(test, target_os = "linux"))]
+#[cfg(test)]
+#[cfg(target_os = "linux")]
 mod tests {
     use super::*;
 
     #[test]
     fn what_root_writes_is_its_owners_again_after_a_kill() {
+        start_after_roots_kill(65534);
+    }
+
+    /// Open: journal/bugs/bug-heals-6-roots-kill.md.
+    #[test]
+    #[should_panic(expected = "chown -R")]
+    fn what_root_writes_is_its_owners_again_after_a_kill_though_the_group_is_roots() {
+        start_after_roots_kill(0);
+    }
+
+    fn start_after_roots_kill(group: u32) {
         let folder = tempfile::tempdir().unwrap();
-        chown(folder.path(), Some(65534), Some(65534)).expect("this test needs root");
+        chown(folder.path(), Some(65534), Some(group)).expect("this test needs root");
         let engine = folder.path().join("engine");
         std::mem::forget(ReservedFolder::take(&engine).unwrap());
         let votes = engine.join("log/votes");
@@ -148,9 +160,9 @@ mod tests {
             rustix::thread::set_thread_groups(&[]).unwrap();
             rustix::thread::set_thread_gid(rustix::fs::Gid::from_raw(65534)).unwrap();
             rustix::thread::set_thread_uid(rustix::fs::Uid::from_raw(65534)).unwrap();
-            ReservedFolder::take(&engine).unwrap();
+            ReservedFolder::take(&engine).map_err(|error| error.to_string())
         };
-        std::thread::scope(|scope| scope.spawn(start_as_owner).join().unwrap());
+        std::thread::scope(|scope| scope.spawn(start_as_owner).join().unwrap()).unwrap();
         for path in [&engine, &votes] {
             assert_eq!(fs::metadata(path).unwrap().uid(), 65534, "its owner is locked out");
         }
