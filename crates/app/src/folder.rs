@@ -61,11 +61,12 @@ impl Home {
             files::create_folder(&folder)?;
             return Ok(tollgate_config::save_changes(&path, &Config { invite, ..config }, "")?);
         }
+        let rewrite = if invite.is_some() { files::rewrite_secret } else { files::rewrite };
         let mut changes = Vec::from_iter(invite.map(|link| ("invite", Some(link.to_string()))));
         if let Some(file) = config.network.filter(|_| self.network.is_some()) {
             changes.push(("network", Some(file.to_str().context("its path is not UTF-8")?.into())));
         }
-        Ok(files::rewrite(&path, tollgate_config::edited(&path, changes)?.as_bytes())?)
+        Ok(rewrite(&path, tollgate_config::edited(&path, changes)?.as_bytes())?)
     }
 
     /// The relay or prober that is set up in the current folder, unless a flag names other files.
@@ -164,5 +165,20 @@ mod tests {
         assert!(
             tollgate_config::load::<Endpoint>(&path).unwrap_err().to_string().contains("seeds")
         );
+    }
+
+    #[cfg(unix)]
+    #[tokio::test]
+    async fn a_file_that_a_user_wrote_becomes_private_once_it_has_an_invitation() {
+        use std::os::unix::fs::PermissionsExt;
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join(FILE);
+        std::fs::write(&path, "# mine\n").unwrap();
+        std::fs::set_permissions(&path, PermissionsExt::from_mode(0o644)).unwrap();
+        let chain =
+            tollgate_testkit::Chain::start(tollgate_protocol::Params::for_epoch_ms(60_000), &[]);
+        let home = Home { dir: Some(folder.path().into()), config: None, network: None };
+        home.remember(Some(Invitation::to(chain.network(), Vec::new(), Vec::new()))).unwrap();
+        assert!(files::read_secret(&path).unwrap().contains("# mine"));
     }
 }

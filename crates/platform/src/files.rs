@@ -109,15 +109,30 @@ pub fn write(path: &Path, content: &[u8]) -> Result<(), FileError> {
 ///
 /// A file that is a mount point, as in a container, cannot be replaced. It is overwritten, which a power cut can spoil.
 pub fn rewrite(path: &Path, content: &[u8]) -> Result<(), FileError> {
+    rewrite_as(path, content, false)
+}
+
+/// The same, but the file becomes its owner's alone.
+pub fn rewrite_secret(path: &Path, content: &[u8]) -> Result<(), FileError> {
+    rewrite_as(path, content, true)
+}
+
+fn rewrite_as(path: &Path, content: &[u8], is_secret: bool) -> Result<(), FileError> {
     let old = pin(path).map_err(FileError::at(path))?;
     let target = if path.is_symlink() { old.path.canonicalize() } else { Ok(path.to_owned()) };
     let target = target.map_err(FileError::at(path))?;
     let replaced = write_with(&target, |file| {
-        file.set_permissions(fs::metadata(&old.path)?.permissions())?;
+        if !is_secret {
+            file.set_permissions(fs::metadata(&old.path)?.permissions())?;
+        }
         file.write_all(content)
     });
     let overwrite = || {
         let mut file = File::options().write(true).open(&old.path)?;
+        if is_secret {
+            // A mounted file may be another user's, whose choice that then is.
+            file.set_permissions(fs::metadata(draft_of(&target))?.permissions()).ok();
+        }
         file.write_all(content)?;
         file.set_len(content.len() as u64)?;
         tollgate_runtime::sync(&file)?;
