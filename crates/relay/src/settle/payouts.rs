@@ -7,8 +7,8 @@ use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
 use tollgate_protocol::rpc::RpcError;
 use tollgate_protocol::{
-    ByteCount, ChannelId, Epoch, EpochSummary, Measurement, Params, Payout, ProbeStatus, Rate,
-    Reason, RelayId, Transaction,
+    ByteCount, ChannelId, Epoch, EpochSummary, EraNumber, Measurement, Params, Payout, ProbeStatus,
+    Rate, Reason, RelayId, Transaction,
 };
 use tollgate_uplink::{Backoff, CallError, Followed, Uplink};
 
@@ -147,11 +147,14 @@ impl Payouts {
             self.earnings.accounts.lock().handle_undone(own.epoch);
         }
         // An older release read on after undone rows, so those may also lie under good ones.
-        let restarted = self.uplink.network().origin().start.unsettled;
-        let kept = self.earnings.accounts.lock().epochs().clone();
-        for own in kept.iter().filter(|own| own.epoch >= restarted) {
-            let Some(record) = self.correction(own).await else { break };
-            self.earnings.accounts.lock().correct(record);
+        let network = self.uplink.network();
+        let eras = (0..=network.era().0).filter_map(|number| network.era_at(EraNumber(number)));
+        for era in eras.filter(|era| era.restart.is_some()) {
+            let kept = self.earnings.accounts.lock().epochs().clone();
+            for own in kept.iter().filter(|own| own.epoch >= era.start.unsettled) {
+                let Some(record) = self.correction(own).await else { break };
+                self.earnings.accounts.lock().correct(record);
+            }
         }
     }
 

@@ -112,6 +112,15 @@ impl Route for ShowsFrom {
 
 #[simulated]
 async fn undone_rows_that_lie_under_good_ones_are_read_again_once() {
+    undone_rows_are_read_again_once(false).await;
+}
+
+#[simulated]
+async fn rows_that_an_earlier_restart_undid_are_read_again_once() {
+    undone_rows_are_read_again_once(true).await;
+}
+
+async fn undone_rows_are_read_again_once(restarts_again: bool) {
     let world = World::new().await;
     let backup = world.chain.backup();
     for _ in 0..3 {
@@ -128,5 +137,9 @@ async fn undone_rows_that_lie_under_good_ones_are_read_again_once() {
         relay.stop().await.unwrap();
         validator.2.lock().contains(&1)
     };
-    assert_eq!([rereads(3).await, rereads(0).await, rereads(0).await], [false, true, false]);
+    let while_hidden = rereads(3).await;
+    if restarts_again {
+        world.chain.restart_from(&world.chain.backup());
+    }
+    assert_eq!([while_hidden, rereads(0).await, rereads(0).await], [false, true, false]);
 }

@@ -224,6 +224,11 @@ impl Chain {
         network.follow(&[EraProof { era, certificate: None, approvals }]);
         let state = &mut *self.state.lock();
         state.ledger = ledger.into_new_log();
+        // The new committee certifies the old epochs again.
+        for settled in state.settled.values_mut() {
+            let tables = settled.tables.clone();
+            *settled = Arc::new(Settled { summary: Default::default(), tables });
+        }
         state.tip = None;
         self.make_block(state, None);
     }
