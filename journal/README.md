@@ -734,7 +734,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [stops 2](bugs/bug-stops-2-slow-upload-looks-stuck.md) | A stop cuts an upload whose site reads 250 bytes a second | Fixed |
 | [stops 3](bugs/bug-stops-3-stopping-exit-beside-a-full-one.md) | New connections go to an exit that is stopping, if the other is full | Fixed |
 | [upgrade lead 3](bugs/bug-upgrade-leads.md) | Root cannot read a key from a pipe | Fixed |
-| [heals 6](bugs/bug-heals-6-roots-kill.md) | After root's validator is killed, the folder's owner cannot start it | Fixed |
+| [heals 6](bugs/bug-heals-6-roots-kill.md) | After root's validator is killed, the folder's owner cannot start it | Partly fixed |
 | [keepers 1](bugs/bug-keepers-1-backfilling-too-early.md) | `backfilling` is false while a member that is away has the missing rows | Fixed |
 | [ledger lead 1](bugs/bug-ledger-lead-lagging-witness.md) | A distant witness never catches up with a busy log | Fixed |
 | [links 3](bugs/bug-links-3-outage-called-blocking.md) | A short outage gets a relay listed as blocked | Fixed |
@@ -747,6 +747,11 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [relays lead 5](bugs/bug-relays-lead-5-drain-cut-short.md) | A pause cuts a download before `drain_seconds` are over | Fixed |
 | [replays 2 and 3](bugs/bug-replays-2-3-dead-branch-again.md) | One witness's dead branch gets in before the others are heard | Fixed |
 | [stakes 1 and 2](bugs/bug-stakes-1-2-running-relay-lapses.md) | A sponsored relay that is still running is unbonded | Fixed |
+| [branches 2](bugs/bug-branches-2-rows-of-an-earlier-restart.md) | A relay keeps the payouts that an earlier restart undid | Fixed |
+| [J10, J25, J103](bugs/bug-j10-j25-j103-not-reproduced.md) | A halt after a freeze, alarms on starved cores, and untried rate limits | Open |
+| [joins 2](bugs/bug-joins-2-invitation-left-readable.md) | An invitation is saved in a file that others can read | Fixed |
+| [late witness](bugs/bug-late-witness-at-first-vote.md) | One that is ahead returns just as restored validators first vote | Open |
+| [stakes 3](bugs/bug-stakes-3-restored-before-the-upgrade.md) | A client that was restored before the upgrade pays an id again | Partly fixed |
 
 ## Old words
 

@@ -9,5 +9,5 @@
 - **Cost.** The test is expected to fail.
 - **What failed.** We gave the swaps' model a deadline in blocks, so that a halt stops the vault's clock. That test then passed. But a seller who holds her claim back through a halt of 48 hours took her credit back, and then claimed the tokens too; at 4 and 24 hours she could not. `nobody_loses_under_random_crashes_halts_reorganisations_and_lost_messages` failed as well, at seed 22. So it only moves the loss, and was not kept.
 - **No fix is possible with the released contract.** A seller may vanish once she is paid, so what her claim shows must be enough for the buyer to take the credit. The claim is public before any block has it, and the ledger cannot see whether one does. The contract refunds after its deadline, whatever the ledger has done.
-- **Nor with another, while neither side can read the other.** Each side then knows only its own clock, and what the two parties send it. Each party must get her money back if the other vanishes, so each side has a timeout. Some message is the first to complete one half, and shows what completes the other. If the side that it was sent to halts before it runs, the other half completes. After the halt, either that side's timeout has passed, and its sender loses both halves, or the halt has stopped that clock, and she could have held her message back until the other side's timeout and kept both. A design chooses only which halt is the dangerous one, and how long it must be.
+- **Nor with another, for halts of any length, while neither side can read the other.** Each side then knows only its own clock, and what the two parties send it. Each party must get her money back if the other vanishes, so each side has a timeout. Some message is the first to complete one half, and shows what completes the other. If the side that it was sent to halts before it runs, the other half completes. After the halt, either that side's timeout has passed, and its sender loses both halves, or the halt has stopped that clock, and she could have held her message back until the other side's timeout and kept both. A design chooses only which halt is the dangerous one, and how long it must be.
 - **A wrong guess.** We had sketched a commitment on the chain that ends the vault's deadline, after which the ledger decides. But the ledger cannot see that commitment, so the seller must release the credit afterwards, and if she vanishes first the tokens are stranded for ever. What would work is a contract that checks the validators' certificates, or validators who follow every token's chain.

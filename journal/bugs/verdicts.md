@@ -288,14 +288,14 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | J55 | A damaged link beside a whole one is ignored; `redeem` drops relays | Fixed: [entry](bug-field-link-within-a-message.md) |
 | J56 | A recovery never ends if eras last seconds | Fixed: [entry](bug-j56-overtaken-answers.md) |
 | J57 | The wallet's random histories have run too few seeds | Fixed: [entry](bug-j57-random-histories.md) |
-| J58 | A halt of the token's chain gives a buyer both halves | No fix possible while neither the chain nor the ledger reads the other ([entry](bug-j58-chain-halts-after-claim.md)). Expected to fail: `a_halt_of_the_chain_from_the_claim_until_the_deadline_does_not_give_the_buyer_both_halves` |
+| J58 | A halt of the token's chain gives a buyer both halves | Open: a deadline in blocks only moved the loss, so the chain or the ledger must read the other ([entry](bug-j58-chain-halts-after-claim.md)). Expected to fail: `a_halt_of_the_chain_from_the_claim_until_the_deadline_does_not_give_the_buyer_both_halves` |
 | J59 | Exchanges forget the orders that they watch | Fixed: [entry](bug-j59-orders-only-in-memory.md) |
 | joins 2 | An invitation is saved in a file that others can read | Fixed: [entry](bug-joins-2-invitation-left-readable.md) |
 | stakes 3 | Under version 2, a client that was restored before the upgrade pays an id again | Partly fixed: [entry](bug-stakes-3-restored-before-the-upgrade.md). Left: a backup. Expected to fail: `a_backup_that_an_earlier_release_has_run_on_asks_before_it_pays_an_id` |
 | purses leads | A closed channel's total comes back; a killed stop is shown as in force | Fixed: [entry](bug-purses-leads.md) |
 | keepers 2 | A payment through an earlier release's running client has no name | Fixed: [entry](bug-keepers-2-id-through-an-old-client.md) |
-| orders 1 | A flood of orders takes an exchange's disk without limit | Fixed: [entry](bug-orders-1-flood-fills-the-disk.md) |
-| J60 | A declined sale waits 30 hours; the history lacks swaps | Fixed: [entry](bug-j60-declined-sale-and-history.md). The wait, and swaps' own listing, are as documented |
+| orders 1 | A flood of orders takes an exchange's disk without limit | Partly fixed: [entry](bug-orders-1-flood-fills-the-disk.md). Left: a long flood closes exchanges for days |
+| J60 | A declined sale waits 30 hours; the history lacks swaps | Partly fixed: [entry](bug-j60-declined-sale-and-history.md). Left: the wait, which is as documented |
 | J61 | An exchange paid beyond its locks' fees | Not a bug: those were the fees of its offers ([entry](bug-j61-exchanges-extra-fees.md)) |
 | J62 | A stray datagram reached an application | Same as record 1 |
 | J63 | Users of a crowded, crawling relay stall for over 30 s | Partly fixed: [entry](bug-s5-shrinking-link.md). Expected to fail: `directed_cancelled_downloads_behind_a_crawling_and_lossy_first_hop_stall_no_user` |
@@ -444,7 +444,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | apps 5 | Bypassed domains fail if the machine is its own resolver | Fixed: [entry](bug-apps-5-own-resolver.md) |
 | owners 1 | An export without a file of notes drops whole blocks | Fixed: [entry](bug-owners-1-lost-file-drops-blocks.md) |
 | owners 5 | The runbook discards blocks that witnesses hold | Fixed: [entry](bug-owners-5-runbook-discards-copies.md) |
-| owners 6 | Backups from before a restart are `catching_up` for good | Fixed: [entry](bug-owners-6-backups-before-a-restart.md) |
+| owners 6 | Backups from before a restart are `catching_up` for good | Partly fixed: [entry](bug-owners-6-backups-before-a-restart.md). Left: backups from before two restarts |
 | ledger 1 | A witness that missed a change of the list never cosigns again | Fixed: [entry](bug-ledger-1-absent-witness.md) |
 | ledger 2 | A restart during a heal changes certificates | Fixed: [entry](bug-ledger-2-killed-heal.md) |
 | ledger 3 | A witness gives back a dead branch | Fixed: [entry](bug-ledger-3-dead-branch.md) |
@@ -452,6 +452,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | ledger 5 | Short of open files, a validator deletes its log | Fixed: [entry](bug-ledger-5-few-files.md) |
 | owners 9 | A disk that turns up after a write-off is `forked` | Fixed: [entry](bug-owners-9-disk-found-after-a-write-off.md) |
 | apps 6 | Half of a vanished guest's connections keep their streams | Fixed: [entry](bug-apps-6-timeout-wakes-nobody.md) |
+| apps lead | After a crash, a firewall's reload opens the machine | Open ([entry](bug-known-9-tun-crash-goes-direct.md)) |
 | apps 7 | A firewall reload deafens a guest's quiet connections | Fixed: [entry](bug-apps-7-reload-forgets-guests.md) |
 | apps 8 | A kept socket to a link-local resolver is deaf after a crash | Fixed: [entry](bug-apps-8-forwarders-port.md) |
 | apps 9 | A site in a bypassed range goes by the exit when it is visited by name | Not a bug: only an exit or the censor could say where a name leads ([entry](bug-apps-9-range-by-name.md)) |
@@ -476,7 +477,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | stops 1 | `wallet collect` keeps a stopped client from starting for up to an epoch | Fixed: [entry](bug-stops-1-collect-locks-a-client-out.md) |
 | stops 2 | A stop cuts an upload whose site reads 250 bytes a second | Fixed: [entry](bug-stops-2-slow-upload-looks-stuck.md) |
 | lanes 2 | After two hops, `auto` resets a stream whose only first hop dies | No fix possible: resuming it directly is J92's leak ([entry](bug-lanes-2-fewer-hops-after-two.md)). Expected to fail: `after_two_hops_a_stream_under_default_hops_outlives_its_only_first_hop` |
-| lanes 3 | After two hops, `auto` is cut off beside funded channels | Fixed: [entry](bug-lanes-2-fewer-hops-after-two.md) |
+| lanes 3 | After two hops, `auto` is cut off beside funded channels | Partly fixed: [entry](bug-lanes-2-fewer-hops-after-two.md). Left: one stream is reset before that credit is used |
 | lanes 4 | One session shows a two-hop channel and a direct one | Fixed: [entry](bug-lanes-2-fewer-hops-after-two.md) |
 | keepers 4 | `verify` calls rows pruned if their only holder restarts | Fixed: [entry](bug-keepers-4-verify-calls-rows-pruned.md) |
 | upgrade lead 3 | Root cannot read a key from a pipe | Fixed: [entry](bug-upgrade-leads.md) |
