@@ -106,9 +106,10 @@ mod tests {
     async fn quick_restarts_after_a_long_run_serve_everyone_and_share_no_port() {
         let folder = tempfile::tempdir().unwrap();
         let first = UdpPorts::load(folder.path());
-        let mut used = ports_of(&first, 0, 100);
-        tokio::time::advance(std::time::Duration::from_secs(119)).await;
-        used.extend(ports_of(&first, 0, 3000));
+        // These have left the quarantine by the first restart.
+        ports_of(&first, 0, 100);
+        tokio::time::advance(std::time::Duration::from_secs(120)).await;
+        let mut used = ports_of(&first, 0, 3000);
         for user in 1..12 {
             let ports = ports_of(&UdpPorts::load(folder.path()), user, 1100);
             assert!(ports.into_iter().all(|port| used.insert(port)), "run {user}");

@@ -188,6 +188,13 @@ fn a_search_that_comes_before_the_bare_name_finds_the_site_and_keeps_it_from_the
     run("device_cases.sh", Some("many_dots"));
 }
 
+/// Open: see `journal/bugs/bug-device-7-unlisted-domains.md`.
+#[test]
+#[should_panic(expected = "the search ends under fritz.box")]
+fn a_search_that_no_exit_denies_still_comes_to_the_sites_own_name() {
+    run("device_cases.sh", Some("wildcard_search"));
+}
+
 #[test]
 fn a_socket_to_a_link_local_resolver_is_still_answered_after_a_crash() {
     run("device_cases.sh", Some("kept_resolver_socket"));

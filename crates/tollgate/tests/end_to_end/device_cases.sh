@@ -401,6 +401,17 @@ many_dots() {
   fails grep floor2 abroad.log
 }
 
+# The resolver behind the exit has an address for every name that begins with `blocked`.
+wildcard_search() {
+  start --invite "$invitation"
+  for domain in lan fritz.box; do
+    printf 'nameserver 192.168.3.1\nsearch %s\noptions ndots:3\n' $domain >resolv.conf
+    user getent ahostsv4 blocked.example >found
+    fails grep blocked resolver.log
+    grep -q '^198.19.* blocked.example$' found || { echo "the search ends under $domain" >&2 && false; }
+  done
+}
+
 saved_firewall() {
   start --invite "$invitation"
   user sh -c '(echo flush ruleset; nft list ruleset) >saved; nft -f saved'
