@@ -71,6 +71,29 @@ fn a_witness_that_was_away_while_the_list_changed_cosigns_again() {
     });
 }
 
+/// Open: journal/bugs/bug-branches-1-kept-witness-down.md.
+#[test]
+#[should_panic(expected = "for the blocks that one witness holds")]
+fn a_restore_heals_though_one_of_two_witnesses_kept_from_the_backups_list_is_down() {
+    with_witnesses(async |cluster, clients, all| {
+        let images = back_up(cluster, clients).await;
+        appoint(cluster, &cluster.hosts, &ids(&all[2..6])).await;
+        all[..2].iter().for_each(|witness| witness.is_down.set(true));
+        all[4..].iter().for_each(|witness| witness.journal.borrow_mut().clear());
+        assert_nothing_is_lost(cluster, clients, &cluster.hosts).await;
+        let height = cluster.hosts[0].status().cosigned_height;
+        all[2].is_down.set(true);
+        restore(cluster, images);
+        let have_healed = || cluster.hosts.iter().all(|site| site.status().height >= height);
+        cluster
+            .simulation
+            .expect("the blocks that one witness holds", 2 * crate::IN_CALM, have_healed)
+            .await;
+        call_until_they_vote(cluster, &cluster.hosts).await;
+        assert_nothing_is_lost(cluster, clients, &cluster.hosts).await;
+    });
+}
+
 #[test]
 fn the_one_witness_that_is_left_of_a_backups_list_gives_its_blocks_back() {
     with_witnesses(async |cluster, clients, all| {

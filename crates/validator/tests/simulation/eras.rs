@@ -507,23 +507,31 @@ fn no_era_begins_without_cosignatures_while_operators_name_different_witnesses()
 
 #[test]
 fn two_backups_of_different_ages_bring_back_two_empty_disks_in_a_later_era() {
-    bring_back_two(1, |_| Image::default());
+    bring_back_two(1, 1, |_| Image::default());
 }
 
 #[test]
 fn two_backups_of_different_ages_bring_back_two_that_predate_the_witnesses_copies() {
-    bring_back_two(2, |site| site.machine.image());
+    bring_back_two(1, 1, |site| site.machine.image());
 }
 
-/// The recent backups are from this era, and are restored in the next.
-fn bring_back_two(era: u64, old_disk: fn(&Site) -> Image) {
+#[test]
+fn two_backups_of_different_ages_bring_back_two_from_an_earlier_era() {
+    bring_back_two(0, 2, |site| site.machine.image());
+}
+
+/// The old disks are from `old_era`. The recent backups are from `era`, and are restored in the next.
+fn bring_back_two(old_era: u64, era: u64, old_disk: fn(&Site) -> Image) {
     Simulation::run(0, async |simulation| {
         let all = witnesses([0, 1, 2, 3]);
         let cluster = short_eras(&simulation, ids(&all));
         let story = async {
-            simulation.wait(Duration::from_secs(8)).await;
+            match old_era {
+                0 => simulation.wait(Duration::from_secs(8)).await,
+                _ => reach(&cluster, &cluster.hosts, old_era).await,
+            }
             let old_disks = Vec::from_iter(cluster.hosts[2..].iter().map(old_disk));
-            for era in 1..=era {
+            for era in old_era + 1..=era {
                 reach(&cluster, &cluster.hosts, era).await;
             }
             simulation.wait(Duration::from_secs(15)).await;
