@@ -129,6 +129,16 @@ impl World {
         Owner::with_wallet(&ownership, self.key.clone(), &data, &self.uplink(fate)).unwrap()
     }
 
+    async fn run_client_until_it_has_notes(self: &Arc<Self>) {
+        let (wallet, owner) = self.start_owner(Fate::Answered).await;
+        wallet.expect(Usage::Client { has_two_lanes: false });
+        while wallet.balance().notes == Amount::ZERO {
+            sleep(Duration::from_millis(1)).await;
+        }
+        wallet.stop().await.unwrap();
+        drop((wallet, owner));
+    }
+
     async fn send(
         self: &Arc<Self>,
         fate: Fate,
@@ -899,13 +909,7 @@ async fn equal_commands_whose_owner_is_killed_share_neither_links_nor_a_run() {
 #[tokio::test]
 async fn a_client_starts_while_a_command_is_still_collecting() {
     let world = World::new();
-    let (wallet, owner) = world.start_owner(Fate::Answered).await;
-    wallet.expect(Usage::Client { has_two_lanes: false });
-    while wallet.balance().notes == Amount::ZERO {
-        sleep(Duration::from_millis(1)).await;
-    }
-    wallet.stop().await.unwrap();
-    drop((wallet, owner));
+    world.run_client_until_it_has_notes().await;
 
     // This mint signs nothing, so the command waits.
     let ownership = take_over(&Home::of(&world.key_file(), None)).await.unwrap();

@@ -150,15 +150,21 @@ mod tests {
     use super::*;
     use crate::{Destination, StandingOrder};
 
-    #[tokio::test]
-    async fn a_stop_by_the_key_alone_fails_if_it_finds_neither_an_order_nor_the_relay() {
-        let folder = tempfile::tempdir().unwrap();
-        let [key_file, data] = ["relay.key", "data"].map(|name| folder.path().join(name));
+    /// A relay, and a command that is given only its key.
+    async fn relay_and_command(folder: &std::path::Path) -> (Customer, Customer) {
+        let [key_file, data] = ["relay.key", "data"].map(|name| folder.join(name));
         let key = SecretKey::generate();
         let uplink = Chain::start(Params::for_epoch_ms(60_000), &[]).uplink();
         let relay =
             Customer::of_daemon(key.clone(), uplink.clone(), &Home::of(&key_file, Some(&data)));
         let command = Customer::of_command(key, uplink, &Home::of(&key_file, None)).await.unwrap();
+        (relay, command)
+    }
+
+    #[tokio::test]
+    async fn a_stop_by_the_key_alone_fails_if_it_finds_neither_an_order_nor_the_relay() {
+        let folder = tempfile::tempdir().unwrap();
+        let (relay, command) = relay_and_command(folder.path()).await;
         for _ in 0..2 {
             assert!(matches!(command.stop_standing_order().await, Err(SwapError::RelayNotFound)));
         }
@@ -169,13 +175,8 @@ mod tests {
     #[tokio::test]
     async fn a_relay_whose_folder_is_in_its_data_obeys_a_command_that_is_given_only_its_key() {
         let folder = tempfile::tempdir().unwrap();
-        let [key_file, data] = ["relay.key", "data"].map(|name| folder.path().join(name));
-        fs::create_dir_all(data.join("relay.swaps")).unwrap();
-        let key = SecretKey::generate();
-        let uplink = Chain::start(Params::for_epoch_ms(60_000), &[]).uplink();
-        let relay =
-            Customer::of_daemon(key.clone(), uplink.clone(), &Home::of(&key_file, Some(&data)));
-        let command = Customer::of_command(key, uplink, &Home::of(&key_file, None)).await.unwrap();
+        fs::create_dir_all(folder.path().join("data/relay.swaps")).unwrap();
+        let (relay, command) = relay_and_command(folder.path()).await;
         for (giver, payee) in
             [(&relay, Some(1)), (&command, None), (&command, Some(2)), (&relay, None)]
         {
@@ -195,13 +196,8 @@ mod tests {
     #[tokio::test]
     async fn a_stop_that_was_killed_halfway_is_not_shown_as_in_force() {
         let folder = tempfile::tempdir().unwrap();
-        let [key_file, data] = ["relay.key", "data"].map(|name| folder.path().join(name));
-        fs::create_dir_all(data.join("relay.swaps")).unwrap();
-        let key = SecretKey::generate();
-        let uplink = Chain::start(Params::for_epoch_ms(60_000), &[]).uplink();
-        let relay =
-            Customer::of_daemon(key.clone(), uplink.clone(), &Home::of(&key_file, Some(&data)));
-        let command = Customer::of_command(key, uplink, &Home::of(&key_file, None)).await.unwrap();
+        fs::create_dir_all(folder.path().join("data/relay.swaps")).unwrap();
+        let (relay, command) = relay_and_command(folder.path()).await;
         let to = Destination::Account(AccountId([1; 32]));
         command
             .set_standing_order(Some(StandingOrder { every: Amount(1 << 30), to }))

@@ -311,13 +311,7 @@ async fn an_equal_payment_of_a_restored_wallets_own_does_not_hide_a_line_that_wa
 async fn an_earlier_releases_withdrawals_raise_no_question_and_its_backup_does() {
     let world = World::without_names();
     let data = world.folder.path().join("data");
-    let (wallet, owner) = world.start_owner(Fate::Answered).await;
-    wallet.expect(Usage::Client { has_two_lanes: false });
-    while wallet.balance().notes == Amount::ZERO {
-        sleep(Duration::from_millis(1)).await;
-    }
-    wallet.stop().await.unwrap();
-    drop((wallet, owner));
+    world.run_client_until_it_has_notes().await;
     let record = std::fs::read(data.join("wallet")).unwrap();
     for is_backup in [false, true] {
         world.restore(&[]);
