@@ -292,10 +292,12 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | J59 | Exchanges forget the orders that they watch | Fixed: [entry](bug-j59-orders-only-in-memory.md) |
 | joins 2 | An invitation is saved in a file that others can read | Fixed: [entry](bug-joins-2-invitation-left-readable.md) |
 | stakes 3 | Under version 2, a client that was restored before the upgrade pays an id again | Partly fixed: [entry](bug-stakes-3-restored-before-the-upgrade.md). Left: a backup. Expected to fail: `a_backup_that_an_earlier_release_has_run_on_asks_before_it_pays_an_id` |
+| swaps lead 1 | An exchange with no credit left misses a consent | Partly fixed: [entry](bug-swaps-leads.md). Expected to fail: `on_anvil_an_exchange_with_no_credit_left_reads_a_consent_that_comes_hours_later` |
+| swaps lead 6 | An exchange that starts after a long halt misses a claim | Partly fixed: [entry](bug-swaps-leads.md). Expected to fail: `on_anvil_a_claim_is_carried_by_an_exchange_that_starts_after_a_halt_of_a_month` |
 | purses leads | A closed channel's total comes back; a killed stop is shown as in force | Fixed: [entry](bug-purses-leads.md) |
 | keepers 2 | A payment through an earlier release's running client has no name | Fixed: [entry](bug-keepers-2-id-through-an-old-client.md) |
-| orders 1 | A flood of orders takes an exchange's disk without limit | Partly fixed: [entry](bug-orders-1-flood-fills-the-disk.md). Left: a long flood closes exchanges for days |
-| J60 | A declined sale waits 30 hours; the history lacks swaps | Partly fixed: [entry](bug-j60-declined-sale-and-history.md). Left: the wait, which is as documented |
+| orders 1 | A flood of orders takes an exchange's disk without limit | Partly fixed: [entry](bug-orders-1-flood-fills-the-disk.md). Left: a long flood closes exchanges for days. Expected to fail: `an_exchange_trades_again_once_a_floods_orders_have_lapsed_unpaid` |
+| J60 | A declined sale waits 30 hours; the history lacks swaps | Partly fixed: [entry](bug-j60-declined-sale-and-history.md). Left: the wait, which is as documented. Expected to fail: `on_anvil_a_declined_sale_comes_back_as_soon_as_its_vault_has_lapsed` |
 | J61 | An exchange paid beyond its locks' fees | Not a bug: those were the fees of its offers ([entry](bug-j61-exchanges-extra-fees.md)) |
 | J62 | A stray datagram reached an application | Same as record 1 |
 | J63 | Users of a crowded, crawling relay stall for over 30 s | Partly fixed: [entry](bug-s5-shrinking-link.md). Expected to fail: `directed_cancelled_downloads_behind_a_crawling_and_lossy_first_hop_stall_no_user` |
@@ -478,7 +480,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | stops 1 | `wallet collect` keeps a stopped client from starting for up to an epoch | Fixed: [entry](bug-stops-1-collect-locks-a-client-out.md) |
 | stops 2 | A stop cuts an upload whose site reads 250 bytes a second | Fixed: [entry](bug-stops-2-slow-upload-looks-stuck.md) |
 | lanes 2 | After two hops, `auto` resets a stream whose only first hop dies | No fix possible: resuming it directly is J92's leak ([entry](bug-lanes-2-fewer-hops-after-two.md)). Expected to fail: `after_two_hops_a_stream_under_default_hops_outlives_its_only_first_hop` |
-| lanes 3 | After two hops, `auto` is cut off beside funded channels | Partly fixed: [entry](bug-lanes-2-fewer-hops-after-two.md). Left: one stream is reset before that credit is used |
+| lanes 3 | After two hops, `auto` is cut off beside funded channels | Partly fixed: [entry](bug-lanes-2-fewer-hops-after-two.md). Left: one stream is reset before that credit is used. Expected to fail: `a_user_who_has_given_up_two_hops_loses_no_stream_until_all_her_credit_is_gone` |
 | lanes 4 | One session shows a two-hop channel and a direct one | Fixed: [entry](bug-lanes-2-fewer-hops-after-two.md) |
 | keepers 4 | `verify` calls rows pruned if their only holder restarts | Fixed: [entry](bug-keepers-4-verify-calls-rows-pruned.md) |
 | upgrade lead 3 | Root cannot read a key from a pipe | Fixed: [entry](bug-upgrade-leads.md) |

@@ -149,3 +149,15 @@ fn a_flood_stops_trading_well_before_orders_are_turned_away_and_costs_no_earlier
     assert_eq!(Vec::from_iter(desk.vaults.into_keys()), [beyond]);
     assert!(!desk.inbox.is_flooded());
 }
+
+/// See `journal/bugs/bug-orders-1-flood-fills-the-disk.md`.
+#[test]
+#[should_panic(expected = "the exchange is still closed")]
+fn an_exchange_trades_again_once_a_floods_orders_have_lapsed_unpaid() {
+    let mut desk = Desk { inbox: Inbox::with_room_on_disk(4096), ..Desk::new() };
+    for _ in 0..20_000 {
+        desk.add(OTHER_EXCHANGE, 150_000, 0);
+    }
+    desk.refund_at(8);
+    assert!(!desk.inbox.is_flooded(), "the exchange is still closed");
+}

@@ -172,6 +172,22 @@ async fn on_anvil_a_claim_that_a_lagging_node_left_out_of_its_logs_is_carried_al
     rig.await_credit(&mut rival).await;
 }
 
+/// See `journal/bugs/bug-swaps-leads.md`.
+#[tokio::test]
+#[should_panic(expected = "the claim was never carried")]
+async fn on_anvil_a_claim_is_carried_by_an_exchange_that_starts_after_a_halt_of_a_month() {
+    let rig = Rig::start();
+    claim(&rig, &mut rig.exchange("exchange").await).await;
+    rig.evm.rpc("anvil_mine", json!([600]));
+    rig.skip(30 * 24 * HOUR_MS);
+    rig.drop_mailboxes();
+    let mut rival = rig.exchange("rival").await;
+    for _ in 0..5 {
+        rival.advance().await.unwrap();
+    }
+    assert_eq!(rig.credit("user"), Amount(5 * GB), "the claim was never carried");
+}
+
 #[tokio::test]
 async fn on_anvil_a_password_in_a_nodes_address_is_sent_as_basic_authentication() {
     let evm = Evm::start();

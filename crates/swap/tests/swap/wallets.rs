@@ -6,7 +6,7 @@ use serde_json::json;
 use tollgate_platform::files::FolderLock;
 use tollgate_protocol::*;
 use tollgate_swap::chain::CONTRACT;
-use tollgate_swap::{Destination, Message, Order, Report, Stage, StandingOrder};
+use tollgate_swap::{Destination, Exchange, Message, Order, Report, Stage, StandingOrder};
 
 use crate::rig::*;
 use crate::trades::{PRICE, claim, finish};
@@ -236,15 +236,54 @@ async fn on_anvil_a_buyer_is_not_asked_to_pay_again_after_a_restart_has_lost_her
     assert_eq!(rig.advance("user").await, Stage::Settling);
 }
 
-#[tokio::test]
-async fn on_anvil_an_exchange_with_no_credit_left_to_renew_its_offer_still_reads_a_consent() {
-    let rig = Rig::start();
+/// One that has locked the credit of a paid order, and has nothing else.
+async fn emptied_exchange(rig: &Rig) -> Exchange {
     let mut exchange = rig.exchange("exchange").await;
     rig.evm.pay(rig.order().await.vault, PRICE);
     rig.evm.finalize();
     exchange.advance().await.unwrap();
     let amount = rig.credit("exchange") - rig.ledger.network().params().transfer_fee();
     rig.act("exchange", Action::Transfer { to: key("rival").id(), amount }).await;
+    exchange
+}
+
+#[tokio::test]
+async fn on_anvil_an_exchange_with_no_credit_left_to_renew_its_offer_still_reads_a_consent() {
+    let rig = Rig::start();
+    let mut exchange = emptied_exchange(&rig).await;
     rig.skip(HOUR_MS / 2);
     finish(&rig, &mut exchange, "user").await;
+}
+
+/// See `journal/bugs/bug-swaps-leads.md`.
+#[tokio::test]
+#[should_panic(expected = "her consent has no mailbox")]
+async fn on_anvil_an_exchange_with_no_credit_left_reads_a_consent_that_comes_hours_later() {
+    let rig = Rig::start();
+    rig.skip(4 * HOUR_MS);
+    let mut exchange = emptied_exchange(&rig).await;
+    // An epoch settles meanwhile.
+    (0..17).for_each(|_| rig.skip(HOUR_MS / 6));
+    rig.customer("user").advance().await.expect("her consent has no mailbox");
+    finish(&rig, &mut exchange, "user").await;
+}
+
+/// See `journal/bugs/bug-j60-declined-sale-and-history.md`.
+#[tokio::test]
+#[should_panic(expected = "her credit is still locked")]
+async fn on_anvil_a_declined_sale_comes_back_as_soon_as_its_vault_has_lapsed() {
+    let rig = Rig::start();
+    drop(rig.exchange("exchange").await);
+    let vault = rig.sell_through(&rig.evm.url()).await.vault;
+    rig.advance("volunteer").await;
+    assert_eq!(rig.locked(), Amount(10 * GB));
+    let mut exchange = rig.exchange_with("exchange", |config| config.buys_at = None).await;
+    rig.skip(Order::LIFE_MS + Order::FINALITY_MS);
+    for _ in 0..5 {
+        rig.evm.finalize();
+        rig.advance("volunteer").await;
+        exchange.advance().await.unwrap();
+    }
+    assert_eq!(rig.evm.tokens(vault), 0);
+    assert_eq!(rig.locked(), Amount::ZERO, "her credit is still locked");
 }
