@@ -542,7 +542,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [J36](bugs/bug-j36-pay-beyond-the-caps.md) | An overloaded or unmeasured relay loses the pay that its caps never cover | Partly fixed |
 | [J58](bugs/bug-j58-chain-halts-after-claim.md) | A halt of the token's chain gives a dishonest buyer both halves | Open |
 | [J59](bugs/bug-j59-orders-only-in-memory.md) | Other exchanges forget a buyer's order when they restart, or in a flood | Fixed |
-| [J60](bugs/bug-j60-declined-sale-and-history.md) | A declined sale waits for 30 hours, and the history lacks swaps and passed-on earnings | Fixed |
+| [J60](bugs/bug-j60-declined-sale-and-history.md) | A declined sale waits for 30 hours, and the history lacks swaps and passed-on earnings | Partly fixed |
 | [J61](bugs/bug-j61-exchanges-extra-fees.md) | An exchange paid up to 4 MiB beyond its locks' fees | Not a bug |
 | [J113](bugs/bug-j113-killed-client-shows-too-much.md) | A killed client's saved balance is too high | Partly fixed |
 | [known 1](bugs/bug-known-1-large-blocks-not-copied.md) | With four witnesses, a restore after a bulk gift loses confirmed transfers | Fixed |
@@ -709,7 +709,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [J84 to J86](bugs/bug-j84-to-j86-old-keys.md) | Founders and retired keys keep some power | Open |
 | [J96 to J98](bugs/bug-j96-to-j98-format-1.md) | What the upgrade from format 1 leaves | Partly fixed |
 | [J102](bugs/bug-j102-large-genesis.md) | A large genesis shuts invited users out | Partly fixed |
-| [lanes 2, 3, 4](bugs/bug-lanes-2-fewer-hops-after-two.md) | A start with fewer hops after two | Fixed |
+| [lanes 2, 3, 4](bugs/bug-lanes-2-fewer-hops-after-two.md) | A start with fewer hops after two | Partly fixed |
 | [owners 6](bugs/bug-owners-6-backups-before-a-restart.md) | Backups from before a restart do not heal | Fixed |
 | [owners 8](bugs/bug-owners-8-old-backup-unpaid-channels.md) | After a long declared loss, relays are not paid for channels that survive | Partly fixed |
 | [owners leads 1, 2, 5 and 6](bugs/bug-owners-leads.md) | What commands say after a loss | Fixed |
@@ -725,7 +725,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [keepers 5](bugs/bug-keepers-5-undone-rows-under-good-ones.md) | A relay that ran c20f3a7e through a declared loss keeps the undone payouts | Fixed |
 | [links 1](bugs/bug-links-1-new-tun-cuts-upload.md) | The library cuts an acknowledged upload when its TUN is replaced | Fixed |
 | [links 2](bugs/bug-links-2-resting-rendezvous-redialled.md) | A relay behind NAT redials a resting rendezvous every 2 s | Fixed |
-| [orders 1](bugs/bug-orders-1-flood-fills-the-disk.md) | A flood of orders takes an exchange's disk without limit | Fixed |
+| [orders 1](bugs/bug-orders-1-flood-fills-the-disk.md) | A flood of orders takes an exchange's disk without limit | Partly fixed |
 | [pay lead 9](bugs/bug-pay-lead-9-slow-probe-unproved.md) | A short probe of a relay under 0.5 Mbps cannot be proved | Fixed |
 | [purses leads](bugs/bug-purses-leads.md) | Leads from three tests of the wallet | Fixed |
 | [relays lead 1](bugs/bug-relays-lead-1-score-stays-low.md) | A score stops rising before it reaches the link | Partly fixed |
@@ -752,6 +752,8 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [joins 2](bugs/bug-joins-2-invitation-left-readable.md) | An invitation is saved in a file that others can read | Fixed |
 | [late witness](bugs/bug-late-witness-at-first-vote.md) | One that is ahead returns just as restored validators first vote | Open |
 | [stakes 3](bugs/bug-stakes-3-restored-before-the-upgrade.md) | A client that was restored before the upgrade pays an id again | Partly fixed |
+| [branches 1](bugs/bug-branches-1-kept-witness-down.md) | A restore waits for one witness of four | Partly fixed |
+| [swaps leads 1 and 6](bugs/bug-swaps-leads.md) | An exchange misses a late consent, or an old claim | Partly fixed |
 
 ## Old words
 
