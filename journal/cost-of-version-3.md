@@ -37,3 +37,5 @@ We ran the same way, in turns. The flood is at ab9b6092, and the rest at 7edc359
 
 The flood follows the host's load, not the commit: both quiet runs of version 3 match or beat c20f3a7e's. So the 12% above was probably the host's too.
 The relay's median is 4% higher, and the clients' 10%. The ranges overlap, but the clients have now been higher twice.
+
+At f3f727ed, with the relay's write for each receipt, four more runs gave a relay 13.2 to 15.0 s/GB against 11.6 to 14.0, and its clients 47.0 to 51.0 against 46.3 to 53.3. Both medians are 4% higher, and within the old ranges.

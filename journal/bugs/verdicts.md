@@ -67,7 +67,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | wallet 16 | `send-list` silently skips a row of `#N/A` | Fixed: [entry](bug-wallet-16-spreadsheet-error-skipped.md) |
 | wallet 17 | Prepaid credit comes back late, and some never | Fixed: [entry](bug-wallet-17-prepaid-stays-out.md) |
 | wallet 18 | The stated bounds on fees and prepayment fail | Fixed: [entry](bug-wallet-18-stated-bounds.md) |
-| wallet 19 | Two devices with one phrase stall each other | Fixed: [entry](bug-wallet-19-two-devices-stall.md) |
+| wallet 19 | Two devices with one phrase stall each other | Partly fixed: [entry](bug-wallet-19-two-devices-stall.md). Expected to fail: `copies_that_take_turns_spend_a_deposit_which_lost_debt_has_taken_up` |
 | swaps 1 | A second payment stays in the vault | Fixed: [entry](bug-swaps-1-second-payment-stays.md) |
 | swaps 2 | An unpaid order makes later purchases dearer | Fixed: [entry](bug-swaps-2-unpaid-order-dearer.md) |
 | swaps 3 | A new price silently voids open orders | Fixed: [entry](bug-swaps-3-price-change-voids-orders.md) |
@@ -264,7 +264,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | J33 | A short pause in a census costs a relay its users | Partly fixed: [entry](bug-j33-paused-in-a-census.md). Left: one epoch, or a block with no repeat to spare. Expected to fail: `an_honest_relay_that_is_paused_for_one_window_is_still_dealt_users` |
 | J34 | A relay's crash or lost disk loses unclaimed receipts | Partly fixed: [entry](bug-j34-j35-unclaimed-receipts.md). Left: a power cut or a lost disk. Expected to fail: `a_relay_that_loses_power_is_paid_for_its_last_second_though_its_user_never_returns` |
 | J35 | A relay cut off beyond the claim window loses receipts | No fix possible: [entry](bug-j34-j35-unclaimed-receipts.md) |
-| J36 | An overloaded or unmeasured relay's held pay is burned | Partly fixed: [entry](bug-j36-pay-beyond-the-caps.md). Left: a relay that leaves before it is scored. Expected to fail: `a_relay_that_probers_missed_in_an_outage_is_paid_for_those_hours_though_it_soon_leaves` |
+| J36 | An overloaded or unmeasured relay's held pay is burned | Open ([entry](bug-j36-pay-beyond-the-caps.md)). Expected to fail: `a_relay_that_probers_missed_in_an_outage_is_paid_for_those_hours_though_it_soon_leaves` |
 | J37 | A relay with a tiny quota is never paid in full | Partly fixed: [entry](bug-j37-tiny-quota.md). Expected to fail: `users_with_no_other_relay_get_the_full_speed_for_nine_tenths_of_a_quota` |
 | J38 | Honest relays score too low | Open ([entry](bug-j38-honest-scores-read-low.md)). Expected to fail: `an_honest_relay_on_a_lossy_path_scores_nine_tenths_of_its_link` |
 | J39 | Neighbours lower or delay a newcomer's score | Open ([entry](bug-j39-neighbours-delay-a-newcomer.md)). Expected to fail: `a_newcomer_is_scored_within_three_epochs_though_a_neighbour_has_spent_the_budget` |

@@ -134,12 +134,11 @@ impl Earnings {
     }
 
     /// Closes an epoch of `length_ms` for every relay. Returns its rows, and the relays that it has let go of.
-    /// Those and the `scores` are in order of relay. Some scores also cover [earlier outages](crate::missed).
+    /// Those and the `scores` are in order of relay.
     pub fn settle(
         &mut self,
         params: &Params,
         length_ms: u64,
-        missed_ms: &BTreeMap<RelayId, u64>,
         scores: &[Score],
         debtors: &BTreeSet<RelayId>,
         has_stake: impl Fn(RelayId) -> bool,
@@ -174,8 +173,7 @@ impl Earnings {
             }
         }
         let rows = parallel::map_mut(&mut due, |(entry, score, ages)| {
-            let missed_ms = missed_ms.get(&entry.relay).copied().unwrap_or(0);
-            entry.settle(params, length_ms, missed_ms, *score, *ages)
+            entry.settle(params, length_ms, *score, *ages)
         });
         self.owed -= rows.iter().map(|row| (row.paid_bytes + row.burned_bytes).price()).sum();
         self.vacant.extend(finished.iter().filter_map(|relay| self.indexes.remove(relay)));
@@ -213,7 +211,6 @@ impl RelayEarnings {
         &mut self,
         params: &Params,
         length_ms: u64,
-        missed_ms: u64,
         score: Option<&Score>,
         ages: bool,
     ) -> Payout {
@@ -227,9 +224,7 @@ impl RelayEarnings {
         let grouped = self.age.next_multiple_of(params.hold_epochs.div_ceil(Self::HELD_BUCKETS));
         self.held.add(grouped.saturating_add(params.hold_epochs), signed_bytes - probe_bytes);
 
-        // It pays only what the other caps cannot, and none of it is kept.
-        let late_cap = score.map_or(ByteCount::ZERO, |score| score.bps.over_ms(missed_ms));
-        let paid_bytes = self.held.total().min(self.spare_cap.total().saturating_add(late_cap));
+        let paid_bytes = self.held.total().min(self.spare_cap.total());
         self.held.take(paid_bytes);
         self.spare_cap.take(paid_bytes);
         self.spare_cap.expire(self.age);

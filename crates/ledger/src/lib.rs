@@ -46,7 +46,6 @@ mod lazy;
 mod ledger;
 mod locks;
 mod measurement;
-mod missed;
 mod notes;
 mod nullifiers;
 mod page;

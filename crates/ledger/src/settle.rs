@@ -9,7 +9,6 @@
 //! Only a score turns hours into cap. So if an outage has made an epoch long, and its committees have
 //! failed, the extra hours go to the next. Nobody who has joined since is on that one's roster.
 
-use std::collections::BTreeMap;
 use std::mem::replace;
 use std::sync::Arc;
 
@@ -45,13 +44,8 @@ impl BlockRun<'_> {
             }
         }
         let length_ms = span.length_ms();
-        let missed_ms = if self.state.upgrades.version() >= Version::THIRD {
-            self.state.tail.missed.settle(self.params, span, &measurements)
-        } else {
-            BTreeMap::new()
-        };
         let (mut payouts, gone) =
-            earnings.settle(self.params, length_ms, &missed_ms, &scores, &probes.debtors(), |id| {
+            earnings.settle(self.params, length_ms, &scores, &probes.debtors(), |id| {
                 stakes.bond(Role::Relay, id.account()).is_some()
             });
         self.unbond_vanished(&scores, &payouts);

@@ -11,7 +11,6 @@ use tollgate_protocol::{Checkpoint, Digest, Network, UnknownVersion, Version};
 
 use crate::lapses::Absences;
 use crate::ledger::State;
-use crate::missed::MissedOutages;
 use crate::{FlushedNullifiers, Ledger};
 
 /// The ledger as it was after one block.
@@ -115,19 +114,18 @@ impl Ledger {
 /// The state that version 3 adds. It ends a snapshot, and takes no bytes while it is empty, as it is until then.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Tail {
-    pub missed: MissedOutages,
     pub absences: Absences,
 }
 
 impl Tail {
     fn is_empty(&self) -> bool {
-        self.missed.is_empty() && self.absences.is_empty()
+        self.absences.is_empty()
     }
 }
 
 impl BorshSerialize for Tail {
     fn serialize<W: Write>(&self, to: &mut W) -> io::Result<()> {
-        if self.is_empty() { Ok(()) } else { (&self.missed, &self.absences).serialize(to) }
+        if self.is_empty() { Ok(()) } else { self.absences.serialize(to) }
     }
 }
 
@@ -137,8 +135,8 @@ impl BorshDeserialize for Tail {
         if from.read_to_end(&mut rest)? == 0 {
             return Ok(Self::default());
         }
-        let (missed, absences) = borsh::from_slice(&rest)?;
-        Ok(Self { missed, absences })
+        let absences = borsh::from_slice(&rest)?;
+        Ok(Self { absences })
     }
 }
 

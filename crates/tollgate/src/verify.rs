@@ -5,7 +5,6 @@ mod books;
 mod census;
 #[cfg(test)]
 mod histories;
-mod outages;
 mod sources;
 
 use std::path::PathBuf;

@@ -4,14 +4,10 @@
 //! Whether an epoch with no score ages it depends on the relay's stake, so each bound takes the
 //! reading that is kinder to the ledger. Pay may be burned only after it has waited `hold_epochs`, not
 //! counting epochs in which a relay that meant to stay had no score.
-//!
-//! From version 3, the time that an outage added to an epoch which withheld a score goes to the relay's next
-//! score, if that comes within `cap_epochs`.
 
 use std::collections::{HashMap, VecDeque};
-use std::ops::Range;
 
-use tollgate_protocol::{ByteCount, Epoch, Params, Payout, RelayId, Role, Version};
+use tollgate_protocol::{ByteCount, Params, Payout, RelayId, Role};
 
 use super::Violations;
 use crate::Breach;
@@ -24,20 +20,12 @@ pub(super) fn check(history: &History, params: &Params, violations: &mut Violati
         let length_ms = summary.end_ms.ms_since(summary.start_ms);
         for &Payout { relay, capacity_bps, paid_bytes, held_bytes, burned_bytes, .. } in rows {
             let caps = relays.entry(relay).or_default();
-            let cap_for =
-                |ms| u128::from(capacity_bps.unwrap_or_default().0) * u128::from(ms) / 8_000;
-            let cap = cap_for(length_ms);
-            let since = caps.unscored_since.0.max(epoch.0.saturating_sub(params.cap_epochs));
-            let [surely_missed, maybe_missed] = missed_ms(history, params, relay, since..epoch.0);
-            if capacity_bps.is_some() {
-                caps.unscored_since = epoch.next();
-            }
+            let cap =
+                u128::from(capacity_bps.unwrap_or_default().0) * u128::from(length_ms) / 8_000;
             caps.scored_epochs += u64::from(capacity_bps.is_some());
             let paid = u128::from(paid_bytes.0);
-            let most = caps.at_most.spend(caps.scored_epochs, params.cap_epochs, cap, paid)
-                + cap_for(maybe_missed);
-            let least =
-                caps.at_least.spend(epoch.0, params.cap_epochs, cap, paid) + cap_for(surely_missed);
+            let most = caps.at_most.spend(caps.scored_epochs, params.cap_epochs, cap, paid);
+            let least = caps.at_least.spend(epoch.0, params.cap_epochs, cap, paid);
             let honest = !history.dishonest.contains(&relay.key());
             if paid > most {
                 let detail =
@@ -66,25 +54,8 @@ pub(super) fn check(history: &History, params: &Params, violations: &mut Violati
     }
 }
 
-/// The least and the most that outages added to those of these epochs that had the relay on their rosters.
-fn missed_ms(history: &History, params: &Params, relay: RelayId, epochs: Range<u64>) -> [u64; 2] {
-    let [mut least, mut most] = [0; 2];
-    for epoch in epochs.filter_map(|number| history.epochs.get(&Epoch(number))) {
-        let summary = epoch.summaries.first().filter(|summary| summary.version >= Version::THIRD);
-        let Some(summary) = summary else { continue };
-        let extra_ms = summary.end_ms.ms_since(summary.start_ms).saturating_sub(params.epoch_ms);
-        let was_listed =
-            epoch.measurements.as_ref().map(|rows| rows.iter().any(|row| row.relay == relay));
-        least += if was_listed == Some(true) { extra_ms } else { 0 };
-        most += if was_listed == Some(false) { 0 } else { extra_ms };
-    }
-    [least, most]
-}
-
 #[derive(Default)]
 struct RelayCaps {
-    /// The epoch after its last score.
-    unscored_since: Epoch,
     scored_epochs: u64,
     /// How long it has had pay held without a break.
     waited_epochs: u64,

@@ -30,8 +30,6 @@ struct Relay {
     held: u64,
     /// All its caps less all its pay, in thousandths of a bit.
     room: u128,
-    /// What outages added to the epochs that have withheld its score since its last.
-    missed_ms: Vec<(Epoch, u128)>,
 }
 
 impl Model {
@@ -103,17 +101,12 @@ impl Model {
             assert_eq!(row.amount + row.fee, row.paid_bytes.price());
             assert_eq!(row.fee.0, row.paid_bytes.0 * params.fee_ppm / 1_000_000);
 
-            let bps = u128::from(row.capacity_bps.unwrap_or_default().0);
-            let missed = relay.missed_ms.extract_if(.., |_| bps > 0);
-            let missed = missed.filter(|(epoch, _)| epoch.plus(params.cap_epochs) >= summary.epoch);
-            let late_cap = bps * missed.map(|(_, ms)| ms).sum::<u128>();
-            let cap = bps * length_ms;
-            let paid = 8_000 * u128::from(row.paid_bytes.0);
-            assert!(paid <= relay.room + cap + late_cap, "paid over the cap");
-            relay.room = (relay.room + cap).saturating_sub(paid);
+            let cap = u128::from(row.capacity_bps.unwrap_or_default().0) * length_ms;
+            let room = (relay.room + cap).checked_sub(8_000 * u128::from(row.paid_bytes.0));
+            relay.room = room.expect("paid over the cap");
             let held_back = row.held_bytes + row.burned_bytes > ByteCount::ZERO;
             assert!(
-                !held_back || u128::from(row.paid_bytes.0) >= cap / 8_000 + late_cap / 8_000,
+                !held_back || u128::from(row.paid_bytes.0) >= cap / 8_000,
                 "held under the cap"
             );
             if let Some(score) = row.capacity_bps {
@@ -125,12 +118,6 @@ impl Model {
         for (id, relay) in &self.relays {
             let has_row = payouts.iter().any(|row| row.relay == *id);
             assert!(has_row || (relay.saved, relay.held) == (0, 0), "{id} has no row");
-        }
-        for row in measurements.iter().filter(|row| row.capacity_bps.is_none()) {
-            if summary.version >= Version::THIRD {
-                let extra_ms = length_ms - u128::from(params.epoch_ms);
-                self.relays.entry(row.relay).or_default().missed_ms.push((summary.epoch, extra_ms));
-            }
         }
         let drawn = measurements.iter().filter(|row| !row.committee.is_empty());
         self.probed.extend(drawn.map(|row| (row.relay, summary.epoch)));

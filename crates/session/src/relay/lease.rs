@@ -199,7 +199,7 @@ impl Sessions {
                 if self.first_in_queue(channel_id) != Some(id) || !self.end_lease(channel_id, now) {
                     continue;
                 }
-                self.give_turn(id, channel_id, now);
+                self.grant(id, channel_id, now);
             }
             self.dequeue(id, channel_id);
             if let Some(session) = self.sessions.get_mut(&id) {
@@ -224,16 +224,6 @@ impl Sessions {
 
     pub(super) fn holder(&self, channel_id: ChannelId) -> Option<SessionId> {
         self.channels.get(&channel_id)?.lease.holder
-    }
-
-    /// A turn that brings no credit does not end a shortage. Turns are too short for one to be acted on.
-    fn give_turn(&mut self, id: SessionId, channel_id: ChannelId, now: Instant) {
-        let shortage = self.sessions[&id].shortage;
-        self.grant(id, channel_id, now);
-        let credit = self.credit(id);
-        if let Some(session) = self.sessions.get_mut(&id).filter(|it| it.meter.is_short(credit)) {
-            session.shortage = shortage;
-        }
     }
 
     /// Takes the step that is due towards freeing a channel, and says whether it is free.

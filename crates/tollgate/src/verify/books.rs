@@ -5,7 +5,6 @@
 //! that the clock can read. For a relay that stays on the roster they are equal.
 
 use std::collections::VecDeque;
-use std::ops::RangeInclusive;
 
 use tollgate_protocol::{ByteCount, Params, Payout};
 
@@ -59,12 +58,11 @@ impl Books {
         Self { spare_cap: Buckets::default(), ..self.clone() }
     }
 
-    /// Checks the next row, of an epoch that lasted `length_ms`. Its score also covers `missed_ms` of outages.
+    /// Checks the next row, of an epoch that lasted `length_ms`.
     pub fn enter(
         &mut self,
         params: &Params,
         length_ms: u64,
-        missed_ms: &RangeInclusive<u64>,
         row: &Payout,
         is_on_roster: bool,
     ) -> Result<(), BrokenRule> {
@@ -75,19 +73,17 @@ impl Books {
             let end = self.clock.plus(params.cap_epochs, params.cap_epochs);
             self.spare_cap.0.push_back((end, score.over_ms(length_ms)));
         }
-        let [least_cap, most_cap] = [missed_ms.start(), missed_ms.end()].map(|&ms| {
-            self.spare_cap.total().saturating_add(row.capacity_bps.unwrap_or_default().over_ms(ms))
-        });
-        require(row.paid_bytes <= most_cap, BrokenRule::Cap(relay))?;
+        require(row.paid_bytes <= self.spare_cap.total(), BrokenRule::Cap(relay))?;
 
         let earned = row.signed_bytes.checked_sub(row.probe_bytes).ok_or(BrokenRule::Sum(relay))?;
         self.held.0.push_back((self.clock.plus(longest_hold(params), params.hold_epochs), earned));
         let out = [row.paid_bytes, row.burned_bytes, row.held_bytes];
         let out: u128 = out.iter().map(|part| u128::from(part.0)).sum();
         require(out == u128::from(self.held.total().0), BrokenRule::Sum(relay))?;
-        require(row.paid_bytes >= self.held.total().min(least_cap), BrokenRule::Underpaid(relay))?;
-        self.held.take(row.paid_bytes);
-        self.spare_cap.take(row.paid_bytes);
+        let due = self.held.total().min(self.spare_cap.total());
+        require(row.paid_bytes == due, BrokenRule::Underpaid(relay))?;
+        self.held.take(due);
+        self.spare_cap.take(due);
 
         require(self.held.expire(self.clock, row.held_bytes), BrokenRule::Burned(relay))?;
         require(
@@ -95,7 +91,7 @@ impl Books {
             BrokenRule::SpareCap(relay),
         )?;
         if let Some(kept) = &mut self.kept {
-            let left = kept.saturating_add(row.paid_bytes).checked_sub(row.returned_bytes);
+            let left = kept.saturating_add(due).checked_sub(row.returned_bytes);
             *kept = left.ok_or(BrokenRule::Returned(relay))?;
         }
         Ok(())

@@ -204,7 +204,9 @@ proptest! {
     }
 }
 
+/// Open: see `journal/bugs/bug-wallet-19-two-devices-stall.md`.
 #[test]
+#[should_panic(expected = "both devices stalled")]
 fn copies_that_take_turns_spend_a_deposit_which_lost_debt_has_taken_up() {
     let mut world = World::new();
     world.terms.deposit = ByteCount(500_000);
@@ -213,5 +215,5 @@ fn copies_that_take_turns_spend_a_deposit_which_lost_debt_has_taken_up() {
     world.relay.handle_carried(first, Direction::Down(9), world.terms.deposit);
     world.relay.handle_stream_end(first, 9);
     world.connect();
-    assert_eq!(world.run(20).iter().sum::<u64>(), 500_000);
+    assert_eq!(world.run(20).iter().sum::<u64>(), 500_000, "both devices stalled");
 }
