@@ -539,7 +539,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [J6](bugs/bug-j6-first-snapshot-of-an-era.md) | A quorum that loses its disks in an era's first moments halts the log | Fixed |
 | [J20 to J24](bugs/bug-j20-to-j24-halts-and-clocks.md) | Five limits that the journal had recorded | Partly fixed |
 | [J33](bugs/bug-j33-paused-in-a-census.md) | A relay that is paused for a census is dealt no users until the next | Partly fixed |
-| [J36](bugs/bug-j36-pay-beyond-the-caps.md) | An overloaded or unmeasured relay loses the pay that its caps never cover | Partly fixed |
+| [J36](bugs/bug-j36-pay-beyond-the-caps.md) | An overloaded or unmeasured relay loses the pay that its caps never cover | Open |
 | [J58](bugs/bug-j58-chain-halts-after-claim.md) | A halt of the token's chain gives a dishonest buyer both halves | Open |
 | [J59](bugs/bug-j59-orders-only-in-memory.md) | Other exchanges forget a buyer's order when they restart, or in a flood | Fixed |
 | [J60](bugs/bug-j60-declined-sale-and-history.md) | A declined sale waits for 30 hours, and the history lacks swaps and passed-on earnings | Partly fixed |
@@ -629,7 +629,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [wallet 16](bugs/bug-wallet-16-spreadsheet-error-skipped.md) | A list skips a row whose account is a spreadsheet's error | Fixed |
 | [wallet 17](bugs/bug-wallet-17-prepaid-stays-out.md) | Prepaid credit does not come back in minutes after a stop | Fixed |
 | [wallet 18](bugs/bug-wallet-18-stated-bounds.md) | Stated bounds fail in plain use | Fixed |
-| [wallet 19](bugs/bug-wallet-19-two-devices-stall.md) | Two busy devices with one phrase stall each other | Fixed |
+| [wallet 19](bugs/bug-wallet-19-two-devices-stall.md) | Two busy devices with one phrase stall each other | Partly fixed |
 | [device 9](bugs/bug-device-9-grep-breaks-its-pipe.md) | A leak test fails now and then with no leak | Fixed |
 | [draws 2](bugs/bug-draws-2-cut-behind-a-crawl.md) | Behind a crawling first hop, a timeout cuts a connection after 5 s of silence | Fixed |
 | [draws 3](bugs/bug-draws-3-moved-exit-sought-late.md) | A client looks for a moved exit only after its session has timed out | Fixed |
@@ -754,6 +754,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [stakes 3](bugs/bug-stakes-3-restored-before-the-upgrade.md) | A client that was restored before the upgrade pays an id again | Partly fixed |
 | [branches 1](bugs/bug-branches-1-kept-witness-down.md) | A restore waits for one witness of four | Partly fixed |
 | [swaps leads 1 and 6](bugs/bug-swaps-leads.md) | An exchange misses a late consent, or an old claim | Partly fixed |
+| [checks 1](bugs/bug-checks-1-restored-probers-balance.md) | A prober's restored wallet does not know its balance | Open |
 
 ## Old words
 
