@@ -138,6 +138,8 @@ pub enum Request {
     Settle,
     /// A balance that the ledger has borne out.
     Verify,
+    /// The same, and then no purse on its way to the account. A wallet that stops then leaves an exact record.
+    Recover,
     /// Enough in the account to send this much, if its notes can make that up. That links nothing.
     Release(Amount),
     /// The return of all notes and purses to the account.
@@ -320,7 +322,7 @@ impl Machine {
                 });
                 let waiting = Waiting { request, job: None, refusals: 0, has_looked: false };
                 self.requests.insert(id, waiting);
-                if matches!(request, Request::Verify | Request::Collect) {
+                if matches!(request, Request::Verify | Request::Recover | Request::Collect) {
                     self.verify();
                 }
             }
@@ -481,8 +483,10 @@ impl Machine {
         let is_collected = self.record.balance().notes == dust.sum()
             && self.record.purses.values().all(|purse| purse.refund.is_none())
             && !self.has_orders();
+        let is_moving = self.calls.keys().any(|job| matches!(job, Job::Empty(_) | Job::Refund(_)));
         for id in self.waiting(|it| match it.request {
             Request::Verify => true,
+            Request::Recover => !is_moving,
             Request::Collect => is_collected,
             _ => false,
         }) {
@@ -568,7 +572,7 @@ impl Machine {
             matches!(job, Job::Watch(_) | Job::Channels(_) | Job::OldChannel(_) | Job::Refund(_));
         let is_held_up = |waiting: &Waiting| match (waiting.job, waiting.request) {
             (Some(own), _) => own == job,
-            (None, Request::Verify | Request::Collect) => true,
+            (None, Request::Verify | Request::Recover | Request::Collect) => true,
             (None, Request::Settle) => refusal.is_none() && matches!(job, Job::Pay(..)),
             (None, _) => !(is_background || refusal.is_some() && matches!(job, Job::Pay(..))),
         };

@@ -312,6 +312,11 @@ impl Wallet {
         self.driver.request(Request::Verify).await.map(drop)
     }
 
+    /// The same, and then until the purses that it is moving to the account have arrived.
+    pub async fn recover(&self) -> Result<(), WalletError> {
+        self.driver.request(Request::Recover).await.map(drop)
+    }
+
     /// A number that rises for as long as a recovery is getting answers.
     pub fn recovery_progress(&self) -> usize {
         self.driver.answered.load(Relaxed)

@@ -295,7 +295,7 @@ impl Service {
 
 /// Has a wallet that is to restore itself do so now. Each try goes on from what the last one found.
 pub(crate) async fn search(wallet: &Wallet) -> anyhow::Result<()> {
-    let searched = retry_while_advancing(|| wallet.catch_up(), || wallet.recovery_progress()).await;
+    let searched = retry_while_advancing(|| wallet.recover(), || wallet.recovery_progress()).await;
     wallet.save().await?;
     match searched {
         Err(error @ WalletError::Ledger(_)) => {

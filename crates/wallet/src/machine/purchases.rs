@@ -156,6 +156,7 @@ impl Machine {
             | Request::Release(_)
             | Request::Settle
             | Request::Verify
+            | Request::Recover
             | Request::Collect => return None,
         };
         Some(Want { request, lane, most, least })

@@ -136,7 +136,7 @@ impl Machine {
             // What is left may be too little to move.
             self.pause(Job::Empty(id), 2 * self.epoch());
         }
-        self.record.may_lack_credit = true;
+        // The record lacks only what is now in the account, and a statement reads that afresh.
         self.reread([id]);
         self.doubt_account();
     }

@@ -622,3 +622,45 @@ async fn a_prober_that_has_stopped_collects_every_note_and_purse() {
     let account = world.chain.ledger(|ledger| ledger.account(world.key.id()));
     assert_eq!(account.balance, FUNDS - world.fee(2));
 }
+
+/// A prober whose change is in its probes' purses, and due to go to its account.
+async fn prober_with_change() -> (World, Amount) {
+    let world = World::new(FUNDS).await;
+    let wallet = world.wallet().await;
+    let channel = wallet.open_channel_in(Lane::Probe, world.relay.id(), SIZE).await.unwrap();
+    wallet.stop().await.unwrap();
+    world.claim(&channel, 1 << 20, true).await;
+    sleep(2 * EPOCH).await;
+    let left = FUNDS - world.fee(1) - Amount(1 << 20);
+    (world, left)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_probers_restore_ends_with_the_exact_balance_however_long_it_takes_to_stop() {
+    for stop_ms in (0..400).step_by(10) {
+        let (mut world, left) = prober_with_change().await;
+        world.keep_only_the_phrase();
+        let wallet = world.wallet().await;
+        wallet.recover().await.unwrap();
+        sleep(Duration::from_millis(stop_ms)).await;
+        wallet.stop().await.unwrap();
+        drop(wallet);
+        sleep(EPOCH / 10).await;
+        let saved = world.saved_balance(world.folder.path(), &world.chain.uplink()).await;
+        assert_eq!(saved.map(|balance| balance.total()), Some(left), "after {stop_ms} ms");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_prober_that_stops_as_its_change_moves_to_the_account_still_has_a_balance() {
+    for stop_ms in (0..400).step_by(10) {
+        let (world, left) = prober_with_change().await;
+        let wallet = world.wallet().await;
+        wallet.catch_up().await.unwrap();
+        sleep(Duration::from_millis(stop_ms)).await;
+        wallet.stop().await.unwrap();
+        drop(wallet);
+        let saved = world.saved_balance(world.folder.path(), &world.chain.uplink()).await;
+        assert!(saved.is_some_and(|balance| balance.total() >= left), "{stop_ms} ms: {saved:?}");
+    }
+}
