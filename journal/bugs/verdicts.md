@@ -292,8 +292,9 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | J59 | Exchanges forget the orders that they watch | Fixed: [entry](bug-j59-orders-only-in-memory.md) |
 | joins 2 | An invitation is saved in a file that others can read | Fixed: [entry](bug-joins-2-invitation-left-readable.md) |
 | stakes 3 | Under version 2, a client that was restored before the upgrade pays an id again | Partly fixed: [entry](bug-stakes-3-restored-before-the-upgrade.md). Left: a backup. Expected to fail: `a_backup_that_an_earlier_release_has_run_on_asks_before_it_pays_an_id` |
-| swaps lead 1 | An exchange with no credit left misses a consent | Partly fixed: [entry](bug-swaps-leads.md). Expected to fail: `on_anvil_an_exchange_with_no_credit_left_reads_a_consent_that_comes_hours_later` |
-| swaps lead 6 | An exchange that starts after a long halt misses a claim | Partly fixed: [entry](bug-swaps-leads.md). Expected to fail: `on_anvil_a_claim_is_carried_by_an_exchange_that_starts_after_a_halt_of_a_month` |
+| swaps lead 1 | An exchange with no credit left misses a consent | Fixed: [entry](bug-swaps-leads.md) |
+| swaps lead 3 | A seller whose disk fails does not send a lost claim again | Fixed: [entry](bug-swaps-leads.md) |
+| swaps lead 6 | An exchange that starts after a long halt misses a claim | Fixed: [entry](bug-swaps-leads.md) |
 | purses leads | A closed channel's total comes back; a killed stop is shown as in force | Fixed: [entry](bug-purses-leads.md) |
 | keepers 2 | A payment through an earlier release's running client has no name | Fixed: [entry](bug-keepers-2-id-through-an-old-client.md) |
 | orders 1 | A flood of orders takes an exchange's disk without limit | Partly fixed: [entry](bug-orders-1-flood-fills-the-disk.md). Left: a long flood closes exchanges for days. Expected to fail: `an_exchange_trades_again_once_a_floods_orders_have_lapsed_unpaid` |

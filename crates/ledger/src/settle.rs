@@ -74,7 +74,7 @@ impl BlockRun<'_> {
             accounts.credit(now, account, stake);
         }
         self.forget(span.epoch);
-        self.state.board.expire(span.end);
+        self.state.board.expire(span.end, self.state.upgrades.version());
         let debtors = self.collect_debts(&mut payouts, &guarantees);
         self.take_security(security, &payouts);
         payout_tree.replace(&payouts, debtors);

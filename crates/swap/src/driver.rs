@@ -114,6 +114,11 @@ impl Driver {
             let is_first_claim = next.has_revealed() && !swap.has_revealed();
             if is_first_claim || !is_stale() && self.save(swap, next).await {
                 actions.extend(wanted.into_iter().map(|action| (place, next, action)));
+            } else if swap.has_revealed() {
+                // That promise is on disk, so a disk that now fails must not hold up its claim.
+                let is_claim = |action: &Action| matches!(action, Action::Call(Call::Claim(..)));
+                actions
+                    .extend(wanted.into_iter().find(is_claim).map(|claim| (place, *swap, claim)));
             }
         }
         actions.sort_by_key(|(_, swap, action)| match action {

@@ -168,6 +168,9 @@ fn a_mailbox_keeps_its_newest_letters_once_each_and_ends_with_its_offer() {
     }
     assert_eq!(read, Vec::from_iter(10..count));
 
+    world.time = world.time.plus_ms(3 * Offer::LIFE_MS);
+    world.skip(2);
+    assert_eq!(world.listed(), [exchange]);
     world.time = world.time.plus_ms(Offer::LIFE_MS);
     world.skip(2);
     assert_eq!(world.listed(), []);

@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 
 use serde::Deserialize;
 use serde_json::json;
-use tollgate_protocol::{LockId, Preimage, keccak};
+use tollgate_protocol::{LockId, Preimage, Timestamp, keccak};
 
 use super::node::{Block, hexadecimal};
 use super::rpc::Data;
@@ -18,8 +18,8 @@ const MAX_BLOCKS: u64 = 500;
 /// These last blocks are read again, since a node that lags may have left their logs out.
 const OVERLAP: u64 = 64;
 const REQUESTS_A_ROUND: usize = 8;
-/// A lock lasts 30 hours, and any halt of the ledger.
-const HISTORY_MS: u64 = 7 * Order::UNLOCK_MS;
+/// By how much the chain's clock may be behind the ledger's.
+const SKEW_MS: u64 = Order::FINALITY_MS;
 /// A node that refuses one old block this often in a row has pruned it.
 const MAX_REFUSALS: u32 = 30;
 /// Reading pauses while this many claims wait for the ledger.
@@ -29,11 +29,15 @@ const MAX_FOUND: usize = 4096;
 pub struct ClaimLog {
     /// The claims that have been read. The caller removes those that it has dealt with.
     pub found: BTreeSet<(LockId, Preimage)>,
+    /// When the ledger's last week of epochs began, once the caller knows. After a halt, that is over a week ago.
+    pub ledgers_week_began: Option<Timestamp>,
     next: u64,
     /// The final block at which the last pass ended.
     caught_up: Option<u64>,
     /// The newest of the earlier blocks that are still to be read.
     earlier: Option<u64>,
+    /// The time of the oldest block that has been read.
+    reached: Timestamp,
     refusals: u32,
     forwards: Range,
     backwards: Range,
@@ -49,13 +53,18 @@ struct Log {
 }
 
 impl ClaimLog {
+    /// How far back claims are read. A lock lasts 30 hours, and any halt of the ledger.
+    pub const HISTORY_MS: u64 = 7 * Order::UNLOCK_MS;
+
     pub fn new(last_final: Block) -> Self {
         let next = last_final.height().saturating_sub(OVERLAP);
         Self {
             found: BTreeSet::new(),
+            ledgers_week_began: None,
             next,
             caught_up: None,
             earlier: next.checked_sub(1),
+            reached: last_final.time(),
             refusals: 0,
             forwards: Range(MAX_BLOCKS),
             backwards: Range(MAX_BLOCKS),
@@ -90,7 +99,11 @@ impl ClaimLog {
 
     async fn read_earlier(&mut self, node: &Node, last_final: Block) -> Result<(), ChainError> {
         for _ in 0..REQUESTS_A_ROUND / 2 {
-            let Some(last) = self.earlier else { break };
+            let is_enough = last_final.time().ms_since(self.reached) >= Self::HISTORY_MS
+                && self
+                    .ledgers_week_began
+                    .is_none_or(|began| began.ms_since(self.reached) >= SKEW_MS);
+            let Some(last) = self.earlier.filter(|_| !is_enough) else { break };
             let first = last.saturating_sub(self.backwards.0 - 1);
             match self.backwards.ask(node, first, last).await {
                 Ok(None) => {}
@@ -98,9 +111,8 @@ impl ClaimLog {
                     self.found.extend(claims);
                     self.refusals = 0;
                     let oldest = node.block(&format!("{first:#x}")).await;
-                    let is_enough = oldest
-                        .is_ok_and(|block| last_final.time().ms_since(block.time()) >= HISTORY_MS);
-                    self.earlier = first.checked_sub(1).filter(|_| !is_enough);
+                    self.reached = oldest.map_or(self.reached, |block| block.time());
+                    self.earlier = first.checked_sub(1);
                 }
                 Err(error @ ChainError::Refused(_)) => {
                     self.refusals += 1;

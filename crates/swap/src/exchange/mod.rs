@@ -19,8 +19,8 @@ use tokio::time::Instant;
 use tollgate_platform::clock;
 use tollgate_platform::files::{FileError, FolderLock};
 use tollgate_protocol::{
-    AccountId, ChainAddress, Letter, ListedOffer, LockId, LockStatus, Offer, SecretKey, Timestamp,
-    codec,
+    AccountId, ChainAddress, Epoch, Letter, ListedOffer, LockId, LockStatus, Offer, SecretKey,
+    Timestamp, codec,
 };
 use tollgate_uplink::Uplink;
 
@@ -51,6 +51,8 @@ pub struct Exchange {
     next_letter: u64,
     watchtower: Watchtower,
     claims: Option<ClaimLog>,
+    /// The newest settled epoch when it last asked how far back to read them.
+    asked_for_week: Option<Epoch>,
     /// Its node and its terms, once that node has answered.
     market: Option<Arc<(Node, Offer)>>,
     /// Its offer, while that has a mailbox.
@@ -99,6 +101,7 @@ impl Exchange {
             next_letter: 0,
             watchtower: Watchtower::default(),
             claims: None,
+            asked_for_week: None,
             last_ready: None,
             market: None,
             listed: None,
@@ -265,6 +268,16 @@ impl Exchange {
     async fn carry_claims(&mut self, node: &Node) -> Result<(), SwapError> {
         let last_final = node.block("finalized").await?;
         let log = self.claims.get_or_insert_with(|| ClaimLog::new(last_final));
+        // A summary may be lost for good, so it asks once in each epoch, each time for the next one.
+        let settled = self.uplink.latest().and_then(|block| block.settled);
+        if log.ledgers_week_began.is_none()
+            && let Some(settled) = settled
+            && self.asked_for_week.replace(settled) != Some(settled)
+        {
+            let epochs = ClaimLog::HISTORY_MS.div_ceil(self.uplink.network().params().epoch_ms);
+            let first = ledger::in_time(self.uplink.epoch(Epoch(settled.0.saturating_sub(epochs))));
+            log.ledgers_week_began = first.await.ok().map(|summary| summary.start_ms);
+        }
         let read = log.read(node, last_final).await;
         let ids = Vec::from_iter(log.found.iter().map(|(id, _)| *id));
         let locks = ledger::locks(&self.uplink, &ids).await?;

@@ -174,7 +174,6 @@ async fn on_anvil_a_claim_that_a_lagging_node_left_out_of_its_logs_is_carried_al
 
 /// See `journal/bugs/bug-swaps-leads.md`.
 #[tokio::test]
-#[should_panic(expected = "the claim was never carried")]
 async fn on_anvil_a_claim_is_carried_by_an_exchange_that_starts_after_a_halt_of_a_month() {
     let rig = Rig::start();
     claim(&rig, &mut rig.exchange("exchange").await).await;

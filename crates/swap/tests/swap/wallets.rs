@@ -257,7 +257,6 @@ async fn on_anvil_an_exchange_with_no_credit_left_to_renew_its_offer_still_reads
 
 /// See `journal/bugs/bug-swaps-leads.md`.
 #[tokio::test]
-#[should_panic(expected = "her consent has no mailbox")]
 async fn on_anvil_an_exchange_with_no_credit_left_reads_a_consent_that_comes_hours_later() {
     let rig = Rig::start();
     rig.skip(4 * HOUR_MS);
@@ -286,4 +285,30 @@ async fn on_anvil_a_declined_sale_comes_back_as_soon_as_its_vault_has_lapsed() {
     }
     assert_eq!(rig.evm.tokens(vault), 0);
     assert_eq!(rig.locked(), Amount::ZERO, "her credit is still locked");
+}
+
+#[tokio::test]
+async fn on_anvil_a_lost_claim_is_sent_again_though_nothing_can_be_saved() {
+    for loses_lock in [false, true] {
+        let rig = Rig::start();
+        let mut exchange = rig.exchange("exchange").await;
+        let backup = rig.ledger.backup();
+        let vault = rig.sell_through(&rig.evm.url()).await.vault;
+        rig.fill(&mut exchange, vault).await;
+        rig.evm.finalize();
+        let before = rig.evm.rpc("evm_snapshot", json!([]));
+        rig.advance("volunteer").await;
+        rig.until("the claim", async || rig.evm.tokens(SAVINGS) > 0).await;
+        rig.evm.rpc("evm_revert", json!([before]));
+        assert_eq!(rig.evm.tokens(SAVINGS), 0);
+        if loses_lock {
+            rig.ledger.restart_from(&backup);
+        }
+        let writing = rig.folder.path().join("volunteer/writing");
+        fs::remove_dir_all(&writing).unwrap();
+        fs::write(&writing, "").unwrap();
+        rig.advance("volunteer").await;
+        rig.evm.finalize();
+        assert!(rig.evm.tokens(SAVINGS) > 0, "no second claim; the lock was lost: {loses_lock}");
+    }
 }
