@@ -542,7 +542,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [J36](bugs/bug-j36-pay-beyond-the-caps.md) | An overloaded or unmeasured relay loses the pay that its caps never cover | Open |
 | [J58](bugs/bug-j58-chain-halts-after-claim.md) | A halt of the token's chain gives a dishonest buyer both halves | Open |
 | [J59](bugs/bug-j59-orders-only-in-memory.md) | Other exchanges forget a buyer's order when they restart, or in a flood | Fixed |
-| [J60](bugs/bug-j60-declined-sale-and-history.md) | A declined sale waits for 30 hours, and the history lacks swaps and passed-on earnings | Partly fixed |
+| [J60](bugs/bug-j60-declined-sale-and-history.md) | A declined sale waits for 30 hours, and the history lacks swaps and passed-on earnings | Fixed |
 | [J61](bugs/bug-j61-exchanges-extra-fees.md) | An exchange paid up to 4 MiB beyond its locks' fees | Not a bug |
 | [J113](bugs/bug-j113-killed-client-shows-too-much.md) | A killed client's saved balance is too high | Partly fixed |
 | [known 1](bugs/bug-known-1-large-blocks-not-copied.md) | With four witnesses, a restore after a bulk gift loses confirmed transfers | Fixed |
@@ -753,8 +753,8 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [late witness](bugs/bug-late-witness-at-first-vote.md) | One that is ahead returns just as restored validators first vote | Open |
 | [stakes 3](bugs/bug-stakes-3-restored-before-the-upgrade.md) | A client that was restored before the upgrade pays an id again | Partly fixed |
 | [branches 1](bugs/bug-branches-1-kept-witness-down.md) | A restore waits for one witness of four | Partly fixed |
-| [swaps leads 1 and 6](bugs/bug-swaps-leads.md) | An exchange misses a late consent, or an old claim | Partly fixed |
-| [checks 1](bugs/bug-checks-1-restored-probers-balance.md) | A prober's restored wallet does not know its balance | Open |
+| [swaps leads 1, 3 and 6](bugs/bug-swaps-leads.md) | A late consent, a lost claim or an old claim is missed | Fixed |
+| [checks 1](bugs/bug-checks-1-restored-probers-balance.md) | A prober's restored wallet does not know its balance | Fixed |
 
 ## Old words
 

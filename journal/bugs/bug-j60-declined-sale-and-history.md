@@ -1,11 +1,11 @@
 # J60: a declined sale waits for 30 hours, and the history lacks swaps and passed-on earnings
 
-**Partly fixed.**
+**Fixed.**
 
 - **Found by.** An outside reading of this journal.
-- **How it showed.** `wallet history` had no line for earnings that a relay had sent on.
-- **Cause.** They did not go through the wallet.
-- **Fix.** [They do now](bug-wallet-10-pass-on-unlogged.md). The rest is as documented, and stays: the history points to `wallet swaps`, and the guide gives the 30 hours.
-- **Tests.** `a_transfer_whose_answer_is_lost_is_called_unconfirmed_and_is_then_in_the_history`, `on_anvil_both_get_their_own_back_when_a_volunteer_vanishes_after_the_exchange_has_paid`.
-- **Cost.** None.
-- **What failed, and wrong guesses.** An earlier return needs a new transaction, by which a lock's payee gives it up. It would not help against an exchange that is gone. Nor is it safe before the vault's deadline: an exchange that has lost its disk cannot know that no payment of its own is on the way, which the seller could then claim too. Expected to fail: `on_anvil_a_declined_sale_comes_back_as_soon_as_its_vault_has_lapsed`.
+- **How it showed.** `wallet history` had no line for earnings that a relay had sent on. And a sale that its exchange would not pay kept the credit locked for a day after its vault had lapsed.
+- **Cause.** Those earnings did not go through the wallet. Only a lock's sender could end it unopened, after its expiry.
+- **Fix.** [They do now](bug-wallet-10-pass-on-unlogged.md), and the history points to `wallet swaps`. From version 3 the ledger also takes `Refund` from a lock's recipient, at any time. An exchange sends it once a final block shows the vault closed and unclaimed, which is the evidence that a seller goes by. The seller then posts her order again, in case the exchange never had it. The checker allows an early refund only if it has seen the recipient's signature.
+- **Tests.** `a_transfer_whose_answer_is_lost_is_called_unconfirmed_and_is_then_in_the_history`, `on_anvil_a_declined_sale_comes_back_as_soon_as_its_vault_has_lapsed`, `from_version_3_a_locks_recipient_and_nobody_else_can_send_it_back_early`, `only_its_recipients_signature_excuses_a_locks_early_refund`.
+- **Cost.** One transaction, with no fee, for each such sale. Its lock has paid one.
+- **What failed, and wrong guesses.** We had thought that it needed a new transaction, but a rule was enough. It is not safe before the vault's deadline: an exchange that has lost its disk cannot know that no payment of its own is on the way, which the seller could then claim too. If the exchange has gone the wait stays 30 hours, since the ledger cannot tell it from one that has paid and is late.

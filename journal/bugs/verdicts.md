@@ -298,7 +298,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | purses leads | A closed channel's total comes back; a killed stop is shown as in force | Fixed: [entry](bug-purses-leads.md) |
 | keepers 2 | A payment through an earlier release's running client has no name | Fixed: [entry](bug-keepers-2-id-through-an-old-client.md) |
 | orders 1 | A flood of orders takes an exchange's disk without limit | Partly fixed: [entry](bug-orders-1-flood-fills-the-disk.md). Left: a long flood closes exchanges for days. Expected to fail: `an_exchange_trades_again_once_a_floods_orders_have_lapsed_unpaid` |
-| J60 | A declined sale waits 30 hours; the history lacks swaps | Partly fixed: [entry](bug-j60-declined-sale-and-history.md). Left: the wait, which is as documented. Expected to fail: `on_anvil_a_declined_sale_comes_back_as_soon_as_its_vault_has_lapsed` |
+| J60 | A declined sale waits 30 hours; the history lacks swaps | Fixed: [entry](bug-j60-declined-sale-and-history.md) |
 | J61 | An exchange paid beyond its locks' fees | Not a bug: those were the fees of its offers ([entry](bug-j61-exchanges-extra-fees.md)) |
 | J62 | A stray datagram reached an application | Same as record 1 |
 | J63 | Users of a crowded, crawling relay stall for over 30 s | Partly fixed: [entry](bug-s5-shrinking-link.md). Expected to fail: `directed_cancelled_downloads_behind_a_crawling_and_lossy_first_hop_stall_no_user` |

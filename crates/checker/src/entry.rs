@@ -119,6 +119,8 @@ pub enum Entry {
     Debited(AccountId),
     /// A batch of gifts at `height`.
     GiftBatch { id: Digest, state: Option<BatchState>, height: u64 },
+    /// This account signed a lock's refund, whether or not that arrived.
+    Refunding { lock: LockId, by: AccountId },
 }
 
 /// A [`Pay`](tollgate_protocol::Pay), without its signatures.

@@ -40,6 +40,9 @@ pub(crate) fn sent(network: &Network, request: &Request) -> Vec<Entry> {
                     Entry::Credited(terms.to),
                 ]
             }
+            Action::Swap(SwapAction::Refund(lock)) if signed.verify(network.id()).is_ok() => {
+                vec![Entry::Refunding { lock, by: signed.signer() }]
+            }
             Action::Swap(SwapAction::Offer(_)) => vec![Entry::Debited(signed.signer())],
             Action::Transfer { to, .. }
             | Action::NamedTransfer { to, .. }

@@ -170,6 +170,7 @@ impl History {
             }
             Entry::Reclaimed(note) => self.payments.reclaimed(note, heard),
             Entry::Locking(from, terms) => self.locks.signed(from, *terms),
+            Entry::Refunding { lock, by } => self.locks.refunding(lock, by),
             Entry::Lock { id, state, height, settled } => {
                 self.locks.read(id, state.map(|state| *state), height, settled)
             }

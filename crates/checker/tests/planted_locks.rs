@@ -11,15 +11,25 @@ const LOCKED: Option<LockStatus> = Some(LockStatus::Locked);
 const UNLOCKED: Option<LockStatus> = Some(LockStatus::Unlocked(PREIMAGE));
 const REFUNDED: Option<LockStatus> = Some(LockStatus::Refunded);
 
-/// A lock that expires with epoch 2 is read once in each epoch, and is shown with `amount`. Epoch 0 settles with `escrow`.
 fn breaches_with(amount: Amount, escrow: Amount, reads: &[Option<LockStatus>]) -> Vec<Breach> {
+    breaches_if_refunded_by(&[], amount, escrow, reads)
+}
+
+/// A lock that expires with epoch 2 is read once in each epoch, and is shown with `amount`. Epoch 0 settles with `escrow`.
+/// Key 2 sends it to key 3.
+fn breaches_if_refunded_by(
+    signers: &[u8],
+    amount: Amount,
+    escrow: Amount,
+    reads: &[Option<LockStatus>],
+) -> Vec<Breach> {
     let authority = Authority::default();
     let network = authority.network();
     let recorder = Recorder::in_memory_by(|| Timestamp(0));
     let key = SecretKey::from_seed([2; 32]);
     let terms = LockTerms {
         tag: Digest::ZERO,
-        to: AccountId([3; 32]),
+        to: SecretKey::from_seed([3; 32]).id(),
         amount: AMOUNT,
         hash: PREIMAGE.hash(),
         expires: Epoch(2),
@@ -28,6 +38,12 @@ fn breaches_with(amount: Amount, escrow: Amount, reads: &[Option<LockStatus>]) -
     let tx =
         Signed::new(network.id(), &key, AccountTx { nonce: 0, valid_through: Epoch(1), action });
     recorder.request(network, &Request::Submit(Transaction::Account(tx)));
+    for &signer in signers {
+        let action = Action::Swap(SwapAction::Refund(LockId::of(key.id(), terms.tag)));
+        let refund = AccountTx { nonce: 1, valid_through: Epoch(1), action };
+        let refund = Signed::new(network.id(), &SecretKey::from_seed([signer; 32]), refund);
+        recorder.request(network, &Request::Submit(Transaction::Account(refund)));
+    }
     let epoch_ms = network.params().epoch_ms;
     for (epoch, status) in (0..).map(Epoch).zip(reads) {
         let checkpoint = Checkpoint {
@@ -93,4 +109,11 @@ fn a_lock_that_ends_early_twice_or_with_another_preimage_is_broken() {
 fn locked_credit_that_the_supply_does_not_keep_in_escrow_is_unconserved() {
     let escrow = AMOUNT - Amount(1);
     assert_eq!(breaches_with(AMOUNT, escrow, &[LOCKED, LOCKED]), [Breach::Unconserved]);
+}
+
+#[test]
+fn only_its_recipients_signature_excuses_a_locks_early_refund() {
+    let early = |signers| breaches_if_refunded_by(signers, AMOUNT, AMOUNT, &[LOCKED, REFUNDED]);
+    assert_eq!(early(&[3]), []);
+    assert_eq!(early(&[2, 4]), [Breach::BrokenLock]);
 }

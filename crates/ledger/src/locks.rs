@@ -2,10 +2,11 @@
 //!
 //! Expiry only lets the sender ask for a refund. Until it does, the preimage still opens the lock. So an honest
 //! sender who has been paid elsewhere leaves the credit to its recipient, however late either comes back.
+//! The wait protects only the recipient, who may give the lock back at any time.
 
 use tollgate_protocol::{
     AccountId, Amount, Denomination, Epoch, LockId, LockState, LockStatus, LockTerms, Preimage,
-    Refusal, SwapAction, SwapQuery, SwapTx, TxResult,
+    Refusal, SwapAction, SwapQuery, SwapTx, TxResult, Version,
 };
 
 use crate::execute::BlockRun;
@@ -108,8 +109,12 @@ impl BlockRun<'_> {
     }
 
     fn refund_lock(&mut self, by: AccountId, id: LockId) -> Result<(), Refusal> {
-        let own = self.state.locks.get(id).filter(|lock| lock.from == by);
-        if self.state.clock.claiming() <= own.ok_or(Refusal::UnknownLock)?.terms.expires {
+        let lock = self.state.locks.get(id).ok_or(Refusal::UnknownLock)?;
+        let is_declined = lock.terms.to == by && self.state.upgrades.version() >= Version::THIRD;
+        if !is_declined && lock.from != by {
+            return Err(Refusal::UnknownLock);
+        }
+        if !is_declined && self.state.clock.claiming() <= lock.terms.expires {
             return Err(Refusal::LockNotExpired);
         }
         self.end_lock(id, LockStatus::Refunded);

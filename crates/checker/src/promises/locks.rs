@@ -1,5 +1,5 @@
 //! A hash lock is as its sender signed it, is in escrow while it lasts, and ends once: opened by its preimage, or
-//! refunded after its expiry.
+//! refunded after its expiry or on its recipient's signature.
 
 use std::collections::BTreeMap;
 
@@ -15,6 +15,8 @@ pub(crate) struct Locks(BTreeMap<LockId, LockHistory>);
 #[derive(Default)]
 struct LockHistory {
     signed: Vec<(AccountId, LockTerms)>,
+    /// Who has signed its refund.
+    refunders: Vec<AccountId>,
     /// In order of height.
     reads: Vec<Read>,
 }
@@ -28,6 +30,10 @@ struct Read {
 impl Locks {
     pub fn signed(&mut self, from: AccountId, terms: LockTerms) {
         self.0.entry(LockId::of(from, terms.tag)).or_default().signed.push((from, terms));
+    }
+
+    pub fn refunding(&mut self, id: LockId, by: AccountId) {
+        self.0.entry(id).or_default().refunders.push(by);
     }
 
     pub fn read(
@@ -95,7 +101,10 @@ impl LockHistory {
                 LockStatus::Unlocked(preimage) if preimage.hash() != state.terms.hash => {
                     return Some("was opened without its preimage");
                 }
-                LockStatus::Refunded if read.settled < Some(state.terms.expires) => {
+                LockStatus::Refunded
+                    if read.settled < Some(state.terms.expires)
+                        && !self.refunders.contains(&state.terms.to) =>
+                {
                     return Some("was refunded before its expiry");
                 }
                 _ => {}

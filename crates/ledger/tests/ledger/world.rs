@@ -75,11 +75,15 @@ impl World {
         Self::with(params())
     }
 
-    /// The relays and probers bond in the first block, so they are on the roster of epoch 0.
     pub fn with(params: Params) -> Self {
+        Self::founded_at(Version::NEWEST, params)
+    }
+
+    /// The relays and probers bond in the first block, so they are on the roster of epoch 0.
+    pub fn founded_at(version: Version, params: Params) -> Self {
         let owners = (0..RELAYS).map(relay).chain((0..PROBERS).map(prober)).chain((0..3).map(user));
         let accounts = owners.map(|key| Allocation { account: key.id(), amount: RICH }).collect();
-        let authority = Authority::new(params.clone(), accounts);
+        let authority = Authority::new(params.clone(), accounts).founded_at(version);
         let mut world = Self {
             ledger: Ledger::new(authority.network()),
             flusher: Ledger::new(authority.network()),

@@ -168,6 +168,9 @@ impl Inbox {
         if vault.preimage.zip(view.locked()).is_some_and(|(own, lock)| own.hash() == lock.hash) {
             return Some(swap);
         }
+        if watched.is_own && vault.preimage.is_none() && view.can_give_back(order.exchange) {
+            return Some(swap);
+        }
         let kept_ms = if self.is_flooded() { Order::UNLOCK_MS } else { KEPT_MS };
         if age_ms > kept_ms && !is_paid {
             self.remove(id);

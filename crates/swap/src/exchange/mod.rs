@@ -34,7 +34,7 @@ use crate::driver::Driver;
 use crate::machine::RefundRule;
 use crate::report::Label;
 use crate::store::{Loaded, Store};
-use crate::{Message, Quote, Report, Swap, SwapError, ledger, price};
+use crate::{Message, Order, Quote, Report, Swap, SwapError, ledger, price};
 
 /// See the module.
 pub struct Exchange {
@@ -158,9 +158,10 @@ impl Exchange {
             let now = self.now();
             let saved = self.order_files.sync(&mut self.inbox, now).await;
             self.driver.note(saved);
-            self.admit(node).await;
+            let admitted = self.admit(node).await;
             let mut swaps = self.unfinished();
-            swaps.retain(|swap| swap.order.chain == node.chain() && self.driver.is_due(swap));
+            swaps.retain(|swap| swap.order.chain == node.chain());
+            swaps.retain(|swap| self.driver.is_due(swap) || admitted.contains(&swap.order));
             swaps.sort_by_key(|swap| (swap.stage.is_decided(), swap.order.deadline_s));
             self.driver.advance(Some(node), &mut swaps).await;
             for swap in swaps {
@@ -251,8 +252,9 @@ impl Exchange {
         Ok(())
     }
 
-    /// Makes swaps of some of the orders that have been paid for.
-    async fn admit(&mut self, node: &Node) {
+    /// Makes swaps of some of the orders that have been paid for, and returns those.
+    async fn admit(&mut self, node: &Node) -> Vec<Order> {
+        let mut admitted = Vec::new();
         let orders = self.inbox.next_batch(self.now());
         let views = self.driver.look(Some(node), &orders, Depth::Latest).await;
         for (order, view) in orders.into_iter().zip(views) {
@@ -262,7 +264,9 @@ impl Exchange {
             self.swaps.insert(order.id(), swap);
             let saved = async { self.store.writer().await?.save_swap(swap).await }.await;
             self.driver.note(saved);
+            admitted.push(order);
         }
+        admitted
     }
 
     async fn carry_claims(&mut self, node: &Node) -> Result<(), SwapError> {

@@ -35,6 +35,7 @@ impl Buyer {
             pay(step);
         }
         step.unlock_if_claimed();
+        step.give_back_if_lapsed();
         step.refund_if_due();
         self.conclude(step, lock.is_some())
     }

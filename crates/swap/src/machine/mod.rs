@@ -92,7 +92,7 @@ pub enum Action {
     Lock(LockTerms),
     /// Gives the locked credit to the buyer.
     Unlock(Preimage),
-    /// Takes it back.
+    /// Returns it to the seller.
     TakeBack,
     /// Writes to the order's exchange.
     Post(Message),
@@ -262,6 +262,16 @@ impl Step<'_> {
         }
     }
 
+    /// Spares the seller the wait for her lock's expiry, once it is final that this exchange has paid her nothing.
+    fn give_back_if_lapsed(&mut self) {
+        if self.view.can_give_back(self.key.id())
+            && self.view.has_lapsed(self.order)
+            && !self.is_customer()
+        {
+            self.actions.push(Action::TakeBack);
+        }
+    }
+
     /// Sends the buyer whatever can no longer go to the seller.
     fn refund_if_due(&mut self) {
         let Some(ChainView { latest, has_gas: true, .. }) = self.view.chain else { return };
@@ -288,6 +298,7 @@ impl Step<'_> {
 
     fn stand_by(&mut self) -> bool {
         self.unlock_if_claimed();
+        self.give_back_if_lapsed();
         self.refund_if_due();
         let is_over = self.is_vault_settled();
         if is_over {

@@ -134,9 +134,12 @@ impl Seller {
     }
 }
 
-/// Whether the exchange has yet to pay, or has tokens in the vault that it forgets if it loses its disk.
+/// Whether the exchange has yet to pay or to give the lock back, or has tokens in the vault that it forgets if it loses
+/// its disk.
 fn needs_exchange(step: &Step) -> bool {
     let Step { order, view, .. } = *step;
     let is_asked_to_pay = view.now <= order.pay_by() && !step.notes.is_called_off;
-    is_asked_to_pay || view.chain.is_some_and(|chain| chain.latest.balance >= order.tokens)
+    is_asked_to_pay
+        || view.has_lapsed(order) && view.can_give_back(order.exchange)
+        || view.chain.is_some_and(|chain| chain.latest.balance >= order.tokens)
 }

@@ -1,7 +1,8 @@
 //! What a party can see of a swap at one moment.
 
 use tollgate_protocol::{
-    Checkpoint, LockState, LockStatus, LockTerms, NetworkId, Preimage, Timestamp,
+    AccountId, Checkpoint, LockState, LockStatus, LockTerms, NetworkId, Preimage, Timestamp,
+    Version,
 };
 
 use crate::Order;
@@ -62,6 +63,12 @@ impl View {
     /// The lock's terms, while it holds the credit.
     pub(crate) fn locked(&self) -> Option<LockTerms> {
         self.ledger?.lock.filter(|lock| lock.status == LockStatus::Locked).map(|lock| lock.terms)
+    }
+
+    /// Whether the credit is locked for this account, on a ledger that lets it decline.
+    pub(crate) fn can_give_back(&self, account: AccountId) -> bool {
+        self.ledger.is_some_and(|ledger| ledger.block.version >= Version::THIRD)
+            && self.locked().is_some_and(|lock| lock.to == account)
     }
 
     pub(crate) fn finalized(&self) -> Option<Vault> {

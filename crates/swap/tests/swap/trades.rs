@@ -196,12 +196,7 @@ async fn on_anvil_both_get_their_own_back_when_a_volunteer_vanishes_after_the_ex
     })
     .await;
     assert_eq!(rig.evm.tokens(address("exchange")), Evm::FUNDS);
-    assert_eq!(rig.advance("volunteer").await, Stage::Returning);
-    rig.until("the credit", async || {
-        rig.skip(HOUR_MS);
-        rig.advance("volunteer").await == Stage::Cancelled
-    })
-    .await;
+    assert_eq!(rig.advance("volunteer").await, Stage::Cancelled);
     assert_eq!(rig.credit("volunteer"), STOCK - rig.ledger.network().params().transfer_fee());
 }
 

@@ -269,7 +269,6 @@ async fn on_anvil_an_exchange_with_no_credit_left_reads_a_consent_that_comes_hou
 
 /// See `journal/bugs/bug-j60-declined-sale-and-history.md`.
 #[tokio::test]
-#[should_panic(expected = "her credit is still locked")]
 async fn on_anvil_a_declined_sale_comes_back_as_soon_as_its_vault_has_lapsed() {
     let rig = Rig::start();
     drop(rig.exchange("exchange").await);
