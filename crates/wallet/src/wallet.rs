@@ -381,6 +381,12 @@ impl Wallet {
         balance
     }
 
+    /// The most that one payment or gift can take besides its fee, going by the record.
+    pub fn most_to_send(&self) -> Amount {
+        let available = self.driver.machine.lock().releasable();
+        available.saturating_sub(self.network().params().transfer_fee())
+    }
+
     /// Where the money is, going by the record.
     pub fn balance(&self) -> Balance {
         self.driver.machine.lock().record().balance()

@@ -14,9 +14,7 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout};
 use tollgate_client::Client;
 use tollgate_protocol::{AccountId, Amount, SecretKey};
-use tollgate_wallet::{
-    Balance, GiftRequest, Invitation, Link, Origin, RequestId, WalletError, key_of,
-};
+use tollgate_wallet::{GiftRequest, Invitation, Link, Origin, RequestId, WalletError, key_of};
 use tollgate_web::page::{self, Markup, Tone, html, section};
 
 use super::failure::{self, BadAmount};
@@ -258,10 +256,6 @@ async fn is_spent(client: &Client, invitation: &Invitation) -> bool {
     matches!(timeout(TIMEOUT, client.wallet().is_waiting(gift)).await, Ok(Ok(false)))
 }
 
-fn most_to_give(client: &Client, balance: Balance) -> Amount {
-    balance.account.saturating_sub(client.wallet().network().params().transfer_fee())
-}
-
 /// A number as it is typed on a Latin, Persian, Arabic or Chinese keyboard, in ASCII.
 pub fn latin_digits(typed: &str) -> String {
     let latin = |character: char| {
@@ -302,8 +296,8 @@ fn redeem_page(visitor: &Visitor, client: &Client, link: &str, outcome: Markup) 
 fn invite_page(visitor: &Visitor, client: &Client, outcome: Markup) -> Page {
     let fee = client.wallet().network().params().transfer_fee();
     let mut hint = visitor.format("invite-hint", &[("fee", &fee)]);
-    if let Some(balance) = client.wallet().known_balance() {
-        let most = visitor.format("invite-most", &[("most", &most_to_give(client, balance))]);
+    if client.wallet().known_balance().is_some() {
+        let most = visitor.format("invite-most", &[("most", &client.wallet().most_to_send())]);
         hint = format!("{most} {hint}");
     }
     let form = html! {

@@ -225,8 +225,7 @@ impl Machine {
             let Request::Release(amount) = self.requests[&id].request else { continue };
             let record = &self.record;
             let needed = self.to_send(amount);
-            let free = record.notes.values().take_while(|note| note.purse().is_none());
-            let available = record.in_account() + free.map(|note| note.value()).sum();
+            let available = self.releasable();
             let is_moving = record.is_in_doubt() || self.has_orders();
             if needed <= record.in_account() {
                 self.finish(id, Ok(Reply::Done));
@@ -234,6 +233,12 @@ impl Machine {
                 self.finish(id, Err(WalletError::Empty { needed, available }));
             }
         }
+    }
+
+    /// The account, and the notes that can go back to it without linking it to a purse.
+    pub(crate) fn releasable(&self) -> Amount {
+        let free = self.record.notes.values().take_while(|note| note.purse().is_none());
+        self.record.in_account() + free.map(|note| note.value()).sum()
     }
 
     /// What the account must have to send this much. Emptying it may be free.

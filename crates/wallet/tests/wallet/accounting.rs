@@ -664,3 +664,16 @@ async fn a_prober_that_stops_as_its_change_moves_to_the_account_still_has_a_bala
         assert!(saved.is_some_and(|balance| balance.total() >= left), "{stop_ms} ms: {saved:?}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_most_that_can_be_sent_counts_the_notes_that_can_return() {
+    let world = World::new(FUNDS).await;
+    let wallet = world.wallet().await;
+    wallet.expect(CLIENT);
+    sleep(EPOCH).await;
+    let most = wallet.most_to_send();
+    assert!(wallet.balance().account < most);
+    assert_eq!(most, FUNDS - world.chain.network().params().transfer_fee());
+    wallet.release(most).await.unwrap();
+    assert_eq!(wallet.balance().account, FUNDS);
+}
