@@ -750,11 +750,14 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [branches 2](bugs/bug-branches-2-rows-of-an-earlier-restart.md) | A relay keeps the payouts that an earlier restart undid | Fixed |
 | [J10, J25, J103](bugs/bug-j10-j25-j103-not-reproduced.md) | A halt after a freeze, alarms on starved cores, and untried rate limits | Open |
 | [joins 2](bugs/bug-joins-2-invitation-left-readable.md) | An invitation is saved in a file that others can read | Fixed |
-| [late witness](bugs/bug-late-witness-at-first-vote.md) | One that is ahead returns just as restored validators first vote | Open |
+| [late witness](bugs/bug-late-witness-at-first-vote.md) | One that is ahead returns just as restored validators first vote | Fixed |
 | [stakes 3](bugs/bug-stakes-3-restored-before-the-upgrade.md) | A client that was restored before the upgrade pays an id again | Partly fixed |
 | [branches 1](bugs/bug-branches-1-kept-witness-down.md) | A restore waits for one witness of four | Partly fixed |
 | [swaps leads 1, 3 and 6](bugs/bug-swaps-leads.md) | A late consent, a lost claim or an old claim is missed | Fixed |
 | [checks 1](bugs/bug-checks-1-restored-probers-balance.md) | A prober's restored wallet does not know its balance | Fixed |
+| [branches 1](bugs/bug-branches-1-kept-witness-down.md) | A restore waits for one witness of four | Fixed |
+| [swaps leads 1 and 6](bugs/bug-swaps-leads.md) | An exchange misses a late consent, or an old claim | Partly fixed |
+| [checks 1](bugs/bug-checks-1-restored-probers-balance.md) | A prober's restored wallet does not know its balance | Open |
 
 ## Old words
 

@@ -9,4 +9,4 @@
 - **Tests.** `blocks_that_one_restore_has_dropped_do_not_come_back_on_the_word_of_newer_witnesses`, `blocks_that_one_restore_has_dropped_do_not_overtake_the_copies_of_late_witnesses`.
 - **Cost.** See [branches 1](bug-branches-1-kept-witness-down.md).
 - **Wrong guesses.** We had called the second fixed without running its script. Our test had late witnesses too, but with no delay their copies won the race.
-- **Tries at breaking it (branches 1).** With one kept witness down, the other's true blocks wait too, and the runbook called them gone. It now says to start that witness, or to take it off the list, which heals. The wait stays, since a lone witness's true blocks look just like its dropped ones. It is needless if the old list had under four.
+- **Tries at breaking it (branches 1).** With one kept witness down, the other's true blocks wait too, and the runbook called them gone. It now says to start that witness, or to take it off the list, which heals. The wait itself went later.

@@ -467,9 +467,9 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | heals 4 | A stale high-water mark vouches for an old disk | Fixed: [entry](bug-known-2-no-witnesses-fork.md) |
 | heals 5 | A heal from one witness is four times slower | Fixed: [entry](bug-ledger-3-dead-branch.md) |
 | heals 6 | After root's validator is killed, the folder's owner cannot start it | Fixed: [entry](bug-heals-6-roots-kill.md) |
-| branches 1 | With a kept witness down, the runbook declares a needless loss | Partly fixed: the runbook is mended, and the wait stays ([entry](bug-branches-1-kept-witness-down.md)). Expected to fail: `a_restore_heals_though_one_of_two_witnesses_kept_from_the_backups_list_is_down` |
+| branches 1 | With a kept witness down, the runbook declares a needless loss | Fixed: [entry](bug-branches-1-kept-witness-down.md) |
 | branches 4 | After root's kill, an owner outside the folder's group needs `chown` | Open ([entry](bug-heals-6-roots-kill.md)). Expected to fail: `what_root_writes_is_its_owners_again_after_a_kill_though_the_group_is_roots` |
-| late witness | A witness that is ahead returns just as restored validators first vote | Open ([entry](bug-late-witness-at-first-vote.md)). Expected to fail: `a_witness_that_is_ahead_may_return_just_as_restored_validators_first_vote` |
+| late witness | A witness that is ahead returns just as restored validators first vote | Fixed: [entry](bug-late-witness-at-first-vote.md) |
 | replays 2 | New witnesses let a dead branch in | Fixed: [entry](bug-replays-2-3-dead-branch-again.md) |
 | replays 3 | A dead branch overtakes late witnesses | Fixed: [entry](bug-replays-2-3-dead-branch-again.md) |
 | keepers 1 | `backfilling` is false while an absent member has the rows | Fixed: [entry](bug-keepers-1-backfilling-too-early.md) |

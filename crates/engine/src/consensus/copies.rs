@@ -32,6 +32,14 @@ pub struct CopiedBlock {
     /// When it was proposed.
     pub time: Timestamp,
     digest: blake3::Digest,
+    parent: blake3::Digest,
+}
+
+impl CopiedBlock {
+    /// Whether that block is its parent.
+    pub fn follows(&self, other: &Self) -> bool {
+        self.parent == other.digest
+    }
 }
 
 impl BlockCopy {
@@ -42,6 +50,7 @@ impl BlockCopy {
             height: framed.block.height,
             time: framed.block.time,
             digest: framed.digest(),
+            parent: framed.parent,
         })
     }
 

@@ -43,7 +43,7 @@ pub struct Copies {
     key: Watch<Option<[u8; 32]>>,
     recent: Mutex<BTreeMap<u64, Arc<Recent>>>,
     pub pieces: Pieces,
-    returns: Mutex<Returns>,
+    pub returns: Mutex<Returns>,
 }
 
 /// What each witness has so far given back in pieces.

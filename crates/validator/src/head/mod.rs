@@ -8,3 +8,4 @@ pub mod hearing;
 pub mod notices;
 pub mod returns;
 pub mod service;
+mod trail;

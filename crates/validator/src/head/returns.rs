@@ -9,6 +9,8 @@ use std::time::Duration;
 use tollgate_engine::{BlockCopy, CopiedBlock};
 use tollgate_protocol::WitnessId;
 
+use crate::head::trail::Trail;
+
 /// A witness that is up offers its copies twice a second.
 const OTHERS_FIRST: Duration = Duration::from_secs(5);
 /// The same, once they have had none of the blocks before.
@@ -22,6 +24,7 @@ pub struct Returns {
     lacking: Option<(u64, Duration)>,
     /// It has had to take blocks from too few witnesses.
     has_taken_alone: bool,
+    trail: Option<Trail>,
 }
 
 /// What a validator knows as copies come.
@@ -36,6 +39,15 @@ pub struct Need {
 }
 
 impl Returns {
+    /// The height to ask witnesses for, if only later blocks can show whether the lacking one is true.
+    pub fn read_ahead(&self, need: Need) -> Option<u64> {
+        let trail = self.trail.as_ref().filter(|trail| trail.is_of_use(need))?;
+        let is_stuck = !need.has_heard_witnesses
+            && need.now >= trail.begun_at + OTHERS_FIRST
+            && !trail.is_agreed_at(need.height, need.max_faults);
+        is_stuck.then(|| trail.last().height)
+    }
+
     /// Those of a witness's copies that may go into the log.
     pub fn choose(
         &mut self,
@@ -47,7 +59,14 @@ impl Returns {
         blocks.sort();
         let first_of =
             |blocks: &Vec<CopiedBlock>| blocks.iter().find(|it| it.height == need.height).copied();
-        let Some(first) = first_of(&blocks) else { return Vec::new() };
+        let first = first_of(&blocks);
+        if !self.trail.as_ref().is_some_and(|trail| trail.is_of_use(need)) {
+            self.trail = first.map(|first| Trail::new(witness, first, need.now));
+        }
+        if let Some(trail) = &mut self.trail {
+            trail.add(witness, &blocks, need.now);
+        }
+        let (Some(first), Some(trail)) = (first, &self.trail) else { return Vec::new() };
         self.given.insert(witness, blocks);
         self.lacking.take_if(|(height, _)| *height != need.height);
         let (_, since) = *self.lacking.get_or_insert((need.height, need.now));
@@ -62,6 +81,7 @@ impl Returns {
         let is_agreed = |block: CopiedBlock| {
             let holders = self.given.values().filter(|given| given.binary_search(&block).is_ok());
             holders.count() > need.max_faults
+                || (trail.has(&block) && trail.is_agreed_at(block.height, need.max_faults))
         };
         let taken =
             copies.into_iter().filter(|(block, _)| takes_all || block.is_none_or(is_agreed));

@@ -183,7 +183,7 @@ impl Heads {
         if let Some(cosignature) = &testimony.cosignature {
             self.take_cosignature(cosignature);
         }
-        if !has_rejoined {
+        if !has_rejoined && !self.is_too_late(key.into(), &testimony.remembered) {
             // An old disk does not know who has bonded or been appointed since.
             self.note(&testimony.remembered)?;
             if is_known || self.may_restore(key.into()) {
@@ -191,9 +191,11 @@ impl Heads {
             }
             if self.may_restore(key.into()) && context.tip().height < testimony.remembered.height()
             {
-                return Ok(Response::Behind(
-                    self.restore(key.into(), testimony.copies.clone()).await,
-                ));
+                let lacking = self.restore(key.into(), testimony.copies.clone()).await;
+                let need = self.need();
+                let ahead = self.copies.returns.lock().read_ahead(need);
+                let ahead = ahead.map(|ahead| ahead.min(testimony.remembered.height()));
+                return Ok(Response::Behind(lacking.map(|lacking| ahead.unwrap_or(lacking))));
             }
         }
         if !is_witness {
@@ -201,6 +203,24 @@ impl Heads {
         }
         let own = testimony.cosignature.as_ref().map(|own| *own.unverified());
         Ok(self.offer(key.into(), own).await)
+    }
+
+    /// Whether this validator already votes on the word of a quorum of a witness's fellows, without having heard it.
+    ///
+    /// No quorum has cosigned what that witness has beyond them. And a rival block may be final at any moment.
+    fn is_too_late(&self, witness: WitnessId, theirs: &Remembered) -> bool {
+        let Context { chain, hearing, .. } = &*self.context;
+        let facts = self.context.facts(true);
+        let appointed = chain.read(|chain| chain.tip().witnesses.clone());
+        facts.is_voting
+            && facts.finalized.max(facts.remembered) <= facts.height
+            && appointed.contains(witness)
+            // A head with another list shows that the quorum may have been dismissed.
+            && theirs.head.as_ref().is_some_and(|head| head.unverified().witnesses == appointed)
+            && hearing.read(|hearing| {
+                hearing.of_witnesses(&appointed) == Heard::Enough
+                    && !hearing.heard.contains(&witness.key())
+            })
     }
 
     /// A head from after the caller's dismissal, if it is a witness that needs one.

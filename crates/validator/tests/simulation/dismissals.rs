@@ -71,9 +71,7 @@ fn a_witness_that_was_away_while_the_list_changed_cosigns_again() {
     });
 }
 
-/// Open: journal/bugs/bug-branches-1-kept-witness-down.md.
 #[test]
-#[should_panic(expected = "for the blocks that one witness holds")]
 fn a_restore_heals_though_one_of_two_witnesses_kept_from_the_backups_list_is_down() {
     with_witnesses(async |cluster, clients, all| {
         let images = back_up(cluster, clients).await;

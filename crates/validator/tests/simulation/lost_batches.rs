@@ -140,9 +140,13 @@ fn blocks_that_one_restore_has_dropped_do_not_overtake_the_copies_of_late_witnes
     restore_twice(&[], 300);
 }
 
-/// Open: journal/bugs/bug-late-witness-at-first-vote.md.
 #[test]
-#[should_panic(expected = "does not follow the snapshot")]
+fn blocks_that_one_restore_has_dropped_do_not_come_back_with_later_ones_that_newer_witnesses_have()
+{
+    restore_twice(&[0, 1, 4, 5], 300);
+}
+
+#[test]
 fn a_witness_that_is_ahead_may_return_just_as_restored_validators_first_vote() {
     crate::restores::with_witnesses(async |cluster, clients, all| {
         back_up(cluster, clients).await;
@@ -193,6 +197,10 @@ fn restore_twice(later_list: &[usize], delay_ms: u64) {
             let list = Vec::from_iter(list).try_into().unwrap();
             crate::cold_starts::appoint(cluster, &cluster.hosts, &list).await;
             all[4..].iter().for_each(|witness| witness.journal.borrow_mut().clear());
+        }
+
+        if !later_list.is_empty() && delay_ms > 0 {
+            wait(3).await;
         }
 
         let holders = &all[1..4];
