@@ -710,7 +710,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [J96 to J98](bugs/bug-j96-to-j98-format-1.md) | What the upgrade from format 1 leaves | Partly fixed |
 | [J102](bugs/bug-j102-large-genesis.md) | A large genesis shuts invited users out | Partly fixed |
 | [lanes 2, 3, 4](bugs/bug-lanes-2-fewer-hops-after-two.md) | A start with fewer hops after two | Partly fixed |
-| [owners 6](bugs/bug-owners-6-backups-before-a-restart.md) | Backups from before a restart do not heal | Fixed |
+| [owners 6](bugs/bug-owners-6-backups-before-a-restart.md) | Backups from before a restart do not heal | Partly fixed |
 | [owners 8](bugs/bug-owners-8-old-backup-unpaid-channels.md) | After a long declared loss, relays are not paid for channels that survive | Partly fixed |
 | [owners leads 1, 2, 5 and 6](bugs/bug-owners-leads.md) | What commands say after a loss | Fixed |
 | [audit 1](bugs/bug-audit-1-replaced-witnesses.md) | Restored validators refuse the blocks of the one witness that was not replaced | Fixed |
@@ -751,6 +751,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [J10, J25, J103](bugs/bug-j10-j25-j103-not-reproduced.md) | A halt after a freeze, alarms on starved cores, and untried rate limits | Open |
 | [joins 2](bugs/bug-joins-2-invitation-left-readable.md) | An invitation is saved in a file that others can read | Fixed |
 | [late witness](bugs/bug-late-witness-at-first-vote.md) | One that is ahead returns just as restored validators first vote | Fixed |
+| [rebuild](bugs/bug-rebuild-dead-branch.md) | One witness's dropped blocks end the replay of the log before a restart | Fixed |
 | [stakes 3](bugs/bug-stakes-3-restored-before-the-upgrade.md) | A client that was restored before the upgrade pays an id again | Partly fixed |
 | [branches 1](bugs/bug-branches-1-kept-witness-down.md) | A restore waits for one witness of four | Partly fixed |
 | [swaps leads 1, 3 and 6](bugs/bug-swaps-leads.md) | A late consent, a lost claim or an old claim is missed | Fixed |

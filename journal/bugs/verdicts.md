@@ -448,7 +448,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | apps 5 | Bypassed domains fail if the machine is its own resolver | Fixed: [entry](bug-apps-5-own-resolver.md) |
 | owners 1 | An export without a file of notes drops whole blocks | Fixed: [entry](bug-owners-1-lost-file-drops-blocks.md) |
 | owners 5 | The runbook discards blocks that witnesses hold | Fixed: [entry](bug-owners-5-runbook-discards-copies.md) |
-| owners 6 | Backups from before a restart are `catching_up` for good | Partly fixed: [entry](bug-owners-6-backups-before-a-restart.md). Left: backups from before two restarts |
+| owners 6 | Backups from before a restart are `catching_up` for good | Partly fixed: [entry](bug-owners-6-backups-before-a-restart.md). Left: backups from before two restarts. Expected to fail: `backups_from_before_two_restarts_lose_none_of_the_epochs_that_witnesses_have` |
 | ledger 1 | A witness that missed a change of the list never cosigns again | Fixed: [entry](bug-ledger-1-absent-witness.md) |
 | ledger 2 | A restart during a heal changes certificates | Fixed: [entry](bug-ledger-2-killed-heal.md) |
 | ledger 3 | A witness gives back a dead branch | Fixed: [entry](bug-ledger-3-dead-branch.md) |
@@ -470,6 +470,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | branches 1 | With a kept witness down, the runbook declares a needless loss | Fixed: [entry](bug-branches-1-kept-witness-down.md) |
 | branches 4 | After root's kill, an owner outside the folder's group needs `chown` | Open ([entry](bug-heals-6-roots-kill.md)). Expected to fail: `what_root_writes_is_its_owners_again_after_a_kill_though_the_group_is_roots` |
 | late witness | A witness that is ahead returns just as restored validators first vote | Fixed: [entry](bug-late-witness-at-first-vote.md) |
+| rebuild | One witness's dropped blocks end the replay of the log before a restart | Fixed: [entry](bug-rebuild-dead-branch.md) |
 | replays 2 | New witnesses let a dead branch in | Fixed: [entry](bug-replays-2-3-dead-branch-again.md) |
 | replays 3 | A dead branch overtakes late witnesses | Fixed: [entry](bug-replays-2-3-dead-branch-again.md) |
 | keepers 1 | `backfilling` is false while an absent member has the rows | Fixed: [entry](bug-keepers-1-backfilling-too-early.md) |

@@ -77,6 +77,19 @@ struct Progress {
     lacking_since: Duration,
 }
 
+/// Why a replay ended too soon.
+enum Failure {
+    /// Its blocks were not all on the log that the handover ends.
+    WrongBranch(String),
+    Other(String),
+}
+
+impl From<String> for Failure {
+    fn from(why: String) -> Self {
+        Self::Other(why)
+    }
+}
+
 /// It has hard links to the old snapshot's segments, which the new log would prune.
 pub fn workspace(network: &Network) -> String {
     format!("{NOTES_DIR}/rebuild-{:.12}", network.log())
@@ -132,9 +145,24 @@ impl Rebuild {
     pub async fn run(self, validator: Arc<Validator>) {
         tracing::warn!("this disk is from before the restart, so the old log's end is replayed");
         let this = Arc::new(self);
-        match this.replay(&validator).await {
+        let mut doubted = 0;
+        let outcome = loop {
+            let mut returns = Returns::default();
+            let outcome = this.replay(&validator, &mut returns, doubted).await;
+            let reached = validator.ended_log.wanted.get().unwrap_or(0);
+            let is_misled =
+                returns.has_taken_alone && matches!(outcome, Err(Failure::WrongBranch(_)));
+            if !is_misled || reached <= doubted {
+                break outcome;
+            }
+            tracing::warn!(
+                "one witness gave blocks that a restore had dropped, so the replay begins again"
+            );
+            doubted = reached;
+        };
+        match outcome {
             Ok(()) => tracing::info!("the old log's end is replayed"),
-            Err(why) => tracing::error!(
+            Err(Failure::WrongBranch(why) | Failure::Other(why)) => tracing::error!(
                 "the old log cannot be replayed, since {why}; its last epochs and notes must come from a peer or a later backup"
             ),
         }
@@ -168,11 +196,16 @@ impl Rebuild {
             || self.last_epoch().is_some_and(|epoch| !self.live.exists(&EpochFiles::name(epoch)))
     }
 
-    async fn replay(self: &Arc<Self>, validator: &Validator) -> Result<(), String> {
+    /// Up to the `doubted` height it takes only blocks on which enough witnesses agree.
+    async fn replay(
+        self: &Arc<Self>,
+        validator: &Validator,
+        returns: &mut Returns,
+        doubted: u64,
+    ) -> Result<(), Failure> {
         let context = &validator.context;
         let this = self.clone();
         let mut progress = context.host.compute(move || this.open()).await?;
-        let mut returns = Returns::default();
         loop {
             let this = self.clone();
             let shared = context.clone();
@@ -213,9 +246,9 @@ impl Rebuild {
                 context.host.within(COPIES_TIMEOUT, certify).await.transpose()?;
                 return has_all
                     .then_some(())
-                    .ok_or(format!("no witness gives its block {lacking}"));
+                    .ok_or(format!("no witness gives its block {lacking}").into());
             }
-            self.take_copies(validator, &mut returns, &mut progress, lacking).await?;
+            self.take_copies(validator, returns, &mut progress, lacking, doubted).await?;
         }
     }
 
@@ -293,14 +326,15 @@ impl Rebuild {
         Validator { context, archive, .. }: &Validator,
         replayed: &mut Carried,
         may_certify: bool,
-    ) -> Result<(), String> {
+    ) -> Result<(), Failure> {
         for settled in std::mem::take(&mut replayed.uncertified) {
             let epoch = settled.epoch();
             let root = context.ledger.read().await.roots().get(epoch.0 as usize).copied();
             if Some(epoch) > self.last_epoch() || self.handover.carried.has(epoch) {
                 continue;
             } else if root != Some(settled.summary.root()) {
-                return Err(format!("it settles epoch {epoch} otherwise than the handover"));
+                let why = format!("it settles epoch {epoch} otherwise than the handover");
+                return Err(Failure::WrongBranch(why));
             }
             let mut found = archive.summaries(epoch, 1);
             let summary = match found.pop_if(|found| *found.unverified() == settled.summary) {
@@ -324,7 +358,8 @@ impl Rebuild {
         returns: &mut Returns,
         progress: &mut Progress,
         height: u64,
-    ) -> Result<(), String> {
+        doubted: u64,
+    ) -> Result<(), Failure> {
         context.host.within(TICK, ended_log.returned.until(|all| !all.is_empty())).await;
         for (witness, sealed) in ended_log.returned.update(std::mem::take) {
             let shared = context.clone();
@@ -335,11 +370,27 @@ impl Rebuild {
                 Some(copies::open(&shared, copies::key_of(&secret), sealed, drop))
             };
             let opened = context.host.compute(open).await;
-            let (blocks, batches) = opened.ok_or("this disk lacks the key to its copies")?;
+            let (blocks, batches) =
+                opened.ok_or("this disk lacks the key to its copies".to_owned())?;
             let max_faults =
                 ended_log.witnesses.get().iter().map(Witnesses::max_faults).max().unwrap_or(0);
-            let need = Need { height, max_faults, has_heard_witnesses: true, now: context.now() };
+            // A restart may have dropped the other witnesses, so one is believed until it has misled the replay.
+            let has_heard_witnesses = height > doubted;
+            let need = Need { height, max_faults, has_heard_witnesses, now: context.now() };
+            let has_taken_alone = returns.has_taken_alone;
             let blocks = returns.choose(witness, blocks, need);
+            let find = |blocks: &[BlockCopy], height| {
+                blocks.iter().filter_map(BlockCopy::identify).find(|block| block.height == height)
+            };
+            if let (Some(tip), Some(next)) =
+                (find(&progress.blocks, height - 1), find(&blocks, height))
+                && !next.follows(&tip)
+                // Of two branches, the earlier is the one that was dropped.
+                && next.time > tip.time
+                && has_taken_alone
+            {
+                return Err(Failure::WrongBranch(format!("its block {height} has another parent")));
+            }
             if blocks.iter().any(|copy| copy.identify().is_some()) {
                 (progress.blocks, progress.batches) = (blocks, batches);
             }

@@ -23,7 +23,7 @@ pub struct Returns {
     /// The first block that is lacking, and when a copy of that first came with enough witnesses heard.
     lacking: Option<(u64, Duration)>,
     /// It has had to take blocks from too few witnesses.
-    has_taken_alone: bool,
+    pub has_taken_alone: bool,
     trail: Option<Trail>,
 }
 

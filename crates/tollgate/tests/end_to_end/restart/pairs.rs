@@ -1,6 +1,8 @@
 //! A restart of the network before and after operators' other procedures. The validators' simulation has the other
 //! pairs, and no files to export.
 
+use std::time::Duration;
+
 use self::Procedure::*;
 use super::*;
 
@@ -204,9 +206,55 @@ fn an_empty_validator_calls_no_epoch_pruned_that_its_peers_are_replaying() {
     });
 }
 
+/// Open: journal/bugs/bug-owners-6-backups-before-a-restart.md.
+#[test]
+#[should_panic(expected = "answered 410 to /v1/epochs/")]
+fn backups_from_before_two_restarts_lose_none_of_the_epochs_that_witnesses_have() {
+    let mut operators = Operators::new("4");
+    operators.back_up();
+    lose_no_epoch_in(operators, |operators| {
+        operators.carry_out(Restart);
+        operators.reboot("validator", restore);
+    });
+}
+
+#[test]
+fn blocks_that_a_restore_has_dropped_do_not_end_the_replay_of_the_log_before_a_restart() {
+    let mut operators = Operators::new("4");
+    let mut others = operators.net.all("witness");
+    let ahead = others.remove(0);
+    let validator = operators.net.all("validator").remove(0);
+    let await_standing = |standing: &str| {
+        wait(standing, || (validator.get("/v1/status")?["standing"] == standing).then_some(()));
+    };
+    operators.pay();
+    operators.back_up();
+    await_standing("voting");
+    others.iter().for_each(|witness| operators.net.stop(witness, Signal::KILL));
+    await_standing("unwitnessed");
+    operators.net.stop(&ahead, Signal::KILL);
+    operators.reboot("validator", restore);
+    operators.back_up();
+    others.iter().for_each(|witness| operators.net.restart(witness));
+    operators.pay();
+    operators.net.restart(&ahead);
+
+    lose_no_epoch_in(operators, |operators| {
+        others.iter().for_each(|witness| operators.net.stop(witness, Signal::KILL));
+        operators.reboot("validator", restore);
+        std::thread::sleep(Duration::from_secs(20));
+        others.iter().for_each(|witness| operators.net.restart(witness));
+    });
+}
+
 fn lose_no_epoch_from_before_a_restart(restore: impl Fn(&Node)) {
     let mut operators = Operators::new("4");
     operators.back_up();
+    lose_no_epoch_in(operators, |operators| operators.reboot("validator", restore));
+}
+
+/// An epoch settles and the network is restarted, before the `mishap`.
+fn lose_no_epoch_in(mut operators: Operators, mishap: impl FnOnce(&mut Operators)) {
     operators.pay();
     let validator = operators.net.all("validator").remove(0);
     let epoch = validator.read("/v1/status")["epoch"].as_u64().unwrap();
@@ -215,7 +263,7 @@ fn lose_no_epoch_from_before_a_restart(restore: impl Fn(&Node)) {
     let payouts = format!("/v1/epochs/{epoch}/payouts");
     let settled = wait("that epoch", || validator.get(&payouts));
 
-    operators.reboot("validator", restore);
+    mishap(&mut operators);
     assert_eq!(wait("that epoch again", || validator.get(&payouts)), settled);
 }
 
