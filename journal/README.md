@@ -704,7 +704,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [J7, J9](bugs/bug-j7-j9-memory.md) | A validator's memory does not level off | Partly fixed |
 | [J13](bugs/bug-j13-late-payouts.md) | Payouts are late under overload, liars or slow disks | Open |
 | [J15, J16, manual 4.4](bugs/bug-j15-j16-restart-without-survivors.md) | What cannot be checked once the data is gone | Partly fixed |
-| [J17 to J19](bugs/bug-j17-to-j19-what-attackers-can-waste.md) | What an attacker can still forge or waste | Open |
+| [J17 to J19](bugs/bug-j17-to-j19-what-attackers-can-waste.md) | What an attacker can still forge or waste | Partly fixed |
 | [J24](bugs/bug-j24-start-reads-idle-channels.md) | A start reads every idle channel first | Partly fixed |
 | [J84 to J86](bugs/bug-j84-to-j86-old-keys.md) | Founders and retired keys keep some power | Open |
 | [J96 to J98](bugs/bug-j96-to-j98-format-1.md) | What the upgrade from format 1 leaves | Partly fixed |

@@ -247,7 +247,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | J16 | A restart from few or lying survivors may be short or false | No fix possible: [entry](bug-j15-j16-restart-without-survivors.md) |
 | J17 | 2^60 hashes find two notes with one fingerprint | Open ([entry](bug-j17-to-j19-what-attackers-can-waste.md)). Expected to fail: `a_paid_notes_fingerprint_is_too_long_for_a_birthday_attack` |
 | J18 | Thousands of prefixes and a GPU crowd out users' requests | Open ([entry](bug-j17-to-j19-what-attackers-can-waste.md)). Expected to fail: `a_flood_from_thousands_of_prefixes_leaves_a_user_her_free_reads` |
-| J19 | One lying validator wastes the others' threads and disk | Open ([entry](bug-j17-to-j19-what-attackers-can-waste.md)). Expected to fail: `a_liar_that_fetches_nothing_has_no_snapshots_kept_for_it` |
+| J19 | One lying validator wastes the others' threads and disk | Partly fixed: [entry](bug-j17-to-j19-what-attackers-can-waste.md). Left: threads, slow blocks, and one snapshot with the log after it. Expected to fail: `a_liar_that_fetches_nothing_holds_up_no_pruning` |
 | J20 | Nothing is final while every sync takes 4 s | Fixed: it no longer happens ([entry](bug-j20-to-j24-halts-and-clocks.md)) |
 | J21 | The log waits for an absent member in three cases | No fix possible: the absent member may hold the only copy of a certified block ([entry](bug-j20-to-j24-halts-and-clocks.md)). Expected to fail: `the_log_goes_on_with_one_of_four_dead_and_anothers_disk_lost` |
 | J22 | Wrong clocks leave the ledger's time wrong | Fixed: [entry](bug-j20-to-j24-halts-and-clocks.md) |

@@ -5,7 +5,7 @@
 //! kept, and the log back to the older: a peer may be fetching it, or the newer may get damaged.
 //!
 //! A large one takes longer to fetch than two last under load. So a validator that is behind says which
-//! height it needs, and its peers put off pruning that, within a limit.
+//! height it needs, and its peers put off pruning that snapshot and the log after it, within a limit.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -59,7 +59,7 @@ pub struct Snapshots {
     nullifiers: Arc<NullifierStore>,
     /// The next to write. If the disk is slower than they come, some are skipped, but not an era's first.
     due: Watch<Option<(Position<Snapshot>, Option<Epoch>)>>,
-    /// Oldest first.
+    /// Oldest first. The log is kept back to the first. Those that no peer needs may have lost their files.
     kept: Mutex<Vec<Manifest>>,
     /// The height of the one that is being fetched.
     fetching: Mutex<Option<u64>>,
@@ -363,12 +363,14 @@ impl Snapshots {
         let saved = manifest.clone();
         self.context.host.compute(move || saved.save(&*disk)).await;
         self.context.metrics.snapshots.inc();
-        let needed = {
+        let needs = {
             let now = self.context.now();
             let mut needs = self.needs.lock();
             needs.retain(|_, (_, said_at)| now < *said_at + NEEDED_FOR);
-            needs.values().map(|(height, _)| *height).min().unwrap_or(u64::MAX)
+            Vec::from_iter(needs.values().map(|(height, _)| *height))
         };
+        let needed = needs.iter().copied().min().unwrap_or(u64::MAX);
+        let mut spare = Vec::new();
         let (oldest, count) = {
             let mut kept = self.kept.lock();
             kept.push(manifest);
@@ -378,10 +380,15 @@ impl Snapshots {
             let extra = unneeded
                 .clamp(kept.len().saturating_sub(MAX_KEPT), kept.len().saturating_sub(KEPT));
             kept.drain(..extra);
+            spare.extend(kept[1..].iter().rev().skip(KEPT).map(Manifest::height));
+            spare.retain(|height| !needs.contains(height));
             ((kept.len() >= KEPT).then(|| kept[0].height()), kept.len().max(KEPT))
         };
         let disk = self.context.disk.clone();
-        let delete = move || snapshot::delete_before(&*disk, oldest.unwrap_or_default());
+        let delete = move || {
+            snapshot::delete_before(&*disk, oldest.unwrap_or_default());
+            spare.into_iter().for_each(|height| snapshot::delete(&*disk, height));
+        };
         self.context.host.compute(delete).await;
         self.nullifiers.prune(flushed, count).await;
         oldest
