@@ -309,7 +309,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | J68 | Small requests starve downloads on a slow lane | Fixed: [entry](bug-n250-short-chunks-starve-downloads.md) |
 | J69 | First hops that lead nowhere stall a user for a minute | Fixed: [entry](bug-j69-first-hops-lead-nowhere.md) |
 | J70 | A two-hop user can run out of usable exits | No fix possible: [entry](bug-n26-locked-out-beside-prepaid-exits.md). Expected to fail: `with_two_hops_a_client_who_reaches_only_her_prepaid_exits_is_served_within_minutes` |
-| J71 | In a halt, a relay that moves is not found | Open ([entry](bug-n105-restart-in-a-halt.md)). Expected to fail: `a_validator_that_loses_its_disk_in_a_halt_serves_its_directory`, `a_validator_with_an_old_disk_serves_no_relay_that_has_left` |
+| J71 | In a halt, a relay that moves is not found | Partly fixed: [entry](bug-n105-restart-in-a-halt.md). Left: empty disks, and leavers whose stake is still locked. Expected to fail: `a_validator_that_loses_its_disk_in_a_halt_serves_its_directory`, `a_validator_with_an_old_disk_serves_no_leaver_whose_stake_is_still_locked` |
 | J72 | A moved relay is lost after 8 passes; one blocked rendezvous cuts off a relay | Partly fixed: [entry](bug-j72-lost-pass.md). Left: a blocked rendezvous. Expected to fail: `a_relay_behind_nat_serves_a_user_for_whom_its_rendezvous_is_blocked` |
 | J73 | Without the ledger, a download stops at its own path's deposit | No fix possible: [entry](bug-n50-nearly-spent-path.md). Expected to fail: `without_the_ledger_a_download_outlasts_its_own_paths_deposit` |
 | J74 | Many dead destinations shut out a live one | Partly fixed: [entry](bug-n147-dead-destinations.md). Expected to fail: `a_scan_of_the_web_shuts_out_no_new_web_site` |

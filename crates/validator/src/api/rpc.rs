@@ -79,10 +79,14 @@ impl Validator {
         reply
     }
 
-    /// Whether a relay is bonded. A ledger that may be old cannot say that it is not.
+    /// Whether a relay is bonded. A ledger that may be old cannot say that it is not, nor that it still is once
+    /// it could have left with its stake.
     async fn check_bond(&self, relay: RelayId) -> Result<bool, RpcError> {
         let is_bonded = self.directory.is_bonded(relay).await;
-        let is_sure = is_bonded || self.standing().serves(Service::Ledger);
+        let params = self.context.network.params();
+        let age_ms = self.context.host.now().ms_since(self.context.tip().time);
+        let is_locked = age_ms <= params.unbond_epochs.saturating_mul(params.epoch_ms);
+        let is_sure = (is_bonded && is_locked) || self.standing().serves(Service::Ledger);
         is_sure.then_some(is_bonded).ok_or(RpcError::CatchingUp)
     }
 
@@ -251,6 +255,7 @@ impl Validator {
     async fn heartbeat(&self, descriptor: Signed<Descriptor>, from: IpPrefix) -> Reply {
         self.charge_lookup(from)?;
         let relay = descriptor.signer();
+        self.check_bond(relay).await?;
         self.directory.heartbeat(descriptor, from).await?;
         Ok(Response::Sighting(self.directory.sight(relay, from), self.context.host.now()))
     }
