@@ -9,4 +9,4 @@
 - **Tests.** The last case of `library.sh`, with `new_tun.py`.
 - **Cost.** The library keeps its copy of the old descriptor until then.
 - **Rejected, and wrong guesses.** Signalling the switch's `stop`. That goes on reading while it waits, and would steal packets if the app had passed the same TUN again.
-- **What is left (ports 8).** Nobody takes the old TUN's downloads. A site that answers megabytes while it reads is blocked by them, and its upload is cut after 2 minutes. Discarding them would have the user pay for bytes that no application gets. That has no test.
+- **What it missed.** [A site that answers while it reads](bug-ports-8-answer-blocks-an-upload.md).

@@ -5,22 +5,26 @@ use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::os::fd::OwnedFd;
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use smoltcp::wire::TcpRepr;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
 use tollgate_client::{Client, Flow, Flows, Recipient, Uploads};
 use tollgate_protocol::HostRule;
 
 use crate::direct::{self, Direct};
 use crate::dns::{DNS_PORT, Dns, Resolvers, Transport, is_made_up};
-use crate::tcp::Connection;
+use crate::tcp::{Connection, PAUSED_READER};
 use crate::tun::{Ends, MTU, Packet, Tun};
 
 /// Connections, queries and direct flows. Beyond it, new ones are refused.
 const MAX_TASKS: usize = 4096;
 /// Datagrams that may wait for a direct flow's lookup.
 const QUEUE: usize = 128;
+/// How long a site may go on answering a delivered upload once the interface has gone.
+const LONGEST_ANSWER: Duration = Duration::from_secs(300);
 
 /// What goes through Tollgate, and who answers the DNS queries that an exit cannot.
 #[derive(Clone, Debug)]
@@ -83,8 +87,9 @@ async fn carry_among(
         failed = device.run() => failed,
         () = stopped => Ok(()),
     };
-    // What has been acknowledged needs no interface.
-    uploads.finish().await;
+    if !uploads.is_finishing() {
+        device.finish_uploads().await;
+    }
     device.tasks.shutdown().await;
     outcome
 }
@@ -122,6 +127,23 @@ impl Device {
                 None => {}
             }
         }
+    }
+
+    /// What has been acknowledged needs no interface.
+    async fn finish_uploads(&mut self) {
+        let known = &self.connections;
+        let connections = || known.values().filter_map(Weak::upgrade);
+        connections().for_each(|connection| connection.detach());
+        self.uploads.finish().await;
+        // A site that is still answering may not have read all that its system has taken.
+        let answered = async {
+            let discarded = || connections().map(|it| it.discarded_answer() as u64).sum();
+            let mut before = 0_u64;
+            while std::mem::replace(&mut before, discarded()) != before {
+                sleep(PAUSED_READER).await;
+            }
+        };
+        timeout(LONGEST_ANSWER, answered).await.ok();
     }
 
     fn handle_segment(&mut self, ends: Ends, segment: &TcpRepr<'_>) {

@@ -69,6 +69,17 @@ impl Connection {
         is_own
     }
 
+    /// See [`Socket::detach`].
+    pub fn detach(&self) {
+        let mut driver = self.0.lock();
+        driver.socket.detach();
+        driver.waiting.drain(..).for_each(Waker::wake);
+    }
+
+    pub fn discarded_answer(&self) -> usize {
+        self.0.lock().socket.discarded_answer()
+    }
+
     /// Accepts it, and keeps its timers while `work` uses it. If that fails, what it has written is delivered first.
     pub async fn serve(&self, work: impl Future<Output = io::Result<()>>) -> io::Result<()> {
         self.accept();

@@ -24,6 +24,11 @@ const LEAST_RTO: Duration = Duration::from_millis(200);
 const LONGEST_RTO: Duration = LEAST_RTO.saturating_mul(16);
 /// After this many timeouts in silence, about 2 minutes, the application's address or device has gone.
 const MAX_TIMEOUTS: u8 = 41;
+/// A site's socket takes a smaller upload at once, whether or not its answer is read.
+const SMALLEST_BLOCKED_UPLOAD: usize = 32 << 10;
+/// A discarded answer is paid for. So it may be this many times its upload, up to the next limit.
+const DISCARDED_PER_UPLOADED: usize = 64;
+const MAX_DISCARDED: usize = 128 << 20;
 
 #[doc(hidden)]
 pub struct Socket {
@@ -35,6 +40,8 @@ pub struct Socket {
     segment_bytes: usize,
     /// Since the application's last segment.
     timeouts: u8,
+    /// How much of the download has been thrown away since it was [detached](Self::detach).
+    discarded: Option<usize>,
     upload: Upload,
     download: Download,
 }
@@ -51,6 +58,7 @@ enum State {
 struct Upload {
     unread: VecDeque<u8>,
     next: TcpSeqNumber,
+    total: usize,
     has_ended: bool,
     /// What is left of the window that the application was last told.
     told_window: usize,
@@ -86,9 +94,11 @@ impl Socket {
             peer_shift: syn.window_scale.map(|shift| shift.min(14)),
             segment_bytes: syn.max_seg_size.unwrap_or(536).clamp(48, LARGEST_SEGMENT).into(),
             timeouts: 0,
+            discarded: None,
             upload: Upload {
                 unread: VecDeque::new(),
                 next: syn.seq_number + 1,
+                total: 0,
                 has_ended: false,
                 told_window: 0,
                 owes_ack: false,
@@ -111,6 +121,17 @@ impl Socket {
         if self.state == State::Asked {
             self.state = State::Accepted;
         }
+    }
+
+    /// No more segments will come, so silence no longer ends it. A site may read only as fast as its answer is taken,
+    /// so after an upload, what does not fit the buffer is discarded.
+    pub fn detach(&mut self) {
+        self.discarded.get_or_insert(0);
+    }
+
+    /// How much has been discarded of the answer to an upload that has ended.
+    pub fn discarded_answer(&self) -> usize {
+        self.discarded.filter(|_| self.upload.has_ended).unwrap_or(0)
     }
 
     /// Returns false for the SYN of another connection, which shows that the application has forgotten this one.
@@ -164,7 +185,13 @@ impl Socket {
         }
         let room = BUFFER_BYTES - self.download.unacknowledged.len();
         if room == 0 {
-            return Poll::Pending;
+            return match &mut self.discarded {
+                Some(discarded) if *discarded < self.upload.most_discarded() => {
+                    *discarded += bytes.len();
+                    Poll::Ready(Ok(bytes.len()))
+                }
+                _ => Poll::Pending,
+            };
         }
         let taken = &bytes[..bytes.len().min(room)];
         self.download.unacknowledged.extend(taken);
@@ -172,7 +199,8 @@ impl Socket {
     }
 
     pub fn shut_down(&mut self) {
-        if self.download.end == End::NotYet {
+        // A cut download must not pass for a whole one.
+        if self.download.end == End::NotYet && self.discarded.unwrap_or(0) == 0 {
             self.download.end = End::Queued;
         }
     }
@@ -190,6 +218,9 @@ impl Socket {
     /// Sends all that is due, and returns when more will be.
     pub fn transmit(&mut self, now: Instant, mut send: impl FnMut(TcpRepr<'_>)) -> Option<Instant> {
         let is_late = self.download.deadline.take_if(|deadline| *deadline <= now).is_some();
+        if self.discarded.is_some() {
+            self.timeouts = 0;
+        }
         if is_late && self.timeouts == MAX_TIMEOUTS {
             self.abort(&mut send);
         } else if is_late {
@@ -289,6 +320,13 @@ impl Upload {
         BUFFER_BYTES - self.unread.len()
     }
 
+    fn most_discarded(&self) -> usize {
+        if self.total < SMALLEST_BLOCKED_UPLOAD {
+            return 0;
+        }
+        self.total.saturating_mul(DISCARDED_PER_UPLOADED).min(MAX_DISCARDED)
+    }
+
     /// It takes what there is room for. The edge of a scaled window moves back as it is rounded, and is no limit.
     fn handle_segment(&mut self, segment: &TcpRepr<'_>) {
         let known = distance(segment.seq_number, self.next);
@@ -297,6 +335,7 @@ impl Upload {
         let Some(new) = new.filter(|_| !self.has_ended) else { return };
         let taken = new.len().min(self.room());
         self.unread.extend(&new[..taken]);
+        self.total = self.total.saturating_add(taken);
         self.told_window = self.told_window.saturating_sub(taken);
         self.has_ended = segment.control == TcpControl::Fin && taken == new.len();
         self.next += taken + usize::from(self.has_ended);
@@ -439,6 +478,44 @@ mod tests {
             opened += usize::from(socket.state == State::Open);
         }
         assert!(opened > 500, "{opened}");
+    }
+
+    /// Its application has a wide window.
+    fn detached_after(upload: &[u8]) -> Socket {
+        let syn = bare(TcpControl::Syn, TcpSeqNumber(0), None);
+        let mut socket = Socket::new(&TcpRepr { window_scale: Some(10), ..syn }, TcpSeqNumber(0));
+        socket.accept();
+        let fin = bare(TcpControl::Fin, TcpSeqNumber(1), Some(TcpSeqNumber(1)));
+        socket.handle_segment(&TcpRepr { payload: upload, window_len: u16::MAX, ..fin });
+        socket.detach();
+        socket
+    }
+
+    /// Returns how much it took.
+    fn fill(socket: &mut Socket) -> usize {
+        let mut taken = 0;
+        while let Poll::Ready(size) = socket.write(&[0; 1000]) {
+            taken += size.unwrap();
+        }
+        taken
+    }
+
+    #[test]
+    fn a_detached_socket_discards_only_so_much_and_only_after_an_upload() {
+        assert_eq!(fill(&mut detached_after(b"GET /film")), BUFFER_BYTES);
+        assert_eq!(fill(&mut detached_after(&[0; 50_000])), BUFFER_BYTES + 3_200_000);
+    }
+
+    #[test]
+    fn a_detached_socket_neither_times_out_nor_ends_a_cut_download_cleanly() {
+        let mut socket = detached_after(&[0; 50_000]);
+        fill(&mut socket);
+        socket.shut_down();
+        let mut now = Instant::now();
+        for _ in 0..1000 {
+            let due = socket.transmit(now, |sent| assert_ne!(sent.control, TcpControl::Fin));
+            now = due.expect("it has timed out");
+        }
     }
 
     /// How long a download lasts, up to an hour, if its application takes none of it.

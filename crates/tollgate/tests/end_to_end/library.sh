@@ -36,8 +36,12 @@ for example in "$@"; do
   echo "$name: TCP and UDP were carried, a gift was taken, and a bad link was refused"
 done
 
+replace_tun() { user python3 "$(dirname "$programs")/new_tun.py" "$1" "$(gift --invite)" $foreign >new_tun.log; }
+replace_tun answering_site
+grep "the answering site read 700000" sites.log >/dev/null
+
 ip netns exec user-router tc qdisc add dev wan root tbf rate 4mbit burst 20k latency 100ms
-user python3 "$(dirname "$programs")/new_tun.py" "$(gift --invite)" $foreign >new_tun.log
+replace_tun silent_site
 eventually grep "$foreign got" sites.log
 grep "$foreign got 1500000" sites.log >/dev/null
 echo "An acknowledged upload outlived its TUN"

@@ -51,6 +51,14 @@ def serve(*addresses):
                     with contextlib.suppress(OSError):
                         size = len(read_all(stream))
                     print(name, "got", size, flush=True)
+                case b"e":
+                    size = 0
+                    with contextlib.suppress(OSError):
+                        wait_for("replaced", "replaced")
+                        while piece := stream.recv(1 << 14):
+                            size += len(piece)
+                            stream.sendall(piece * 50)
+                    print("the answering site read", size, flush=True)
                 case b"w":
                     wait_for("go", "go")
                     size = "a reset"
