@@ -441,7 +441,8 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | ports 8 | A replaced TUN's upload is cut if its site answers at length while it reads | Fixed: [entry](bug-ports-8-answer-blocks-an-upload.md). The answer may be up to 64 times the upload, and 128 MiB |
 | joins 1 | With `ndots` above 1, bypassed names are asked through an exit | Fixed: [entry](bug-device-7-unlisted-domains.md) |
 | joins 3 | With `ndots` above 1, a search domain's empty answers end every search | Fixed: [entry](bug-device-7-unlisted-domains.md) |
-| device 11 | With `ndots` above 1, a wildcard search domain or a silent exit ends a search at the wrong name | Open ([entry](bug-device-7-unlisted-domains.md)). Expected to fail: `a_search_that_no_exit_denies_still_comes_to_the_sites_own_name` |
+| device 11 | With `ndots` above 1, a wildcard search domain or a silent exit ends a search at the wrong name | Partly fixed: [entry](bug-device-7-unlisted-domains.md). Left: the wildcard. Expected to fail: `a_search_that_no_exit_denies_still_comes_to_the_sites_own_name`
+| device 12 | The held filter goes unnoticed when its process is killed | Fixed: [entry](bug-device-12-killed-holder.md) |
 | device 9 | A leak test fails now and then with no leak | Fixed: [entry](bug-device-9-grep-breaks-its-pipe.md) |
 | draws 3 | A client looks for a moved exit only after its session has timed out | Fixed: [entry](bug-draws-3-moved-exit-sought-late.md) |
 | draws 4 | A first hop is paid for bytes that a lagging stripe keeps from being read | Fixed: [entry](bug-draws-4-lagging-stripe.md) |
@@ -456,7 +457,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | ledger 5 | Short of open files, a validator deletes its log | Fixed: [entry](bug-ledger-5-few-files.md) |
 | owners 9 | A disk that turns up after a write-off is `forked` | Fixed: [entry](bug-owners-9-disk-found-after-a-write-off.md) |
 | apps 6 | Half of a vanished guest's connections keep their streams | Fixed: [entry](bug-apps-6-timeout-wakes-nobody.md) |
-| apps lead | After a crash, a firewall's reload opens the machine | Open ([entry](bug-known-9-tun-crash-goes-direct.md)) |
+| apps lead | After a crash, a firewall's reload opens the machine | Open ([entry](bug-known-9-tun-crash-goes-direct.md)). Expected to fail: `a_covered_machine_stays_offline_after_a_crash_and_a_firewall_reload` |
 | apps 7 | A firewall reload deafens a guest's quiet connections | Fixed: [entry](bug-apps-7-reload-forgets-guests.md) |
 | apps 8 | A kept socket to a link-local resolver is deaf after a crash | Fixed: [entry](bug-apps-8-forwarders-port.md) |
 | apps 9 | A site in a bypassed range goes by the exit when it is visited by name | Not a bug: only an exit or the censor could say where a name leads ([entry](bug-apps-9-range-by-name.md)) |

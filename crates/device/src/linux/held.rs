@@ -4,6 +4,7 @@
 //! does. So this copy guards the time until a repair, and the plain one the time after a crash.
 
 use std::io::Write;
+use std::os::unix::process::ExitStatusExt;
 use std::process::{Child, Stdio};
 
 use super::command::system_program;
@@ -19,9 +20,15 @@ impl Holder {
         nft.arg("--interactive").stdout(Stdio::null()).stderr(Stdio::null()).spawn().map(Self)
     }
 
+    /// Whether a signal has ended it, and so taken the table away.
+    pub fn is_killed(&mut self) -> bool {
+        matches!(self.0.try_wait(), Ok(Some(status)) if status.signal().is_some())
+    }
+
     /// Takes text for `nft -f`. An older system refuses it, and has only the plain copy.
     pub fn load(&mut self, filter: &str) {
-        // One line is one transaction.
+        // One line is one transaction. A list goes on after a comma.
+        let filter = filter.replace(",\n", ",").replace('\t', " ");
         let line = Vec::from_iter(filter.lines().map(str::trim)).join("; ") + "\n";
         if let Some(input) = &mut self.0.stdin {
             input.write_all(line.as_bytes()).ok();

@@ -165,6 +165,11 @@ impl Ranges {
     }
 }
 
+/// For `nft -f`: puts what was listed of the plain table into the held one.
+pub(super) fn as_held(listing: &str) -> String {
+    listing.replace("table inet tollgate {", "table inet tollgate_held { flags owner;")
+}
+
 /// Sends the machine's queries for link-local resolvers, and nothing else, to the forwarder.
 fn link_local_chains(Ports { udp, tcp }: Ports) -> String {
     let query = format!("ip6 daddr fe80::/10 meta mark != {MARK} fib daddr type != local");

@@ -50,7 +50,7 @@ impl Upkeep {
             bypassed,
             servers: Servers::read()?,
             forwarder,
-            holder: Holder::start().map_err(|error| SetupError::Missing("nft", error))?,
+            holder: start_holder()?,
             filter: None,
             guests: String::new(),
             families: Vec::new(),
@@ -108,6 +108,13 @@ impl Wanted {
         } else if let Ok(guests) = guests {
             self.guests = guests;
         }
+        if self.holder.is_killed() {
+            self.holder = start_holder()?;
+            let filter = self.ranges.filter(Table::Held, &self.servers, self.forwarder);
+            self.holder.load(&filter);
+            self.holder.load(&rules::as_held(&self.guests));
+            tracing::warn!("the process that held the TUN's filter was killed; it is back");
+        }
         let ranges = Ranges::now(&self.bypassed);
         if ranges != self.ranges {
             self.set_filter_for(&ranges)?;
@@ -151,6 +158,10 @@ impl Drop for Upkeep {
         self.stop.send(()).ok();
         self.thread.take().map(JoinHandle::join);
     }
+}
+
+fn start_holder() -> Result<Holder, SetupError> {
+    Holder::start().map_err(|error| SetupError::Missing("nft", error))
 }
 
 pub(super) fn has_filter() -> bool {

@@ -213,3 +213,20 @@ fn a_detour_on_the_same_machine_reaches_its_server_under_the_tun() {
 fn a_firewall_that_was_saved_under_the_tun_can_be_loaded_under_it() {
     run("device_cases.sh", Some("saved_firewall"));
 }
+
+#[test]
+fn the_held_filter_comes_back_with_its_guests_when_its_process_is_killed() {
+    run("device_cases.sh", Some("killed_holder"));
+}
+
+/// Open: see `journal/bugs/bug-known-9-tun-crash-goes-direct.md`.
+#[test]
+#[should_panic(expected = "the reload has opened the machine")]
+fn a_covered_machine_stays_offline_after_a_crash_and_a_firewall_reload() {
+    run("device_cases.sh", Some("reload_after_a_crash"));
+}
+
+#[test]
+fn a_search_that_no_exit_answers_still_comes_to_the_sites_own_name() {
+    run("device_cases.sh", Some("silent_search"));
+}

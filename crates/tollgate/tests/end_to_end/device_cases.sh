@@ -386,6 +386,41 @@ reload_before_a_repair() {
   wait $guest
 }
 
+killed_holder() {
+  add_container
+  start --invite "$invitation"
+  # `nft` lists several guests on several lines.
+  for number in 3 4; do
+    ip -n box address add 172.17.0.$number/24 dev eth
+    ip netns exec box curl -sS --noproxy '*' --interface 172.17.0.$number $foreign:8080 >/dev/null
+  done
+  ip netns exec box python3 "$programs" await_message $foreign >guest.log 2>&1 &
+  guest=$!
+  eventually grep begun guest.log
+  for child in $(cat /proc/$client/task/*/children); do
+    if grep -qs -e --interactive "/proc/$child/cmdline"; then holder=$child; fi
+  done
+  kill -KILL "$holder"
+  sleep 1
+  eventually user nft list table inet tollgate_held
+  sleep 2
+  kill -STOP $client
+  user nft delete table inet tollgate
+  ask escape $foreign 192.168.3.2
+  kill -CONT $client
+  echo go >go
+  wait $guest
+}
+
+reload_after_a_crash() {
+  start --invite "$invitation"
+  stop KILL
+  eventually fails user nft list table inet tollgate_held
+  fails ask address $foreign
+  user nft flush ruleset
+  fails is_direct $foreign || { echo "the reload has opened the machine" >&2 && false; }
+}
+
 many_dots() {
   start --invite "$invitation"
   for domain in lan fritz.box; do
@@ -410,6 +445,16 @@ wildcard_search() {
     fails grep blocked resolver.log
     grep -q '^198.19.* blocked.example$' found || { echo "the search ends under $domain" >&2 && false; }
   done
+}
+
+silent_search() {
+  # No resolver runs there.
+  echo "resolver = '$domestic'" >user/client.toml
+  start --invite "$invitation"
+  printf 'nameserver 192.168.3.1\nsearch fritz.box\noptions ndots:3 timeout:10 attempts:1\n' >resolv.conf
+  user getent ahostsv4 blocked.example | grep '^198.19.* blocked.example$' >/dev/null
+  is_tunnelled blocked.example
+  fails grep blocked resolver.log
 }
 
 saved_firewall() {
