@@ -461,7 +461,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | apps 7 | A firewall reload deafens a guest's quiet connections | Fixed: [entry](bug-apps-7-reload-forgets-guests.md) |
 | apps 8 | A kept socket to a link-local resolver is deaf after a crash | Fixed: [entry](bug-apps-8-forwarders-port.md) |
 | apps 9 | A site in a bypassed range goes by the exit when it is visited by name | Not a bug: only an exit or the censor could say where a name leads ([entry](bug-apps-9-range-by-name.md)) |
-| device 10 | A restarted exit can give a user the UDP port that another just had | Partly fixed: [entry](bug-device-10-restart-forgets-ports.md). Left: a lost disk, a power cut, and the upgrade. Expected to fail: `an_exit_that_has_lost_its_disk_gives_nobody_a_port_that_another_user_just_had` |
+| device 10 | A restarted exit can give a user the UDP port that another just had | Partly fixed: [entry](bug-device-10-restart-forgets-ports.md). Left: after a lost disk or a power cut, flows from the last run's first 2 minutes; also at the upgrade, very busy destinations and exits off Linux. Expected to fail: `an_exit_that_has_lost_its_disk_gives_nobody_a_port_that_another_user_just_had` |
 | heals 1 | An export without a file of idle channels can undo a settled epoch | Fixed: [entry](bug-heals-1-export-undoes-an-epoch.md) |
 | heals 2 | A dead branch returns once the list of witnesses has shrunk | Fixed: [entry](bug-ledger-3-dead-branch.md) |
 | heals 3 | With no witnesses and a member down, upgrading two at once needs `--resume-at` | Partly fixed: [entry](bug-heals-3-lost-mark.md). No fix possible for two reboots or upgrades at once. Expected to fail: `with_no_witnesses_and_no_mark_it_goes_on_beside_a_member_that_never_stopped`, `with_no_witnesses_a_power_cut_with_one_dead_heals_once_the_relay_has_called` |

@@ -63,9 +63,14 @@ impl PortLog {
         }
     }
 
+    /// Whether an earlier run's mappings may still be in quarantine.
+    pub fn is_new_run(&self) -> bool {
+        self.started.elapsed() < QUARANTINE
+    }
+
     /// Whether an earlier run may have had this mapping in the last 2 minutes.
     pub fn is_inherited(&self, mapping: Mapping) -> bool {
-        self.started.elapsed() < QUARANTINE && self.inherited.contains(&mark_of(mapping))
+        self.is_new_run() && self.inherited.contains(&mark_of(mapping))
     }
 
     pub fn handle_open(&mut self, mapping: Mapping) {

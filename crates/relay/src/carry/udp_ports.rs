@@ -12,7 +12,12 @@ use tollgate_protocol::ChannelId;
 use tollgate_runtime::net;
 
 use super::port_log::PortLog;
-use super::quarantine::{Mapping, Quarantine};
+use super::quarantine::{ANY_PORT, Mapping, Quarantine};
+
+/// By default, Linux chooses no port from here up.
+const FIRST_SPARE: u16 = 61_000;
+/// With 2 in 3 of them taken, about 1 flow in 400,000 finds none.
+const SPARE_DRAWS: usize = 32;
 
 /// Clones share them.
 #[derive(Clone)]
@@ -37,9 +42,13 @@ impl UdpPorts {
     pub fn connect(&self, user: ChannelId, from: IpAddr, to: SocketAddr) -> io::Result<UdpPort> {
         let destination = SocketAddr::new(to.ip().to_canonical(), to.port());
         let candidates = self.quarantine.lock().candidates(user, destination, Instant::now());
+        let mut spares = self.spare_ports(destination);
         for candidate in candidates {
-            let socket = match net::bind_udp_now((from, candidate).into()) {
-                Err(error) if error.kind() == io::ErrorKind::AddrInUse => continue,
+            let spare = if candidate == ANY_PORT { spares.next() } else { None };
+            let socket = match net::bind_udp_now((from, spare.unwrap_or(candidate)).into()) {
+                Err(error) if spare.is_some() || error.kind() == io::ErrorKind::AddrInUse => {
+                    continue;
+                }
                 socket => socket?.into_std()?,
             };
             let mapping = Mapping { port: socket.local_addr()?.port(), destination };
@@ -53,6 +62,17 @@ impl UdpPorts {
             }
         }
         Err(io::ErrorKind::AddrInUse.into())
+    }
+
+    /// The ports to try before the system's choice. The log of the last run may be lost, or may lack its end.
+    fn spare_ports(&self, destination: SocketAddr) -> impl Iterator<Item = u16> {
+        let draws = if self.log.lock().is_new_run() { SPARE_DRAWS } else { 0 };
+        let draw = |_| tollgate_runtime::random_range(FIRST_SPARE..=u16::MAX);
+        (0..draws).map(draw).filter(move |&port| {
+            let mapping = Mapping { port, destination };
+            let is_inherited = self.log.lock().is_inherited(mapping);
+            !is_inherited && !self.quarantine.lock().contains(mapping)
+        })
     }
 }
 
@@ -120,6 +140,17 @@ mod tests {
     async fn a_restarted_exit_gives_nobody_a_port_that_another_user_just_had() {
         let folder = tempfile::tempdir().unwrap();
         let [hers, his] = [0, 1].map(|user| ports_of(&UdpPorts::load(folder.path()), user, 3000));
+        assert!(hers.is_disjoint(&his), "another user has her port");
+    }
+
+    #[tokio::test(start_paused = true)]
+    #[cfg(target_os = "linux")]
+    async fn an_exit_that_comes_back_with_an_empty_disk_avoids_the_ports_of_a_long_run() {
+        let folders = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let first = UdpPorts::load(folders[0].path());
+        tokio::time::advance(std::time::Duration::from_secs(120)).await;
+        let hers = ports_of(&first, 0, 3000);
+        let his = ports_of(&UdpPorts::load(folders[1].path()), 1, 2500);
         assert!(hers.is_disjoint(&his), "another user has her port");
     }
 
