@@ -56,6 +56,8 @@ pub trait Route: Send + Sync + 'static {
 pub struct Uplink {
     inner: Arc<Inner>,
     pub(crate) hedge_delay: Duration,
+    /// The longest pause between the second route that is asked to take claims and the third.
+    second_hedge_delay: Duration,
     pacing: Option<Arc<Pacing>>,
 }
 
@@ -107,6 +109,11 @@ impl Uplink {
     /// The same uplink, giving each route this long before it asks the next as well.
     pub fn with_hedge_delay(&self, hedge_delay: Duration) -> Self {
         Self { hedge_delay, ..self.clone() }
+    }
+
+    /// The same uplink, but claims go to a third route at most this long after the second.
+    pub fn with_second_hedge_delay(&self, second_hedge_delay: Duration) -> Self {
+        Self { second_hedge_delay, ..self.clone() }
     }
 
     /// Replaces the routes. Calls under way keep the old ones.
@@ -270,6 +277,9 @@ impl Uplink {
                 let is_backup = !asked.is_empty();
                 asked.extend(untried.pop_front().map(|index| ask(index, is_backup)));
             }
+            let are_first_two_silent = asked.len() == 2 && untried.len() + 2 == routes.len();
+            let longest =
+                if are_first_two_silent { self.second_hedge_delay } else { Duration::MAX };
             let (index, reply) = tokio::select! {
                 biased;
                 Some(next) = asked_again.next() => next,
@@ -281,7 +291,7 @@ impl Uplink {
                     untried.make_contiguous().sort_by_key(|&index| !roll.has(&routes[index]));
                     continue;
                 }
-                () = tokio::time::sleep(hedge_delay), if !untried.is_empty() => {
+                () = tokio::time::sleep(hedge_delay.min(longest)), if !untried.is_empty() => {
                     hedge_delay = if is_adaptive {
                         Hedging::next_delay(usual, hedge_delay)
                     } else {
@@ -508,7 +518,12 @@ impl Uplink {
         let roll = watch::Sender::default();
         let hedging = Mutex::default();
         let inner = Inner { network, routes, validators, preferred, hedging, roll, clock, keeper };
-        Self { inner: Arc::new(inner), hedge_delay: Self::HEDGE_DELAY, pacing: None }
+        Self {
+            inner: Arc::new(inner),
+            hedge_delay: Self::HEDGE_DELAY,
+            second_hedge_delay: Duration::MAX,
+            pacing: None,
+        }
     }
 
     fn notice_in(&self, tip: &Checkpoint) -> Option<UpgradeNotice> {
