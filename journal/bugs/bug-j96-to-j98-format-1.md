@@ -20,4 +20,6 @@ Partly fixed. The relay's own sums and the ledger's overlap, and without the sha
 
 Test: `without_the_shared_rows_the_ledgers_totals_wait_for_the_later_rows_and_nothing_is_left_out`.
 
-A relay reads at most 144 epochs back. If it first starts over a day after the upgrade, it still leaves out the epochs that it skips, though its pay is right. Expected to fail: `nothing_is_left_out_when_the_shared_rows_are_gone_and_the_ledger_has_gone_on`. The month's count in zones with half hours was not looked at.
+A relay also read at most 144 epochs back, so one that first started over a day after the upgrade left out the epochs that it skipped. It now never skips the row that its sums need next. Any other relay's sums jump ahead with the ledger's totals, so it reads a few more rows at most. Test: `sums_from_format_1_lose_no_epoch_though_the_relay_first_starts_over_a_day_later`.
+
+If the validators have pruned the later rows too, nothing tells the overlap, and the statement is a lower bound, though the pay is right. Expected to fail: `nothing_is_left_out_when_the_shared_rows_are_gone_and_the_ledger_has_gone_on`. The month's count in zones with half hours was not looked at.

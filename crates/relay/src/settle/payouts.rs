@@ -54,7 +54,7 @@ impl PayoutPolling {
     }
 }
 
-/// How many rows a relay that was away reads, to show them. Its sums need none.
+/// How many rows a relay that was away reads, to show them. Its sums need none once it has the ledger's totals.
 const MAX_MISSED_EPOCHS: u64 = 144;
 
 /// Follows a relay's payouts.
@@ -265,8 +265,11 @@ impl Payouts {
             if self.status.borrow().has_heard_ledger {
                 let time = ledger_time(&self.uplink);
                 let first = *first.get_or_insert(time.epoch.previous().unwrap_or(time.epoch));
-                let oldest = oldest.max(Epoch(time.epoch.0.saturating_sub(MAX_MISSED_EPOCHS)));
-                let wanted = first.max(oldest);
+                let mut wanted = first.max(oldest);
+                // Sums from format 1 may need every later row before they can be joined to the ledger's totals.
+                if !self.earnings.accounts.lock().needs_row(wanted) {
+                    wanted = wanted.max(Epoch(time.epoch.0.saturating_sub(MAX_MISSED_EPOCHS)));
+                }
                 if wanted < time.current_epoch() {
                     return wanted;
                 }

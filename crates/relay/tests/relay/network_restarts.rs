@@ -143,3 +143,37 @@ async fn undone_rows_are_read_again_once(restarts_again: bool) {
     }
     assert_eq!([while_hidden, rereads(0).await, rereads(0).await], [false, true, false]);
 }
+
+/// Replaces the relay's accounts with those of format 1, which end with epoch `last` and have kept no earlier one.
+fn write_old_accounts(world: &World, paid: ByteCount, held: ByteCount, last: Epoch) {
+    let none = ByteCount::ZERO;
+    let signed = paid + held;
+    let no_items = Vec::<u8>::new();
+    let month = (((2027_i16, 1_i8), none), (last, none, &no_items));
+    let acknowledged = (signed, None::<Epoch>, none, none, &no_items);
+    let settled = ([signed, none, paid, held, none, none], paid.price(), Amount::ZERO);
+    let epochs = vec![(last, Timestamp(0), None::<u8>, None::<u8>)];
+    let owner = (world.network().id(), key(0).id::<RelayId>());
+    let accounts = (owner, signed, month, acknowledged, settled, epochs);
+    tollgate_platform::files::save(&world.config(0).data.join("accounts"), 8, &accounts).unwrap();
+}
+
+#[simulated]
+async fn sums_from_format_1_lose_no_epoch_though_the_relay_first_starts_over_a_day_later() {
+    let world = World::new().await;
+    world.chain.run_until(|tip| tip.settled >= Some(Epoch(1)));
+    let shared = earn(&world, MB).await.saved_bytes;
+    let last = world.chain.ledger(|ledger| ledger.checkpoint()).unwrap().epoch;
+    world.chain.run_until(|tip| tip.settled == Some(last));
+    let in_ledger = earn(&world, 2 * MB).await.saved_bytes;
+    let pruned = ByteCount(5 * MB);
+    write_old_accounts(&world, pruned, shared, last);
+    world.chain.run_until(|tip| tip.settled >= Some(last.plus(160)));
+
+    let statement = run(&world, async |relay| {
+        tokio::time::sleep(Duration::from_secs(120)).await;
+        relay.overview().statement
+    })
+    .await;
+    assert_eq!(statement.saved_bytes, pruned + in_ledger, "it counts too little");
+}
