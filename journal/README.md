@@ -657,18 +657,18 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [field 3](bugs/bug-field-3-tun-holds-a-detour.md) | The TUN cuts off a local detour | Open |
 | [field 13](bugs/bug-field-13-quotation-mark.md) | The HTTP proxy refuses a query with a quotation mark | Fixed |
 | [field 16](bugs/bug-field-16-empty-paths.md) | Label lists and empty paths are misread | Fixed |
-| [J11 and J12](bugs/bug-j11-j12-late-claims.md) | Two liars, or a full link, make a relay's pay an epoch late | Open |
+| [J11 and J12](bugs/bug-j11-j12-late-claims.md) | Two liars, or a full link, make a relay's pay an epoch late | Partly fixed |
 | [J28, J40 and J41](bugs/bug-j28-rings-of-probers.md) | What a minority of probers can do | Open |
 | [J29 and J30](bugs/bug-j29-j30-cheap-identities.md) | Cheap identities are dealt too many users | Open |
 | [J34 and J35](bugs/bug-j34-j35-unclaimed-receipts.md) | A relay loses receipts that it has not claimed | Partly fixed |
 | [J37](bugs/bug-j37-tiny-quota.md) | A relay with a tiny quota is never paid in full | Partly fixed |
 | [J38](bugs/bug-j38-honest-scores-read-low.md) | Honest relays score under 0.9 of their links | Open |
 | [J39](bugs/bug-j39-neighbours-delay-a-newcomer.md) | Neighbours lower or delay a newcomer's score | Open |
-| [J42 and J43](bugs/bug-j42-j43-probers-refunds.md) | A prober gets back too little, or too much | Open |
+| [J42 and J43](bugs/bug-j42-j43-probers-refunds.md) | A prober gets back too little, or too much | Partly fixed |
 | [J44 and manual 1.19](bugs/bug-j44-cheap-exhaustion.md) | A stranger, or a few fees, can use up a relay's quota or its places | Open |
 | [J45](bugs/bug-j45-two-beacons.md) | An era's last leader chooses between two beacons | Open |
 | [J50, J51 and J118](bugs/bug-j50-purses-link.md) | What validators can link through a purse | Open |
-| [J53](bugs/bug-j53-vanished-relays-stake.md) | A sponsor cannot call back a vanished relay's stake | Partly fixed |
+| [J53](bugs/bug-j53-vanished-relays-stake.md) | A sponsor cannot call back a vanished relay's stake | Fixed |
 | [J57](bugs/bug-j57-random-histories.md) | The wallet's random histories had run too few seeds | Fixed |
 | [J67](bugs/bug-j67-cuts-wear-a-window.md) | Repeated cuts wear out a funded channel's window | Open |
 | [J69](bugs/bug-j69-first-hops-lead-nowhere.md) | First hops that lead nowhere stall a user for a minute | Fixed |

@@ -239,7 +239,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | J8 | Free withdrawals grow the permanent record | Open ([entry](bug-n168-notes-are-kept-for-ever.md)). Expected to fail: `nobody_adds_to_the_permanent_record_for_free` |
 | J9 | Memos, batches and summaries stay in memory for ever | Open ([entry](bug-j7-j9-memory.md)). Expected to fail: `old_summaries_leave_the_memory` |
 | J10 | One unexplained halt after a freeze | Open, not reproduced ([entry](bug-j10-j25-j103-not-reproduced.md)). Passes: `receipts_are_saved_and_epochs_settle_after_every_freeze_of_all_validators` |
-| J11 | Two lying validators make a relay's pay an epoch late | Open ([entry](bug-j11-j12-late-claims.md)). Expected to fail: `claims_reach_an_honest_validator_within_the_grace_though_the_first_two_sit_on_them` |
+| J11 | Two lying validators make a relay's pay an epoch late | Partly fixed: [entry](bug-j11-j12-late-claims.md). Left: three in a row. Expected to fail: `claims_reach_an_honest_validator_within_the_grace_though_the_first_three_sit_on_them` |
 | J12 | Claims have no priority on a full link | Open ([entry](bug-j11-j12-late-claims.md)). Expected to fail: `claims_cross_a_crowded_link_that_has_just_shrunk` |
 | J13 | Payouts miss 2.5 s under overload, liars or slow disks | Open ([entry](bug-j13-late-payouts.md)). Expected to fail: `relays_are_paid_within_five_seconds_though_every_disk_is_slow` |
 | J14 | Repeated outages delay a backlog | Open ([entry](bug-n47-backlog-behind-later-outages.md)). Expected to fail: `a_backlog_is_paid_within_an_epoch_though_more_outages_follow` |
@@ -270,7 +270,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | J39 | Neighbours lower or delay a newcomer's score | Open ([entry](bug-j39-neighbours-delay-a-newcomer.md)). Expected to fail: `a_newcomer_is_scored_within_three_epochs_though_a_neighbour_has_spent_the_budget` |
 | J40 | A ring keeps a prefix contested | Open ([entry](bug-j28-rings-of-probers.md)). Expected to fail: `a_ring_of_a_tenth_cannot_leave_one_prober_to_set_a_score_alone` |
 | J41 | Nothing keeps a ring under a tenth of the probers' stake | Open ([entry](bug-j28-rings-of-probers.md)). Expected to fail: `two_friends_among_nine_probers_cannot_pass_a_newcomers_burst_off_as_sustained` |
-| J42 | An absent prober loses what its probes paid | Open ([entry](bug-j42-j43-probers-refunds.md)). Expected to fail: `a_killed_prober_gets_its_probes_back_though_it_stays_away_for_long` |
+| J42 | An absent prober loses what its probes paid | Partly fixed: [entry](bug-j42-j43-probers-refunds.md). Left: an absence of over a week. Expected to fail: `a_prober_that_is_absent_for_over_a_week_gets_its_last_probe_back` |
 | J43 | A prober takes a relay's unsigned bytes at no cost | Open ([entry](bug-j42-j43-probers-refunds.md)). Expected to fail: `a_prober_that_opens_eight_channels_and_signs_for_nothing_pays_some_fee` |
 | J44 | A stranger takes an eighth of a relay's speed, and its quota | Open ([entry](bug-j44-cheap-exhaustion.md)). Expected to fail: `one_stranger_cannot_use_up_a_quota_of_500_gb` |
 | J45 | An era's last leader chooses between two beacons | Open ([entry](bug-j45-two-beacons.md)). Expected to fail: `a_beacon_that_is_held_back_until_the_next_era_gives_the_same_draw` |
@@ -281,7 +281,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | J50 | A validator and a relay link a purse's channels to an address | Open ([entry](bug-j50-purses-link.md)). Expected to fail: `nothing_in_the_log_joins_a_users_channels_at_two_relays` |
 | J51 | Timing links an account to its purses | Open ([entry](bug-j50-purses-link.md)). Expected to fail: `a_first_look_at_the_balance_does_not_ask_about_the_account_and_a_purse_together` |
 | J52 | Two hops exceed the allowance of fees | Partly fixed: [entry](bug-j52-extra-passes.md). Left: a liar who is the only route wastes a pass every 3 epochs. Expected to fail: `a_liar_who_denies_passes_for_hours_costs_the_wallet_nothing` |
-| J53 | A sponsor cannot call back a vanished relay's stake | Partly fixed: [entry](bug-j53-vanished-relays-stake.md). Expected to fail: `a_sponsor_gets_back_the_stake_of_a_relay_that_has_vanished_with_pay_held` |
+| J53 | A sponsor cannot call back a vanished relay's stake | Fixed: [entry](bug-j53-vanished-relays-stake.md) |
 | branches 3 | A sponsored relay that rests through a restart is unbonded | Fixed: [entry](bug-stakes-1-2-running-relay-lapses.md) |
 | stakes 1, 2 | A sponsored relay that is still running is unbonded | Fixed: [entry](bug-stakes-1-2-running-relay-lapses.md) |
 | J54 | Campaigns misread titles, miscount and buy passes again | Open: passes that were on their way are bought again after 6 epochs ([entry](bug-wallet-7-no-relay-costs-credit.md)). No fix possible for a title among labels; the rest is fixed. Expected to fail: `invitations_that_are_resumed_after_hours_pay_for_each_pass_once` |
@@ -336,7 +336,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | J95 | A channel makes an exit send 256 unanswered datagrams a second | Open ([entry](bug-j82-censors-and-floods.md)). Expected to fail: `more_flows_send_no_more_to_a_host_that_never_answers` |
 | J96 | The upgrade from format 1 mishandles lost epochs | Fixed: [entry](bug-j96-to-j98-format-1.md) |
 | J97 | The upgrade from format 1 stops traffic, and adds fields to old epochs | Open ([entry](bug-j96-to-j98-format-1.md)). Expected to fail: `the_upgrade_adds_no_field_to_a_settled_epochs_answers` |
-| J98 | After that upgrade, a relay's statement can count too little | Partly fixed: [entry](bug-j96-to-j98-format-1.md). Left: a relay that first starts over a day later. Expected to fail: `nothing_is_left_out_when_the_shared_rows_are_gone_and_the_ledger_has_gone_on` |
+| J98 | After that upgrade, a relay's statement can count too little | Partly fixed: [entry](bug-j96-to-j98-format-1.md). Left: a relay whose later rows are pruned too. Expected to fail: `nothing_is_left_out_when_the_shared_rows_are_gone_and_the_ledger_has_gone_on` |
 | J99 | A relay needs more memory than its guide said; a benchmark fails | Fixed: [entry](bug-j99-memory-benchmark.md) |
 | J100 | A relay does not notice that a firewall closed its port | Fixed: [entry](bug-j100-closed-port.md) |
 | J101 | A restored relay can bring back a retired secret | Open ([entry](bug-n104-restored-relay-loses-its-secret.md)). Expected to fail: `a_rotation_is_not_undone_though_only_a_silent_validator_heard_of_it` |

@@ -87,7 +87,11 @@ impl BlockRun<'_> {
             Action::SponsoredRelay { voucher, claim, tag } => {
                 self.bond_sponsored(id, Entry::Relay { claim, tag }, voucher)
             }
-            Action::Prober { stake, link } => self.bond(id, Entry::Prober { link }, stake),
+            Action::Prober { stake, link } => {
+                self.bond(id, Entry::Prober { link }, stake)?;
+                self.hear_prober(id.key().into());
+                Ok(())
+            }
             Action::Validator { ref endpoint, .. } if endpoint.id.account() != id => {
                 Err(Refusal::Malformed)
             }
@@ -143,6 +147,7 @@ impl BlockRun<'_> {
         self.state.accounts.debit(self.now, source, stake)?;
         self.state.stakes.enter(id, entry, stake);
         self.state.stakes.record_loan(id, sponsor, stake);
+        self.state.tail.absences.end(id.key().into());
         self.paid += stake;
         Ok(())
     }

@@ -11,7 +11,7 @@ use std::io::{self, Read};
 use borsh::BorshDeserialize;
 use tollgate_protocol::{
     Amount, ByteCount, ChannelId, ChannelState, ChannelTerms, Epoch, Params, Receipt, Refusal,
-    RelayId,
+    RelayId, Reports,
 };
 
 use crate::earnings::{Earnings, RelayIndex};
@@ -298,11 +298,13 @@ impl Channels {
 
     /// Forgets one channel whose time ran out with this epoch, while there is one. A closed channel stays
     /// through the last epoch in which it can be disclosed, which `last_call` gives for its relay and expiry.
+    /// Any channel stays, closed, while it `is_awaited`.
     pub fn expire(
         &mut self,
         earnings: &mut Earnings,
         settled: Epoch,
         last_call: impl Fn(RelayId, Epoch) -> Option<Epoch>,
+        is_awaited: impl Fn(RelayId, Epoch) -> bool,
     ) -> Option<Change> {
         let channel = self.table.pop_due(settled)?;
         let change = channel.change();
@@ -313,7 +315,12 @@ impl Channels {
             self.table.insert(last.into(), channel);
             return Some(change);
         }
-        earnings.remove_channel(channel.relay);
+        if is_awaited(earnings.relay(channel.relay), channel.expires.into()) {
+            let next_look = settled.plus(Reports::LATE_EPOCHS);
+            self.table.insert(next_look.into(), Channel { closed: true, ..channel });
+        } else {
+            earnings.remove_channel(channel.relay);
+        }
         self.escrow -= change.amount;
         Some(change)
     }

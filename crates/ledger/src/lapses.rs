@@ -1,9 +1,10 @@
 //! From version 3, a sponsored relay that has vanished leaves by itself, so that its sponsor gets the stake back.
+//! It did not choose to leave, so its held pay does not age until it has been gone for a year.
 
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tollgate_protocol::{ByteCount, Payout, Rate, RelayId, Role, Version};
+use tollgate_protocol::{ByteCount, Params, Payout, Rate, RelayId, Role, Version};
 
 use crate::earnings::Score;
 use crate::execute::BlockRun;
@@ -12,15 +13,18 @@ use crate::snapshot::Tail;
 
 /// A relay has vanished after so many times `hold_epochs`, or 4 weeks by default.
 const HOLDS: u64 = 4;
+/// Its held pay waits for it for so many times as long again, which is a year in all.
+const ABSENCES_WITH_PAY: u64 = 12;
 
-/// For how many epochs in a row each sponsored relay has had no score, receipt, held pay or registration.
+/// For how many epochs in a row each sponsored relay has had no score, receipt or registration. The count of one
+/// that has vanished goes on while its pay waits.
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct Absences(BTreeMap<RelayId, u64>);
 
 impl Absences {
-    /// Whether there are none.
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+    /// Whether a relay was unbonded for its absence, and its held pay still waits for it.
+    pub fn has_lapsed(&self, params: &Params, relay: RelayId) -> bool {
+        self.0.get(&relay).is_some_and(|&epochs| epochs >= longest_absence(params))
     }
 
     /// A relay has registered, so it is still there.
@@ -36,24 +40,32 @@ impl BlockRun<'_> {
             return;
         }
         let returns = self.unbonding_ends();
-        let longest = self.params.hold_epochs.max(self.params.unbond_epochs).saturating_mul(HOLDS);
+        let longest = longest_absence(self.params);
         let State { stakes, tail: Tail { absences, .. }, .. } = self.state;
+        let row = |relay: &RelayId| {
+            payouts.binary_search_by_key(relay, |row| row.relay).ok().map(|at| &payouts[at])
+        };
         let is_absent = |relay: &RelayId| {
             let score = scores.binary_search_by_key(relay, |score| score.relay);
-            if score.is_ok_and(|at| scores[at].bps > Rate::ZERO) {
-                return false;
-            }
-            let row = payouts.binary_search_by_key(relay, |row| row.relay);
-            // Held pay waits for a score for as long as the relay stays, and leaving would burn it.
-            !row.is_ok_and(|at| {
-                payouts[at].signed_bytes.max(payouts[at].held_bytes) > ByteCount::ZERO
-            }) && stakes.active(Role::Relay, relay.account()).is_some()
+            !score.is_ok_and(|at| scores[at].bps > Rate::ZERO)
+                && row(relay).is_none_or(|row| row.signed_bytes == ByteCount::ZERO)
+                && stakes.active(Role::Relay, relay.account()).is_some()
         };
+        let lapsed =
+            absences.0.keys().copied().filter(|&relay| absences.has_lapsed(self.params, relay));
         let count =
             |relay| (relay, absences.0.get(&relay).map_or(1, |epochs| epochs.saturating_add(1)));
-        absences.0 = stakes.sponsored().filter(is_absent).map(count).collect();
-        for (relay, _) in absences.0.extract_if(.., |_, epochs| *epochs >= longest) {
+        absences.0 = stakes.sponsored().filter(is_absent).chain(lapsed).map(count).collect();
+        absences.0.retain(|relay, epochs| {
+            let Some(since_lapse) = epochs.checked_sub(longest) else { return true };
             stakes.leave(Role::Relay, relay.account(), returns).ok();
-        }
+            since_lapse < longest.saturating_mul(ABSENCES_WITH_PAY)
+                && row(relay).is_some_and(|row| row.held_bytes > ByteCount::ZERO)
+        });
     }
+}
+
+/// After so many epochs a relay has vanished.
+fn longest_absence(params: &Params) -> u64 {
+    params.hold_epochs.max(params.unbond_epochs).saturating_mul(HOLDS)
 }

@@ -105,6 +105,7 @@ state! {
         pub board: Board,
         pub census: Census,
         pub purses: Purses,
+        #[borsh(skip)]
         pub tail: Tail,
     }
 }

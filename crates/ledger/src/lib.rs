@@ -29,6 +29,7 @@ macro_rules! state {
 mod account_txs;
 mod accounts;
 mod ahead;
+mod awaited;
 mod block;
 mod board;
 mod census;

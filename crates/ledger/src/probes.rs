@@ -7,7 +7,8 @@
 //! A prober on a relay's committee has one *allowance* there: so many bytes, on so many channels, all
 //! opened in that epoch. The ledger cannot see what a channel carried, so this is what keeps a prober from
 //! taking back the pay for ordinary traffic: the most that it can have for nothing is the probe that the
-//! relay owed it anyway. Channels can be disclosed for [`Reports::LATE_EPOCHS`] more epochs.
+//! relay owed it anyway. Channels can be disclosed for [`Reports::LATE_EPOCHS`] more epochs, and those of
+//! an [absent prober](crate::awaited) for longer.
 //!
 //! Disclosing a channel also refunds its opening fee. What was saved in the epoch that is taking claims
 //! goes straight back. What an earlier epoch counted cannot be taken out of that epoch, so it becomes a
@@ -24,6 +25,7 @@ use tollgate_protocol::{
     PrefixGroup, ProberId, Rate, Refusal, RelayId, Reports, Roster, parallel,
 };
 
+use crate::awaited::Awaited;
 use crate::prober_pay::{Shares, Work};
 
 state! {
@@ -93,6 +95,8 @@ impl Probes {
     const CHANNELS: u8 = 2 * Reports::CHANNELS_PER_PROBE as u8;
     /// More than a relay's probers can disclose in an epoch.
     pub const MAX_LISTED: usize = 256;
+    /// The most roster rows that are kept for absent probers: as many as recent epochs have at 40,000 relays.
+    const MAX_AWAITED_ROWS: usize = 40_000 * Reports::LATE_EPOCHS as usize;
 
     /// Gives out the allowances of a new draw.
     pub fn begin_epoch(&mut self, params: &Params, draw: Arc<Draw>) {
@@ -165,9 +169,21 @@ impl Probes {
         (!group.committee.is_empty()).then(|| opened.plus(Reports::LATE_EPOCHS))
     }
 
+    /// Whether an absent prober may yet disclose a channel that was opened to a relay in this epoch.
+    pub fn is_awaited(
+        &self,
+        params: &Params,
+        awaited: &Awaited,
+        relay: RelayId,
+        opened: Epoch,
+    ) -> bool {
+        let silent = self.rounds.get(&opened).and_then(|round| round.silent(params, relay));
+        silent.into_iter().flatten().any(|prober| awaited.contains(prober, opened))
+    }
+
     /// The newest allowance before this one, of the same prober at the same relay, that has room.
     pub fn earlier(&self, params: &Params, id: AllowanceId) -> Option<AllowanceId> {
-        let earlier = self.rounds.range(..id.epoch).rev();
+        let earlier = self.rounds.range(..id.epoch).rev().take(Reports::LATE_EPOCHS as usize);
         let mut ids = earlier.map(|(&epoch, _)| AllowanceId { epoch, ..id });
         ids.find(|&id| self.has_room(params, id))
     }
@@ -188,12 +204,25 @@ impl Probes {
         self.rounds.get(&epoch).cloned()
     }
 
-    /// Takes out the allowances that have run out.
-    pub fn end_epoch(&mut self, params: &Params, epoch: Epoch) -> Vec<Round> {
+    /// Takes out the allowances that have run out, but for the newest that are `awaited`.
+    pub fn end_epoch(&mut self, params: &Params, epoch: Epoch, awaited: &Awaited) -> Vec<Round> {
         let is_over = |of: Epoch| of.plus(Reports::LATE_EPOCHS) <= epoch;
         let overdue = self.open.iter().map(|open| open.allowance).filter(|id| is_over(id.epoch));
         self.overdue = overdue.map(|id| (id, self.left(params, id))).collect();
-        self.rounds.extract_if(.., |&of, _| is_over(of)).map(|(_, round)| round).collect()
+        let mut kept = awaited.epochs();
+        let mut rows = 0;
+        for (of, round) in self.rounds.iter_mut().rev().filter(|(of, _)| is_over(**of)) {
+            // No fees are set aside for so long. Later ones make the refunds good.
+            round.unused = 0;
+            if kept.contains(of) {
+                rows += round.draw.roster().relays.len() + round.draw.roster().probers.len();
+            }
+            if rows > Self::MAX_AWAITED_ROWS {
+                kept.remove(of);
+            }
+        }
+        let ended = self.rounds.extract_if(.., |of, _| is_over(*of) && !kept.contains(of));
+        ended.map(|(_, round)| round).collect()
     }
 
     /// The opening fees that probers may still ask back, and the fees on what relays owe them.
@@ -204,10 +233,13 @@ impl Probes {
         Amount(params.open_fee.0.saturating_mul(unused).saturating_add(on_debts))
     }
 
-    /// What a relay owes probers, and the most that those who have disclosed nothing could still add.
-    pub fn exposure(&self, params: &Params, relay: RelayId) -> ByteCount {
+    /// What a relay owes probers, and the most that those who have disclosed nothing could still add for
+    /// the epochs just before `settled`. No pay waits for an absent prober's older ones.
+    pub fn exposure(&self, params: &Params, relay: RelayId, settled: Epoch) -> ByteCount {
         let owed = self.debts.get(&relay).into_iter().flatten().map(|(_, debt)| debt.bytes);
-        let undisclosed = self.rounds.values().filter_map(|round| round.undisclosed(params, relay));
+        let recent =
+            self.rounds.iter().rev().take_while(|(of, _)| of.plus(Reports::LATE_EPOCHS) > settled);
+        let undisclosed = recent.filter_map(|(_, round)| round.undisclosed(params, relay));
         owed.chain(undisclosed).fold(ByteCount::ZERO, ByteCount::saturating_add)
     }
 
@@ -243,11 +275,16 @@ impl Round {
     /// The sum of a relay's allowances that no channel has drawn on. Each may have a secret pull.
     fn undisclosed(&self, params: &Params, relay: RelayId) -> Option<ByteCount> {
         let index = self.draw.relay_place(relay)?;
-        let used = &self.used[index * params.committee_size as usize..];
-        let probers = self.draw.probers(self.draw.group_of(relay)?);
-        let silent = probers.filter(|&(place, _)| used[place].channels == 0).count() as u64;
+        let silent = self.silent(params, relay)?.count() as u64;
         let each = self.draw.roster().relays[index].allowance(params, true);
         Some(ByteCount(each.0.saturating_mul(silent)))
+    }
+
+    /// The probers that were drawn for a relay, and have disclosed no channel to it.
+    fn silent(&self, params: &Params, relay: RelayId) -> Option<impl Iterator<Item = ProberId>> {
+        let used = &self.used[self.draw.relay_place(relay)? * params.committee_size as usize..];
+        let probers = self.draw.probers(self.draw.group_of(relay)?);
+        Some(probers.filter(|&(place, _)| used[place].channels == 0).map(|(_, prober)| prober))
     }
 
     /// Where an allowance is in `used`, if its prober was drawn for its relay.

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use tollgate_protocol::{Amount, Bond, ByteCount, Payout, RelayId, Role, Version, parallel};
+use tollgate_protocol::{Amount, Bond, ByteCount, Epoch, Payout, RelayId, Role, Version, parallel};
 
 use crate::execute::BlockRun;
 use crate::ledger::State;
@@ -37,7 +37,12 @@ impl BlockRun<'_> {
     }
 
     /// Bonds as much as is needed of what was `released`, and of this epoch's pay. Older pay is never touched.
-    pub fn take_security(&mut self, mut released: BTreeMap<RelayId, Amount>, payouts: &[Payout]) {
+    pub fn take_security(
+        &mut self,
+        settled: Epoch,
+        mut released: BTreeMap<RelayId, Amount>,
+        payouts: &[Payout],
+    ) {
         if self.state.upgrades.version() < Version::THIRD {
             return;
         }
@@ -51,7 +56,7 @@ impl BlockRun<'_> {
             let ever_paid =
                 row.map_or(paid_before, |row| paid_before.saturating_add(row.paid_bytes));
             let at_risk =
-                probes.exposure(self.params, relay).min(ever_paid).price().min(bond.stake);
+                probes.exposure(self.params, relay, settled).min(ever_paid).price().min(bond.stake);
             let covered = bond.stake.saturating_sub(bond.lent) + guarantee(&bond);
             Some((relay.account(), at_risk.saturating_sub(covered).min(pay)))
         });

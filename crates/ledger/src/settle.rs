@@ -13,7 +13,9 @@ use std::mem::replace;
 use std::sync::Arc;
 
 use tollgate_protocol::merkle::Tree;
-use tollgate_protocol::{Digest, Epoch, EpochSummary, Payout, Role, Roster, Version, parallel};
+use tollgate_protocol::{
+    Digest, Epoch, EpochSummary, Payout, Reports, Role, Roster, Version, parallel,
+};
 
 use crate::ahead::Findings;
 use crate::clock::Span;
@@ -28,8 +30,10 @@ impl BlockRun<'_> {
             self.ahead.take(self.params, self.state);
         let replaced =
             (replace(&mut self.state.scorer, scorer), replace(&mut self.state.census, census));
-        let State { clock, earnings, probes, stakes, accounts, fees, refunds, .. } = self.state;
-        let ended = probes.end_epoch(self.params, span.epoch);
+        let State { clock, earnings, probes, stakes, accounts, fees, refunds, tail, .. } =
+            self.state;
+        tail.awaited.end_epoch(self.params, span.epoch);
+        let ended = probes.end_epoch(self.params, span.epoch, &tail.awaited);
         if is_patchy {
             clock.carry_over(self.params, &mut span);
         }
@@ -47,6 +51,7 @@ impl BlockRun<'_> {
         let (mut payouts, gone) =
             earnings.settle(self.params, length_ms, &scores, &probes.debtors(), |id| {
                 stakes.bond(Role::Relay, id.account()).is_some()
+                    || tail.absences.has_lapsed(self.params, id)
             });
         self.unbond_vanished(&scores, &payouts);
         // A validator's unbonding delay starts only when its vote is no longer needed.
@@ -76,7 +81,7 @@ impl BlockRun<'_> {
         self.forget(span.epoch);
         self.state.board.expire(span.end, self.state.upgrades.version());
         let debtors = self.collect_debts(&mut payouts, &guarantees);
-        self.take_security(security, &payouts);
+        self.take_security(span.epoch, security, &payouts);
         payout_tree.replace(&payouts, debtors);
 
         let list = || {
@@ -129,9 +134,16 @@ impl BlockRun<'_> {
         const AT_ONCE: usize = 8192;
         self.expire_locks(settled, AT_ONCE);
         for _ in 0..AT_ONCE {
-            let State { channels, earnings, probes, .. } = self.state;
+            let State { channels, earnings, probes, tail, .. } = self.state;
+            let is_awaited = |relay, expires| {
+                let opened = self.params.opening(expires);
+                opened.plus(Reports::LATE_EPOCHS) <= settled
+                    && probes.is_awaited(self.params, &tail.awaited, relay, opened)
+            };
             let last_call = |relay, expires| probes.last_call(relay, self.params.opening(expires));
-            let Some(change) = channels.expire(earnings, settled, last_call) else { break };
+            let Some(change) = channels.expire(earnings, settled, last_call, is_awaited) else {
+                break;
+            };
             self.refund(change);
         }
         self.expire_gifts(settled, AT_ONCE);

@@ -9,6 +9,7 @@ use std::io::{self, BufReader, BufWriter, Read, Write};
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::{Checkpoint, Digest, Network, UnknownVersion, Version};
 
+use crate::awaited::Awaited;
 use crate::lapses::Absences;
 use crate::ledger::State;
 use crate::{FlushedNullifiers, Ledger};
@@ -61,6 +62,9 @@ impl Snapshot {
     pub fn write(&self, to: impl Write) -> io::Result<Digest> {
         let mut to = BufWriter::with_capacity(BUFFER_BYTES, Hashing::new(to));
         (HEADER, &self.0).serialize(&mut to)?;
+        if self.version() >= Version::THIRD {
+            self.0.tail.serialize(&mut to)?;
+        }
         to.flush()?;
         Ok(to.get_ref().digest())
     }
@@ -74,7 +78,7 @@ impl Ledger {
 
     /// Reads a snapshot, to the reader's end. Believe it only if the digest is one that you trust.
     pub fn restore(network: &Network, from: impl Read) -> Result<(Self, Digest), BadSnapshot> {
-        let (state, digest) = read(HEADER, from)?;
+        let (Stored(state), digest) = read(HEADER, from)?;
         Ok((Self::from_state(network, state)?, digest))
     }
 
@@ -111,32 +115,25 @@ impl Ledger {
     }
 }
 
-/// The state that version 3 adds. It ends a snapshot, and takes no bytes while it is empty, as it is until then.
-#[derive(Clone, Debug, Default)]
-pub(crate) struct Tail {
-    pub absences: Absences,
-}
-
-impl Tail {
-    fn is_empty(&self) -> bool {
-        self.absences.is_empty()
+state! {
+    /// The state that version 3 adds. From then on it ends a snapshot.
+    #[derive(Default)]
+    pub(crate) struct Tail {
+        pub absences: Absences,
+        pub awaited: Awaited,
     }
 }
 
-impl BorshSerialize for Tail {
-    fn serialize<W: Write>(&self, to: &mut W) -> io::Result<()> {
-        if self.is_empty() { Ok(()) } else { self.absences.serialize(to) }
-    }
-}
+/// A state with all that its version adds.
+struct Stored(State);
 
-impl BorshDeserialize for Tail {
+impl BorshDeserialize for Stored {
     fn deserialize_reader<R: Read>(from: &mut R) -> io::Result<Self> {
-        let mut rest = Vec::new();
-        if from.read_to_end(&mut rest)? == 0 {
-            return Ok(Self::default());
+        let mut state = State::deserialize_reader(from)?;
+        if state.upgrades.version() >= Version::THIRD {
+            state.tail = Tail::deserialize_reader(from)?;
         }
-        let absences = borsh::from_slice(&rest)?;
-        Ok(Self { absences })
+        Ok(Self(state))
     }
 }
 

@@ -141,6 +141,11 @@ fn send(round: &ProbeRound, reports: &[Report]) {
     }
 }
 
+/// Whether an epoch's channels can be disclosed only by a prober that has been absent since.
+fn is_old(epoch: Epoch, now: Epoch) -> bool {
+    epoch.plus(Reports::LATE_EPOCHS) < now
+}
+
 /// How many of a round's probes got anything through.
 #[derive(Default)]
 struct ProbeCounts {
@@ -206,11 +211,14 @@ impl ProberState {
             // The ledger hears a prober only under an epoch whose draw it was in. A channel that opened
             // late may be of an epoch that had no draw, or by which the prober had left.
             let recent = (now.0.saturating_sub(Reports::LATE_EPOCHS)..=now.0).rev().map(Epoch);
-            let others = recent.filter(|&other| other != epoch && ticket.is_none());
-            let epochs = Vec::from_iter(std::iter::once(epoch).chain(others));
+            // An old epoch may be forgotten. Its channels are then acknowledged under another, and so done with.
+            let may_be_refused = ticket.is_none() || is_old(epoch, now);
+            let others = recent.filter(|&other| other != epoch && may_be_refused);
+            let mut epochs = vec![(epoch, ticket)];
+            epochs.extend(others.map(|other| (other, None)));
             let batches = std::iter::repeat_with(|| channels.take());
             for disclosures in batches.take_while(|disclosures| !disclosures.is_empty()) {
-                for &epoch in &epochs {
+                for &(epoch, ticket) in &epochs {
                     let said = Reports { epoch, ticket, reports: vec![], channels: vec![] };
                     if self.submit(now, said, &disclosures).await {
                         break;
@@ -227,14 +235,19 @@ impl ProberState {
         let mut disclosed = self.disclosed.lock();
         disclosed.retain(|id| known.contains(id));
         let mut left = BTreeMap::<_, UndisclosedChannels>::new();
+        let params = self.uplink.network().params();
+        let openings = channels.iter().map(|channel| params.opening(channel.expires));
+        let old = BTreeSet::from_iter(openings.filter(|&opened| is_old(opened, now)));
+        // Of old epochs, the ledger waits only for the last before an absence.
+        let too_old = old.into_iter().nth_back(Reports::AWAITED_EPOCHS);
         for channel in channels {
-            let opened = self.uplink.network().params().opening(channel.expires);
+            let opened = params.opening(channel.expires);
             if opened >= end || disclosed.contains(&channel.id) {
                 continue;
             }
             // A channel that was opened for a first hop has paid for a service, whatever the settings are now.
             let is_to_hop = self.wallet.lane_of(channel.id) == Some(Lane::Direct);
-            if is_to_hop || opened.plus(Reports::LATE_EPOCHS) < now {
+            if is_to_hop || Some(opened) <= too_old {
                 self.wallet.give_back(channel.id);
                 disclosed.insert(channel.id);
             } else if let Some(key) = self.wallet.channel_key(channel.id) {

@@ -358,6 +358,8 @@ impl Reports {
     pub const CHANNELS_PER_PROBE: usize = 4;
     /// For how many epochs after its own a probe's channel can still be disclosed.
     pub const LATE_EPOCHS: u64 = 12;
+    /// From version 3, so many of a prober's last epochs before an absence can be disclosed for `hold_epochs`.
+    pub const AWAITED_EPOCHS: usize = 4;
 
     pub(crate) fn gather(&self, prober: ProberId, batch: &mut SignatureBatch) {
         for ProbeChannel { receipt, signature, delivery } in &self.channels {

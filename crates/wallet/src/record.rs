@@ -547,9 +547,14 @@ impl Record {
             }
         }
         closed.sort_unstable();
-        for (expires, id) in closed.into_iter().rev().skip(Self::CLOSED_CHANNELS) {
+        let last_epochs = closed.chunk_by(|a, b| a.0 == b.0).rev().take(Reports::AWAITED_EPOCHS);
+        let awaited: usize = last_epochs.map(<[_]>::len).sum();
+        for (rank, (expires, id)) in
+            closed.into_iter().rev().enumerate().skip(Self::CLOSED_CHANNELS)
+        {
             // A prober may still have to disclose the newest, however many they are.
-            if params.opening(expires).plus(Reports::LATE_EPOCHS) < epoch {
+            let absence = if rank < awaited { params.hold_epochs } else { 0 };
+            if params.opening(expires).plus(absence.max(Reports::LATE_EPOCHS)) < epoch {
                 self.channels.remove(&id);
             }
         }

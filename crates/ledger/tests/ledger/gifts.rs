@@ -242,25 +242,58 @@ fn a_sponsored_relay_that_pauses_for_three_weeks_at_a_time_keeps_its_stake_acros
     assert_eq!(world.ledger.account(relay(0).id()).bonds[0].returns, None);
 }
 
-/// A sponsored relay has had pay held, and no score or receipt, for 8 weeks.
-fn long_unscored_with_pay_held() -> World {
+/// A sponsored relay has had pay held, and then no score or receipt for so many weeks. One that is running
+/// registers each week.
+fn unscored_with_pay_held(weeks: u64, is_running: bool) -> World {
     let mut world = with_a_sponsored_relay(&params());
     let (key, _) = world.open();
     world.claim(&key, 900).unwrap();
-    world.skip(8 * params().hold_epochs);
+    for _ in 0..weeks {
+        world.skip(params().hold_epochs);
+        if is_running {
+            world.act(&relay(0), world.relay_entry(0));
+        }
+    }
     world
 }
 
 #[test]
 fn a_sponsored_relay_loses_no_held_pay_however_long_its_score_is_withheld() {
-    let row = long_unscored_with_pay_held().row(true);
-    assert_eq!(row.map(|row| row.paid_bytes), Some(ByteCount(900)));
+    let mut world = unscored_with_pay_held(60, true);
+    assert_eq!(world.ledger.account(relay(0).id()).bonds[0].lent, params().relay_stake);
+    assert_eq!(world.row(true).map(|row| row.paid_bytes), Some(ByteCount(900)));
 }
 
-/// Open: journal/bugs/bug-j53-vanished-relays-stake.md.
 #[test]
-#[should_panic(expected = "the stake is still locked")]
 fn a_sponsor_gets_back_the_stake_of_a_relay_that_has_vanished_with_pay_held() {
-    let bonds = long_unscored_with_pay_held().ledger.account(relay(0).id()).bonds;
+    let bonds = unscored_with_pay_held(8, false).ledger.account(relay(0).id()).bonds;
     assert!(bonds.is_empty(), "the stake is still locked");
+}
+
+#[test]
+fn a_vanished_relay_that_bonds_again_within_a_year_gets_its_held_pay_and_stays() {
+    for has_sponsor in [false, true] {
+        let mut world = unscored_with_pay_held(50, false);
+        let mut entry = world.relay_entry(0);
+        if has_sponsor {
+            let voucher = Voucher::new(world.id(), user(0).id(), &gift(0), relay(0).id());
+            let terms = GiftTerms { amount: params().relay_stake, is_stake: true, ..GIFT };
+            let batch = Some(batch(&world, terms, 1));
+            let tx = GiftTx { valid_through: world.epoch(), serial: Digest([1; 32]), batch };
+            world.submit(Transaction::Gifts(Signed::new(world.id(), &user(0), tx)));
+            entry = Action::SponsoredRelay { voucher, claim: SPEED, tag: AddressTag([0; 16]) };
+        }
+        world.act(&relay(0), entry);
+        world.skip(1);
+        let paid: ByteCount = (0..3).map(|_| world.row(true).unwrap().paid_bytes).sum();
+        assert_eq!(paid, ByteCount(900));
+        assert_eq!(world.ledger.account(relay(0).id()).bonds[0].returns, None);
+    }
+}
+
+#[test]
+fn a_vanished_relays_row_ends_after_a_year() {
+    let world = unscored_with_pay_held(54, false);
+    assert_eq!(world.ledger.supply().held, Amount::ZERO);
+    assert!(world.settled.last().unwrap().payouts.is_empty());
 }
