@@ -9,4 +9,5 @@
 - **Tests.** `finding_no_relay_costs_nothing`, `finding_no_relay_costs_at_most_one_pass`, `a_campaign_that_is_refused_for_want_of_relays_is_not_listed`.
 - **Cost.** One more message.
 - **Rejected, and wrong guesses.** The roster is free to read, but lacks a relay that joined in this epoch, which is the founder's very case.
-- **What is left.** A title above one column of labels cannot be told from a label, so that part of J54 has no fix. Another is open: a pass is its proof, which our ledger gives only while the order is valid, so a campaign that is resumed after 6 epochs buys again the 24 or fewer that were on their way, for 1 MiB each. Expected to fail: `invitations_that_are_resumed_after_hours_pay_for_each_pass_once`. Saving each proof as it comes would not help when the answer is what was lost. The ledger could prove a pass for its whole life of 3 days, but that life counts from the proof, so a second proof would double it. A pass would have to carry its date, in a new message, and a longer absence would still lose it. Neither was built. Its last part, a relay's stake of 0, now reads "an unknown amount".
+- **What is left.** A title above one column of labels cannot be told from a label, so that part of J54 has no fix. Its last part, a relay's stake of 0, now reads "an unknown amount".
+- **Passes bought twice.** A pass is its proof, which the ledger gave only while the order was valid. So a campaign that was resumed after 6 epochs bought again the 24 or fewer that were on their way, for 1 MiB each. Saving each proof does not help when the answer is what was lost, and proving a plain pass later would double its life, which counts from the proof. Version 3 has `DatedPass`, which is answered for its whole life and carries its date. A resumed campaign first repeats up to 48 old orders, which are either proved or refused. That costs each validator 28 bytes for 3 days for each such pass. Tests: `invitations_that_are_resumed_after_hours_pay_for_each_pass_once`, `a_dated_pass_that_is_proved_late_lasts_no_longer_and_none_is_sold_late`.

@@ -246,7 +246,13 @@ impl Directory {
         let Discover { pass } = request.verify(self.network.id()).or(Err(RpcError::Forbidden))?;
         let (outcome, proved) =
             pass.verify_credential(&self.network).or(Err(RpcError::Forbidden))?;
-        if outcome.result != TxResult::Pass(owner) || now.ms_since(proved.time) > life_ms {
+        let epochs_late = match outcome.result {
+            TxResult::Pass(key) if key == owner => 0,
+            TxResult::DatedPass(key, date) if key == owner => proved.epoch.0.saturating_sub(date.0),
+            _ => return Err(RpcError::Forbidden),
+        };
+        let late_ms = epochs_late.saturating_mul(self.network.params().epoch_ms);
+        if now.ms_since(proved.time).saturating_add(late_ms) > life_ms {
             return Err(RpcError::Forbidden);
         }
         self.deal(owner, now)

@@ -139,6 +139,7 @@ impl Driver {
                 let purchases = [
                     Purchase::Channel { relay: key(who % 3).id(), deposit: bytes },
                     Purchase::Pass,
+                    Purchase::DatedPass,
                     Purchase::Renewal { channel: channel_key(other).id(), amount: bytes },
                 ];
                 let notes = &[other, who][..input.int_in_range(0..=2)?];

@@ -78,11 +78,21 @@ impl BlockRun<'_> {
         pay: &Pay,
         key: PublicKey,
     ) -> Result<TxResult, Refusal> {
-        self.now.check_life(pay.valid_through)?;
+        let last_answered = match pay.purchase {
+            Purchase::DatedPass => {
+                let life = self.params.pass_life_ms() / self.params.epoch_ms;
+                pay.valid_through.plus(life.saturating_sub(1))
+            }
+            _ => pay.valid_through,
+        };
         let payment = Payment::new(key, pay);
-        if !self.state.purses.has_run(payment, pay.nonce)? {
+        let has_run = self.state.purses.has_run(payment, pay.nonce);
+        if has_run != Ok(true) || self.now.epoch > last_answered {
+            self.now.check_life(pay.valid_through)?;
+        }
+        if !has_run? {
             self.buy(purse, pay, key)?;
-            self.state.purses.record(payment, pay.valid_through);
+            self.state.purses.record(payment, last_answered);
         }
         Ok(match pay.purchase {
             Purchase::Channel { .. } => TxResult::Channels(vec![self.state.channel(key.into())]),
@@ -90,6 +100,7 @@ impl BlockRun<'_> {
                 TxResult::Channels(vec![self.state.channel(channel)])
             }
             Purchase::Pass => TxResult::Pass(key),
+            Purchase::DatedPass => TxResult::DatedPass(key, pay.valid_through),
         })
     }
 
@@ -118,7 +129,7 @@ impl BlockRun<'_> {
                 self.state.open(self.now, purse, terms);
             }
             Purchase::Renewal { channel, amount } => self.renew(purse, channel, amount),
-            Purchase::Pass => {}
+            Purchase::Pass | Purchase::DatedPass => {}
         }
         Ok(())
     }
@@ -126,7 +137,7 @@ impl BlockRun<'_> {
     fn check_purchase(&self, purse: AccountId, purchase: Purchase) -> Result<(), Refusal> {
         let state = &*self.state;
         match purchase {
-            Purchase::Pass => Ok(()),
+            Purchase::Pass | Purchase::DatedPass => Ok(()),
             _ if purchase.escrow() == Amount::ZERO => Err(Refusal::Malformed),
             Purchase::Channel { relay, .. } => {
                 let stake = state.stakes.active(Role::Relay, relay.account());

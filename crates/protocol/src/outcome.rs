@@ -98,6 +98,8 @@ message! {
         },
         /// Answers a query: whether each named transfer has run.
         Executed(Vec<bool>),
+        /// Answers the purchase of a dated pass: its key, and its payment's last epoch. A later proof lasts that much less.
+        DatedPass(PublicKey, Epoch),
     }
 
     /// An outcome and the certificate that covers it: under a kilobyte for a channel.
@@ -267,7 +269,7 @@ impl Proof {
                 all.iter().flatten().all(|it| it.terms.expires <= last_expiry)
             }
             TxResult::Sink(Some(ticket)) => ticket.epoch <= end.epoch,
-            TxResult::Pass(_) => true,
+            TxResult::Pass(_) | TxResult::DatedPass(..) => true,
             _ => false,
         };
         let block = self.checkpoint.unverified();

@@ -46,6 +46,9 @@ message! {
             /// What is added. The renewal fee comes on top.
             amount: ByteCount,
         },
+        /// A pass whose payment, once it has run, is answered for as long as the pass lasts. So a buyer who was cut off
+        /// for hours still gets its proof.
+        DatedPass,
     }
 
     /// A key's word that its note, or its gift, may go to this account. Whoever forwards it cannot redirect it.
@@ -138,7 +141,7 @@ impl Purchase {
     pub fn fee(self, params: &Params) -> Amount {
         match self {
             Self::Channel { .. } => params.open_fee,
-            Self::Pass => params.pass_fee,
+            Self::Pass | Self::DatedPass => params.pass_fee,
             Self::Renewal { .. } => params.renewal_fee(),
         }
     }
@@ -152,7 +155,7 @@ impl Purchase {
     pub fn escrow(self) -> Amount {
         match self {
             Self::Channel { deposit: amount, .. } | Self::Renewal { amount, .. } => amount.price(),
-            Self::Pass => Amount::ZERO,
+            Self::Pass | Self::DatedPass => Amount::ZERO,
         }
     }
 }

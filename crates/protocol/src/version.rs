@@ -104,6 +104,7 @@ impl Transaction {
                 Purchase::Channel { .. } | Purchase::Pass | Purchase::Renewal { .. } => {
                     Version::FIRST
                 }
+                Purchase::DatedPass => Version::THIRD,
             },
             Self::Swap(SwapTx::Unlock(..) | SwapTx::Post(..)) => Version::FIRST,
             Self::Account(order) => match order.unverified().action {

@@ -198,7 +198,7 @@ async fn pay(
     let channel = match *purchase {
         Purchase::Channel { .. } => key.id(),
         Purchase::Renewal { channel, .. } => channel,
-        Purchase::Pass => {
+        Purchase::Pass | Purchase::DatedPass => {
             let request = Signed::new(keys.network, &key, Discover { pass: answer.proof });
             return Ok(Answer::Pass(Pass::new(request, answer.checkpoint.time).into()));
         }

@@ -205,7 +205,7 @@ fn bounds(history: &History, params: &Params, payments: &[&Sent], height: u64) -
         let id = match purchase {
             Purchase::Channel { .. } => sent.terms.map(|terms| terms.id),
             Purchase::Renewal { channel, .. } => Some(*channel),
-            Purchase::Pass => continue,
+            Purchase::Pass | Purchase::DatedPass => continue,
         };
         let channel = id.and_then(|id| history.channels.get(&id));
         // Others' receipts are not all on this record.

@@ -212,7 +212,7 @@ fn channels_named(body: &Body) -> Vec<ChannelId> {
         Body::Pay { pay, key, .. } => match pay.purchase {
             Purchase::Channel { .. } => vec![(*key).into()],
             Purchase::Renewal { channel, .. } => vec![channel],
-            Purchase::Pass => Vec::new(),
+            Purchase::Pass | Purchase::DatedPass => Vec::new(),
         },
         Body::Query(Query::Channels(ids)) => ids.clone(),
         Body::Reclaim(_)

@@ -267,7 +267,7 @@ impl Trial {
                         self.channels.iter_mut().find(|(key, _)| channel == key.id()).unwrap().1 +=
                             amount;
                     }
-                    Purchase::Pass => {}
+                    Purchase::Pass | Purchase::DatedPass => {}
                 }
             }
             Transaction::Claims(claims) => {

@@ -8,12 +8,13 @@ use std::collections::BTreeSet;
 use futures::{StreamExt, stream};
 use tollgate_protocol::rpc::{Request, Response};
 use tollgate_protocol::{
-    AccountTx, Descriptor, Discover, ExitPolicy, Mirror, Pay, Purchase, Signed, Version,
+    AccountTx, Descriptor, Discover, ExitPolicy, Mirror, Pay, Purchase, Refusal, Signed, Version,
 };
+use tollgate_uplink::CallError;
 
 use super::file::{Saved, Step, Tickets};
 use super::{Campaign, CampaignError, Kind, State};
-use crate::{Introduction, Invitation, Wallet, retry};
+use crate::{Introduction, Invitation, Wallet, WalletError, retry};
 
 /// Fewer than one connection to a relay may have under way.
 const AT_ONCE: usize = 24;
@@ -50,11 +51,17 @@ impl Saved {
 
 impl Wallet {
     pub(super) async fn deal_relays(&self, saved: &mut Saved) -> Result<(), CampaignError> {
+        if saved.wanted_deals().is_empty() {
+            return Ok(());
+        }
+        self.ensure_relays().await?;
+        let mirrors = self.account_uplink().mirrors(&BTreeSet::new()).await;
+        let mirrors = &Vec::from_iter(mirrors.unwrap_or_default());
+        self.recover_deals(saved, mirrors).await?;
         let wanted = saved.wanted_deals();
         if wanted.is_empty() {
             return Ok(());
         }
-        self.ensure_relays().await?;
         let life = self.latest_epoch()..=self.latest_epoch().plus(AccountTx::LIFE_EPOCHS);
         let tickets = saved.tickets.filter(|tickets| life.contains(&tickets.valid_through));
         let tickets = tickets.unwrap_or_else(|| Tickets {
@@ -62,8 +69,6 @@ impl Wallet {
             first_nonce: tollgate_runtime::random(),
         });
         saved.record(self, Step::Buying(tickets)).await?;
-        let mirrors = self.account_uplink().mirrors(&BTreeSet::new()).await;
-        let mirrors = &Vec::from_iter(mirrors.unwrap_or_default());
         // Under version 2, only a pass shows whether any relay is listed, so the first is bought alone.
         let wanted = Vec::from_iter(wanted);
         for wanted in [wanted[..1].to_vec(), wanted[1..].to_vec()] {
@@ -75,6 +80,25 @@ impl Wallet {
             }
         }
         Ok(())
+    }
+
+    /// Uses the passes that an earlier run paid for with tickets that have expired since. The ledger refuses the rest.
+    async fn recover_deals(
+        &self,
+        saved: &mut Saved,
+        mirrors: &[Mirror],
+    ) -> Result<(), CampaignError> {
+        let expired = saved.tickets.filter(|tickets| tickets.valid_through < self.latest_epoch());
+        let Some(tickets) = expired.filter(|_| self.driver.has_names()) else { return Ok(()) };
+        // So many were on their way, and as many more may have been waiting for the disk.
+        let unsure = Vec::from_iter(saved.wanted_deals().into_iter().take(2 * AT_ONCE));
+        let deals = stream::iter(unsure).map(|deal| self.buy_deal(tickets, deal, mirrors));
+        let mut deals: Vec<_> = deals.buffer_unordered(AT_ONCE).collect().await;
+        deals.retain(|deal| {
+            !matches!(deal, Err(CampaignError::Wallet(WalletError::Ledger(CallError::Refused(_)))))
+        });
+        saved.record(self, Step::Dealt(deals.iter().flatten().cloned().collect())).await?;
+        deals.into_iter().try_for_each(|deal| deal.map(drop))
     }
 
     /// Fails if each validator that answers says that a pass would show no relay.
@@ -100,10 +124,19 @@ impl Wallet {
         let uplink = self.account_uplink();
         let network = self.network().id();
         let nonce = first_nonce.wrapping_add(deal.into());
-        let pay = Pay::new(network, self.account(), valid_through, nonce, &[], Purchase::Pass);
-        let (transaction, key) = pay.sign(network, self.key());
-        let pass = retry(|| uplink.submit(transaction.clone())).await?.proof;
-        let pass = Signed::new(network, &key, Discover { pass });
+        let buy = |purchase| {
+            let pay = Pay::new(network, self.account(), valid_through, nonce, &[], purchase);
+            let (transaction, _) = pay.sign(network, self.key());
+            retry(move || uplink.submit(transaction.clone()))
+        };
+        let mut answer =
+            buy(if self.driver.has_names() { Purchase::DatedPass } else { Purchase::Pass }).await;
+        if let Err(WalletError::Ledger(CallError::Refused(Refusal::WrongNonce { .. }))) = answer {
+            // This ticket bought its pass before version 3.
+            answer = buy(Purchase::Pass).await;
+        }
+        let key = Pay::key_for(self.key(), valid_through, nonce);
+        let pass = Signed::new(network, &key, Discover { pass: answer?.proof });
         let listings = retry(|| uplink.deal(pass.clone())).await?;
         let mut dealt = Vec::from_iter(listings.iter().map(|it| it.descriptor.unverified()));
         dealt.retain(|relay| relay.prefix.is_some());

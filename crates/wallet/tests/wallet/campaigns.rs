@@ -425,7 +425,6 @@ async fn a_link_that_a_refresh_has_printed_is_not_handed_out_again() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a pass was bought twice")]
 async fn invitations_that_are_resumed_after_hours_pay_for_each_pass_once() {
     let work = async |wallet| give(wallet, named(Kind::Invitation, 4)).await;
     for after in 0.. {
@@ -438,4 +437,30 @@ async fn invitations_that_are_resumed_after_hours_pay_for_each_pass_once() {
         work(world.wallet().await).await.unwrap();
         assert_eq!(world.spent(), 4 * (AMOUNT.0 + FEE) + 2 * FEE, "a pass was bought twice");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_dated_pass_that_is_proved_late_lasts_no_longer_and_none_is_sold_late() {
+    let world = World::new(4).await;
+    let uplink = world.chain.uplink();
+    let network = uplink.network();
+    let date = Epoch(AccountTx::LIFE_EPOCHS);
+    let life = network.params().pass_life_ms() / EPOCH_MS;
+    let buy = async |nonce| {
+        let pay = Pay::new(network.id(), world.key.id(), date, nonce, &[], Purchase::DatedPass);
+        let (transaction, key) = pay.sign(network.id(), &world.key);
+        let answer = uplink.submit(transaction).await;
+        answer.map(|answer| Signed::new(network.id(), &key, Discover { pass: answer.proof }))
+    };
+    buy(0).await.unwrap();
+    world.chain.run_until(|checkpoint| checkpoint.epoch >= date.plus(life - 2));
+    world.announce(4, 2).await;
+    let late = buy(0).await.unwrap();
+    uplink.deal(late.clone()).await.unwrap();
+    buy(1).await.unwrap_err();
+    world.chain.run_until(|checkpoint| checkpoint.epoch >= date.plus(life + 2));
+    world.announce(4, 3).await;
+    uplink.deal(late).await.unwrap_err();
+    buy(0).await.unwrap_err();
+    assert_eq!(world.spent(), FEE);
 }
