@@ -8,3 +8,4 @@
 - **Tests.** `a_flood_stops_trading_well_before_orders_are_turned_away_and_costs_no_earlier_one`.
 - **Cost.** 13 hours of one core close every exchange of a token for 3 days or more. Meanwhile a payment that is over a day late is refunded only if its buyer still has her folder. Expected to fail: `an_exchange_trades_again_once_a_floods_orders_have_lapsed_unpaid`.
 - **Rejected, and wrong guesses.** Dropping unread orders at the limit would keep trade going, but is J59 again. One threshold for both stopping and resuming would change the offer, for a fee, with every page.
+- **Why the rest stays.** This was reasoned, and not built. Dropping an empty vault's order at its deadline would pass that test, but strand the late payment of a buyer who has lost her folder. Nor would it reopen a real exchange soon: at 4 looks in 2 s, seeing 262,144 vaults empty takes 36 hours. An order cannot cost credit, since a buyer has none. So a long flood forces a choice between stopping and forgetting, and stopping loses nobody's money.
