@@ -620,6 +620,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [wallet 2](bugs/bug-wallet-2-resumed-list-pays-twice.md) | A list that is resumed late, or corrected, pays its finished lines twice | Fixed |
 | [wallet 4](bugs/bug-wallet-4-pass-on-stop-ignored.md) | `pass-on --stop` does not stop a relay that cannot write beside its key | Fixed |
 | [wallet 6](bugs/bug-wallet-6-killed-reclaim-says-taken.md) | After a killed reclaim, a gift that came back is listed as taken | Fixed |
+| [wallet leads 2 and 4](bugs/bug-wallet-leads.md) | A restore is slow to show a balance, and the page understates what can be given | Fixed |
 | [wallet 7](bugs/bug-wallet-7-no-relay-costs-credit.md) | Finding that no relay is listed costs credit | Fixed |
 | [wallet 8](bugs/bug-wallet-8-interrupted-gift-pays-twice.md) | An interrupted gift, or a reload of Invite a friend, pays twice | Fixed |
 | [wallet 9](bugs/bug-wallet-9-notes-counted-twice.md) | After a new era, a stopped wallet counts its notes twice | Fixed |

@@ -68,6 +68,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | wallet 17 | Prepaid credit comes back late, and some never | Fixed: [entry](bug-wallet-17-prepaid-stays-out.md) |
 | wallet 18 | The stated bounds on fees and prepayment fail | Fixed: [entry](bug-wallet-18-stated-bounds.md) |
 | wallet 19 | Two devices with one phrase stall each other | Partly fixed: [entry](bug-wallet-19-two-devices-stall.md). Expected to fail: `copies_that_take_turns_spend_a_deposit_which_lost_debt_has_taken_up` |
+| wallet leads 2, 4 | A restore is slow to show a balance; the page understates what can be given | Fixed: [entry](bug-wallet-leads.md) |
 | swaps 1 | A second payment stays in the vault | Fixed: [entry](bug-swaps-1-second-payment-stays.md) |
 | swaps 2 | An unpaid order makes later purchases dearer | Fixed: [entry](bug-swaps-2-unpaid-order-dearer.md) |
 | swaps 3 | A new price silently voids open orders | Fixed: [entry](bug-swaps-3-price-change-voids-orders.md) |
@@ -288,7 +289,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | J55 | A damaged link beside a whole one is ignored; `redeem` drops relays | Fixed: [entry](bug-field-link-within-a-message.md) |
 | J56 | A recovery never ends if eras last seconds | Fixed: [entry](bug-j56-overtaken-answers.md) |
 | J57 | The wallet's random histories have run too few seeds | Fixed: [entry](bug-j57-random-histories.md) |
-| J58 | A halt of the token's chain gives a buyer both halves | Open: a deadline in blocks only moved the loss, so the chain or the ledger must read the other ([entry](bug-j58-chain-halts-after-claim.md)). Expected to fail: `a_halt_of_the_chain_from_the_claim_until_the_deadline_does_not_give_the_buyer_both_halves` |
+| J58 | A halt of the token's chain gives a buyer both halves | No fix possible unless the chain or the ledger reads the other: a deadline in blocks only moved the loss ([entry](bug-j58-chain-halts-after-claim.md)). Expected to fail: `a_halt_of_the_chain_from_the_claim_until_the_deadline_does_not_give_the_buyer_both_halves` |
 | J59 | Exchanges forget the orders that they watch | Fixed: [entry](bug-j59-orders-only-in-memory.md) |
 | joins 2 | An invitation is saved in a file that others can read | Fixed: [entry](bug-joins-2-invitation-left-readable.md) |
 | stakes 3 | Under version 2, a client that was restored before the upgrade pays an id again | Partly fixed: [entry](bug-stakes-3-restored-before-the-upgrade.md). Left: a backup. Expected to fail: `a_backup_that_an_earlier_release_has_run_on_asks_before_it_pays_an_id` |

@@ -35,6 +35,8 @@ use crate::refund::RefundStep;
 const BACKGROUND_CALLS: usize = 16;
 /// The bounds of the pause before a call that has failed is made again.
 const RETRY: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(4));
+/// A search for a purse's missing channels takes the least pause for this many rounds, which cover 64 in one epoch.
+const QUICK_ROUNDS: u32 = 32;
 /// The least time between reads of the account that nothing is waiting for.
 const REVIEW_PAUSE: Duration = Duration::from_secs(10);
 /// While somebody looks at the balance, purses are read this often for a minute after another device has spent.
@@ -541,7 +543,10 @@ impl Machine {
                 let known = known.into_iter().zip(states).collect();
                 if !self.handle_checked(purse, known, (!search.is_empty()).then_some(found), state)
                 {
-                    self.retries.extend(retry.map(|retry| (job, retry)));
+                    let round = self.record.purses.get(&purse).and_then(|purse| purse.doubt);
+                    let is_searching = round < Some(QUICK_ROUNDS)
+                        && self.record.live_channels(purse).count() < state.channels as usize;
+                    self.retries.extend(retry.filter(|_| !is_searching).map(|retry| (job, retry)));
                     self.back_off(job);
                 }
             }

@@ -677,3 +677,27 @@ async fn the_most_that_can_be_sent_counts_the_notes_that_can_return() {
     wallet.release(most).await.unwrap();
     assert_eq!(wallet.balance().account, FUNDS);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_device_that_is_restored_during_a_halt_has_its_balance_soon_after_it() {
+    let mut waits = Vec::new();
+    for channels in [1, 6, 12, 24] {
+        let mut world = World::new(FUNDS).await;
+        let wallet = world.wallet().await;
+        for _ in 0..channels {
+            world.open(&wallet).await.unwrap();
+        }
+        drop(wallet);
+        sleep(5 * EPOCH).await;
+        world.keep_only_the_phrase();
+        world.chain.cut(true);
+        let wallet = world.wallet().await;
+        assert_eq!(wallet.known_balance_within(2 * EPOCH).await, None);
+        world.chain.cut(false);
+        let began = tokio::time::Instant::now();
+        let balance = wallet.known_balance_within(20 * EPOCH).await.unwrap();
+        assert_eq!(balance.total(), FUNDS - world.fee(channels));
+        waits.push(began.elapsed());
+    }
+    assert!(waits.iter().all(|wait| *wait < Duration::from_secs(10)), "{waits:?}");
+}
