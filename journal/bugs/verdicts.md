@@ -317,7 +317,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | J75 | Unexplained pauses of about 5 s | Open: not reproduced on simulated links ([entry](bug-n120-crawling-exit.md)) |
 | J76 | Unexplained crawls after a link was mended | Open: not reproduced on simulated links ([entry](bug-n120-crawling-exit.md)) |
 | J77 | With one relay, connections beyond 240 fail | Partly fixed: [entry](bug-n125-full-paths-ask-for-no-other.md). Left: one relay carries 752. Expected to fail: `one_relay_carries_a_thousand_connections_at_once` |
-| J78 | A clean stop or a drain gives up a slow upload | Partly fixed: [entry](bug-n202-a-stop-cuts-an-answered-upload.md). Left: a pause of 5 minutes, and a relay's `drain_seconds`. Expected to fail: `a_stop_delivers_an_upload_whose_site_pauses_for_ten_minutes`, `a_stopping_relay_delivers_an_upload_that_outlasts_its_drain` |
+| J78 | A clean stop or a drain gives up a slow upload | Partly fixed: [entry](bug-n202-a-stop-cuts-an-answered-upload.md). Left: a pause of 5 minutes, and at a relay's drain, an upload that takes 5 minutes more or has not all reached it. Expected to fail: `a_stop_delivers_an_upload_whose_site_pauses_for_ten_minutes`, `a_stopping_relay_delivers_an_upload_whose_site_pauses_for_ten_minutes` |
 | J79 | A client stays with an exit that drops uploads or sends some junk | Open ([entry](bug-n44-junk-and-dropped-uploads.md)). Expected to fail: `an_exit_that_spoils_all_that_it_brings_from_eight_sites_is_wasteful` |
 | J80 | A site that leaves TLS after a padded alert is reset | Fixed: [entry](bug-n89-leaving-tls.md) |
 | J81 | A vanished device's UDP flows are paid for 150 s more | Partly fixed: [entry](bug-n222-a-vanished-device.md). Left: the first 31 s are paid for. Expected to fail: `a_stream_to_a_device_that_has_just_vanished_is_not_paid_for` |

@@ -323,11 +323,19 @@ impl Relay {
     /// Sends users elsewhere, lets their streams finish, and submits the last receipts. What the
     /// ledger has not acknowledged by then stays on disk for the next start.
     pub async fn stop(self) -> Result<(), FileError> {
-        let Sources { sessions, admission, earnings, .. } = &*self.sources;
+        let Sources { sessions, admission, earnings, pipes, .. } = &*self.sources;
         status::change(&self.status, |status| status.drain_reason = Some(DrainReason::Stopping));
         // Claimed at once as well, in case whoever is stopping the relay does not wait.
         sessions.with(|sessions| sessions.claims.flush());
         let _ = timeout(self.drain, self.drained()).await;
+        if pipes.has_ended_upload() {
+            let longest = timers::last_uploads(self.drain);
+            tracing::info!(
+                "waiting up to {} s for sites to take finished uploads",
+                longest.as_secs()
+            );
+            wait_until(longest, || !pipes.has_ended_upload()).await;
+        }
         status::change(&self.status, |status| status.is_shut = true);
         wait_until(timers::LAST_RECEIPTS, || admission.clients() == 0).await;
         sessions.with(|sessions| sessions.claims.flush());

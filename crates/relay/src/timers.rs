@@ -76,6 +76,12 @@ pub const LEDGER_HEALTH: Duration = Duration::from_secs(8);
 
 // Stopping.
 
+/// For sites to take the uploads that have ended, after a drain of this length. The default drain allows a site
+/// its longest pause.
+pub fn last_uploads(drain: Duration) -> Duration {
+    drain.saturating_mul(30).min(Liveness::UNREAD_UPLOAD)
+}
+
 /// Longer than the gap between two receipts of a user who is still reading.
 pub const LAST_RECEIPTS: Duration = Liveness::MIN_TIMEOUT;
 /// For the ledger to save them.

@@ -1091,17 +1091,26 @@ async fn unread_upload(client: &Client, upload: &[u8]) -> TcpStream {
     site
 }
 
+#[simulated(and_real)]
+async fn a_stopping_relay_delivers_an_upload_that_outlasts_its_drain() {
+    stop_a_relay_while_a_site_pauses(Duration::from_secs(60)).await;
+}
+
 /// Open: see `journal/bugs/bug-n202-a-stop-cuts-an-answered-upload.md`.
 #[simulated]
 #[should_panic(expected = "the relay's stop has cut it")]
-async fn a_stopping_relay_delivers_an_upload_that_outlasts_its_drain() {
+async fn a_stopping_relay_delivers_an_upload_whose_site_pauses_for_ten_minutes() {
+    stop_a_relay_while_a_site_pauses(Duration::from_secs(600)).await;
+}
+
+async fn stop_a_relay_while_a_site_pauses(pause: Duration) {
     let mut world = World::new(&[true]).await;
     let client = world.client(world.config(), 1).await;
     let upload = content(700_000);
     let mut site = unread_upload(&client, &upload).await;
     let mut arrived = Vec::new();
     let reading = async {
-        tokio::time::sleep(Duration::from_secs(60)).await;
+        tokio::time::sleep(pause).await;
         site.read_to_end(&mut arrived).await
     };
     let exit = world.relays.remove(0);

@@ -30,6 +30,7 @@ mod source_address;
 mod udp;
 mod udp_ports;
 mod udp_search;
+mod uploads;
 mod visitor;
 
 pub(crate) use admission::Admission;

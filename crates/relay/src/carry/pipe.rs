@@ -22,6 +22,7 @@ use super::consent::Consent;
 use super::dial_limits::Attempt;
 use super::meter::{Meter, SHORT_CHUNK};
 use super::server::Peer;
+use super::uploads::{OpenUpload, Uploads};
 use crate::budget::Budget;
 use crate::status::Status;
 use crate::timers;
@@ -46,6 +47,7 @@ pub(crate) struct Pipes {
     dials: ConnectionCap<ChannelId>,
     streams: ConnectionCap<ChannelId>,
     punched_streams: ConnectionCap<ChannelId>,
+    uploads: Uploads,
 }
 
 impl Pipes {
@@ -62,6 +64,7 @@ impl Pipes {
             dials: ConnectionCap::new(budget.dials),
             streams: ConnectionCap::new(budget.streams),
             punched_streams: ConnectionCap::new(budget.punched_streams),
+            uploads: Uploads::default(),
         }
     }
 
@@ -71,6 +74,11 @@ impl Pipes {
 
     pub fn open_streams(&self) -> usize {
         self.streams.present() + self.punched_streams.present()
+    }
+
+    /// Whether a site has yet to take an upload that its client has ended.
+    pub fn has_ended_upload(&self) -> bool {
+        self.uploads.has_ended_one()
     }
 
     pub(super) async fn serve(&self, peer: &Peer, target: Target, stream: RawStream) {
@@ -105,6 +113,7 @@ impl Pipes {
         let mut pipe = Pipe {
             meter: &peer.meter,
             carried: &self.carried,
+            open_upload: (!is_udp && !is_lane).then(|| self.uploads.add(&stream)),
             stream,
             onward,
             permit: Some(permit),
@@ -201,6 +210,8 @@ struct Pipe<'a> {
     meter: &'a Meter,
     carried: &'a AtomicU64,
     stream: RawStream,
+    /// While a TCP connection to a site is writing.
+    open_upload: Option<OpenUpload<'a>>,
     /// Only a UDP flow needs it.
     consent: Option<Consent>,
     /// The last chunk of each direction was short, so the next probably is.
@@ -257,7 +268,10 @@ impl Pipe<'_> {
             };
             match (carried, direction) {
                 (Poll::Pending, _) => {}
-                (Poll::Ready(0), Direction::Up) => self.writing = false,
+                (Poll::Ready(0), Direction::Up) => {
+                    self.writing = false;
+                    self.open_upload = None;
+                }
                 (Poll::Ready(0), Direction::Down(_)) => self.reading = false,
                 (Poll::Ready(bytes), _) => {
                     self.meter.handle_carried(direction, bytes, cx);

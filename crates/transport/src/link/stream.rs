@@ -223,6 +223,11 @@ impl RawStream {
         })
     }
 
+    /// Whether the peer has ended its direction cleanly, even if bytes are unread.
+    pub fn has_ended(&self) -> bool {
+        self.0.link.0.state.lock().mux.streams.end_code(self.id()) == Some(CLEAN)
+    }
+
     /// So many more bytes have been passed on.
     pub fn take(&self, bytes: usize) {
         self.change(|streams, _| streams.take(self.id(), bytes as u64));
