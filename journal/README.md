@@ -754,6 +754,11 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [J10, J25, J103](bugs/bug-j10-j25-j103-not-reproduced.md) | A halt after a freeze, alarms on starved cores, and untried rate limits | Open |
 | [joins 2](bugs/bug-joins-2-invitation-left-readable.md) | An invitation is saved in a file that others can read | Fixed |
 | [late witness](bugs/bug-late-witness-at-first-vote.md) | One that is ahead returns just as restored validators first vote | Fixed |
+| [seven 1](bugs/bug-seven-1-reverted-list.md) | A reverted list of witnesses leaves blocks with no copy | Fixed |
+| [seven 2](bugs/bug-seven-2-middle-list.md) | After two changes of the witnesses, the middle list's copies are refused | Fixed |
+| [seven 3](bugs/bug-seven-3-newcomer-awaits-witnesses.md) | A newcomer that restarts as it is seated waits for witnesses that never call it | Fixed |
+| [runbook 1](bugs/bug-runbook-1-saved-witnesses.md) | A network file keeps the witnesses that a restart has dropped | Fixed |
+| [runbook 5](bugs/bug-runbook-5-deleted-witness-keys.md) | Deleting replaced witnesses' keys leaves earlier backups with no way to heal | Fixed |
 | [rebuild](bugs/bug-rebuild-dead-branch.md) | One witness's dropped blocks end the replay of the log before a restart | Fixed |
 | [stakes 3](bugs/bug-stakes-3-restored-before-the-upgrade.md) | A client that was restored before the upgrade pays an id again | Partly fixed |
 | [branches 1](bugs/bug-branches-1-kept-witness-down.md) | A restore waits for one witness of four | Partly fixed |

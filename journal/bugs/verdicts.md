@@ -472,6 +472,11 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | branches 1 | With a kept witness down, the runbook declares a needless loss | Fixed: [entry](bug-branches-1-kept-witness-down.md) |
 | branches 4 | After root's kill, an owner outside the folder's group needs `chown` | Open ([entry](bug-heals-6-roots-kill.md)). Expected to fail: `what_root_writes_is_its_owners_again_after_a_kill_though_the_group_is_roots` |
 | late witness | A witness that is ahead returns just as restored validators first vote | Fixed: [entry](bug-late-witness-at-first-vote.md) |
+| seven 1 | A reverted list of witnesses leaves blocks with no copy | Fixed: [entry](bug-seven-1-reverted-list.md) |
+| seven 2 | After two changes of the witnesses, the middle list's copies are refused | Fixed: [entry](bug-seven-2-middle-list.md) |
+| seven 3 | A newcomer that restarts as it is seated waits for witnesses that never call it | Fixed: [entry](bug-seven-3-newcomer-awaits-witnesses.md) |
+| runbook 1 | A network file keeps the witnesses that a restart has dropped | Fixed: [entry](bug-runbook-1-saved-witnesses.md) |
+| runbook 5 | Deleting replaced witnesses' keys leaves earlier backups with no way to heal | Fixed: [entry](bug-runbook-5-deleted-witness-keys.md) |
 | rebuild | One witness's dropped blocks end the replay of the log before a restart | Fixed: [entry](bug-rebuild-dead-branch.md) |
 | replays 2 | New witnesses let a dead branch in | Fixed: [entry](bug-replays-2-3-dead-branch-again.md) |
 | replays 3 | A dead branch overtakes late witnesses | Fixed: [entry](bug-replays-2-3-dead-branch-again.md) |

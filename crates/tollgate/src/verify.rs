@@ -135,7 +135,10 @@ pub async fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
     verdict.declared_losses = eras.iter().filter_map(declared).collect();
     verdict.era = network.era();
     if let Some(path) = &arguments.save {
-        let old: Contents = tollgate_config::load(&arguments.network)?;
+        let mut old: Contents = tollgate_config::load(&arguments.network)?;
+        if network.origin().restart.is_some() {
+            old.witnesses = network.origin().witnesses.clone();
+        }
         tollgate_config::save_public(path, &Contents { eras, endpoints, ..old })?;
     }
     output.show(&verdict, verdict.text())?;

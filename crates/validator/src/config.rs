@@ -313,6 +313,8 @@ pub fn start(config: &Config, hooks: Hooks) -> Result<Handle, StartError> {
         tracing::warn!(path = %path.display(), "the saved list of validators cannot be read, so a halted log may wait for every member; if the data folder is not an old copy, delete the list and start again");
     }
     let is_restart = network.origin().restart.is_some();
+    // A file that has followed a restart still names the first plan's.
+    let witnesses = if is_restart { network.origin().witnesses.clone() } else { witnesses };
     let mark = config.high_water.clone();
     let high_water = mark.as_ref().map_or(Some(0), Volatile::get);
     let may_have_run = config.awaits_log || high_water != Some(0);

@@ -113,6 +113,10 @@ impl Context {
         let now = self.now();
         let executed_at = self.progress.read(|progress| progress.executed_at);
         let is_admitted = self.is_admitted(self.me);
+        let era = self.network.newest_era();
+        let before = self.network.era_at(EraNumber(era.number.0.saturating_sub(1)));
+        let is_newcomer =
+            before.into_iter().chain([era]).any(|era| !era.members.contains(&self.me));
         let gather = |chain: &Chain, hearing: &Hearing| Facts {
             height: engine.acknowledged,
             finalized: engine.finalized,
@@ -121,6 +125,7 @@ impl Context {
             is_caught_up: engine.caught_up,
             has_recent_epochs,
             is_admitted,
+            is_newcomer,
             is_voting: engine.voting,
             hears_voters: engine.voters > usize::from(engine.voting),
             standstill: engine.standstill,

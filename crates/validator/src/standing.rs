@@ -30,6 +30,8 @@ pub struct Facts {
     pub has_recent_epochs: bool,
     /// It is a member or a nominee.
     pub is_admitted: bool,
+    /// It was not a member in the era before, so witnesses may not have learnt its address.
+    pub is_newcomer: bool,
     pub is_voting: bool,
     /// Some other member is voting.
     pub hears_voters: bool,
@@ -208,6 +210,7 @@ impl Facts {
         // A mark far below the disk is from before the validator ran somewhere else.
         let has_followed = |mark: u64| self.height <= mark + MAX_UNEXECUTED_BLOCKS.min(mark);
         match self.bonded {
+            _ if self.is_newcomer && voters > max_faults => None,
             _ if self.witnesses == Heard::TooFew => Some(Standing::AwaitingWitnesses),
             _ if has_heard_enough => None,
             _ if !is_vouched_for && self.high_water > Some(self.height) => {
@@ -314,6 +317,17 @@ mod tests {
         };
         assert!(!joins(100, 1) && joins(100, 2));
         assert!(!joins(0, 1) && joins(0, 2));
+    }
+
+    #[test]
+    fn a_newcomer_that_no_witness_knows_joins_members_that_have_heard_them() {
+        let joins = |is_newcomer, voters| {
+            let standstill = Some(Standstill { voters, ..COLD });
+            let facts =
+                Facts { is_newcomer, standstill, witnesses: Heard::TooFew, ..unheard_for_a_year() };
+            Standing::of(&facts).may_vote()
+        };
+        assert!(joins(true, 2) && !joins(true, 1) && !joins(false, 2));
     }
 
     #[test]

@@ -245,7 +245,8 @@ impl Chain {
 
     /// The way to a head that releases a witness. That needs no link to the witness's own.
     pub fn release(&self, own: Ancestry, head: Certified<Head>) -> Extension {
-        let earlier = self.link(head.unverified().height().saturating_sub(RELEASE_WAY_BLOCKS));
+        let earlier = head.unverified().height().saturating_sub(RELEASE_WAY_BLOCKS);
+        let earlier = self.link(earlier.min(self.cosigned));
         let from = self.link(own.height).or(earlier).unwrap_or(&self.links[0]);
         self.extension(Some(from.head.ancestry), head)
     }

@@ -3,7 +3,7 @@
 //! A restore drops final blocks that only absent witnesses had cosigned, and those witnesses keep their copies. They
 //! are no more than may be faulty, and the true blocks are with more than that. So blocks on which so many agree come first.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tollgate_engine::{BlockCopy, CopiedBlock};
@@ -15,9 +15,14 @@ use crate::head::trail::Trail;
 const OTHERS_FIRST: Duration = Duration::from_secs(5);
 /// The same, once they have had none of the blocks before.
 const OTHERS_AGAIN: Duration = Duration::from_secs(1);
+/// The most that is taken from a guest at once. Every witness gives as many, so the others' can be compared.
+const GUEST_BLOCKS: u64 = 16;
 
 #[derive(Default)]
 pub struct Returns {
+    /// Callers that no known list names. A list in between may have, and then only they have the blocks that appointed
+    /// them. Anyone can be a guest, so none counts towards an agreement.
+    pub guests: BTreeSet<WitnessId>,
     /// The blocks that each witness gave last.
     given: BTreeMap<WitnessId, Vec<CopiedBlock>>,
     /// The first block that is lacking, and when a copy of that first came with enough witnesses heard.
@@ -60,13 +65,11 @@ impl Returns {
         let first_of =
             |blocks: &Vec<CopiedBlock>| blocks.iter().find(|it| it.height == need.height).copied();
         let first = first_of(&blocks);
-        if !self.trail.as_ref().is_some_and(|trail| trail.is_of_use(need)) {
-            self.trail = first.map(|first| Trail::new(witness, first, need.now));
+        let is_guest = self.guests.contains(&witness);
+        if !is_guest {
+            self.extend_trail(witness, first, &blocks, need);
         }
-        if let Some(trail) = &mut self.trail {
-            trail.add(witness, &blocks, need.now);
-        }
-        let (Some(first), Some(trail)) = (first, &self.trail) else { return Vec::new() };
+        let Some(first) = first else { return Vec::new() };
         self.given.insert(witness, blocks);
         self.lacking.take_if(|(height, _)| *height != need.height);
         let (_, since) = *self.lacking.get_or_insert((need.height, need.now));
@@ -79,12 +82,37 @@ impl Returns {
         let takes_all = need.has_heard_witnesses && need.now >= since + wait && !is_dropped;
         self.has_taken_alone |= takes_all;
         let is_agreed = |block: CopiedBlock| {
-            let holders = self.given.values().filter(|given| given.binary_search(&block).is_ok());
-            holders.count() > need.max_faults
-                || (trail.has(&block) && trail.is_agreed_at(block.height, need.max_faults))
+            let named = self.given.iter().filter(|(giver, _)| !self.guests.contains(giver));
+            let holders = named.filter(|(_, given)| given.binary_search(&block).is_ok());
+            let vouches = |trail: &Trail| {
+                trail.has(&block) && trail.is_agreed_at(block.height, need.max_faults)
+            };
+            holders.count() > need.max_faults || self.trail.as_ref().is_some_and(vouches)
         };
-        let taken =
-            copies.into_iter().filter(|(block, _)| takes_all || block.is_none_or(is_agreed));
+        let suits_a_guest = |block: CopiedBlock| {
+            let replaces =
+                |other: &CopiedBlock| other.height == block.height && other.time > block.time;
+            block.height < need.height + GUEST_BLOCKS
+                && !self.given.values().flatten().any(replaces)
+        };
+        let is_taken =
+            |block| (takes_all && (!is_guest || suits_a_guest(block))) || is_agreed(block);
+        let taken = copies.into_iter().filter(|(block, _)| block.is_none_or(is_taken));
         taken.map(|(_, copy)| copy).collect()
+    }
+
+    fn extend_trail(
+        &mut self,
+        witness: WitnessId,
+        first: Option<CopiedBlock>,
+        blocks: &[CopiedBlock],
+        need: Need,
+    ) {
+        if !self.trail.as_ref().is_some_and(|trail| trail.is_of_use(need)) {
+            self.trail = first.map(|first| Trail::new(witness, first, need.now));
+        }
+        if let Some(trail) = &mut self.trail {
+            trail.add(witness, blocks, need.now);
+        }
     }
 }

@@ -30,6 +30,10 @@ const HOLD: Duration = Duration::from_secs(4);
 const PEERS_FIRST: Duration = Duration::from_secs(3);
 /// A member that is away may have a final block beyond the witnesses' copies, and would then have to be emptied.
 const ABSENT_MEMBERS_FIRST: Duration = Duration::from_secs(600);
+/// After this long with no block, witnesses that no known list names are asked for their copies too.
+const NAMED_WITNESSES_FIRST: Duration = Duration::from_secs(10);
+/// Of the copies that each of those gives at once, since they wait in memory.
+const MAX_GUEST_BYTES: u64 = 8 << 20;
 
 pub struct Heads {
     context: Arc<Context>,
@@ -189,8 +193,8 @@ impl Heads {
             if is_known || self.may_restore(key.into()) {
                 context.hearing.update(|hearing| hearing.heard.insert(key));
             }
-            if self.may_restore(key.into()) && context.tip().height < testimony.remembered.height()
-            {
+            let is_ahead = context.tip().height < testimony.remembered.height();
+            if is_ahead && self.takes_copies_from(key.into(), testimony.cosignature.is_some()) {
                 let lacking = self.restore(key.into(), testimony.copies.clone()).await;
                 let need = self.need();
                 let ahead = self.copies.returns.lock().read_ahead(need);
@@ -251,7 +255,12 @@ impl Heads {
                 && newest.unverified().height() > own.height();
             (is_news && is_owed().await).then_some(newest)?
         };
-        Some(chain.read(|chain| chain.release(own.ancestry, head)))
+        let height = head.unverified().height();
+        let mut release = chain.read(|chain| chain.release(own.ancestry, head));
+        // Once appointed again it goes on from this head, and may be the first to cosign these blocks.
+        release.copies =
+            self.copies.between(chain.read(Chain::cosigned).max(own.height()), height).await;
+        Some(release)
     }
 
     /// Takes a caller's certificates.
@@ -282,8 +291,10 @@ impl Heads {
         let witness: WitnessId = signed.signer();
         if (signed.unverified().to, signed.unverified().nonce) != (context.me, self.nonce) {
             return Ok(Response::Nonce(self.nonce));
-        } else if context.engine.status().has_rejoined || !self.may_restore(witness) {
+        } else if context.engine.status().has_rejoined || !self.takes_copies_from(witness, false) {
             return Err(RpcError::Forbidden);
+        } else if signed.unverified().offset > MAX_GUEST_BYTES && !self.may_restore(witness) {
+            return Err(RpcError::Busy);
         }
         let piece = signed.verify(context.network.id()).or(Err(RpcError::Forbidden))?;
         Ok(match self.copies.pieces.assemble(witness, piece) {
@@ -300,6 +311,21 @@ impl Heads {
                 .context
                 .hearing
                 .read(|hearing| hearing.remembered.head.as_ref().is_some_and(names))
+    }
+
+    /// Whether a caller may restore, or is a guest. One that `applies` becomes a guest if nobody else gives the next block.
+    fn takes_copies_from(&self, witness: WitnessId, applies: bool) -> bool {
+        let is_named = self.may_restore(witness);
+        let facts = self.context.facts(true);
+        let is_stuck =
+            facts.height < facts.remembered && facts.since_last_block > NAMED_WITNESSES_FIRST;
+        let guests = &mut self.copies.returns.lock().guests;
+        if is_named {
+            guests.remove(&witness);
+        } else if applies && is_stuck && guests.len() < Witnesses::MAX {
+            guests.insert(witness);
+        }
+        is_named || guests.contains(&witness)
     }
 
     /// Takes back a witness's copies, and returns the height from which it should send more.

@@ -107,3 +107,38 @@ fn the_one_witness_that_is_left_of_a_backups_list_gives_its_blocks_back() {
         assert_nothing_is_lost(cluster, clients, &cluster.hosts).await;
     });
 }
+
+#[test]
+fn a_restore_heals_after_operators_have_gone_back_from_witnesses_that_never_came_up() {
+    restore_after_a_list_is_reverted(4..8);
+}
+
+#[test]
+fn a_restore_heals_through_witnesses_that_neither_the_backup_nor_the_newest_head_names() {
+    restore_after_a_list_is_reverted(0..4);
+}
+
+/// The first four witnesses are replaced and appointed again. Those that are `away` miss the first change.
+fn restore_after_a_list_is_reverted(away: std::ops::Range<usize>) {
+    with_witnesses(async |cluster, clients, all| {
+        let images = back_up(cluster, clients).await;
+        all[away].iter().for_each(|witness| witness.is_down.set(true));
+        for list in [&all[4..], &all[..4]] {
+            for site in &cluster.hosts {
+                site.name_witnesses(ids(list));
+                cluster.simulation.wait(Duration::from_secs(20)).await;
+            }
+            assert!(
+                cluster.hosts[0].status().witnesses.iter().map(|it| it.id).eq(ids(list).iter())
+            );
+            all[..4].iter().for_each(|witness| witness.is_down.set(false));
+        }
+        assert_nothing_is_lost(cluster, clients, &cluster.hosts).await;
+        let height = cluster.hosts[0].status().cosigned_height;
+        restore(cluster, images);
+        let have_healed = || cluster.hosts.iter().all(|site| site.status().height >= height);
+        cluster.simulation.expect("every block", 2 * crate::IN_CALM, have_healed).await;
+        call_until_they_vote(cluster, &cluster.hosts).await;
+        assert_nothing_is_lost(cluster, clients, &cluster.hosts).await;
+    });
+}

@@ -304,3 +304,22 @@ fn witnesses_that_a_restart_has_dropped_still_give_back_the_old_log() {
     let file = validator.data.join(format!("epochs/{epoch}"));
     wait("that epoch's file", || file.exists().then_some(()));
 }
+
+#[test]
+fn witnesses_that_a_restart_has_dropped_are_neither_saved_nor_awaited_from_an_older_network_file() {
+    use tollgate_config::network_file::Contents;
+    let mut operators = Operators::new("4");
+    let dropped = std::mem::take(&mut operators.witnesses);
+    operators.carry_out(Restart);
+    let validator = operators.net.all("validator").remove(0);
+    let path = Config::load(config_file(&validator)).unwrap().network;
+    operators.net.stop(&validator, Signal::TERM);
+    let followed = Contents { witnesses: dropped, ..tollgate_config::load(&path).unwrap() };
+    tollgate_config::save_public(&path, &followed).unwrap();
+    operators.net.restart(&validator);
+    wait("it to serve", || validator.get("/v1/supply"));
+
+    let saved = file(&validator, "saved.toml");
+    succeed(&["verify", "--network", path.to_str().unwrap(), "--save", &saved]);
+    assert!(tollgate_config::load::<Contents>(saved.as_ref()).unwrap().witnesses.is_empty());
+}
