@@ -23,7 +23,7 @@ use tollgate_platform::files::{self, FileError};
 use tollgate_platform::home::{Home, Listener, Ownership, Stream};
 use tollgate_protocol::{Amount, SecretKey};
 use tollgate_uplink::Uplink;
-use tollgate_wallet::{Balance, Gift, GiftRequest, Wallet, WalletError};
+use tollgate_wallet::{Balance, Gift, GiftRequest, RequestId, Wallet, WalletError};
 
 pub(crate) use self::caller::{Caller, LedgerAccess};
 use self::service::{Holdings, Relays, collect};
@@ -72,19 +72,19 @@ pub async fn take_over(home: &Home) -> Result<Ownership, FileError> {
     }
 }
 
-/// Makes a gift with a node's key, as a command in its folder would.
+/// Makes a gift with a node's key, as a command in its folder would, and returns the request that paid for it too.
 pub async fn give(
     key: &Path,
     data: &Path,
     uplink: Uplink,
     request: GiftRequest,
-) -> anyhow::Result<Gift> {
+) -> anyhow::Result<(RequestId, Gift)> {
     let home = Home::of(key, Some(data));
     let caller = Caller::new(home, files::read_key(key)?, None, LedgerAccess::Given(uplink))?;
     let mut gift = None;
     let keep = |report| {
-        if let Report::Gave { link, .. } = report {
-            gift = Some(link.parse()?);
+        if let Report::Gave { request, link, .. } = report {
+            gift = Some((request, link.parse()?));
         }
         Ok(())
     };

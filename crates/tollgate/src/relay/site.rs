@@ -3,6 +3,7 @@
 //! As with a client's, its address and its key are new at each start. It has a thread of its own, so it outlives a
 //! restart of the relay.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -35,8 +36,8 @@ struct Site {
     /// `key=…`
     query: String,
     saved: Arc<Notify>,
-    /// One invitation at a time.
-    turn: Mutex<()>,
+    /// One invitation at a time. It has the request that each form has taken over, if any, for when that is reloaded.
+    turn: Mutex<BTreeMap<RequestId, RequestId>>,
     /// Those that the relay runs with.
     limits: Mutex<Limits>,
 }
@@ -88,7 +89,7 @@ pub fn start(
         network,
         query,
         saved,
-        turn: Mutex::new(()),
+        turn: Mutex::default(),
         limits: Mutex::new(Limits::of(config)),
     });
     let routes = Router::new()
@@ -117,8 +118,9 @@ async fn require_key(site: Shared, request: Request, next: Next) -> Response {
 async fn invite_by_form(site: Shared, Form(Fields { amount, id, .. }): Form<Fields>) -> Response {
     let made = async {
         let amount = (!amount.trim().is_empty()).then(|| site::gigabytes(&amount)).transpose()?;
-        let link =
-            site.invite(amount.map(|amount| (RequestId::named(&id), amount))).await?.to_string();
+        let gift = amount.map(|amount| (RequestId::named(&id), amount));
+        // A new form has a new id, so it must take over an equal gift whose link was never shown.
+        let link = site.invite(gift, Origin::Command).await?.to_string();
         let body = html! {
             (site::qr_code(&link, "The invitation as a QR code"))
             div.copyable {
@@ -136,7 +138,7 @@ async fn invite_by_json(
     site: Shared,
     body: Result<Json<site::Invite>, JsonRejection>,
 ) -> Result<Json<Value>, Failure> {
-    Ok(Json(json!({ "link": site.invite(body?.0.gift()).await? })))
+    Ok(Json(json!({ "link": site.invite(body?.0.gift(), Origin::KeepsId).await? })))
 }
 
 async fn limit_by_form(site: Shared, Form(fields): Form<Fields>) -> Response {
@@ -187,9 +189,16 @@ impl Site {
         Ok(Config::load(&self.config)?)
     }
 
-    async fn invite(&self, gift: Option<(RequestId, Amount)>) -> anyhow::Result<Invitation> {
-        let _turn = self.turn.lock().await;
-        invite::make(&self.load()?, gift, Origin::KeepsId).await
+    async fn invite(
+        &self,
+        gift: Option<(RequestId, Amount)>,
+        origin: Origin,
+    ) -> anyhow::Result<Invitation> {
+        let mut taken_over = self.turn.lock().await;
+        let gift = gift.map(|(id, amount)| (*taken_over.get(&id).unwrap_or(&id), amount));
+        let (invitation, given) = invite::make(&self.load()?, gift, origin).await?;
+        taken_over.extend(gift.map(|(id, _)| id).zip(given).filter(|(id, given)| id != given));
+        Ok(invitation)
     }
 
     async fn limit(&self, limits: Limits) -> anyhow::Result<()> {
@@ -279,7 +288,7 @@ mod tests {
             network: String::new(),
             query: String::new(),
             saved: Arc::default(),
-            turn: Mutex::new(()),
+            turn: Mutex::default(),
             limits: Mutex::new(limits(false)),
         };
         let _inviting = site.turn.try_lock().unwrap();
