@@ -746,6 +746,15 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [links 6](bugs/bug-links-6-redeem-drops-relays.md) | `wallet redeem` with a stopped client drops the invitation's relays | Fixed |
 | [links 7](bugs/bug-links-7-join-ignores-second-link.md) | A join silently ignores a second link | Fixed |
 | [links 8](bugs/bug-links-8-invite-rewrites-settings.md) | `--invite` and `--network` rewrite a hand-kept `client.toml` | Fixed |
+| [trades 1](bugs/bug-trades-1-exchange-with-a-full-disk.md) | An exchange with a full disk takes payments, and neither delivers nor refunds | Fixed |
+| [trades 2](bugs/bug-trades-2-corrected-address.md) | A corrected address still pays the wrong one, on a relay's page and with `sell --every` | Fixed |
+| [trades 3](bugs/bug-trades-3-relays-page-gives-twice.md) | A relay's page pays twice for one invitation | Fixed |
+| [trades 4](bugs/bug-trades-4-new-command-old-relay.md) | The new `wallet swaps` stops the swaps of a running c20f3a7e relay | Partly fixed |
+| [trades 5](bugs/bug-trades-5-absent-seller-blames-exchange.md) | A seller's own absence is held against the best exchange | Fixed |
+| [trades 6](bugs/bug-trades-6-stuck-node.md) | A seller's stuck node gives no warning | Fixed |
+| [trades 7](bugs/bug-trades-7-refund-details-close.md) | The page's refund transaction closes itself | Fixed |
+| [trades 8](bugs/bug-trades-8-sale-of-credit-in-notes.md) | `wallet sell` cannot use credit that a running client has in notes | Fixed |
+| [trades leads 1 and 4](bugs/bug-trades-leads.md) | A standing order locks lot after lot, and a buyer's page hides what holds her up | Fixed |
 | [links leads](bugs/bug-links-leads.md) | Detours during a join, paths and sizes in settings, and passes after a restart | Partly fixed |
 | [relays lead 5](bugs/bug-relays-lead-5-drain-cut-short.md) | A pause cuts a download before `drain_seconds` are over | Fixed |
 | [replays 2 and 3](bugs/bug-replays-2-3-dead-branch-again.md) | One witness's dead branch gets in before the others are heard | Fixed |

@@ -94,6 +94,15 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | swaps 23 | An old, completed purchase is shown as called off | Fixed: [entry](bug-swaps-16-called-off-though-claimed.md) |
 | swaps 24 | A buyer is asked to pay for credit that is gone | Fixed: [entry](bug-swaps-3-price-change-voids-orders.md) |
 | swaps 25 | A sale on a chain with no contract locks credit | Fixed: [entry](bug-swaps-25-sale-without-contract.md) |
+| trades 1 | An exchange with a full disk takes payments, and neither delivers nor refunds | Fixed: [entry](bug-trades-1-exchange-with-a-full-disk.md) |
+| trades 2 | A corrected address still pays the wrong one, on a relay's page and with `sell --every` | Fixed: [entry](bug-trades-2-corrected-address.md) |
+| trades 3 | A relay's page pays twice for one invitation | Fixed: [entry](bug-trades-3-relays-page-gives-twice.md) |
+| trades 4 | The new `wallet swaps` stops the swaps of a running c20f3a7e relay | Partly fixed: [entry](bug-trades-4-new-command-old-relay.md). Left: after a corrected address. Expected to fail: `a_relay_that_was_started_before_an_upgrade_reads_its_folder_after_a_correction` |
+| trades 5 | A seller's own absence is held against the best exchange | Fixed: [entry](bug-trades-5-absent-seller-blames-exchange.md) |
+| trades 6 | A seller's stuck node gives no warning | Fixed: [entry](bug-trades-6-stuck-node.md) |
+| trades 7 | The page's refund transaction closes itself | Fixed: [entry](bug-trades-7-refund-details-close.md) |
+| trades 8 | `wallet sell` cannot use credit that a running client has in notes | Fixed: [entry](bug-trades-8-sale-of-credit-in-notes.md) |
+| trades leads 1, 4 | A standing order locks lot after lot, and a buyer's page hides what holds her up | Fixed: [entry](bug-trades-leads.md) |
 | traffic 1 | Under the TUN, an upload silently loses its end | Fixed: [entry](bug-traffic-1-tun-upload-loses-its-end.md) |
 | traffic 2 | The TUN's switch loops the tunnel through itself | Fixed: [entry](bug-traffic-2-tun-switch-loops.md) |
 | traffic 3 | Under the TUN, a closed UDP socket is paid for | Fixed: [entry](bug-traffic-3-tun-pays-for-a-closed-socket.md) |

@@ -20,7 +20,7 @@ use tollgate_wallet::{Link, phrase_of};
 
 use self::commands::{Files, Session};
 use self::recipient::Recipient;
-pub use self::trade::{describe_stage, describe_standing_order};
+pub use self::trade::{describe_other_sale, describe_stage, describe_standing_order};
 use crate::folder::{Home, NodeFiles};
 use crate::output::{Output, error_line};
 

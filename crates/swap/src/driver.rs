@@ -11,7 +11,8 @@ use tollgate_protocol::{ListedOffer, Refusal, SecretKey, SwapAction};
 use tollgate_uplink::{CallError, Uplink};
 
 use crate::chain::{Call, ChainError, Depth, Node, Readings};
-use crate::machine::{Action, ChainView, LedgerView, RefundRule, View};
+use crate::ledger::Release;
+use crate::machine::{Action, ChainView, LedgerView, RefundRule, Source, View};
 use crate::store::Store;
 use crate::{Message, Order, Side, Stage, Swap, SwapError, ledger, price};
 
@@ -38,11 +39,24 @@ pub struct Driver {
     readings: Option<Readings>,
     /// The first thing to have gone wrong in this round, unless a claim has.
     trouble: Option<SwapError>,
+    /// The disk's last failure, and its round.
+    disk_error: Option<(String, u64)>,
+    pub release: Option<Release>,
 }
 
 impl Driver {
     pub fn new(key: SecretKey, uplink: Uplink, store: Store) -> Self {
-        Self { store, key, uplink, posted: Vec::new(), rounds: 0, readings: None, trouble: None }
+        Self {
+            store,
+            key,
+            uplink,
+            posted: Vec::new(),
+            rounds: 0,
+            readings: None,
+            trouble: None,
+            disk_error: None,
+            release: None,
+        }
     }
 
     pub fn is_due(&self, swap: &Swap) -> bool {
@@ -57,7 +71,17 @@ impl Driver {
 
     /// No failure stops a round, since other swaps may be near their deadlines.
     pub fn note<T>(&mut self, result: Result<T, impl Into<SwapError>>) -> Option<T> {
-        result.map_err(|error| self.trouble.get_or_insert(error.into())).ok()
+        let result = result.map_err(Into::into);
+        if let Err(SwapError::File(error)) = &result {
+            self.disk_error = Some((error.to_string(), self.rounds));
+        }
+        result.map_err(|error| self.trouble.get_or_insert(error)).ok()
+    }
+
+    /// The disk's last failure, until every swap has had a round without one.
+    pub fn recent_disk_error(&self) -> Option<String> {
+        let (error, round) = self.disk_error.as_ref()?;
+        (self.rounds <= round + SLOW_ROUNDS).then(|| error.clone())
     }
 
     /// What can be seen of these orders, which are all on the node's chain.
@@ -88,6 +112,7 @@ impl Driver {
         // A machine that was suspended meanwhile would act on what is no longer so.
         let is_stale = || clock::now().ms_since(began) > Order::MAX_BLOCK_AGE_MS;
         let mut views = self.look(node, &orders, Depth::Final).await;
+        self.note(views.iter().try_for_each(ensure_current));
         self.check_offers(swaps, &mut views).await;
         let mut covered = 0;
         if let Some(node) = node.filter(|_| views.iter().any(|view| view.chain.is_some())) {
@@ -114,11 +139,16 @@ impl Driver {
             let is_first_claim = next.has_revealed() && !swap.has_revealed();
             if is_first_claim || !is_stale() && self.save(swap, next).await {
                 actions.extend(wanted.into_iter().map(|action| (place, next, action)));
-            } else if swap.has_revealed() {
-                // That promise is on disk, so a disk that now fails must not hold up its claim.
-                let is_claim = |action: &Action| matches!(action, Action::Call(Call::Claim(..)));
-                actions
-                    .extend(wanted.into_iter().find(is_claim).map(|claim| (place, *swap, claim)));
+            } else {
+                // A disk that fails must hold up neither what promises nothing, nor a claim that it has already.
+                let needs_no_save = |action: &Action| match action {
+                    Action::Call(Call::Claim(..)) => swap.has_revealed(),
+                    Action::Call(Call::Refund(_)) | Action::Unlock(_) | Action::TakeBack => true,
+                    _ => false,
+                };
+                actions.extend(
+                    wanted.into_iter().filter(needs_no_save).map(|action| (place, *swap, action)),
+                );
             }
         }
         actions.sort_by_key(|(_, swap, action)| match action {
@@ -138,9 +168,11 @@ impl Driver {
                     if !is_stale() && self.store.replace_swap(swap, next).await? {
                         node.send_from(account, claim, promised).await?;
                     }
-                    Ok(())
-                };
-                self.trouble = sent.await.err().or(self.trouble.take());
+                    Ok::<_, SwapError>(())
+                }
+                .await;
+                self.trouble.take_if(|_| sent.is_err());
+                self.note(sent);
                 continue;
             }
             let sent = self.send(node, swap, action, promised).await;
@@ -224,14 +256,21 @@ impl Driver {
         action: Action,
         gas_shares: u128,
     ) -> Result<(), SwapError> {
-        let Self { store, key, uplink, posted, .. } = self;
+        let Self { store, key, uplink, posted, release, .. } = self;
         let order = swap.order;
         let act = |action| ledger::act(uplink, key, tollgate_protocol::Action::Swap(action));
         match action {
             Action::Lock(terms) => {
+                // A running client may have bought notes since the sale began.
+                if release.is_some() {
+                    let needed =
+                        order.credit.saturating_add(uplink.network().params().transfer_fee());
+                    ledger::top_up(uplink, key.id(), needed, release.as_ref()).await?;
+                }
                 // Credit that has been paid for is locked again whatever became of its name.
-                let is_named =
-                    order.side() == Side::Sell && !swap.notes.is_unnamed && !swap.has_revealed();
+                let is_named = order.side() == Side::Sell
+                    && swap.notes.source == Source::Named
+                    && !swap.has_revealed();
                 let name = ledger::name_of_sale(uplink, order.nonce).filter(|_| is_named);
                 act(name.map_or(SwapAction::Lock(terms), |name| SwapAction::NamedLock(terms, name)))
                     .await?
@@ -283,4 +322,10 @@ impl Driver {
         }
         Ok(())
     }
+}
+
+fn ensure_current(view: &View) -> Result<(), ChainError> {
+    let newest = view.chain.map_or(view.now, |chain| chain.latest.time);
+    let is_current = view.now.ms_since(newest) <= Order::MAX_BLOCK_AGE_MS;
+    is_current.then_some(()).ok_or(ChainError::Stale(newest))
 }

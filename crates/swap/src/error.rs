@@ -35,6 +35,8 @@ pub enum SwapError {
         "unpaid orders have nearly filled their room; swaps and refunds go on, and trading resumes once enough have lapsed"
     )]
     Flooded,
+    #[error("refunds go on, and trading resumes once the disk works: {0}")]
+    DiskFailing(String),
     #[error("that id has been used for another swap, here or by another copy of this key")]
     ReusedId,
     #[error(

@@ -1,13 +1,15 @@
 //! What a trader asks of the ledger. Each call is cut short, since the chain's deadlines run through a halt.
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::BoxFuture;
 use tokio::time::timeout;
 use tollgate_protocol::rpc::RpcError;
 use tollgate_protocol::{
-    AccountId, AccountTx, Action, Checkpoint, Digest, Letter, ListedOffer, LockId, LockState,
-    Preimage, Query, SecretKey, SwapQuery, SwapTx, Timestamp, Transaction, TxResult, Version,
-    codec,
+    AccountId, AccountTx, Action, Amount, Checkpoint, Digest, Letter, ListedOffer, LockId,
+    LockState, Preimage, Query, SecretKey, SwapQuery, SwapTx, Timestamp, Transaction, TxResult,
+    Version, codec,
 };
 use tollgate_uplink::{Answer, CallError, Uplink};
 
@@ -16,6 +18,9 @@ use crate::Message;
 const TIMEOUT: Duration = Duration::from_secs(20);
 /// An exchange renews its offer this often, to show that it is there.
 pub const RENEWAL_MS: u64 = 300_000;
+
+/// Has a wallet put back enough of its notes for the account to send this much, if it can.
+pub type Release = Arc<dyn Fn(Amount) -> BoxFuture<'static, ()> + Send + Sync>;
 
 pub async fn in_time<T>(call: impl Future<Output = Result<T, CallError>>) -> Result<T, CallError> {
     timeout(TIMEOUT, Box::pin(call)).await.unwrap_or(Err(RpcError::Unreachable.into()))
@@ -76,6 +81,22 @@ pub async fn unlock(uplink: &Uplink, id: LockId, preimage: Preimage) -> Result<(
 /// Only for an action that does no harm if it runs again under another nonce.
 pub async fn act(uplink: &Uplink, key: &SecretKey, action: Action) -> Result<(), CallError> {
     in_time(async { uplink.submit(uplink.sign_order(key, action).await?).await }).await.map(drop)
+}
+
+/// The account's balance, once notes have made up what it lacks of `needed`, which includes a fee.
+pub async fn top_up(
+    uplink: &Uplink,
+    account: AccountId,
+    needed: Amount,
+    release: Option<&Release>,
+) -> Result<Amount, CallError> {
+    in_time(async {
+        let balance = uplink.account(account).await?.balance;
+        let Some(release) = release.filter(|_| balance < needed) else { return Ok(balance) };
+        release(needed.saturating_sub(uplink.network().params().transfer_fee())).await;
+        Ok(uplink.account(account).await?.balance)
+    })
+    .await
 }
 
 /// The name under which the ledger remembers that a customer has locked credit for the order with this nonce, if it

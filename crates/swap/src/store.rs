@@ -3,6 +3,9 @@
 //! Those that have ended are in a subfolder named after the ledger's log. So a round reads only those under way,
 //! until a restart begins another log.
 //!
+//! A swap's notes are only in its copy, so a relay or client that was started before an upgrade can still read the
+//! file. The exception is a sale that has been called off, which such a process would finish.
+//!
 //! Several processes may share the folder. A swap is changed only if it is still as its writer read it.
 
 use std::collections::BTreeMap;
@@ -116,7 +119,12 @@ impl Writer {
     pub async fn save_swap(&self, swap: Swap) -> Result<(), FileError> {
         self.write(move |folder| {
             let name = name_of(&swap);
-            save_with_copy(&folder.join(&name), SWAP_FORMAT, &swap)?;
+            let path = folder.join(&name);
+            files::save(&path.with_added_extension(COPY), SWAP_FORMAT, &swap)?;
+            match FirstFormat::of(swap) {
+                Some(plain) => files::save(&path, 1, &plain)?,
+                None => files::save(&path, SWAP_FORMAT, &swap)?,
+            }
             remove_ended(folder, &name);
             let Some(ended) = swap.ended_in.map(|log| ended_in(folder, log)) else { return Ok(()) };
             files::create_folder(&ended)?;
@@ -134,7 +142,7 @@ impl Writer {
         value: impl BorshSerialize + Send + 'static,
     ) -> Result<(), FileError> {
         let path = self.folder.join(name);
-        self.write(move |_| save_with_copy(&path, FORMAT, &value)).await
+        self.write(move |_| save_with_copy(&path, &value)).await
     }
 
     /// The write goes on if this call is dropped, so it keeps the lock.
@@ -166,7 +174,9 @@ async fn lock_soon(folder: &Path) -> Result<FolderLock, FileError> {
 fn load_swap(path: &Path) -> Result<Option<Swap>, FileError> {
     match files::load(path, SWAP_FORMAT) {
         Err(FileError { problem: Problem::Format { found: 1, .. }, .. }) => {
-            Ok(files::load::<FirstFormat>(path, 1)?.map(Swap::from))
+            let plain = files::load::<FirstFormat>(path, 1)?;
+            let copy = files::load(&path.with_added_extension(COPY), SWAP_FORMAT);
+            Ok(plain.map(|plain| plain.completed_by(copy.unwrap_or_default())))
         }
         loaded => loaded,
     }
@@ -181,9 +191,9 @@ fn or_copy<T>(
 }
 
 /// The copy goes first, so that it is never the older one.
-fn save_with_copy(path: &Path, format: u32, value: &impl BorshSerialize) -> Result<(), FileError> {
-    files::save(&path.with_added_extension(COPY), format, value)?;
-    files::save(path, format, value)
+fn save_with_copy(path: &Path, value: &impl BorshSerialize) -> Result<(), FileError> {
+    files::save(&path.with_added_extension(COPY), FORMAT, value)?;
+    files::save(path, FORMAT, value)
 }
 
 fn remove(path: &Path) {
@@ -220,7 +230,7 @@ mod tests {
     use tollgate_protocol::codec;
 
     use super::*;
-    use crate::machine::Notes;
+    use crate::machine::{Notes, Source};
     use crate::{Side, Stage};
 
     /// Release c20f3a7e wrote these folders, and was killed once it had sent the claims of a purchase and a sale.
@@ -251,5 +261,30 @@ mod tests {
             }
             assert_eq!(store.swaps(None).unwrap().swaps, swaps);
         }
+    }
+
+    /// Saves a change, and reads the file as a process of c20f3a7e does.
+    async fn save_beside_first_release(change: fn(&mut Swap)) {
+        let folder = tempfile::tempdir().unwrap();
+        let store = Store(folder.path().into());
+        let old = Store(Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/format1/customer"));
+        let mut swap = old.swaps(None).unwrap().swaps[0];
+        change(&mut swap);
+        store.writer().await.unwrap().save_swap(swap).await.unwrap();
+        assert_eq!(store.swaps(None).unwrap().swaps, [swap]);
+        files::load::<FirstFormat>(&store.0.join(name_of(&swap)), 1).expect("it cannot read that");
+    }
+
+    #[tokio::test]
+    async fn a_relay_that_was_started_before_an_upgrade_reads_what_a_command_saves() {
+        save_beside_first_release(|swap| swap.notes.source = Source::Unnamed).await;
+        save_beside_first_release(|swap| swap.stage = Stage::Unknown).await;
+    }
+
+    /// See `journal/bugs/bug-trades-4-new-command-old-relay.md`.
+    #[tokio::test]
+    #[should_panic(expected = "it cannot read that")]
+    async fn a_relay_that_was_started_before_an_upgrade_reads_its_folder_after_a_correction() {
+        save_beside_first_release(|swap| swap.notes.is_called_off = true).await;
     }
 }

@@ -1,4 +1,4 @@
-// Keeps the page current. Parts that did not change are left alone, and so is what is being typed.
+// Keeps the page current. Parts that did not change are left alone, and so is what is being typed or was unfolded.
 const EVERY_MS = 2000;
 
 async function refresh() {
@@ -16,6 +16,9 @@ async function refresh() {
 }
 
 function update(shown, fresh) {
+  for (const details of fresh.querySelectorAll("details[id]")) {
+    details.open = document.getElementById(details.id)?.open ?? details.open;
+  }
   if (shown.children.length !== fresh.children.length) return shown.replaceWith(fresh);
   [...fresh.children].forEach((part, place) => {
     const old = shown.children[place];

@@ -95,12 +95,16 @@ impl Service {
             relays: Relays::Client(client.clone()),
         });
         self.customer.get_or_init(|| {
-            let wallet = client.wallet();
-            let customer = Arc::new(Customer::of_daemon(
+            let wallet = client.wallet().clone();
+            let customer = Customer::of_daemon(
                 wallet.key().clone(),
                 wallet.account_uplink().clone(),
                 self.ownership.home(),
-            ));
+            );
+            let customer = Arc::new(customer.with_notes(move |amount| {
+                let wallet = wallet.clone();
+                async move { drop(wallet.release(amount).await) }
+            }));
             let running = customer.clone();
             tokio::spawn(
                 self.stopped.clone().run_until_cancelled_owned(async move { running.run().await }),
@@ -282,6 +286,7 @@ impl Service {
                 Reply::Collected(Some(collect(wallet).await?))
             }
             Request::Collect => Reply::Collected(None),
+            Request::Release(amount) => wallet.release(amount).await.map(|_| Reply::Done)?,
             Request::Invite => Reply::Invitation(relays.invitation()?),
             Request::Redeem { link } => redeem(wallet, relays, link.parse()?, reporter).await?,
             Request::Restore { .. } => {

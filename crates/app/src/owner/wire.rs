@@ -74,6 +74,8 @@ pub enum Request {
     StepDown,
     /// Only an owner that gives payments their names can read this.
     HasNames,
+    /// Has notes put back into the account, if it can then send this much.
+    Release(Amount),
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]

@@ -64,8 +64,10 @@ pub async fn purchases(
 ) -> Html<String> {
     let swaps = site.service.customer().and_then(|customer| Ok(customer.swaps()?));
     let purchases = swaps.iter().flatten().rev().filter(|swap| swap.side == Side::Buy);
+    let trouble = site.service.customer().ok().and_then(|customer| customer.trouble());
     let body = html! {
         @if let Err(error) = &swaps { (failure::notice(&visitor, error)) }
+        @if let Some(trouble) = trouble { p.hint #trouble dir="ltr" lang="en" { (trouble) } }
         @for report in purchases.clone().take(PURCHASES_SHOWN) { (purchase(&visitor, report)) }
         (links(&visitor, "/buy", "buy-title"))
     };
@@ -148,7 +150,7 @@ fn purchase(visitor: &Visitor, report: &Report) -> Markup {
                     Stage::Unknown => p { (visitor.text("purchase-look")) " " code dir="ltr" { (report.vault) } },
                     _ => p { (visitor.text("purchase-refund")) " " (page::time(report.deadline_ms)) },
                 }
-                details {
+                details id=(format!("refund-{:.8}", report.id)) {
                     summary { (visitor.text("purchase-by-hand")) }
                     (visitor.copyable(&format!("to-{:.8}", report.id), "purchase-contract", refund.to))
                     (visitor.copyable(&format!("data-{:.8}", report.id), "purchase-data", &refund.data))

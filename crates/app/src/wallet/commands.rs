@@ -203,6 +203,11 @@ impl Session {
     pub async fn trade(&self, command: super::trade::Command) -> anyhow::Result<()> {
         let home = self.files.home();
         let customer = Customer::of_command(self.key.clone(), self.uplink.clone(), &home).await?;
+        let owner = self.owner.clone();
+        let customer = customer.with_notes(move |amount| {
+            let owner = owner.clone();
+            async move { drop(owner.ask(Request::Release(amount)).await) }
+        });
         super::trade::run(command, &customer, (&self.key, &self.uplink), self.output).await
     }
 

@@ -144,11 +144,12 @@ pub async fn run(
                 };
                 return run.follow(customer, report, output).await;
             }
-            customer
+            let others = customer
                 .set_standing_order(
                     every.map(|every| StandingOrder { every, to: Destination::Sale(sale) }),
                 )
                 .await?;
+            others.iter().map(describe_other_sale).for_each(error_line);
             show_standing_order(customer, output)
         }
         Command::Swaps { node, secret } => {
@@ -245,11 +246,7 @@ impl Run {
 /// A command with no id may be one that was cut short, run again or corrected.
 async fn sell_once(customer: &Customer, amount: Amount, sale: Sale) -> anyhow::Result<Report> {
     if let Some(wrong) = customer.correct_address(amount, sale).await? {
-        error_line(format_args!(
-            "The earlier sale of {amount}, to {}, is called off. If it has locked its credit, that comes back a day after {}.",
-            wrong.address,
-            wrong.deadline_ms.utc()
-        ));
+        error_line(describe_other_sale(&wrong));
     }
     let earlier = customer.swaps()?;
     let report = customer.sell_once(amount, sale).await?;
@@ -259,6 +256,20 @@ async fn sell_once(customer: &Customer, amount: Amount, sale: Sale) -> anyhow::R
         ));
     }
     Ok(report)
+}
+
+/// What has become of a sale to another address than the one just given, in English.
+pub fn describe_other_sale(report: &Report) -> String {
+    let Report { credit, address, stage, deadline_ms, .. } = report;
+    if !matches!(stage, Stage::Returning | Stage::Cancelled) {
+        return format!(
+            "The earlier sale of {credit} cannot be called off, and still pays {address}."
+        );
+    }
+    format!(
+        "The earlier sale of {credit}, to {address}, is called off. If it has locked its credit, that comes back a day after {}.",
+        deadline_ms.utc()
+    )
 }
 
 fn show_standing_order(customer: &Customer, output: Output) -> anyhow::Result<()> {

@@ -9,7 +9,8 @@ use tollgate_platform::clock;
 use tollgate_protocol::{AccountId, Amount, Role, Timestamp};
 
 use super::{Customer, ORDERED_AT, Sale};
-use crate::{SwapError, ledger};
+use crate::machine::Source;
+use crate::{Report, Side, SwapError, ledger};
 
 record! {
     /// What a running relay does with its earnings.
@@ -60,8 +61,12 @@ impl Customer {
         Ok(self.settings()?.standing_order.map(|(order, _)| order))
     }
 
-    /// Replaces that.
-    pub async fn set_standing_order(&self, order: Option<StandingOrder>) -> Result<(), SwapError> {
+    /// Replaces that. If it sells, this returns the sales that were under way to other addresses. Those of an earlier
+    /// standing order are now called off, unless it was too late.
+    pub async fn set_standing_order(
+        &self,
+        order: Option<StandingOrder>,
+    ) -> Result<Vec<Report>, SwapError> {
         /// So that fees take at most a hundredth.
         const LEAST_FEES: u64 = 100;
         let chain = self.settings().unwrap_or_default().chain;
@@ -83,7 +88,32 @@ impl Customer {
             .change_settings(|settings| settings.standing_order = order.zip(Some(chain)))
             .await?;
         let last: Timestamp = self.store.load(ORDERED_AT).unwrap_or_default();
-        Ok(disk.save(ORDERED_AT, clock::now().max(last.plus_ms(1))).await?)
+        disk.save(ORDERED_AT, clock::now().max(last.plus_ms(1))).await?;
+        drop(disk);
+        self.correct_standing_sales().await
+    }
+
+    /// Calls off the standing order's sales to an address that it no longer has. Returns all that were under way to one.
+    pub(super) async fn correct_standing_sales(&self) -> Result<Vec<Report>, SwapError> {
+        // These are read first, so that none is newer than the order.
+        let mut sales = self.unfinished()?.swaps;
+        let Some(StandingOrder { to: Destination::Sale(sale), .. }) = self.standing_order()? else {
+            return Ok(Vec::new());
+        };
+        sales.retain(|swap| {
+            swap.order.side() == Side::Sell
+                && !swap.stage.is_decided()
+                && swap.order.customers_address != sale.to
+        });
+        for swap in &mut sales {
+            while swap.notes.source == Source::Standing
+                && !swap.stage.is_decided()
+                && let Some(next) = swap.called_off()
+            {
+                self.store.replace_swap(swap, next).await?;
+            }
+        }
+        Ok(sales.iter().map(|swap| self.report(swap)).collect())
     }
 
     /// Ends it, and fails if the relay may have one in a folder that this process does not know.
@@ -121,10 +151,9 @@ impl Customer {
         };
         // One at a time, so that an exchange which never pays ties up only one lot.
         if self.unfinished()?.swaps.iter().all(|swap| swap.stage.is_decided()) {
-            let report = match self.sell_on(chain, Some(&id), amount, sale).await {
-                Err(SwapError::NoOffer(_)) => {
-                    self.sell_on(chain, Some(&id), order.every, sale).await?
-                }
+            let name = (Some(id.as_str()), Source::Standing);
+            let report = match self.sell_on(chain, name, amount, sale).await {
+                Err(SwapError::NoOffer(_)) => self.sell_on(chain, name, order.every, sale).await?,
                 report => report?,
             };
             tracing::info!(

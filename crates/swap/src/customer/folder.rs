@@ -11,6 +11,7 @@ use tollgate_protocol::{SecretKey, Timestamp};
 use tollgate_uplink::Uplink;
 
 use super::{Customer, ORDERED_AT, SETTINGS, Settings, label_name};
+use crate::machine::Source;
 use crate::report::Label;
 use crate::store::{Store, Writer};
 use crate::{Swap, SwapError};
@@ -134,11 +135,11 @@ async fn merge_settings(
 /// One copy of a sale must not be called off while another goes on. So the original first loses that right, or stays
 /// the only one.
 async fn may_copy(from: &Store, swap: &mut Swap) -> bool {
-    if !swap.notes.is_unnamed || swap.stage.is_decided() || swap.has_revealed() {
+    if swap.notes.source == Source::Named || swap.stage.is_decided() || swap.has_revealed() {
         return true;
     }
     let mut fixed = *swap;
-    fixed.notes.is_unnamed = false;
+    fixed.notes.source = Source::Named;
     from.replace_swap(swap, fixed).await.unwrap_or(false)
 }
 

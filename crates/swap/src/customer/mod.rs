@@ -11,6 +11,7 @@ use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::convert::Infallible;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -26,6 +27,7 @@ use tollgate_uplink::Uplink;
 pub use self::earnings::{Destination, StandingOrder, Transfer, TransferError};
 use crate::chain::{ChainKey, Node};
 use crate::driver::Driver;
+use crate::ledger::Release;
 use crate::machine::LedgerView;
 use crate::store::{Loaded, Store};
 use crate::{Decimal, Quote, Report, Side, Swap, SwapError, ledger};
@@ -78,6 +80,7 @@ pub struct Customer {
     store: Store,
     /// Where the key may have other folders, which it [adopts](Self::adopt).
     home: Option<Home>,
+    release: Option<Release>,
     round: Mutex<(Driver, BTreeMap<String, Node>)>,
     swaps_trouble: Trouble,
     earnings_trouble: Trouble,
@@ -106,10 +109,21 @@ impl Customer {
             uplink,
             store,
             home: None,
+            release: None,
             round,
             swaps_trouble: Trouble::default(),
             earnings_trouble: Trouble::default(),
         }
+    }
+
+    /// Lets sales use credit that is in notes. `release` has the wallet put back enough of them to send an amount.
+    pub fn with_notes<F>(mut self, release: impl Fn(Amount) -> F + Send + Sync + 'static) -> Self
+    where
+        F: Future<Output = ()> + Send + 'static,
+    {
+        self.release = Some(Arc::new(move |amount| Box::pin(release(amount))));
+        self.round.get_mut().0.release.clone_from(&self.release);
+        self
     }
 
     /// The address that pays for this wallet's gas.
@@ -186,11 +200,14 @@ impl Customer {
             true => None,
             false => self.store.take_turn().await.ok(),
         };
+        // The order may have changed in another folder, or as a sale began.
+        let corrected = self.correct_standing_sales().await;
         let Loaded { mut swaps, unreadable } = self.unfinished()?;
         if swaps.is_empty() {
             return SwapError::if_any_is(&unreadable);
         }
         driver.note(SwapError::if_any_is(&unreadable));
+        driver.note(corrected);
         let urls = driver.note(self.settings()).unwrap_or_default().nodes;
         swaps.retain(|swap| driver.is_due(swap));
         swaps.sort_by_key(|swap| swap.order.chain);

@@ -4,6 +4,7 @@ use tollgate_protocol::{AccountId, Amount, ChainAddress, Denomination, Digest, L
 
 use super::{Choice, Customer, Sale, label_name};
 use crate::chain::{CONTRACT, ChainError, ChainKey, Node};
+use crate::machine::Source;
 use crate::report::Label;
 use crate::store::Loaded;
 use crate::{Message, Order, Report, Side, Stage, Swap, SwapError, ledger, price};
@@ -16,6 +17,7 @@ const REPEAT_MS: u64 = Order::UNLOCK_MS;
 #[derive(Clone, Copy)]
 struct Request<'a> {
     id: Option<&'a str>,
+    source: Source,
     trade: (Side, Amount),
     address: ChainAddress,
     choice: Choice,
@@ -30,8 +32,13 @@ impl Customer {
         refund_to: ChainAddress,
         choice: Choice,
     ) -> Result<Report, SwapError> {
-        let request =
-            Request { id: Some(id), trade: (Side::Buy, credit), address: refund_to, choice };
+        let request = Request {
+            id: Some(id),
+            source: Source::Named,
+            trade: (Side::Buy, credit),
+            address: refund_to,
+            choice,
+        };
         let swap = match self.earlier(request)? {
             Some(swap) => swap,
             None => self.begin(request, |_| true).await?,
@@ -45,7 +52,23 @@ impl Customer {
 
     /// Begins a sale, on the chain of the [node](Self::use_node) that was given last. The same `id` gives the same swap.
     pub async fn sell(&self, id: &str, credit: Amount, sale: Sale) -> Result<Report, SwapError> {
-        self.sell_on(self.settings()?.chain, Some(id), credit, sale).await
+        self.sell_on(self.settings()?.chain, (Some(id), Source::Named), credit, sale).await
+    }
+
+    /// The same for a form, whose id its user has not chosen. Its address can be [corrected](Self::correct_address).
+    pub async fn sell_by_form(
+        &self,
+        id: &str,
+        credit: Amount,
+        sale: Sale,
+    ) -> Result<Report, SwapError> {
+        self.sell_on(self.settings()?.chain, (Some(id), Source::Unnamed), credit, sale).await
+    }
+
+    /// Whether a swap in this folder has the id.
+    pub fn has_begun(&self, id: &str) -> Result<bool, SwapError> {
+        let nonce = self.nonce(id);
+        Ok(self.own_swaps()?.iter().any(|swap| swap.order.nonce == nonce))
     }
 
     /// The same for a command with no id, which may be one that was cut short. It goes on with an equal sale that is
@@ -53,10 +76,10 @@ impl Customer {
     pub async fn sell_once(&self, credit: Amount, sale: Sale) -> Result<Report, SwapError> {
         // A deadline is in the ledger's time, which this brings up to date.
         ledger::in_time(self.uplink.tip()).await.ok();
-        self.sell_on(self.settings()?.chain, None, credit, sale).await
+        self.sell_on(self.settings()?.chain, (None, Source::Unnamed), credit, sale).await
     }
 
-    /// Calls off a sale of [`Self::sell_once`] that has this amount and another address, unless it is too late.
+    /// Calls off a sale of [`Self::sell_once`] or of a form that has this amount and another address, unless it is too late.
     pub async fn correct_address(
         &self,
         credit: Amount,
@@ -65,7 +88,7 @@ impl Customer {
         check_address(sale.to, sale.token)?;
         let disk = self.store.writer().await?;
         let wrong = self.unfinished()?.swaps.into_iter().find(|swap| {
-            swap.notes.is_unnamed
+            swap.notes.source == Source::Unnamed
                 && !swap.stage.is_decided()
                 && swap.order.credit == credit
                 && swap.order.customers_address != sale.to
@@ -83,7 +106,7 @@ impl Customer {
     pub(super) async fn sell_on(
         &self,
         chain: u64,
-        id: Option<&str>,
+        (id, source): (Option<&str>, Source),
         credit: Amount,
         sale: Sale,
     ) -> Result<Report, SwapError> {
@@ -92,7 +115,7 @@ impl Customer {
             token: Some(sale.token),
             limit: Some(sale.min_price),
         };
-        let request = Request { id, trade: (Side::Sell, credit), address: sale.to, choice };
+        let request = Request { id, source, trade: (Side::Sell, credit), address: sale.to, choice };
         if let Some(swap) = self.earlier(request)? {
             return Ok(self.report(&swap));
         }
@@ -105,7 +128,9 @@ impl Customer {
         }
         let needed = credit.saturating_add(self.uplink.network().params().transfer_fee());
         let owed = self.credit_owed().await?;
-        let balance = ledger::in_time(self.uplink.account(self.key.id())).await?.balance;
+        let wanted = needed.saturating_add(owed);
+        let balance =
+            ledger::top_up(&self.uplink, self.key.id(), wanted, self.release.as_ref()).await?;
         let available = balance.saturating_sub(owed);
         // Another process may have begun this very sale meanwhile.
         if needed > available && self.earlier(request)?.is_none() {
@@ -135,7 +160,7 @@ impl Customer {
         request: Request<'_>,
         is_true: impl Fn(&ListedOffer) -> bool,
     ) -> Result<Swap, SwapError> {
-        let Request { id, trade, address, choice } = request;
+        let Request { id, source, trade, address, choice } = request;
         let (mut offers, now) = ledger::offers(&self.uplink).await?;
         let disk = self.store.writer().await?;
         if let Some(swap) = self.earlier(request)? {
@@ -148,6 +173,12 @@ impl Customer {
             return Err(SwapError::SeveralTokens);
         }
         let swaps = self.own_swaps()?;
+        // So that an exchange which never pays ties up only one lot of a standing order.
+        let holds_lot =
+            |swap: &&Swap| swap.stage == Stage::Returning && swap.was_failed_by_exchange();
+        for swap in swaps.iter().filter(holds_lot).filter(|_| source == Source::Standing) {
+            offers.retain(|listed| listed.account != swap.order.exchange);
+        }
         let rank = |listed: &ListedOffer| {
             let off = last_with(&swaps, listed.account).filter(|swap| {
                 swap.stage != Stage::Done && now.ms_since(swap.order.deadline()) < AVOID_MS
@@ -163,7 +194,7 @@ impl Customer {
         let order = Order::new(&self.key, name, &listed, trade, address, now)
             .ok_or(SwapError::NoOffer(trade.1))?;
         let mut swap = Swap::new(order, order.customer);
-        swap.notes.is_unnamed = id.is_none();
+        swap.notes.source = source;
         let label = Label { symbol: listed.offer.symbol, decimals: listed.offer.decimals };
         disk.save(&label_name(&swap), label).await?;
         disk.save_swap(swap).await?;
@@ -194,7 +225,7 @@ impl Customer {
 
     /// The swap that this request has begun already, if any.
     fn earlier(&self, request: Request) -> Result<Option<Swap>, SwapError> {
-        let Request { id, trade, address, choice } = request;
+        let Request { id, trade, address, choice, .. } = request;
         let Loaded { mut swaps, unreadable } = self.read_swaps(None)?;
         let is_equal = |swap: &Swap| (swap.order.side(), swap.order.credit) == trade;
         let is_same = |swap: &Swap| {

@@ -38,7 +38,9 @@ impl Exchange {
     pub(super) async fn list(&mut self, node: &Node, offer: &Offer) -> Result<(), SwapError> {
         let (board, now) = self.read_board().await?;
         self.watchtower.handle_board(&board, self.key.id(), offer);
-        let ready = if self.inbox.is_flooded() {
+        let ready = if let Some(error) = self.driver.recent_disk_error() {
+            Err(SwapError::DiskFailing(error))
+        } else if self.inbox.is_flooded() {
             Err(SwapError::Flooded)
         } else {
             prepare(node, offer, now).await

@@ -202,9 +202,11 @@ impl Exchange {
     async fn read_letters(&mut self, offer: &Offer) -> Result<(), SwapError> {
         let Some(listed) = self.listed.clone() else { return Ok(()) };
         let log = self.uplink.network().log();
+        let mut first = self.next_letter;
+        // A consent that cannot be saved is read again, but hides no later order.
+        let mut is_saved = true;
         for _ in 0..Letter::MAX_KEPT / Letter::MAX_AT_ONCE {
-            let (letters, next) =
-                ledger::letters(&self.uplink, self.key.id(), self.next_letter).await?;
+            let (letters, next) = ledger::letters(&self.uplink, self.key.id(), first).await?;
             let now = self.now();
             for letter in &letters {
                 match codec::decode(&letter.body, Letter::MAX_BYTES) {
@@ -224,12 +226,15 @@ impl Exchange {
                         };
                         let mut next = *swap;
                         next.handle_consent(&self.key, consent);
-                        self.store.replace_swap(swap, next).await?;
+                        is_saved &= self.driver.save(swap, next).await;
                     }
                     Err(_) => {}
                 }
             }
-            self.next_letter = next;
+            first = next;
+            if is_saved {
+                self.next_letter = next;
+            }
             if letters.len() < Letter::MAX_AT_ONCE {
                 break;
             }

@@ -35,13 +35,34 @@ record! {
 
     #[derive(Copy, Default)]
     pub(crate) struct Notes {
-        /// The command that began it gave no id, so the same command stands for the same swap.
-        pub is_unnamed: bool,
+        pub source: Source,
         /// Its seller has withdrawn, and never reveals the preimage.
         pub is_called_off: bool,
-        /// The vault has been seen with the whole payment.
-        was_funded: bool,
+        payment: Payment,
         pub refund: RefundRule,
+    }
+
+    /// What began a swap, and so what can correct its address.
+    #[derive(Copy, Default)]
+    pub(crate) enum Source {
+        /// Nothing can.
+        #[default]
+        Named,
+        /// A form, or a command with no id. Another for the same amount can.
+        Unnamed,
+        /// The standing order. A change of it can.
+        Standing,
+    }
+
+    /// What has been seen of the buyer's payment.
+    #[derive(Copy, Default)]
+    enum Payment {
+        #[default]
+        Unseen,
+        /// The vault had all of it.
+        Made,
+        /// The credit was locked and the vault open, but unpaid, after the last moment to pay.
+        Missed,
     }
 
     #[derive(Copy, Default)]
@@ -216,19 +237,30 @@ impl Swap {
 
     /// Whether the customer knows that she did her part, and that the exchange did not do its own.
     pub(crate) fn was_failed_by_exchange(&self) -> bool {
-        let Notes { was_funded, is_called_off, .. } = self.notes;
+        let Notes { payment, is_called_off, .. } = self.notes;
         let has_paid_in_alone = match self.role {
-            Role::Seller(seller) => seller.expires.is_some() && !was_funded && !is_called_off,
-            Role::Buyer(buyer) => buyer.consented.is_some() || was_funded,
+            Role::Seller(_) => payment == Payment::Missed && !is_called_off,
+            Role::Buyer(buyer) => buyer.consented.is_some() || payment == Payment::Made,
             Role::Bystander => false,
         };
         has_paid_in_alone && self.stage.is_decided() && self.stage != Stage::Done
     }
 }
 
-impl From<FirstFormat> for Swap {
-    fn from(FirstFormat(order, stage, role, ended_in): FirstFormat) -> Self {
-        Self { order, stage, role, ended_in, notes: Notes::default() }
+impl FirstFormat {
+    /// A sale that has been called off must not be read without its notes.
+    pub(crate) fn of(Swap { order, stage, role, ended_in, notes }: Swap) -> Option<Self> {
+        let stage = if stage == Stage::Unknown { Stage::Returning } else { stage };
+        (!notes.is_called_off).then_some(Self(order, stage, role, ended_in))
+    }
+
+    /// Where the two differ, the copy gives only the notes. A call-off that did not reach this file was not made.
+    pub(crate) fn completed_by(self, copy: Option<Swap>) -> Swap {
+        let Self(order, stage, role, ended_in) = self;
+        let notes =
+            copy.map(|copy| Notes { is_called_off: false, ..copy.notes }).unwrap_or_default();
+        let same = copy.filter(|copy| Self::of(*copy).as_ref() == Some(&self));
+        same.unwrap_or(Swap { order, stage, role, ended_in, notes })
     }
 }
 
@@ -247,7 +279,15 @@ impl Step<'_> {
     fn take_notes(&mut self) {
         let Some(ChainView { latest, .. }) = self.view.chain else { return };
         let is_late = self.order.side() == Side::Buy && latest.time > self.order.reveal_by();
-        self.notes.was_funded |= latest.balance >= self.order.tokens && !is_late;
+        if latest.balance >= self.order.tokens && !is_late {
+            self.notes.payment = Payment::Made;
+        } else if self.notes.payment == Payment::Unseen
+            && latest.time > self.order.pay_by()
+            && !latest.is_closed(self.order)
+            && self.view.locked().is_some()
+        {
+            self.notes.payment = Payment::Missed;
+        }
         if latest.balance == 0 {
             self.notes.refund = RefundRule::UnlessDust;
         }

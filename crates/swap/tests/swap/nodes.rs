@@ -227,3 +227,19 @@ async fn on_anvil_a_flaky_node_costs_an_exchange_no_fees() {
     }
     assert_eq!(rig.credit("exchange"), before);
 }
+
+#[tokio::test]
+async fn on_anvil_a_seller_is_told_that_her_node_has_stopped_following_the_chain() {
+    let rig = Rig::start();
+    let _exchange = rig.exchange("exchange").await;
+    let proxy = Proxy::start(&rig.evm);
+    rig.sell_through(&proxy.url).await;
+    let head = rig.evm.rpc("eth_getBlockByNumber", json!(["latest", false]));
+    proxy.set(move |asked| {
+        (asked.method == "eth_getBlockByNumber").then(|| (200, json!({ "result": head })))
+    });
+    rig.customer("volunteer").advance().await.unwrap();
+    rig.skip(HOUR_MS / 4);
+    let error = rig.customer("volunteer").advance().await.unwrap_err();
+    assert!(error.to_string().contains("its node is behind"), "{error}");
+}

@@ -96,3 +96,25 @@ async fn on_anvil_an_exchange_with_no_prices_says_that_it_lacks_gas() {
     rig.evm.rpc("anvil_setBalance", json!([address("rival"), "0x0"]));
     assert!(matches!(rival.advance().await, Err(SwapError::NoGas { .. })));
 }
+
+#[tokio::test]
+async fn on_anvil_an_exchange_that_cannot_save_withdraws_its_prices_and_refunds_what_was_paid() {
+    let rig = Rig::start();
+    let mut exchange = rig.exchange("exchange").await;
+    let writing = rig.folder.path().join("exchange/writing");
+    std::fs::remove_dir_all(&writing).ok();
+    std::fs::write(&writing, "").unwrap();
+    let mut offers_after = async |rounds| {
+        for _ in 0..rounds {
+            rig.evm.finalize();
+            exchange.advance().await.ok();
+        }
+        rig.customer("user").offers().await.unwrap().len()
+    };
+    rig.evm.pay(rig.order().await.vault, PRICE);
+    assert_eq!(offers_after(3).await, 0);
+    rig.skip(Order::LIFE_MS + HOUR_MS / 6);
+    assert_eq!((offers_after(20).await, rig.evm.tokens(Evm::WALLET)), (0, Evm::FUNDS));
+    std::fs::remove_file(&writing).unwrap();
+    assert_eq!(offers_after(20).await, 1);
+}

@@ -1,9 +1,11 @@
-//! A `wallet sell` with no id, run again or corrected.
+//! A `wallet sell` with no id or a standing order, run again or corrected.
 
 use tollgate_platform::files::FolderLock;
 use tollgate_platform::home::Home;
 use tollgate_protocol::*;
-use tollgate_swap::{Customer, Exchange, Report, Sale, Stage, SwapError};
+use tollgate_swap::{
+    Customer, Destination, Exchange, Report, Sale, Stage, StandingOrder, SwapError,
+};
 
 use crate::rig::*;
 use crate::trades::finish;
@@ -109,4 +111,58 @@ async fn on_anvil_an_id_is_sold_once_by_copies_of_a_key_that_ask_at_once_or_late
     }
     assert_eq!((before - balance()).0 / GB, 2);
     assert!(matches!(sell_from("three").await, Err(SwapError::ReusedId)));
+}
+
+/// Returns the sales that were under way to other addresses.
+async fn sell_always(rig: &Rig, to: ChainAddress) -> Vec<Report> {
+    let order = StandingOrder { every: LOT, to: Destination::Sale(Sale { to, ..rig.sale() }) };
+    rig.customer("volunteer").set_standing_order(Some(order)).await.unwrap()
+}
+
+async fn begin_standing_sale(rig: &Rig, to: ChainAddress) -> Report {
+    let tag = AddressTag([0; 16]);
+    rig.act("volunteer", Action::Relay { stake: Amount(GB), claim: Rate::mbps(50), tag }).await;
+    sell_always(rig, to).await;
+    rig.pass_on().await;
+    rig.customer("volunteer").swaps().unwrap().remove(0)
+}
+
+#[tokio::test]
+async fn on_anvil_a_standing_orders_new_address_calls_its_sale_off_or_says_that_it_is_too_late() {
+    for is_late in [false, true] {
+        let (rig, mut exchange) = market().await;
+        rig.fill(&mut exchange, begin_standing_sale(&rig, MISTYPED).await.vault).await;
+        rig.evm.finalize();
+        if is_late {
+            rig.advance("volunteer").await;
+        }
+        let told = sell_always(&rig, SAVINGS).await.remove(0);
+        assert_eq!(told.stage, if is_late { Stage::Settling } else { Stage::Returning });
+        rig.advance("volunteer").await;
+        rig.evm.finalize();
+        assert_eq!(rig.evm.tokens(MISTYPED) > 0, is_late);
+    }
+}
+
+#[tokio::test]
+async fn on_anvil_a_standing_order_calls_off_no_sale_but_its_own() {
+    let (rig, mut exchange) = market().await;
+    sell(&rig, SAVINGS).await.unwrap();
+    assert_eq!(sell_always(&rig, MISTYPED).await[0].stage, Stage::AwaitingLock);
+    finish(&rig, &mut exchange, "volunteer").await;
+}
+
+#[tokio::test]
+async fn on_anvil_an_exchange_that_never_pays_holds_one_lot_of_a_standing_order() {
+    let (rig, exchange) = market().await;
+    drop(exchange);
+    begin_standing_sale(&rig, SAVINGS).await;
+    for _ in 0..4 {
+        rig.advance("volunteer").await;
+        rig.skip(HOUR_MS);
+    }
+    assert_eq!(rig.advance("volunteer").await, Stage::Returning);
+    let _exchange = rig.exchange("exchange").await;
+    rig.act("rival", Action::Transfer { to: key("volunteer").id(), amount: LOT + LOT }).await;
+    assert!(matches!(rig.customer("volunteer").pass_on().await, Err(SwapError::NoOffer(_))));
 }

@@ -6,7 +6,7 @@ use serde_json::json;
 use tollgate_platform::files::FolderLock;
 use tollgate_protocol::*;
 use tollgate_swap::chain::CONTRACT;
-use tollgate_swap::{Destination, Exchange, Message, Order, Report, Stage, StandingOrder};
+use tollgate_swap::{Destination, Exchange, Message, Order, Report, Sale, Stage, StandingOrder};
 
 use crate::rig::*;
 use crate::trades::{PRICE, claim, finish};
@@ -310,4 +310,54 @@ async fn on_anvil_a_lost_claim_is_sent_again_though_nothing_can_be_saved() {
         rig.evm.finalize();
         assert!(rig.evm.tokens(SAVINGS) > 0, "no second claim; the lock was lost: {loses_lock}");
     }
+}
+
+#[tokio::test]
+async fn on_anvil_a_seller_avoids_the_best_exchange_only_if_she_saw_that_it_did_not_pay() {
+    for (is_away, chosen) in [(true, "exchange"), (false, "rival")] {
+        let rig = Rig::start();
+        let mut exchange = rig.exchange("exchange").await;
+        let vault = rig.sell_through(&rig.evm.url()).await.vault;
+        if is_away {
+            rig.fill(&mut exchange, vault).await;
+        }
+        for _ in 0..7 {
+            if !is_away {
+                rig.advance("volunteer").await;
+            }
+            rig.skip(HOUR_MS);
+        }
+        let is_empty = async || exchange.advance().await.is_ok() && rig.evm.tokens(vault) == 0;
+        rig.until("the refund", is_empty).await;
+        assert!(rig.advance("volunteer").await.is_decided());
+        rig.evm.mint(address("rival"), 1_000_000);
+        let min_price = "0.01".parse().unwrap();
+        drop(rig.exchange_with("rival", |config| config.buys_at = Some(min_price)).await);
+        let volunteer = rig.customer("volunteer");
+        let second = volunteer.sell("second", Amount(GB), Sale { min_price, ..rig.sale() }).await;
+        assert_eq!(second.unwrap().exchange, key(chosen).id());
+    }
+}
+
+#[tokio::test]
+async fn on_anvil_a_sale_takes_back_credit_that_went_into_notes_before_its_order_or_its_lock() {
+    let rig = Rig::start();
+    let _exchange = rig.exchange("exchange").await;
+    let notes = Amount(95 * GB);
+    let uplink = rig.ledger.uplink();
+    let volunteer = rig.customer("volunteer").with_notes(move |_| {
+        let uplink = uplink.clone();
+        async move {
+            let back = Action::Transfer { to: key("volunteer").id(), amount: notes };
+            uplink.submit(uplink.sign_order(&key("rival"), back).await.unwrap()).await.unwrap();
+        }
+    });
+    let buy_notes =
+        || rig.act("volunteer", Action::Transfer { to: key("rival").id(), amount: notes });
+    volunteer.use_node(&rig.evm.url()).await.unwrap();
+    buy_notes().await;
+    volunteer.sell("first", Amount(10 * GB), rig.sale()).await.unwrap();
+    buy_notes().await;
+    volunteer.advance().await.unwrap();
+    assert_eq!(rig.locked(), Amount(10 * GB));
 }

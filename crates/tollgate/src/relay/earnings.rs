@@ -11,9 +11,9 @@ use axum::{Form, Json, Router};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tollgate_app::site::{Failure, gigabytes};
-use tollgate_app::wallet::{describe_stage, describe_standing_order};
+use tollgate_app::wallet::{describe_other_sale, describe_stage, describe_standing_order};
 use tollgate_protocol::{AccountId, Amount};
-use tollgate_swap::{Customer, Destination, Quote, Report, Sale, StandingOrder};
+use tollgate_swap::{Customer, Destination, Quote, Report, Sale, Side, StandingOrder};
 use tollgate_web::page::{self, Frame, Markup, Tone, html, section, table, text};
 
 /// The running relay's, which is new after each restart.
@@ -150,14 +150,11 @@ impl Earnings {
         Ok(customer)
     }
 
-    async fn carry_out(&self, fields: &Fields) -> anyhow::Result<&'static str> {
+    async fn carry_out(&self, fields: &Fields) -> anyhow::Result<String> {
         let customer = self.with_node(Some(fields.rpc.trim())).await?;
         let amount = gigabytes(&fields.amount);
         let order = match fields.action.as_str() {
-            "sell" => {
-                customer.sell(&fields.id, amount?, fields.sale()?).await?;
-                return Ok("The sale has begun. Keep the relay running.");
-            }
+            "sell" => return sell_now(&customer, &fields.id, amount?, fields.sale()?).await,
             "sell-always" => {
                 Some(StandingOrder { every: amount?, to: Destination::Sale(fields.sale()?) })
             }
@@ -175,8 +172,10 @@ impl Earnings {
             "keep" => None,
             _ => anyhow::bail!("no button was pressed"),
         };
-        customer.set_standing_order(order).await?;
-        Ok("Saved.")
+        let others = customer.set_standing_order(order).await?;
+        Ok(others
+            .iter()
+            .fold("Saved.".into(), |text, sale| text + " " + &describe_other_sale(sale)))
     }
 
     async fn render(&self, query: Option<String>, fields: &Fields, notice: Markup) -> Html<String> {
@@ -215,6 +214,43 @@ impl Earnings {
         };
         frame.around(body)
     }
+}
+
+/// The same amount with another address is a correction, unless the browser has only sent an old form again.
+async fn sell_now(
+    customer: &Customer,
+    form: &str,
+    amount: Amount,
+    sale: Sale,
+) -> anyhow::Result<String> {
+    // The Back button brings the same form, in which she may mend the address.
+    let id = format!("{form} {}", sale.to);
+    let mut called_off = None;
+    if !customer.has_begun(&id)? {
+        called_off = customer.correct_address(amount, sale).await?;
+        let pays_another = |other: &Report| {
+            (other.side, other.credit) == (Side::Sell, amount)
+                && other.address != sale.to
+                && !other.stage.is_decided()
+        };
+        if let Some(other) = customer.swaps()?.into_iter().find(pays_another)
+            && called_off.is_none()
+        {
+            anyhow::bail!(
+                "{} To sell as much again, wait until it is done.",
+                describe_other_sale(&other)
+            );
+        }
+    }
+    let begun = customer.sell_by_form(&id, amount, sale).await.map(|report| {
+        match report.stage.is_decided() {
+            true => describe_stage(&report),
+            false => "The sale has begun. Keep the relay running.".into(),
+        }
+    });
+    let Some(called_off) = called_off.as_ref().map(describe_other_sale) else { return Ok(begun?) };
+    let begun = begun.with_context(|| format!("{called_off} No new one has begun"))?;
+    Ok(format!("{begun} {called_off}"))
 }
 
 fn buyers(offers: Vec<Quote>) -> Markup {

@@ -1,6 +1,7 @@
 //! `docs/guides/trading.md`, followed by an exchange's operator, a user with no credit and a volunteer.
 
 use std::fs;
+use std::path::Path;
 use std::process::Command;
 
 use rustix::process::Signal;
@@ -125,6 +126,11 @@ fn on_anvil_a_user_with_no_credit_buys_some_through_the_page_and_gets_online() {
     net.stop(&exchange, Signal::KILL);
     net.restart(&exchange);
     assert_eq!(browser.text("h2 .good"), "credit received");
+    browser.click("summary");
+    let damaged = Path::new(&home(&net, "phone")[1]).join("wallet.swaps/damaged.swap");
+    fs::write(damaged, "damaged").unwrap();
+    assert!(browser.text("#trouble").contains("damaged.swap"));
+    assert_eq!(browser.run("return document.querySelector('details').open"), true);
     user.await_connection();
     Origin::start().download(&user.node, Proxy::Socks, 1_000_000);
     browser.open(&exchange.api);
@@ -261,4 +267,88 @@ fn commands_and_a_relay_that_cannot_write_beside_its_key_share_one_standing_orde
     fs::remove_file(&link).unwrap();
     net.restart(&relay);
     assert_eq!(in_force(), Value::Null);
+}
+
+/// Sends a form of a relay's page, and returns what comes back within so many seconds.
+fn post(relay: &Node, path: &str, form: &str, seconds: &str) -> String {
+    let link = wait("the page", || fs::read_to_string(relay.data.join("page.link")).ok());
+    let url = link.trim().replace("/?", &format!("{path}?"));
+    let curl = Command::new("curl")
+        .args(["-s", "--noproxy", "*", "-m", seconds, "-d", form, &url])
+        .output();
+    String::from_utf8(curl.unwrap().stdout).unwrap()
+}
+
+#[test]
+fn on_anvil_an_address_that_is_mended_on_a_relays_page_is_paid_and_the_first_is_not() {
+    const MISTYPED: ChainAddress = ChainAddress([0x33; 20]);
+    let evm = chain();
+    let mut net = Devnet::start(&["--probers", "0", "--relays", "1"]);
+    let founder = friend(&net);
+    let exchange = open_exchange(&mut net, &evm, &founder);
+    let relay = net.all("relay").remove(0);
+    wallet(&founder, &["send", &relay.id, "8GB"]);
+    let key: Value = serde_json::from_str(
+        run_beside(&net, &relay, "--json wallet chain-key").lines().next().unwrap(),
+    )
+    .unwrap();
+    evm.give_gas(text(&key["address"]).parse().unwrap());
+    let terms =
+        format!("action=sell&amount=2&min_price=0.02&rpc={}&token={}", evm.url(), evm.token);
+    let sell = |id, to| post(&relay, "/earnings", &format!("{terms}&id={id}&to={to}"), "170");
+    net.signal(&exchange, Signal::STOP);
+    assert!(sell(1, MISTYPED).contains("The sale has begun"));
+    assert!(sell(2, SAVINGS).contains("is called off"));
+    assert!(!sell(1, MISTYPED).contains("The sale has begun"));
+    net.signal(&exchange, Signal::CONT);
+    wait("the sale", || (evm.tokens(SAVINGS) == 40_000).then_some(()));
+    assert_eq!(evm.tokens(MISTYPED), 0);
+}
+
+#[test]
+fn on_anvil_a_user_sells_credit_that_her_running_client_has_in_notes() {
+    let evm = chain();
+    let mut net = Devnet::start(&["--probers", "0", "--relays", "1"]);
+    let founder = friend(&net);
+    open_exchange(&mut net, &evm, &founder);
+    let link = text(&wallet(&founder, &["gift", "5GB", "--invite"])["link"]);
+    let phone = home(&net, "phone");
+    let user = User::start(&net, &phone, &["--invite", &link]);
+    Origin::start().download(&user.node, Proxy::Socks, 1000);
+    evm.give_gas(text(&wallet(&phone, &["chain-key"])["address"]).parse().unwrap());
+    // Like a transfer, a sale does not empty purses.
+    wallet(&phone, &["collect"]);
+    wait("new notes", || {
+        wallet(&phone, &["balance"])["where"]["account"]
+            .as_u64()
+            .filter(|left| *left < 48 * GB / 10)
+    });
+    let sell = format!(
+        "wallet sell 4.8GB --rpc {} --token {} --min-price 0.02 --to {SAVINGS} {}",
+        evm.url(),
+        evm.token,
+        phone.join(" ")
+    );
+    let sold = run_beside(&net, &Node::default(), &sell);
+    assert_eq!(evm.tokens(SAVINGS), 96_000, "{sold}");
+}
+
+#[test]
+fn a_relays_page_shows_a_gift_whose_link_nobody_saw_and_pays_for_no_other() {
+    let net = Devnet::without_validators(1);
+    let relay = net.all("relay").remove(0);
+    wallet(&friend(&net), &["send", &relay.id, "8GB"]);
+    let gifts = || run_beside(&net, &relay, "wallet history").matches("-500").count();
+    let invite = |id| {
+        let page = post(&relay, "/invite", &format!("amount=0.5&id={id}"), "170");
+        assert!(page.contains("Your invitation"), "{page}");
+        gifts()
+    };
+    let mut unseen = Command::new(env!("CARGO_BIN_EXE_tollgate"));
+    unseen
+        .args(["wallet", "gift", "500MB"])
+        .current_dir(net.path(&relay.name))
+        .env("HOME", net.path(""));
+    assert!(!unseen.stdout(fs::File::create("/dev/full").unwrap()).status().unwrap().success());
+    assert_eq!([gifts(), invite("first"), invite("first"), invite("second")], [1, 1, 1, 2]);
 }

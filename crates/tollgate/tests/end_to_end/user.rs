@@ -1075,7 +1075,7 @@ pub struct User {
 }
 
 impl User {
-    fn start(net: &Devnet, home: &Home, flags: &[&str]) -> Self {
+    pub fn start(net: &Devnet, home: &Home, flags: &[&str]) -> Self {
         let mut user = Self::launch(net, home, flags);
         user.await_connection();
         user
