@@ -121,7 +121,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | traffic 16 | The HTTP proxy cuts a site's refusal of an upload | Fixed: [entry](bug-traffic-16-http-refusal-is-cut.md) |
 | known 1 | Witnesses cannot give back a large block | Fixed: [entry](bug-known-1-large-blocks-not-copied.md) |
 | known 2 | With no witnesses, restored validators fork | Fixed: [entry](bug-known-2-no-witnesses-fork.md). No fix is possible where no validator and no caller has a trace of the later blocks, or for images of memory |
-| known 3 | A restored wallet pays twice | Partly fixed: [entry](bug-known-3-restored-wallet-pays-twice.md). Left: under protocol version 2, backups of keys with a stake or swaps, and emptied accounts. Expected to fail: `a_relay_whose_backup_has_earlier_payments_asks_before_it_pays_an_id` |
+| known 3 | A restored wallet pays twice | Partly fixed: [entry](bug-known-3-restored-wallet-pays-twice.md). Left: under protocol version 2, keys with a stake or swaps, and emptied accounts. Expected to fail: `a_restored_relay_asks_before_it_pays_an_id_on_a_ledger_without_names` |
 | known 4 | A restart from one survivor silently loses a transfer | Fixed: [entry](bug-known-4-lone-survivor.md) |
 | known 5 | One lost file of notes prevents a restart | Fixed: [entry](bug-known-5-lost-notes-file.md) |
 | known 6 | Root writes through a planted link | Fixed: [entry](bug-known-6-root-writes-through-a-link.md) |

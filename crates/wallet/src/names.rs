@@ -73,7 +73,7 @@ impl Driver {
     }
 
     /// Refuses a request once if it may have been paid under version 2, which has no names, by a copy of the key that
-    /// the history knows nothing of. An account with swaps also has transactions that are in no history.
+    /// the history knows nothing of. An account with a stake or swaps also has transactions that are in no history.
     pub(crate) fn check_unnamed(
         &self,
         request: RequestId,
@@ -82,8 +82,9 @@ impl Driver {
         let now = self.earliest_now();
         let mut outbox = self.outbox.lock();
         if self.ways.account.network().genesis().version < Version::THIRD
+            && account.bonds.is_empty()
             && self.history.iter().all(|history| history.ownership.files("swaps").is_empty())
-            && outbox.may_lack_unnamed(self.keys.id(), account, now)
+            && outbox.may_lack_unnamed(self.keys.id(), account.next_nonce, now)
             && outbox.ask_once(request, now)
         {
             return Err(PaymentError::MayRepeat(

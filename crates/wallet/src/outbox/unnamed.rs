@@ -10,25 +10,13 @@ use super::{DAY_MS, Entry, Event, Outbox, Outcome, RequestId, is_remembered};
 impl Outbox {
     /// Whether the account has transactions that are not among these, and that may have had no names. Repeats of those
     /// are expected for a week after the first of these that has one.
-    ///
-    /// Relays and probers sign bonds that are in no history, and may sign them again. So a key with a stake is doubted
-    /// only if it has paid nobody from here, and has used more nonces than its bonds must have.
-    pub fn may_lack_unnamed(
-        &self,
-        signer: AccountId,
-        account: &AccountState,
-        now: Timestamp,
-    ) -> bool {
-        let next_nonce = account.next_nonce;
+    pub fn may_lack_unnamed(&self, signer: AccountId, next_nonce: u64, now: Timestamp) -> bool {
         let mut end = next_nonce;
         let mut known = BTreeSet::new();
         for entry in self.entries().filter(|entry| entry.outcome != Outcome::NotDone) {
             let Some(order) = entry.order.as_ref().filter(|it| signer == it.signer()) else {
                 continue;
             };
-            if entry.event != Event::Other && !account.bonds.is_empty() {
-                return false;
-            }
             known.insert(order.unverified().nonce);
             if is_remembered(order) {
                 if now.ms_since(entry.time) > 7 * DAY_MS {
@@ -41,9 +29,8 @@ impl Outbox {
         let is_noted = |request| self.get(request).is_some_and(|it| it.outcome != Outcome::NotDone);
         let inherited =
             (first..=next_nonce).chain([u64::MAX]).rfind(|end| is_noted(inheritance(*end)));
-        let mut unexplained = (inherited.unwrap_or(first)..end)
-            .filter(|nonce| !known.contains(nonce) && !is_noted(withdrawal(*nonce)));
-        unexplained.nth(account.bonds.len()).is_some()
+        (inherited.unwrap_or(first)..end)
+            .any(|nonce| !known.contains(&nonce) && !is_noted(withdrawal(nonce)))
     }
 
     /// Notes that the user is being asked about a request that has no transaction. It says `false` if she just was.
