@@ -69,6 +69,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | wallet 18 | The stated bounds on fees and prepayment fail | Fixed: [entry](bug-wallet-18-stated-bounds.md) |
 | wallet 19 | Two devices with one phrase stall each other | Partly fixed: [entry](bug-wallet-19-two-devices-stall.md). Expected to fail: `copies_that_take_turns_spend_a_deposit_which_lost_debt_has_taken_up` |
 | wallet leads 2, 4 | A restore is slow to show a balance; the page understates what can be given | Fixed: [entry](bug-wallet-leads.md) |
+| wallet 19 | Two devices with one phrase stall each other | Fixed: [entry](bug-wallet-19-two-devices-stall.md) |
 | swaps 1 | A second payment stays in the vault | Fixed: [entry](bug-swaps-1-second-payment-stays.md) |
 | swaps 2 | An unpaid order makes later purchases dearer | Fixed: [entry](bug-swaps-2-unpaid-order-dearer.md) |
 | swaps 3 | A new price silently voids open orders | Fixed: [entry](bug-swaps-3-price-change-voids-orders.md) |

@@ -199,7 +199,7 @@ impl Sessions {
                 if self.first_in_queue(channel_id) != Some(id) || !self.end_lease(channel_id, now) {
                     continue;
                 }
-                self.grant(id, channel_id, now);
+                self.give_turn(id, channel_id, now);
             }
             self.dequeue(id, channel_id);
             if let Some(session) = self.sessions.get_mut(&id) {
@@ -224,6 +224,24 @@ impl Sessions {
 
     pub(super) fn holder(&self, channel_id: ChannelId) -> Option<SessionId> {
         self.channels.get(&channel_id)?.lease.holder
+    }
+
+    /// A turn is shorter than the wait before a shortage is acted on, so one that brings no credit does not
+    /// restart that wait. If it ran out between turns, while the debt was away with the channel, it is acted on now.
+    fn give_turn(&mut self, id: SessionId, channel_id: ChannelId, now: Instant) {
+        let shortage = self.sessions[&id].shortage;
+        self.grant(id, channel_id, now);
+        let credit = self.credit(id);
+        if let CreditShortage::Due(at) = shortage
+            && let Some(session) = self.sessions.get_mut(&id)
+            && session.meter.is_short(credit)
+        {
+            if now < at {
+                session.shortage = shortage;
+            } else {
+                session.meter.handle_shortage();
+            }
+        }
     }
 
     /// Takes the step that is due towards freeing a channel, and says whether it is free.

@@ -204,9 +204,7 @@ proptest! {
     }
 }
 
-/// Open: see `journal/bugs/bug-wallet-19-two-devices-stall.md`.
 #[test]
-#[should_panic(expected = "both devices stalled")]
 fn copies_that_take_turns_spend_a_deposit_which_lost_debt_has_taken_up() {
     let mut world = World::new();
     world.terms.deposit = ByteCount(500_000);
