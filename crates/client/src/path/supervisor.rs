@@ -221,7 +221,8 @@ impl Supervisor {
     fn update_roster(&self, State { pool, hops, .. }: &State, saved: &mut Instant) {
         let working = pool.direct_sessions().filter_map(|id| Some(hops.get(&id)?.relay));
         let working: Vec<_> = working.collect();
-        let mut should_save = false;
+        let mut should_save = pool.has_path(None, &[])
+            && std::mem::take(&mut self.paths.roster.lock().known.passes_in_block) > 0;
         for (&relay, entry) in &mut self.paths.roster.lock().known.relays {
             let history = pool.history(relay).unwrap_or(entry.history);
             let standing = match entry.avoided {

@@ -72,9 +72,10 @@ pub(crate) enum Caller {
 
 impl Access {
     const FILE: &str = "relays";
-    const FORMAT: u32 = 8;
+    const FORMAT: u32 = 9;
     /// Names the log that the saved passes are of, if that is not the first.
     const LOG: &str = "relays.log-id";
+    const LOG_FORMAT: u32 = 8;
     /// Has a newcomer's invitation from when its relays have answered until it has joined.
     const JOINING: &str = "joining";
 
@@ -370,7 +371,8 @@ impl Access {
         let turn = self.saving.clone().lock_owned().await;
         let epoch = self.gateway_keys.epoch();
         let known = self.roster.lock().known.to_save(epoch);
-        let saved = (self.uplink.network().genesis().clone(), known);
+        let passes_in_block = known.passes_in_block;
+        let saved = (self.uplink.network().genesis().clone(), known, passes_in_block);
         let path = self.folder.join(Self::FILE);
         let folder = self.folder.clone();
         let network = self.uplink.network().clone();
@@ -383,7 +385,7 @@ impl Access {
             if Self::log_of(&folder, &network) == log {
                 return Ok(());
             }
-            files::save(&folder.join(Self::LOG), Self::FORMAT, &log)
+            files::save(&folder.join(Self::LOG), Self::LOG_FORMAT, &log)
         });
         write.await?.map_err(std::io::Error::other)?;
         self.end_join();
@@ -391,10 +393,18 @@ impl Access {
     }
 
     fn load(folder: &Path) -> Result<Option<(Network, Known)>, FileError> {
-        match files::load::<(Genesis, Known)>(&folder.join(Self::FILE), Self::FORMAT) {
+        let path = folder.join(Self::FILE);
+        let saved = match files::load::<(Genesis, Known, u32)>(&path, Self::FORMAT) {
+            Err(FileError { problem: Problem::Format { found: 8, .. }, .. }) => {
+                files::load(&path, 8).map(|old| old.map(|(genesis, known)| (genesis, known, 0)))
+            }
+            saved => saved,
+        };
+        match saved {
             Err(error) if matches!(error.problem, Problem::Damaged) => Ok(None),
             saved => {
-                let Some((genesis, known)) = saved? else { return Ok(None) };
+                let Some((genesis, known, passes_in_block)) = saved? else { return Ok(None) };
+                let known = Known { passes_in_block, ..known };
                 // A network file may have vouched for them, and may be gone.
                 let eras = eras::read(&folder.join(eras::FILE)).proofs;
                 let network =
@@ -405,7 +415,7 @@ impl Access {
     }
 
     fn log_of(folder: &Path, saved: &Network) -> NetworkId {
-        let log = files::load(&folder.join(Self::LOG), Self::FORMAT).ok().flatten();
+        let log = files::load(&folder.join(Self::LOG), Self::LOG_FORMAT).ok().flatten();
         log.unwrap_or(saved.genesis_hash())
     }
 
@@ -549,6 +559,16 @@ mod tests {
     use tollgate_protocol::testing::Authority;
 
     use super::*;
+
+    #[test]
+    fn a_list_of_format_8_opens() {
+        let folder = tempfile::tempdir().unwrap();
+        let network = Authority::new(Params::for_epoch_ms(1000), Vec::new()).network().clone();
+        let old = (network.genesis().clone(), Known { fruitless_passes: 2, ..Known::default() });
+        files::save(&folder.path().join(Access::FILE), 8, &old).unwrap();
+        let (_, known) = Access::load(folder.path()).unwrap().unwrap();
+        assert_eq!((known.fruitless_passes, known.passes_in_block), (2, 0));
+    }
 
     #[test]
     fn a_save_waits_for_the_write_of_one_that_was_cut_off() {

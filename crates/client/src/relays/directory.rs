@@ -69,7 +69,8 @@ impl Directory {
     pub async fn discover(&self, need: Discovery) -> Result<(), ConnectError> {
         let mut policy = self.policy().await;
         policy.handle_funded(self.wallet.channels().iter().map(|channel| channel.relay));
-        policy.set_blocked(self.detours.is_blocked());
+        let is_blocked = self.detours.is_blocked();
+        policy.set_blocked(is_blocked, self.paths.roster.lock().known.passes_in_block);
         if !policy.may_ask(need, Instant::now()) {
             return Ok(());
         }
@@ -101,8 +102,11 @@ impl Directory {
         if need < Discovery::Ask && self.is_saving_fees().await? {
             return Ok(());
         }
-        let is_in_force = newest.is_some_and(|pass| pass.is_in_force(self.params(), self.now()));
-        if policy.may_buy(need, is_in_force, Instant::now()) {
+        let in_force = newest.filter(|pass| pass.is_in_force(self.params(), self.now()));
+        if let Some(pass) = &in_force {
+            policy.handle_held(self.age(pass.bought()), Instant::now());
+        }
+        if policy.may_buy(need, in_force.is_some(), Instant::now()) {
             self.buy_pass(self.poorer_lane(), &mut policy).await?;
         }
         Ok(())
@@ -289,6 +293,9 @@ impl Directory {
         self.treasury.ready().await?;
         let pass = self.wallet.buy_pass(lane).await?;
         self.paths.roster.lock().keep_pass(pass.clone());
+        if self.detours.is_blocked() {
+            self.paths.roster.lock().known.passes_in_block += 1;
+        }
         self.paths.roster_changed.notify_one();
         let known = self.known_relays();
         let shown = self.deal(&pass).await;

@@ -391,9 +391,7 @@ async fn a_newcomer_joins_by_a_mirror_whose_front_speaks_only_http_2() {
     assert_online_within_a_minute(&world, &client, since).await;
 }
 
-/// Open: see `journal/bugs/bug-links-leads.md`.
 #[simulated]
-#[should_panic(expected = "a restart reset the backoff")]
 async fn a_restart_does_not_make_a_blocked_user_buy_passes_faster() {
     let world = World::under(tollgate_protocol::Params::for_epoch_ms(600_000), &[true]).await;
     let fee = world.chain.network().params().pass_fee;
@@ -414,6 +412,27 @@ async fn a_restart_does_not_make_a_blocked_user_buy_passes_faster() {
     let first = run().await;
     let second = run().await;
     assert!(second <= 2, "a restart reset the backoff: {second} passes after {first}");
+
+    world.relays[0].reachable.send_replace(true);
+    world.client(config.clone(), 1).await.stop().await.unwrap();
+    world.relays[0].reachable.send_replace(false);
+    let third = run().await;
+    assert!(third >= 8, "a new block began with the last one's backoff: {third} passes");
+}
+
+#[simulated]
+async fn restarts_buy_no_passes_for_a_user_who_knows_every_relay_and_reaches_no_exit() {
+    let params = tollgate_protocol::Params::for_epoch_ms(600_000);
+    let world = World::under(params, &[false, true]).await;
+    world.relays[1].reachable.send_replace(false);
+    let mut fees = Vec::new();
+    for _ in 0..4 {
+        let client = world.client(Config { hops: Hops::One, ..world.config() }, 0).await;
+        sleep(Duration::from_secs(120)).await;
+        client.stop().await.unwrap();
+        fees.push(world.chain.ledger(|ledger| ledger.supply()).fees.0);
+    }
+    assert!(fees[0] > 0 && fees[3] == fees[0], "each start bought a pass: {fees:?}");
 }
 
 /// Open: see `journal/bugs/bug-clients-2-mirror-called-in-a-halt.md`.

@@ -98,11 +98,18 @@ impl PassPolicy {
     }
 
     /// Says whether only a detour reaches the ledger. Nothing but a new relay helps then, whatever earlier passes showed.
-    pub fn set_blocked(&mut self, is_blocked: bool) {
+    ///
+    /// The backoff starts over, but for the passes `bought` in this block before a restart.
+    pub fn set_blocked(&mut self, is_blocked: bool, bought: u32) {
         if is_blocked && !self.is_blocked {
-            self.doublings = 0;
+            self.doublings = bought;
         }
         self.is_blocked = is_blocked;
+    }
+
+    /// The newest pass is this old. If an earlier run bought it, the backoff counts from then.
+    pub fn handle_held(&mut self, age: Duration, now: Instant) {
+        self.bought = self.bought.or(now.checked_sub(age));
     }
 
     /// The newest pass has been asked again.
@@ -178,7 +185,7 @@ mod tests {
     #[test]
     fn a_blocked_client_goes_on_buying_though_it_seemed_to_know_every_relay() {
         let mut policy = policy(2);
-        policy.set_blocked(true);
+        policy.set_blocked(true, 0);
         let bought = purchases(&mut policy, Discovery::Urgent, &[], DAY);
         assert!(bought[5] < 60 && bought.len() < 24, "{bought:?}");
     }
