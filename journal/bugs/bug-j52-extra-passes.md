@@ -9,4 +9,23 @@
 - **Tests.** `a_liar_who_denies_each_pass_that_he_has_forwarded_costs_the_wallet_nothing` (7 passes before), `a_purse_that_serves_a_second_term_does_not_spend_its_remainder_on_passes` (2 before), and `a_client_buys_one_pass_for_each_lane_however_often_it_starts`, which passed before too.
 - **Cost.** One more check of the purse after a repeated pass.
 - **Rejected, and wrong guesses.** Sending a denied order until it expires would block its purse for 3 epochs after a true refusal. A nonce that counts the purse's passes would collide between devices.
-- **What is left.** A liar who is the wallet's only route can still waste a pass or two every 3 epochs, since the ledger proves a pass only while its order is valid ([J54](bug-wallet-7-no-relay-costs-credit.md)). Expected to fail: `a_liar_who_denies_passes_for_hours_costs_the_wallet_nothing`. The two seeds were not run again, so we do not know that these wastes played a part in them.
+- **What is left.** A liar who is the wallet's only route can still waste a pass or two every 3 epochs, since the ledger proves a pass only while its order is valid ([J54](bug-wallet-7-no-relay-costs-credit.md)). Expected to fail: `a_liar_who_denies_passes_for_hours_costs_the_wallet_nothing`. Counting a denial towards the backoff would bound that at 4 a day, but would let the liar keep her from an honest route for hours.
+
+## Seed 5501, traced
+
+The check's `FEES` still fails on this seed: its two-hop user bought 9, 12 and 10 passes in three runs, where it allows 8. We logged the reason for each purchase in the last, in which she spent 645 MB in 16 of that network's days.
+
+| Reason | Passes |
+| --- | ---: |
+| Each lane's first purse | 2 |
+| A later purse's first pass | 5 |
+| The second pass that shows nothing new, which ends the search | 1 |
+| The check's restore of her phrase, on a device with no pass | 1 |
+| Not seen by the client's directory; probably an order that it gave up | 1 |
+
+So the passes are the price of purses. One takes notes for a day and for at least 256 MiB, and the next buys its pass once under 64 MiB is left, whatever is prepaid. Two hops spend twice the credit, and the check's 8 does not grow with that.
+Longer terms would meet it, by linking more of her channels under one pseudonym. So would no pass on a network of four relays, but one purse's end would then mark the next one's start. We built neither, and this part has no expected failure.
+In the run with 12, a surplus was twice refunded about 110 s after a pass. That may empty a new purse early, which we did not confirm.
+
+The trace showed one real waste, in another user. A client with no path bought a pass at every start, though it knew every relay, since the time of its last purchase was only in memory. The backoff now counts from the newest pass in force:
+`restarts_buy_no_passes_for_a_user_who_knows_every_relay_and_reaches_no_exit` (5 passes before, 2 now). The cost is that a restart no longer cuts short that wait of 36 epochs. A user on a detour does not have it.

@@ -15,3 +15,5 @@
 
 A destination that has failed 32 times in a row now has a fifth class, so its retries leave the failing class's limit alone. `retries_of_a_dead_site_shut_out_no_site_that_has_restarted` shows it. A connection may now fail 50 dials a second in all, and no more of them to new destinations.
 A limit for each destination was not built, since 256 of them would allow 256 times the failures.
+
+The scan was looked at again, on paper. Of `r` new destinations a second the relay may dial 10, and cannot tell which is live, so any order serves that one with probability `10 / r`. A queue that takes the newest first would pass the test, whose live site asks last, and help nobody.

@@ -291,7 +291,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | J49 | After 6 epochs, nobody knows whether a payment ran | Fixed: [entry](bug-known-3-restored-wallet-pays-twice.md) |
 | J50 | A validator and a relay link a purse's channels to an address | Open ([entry](bug-j50-purses-link.md)). Expected to fail: `nothing_in_the_log_joins_a_users_channels_at_two_relays` |
 | J51 | Timing links an account to its purses | Open ([entry](bug-j50-purses-link.md)). Expected to fail: `a_first_look_at_the_balance_does_not_ask_about_the_account_and_a_purse_together` |
-| J52 | Two hops exceed the allowance of fees | Partly fixed: [entry](bug-j52-extra-passes.md). Left: a liar who is the only route wastes a pass every 3 epochs. Expected to fail: `a_liar_who_denies_passes_for_hours_costs_the_wallet_nothing` |
+| J52 | Two hops exceed the allowance of fees | Partly fixed: [entry](bug-j52-extra-passes.md). Left: each purse's own pass takes two hops past the check's flat 8, and a liar who is the only route wastes a pass every 3 epochs. Expected to fail: `a_liar_who_denies_passes_for_hours_costs_the_wallet_nothing` |
 | J53 | A sponsor cannot call back a vanished relay's stake | Fixed: [entry](bug-j53-vanished-relays-stake.md) |
 | branches 3 | A sponsored relay that rests through a restart is unbonded | Fixed: [entry](bug-stakes-1-2-running-relay-lapses.md) |
 | stakes 1, 2 | A sponsored relay that is still running is unbonded | Fixed: [entry](bug-stakes-1-2-running-relay-lapses.md) |
@@ -316,7 +316,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | J64 | A short outage resets connections | Same as known 8 |
 | J65 | A two-hop stall of 47 s, whose fix is unconfirmed | Fixed: [entry](bug-n290-bulk-stops-with-the-other-first-hop.md) |
 | J66 | An idle session with a worn window is closed | Fixed: [entry](bug-n234-a-session-short-of-credit-is-closed.md) |
-| J67 | Repeated cuts wear out a funded channel's window | Open ([entry](bug-j67-cuts-wear-a-window.md)). Expected to fail: `a_channel_that_is_cut_every_five_round_trips_keeps_serving` |
+| J67 | Repeated cuts wear out a funded channel's window | No fix possible: a cut cannot be told from a client that runs ([entry](bug-j67-cuts-wear-a-window.md)). Expected to fail: `a_channel_that_is_cut_every_five_round_trips_keeps_serving` |
 | J68 | Small requests starve downloads on a slow lane | Fixed: [entry](bug-n250-short-chunks-starve-downloads.md) |
 | J69 | First hops that lead nowhere stall a user for a minute | Fixed: [entry](bug-j69-first-hops-lead-nowhere.md) |
 | J70 | A two-hop user can run out of usable exits | No fix possible: [entry](bug-n26-locked-out-beside-prepaid-exits.md). Expected to fail: `with_two_hops_a_client_who_reaches_only_her_prepaid_exits_is_served_within_minutes` |
@@ -514,6 +514,6 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | links 6 | `wallet redeem` with a stopped client drops the invitation's relays | Fixed: [entry](bug-links-6-redeem-drops-relays.md) |
 | links 7 | A join silently ignores a second link | Fixed: [entry](bug-links-7-join-ignores-second-link.md) |
 | links 8 | `--invite` and `--network` rewrite a hand-kept `client.toml` | Fixed: [entry](bug-links-8-invite-rewrites-settings.md) |
-| links leads | A detour during a join; `~` and sizes in settings; rare checks for blocking; passes after a restart | Partly fixed: [entry](bug-links-leads.md). Left: a restart resets a blocked user's backoff on passes |
+| links leads | A detour during a join; `~` and sizes in settings; rare checks for blocking; passes after a restart | Fixed: [entry](bug-links-leads.md) |
 | checks 1 | A prober's restored wallet does not know its balance | Fixed: [entry](bug-checks-1-restored-probers-balance.md) |
 | upgrade lead 6 | A stopped prober's balance is not known | Same as checks 1 |
