@@ -47,7 +47,7 @@ pub use host::{Host, TokioHost};
 pub use keys::{Approver, BadFounding, Ceremony, CeremonyError, Founded, Founding};
 pub use net::{MAX_MESSAGE_BYTES, MAX_SOCKETS};
 pub use replay::Replay;
-pub use runner::{has_voted, is_of_another_format, start};
+pub use runner::{has_voted, is_of_another_format, start, stored_blocks};
 pub use signing::BadNotes;
 pub use state::{EngineState, HandoverStep};
 pub use watch::Watch;

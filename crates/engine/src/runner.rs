@@ -1,6 +1,7 @@
 //! Runs an engine on real sockets and files, on threads of its own.
 
 use std::any::Any;
+use std::collections::BTreeSet;
 use std::net::{SocketAddr, TcpListener};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::{Path, PathBuf};
@@ -80,6 +81,11 @@ pub fn has_voted(folder: &Path) -> bool {
     let logs = [LOG, DAMAGED].map(|log| fs::read_dir(folder.join(log)));
     let mut partitions = logs.into_iter().flatten().flatten().flatten();
     partitions.any(|entry| entry.file_name().to_string_lossy().starts_with(&journals))
+}
+
+/// The heights of the blocks under `folder`. There are none if it cannot be read, which stops an engine there.
+pub fn stored_blocks(folder: &Path) -> BTreeSet<u64> {
+    Salvage::heights(folder).unwrap_or_default()
 }
 
 fn supervise(shared: &Arc<Shared>, listen: SocketAddr, folder: &Path) -> Stop {

@@ -1,5 +1,6 @@
 //! Puts a validator's parts together, on any [`Host`] and [`Disk`].
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tokio::sync::{RwLock, Semaphore};
@@ -38,6 +39,7 @@ use crate::storage::batches::BatchStore;
 use crate::storage::disk::Disk;
 use crate::storage::eras;
 use crate::storage::snapshot::{self, Loaded, Manifest, OtherRelease, Position};
+use crate::storage::torn::Inventory;
 use crate::sync::epochs::{Archive, History};
 use crate::sync::idle::IdleStore;
 use crate::sync::nullifiers::NullifierStore;
@@ -57,6 +59,8 @@ pub struct Setup {
     pub host: Arc<dyn Host>,
     /// Its files.
     pub disk: Arc<dyn Disk>,
+    /// The heights of the blocks that its engine has on disk.
+    pub stored_blocks: BTreeSet<u64>,
     /// How many threads may check signatures at once.
     pub workers: usize,
     /// How much one IP prefix may ask for free.
@@ -76,7 +80,7 @@ pub struct Setup {
 }
 
 impl Validator {
-    /// Reads the disk, which blocks, and goes on from the newest sound snapshot there or else from
+    /// Reads the disk, which blocks, and goes on from a sound snapshot there or else from
     /// `genesis`. `launch` starts the engine, for this application and from that engine state.
     pub fn start<O: Into<InitialState>, E: From<OtherRelease>>(
         setup: Setup,
@@ -92,18 +96,24 @@ impl Validator {
             endpoints,
             host,
             disk,
+            stored_blocks,
             workers,
             rate_limits,
             history,
             versions,
             witnesses,
             mirrors,
-            prior,
+            mut prior,
             set_high_water,
         } = setup;
         let id = key.id();
         eras::keep(&network, disk.clone());
-        let (kept, loaded) = newest_sound(&network, &*disk, versions.known)?;
+        let (mut kept, newest) = newest_sound(&network, &*disk, versions.known)?;
+        // From an older snapshot, it must not vote or write a block off before it is back here.
+        prior.listed = prior.listed.max(kept.last().map_or(0, Manifest::height));
+        let inventory =
+            Inventory { network: &network, disk: &*disk, history, blocks: &stored_blocks };
+        let loaded = newest.map(|newest| inventory.best_start(&mut kept, newest)).transpose()?;
         let head_state = loaded.as_ref().map(|(position, _)| position.head_state.clone());
         let (resume, InitialState { ledger, carried, is_placeholder }) =
             resume_from(loaded, genesis)?;

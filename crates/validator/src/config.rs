@@ -352,6 +352,7 @@ pub fn start(config: &Config, hooks: Hooks) -> Result<Handle, StartError> {
         endpoints: endpoints.clone(),
         host: host.clone(),
         disk: Arc::new(disk),
+        stored_blocks: tollgate_engine::stored_blocks(engine_folder.path()),
         workers: workers.map_or(1, NonZeroUsize::get),
         rate_limits: config.rate_limits,
         history: config.history,

@@ -113,6 +113,15 @@ impl Salvage {
         Ok(salvage)
     }
 
+    /// The height of every whole block. It changes no file.
+    pub fn heights(folder: &Path) -> io::Result<BTreeSet<u64>> {
+        let mut heights = BTreeSet::new();
+        each_record(folder, BLOCKS, &(), |framed: Framed, _| {
+            heights.insert(framed.block.height);
+        })?;
+        Ok(heights)
+    }
+
     /// Where the log keeps its blocks.
     pub fn blocks_folder(folder: &Path) -> PathBuf {
         records_folder(folder, LOG, BLOCKS)
@@ -163,19 +172,28 @@ fn each_record<T: Read>(
         for file in files(&records_folder(folder, copy, name))? {
             let mut rest = Bytes::from(fs::read(file)?);
             rest.advance(HEADER_BYTES.min(rest.len()));
-            let mut is_in_sequence = true;
-            while !rest.is_empty() {
-                if let Some((record, after)) = first_record(&rest, limits) {
-                    visit(record, is_in_sequence);
-                    rest = after;
-                } else {
-                    is_in_sequence = false;
-                    rest.advance(1);
-                }
-            }
+            each_record_in(rest, limits, &mut visit);
         }
     }
     Ok(())
+}
+
+/// The same for one file, without its header.
+pub(crate) fn each_record_in<T: Read>(
+    mut rest: Bytes,
+    limits: &T::Cfg,
+    mut visit: impl FnMut(T, bool),
+) {
+    let mut is_in_sequence = true;
+    while !rest.is_empty() {
+        if let Some((record, after)) = first_record(&rest, limits) {
+            visit(record, is_in_sequence);
+            rest = after;
+        } else {
+            is_in_sequence = false;
+            rest.advance(1);
+        }
+    }
 }
 
 /// The record that these bytes begin with, if it is whole, and the bytes after it.

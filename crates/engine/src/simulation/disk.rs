@@ -1,6 +1,6 @@
 //! A disk in memory, on which only what was synced is sure to outlast a power cut.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,6 +9,8 @@ use commonware_runtime::{Blob, Buf, Error, Handle, IoBufs, IoBufsMut, ReadOption
 use parking_lot::Mutex;
 
 use crate::Host;
+use crate::block::Framed;
+use crate::consensus::{FORMAT, salvage};
 
 /// A machine's disk: the engine's files, and whole files of the program's own. Clones share it.
 #[derive(Clone, Default)]
@@ -81,6 +83,23 @@ impl Disk {
     /// The size of the engine's files.
     pub fn engine_bytes(&self) -> usize {
         self.image(|_, _| 0).partitions.values().flat_map(BTreeMap::values).map(Vec::len).sum()
+    }
+
+    /// The heights of the engine's blocks, as from [`crate::stored_blocks`].
+    pub fn stored_blocks(&self) -> BTreeSet<u64> {
+        let mut heights = BTreeSet::new();
+        let contents = self.0.lock();
+        let partition = contents.partitions.get(&format!("{FORMAT}-blocks-values"));
+        for file in partition.into_iter().flat_map(BTreeMap::values) {
+            salvage::each_record_in(
+                file.lock().current.clone().into(),
+                &(),
+                |framed: Framed, _| {
+                    heights.insert(framed.block.height);
+                },
+            );
+        }
+        heights
     }
 
     /// Makes each of the engine's syncs take this long.

@@ -71,6 +71,12 @@ impl Catalogue {
         otherwise
     }
 
+    /// The segments whose files were never finished on this disk. It blocks.
+    pub fn absent(&self, disk: &dyn Disk) -> Vec<Segment> {
+        let is_absent = |segment: &Segment| segment.read_index(disk).is_none();
+        self.segments.iter().copied().filter(is_absent).collect()
+    }
+
     /// Reads every segment, and repairs those that are damaged. Returns those that it could not. It blocks.
     pub fn repair(&self, disk: &dyn Disk) -> Vec<Segment> {
         const COPY: &str = "notes/repaired";

@@ -13,3 +13,4 @@ pub mod reads;
 pub mod secrets;
 pub mod segment;
 pub mod snapshot;
+pub mod torn;

@@ -120,7 +120,7 @@ impl Download {
 impl NullifierStore {
     /// It blocks, to see which segments are on the disk.
     pub fn start(context: Arc<Context>, peers: Arc<Peers>, catalogue: Catalogue) -> Arc<Self> {
-        let absent = absent(&catalogue, &*context.disk);
+        let absent = catalogue.absent(&*context.disk);
         let store = Arc::new(Self {
             context,
             peers,
@@ -259,7 +259,7 @@ impl NullifierStore {
     /// Goes by the catalogue of a peer's snapshot, unless it has a later one.
     pub async fn adopt(&self, catalogue: Catalogue) {
         let disk = self.context.disk.clone();
-        let survey = move || (absent(&catalogue, &*disk), catalogue);
+        let survey = move || (catalogue.absent(&*disk), catalogue);
         let (absent, catalogue) = self.context.host.compute(survey).await;
         self.set_catalogue(catalogue, absent);
     }
@@ -576,10 +576,4 @@ impl Missing {
     fn is_hopeless(&self) -> bool {
         self.failures.load(Relaxed) >= HOPELESS_AFTER
     }
-}
-
-/// The segments whose files were never finished on this disk. It blocks.
-fn absent(catalogue: &Catalogue, disk: &dyn Disk) -> Vec<Segment> {
-    let is_absent = |segment: &Segment| segment.read_index(disk).is_none();
-    catalogue.segments.iter().copied().filter(is_absent).collect()
 }

@@ -1,6 +1,8 @@
 //! Validators come back from old copies of their disks, beside those who remember the log. See
 //! journal/cosigned-heads.md.
 
+mod torn;
+
 use std::time::Duration;
 
 use tollgate_engine::simulation::{Image, Machine, NetworkFaults, Simulation};

@@ -1,0 +1,141 @@
+//! Every validator is restored from a backup whose folders were copied at different times.
+
+use std::time::Duration;
+
+use tollgate_engine::simulation::Image;
+
+use super::{assert_nothing_is_lost, restore, with_witnesses};
+use crate::clients::Clients;
+use crate::cluster::{Cluster, Site};
+use crate::{IN_CALM, soon};
+
+/// Stands for the engine's files among the names of the others.
+const ENGINE: &str = "engine/";
+
+fn newest_snapshot(site: &Site) -> Option<u64> {
+    let height =
+        |name: &String| name.strip_prefix("snapshots/")?.strip_suffix(".manifest")?.parse().ok();
+    site.machine.disk().list().iter().filter_map(height).max()
+}
+
+async fn next_snapshot(cluster: &Cluster, sites: &[Site]) {
+    let last = sites.iter().map(newest_snapshot).max().unwrap();
+    let is_written = || sites.iter().all(|site| newest_snapshot(site) > last);
+    cluster.simulation.expect("a snapshot", IN_CALM, is_written).await;
+}
+
+/// An image with the engine's files of `base`, and the files that `is_taken` of `other`. It stops the machine.
+fn mix(site: &Site, base: Image, other: Image, is_taken: impl Fn(&str) -> bool) -> Image {
+    site.machine.restore(other);
+    let from = site.machine.disk();
+    site.machine.restore(base);
+    let to = site.machine.disk();
+    to.list().iter().filter(|name| is_taken(name)).for_each(|name| to.remove(name));
+    for name in from.list().iter().filter(|name| is_taken(name)) {
+        to.write(name, from.read(name).unwrap());
+    }
+    site.machine.image()
+}
+
+/// What `is_early` is copied so many snapshots before the rest, and a note is spent in between.
+async fn restore_torn_backups(
+    cluster: &Cluster,
+    clients: &Clients<'_>,
+    snapshots: usize,
+    is_early: fn(&str) -> bool,
+) {
+    let images = || Vec::from_iter(cluster.hosts.iter().map(|site| site.machine.image()));
+    next_snapshot(cluster, &cluster.hosts).await;
+    let early = images();
+    soon(&cluster.simulation, "a second channel", clients.open_channel()).await;
+    for _ in 0..snapshots {
+        next_snapshot(cluster, &cluster.hosts).await;
+    }
+    let late = images();
+    assert_nothing_is_lost(cluster, clients, &cluster.hosts).await;
+    let tear = |(site, (early, late))| match is_early(ENGINE) {
+        true => mix(site, early, late, |name| !is_early(name)),
+        false => mix(site, late, early, is_early),
+    };
+    let torn = Vec::from_iter(cluster.hosts.iter().zip(early.into_iter().zip(late)).map(tear));
+    restore(cluster, torn);
+}
+
+fn assert_heals(snapshots: usize, is_early: fn(&str) -> bool) {
+    with_witnesses(async |cluster, clients, _| {
+        restore_torn_backups(cluster, clients, snapshots, is_early).await;
+        cluster.simulation.wait(Duration::from_secs(60)).await;
+        assert_nothing_is_lost(cluster, clients, &cluster.hosts).await;
+        soon(&cluster.simulation, "a note to be spent", clients.open_channel()).await;
+    });
+}
+
+#[test]
+fn an_epoch_that_settled_while_the_backups_were_made_is_not_lost() {
+    assert_heals(1, |name| name.starts_with("epochs/"));
+}
+
+#[test]
+fn backups_whose_logs_end_before_their_newest_snapshot_heal() {
+    assert_heals(1, |name| name <= ENGINE);
+}
+
+#[test]
+fn backups_that_lack_their_newest_snapshots_nullifiers_heal() {
+    assert_heals(1, |name| name.starts_with("notes/"));
+}
+
+#[test]
+fn backups_whose_snapshots_were_copied_last_heal() {
+    assert_heals(1, |name| !name.starts_with("snapshots/"));
+}
+
+#[test]
+fn backups_whose_snapshots_were_copied_first_heal() {
+    assert_heals(1, |name| name.starts_with("snapshots/"));
+}
+
+/// Open: journal/bugs/bug-runbook-2-4-torn-backups.md.
+#[test]
+#[should_panic(expected = "a settled epoch was lost")]
+fn no_epoch_is_lost_from_backups_that_took_two_snapshots_to_make() {
+    assert_heals(2, |name| name.starts_with("epochs/"));
+}
+
+#[test]
+fn validators_that_are_killed_again_and_again_as_they_replay_torn_backups_lose_nothing() {
+    with_witnesses(async |cluster, clients, _| {
+        restore_torn_backups(cluster, clients, 1, |name| !name.starts_with("snapshots/")).await;
+        for life_ms in (100..6_000).step_by(350) {
+            cluster.simulation.wait(Duration::from_millis(life_ms)).await;
+            cluster.hosts.iter().for_each(Site::restart_process);
+        }
+        cluster.simulation.wait(Duration::from_secs(60)).await;
+        assert_nothing_is_lost(cluster, clients, &cluster.hosts).await;
+    });
+}
+
+#[test]
+fn a_validator_that_has_jumped_to_a_peers_snapshot_does_not_go_back_across_the_gap() {
+    with_witnesses(async |cluster, clients, _| {
+        let (away, others) = cluster.hosts.split_first().unwrap();
+        next_snapshot(cluster, &cluster.hosts).await;
+        away.machine.kill();
+        let own_files = away.machine.disk().list();
+        for _ in 0..8 {
+            next_snapshot(cluster, others).await;
+        }
+        away.machine.boot();
+        cluster.simulation.expect("it to catch up", IN_CALM, || away.machine.is_well()).await;
+        away.machine.kill();
+        let disk = away.machine.disk();
+        for name in disk.list() {
+            if name.starts_with("epochs/") && !own_files.contains(&name) {
+                disk.remove(&name);
+            }
+        }
+        away.machine.boot();
+        assert_eq!(Some(away.status().height), newest_snapshot(away));
+        assert_nothing_is_lost(cluster, clients, &cluster.hosts).await;
+    });
+}
