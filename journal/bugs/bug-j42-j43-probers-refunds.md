@@ -9,7 +9,9 @@
 - **Cost.** Memory and snapshots, while probers are away: at worst 12 more epochs' allowances at 40,000 relays, about 150 MB by arithmetic, and the kept channels. Past that bound the oldest epochs go first. A relay can have a probe taken back a week after it was paid for. No sponsored relay's pay waits in its bond for those, and no fees are set aside.
 - **Rejected, and wrong guesses.** Keeping every epoch for a week takes gigabytes. Disclosing before the probe shows it to a colluding validator. We had thought that a longer limit must cost in proportion, but a prober leaves only one gap however long it is away.
 - **A second fault.** Version 3's part of a snapshot was read if any bytes were left, so a snapshot that was cut just there still parsed, with another digest, and no later version could have added to it. The version now says whether that part is there.
-- **Tests.** `a_killed_prober_gets_its_probes_back_though_it_stays_away_for_long`, `an_absent_prober_gets_its_last_probe_back_once_though_the_channel_has_closed_or_expired`, `no_channel_waits_for_probers_that_are_present_or_for_longer_than_pay_is_held`.
+- **Our first fix missed a case.** A prober that had left was refused under every epoch, and sent its old channels again in each. It now takes a refusal of those as final: `a_prober_that_left_long_ago_stops_disclosing_what_the_ledger_has_forgotten`.
+- **On the real programs,** three killed probers stayed away for 18 epochs. All 509 kB came back, with their disks and without, and `verify` passed.
+- **Tests.** `a_wallet_keeps_all_the_closed_channels_of_its_last_epochs_for_as_long_as_pay_is_held`, `a_killed_prober_gets_its_probes_back_though_it_stays_away_for_long`, `an_absent_prober_gets_its_last_probe_back_once_though_the_channel_has_closed_or_expired`, `no_channel_waits_for_probers_that_are_present_or_for_longer_than_pay_is_held`.
 - **What is left.** After a week the relay's pay for those bytes may have been burned, so nothing is taken back. Nor does a relay that has left with its stake repay. Expected to fail: `a_prober_that_is_absent_for_over_a_week_gets_its_last_probe_back`.
 
 ## J43: a prober takes eight credit windows unsigned, at no cost

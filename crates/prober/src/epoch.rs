@@ -211,21 +211,27 @@ impl ProberState {
             // The ledger hears a prober only under an epoch whose draw it was in. A channel that opened
             // late may be of an epoch that had no draw, or by which the prober had left.
             let recent = (now.0.saturating_sub(Reports::LATE_EPOCHS)..=now.0).rev().map(Epoch);
-            // An old epoch may be forgotten. Its channels are then acknowledged under another, and so done with.
-            let may_be_refused = ticket.is_none() || is_old(epoch, now);
-            let others = recent.filter(|&other| other != epoch && may_be_refused);
-            let mut epochs = vec![(epoch, ticket)];
-            epochs.extend(others.map(|other| (other, None)));
+            let others = recent.filter(|&other| other != epoch && ticket.is_none());
+            let epochs = Vec::from_iter(std::iter::once(epoch).chain(others));
             let batches = std::iter::repeat_with(|| channels.take());
             for disclosures in batches.take_while(|disclosures| !disclosures.is_empty()) {
-                for &(epoch, ticket) in &epochs {
+                for &epoch in &epochs {
                     let said = Reports { epoch, ticket, reports: vec![], channels: vec![] };
                     if self.submit(now, said, &disclosures).await {
                         break;
                     }
                 }
+                // They were taken or refused. If refused, the ledger has forgotten their epoch for good.
+                if is_old(epoch, now) && self.is_unsettled(now) {
+                    self.disclosed.lock().extend(disclosures.ids());
+                    disclosures.ids().for_each(|id| self.wallet.give_back(id));
+                }
             }
         }
+    }
+
+    fn is_unsettled(&self, epoch: Epoch) -> bool {
+        self.uplink.latest().is_none_or(|tip| tip.settled < Some(epoch))
     }
 
     /// The wallet's channels that are still to be disclosed, closed ones too, by the epoch of their opening.
@@ -267,7 +273,7 @@ impl ProberState {
         let reports = Reports { channels: disclosures.sign(network, self.id, epoch), ..said };
         let signed = Transaction::Reports(Signed::new(network, key, reports));
         let mut backoff = Backoff::default();
-        while uplink.latest().is_none_or(|tip| tip.settled < Some(last)) {
+        while self.is_unsettled(last) {
             match uplink.submit(signed.clone()).await.map(|answer| answer.result) {
                 Ok(TxResult::Saved { refused, .. }) => {
                     self.disclosed.lock().extend(disclosures.ids());

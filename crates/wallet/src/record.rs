@@ -575,3 +575,35 @@ impl Purse {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tollgate_protocol::SecretKey;
+    use tollgate_protocol::testing::Authority;
+
+    use super::*;
+
+    #[test]
+    fn a_wallet_keeps_all_the_closed_channels_of_its_last_epochs_for_as_long_as_pay_is_held() {
+        let params = Params::for_epoch_ms(600_000);
+        let mut record = Record::new(Authority::default().network(), AccountId([1; 32]));
+        for nonce in 0..600 {
+            let opened = Epoch(nonce / 100);
+            let terms = ChannelTerms {
+                id: SecretKey::generate().id(),
+                relay: RelayId([2; 32]),
+                deposit: ByteCount(1),
+                expires: params.expiry(opened),
+            };
+            let purse = PurseId { lane: crate::Lane::Probe, number: 0 };
+            let source = Source::Purse(purse, Ticket { valid_through: opened, nonce });
+            let channel = Channel { source, terms, signed: terms.deposit, stage: Stage::Closed };
+            record.channels.insert(terms.id, channel);
+        }
+        let kept = [12, 1_000, 1_100].map(|epoch| {
+            record.expire(Epoch(epoch), &params);
+            record.channels.len()
+        });
+        assert_eq!(kept, [600, 400, Record::CLOSED_CHANNELS]);
+    }
+}
