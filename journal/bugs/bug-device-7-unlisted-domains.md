@@ -13,5 +13,5 @@
 - **joins 1.** That lookup first took bypassed names through the exit too, where an intranet's are denied. They are now exempt, so a search domain that is bypassed still ends such a search.
 - **joins 3.** Some zones answer a missing name with no error and no record (RFC 9824). That now counts as a denial too, if both `A` and `AAAA` get it.
 - **Two attempts that were undone,** once an outside test had broken them. Denying such names outright lost `api.dev.acme.com` (ports 1). Asking the router for `geek.lan` before `news.geek.lan` lost local names whose parents it denies or forwards (ports 2), and did nothing against one that claims every name.
-- **device 11, partly fixed.** A second reader found that undoing the first attempt (b735170f) brought a case back, and that the test's name was changed from `blocked.example` to `absent.example`, which hid it. If the search domain has a wildcard, or the exit is silent for 4 s, the search ended at `site.org.fritz.box`. Silence or an error now gets `SERVFAIL`, and glibc searches on: `a_search_that_no_exit_answers_still_comes_to_the_sites_own_name`. The cost is that a true name of that shape fails while the resolver does. The wildcard stays: every answer about `site.org.fritz.box` is then the same as about a wanted `api.dev.acme.com`. Expected to fail, with the wildcard: `a_search_that_no_exit_denies_still_comes_to_the_sites_own_name`.
+- **device 11, open.** A second reader found that undoing the first attempt (b735170f) brought a case back, and that the test's name was changed from `blocked.example` to `absent.example`, which hid it. If the search domain has a wildcard, or the exit is silent for 4 s, the search ends at `site.org.fritz.box`. Every answer about that name is then the same as about a wanted `api.dev.acme.com`. Answering silence with `SERVFAIL` was tried and undone: glibc searches on, and in an outside test a 9 s outage sent `api.dev` to the public site of that name. Expected to fail: `a_search_that_no_exit_answers_still_comes_to_the_sites_own_name`, `a_search_that_no_exit_denies_still_comes_to_the_sites_own_name`.
 - **What is left.** With `ndots` above 1, a name under a top-level domain that no list has looks like `films.nas.lan`, and is asked locally. Expected to fail: `a_sites_name_under_an_unknown_top_level_domain_is_not_asked_directly`.

@@ -452,7 +452,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | ports 8 | A replaced TUN's upload is cut if its site answers at length while it reads | Fixed: [entry](bug-ports-8-answer-blocks-an-upload.md). The answer may be up to 64 times the upload, and 128 MiB |
 | joins 1 | With `ndots` above 1, bypassed names are asked through an exit | Fixed: [entry](bug-device-7-unlisted-domains.md) |
 | joins 3 | With `ndots` above 1, a search domain's empty answers end every search | Fixed: [entry](bug-device-7-unlisted-domains.md) |
-| device 11 | With `ndots` above 1, a wildcard search domain or a silent exit ends a search at the wrong name | Partly fixed: [entry](bug-device-7-unlisted-domains.md). Left: the wildcard. Expected to fail: `a_search_that_no_exit_denies_still_comes_to_the_sites_own_name`
+| device 11 | With `ndots` above 1, a wildcard search domain or a silent exit ends a search at the wrong name | Open ([entry](bug-device-7-unlisted-domains.md)). Expected to fail: `a_search_that_no_exit_denies_still_comes_to_the_sites_own_name`, `a_search_that_no_exit_answers_still_comes_to_the_sites_own_name` |
 | device 12 | The held filter goes unnoticed when its process is killed | Fixed: [entry](bug-device-12-killed-holder.md) |
 | device 9 | A leak test fails now and then with no leak | Fixed: [entry](bug-device-9-grep-breaks-its-pipe.md) |
 | draws 3 | A client looks for a moved exit only after its session has timed out | Fixed: [entry](bug-draws-3-moved-exit-sought-late.md) |

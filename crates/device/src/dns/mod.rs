@@ -174,23 +174,20 @@ impl Dns {
         Scope::of(name, &Lookups::read().search, &self.resolvers.settings.bypass)
     }
 
-    /// The code to answer with, unless the resolver behind an exit has an address for the name in either family.
+    /// The code with which the resolver behind an exit says that a name has no address in either family.
     async fn denial_abroad(&self, query: &Packet<'_>, transport: Transport) -> Option<RCODE> {
-        let ask = async |kind: TYPE| {
+        let denial = async |kind: TYPE| {
             let mut query = query.clone();
             query.questions.first_mut()?.qtype = kind.into();
             let query = query.build_bytes_vec().ok()?;
-            timeout(SEARCH_TIMEOUT, self.ask_exit(&query, transport)).await.ok()?
+            let answer = timeout(SEARCH_TIMEOUT, self.ask_exit(&query, transport)).await.ok()??;
+            let answer = Packet::parse(&answer).ok()?;
+            let code = answer.rcode();
+            (code == RCODE::NameError || code == RCODE::NoError && answer.answers.is_empty())
+                .then_some(code)
         };
-        let denial = |answer: Option<Vec<u8>>| match answer.as_deref().map(Packet::parse) {
-            Some(Ok(answer)) if answer.rcode() == RCODE::NameError => Some(RCODE::NameError),
-            Some(Ok(answer)) if answer.rcode() == RCODE::NoError => {
-                answer.answers.is_empty().then_some(RCODE::NoError)
-            }
-            _ => Some(RCODE::ServerFailure),
-        };
-        let (ipv4, ipv6) = tokio::join!(ask(TYPE::A), ask(TYPE::AAAA));
-        denial(ipv4).filter(|&code| code == RCODE::NameError || denial(ipv6).is_some())
+        let (ipv4, ipv6) = tokio::join!(denial(TYPE::A), denial(TYPE::AAAA));
+        ipv4.filter(|&code| code == RCODE::NameError || ipv6.is_some())
     }
 
     async fn ask_exit(&self, query: &[u8], transport: Transport) -> Option<Vec<u8>> {

@@ -452,9 +452,9 @@ silent_search() {
   echo "resolver = '$domestic'" >user/client.toml
   start --invite "$invitation"
   printf 'nameserver 192.168.3.1\nsearch fritz.box\noptions ndots:3 timeout:10 attempts:1\n' >resolv.conf
-  user getent ahostsv4 blocked.example | grep '^198.19.* blocked.example$' >/dev/null
-  is_tunnelled blocked.example
+  user getent ahostsv4 blocked.example >found
   fails grep blocked resolver.log
+  grep -q '^198.19.* blocked.example$' found || { echo "the search ends under fritz.box" >&2 && false; }
 }
 
 saved_firewall() {
