@@ -16,7 +16,7 @@ use tollgate_protocol::HostRule;
 
 use crate::direct::{self, Direct};
 use crate::dns::{DNS_PORT, Dns, Resolvers, Transport, is_made_up};
-use crate::tcp::{Connection, PAUSED_READER};
+use crate::tcp::Connection;
 use crate::tun::{Ends, MTU, Packet, Tun};
 
 /// Connections, queries and direct flows. Beyond it, new ones are refused.
@@ -135,12 +135,10 @@ impl Device {
         let connections = || known.values().filter_map(Weak::upgrade);
         connections().for_each(|connection| connection.detach());
         self.uploads.finish().await;
-        // A site that is still answering may not have read all that its system has taken.
+        // Until its answer ends, a site may not have read all that its system has taken.
         let answered = async {
-            let discarded = || connections().map(|it| it.discarded_answer() as u64).sum();
-            let mut before = 0_u64;
-            while std::mem::replace(&mut before, discarded()) != before {
-                sleep(PAUSED_READER).await;
+            while connections().any(|connection| connection.awaits_answer()) {
+                sleep(Duration::from_secs(1)).await;
             }
         };
         timeout(LONGEST_ANSWER, answered).await.ok();

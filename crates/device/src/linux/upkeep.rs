@@ -111,8 +111,9 @@ impl Wanted {
         if self.holder.is_killed() {
             self.holder = start_holder()?;
             let filter = self.ranges.filter(Table::Held, &self.servers, self.forwarder);
+            // Without its guests, it would refuse their answers. The second load is in case they are refused.
+            self.holder.load(&(filter.clone() + &rules::as_held(&self.guests)));
             self.holder.load(&filter);
-            self.holder.load(&rules::as_held(&self.guests));
             tracing::warn!("the process that held the TUN's filter was killed; it is back");
         }
         let ranges = Ranges::now(&self.bypassed);

@@ -76,8 +76,8 @@ impl Connection {
         driver.waiting.drain(..).for_each(Waker::wake);
     }
 
-    pub fn discarded_answer(&self) -> usize {
-        self.0.lock().socket.discarded_answer()
+    pub fn awaits_answer(&self) -> bool {
+        self.0.lock().socket.awaits_answer()
     }
 
     /// Accepts it, and keeps its timers while `work` uses it. If that fails, what it has written is delivered first.

@@ -84,6 +84,8 @@ enum End {
     NotYet,
     Queued,
     Acknowledged,
+    /// A cut download must not pass for a whole one.
+    Withheld,
 }
 
 impl Socket {
@@ -129,9 +131,12 @@ impl Socket {
         self.discarded.get_or_insert(0);
     }
 
-    /// How much has been discarded of the answer to an upload that has ended.
-    pub fn discarded_answer(&self) -> usize {
-        self.discarded.filter(|_| self.upload.has_ended).unwrap_or(0)
+    /// Whether it is detached after a whole upload, and would take more of an answer that has not ended.
+    pub fn awaits_answer(&self) -> bool {
+        self.upload.has_ended
+            && self.state != State::Reset
+            && self.download.end == End::NotYet
+            && self.discarded.is_some_and(|discarded| discarded < self.upload.most_discarded())
     }
 
     /// Returns false for the SYN of another connection, which shows that the application has forgotten this one.
@@ -199,9 +204,9 @@ impl Socket {
     }
 
     pub fn shut_down(&mut self) {
-        // A cut download must not pass for a whole one.
-        if self.download.end == End::NotYet && self.discarded.unwrap_or(0) == 0 {
-            self.download.end = End::Queued;
+        if self.download.end == End::NotYet {
+            let is_whole = self.discarded.unwrap_or(0) == 0;
+            self.download.end = if is_whole { End::Queued } else { End::Withheld };
         }
     }
 

@@ -232,3 +232,8 @@ fn a_covered_machine_stays_offline_after_a_crash_and_a_firewall_reload() {
 fn a_search_that_no_exit_answers_still_comes_to_the_sites_own_name() {
     run("device_cases.sh", Some("silent_search"));
 }
+
+#[test]
+fn an_upload_outlives_its_interface_though_its_site_answers_and_reads_slowly() {
+    run("device_cases.sh", Some("lost_interface"));
+}

@@ -397,6 +397,8 @@ killed_holder() {
   ip netns exec box python3 "$programs" await_message $foreign >guest.log 2>&1 &
   guest=$!
   eventually grep begun guest.log
+  ip netns exec box python3 "$programs" leave_stream $foreign 1000000 >stream.log 2>&1 &
+  eventually grep begun stream.log
   for child in $(cat /proc/$client/task/*/children); do
     if grep -qs -e --interactive "/proc/$child/cmdline"; then holder=$child; fi
   done
@@ -404,12 +406,23 @@ killed_holder() {
   sleep 1
   eventually user nft list table inet tollgate_held
   sleep 2
+  fails grep 'has left' sites.log
   kill -STOP $client
   user nft delete table inet tollgate
   ask escape $foreign 192.168.3.2
   kill -CONT $client
   echo go >go
   wait $guest
+}
+
+lost_interface() {
+  start --invite "$invitation"
+  ask upload_to_slow_site $foreign >upload.log 2>&1 &
+  eventually grep acknowledged upload.log
+  ip -n user link delete tollgate0
+  echo go >go
+  eventually grep 'the slow site' sites.log
+  grep -q 'the slow site read 50000' sites.log
 }
 
 reload_after_a_crash() {

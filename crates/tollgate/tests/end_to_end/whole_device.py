@@ -59,6 +59,15 @@ def serve(*addresses):
                             size += len(piece)
                             stream.sendall(piece * 50)
                     print("the answering site read", size, flush=True)
+                case b"s":
+                    size = 0
+                    with contextlib.suppress(OSError):
+                        wait_for("go", "go")
+                        while piece := stream.recv(2000):
+                            size += len(piece)
+                            stream.sendall(piece)
+                            time.sleep(0.2)
+                    print("the slow site read", size, flush=True)
                 case b"w":
                     wait_for("go", "go")
                     size = "a reset"
@@ -267,6 +276,15 @@ def look_up(domain, count):
 
 def upload(host, size):
     connect(host, b"u" + host.ljust(20).encode() + CONTENT[: int(size)]).close()
+
+
+def upload_to_slow_site(host: str) -> None:
+    stream = connect(host, b"s" + bytes(50_000))
+    stream.shutdown(socket.SHUT_WR)
+    while not subprocess.check_output(["ss", "-Htn", "state", "fin-wait-2", "dst", host]):
+        time.sleep(0.01)
+    print("acknowledged", flush=True)
+    wait_for("sites.log", "the slow site")
 
 
 def trickle(host, site):
