@@ -250,7 +250,7 @@ impl Swap {
 impl FirstFormat {
     /// A sale that has been called off must not be read without its notes.
     pub(crate) fn of(Swap { order, stage, role, ended_in, notes }: Swap) -> Option<Self> {
-        let stage = if stage == Stage::Unknown { Stage::Returning } else { stage };
+        let stage = if stage == Stage::Unknown { Stage::Settling } else { stage };
         (!notes.is_called_off).then_some(Self(order, stage, role, ended_in))
     }
 
