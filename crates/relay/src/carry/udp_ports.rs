@@ -129,11 +129,26 @@ mod tests {
         // These have left the quarantine by the first restart.
         ports_of(&first, 0, 100);
         tokio::time::advance(std::time::Duration::from_secs(120)).await;
-        let mut used = ports_of(&first, 0, 3000);
+        let used = ports_of(&first, 0, 3000);
+        assert_eq!(used.len(), 3000, "a port that the system chose was used again");
+        assert_restarts_avoid(used, folder.path());
+    }
+
+    fn assert_restarts_avoid(mut used: HashSet<u16>, folder: &Path) {
         for user in 1..12 {
-            let ports = ports_of(&UdpPorts::load(folder.path()), user, 1100);
+            let ports = ports_of(&UdpPorts::load(folder), user, 1100);
             assert!(ports.into_iter().all(|port| used.insert(port)), "run {user}");
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn quick_restarts_share_no_port_that_was_used_119_s_before() {
+        let folder = tempfile::tempdir().unwrap();
+        let first = UdpPorts::load(folder.path());
+        let mut used = ports_of(&first, 0, 100);
+        tokio::time::advance(std::time::Duration::from_secs(119)).await;
+        used.extend(ports_of(&first, 0, 3000));
+        assert_restarts_avoid(used, folder.path());
     }
 
     #[tokio::test(start_paused = true)]
