@@ -204,10 +204,11 @@ async fn old_rows_are_pruned_and_are_fetched_again_while_any_peer_has_them() {
         rig.start(3);
         assert_eq!(rig.get(3, "/v1/epochs/0").await, summary);
     };
+    // The first snapshot is from epoch 0, whose rows a replay would make again for as long as that is kept.
     for validator in 0..4 {
-        let has_snapshot =
-            async || (rig.metric(validator, "snapshots_total").await >= 2).then_some(());
-        eventually("a snapshot after those epochs", has_snapshot).await;
+        let has_snapshots =
+            async || (rig.metric(validator, "snapshots_total").await >= 3).then_some(());
+        eventually("two snapshots after those epochs", has_snapshots).await;
     }
     prune(&mut rig, 0).await;
     prune(&mut rig, 1).await;
