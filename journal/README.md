@@ -777,7 +777,6 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [checks 1](bugs/bug-checks-1-restored-probers-balance.md) | A prober's restored wallet does not know its balance | Fixed |
 | [branches 1](bugs/bug-branches-1-kept-witness-down.md) | A restore waits for one witness of four | Fixed |
 | [swaps leads 1 and 6](bugs/bug-swaps-leads.md) | An exchange misses a late consent, or an old claim | Partly fixed |
-| [checks 1](bugs/bug-checks-1-restored-probers-balance.md) | A prober's restored wallet does not know its balance | Open |
 
 ## Old words
 

@@ -515,7 +515,6 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | links 7 | A join silently ignores a second link | Fixed: [entry](bug-links-7-join-ignores-second-link.md) |
 | links 8 | `--invite` and `--network` rewrite a hand-kept `client.toml` | Fixed: [entry](bug-links-8-invite-rewrites-settings.md) |
 | links leads | A detour during a join; `~` and sizes in settings; rare checks for blocking; passes after a restart | Fixed: [entry](bug-links-leads.md) |
-| links leads | A detour during a join; `~` and sizes in settings; rare checks for blocking; passes after a restart | Partly fixed: [entry](bug-links-leads.md). Left: a restart resets a blocked user's backoff on passes |
 | runbook 2 | A backup that is not of one instant loses a settled epoch | Partly fixed: [entry](bug-runbook-2-4-torn-backups.md). Left: a backup that spans two snapshots. Expected to fail: `no_epoch_is_lost_from_backups_that_took_two_snapshots_to_make` |
 | runbook 3 | Such a backup stays `rolled_back` | Same as runbook 2 |
 | runbook 4 | Such a backup heals, and then halts | Same as runbook 2 |
