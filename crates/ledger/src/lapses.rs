@@ -1,5 +1,5 @@
 //! From version 3, a sponsored relay that has vanished leaves by itself, so that its sponsor gets the stake back.
-//! It did not choose to leave, so its held pay does not age until it has been gone for a year.
+//! It did not choose to leave, so its held pay does not age until it bonds again.
 
 use std::collections::BTreeMap;
 
@@ -13,8 +13,6 @@ use crate::snapshot::Tail;
 
 /// A relay has vanished after so many times `hold_epochs`, or 4 weeks by default.
 const HOLDS: u64 = 4;
-/// Its held pay waits for it for so many times as long again, which is a year in all.
-const ABSENCES_WITH_PAY: u64 = 12;
 
 /// For how many epochs in a row each sponsored relay has had no score, receipt or registration. The count of one
 /// that has vanished goes on while its pay waits.
@@ -57,10 +55,11 @@ impl BlockRun<'_> {
             |relay| (relay, absences.0.get(&relay).map_or(1, |epochs| epochs.saturating_add(1)));
         absences.0 = stakes.sponsored().filter(is_absent).chain(lapsed).map(count).collect();
         absences.0.retain(|relay, epochs| {
-            let Some(since_lapse) = epochs.checked_sub(longest) else { return true };
+            if *epochs < longest {
+                return true;
+            }
             stakes.leave(Role::Relay, relay.account(), returns).ok();
-            since_lapse < longest.saturating_mul(ABSENCES_WITH_PAY)
-                && row(relay).is_some_and(|row| row.held_bytes > ByteCount::ZERO)
+            row(relay).is_some_and(|row| row.held_bytes > ByteCount::ZERO)
         });
     }
 }

@@ -271,9 +271,9 @@ fn a_sponsor_gets_back_the_stake_of_a_relay_that_has_vanished_with_pay_held() {
 }
 
 #[test]
-fn a_vanished_relay_that_bonds_again_within_a_year_gets_its_held_pay_and_stays() {
+fn a_vanished_relay_that_bonds_again_after_two_years_gets_its_held_pay_and_stays() {
     for has_sponsor in [false, true] {
-        let mut world = unscored_with_pay_held(50, false);
+        let mut world = unscored_with_pay_held(105, false);
         let mut entry = world.relay_entry(0);
         if has_sponsor {
             let voucher = Voucher::new(world.id(), user(0).id(), &gift(0), relay(0).id());
@@ -291,9 +291,11 @@ fn a_vanished_relay_that_bonds_again_within_a_year_gets_its_held_pay_and_stays()
     }
 }
 
+/// A running relay of c20f3a7e is one. Open: journal/bugs/bug-j53-vanished-relays-stake.md.
 #[test]
-fn a_vanished_relays_row_ends_after_a_year() {
-    let world = unscored_with_pay_held(54, false);
-    assert_eq!(world.ledger.supply().held, Amount::ZERO);
-    assert!(world.settled.last().unwrap().payouts.is_empty());
+#[should_panic(expected = "its held pay is not paid")]
+fn a_sponsored_relay_that_never_registers_again_is_paid_however_long_its_score_is_withheld() {
+    let row = unscored_with_pay_held(8, false).row(true).unwrap();
+    assert_eq!(row.paid_bytes + row.held_bytes, ByteCount(900));
+    assert_eq!(row.paid_bytes, ByteCount(900), "its held pay is not paid");
 }
