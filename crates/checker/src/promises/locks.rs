@@ -1,9 +1,11 @@
 //! A hash lock is as its sender signed it, is in escrow while it lasts, and ends once: opened by its preimage, or
-//! refunded after its expiry or on its recipient's signature.
+//! refunded after its expiry or, from version 3, on its recipient's signature.
 
 use std::collections::BTreeMap;
 
-use tollgate_protocol::{AccountId, Epoch, LockId, LockState, LockStatus, LockTerms, Params};
+use tollgate_protocol::{
+    AccountId, Epoch, LockId, LockState, LockStatus, LockTerms, Params, Version,
+};
 
 use super::Violations;
 use crate::Breach;
@@ -52,7 +54,7 @@ impl Locks {
 pub(super) fn check(history: &History, params: &Params, violations: &mut Violations) {
     let mut locked = BTreeMap::<Epoch, u128>::new();
     for (id, lock) in &history.locks.0 {
-        if let Some(fault) = lock.fault(params) {
+        if let Some(fault) = lock.fault(history, params) {
             violations.add(Breach::BrokenLock, format_args!("lock {id:.12} {fault}"));
         }
         for (before, after) in lock.reads.iter().zip(lock.reads.iter().skip(1)) {
@@ -77,7 +79,7 @@ pub(super) fn check(history: &History, params: &Params, violations: &mut Violati
 }
 
 impl LockHistory {
-    fn fault(&self, params: &Params) -> Option<&'static str> {
+    fn fault(&self, history: &History, params: &Params) -> Option<&'static str> {
         // Each state, and the height at which it was first read.
         let mut seen = Vec::<(LockState, u64)>::new();
         for read in &self.reads {
@@ -97,13 +99,15 @@ impl LockHistory {
             if !self.signed.contains(&(state.from, state.terms)) {
                 return Some("has terms that its sender never signed");
             }
+            let mut blocks = history.checkpoints.get(&read.height).into_iter().flatten();
+            let is_declined = self.refunders.contains(&state.terms.to)
+                && blocks.any(|block| block.version >= Version::THIRD);
             match state.status {
                 LockStatus::Unlocked(preimage) if preimage.hash() != state.terms.hash => {
                     return Some("was opened without its preimage");
                 }
                 LockStatus::Refunded
-                    if read.settled < Some(state.terms.expires)
-                        && !self.refunders.contains(&state.terms.to) =>
+                    if read.settled < Some(state.terms.expires) && !is_declined =>
                 {
                     return Some("was refunded before its expiry");
                 }
