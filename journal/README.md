@@ -540,7 +540,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [J20 to J24](bugs/bug-j20-to-j24-halts-and-clocks.md) | Five limits that the journal had recorded | Partly fixed |
 | [J33](bugs/bug-j33-paused-in-a-census.md) | A relay that is paused for a census is dealt no users until the next | Partly fixed |
 | [J36](bugs/bug-j36-pay-beyond-the-caps.md) | An overloaded or unmeasured relay loses the pay that its caps never cover | Open |
-| [J58](bugs/bug-j58-chain-halts-after-claim.md) | A halt of the token's chain gives a dishonest buyer both halves | Open |
+| [J58](bugs/bug-j58-chain-halts-after-claim.md) | A halt of the token's chain gives a dishonest buyer both halves | No fix possible |
 | [J59](bugs/bug-j59-orders-only-in-memory.md) | Other exchanges forget a buyer's order when they restart, or in a flood | Fixed |
 | [J60](bugs/bug-j60-declined-sale-and-history.md) | A declined sale waits for 30 hours, and the history lacks swaps and passed-on earnings | Fixed |
 | [J61](bugs/bug-j61-exchanges-extra-fees.md) | An exchange paid up to 4 MiB beyond its locks' fees | Not a bug |
@@ -621,7 +621,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [wallet 4](bugs/bug-wallet-4-pass-on-stop-ignored.md) | `pass-on --stop` does not stop a relay that cannot write beside its key | Fixed |
 | [wallet 6](bugs/bug-wallet-6-killed-reclaim-says-taken.md) | After a killed reclaim, a gift that came back is listed as taken | Fixed |
 | [wallet leads 2 and 4](bugs/bug-wallet-leads.md) | A restore is slow to show a balance, and the page understates what can be given | Fixed |
-| [wallet 7](bugs/bug-wallet-7-no-relay-costs-credit.md) | Finding that no relay is listed costs credit | Fixed |
+| [wallet 7](bugs/bug-wallet-7-no-relay-costs-credit.md) | Finding that no relay is listed costs credit | Fixed, and J54 partly |
 | [wallet 8](bugs/bug-wallet-8-interrupted-gift-pays-twice.md) | An interrupted gift, or a reload of Invite a friend, pays twice | Fixed |
 | [wallet 9](bugs/bug-wallet-9-notes-counted-twice.md) | After a new era, a stopped wallet counts its notes twice | Fixed |
 | [wallet 10](bugs/bug-wallet-10-pass-on-unlogged.md) | A transfer of `pass-on` is in no log | Fixed |
@@ -669,9 +669,9 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [J44 and manual 1.19](bugs/bug-j44-cheap-exhaustion.md) | A stranger, or a few fees, can use up a relay's quota or its places | Open |
 | [J45](bugs/bug-j45-two-beacons.md) | An era's last leader chooses between two beacons | Open |
 | [J50, J51 and J118](bugs/bug-j50-purses-link.md) | What validators can link through a purse | Open |
-| [J53](bugs/bug-j53-vanished-relays-stake.md) | A sponsor cannot call back a vanished relay's stake | Fixed |
+| [J53](bugs/bug-j53-vanished-relays-stake.md) | A sponsor cannot call back a vanished relay's stake | Partly fixed |
 | [J57](bugs/bug-j57-random-histories.md) | The wallet's random histories had run too few seeds | Fixed |
-| [J67](bugs/bug-j67-cuts-wear-a-window.md) | Repeated cuts wear out a funded channel's window | Open |
+| [J67](bugs/bug-j67-cuts-wear-a-window.md) | Repeated cuts wear out a funded channel's window | No fix possible for random cuts |
 | [J69](bugs/bug-j69-first-hops-lead-nowhere.md) | First hops that lead nowhere stall a user for a minute | Fixed |
 | [J72](bugs/bug-j72-lost-pass.md) | A moved relay is lost after 8 passes, and one blocked rendezvous cuts a relay off | Partly fixed |
 | [J82](bugs/bug-j82-censors-and-floods.md) | What a censor or a flooder can still do (also J83, J87, J90, J95) | Open |

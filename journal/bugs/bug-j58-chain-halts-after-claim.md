@@ -1,6 +1,6 @@
 # J58: a halt of the token's chain gives a dishonest buyer both halves
 
-**Open.**
+**No fix possible** unless the chain or the ledger reads the other.
 
 - **Found by.** An outside reading of this journal.
 - **How it showed.** The claim is in the public pool, and no block comes for the 3 hours or more until the deadline. The buyer unlocks the credit with its preimage, and is refunded too.

@@ -1,6 +1,6 @@
 # J67: Repeated cuts wear out a funded channel's window
 
-**Open.**
+**No fix possible** for random cuts. The argument does not cover periodic ones, such as the test's.
 
 - **Found by** the work on [N45](bug-n45-credit-window-discount.md).
 - **How it shows.** With no ledger, a channel whose sessions keep dying with a window in flight ends up with no credit.

@@ -1,6 +1,6 @@
 # late witness: one that is ahead returns just as restored validators first vote
 
-**Fixed.**
+**Fixed.** A validator that is cut off meanwhile must still be emptied.
 
 - **Found by** tightening the test of [replays 3](bug-replays-2-3-dead-branch-again.md). It has been seen only in the simulation.
 - **How it showed.** Every validator was restored, while one witness that held unconfirmed blocks was away. It returned after they had begun to vote, and before their first block was final. A validator then stopped with `does not follow the snapshot`. Nothing confirmed was lost.

@@ -1,6 +1,6 @@
 # seven 2: after two changes of the witnesses, the middle list's copies are refused
 
-**Fixed.**
+**Fixed.** But 16 strangers, or a run of blocks over 8 MiB, still need operators.
 
 - **Found by** an outside test.
 - **How it showed.** The list went from A to B and back. Validators that were restored from before that stopped one block short of B's appointment, though B was running.

@@ -1,6 +1,6 @@
 # swaps leads 1, 3 and 6: A late consent, a lost claim or an old claim is missed
 
-**Fixed.**
+**Fixed.** Lead 1 is fixed only from version 3.
 
 An outside test found all three by reading.
 

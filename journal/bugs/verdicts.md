@@ -275,7 +275,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | J33 | A short pause in a census costs a relay its users | Partly fixed: [entry](bug-j33-paused-in-a-census.md). Left: one epoch, or a block with no repeat to spare. Expected to fail: `an_honest_relay_that_is_paused_for_one_window_is_still_dealt_users` |
 | J34 | A relay's crash or lost disk loses unclaimed receipts | Partly fixed: [entry](bug-j34-j35-unclaimed-receipts.md). Left: a power cut or a lost disk. Expected to fail: `a_relay_that_loses_power_is_paid_for_its_last_second_though_its_user_never_returns` |
 | J35 | A relay cut off beyond the claim window loses receipts | No fix possible: [entry](bug-j34-j35-unclaimed-receipts.md) |
-| J36 | An overloaded or unmeasured relay's held pay is burned | Open ([entry](bug-j36-pay-beyond-the-caps.md)). Expected to fail: `a_relay_that_probers_missed_in_an_outage_is_paid_for_those_hours_though_it_soon_leaves` |
+| J36 | An overloaded or unmeasured relay's held pay is burned | Open ([entry](bug-j36-pay-beyond-the-caps.md)). Expected to fail: `a_relay_that_probers_missed_in_an_outage_is_paid_for_those_hours_though_it_soon_leaves`, `a_relay_that_is_missed_in_an_outage_beside_a_full_one_is_paid_for_it_by_its_next_score` |
 | J37 | A relay with a tiny quota is never paid in full | Partly fixed: [entry](bug-j37-tiny-quota.md). Expected to fail: `users_with_no_other_relay_get_the_full_speed_for_nine_tenths_of_a_quota` |
 | J38 | Honest relays score too low | Open ([entry](bug-j38-honest-scores-read-low.md)). Expected to fail: `an_honest_relay_on_a_lossy_path_scores_nine_tenths_of_its_link` |
 | J39 | Neighbours lower or delay a newcomer's score | Open ([entry](bug-j39-neighbours-delay-a-newcomer.md)). Expected to fail: `a_newcomer_is_scored_within_three_epochs_though_a_neighbour_has_spent_the_budget` |
@@ -291,11 +291,11 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | J49 | After 6 epochs, nobody knows whether a payment ran | Fixed: [entry](bug-known-3-restored-wallet-pays-twice.md) |
 | J50 | A validator and a relay link a purse's channels to an address | Open ([entry](bug-j50-purses-link.md)). Expected to fail: `nothing_in_the_log_joins_a_users_channels_at_two_relays` |
 | J51 | Timing links an account to its purses | Open ([entry](bug-j50-purses-link.md)). Expected to fail: `a_first_look_at_the_balance_does_not_ask_about_the_account_and_a_purse_together` |
-| J52 | Two hops exceed the allowance of fees | Partly fixed: [entry](bug-j52-extra-passes.md). Left: each purse's own pass takes two hops past the check's flat 8, and a liar who is the only route wastes a pass every 3 epochs. Expected to fail: `a_liar_who_denies_passes_for_hours_costs_the_wallet_nothing` |
-| J53 | A sponsor cannot call back a vanished relay's stake | Fixed: [entry](bug-j53-vanished-relays-stake.md) |
+| J52 | Two hops exceed the allowance of fees | Partly fixed: [entry](bug-j52-extra-passes.md). Left: a two-hop user needs a pass for each purse, and so buys more than twice as many passes as there are relays; and a liar who is the only route wastes a pass every 3 epochs. The first has no expected failure. Expected to fail, for the second: `a_liar_who_denies_passes_for_hours_costs_the_wallet_nothing` |
+| J53 | A sponsor cannot call back a vanished relay's stake | Partly fixed: [entry](bug-j53-vanished-relays-stake.md). Left: a running relay of c20f3a7e lapses after 4 weeks with no score or user, and its held pay waits until it bonds again. Expected to fail: `a_sponsored_relay_that_never_registers_again_is_paid_however_long_its_score_is_withheld` |
 | branches 3 | A sponsored relay that rests through a restart is unbonded | Fixed: [entry](bug-stakes-1-2-running-relay-lapses.md) |
 | stakes 1, 2 | A sponsored relay that is still running is unbonded | Fixed: [entry](bug-stakes-1-2-running-relay-lapses.md) |
-| J54 | Campaigns misread titles, miscount and buy passes again | Fixed from version 3: [entry](bug-wallet-7-no-relay-costs-credit.md). No fix possible for a title among labels |
+| J54 | Campaigns misread titles, miscount and buy passes again | Partly fixed: [entry](bug-wallet-7-no-relay-costs-credit.md). Left: a campaign that is resumed after 3 days, or 6 epochs under version 2, still buys passes again. No fix possible for a title among labels. Expected to fail: `invitations_that_are_resumed_after_four_days_pay_for_each_pass_once` |
 | J55 | A damaged link beside a whole one is ignored; `redeem` drops relays | Fixed: [entry](bug-field-link-within-a-message.md) |
 | J56 | A recovery never ends if eras last seconds | Fixed: [entry](bug-j56-overtaken-answers.md) |
 | J57 | The wallet's random histories have run too few seeds | Fixed: [entry](bug-j57-random-histories.md) |
@@ -303,20 +303,20 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | J59 | Exchanges forget the orders that they watch | Fixed: [entry](bug-j59-orders-only-in-memory.md) |
 | joins 2 | An invitation is saved in a file that others can read | Fixed: [entry](bug-joins-2-invitation-left-readable.md) |
 | stakes 3 | Under version 2, a client that was restored before the upgrade pays an id again | Partly fixed: [entry](bug-stakes-3-restored-before-the-upgrade.md). Left: a backup. Expected to fail: `a_backup_that_an_earlier_release_has_run_on_asks_before_it_pays_an_id` |
-| swaps lead 1 | An exchange with no credit left misses a consent | Fixed: [entry](bug-swaps-leads.md) |
+| swaps lead 1 | An exchange with no credit left misses a consent | Fixed from version 3: [entry](bug-swaps-leads.md) |
 | swaps lead 3 | A seller whose disk fails does not send a lost claim again | Fixed: [entry](bug-swaps-leads.md) |
 | swaps lead 6 | An exchange that starts after a long halt misses a claim | Fixed: [entry](bug-swaps-leads.md) |
 | purses leads | A closed channel's total comes back; a killed stop is shown as in force | Fixed: [entry](bug-purses-leads.md) |
 | keepers 2 | A payment through an earlier release's running client has no name | Fixed: [entry](bug-keepers-2-id-through-an-old-client.md) |
 | orders 1 | A flood of orders takes an exchange's disk without limit | Partly fixed: [entry](bug-orders-1-flood-fills-the-disk.md). Left: a long flood closes exchanges for days. Expected to fail: `an_exchange_trades_again_once_a_floods_orders_have_lapsed_unpaid` |
-| J60 | A declined sale waits 30 hours; the history lacks swaps | Fixed: [entry](bug-j60-declined-sale-and-history.md) |
+| J60 | A declined sale waits 30 hours; the history lacks swaps | Fixed from version 3, if the exchange still runs: [entry](bug-j60-declined-sale-and-history.md) |
 | J61 | An exchange paid beyond its locks' fees | Not a bug: those were the fees of its offers ([entry](bug-j61-exchanges-extra-fees.md)) |
 | J62 | A stray datagram reached an application | Same as record 1 |
 | J63 | Users of a crowded, crawling relay stall for over 30 s | Partly fixed: [entry](bug-s5-shrinking-link.md). Expected to fail: `directed_cancelled_downloads_behind_a_crawling_and_lossy_first_hop_stall_no_user` |
 | J64 | A short outage resets connections | Same as known 8 |
 | J65 | A two-hop stall of 47 s, whose fix is unconfirmed | Fixed: [entry](bug-n290-bulk-stops-with-the-other-first-hop.md) |
 | J66 | An idle session with a worn window is closed | Fixed: [entry](bug-n234-a-session-short-of-credit-is-closed.md) |
-| J67 | Repeated cuts wear out a funded channel's window | No fix possible: a cut cannot be told from a client that runs ([entry](bug-j67-cuts-wear-a-window.md)). Expected to fail: `a_channel_that_is_cut_every_five_round_trips_keeps_serving` |
+| J67 | Repeated cuts wear out a funded channel's window | No fix possible for random cuts: a cut cannot be told from a client that runs ([entry](bug-j67-cuts-wear-a-window.md)). The argument does not cover periodic cuts, such as the test's. Expected to fail: `a_channel_that_is_cut_every_five_round_trips_keeps_serving` |
 | J68 | Small requests starve downloads on a slow lane | Fixed: [entry](bug-n250-short-chunks-starve-downloads.md) |
 | J69 | First hops that lead nowhere stall a user for a minute | Fixed: [entry](bug-j69-first-hops-lead-nowhere.md) |
 | J70 | A two-hop user can run out of usable exits | No fix possible: [entry](bug-n26-locked-out-beside-prepaid-exits.md). Expected to fail: `with_two_hops_a_client_who_reaches_only_her_prepaid_exits_is_served_within_minutes` |
@@ -481,12 +481,12 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | heals 6 | After root's validator is killed, the folder's owner cannot start it | Fixed: [entry](bug-heals-6-roots-kill.md) |
 | branches 1 | With a kept witness down, the runbook declares a needless loss | Fixed: [entry](bug-branches-1-kept-witness-down.md) |
 | branches 4 | After root's kill, an owner outside the folder's group needs `chown` | Open ([entry](bug-heals-6-roots-kill.md)). Expected to fail: `what_root_writes_is_its_owners_again_after_a_kill_though_the_group_is_roots` |
-| late witness | A witness that is ahead returns just as restored validators first vote | Fixed: [entry](bug-late-witness-at-first-vote.md) |
+| late witness | A witness that is ahead returns just as restored validators first vote | Fixed: [entry](bug-late-witness-at-first-vote.md). A validator that is cut off meanwhile must still be emptied |
 | seven 1 | A reverted list of witnesses leaves blocks with no copy | Fixed: [entry](bug-seven-1-reverted-list.md) |
-| seven 2 | After two changes of the witnesses, the middle list's copies are refused | Fixed: [entry](bug-seven-2-middle-list.md) |
+| seven 2 | After two changes of the witnesses, the middle list's copies are refused | Fixed: [entry](bug-seven-2-middle-list.md). But 16 strangers, or a run of blocks over 8 MiB, still need operators |
 | seven 3 | A newcomer that restarts as it is seated waits for witnesses that never call it | Fixed: [entry](bug-seven-3-newcomer-awaits-witnesses.md) |
 | runbook 1 | A network file keeps the witnesses that a restart has dropped | Fixed: [entry](bug-runbook-1-saved-witnesses.md) |
-| runbook 5 | Deleting replaced witnesses' keys leaves earlier backups with no way to heal | Fixed: [entry](bug-runbook-5-deleted-witness-keys.md) |
+| runbook 5 | Deleting replaced witnesses' keys leaves earlier backups with no way to heal | Fixed: [entry](bug-runbook-5-deleted-witness-keys.md). But 16 strangers, or a run of blocks over 8 MiB, still need operators |
 | rebuild | One witness's dropped blocks end the replay of the log before a restart | Fixed: [entry](bug-rebuild-dead-branch.md) |
 | replays 2 | New witnesses let a dead branch in | Fixed: [entry](bug-replays-2-3-dead-branch-again.md) |
 | replays 3 | A dead branch overtakes late witnesses | Fixed: [entry](bug-replays-2-3-dead-branch-again.md) |

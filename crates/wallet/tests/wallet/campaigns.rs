@@ -426,13 +426,24 @@ async fn a_link_that_a_refresh_has_printed_is_not_handed_out_again() {
 
 #[tokio::test(start_paused = true)]
 async fn invitations_that_are_resumed_after_hours_pay_for_each_pass_once() {
+    resume_invitations_after(2 * AccountTx::LIFE_EPOCHS).await;
+}
+
+/// Open: journal/bugs/bug-wallet-7-no-relay-costs-credit.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a pass was bought twice")]
+async fn invitations_that_are_resumed_after_four_days_pay_for_each_pass_once() {
+    resume_invitations_after(4 * Params::for_epoch_ms(EPOCH_MS).channel_epochs).await;
+}
+
+async fn resume_invitations_after(epochs: u64) {
     let work = async |wallet| give(wallet, named(Kind::Invitation, 4)).await;
     for after in 0.. {
         let world = World::new(4).await;
         if !world.kill(after, work).await {
             break;
         }
-        world.chain.run_until(|checkpoint| checkpoint.epoch.0 > 2 * AccountTx::LIFE_EPOCHS);
+        world.chain.run_until(|checkpoint| checkpoint.epoch.0 > epochs);
         world.announce(4, 2).await;
         work(world.wallet().await).await.unwrap();
         assert_eq!(world.spent(), 4 * (AMOUNT.0 + FEE) + 2 * FEE, "a pass was bought twice");
