@@ -754,6 +754,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [trades 6](bugs/bug-trades-6-stuck-node.md) | A seller's stuck node gives no warning | Fixed |
 | [trades 7](bugs/bug-trades-7-refund-details-close.md) | The page's refund transaction closes itself | Fixed |
 | [trades 8](bugs/bug-trades-8-sale-of-credit-in-notes.md) | `wallet sell` cannot use credit that a running client has in notes | Fixed |
+| [absences 1 to 3](bugs/bug-absences-1-to-3.md) | Three mistakes in the fixes of trades 2, 3 and 5 | Fixed |
 | [trades leads 1 and 4](bugs/bug-trades-leads.md) | A standing order locks lot after lot, and a buyer's page hides what holds her up | Fixed |
 | [links leads](bugs/bug-links-leads.md) | Detours during a join, paths and sizes in settings, and passes after a restart | Partly fixed |
 | [relays lead 5](bugs/bug-relays-lead-5-drain-cut-short.md) | A pause cuts a download before `drain_seconds` are over | Fixed |

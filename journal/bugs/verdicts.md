@@ -104,6 +104,9 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | trades 7 | The page's refund transaction closes itself | Fixed: [entry](bug-trades-7-refund-details-close.md) |
 | trades 8 | `wallet sell` cannot use credit that a running client has in notes | Fixed: [entry](bug-trades-8-sale-of-credit-in-notes.md) |
 | trades leads 1, 4 | A standing order locks lot after lot, and a buyer's page hides what holds her up | Fixed: [entry](bug-trades-leads.md) |
+| absences 1 | A relay's page gives two people one gift | Fixed: [entry](bug-absences-1-to-3.md) |
+| absences 2 | A correction calls off only one of two equal sales | Fixed: [entry](bug-absences-1-to-3.md) |
+| absences 3 | An exchange that was never sent the order is blamed | Fixed: [entry](bug-absences-1-to-3.md) |
 | traffic 1 | Under the TUN, an upload silently loses its end | Fixed: [entry](bug-traffic-1-tun-upload-loses-its-end.md) |
 | traffic 2 | The TUN's switch loops the tunnel through itself | Fixed: [entry](bug-traffic-2-tun-switch-loops.md) |
 | traffic 3 | Under the TUN, a closed UDP socket is paid for | Fixed: [entry](bug-traffic-3-tun-pays-for-a-closed-socket.md) |

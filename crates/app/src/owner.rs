@@ -72,19 +72,22 @@ pub async fn take_over(home: &Home) -> Result<Ownership, FileError> {
     }
 }
 
-/// Makes a gift with a node's key, as a command in its folder would, and returns the request that paid for it too.
+/// Makes a gift with a node's key, as a command in its folder would. `on_paid` is told which request paid for it,
+/// before that is acknowledged.
 pub async fn give(
     key: &Path,
     data: &Path,
     uplink: Uplink,
     request: GiftRequest,
-) -> anyhow::Result<(RequestId, Gift)> {
+    mut on_paid: impl FnMut(RequestId) + Send,
+) -> anyhow::Result<Gift> {
     let home = Home::of(key, Some(data));
     let caller = Caller::new(home, files::read_key(key)?, None, LedgerAccess::Given(uplink))?;
     let mut gift = None;
     let keep = |report| {
         if let Report::Gave { request, link, .. } = report {
-            gift = Some((request, link.parse()?));
+            gift = Some(link.parse()?);
+            on_paid(request);
         }
         Ok(())
     };

@@ -286,6 +286,9 @@ impl Driver {
                     sent => sent?,
                 }
                 posted.push((message, Instant::now()));
+                let mut next = *swap;
+                next.handle_order_posted();
+                store.replace_swap(swap, next).await?;
             }
             Action::Appeal => {
                 let (mut offers, _) = ledger::offers(uplink).await?;

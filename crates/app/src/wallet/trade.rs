@@ -245,9 +245,8 @@ impl Run {
 
 /// A command with no id may be one that was cut short, run again or corrected.
 async fn sell_once(customer: &Customer, amount: Amount, sale: Sale) -> anyhow::Result<Report> {
-    if let Some(wrong) = customer.correct_address(amount, sale).await? {
-        error_line(describe_other_sale(&wrong));
-    }
+    let others = customer.correct_address(amount, sale).await?;
+    others.iter().map(describe_other_sale).for_each(error_line);
     let earlier = customer.swaps()?;
     let report = customer.sell_once(amount, sale).await?;
     if earlier.iter().any(|swap| swap.id == report.id) {

@@ -10,7 +10,7 @@ use tollgate_protocol::{AccountId, Amount, Role, Timestamp};
 
 use super::{Customer, ORDERED_AT, Sale};
 use crate::machine::Source;
-use crate::{Report, Side, SwapError, ledger};
+use crate::{Report, SwapError, ledger};
 
 record! {
     /// What a running relay does with its earnings.
@@ -96,24 +96,11 @@ impl Customer {
     /// Calls off the standing order's sales to an address that it no longer has. Returns all that were under way to one.
     pub(super) async fn correct_standing_sales(&self) -> Result<Vec<Report>, SwapError> {
         // These are read first, so that none is newer than the order.
-        let mut sales = self.unfinished()?.swaps;
+        let swaps = self.unfinished()?.swaps;
         let Some(StandingOrder { to: Destination::Sale(sale), .. }) = self.standing_order()? else {
             return Ok(Vec::new());
         };
-        sales.retain(|swap| {
-            swap.order.side() == Side::Sell
-                && !swap.stage.is_decided()
-                && swap.order.customers_address != sale.to
-        });
-        for swap in &mut sales {
-            while swap.notes.source == Source::Standing
-                && !swap.stage.is_decided()
-                && let Some(next) = swap.called_off()
-            {
-                self.store.replace_swap(swap, next).await?;
-            }
-        }
-        Ok(sales.iter().map(|swap| self.report(swap)).collect())
+        self.correct(swaps, Source::Standing, sale.to).await
     }
 
     /// Ends it, and fails if the relay may have one in a folder that this process does not know.

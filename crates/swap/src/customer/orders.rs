@@ -79,23 +79,40 @@ impl Customer {
         self.sell_on(self.settings()?.chain, (None, Source::Unnamed), credit, sale).await
     }
 
-    /// Calls off a sale of [`Self::sell_once`] or of a form that has this amount and another address, unless it is too late.
+    /// Returns the sales of this amount that were under way to other addresses. Those of [`Self::sell_once`] or of a form
+    /// are now called off, unless it was too late.
     pub async fn correct_address(
         &self,
         credit: Amount,
         sale: Sale,
-    ) -> Result<Option<Report>, SwapError> {
+    ) -> Result<Vec<Report>, SwapError> {
         check_address(sale.to, sale.token)?;
-        let disk = self.store.writer().await?;
-        let wrong = self.unfinished()?.swaps.into_iter().find(|swap| {
-            swap.notes.source == Source::Unnamed
+        let mut swaps = self.unfinished()?.swaps;
+        swaps.retain(|swap| swap.order.credit == credit);
+        self.correct(swaps, Source::Unnamed, sale.to).await
+    }
+
+    /// Returns those of these swaps that were selling to another address, after calling off all that it can of this source's.
+    pub(super) async fn correct(
+        &self,
+        mut swaps: Vec<Swap>,
+        source: Source,
+        to: ChainAddress,
+    ) -> Result<Vec<Report>, SwapError> {
+        swaps.retain(|swap| {
+            swap.order.side() == Side::Sell
                 && !swap.stage.is_decided()
-                && swap.order.credit == credit
-                && swap.order.customers_address != sale.to
+                && swap.order.customers_address != to
         });
-        let Some(swap) = wrong.and_then(Swap::called_off) else { return Ok(None) };
-        disk.save_swap(swap).await?;
-        Ok(Some(self.report(&swap)))
+        for swap in &mut swaps {
+            while swap.notes.source == source
+                && !swap.stage.is_decided()
+                && let Some(next) = swap.called_off()
+            {
+                self.store.replace_swap(swap, next).await?;
+            }
+        }
+        Ok(swaps.iter().map(|swap| self.report(swap)).collect())
     }
 
     /// Whether its last swap with this exchange came to nothing. With no node, it cannot tell whether she paid.

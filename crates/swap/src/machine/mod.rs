@@ -61,8 +61,10 @@ record! {
         Unseen,
         /// The vault had all of it.
         Made,
-        /// The credit was locked and the vault open, but unpaid, after the last moment to pay.
+        /// It had been asked for, and the vault was open but unpaid after the last moment to pay.
         Missed,
+        /// The seller has locked her credit, and posted her order.
+        Asked,
     }
 
     #[derive(Copy, Default)]
@@ -180,6 +182,13 @@ impl Swap {
         }
     }
 
+    /// The order is in its exchange's mailbox.
+    pub(crate) fn handle_order_posted(&mut self) {
+        if self.order.side() == Side::Sell && self.notes.payment == Payment::Unseen {
+            self.notes.payment = Payment::Asked;
+        }
+    }
+
     /// Decides what to send. If this changes the swap, save it first.
     #[must_use]
     pub fn step(&mut self, key: &SecretKey, params: &Params, view: &View) -> Vec<Action> {
@@ -281,7 +290,7 @@ impl Step<'_> {
         let is_late = self.order.side() == Side::Buy && latest.time > self.order.reveal_by();
         if latest.balance >= self.order.tokens && !is_late {
             self.notes.payment = Payment::Made;
-        } else if self.notes.payment == Payment::Unseen
+        } else if self.notes.payment == Payment::Asked
             && latest.time > self.order.pay_by()
             && !latest.is_closed(self.order)
             && self.view.locked().is_some()

@@ -89,7 +89,8 @@ async fn on_anvil_a_sale_is_never_both_called_off_and_copied_to_a_relays_own_fol
             .then(|| FolderLock::take(&path("relay.swaps/writing")).unwrap());
         relay.pass_on().await.unwrap();
         drop(lock);
-        let is_called_off = command.correct_address(LOT, rig.sale()).await.unwrap().is_some();
+        let is_called_off =
+            command.correct_address(LOT, rig.sale()).await.unwrap()[0].stage.is_decided();
         let is_copied = !relay.swaps().unwrap().is_empty();
         assert_eq!((is_copied, is_called_off), (can_write_beside_key, !can_write_beside_key));
     }
@@ -165,4 +166,16 @@ async fn on_anvil_an_exchange_that_never_pays_holds_one_lot_of_a_standing_order(
     let _exchange = rig.exchange("exchange").await;
     rig.act("rival", Action::Transfer { to: key("volunteer").id(), amount: LOT + LOT }).await;
     assert!(matches!(rig.customer("volunteer").pass_on().await, Err(SwapError::NoOffer(_))));
+}
+
+#[tokio::test]
+async fn on_anvil_a_correction_calls_off_every_equal_sale_to_the_first_address() {
+    let (rig, _exchange) = market().await;
+    let volunteer = rig.customer("volunteer");
+    for form in ["first", "second"] {
+        volunteer.sell_by_form(form, LOT, Sale { to: MISTYPED, ..rig.sale() }).await.unwrap();
+    }
+    volunteer.correct_address(LOT, rig.sale()).await.unwrap();
+    let stages = Vec::from_iter(volunteer.swaps().unwrap().iter().map(|sale| sale.stage));
+    assert_eq!(stages, [Stage::Returning; 2]);
 }

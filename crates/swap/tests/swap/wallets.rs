@@ -314,15 +314,16 @@ async fn on_anvil_a_lost_claim_is_sent_again_though_nothing_can_be_saved() {
 
 #[tokio::test]
 async fn on_anvil_a_seller_avoids_the_best_exchange_only_if_she_saw_that_it_did_not_pay() {
-    for (is_away, chosen) in [(true, "exchange"), (false, "rival")] {
+    // The hours at which she runs a round. It takes one to lock, and another to post her order.
+    for (rounds, chosen) in [(&[][..], "exchange"), (&[0, 4], "exchange"), (&[0, 1, 4], "rival")] {
         let rig = Rig::start();
         let mut exchange = rig.exchange("exchange").await;
         let vault = rig.sell_through(&rig.evm.url()).await.vault;
-        if is_away {
+        if rounds.is_empty() {
             rig.fill(&mut exchange, vault).await;
         }
-        for _ in 0..7 {
-            if !is_away {
+        for hour in 0..7 {
+            if rounds.contains(&hour) {
                 rig.advance("volunteer").await;
             }
             rig.skip(HOUR_MS);

@@ -13,7 +13,7 @@ use tokio::sync::watch;
 use tollgate_app::site::{Failure, gigabytes};
 use tollgate_app::wallet::{describe_other_sale, describe_stage, describe_standing_order};
 use tollgate_protocol::{AccountId, Amount};
-use tollgate_swap::{Customer, Destination, Quote, Report, Sale, Side, StandingOrder};
+use tollgate_swap::{Customer, Destination, Quote, Report, Sale, Stage, StandingOrder};
 use tollgate_web::page::{self, Frame, Markup, Tone, html, section, table, text};
 
 /// The running relay's, which is new after each restart.
@@ -225,22 +225,13 @@ async fn sell_now(
 ) -> anyhow::Result<String> {
     // The Back button brings the same form, in which she may mend the address.
     let id = format!("{form} {}", sale.to);
-    let mut called_off = None;
+    let mut others = Vec::new();
     if !customer.has_begun(&id)? {
-        called_off = customer.correct_address(amount, sale).await?;
-        let pays_another = |other: &Report| {
-            (other.side, other.credit) == (Side::Sell, amount)
-                && other.address != sale.to
-                && !other.stage.is_decided()
-        };
-        if let Some(other) = customer.swaps()?.into_iter().find(pays_another)
-            && called_off.is_none()
-        {
-            anyhow::bail!(
-                "{} To sell as much again, wait until it is done.",
-                describe_other_sale(&other)
-            );
-        }
+        others = customer.correct_address(amount, sale).await?;
+    }
+    let told = Vec::from_iter(others.iter().map(describe_other_sale)).join(" ");
+    if !others.is_empty() && others.iter().all(|other| other.stage != Stage::Returning) {
+        anyhow::bail!("{told} To sell as much again, wait until it is done.");
     }
     let begun = customer.sell_by_form(&id, amount, sale).await.map(|report| {
         match report.stage.is_decided() {
@@ -248,9 +239,11 @@ async fn sell_now(
             false => "The sale has begun. Keep the relay running.".into(),
         }
     });
-    let Some(called_off) = called_off.as_ref().map(describe_other_sale) else { return Ok(begun?) };
-    let begun = begun.with_context(|| format!("{called_off} No new one has begun"))?;
-    Ok(format!("{begun} {called_off}"))
+    if others.is_empty() {
+        return Ok(begun?);
+    }
+    let begun = begun.with_context(|| format!("{told} No new one has begun"))?;
+    Ok(format!("{begun} {told}"))
 }
 
 fn buyers(offers: Vec<Quote>) -> Markup {

@@ -7,12 +7,13 @@ use tollgate_relay::Config;
 use tollgate_uplink::{Uplink, find_validators};
 use tollgate_wallet::{GiftRequest, Introduction, Invitation, Origin, RequestId};
 
-/// Any gift comes from the relay's earnings. The same request gives the same gift. It also returns the request that paid.
+/// Any gift comes from the relay's earnings. The same request gives the same gift.
 pub async fn make(
     config: &Config,
     gift: Option<(RequestId, Amount)>,
     origin: Origin,
-) -> anyhow::Result<(Invitation, Option<RequestId>)> {
+    on_paid: impl FnMut(RequestId) + Send,
+) -> anyhow::Result<Invitation> {
     let contact = tollgate_relay::last_contact(config, &files::read_key(&config.key)?).context(
         "the relay has no address yet; run it until `tollgate relay status` says how it is reached",
     )?;
@@ -20,10 +21,11 @@ pub async fn make(
     let own = Introduction { contact, exit: config.exit.enabled };
     let uplink = Uplink::direct(network, &endpoints, config.uplink_source());
     let mirrors = uplink.mirrors(&Default::default()).await.unwrap_or_default();
-    let invitation = Invitation::to(uplink.network(), vec![own], Vec::from_iter(mirrors));
-    let Some((id, amount)) = gift else { return Ok((invitation, None)) };
-    let request = GiftRequest { id, amount, origin, invitation: Some(invitation.clone()) };
-    let (given, gift) =
-        tollgate_app::owner::give(&config.key, &config.data, uplink, request).await?;
-    Ok((Invitation { gift: Some(gift), ..invitation }, Some(given)))
+    let mut invitation = Invitation::to(uplink.network(), vec![own], Vec::from_iter(mirrors));
+    if let Some((id, amount)) = gift {
+        let request = GiftRequest { id, amount, origin, invitation: Some(invitation.clone()) };
+        let gift = tollgate_app::owner::give(&config.key, &config.data, uplink, request, on_paid);
+        invitation.gift = Some(gift.await?);
+    }
+    Ok(invitation)
 }

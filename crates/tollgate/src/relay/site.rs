@@ -36,7 +36,7 @@ struct Site {
     /// `key=…`
     query: String,
     saved: Arc<Notify>,
-    /// One invitation at a time. It has the request that each form has taken over, if any, for when that is reloaded.
+    /// One invitation at a time. It has the request whose gift each form was given, for when that is reloaded.
     turn: Mutex<BTreeMap<RequestId, RequestId>>,
     /// Those that the relay runs with.
     limits: Mutex<Limits>,
@@ -119,8 +119,7 @@ async fn invite_by_form(site: Shared, Form(Fields { amount, id, .. }): Form<Fiel
     let made = async {
         let amount = (!amount.trim().is_empty()).then(|| site::gigabytes(&amount)).transpose()?;
         let gift = amount.map(|amount| (RequestId::named(&id), amount));
-        // A new form has a new id, so it must take over an equal gift whose link was never shown.
-        let link = site.invite(gift, Origin::Command).await?.to_string();
+        let link = site.invite_once_per_form(gift).await?.to_string();
         let body = html! {
             (site::qr_code(&link, "The invitation as a QR code"))
             div.copyable {
@@ -138,7 +137,7 @@ async fn invite_by_json(
     site: Shared,
     body: Result<Json<site::Invite>, JsonRejection>,
 ) -> Result<Json<Value>, Failure> {
-    Ok(Json(json!({ "link": site.invite(body?.0.gift(), Origin::KeepsId).await? })))
+    Ok(Json(json!({ "link": site.invite(body?.0.gift()).await? })))
 }
 
 async fn limit_by_form(site: Shared, Form(fields): Form<Fields>) -> Response {
@@ -189,16 +188,21 @@ impl Site {
         Ok(Config::load(&self.config)?)
     }
 
-    async fn invite(
+    async fn invite(&self, gift: Option<(RequestId, Amount)>) -> anyhow::Result<Invitation> {
+        let _turn = self.turn.lock().await;
+        invite::make(&self.load()?, gift, Origin::KeepsId, drop).await
+    }
+
+    /// A gift is a form's own only once it is paid for. Until then, any equal form or command may take it over.
+    async fn invite_once_per_form(
         &self,
         gift: Option<(RequestId, Amount)>,
-        origin: Origin,
     ) -> anyhow::Result<Invitation> {
-        let mut taken_over = self.turn.lock().await;
-        let gift = gift.map(|(id, amount)| (*taken_over.get(&id).unwrap_or(&id), amount));
-        let (invitation, given) = invite::make(&self.load()?, gift, origin).await?;
-        taken_over.extend(gift.map(|(id, _)| id).zip(given).filter(|(id, given)| id != given));
-        Ok(invitation)
+        let Some((form, amount)) = gift else { return self.invite(None).await };
+        let mut given = self.turn.lock().await;
+        let request = given.get(&form).copied().unwrap_or_else(RequestId::random);
+        let on_paid = |request| _ = given.insert(form, request);
+        invite::make(&self.load()?, Some((request, amount)), Origin::Command, on_paid).await
     }
 
     async fn limit(&self, limits: Limits) -> anyhow::Result<()> {

@@ -1,14 +1,18 @@
 //! `docs/guides/trading.md`, followed by an exchange's operator, a user with no credit and a volunteer.
 
 use std::fs;
+use std::io::Write;
+use std::net::TcpStream;
 use std::path::Path;
 use std::process::Command;
+use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
 use tollgate_platform::testing::spare_address;
 use tollgate_protocol::{AccountId, ChainAddress};
 use tollgate_testkit::evm::Evm;
+use tollgate_wallet::Invitation;
 
 use crate::browser::Browser;
 use crate::devnet::{Devnet, Node, tollgate, wait};
@@ -351,4 +355,34 @@ fn a_relays_page_shows_a_gift_whose_link_nobody_saw_and_pays_for_no_other() {
         .env("HOME", net.path(""));
     assert!(!unseen.stdout(fs::File::create("/dev/full").unwrap()).status().unwrap().success());
     assert_eq!([gifts(), invite("first"), invite("first"), invite("second")], [1, 1, 1, 2]);
+}
+
+#[test]
+fn a_form_that_was_cut_short_does_not_show_the_gift_that_another_has_taken_over() {
+    let net = Devnet::start(&["--probers", "0", "--relays", "1"]);
+    let relay = net.all("relay").remove(0);
+    wallet(&friend(&net), &["send", &relay.id, "8GB"]);
+    let link = wait("the page", || fs::read_to_string(relay.data.join("page.link")).ok());
+    let (host, query) = link.trim().trim_start_matches("http://").split_once("/?").unwrap();
+    let mut browser = TcpStream::connect(host).unwrap();
+    write!(
+        browser,
+        "POST /invite?{query} HTTP/1.1\r\nHost: {host}\r\nContent-Length: 15\r\n\
+         Content-Type: application/x-www-form-urlencoded\r\n\r\namount=0.5&id=1"
+    )
+    .unwrap();
+    // She leaves once the transfer is signed. If the ledger is quicker, each form simply has its own gift.
+    let history = net.path(&relay.name).join("relay.history");
+    let deadline = Instant::now() + Duration::from_secs(90);
+    while !fs::read_to_string(&history).is_ok_and(|lines| lines.contains("500000000")) {
+        assert!(Instant::now() < deadline, "nothing was signed");
+        std::thread::sleep(Duration::from_millis(1));
+    }
+    drop(browser);
+    let [second, first] = [2, 1].map(|id| {
+        let page = post(&relay, "/invite", &format!("amount=0.5&id={id}"), "170");
+        let link = page.split(r#"id="invitation">"#).nth(1).expect(&page).split('<').next();
+        link.unwrap().parse::<Invitation>().unwrap().gift.unwrap().to_string()
+    });
+    assert_ne!(first, second);
 }
