@@ -21,3 +21,10 @@
 - **Left.** Two snapshots are kept. If both were written after a folder was copied, neither is whole, and the old results remain, less the last epoch. A start does not step back to the genesis or a handover either, so the same holds for a backup that spans a log's first snapshot. The manual now says to copy `data` from a file system snapshot, or with the validator stopped.
 - **Tests.** In `restores/torn.rs`: `an_epoch_that_settled_while_the_backups_were_made_is_not_lost`, `backups_whose_logs_end_before_their_newest_snapshot_heal`, `backups_that_lack_their_newest_snapshots_nullifiers_heal`, `backups_whose_snapshots_were_copied_last_heal` and `validators_that_are_killed_again_and_again_as_they_replay_torn_backups_lose_nothing` fail without the fix. Two more guard what worked before. Expected to fail: `no_epoch_is_lost_from_backups_that_took_two_snapshots_to_make`.
 - **A changed test.** `old_rows_are_pruned_and_are_fetched_again_while_any_peer_has_them` waited until the newest snapshot was past epoch 0, so that only a peer could supply its rows. With the fix, the validator made them again from the older snapshot, and answered 200 where 410 was expected. The test now waits until both are past it. Its assertions are the same.
+
+## Found afterwards
+
+An outside test of the fix showed two cases that it misses. Both were there before it, and there was no time to try either fix.
+
+- **trails 3.** If the network is restarted between the backup and the restore, the epoch is still lost. `Rebuild::open` replays the ended log from its newest snapshot. It should choose with `best_start` too.
+- **trails 4.** Backups whose logs end before the only snapshot stay `rolled_back`. The genesis should count as an older snapshot. Expected to fail: `backups_whose_logs_end_before_the_first_snapshot_heal`.

@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
-use tollgate_engine::simulation::Image;
+use tollgate_engine::simulation::{Image, Simulation};
 
-use super::{assert_nothing_is_lost, restore, with_witnesses};
+use super::{assert_nothing_is_lost, customers, four_validators, restore, with_witnesses};
 use crate::clients::Clients;
 use crate::cluster::{Cluster, Site};
+use crate::witnesses::{ids, witnessed, witnesses};
 use crate::{IN_CALM, soon};
 
 /// Stands for the engine's files among the names of the others.
@@ -137,5 +138,29 @@ fn a_validator_that_has_jumped_to_a_peers_snapshot_does_not_go_back_across_the_g
         away.machine.boot();
         assert_eq!(Some(away.status().height), newest_snapshot(away));
         assert_nothing_is_lost(cluster, clients, &cluster.hosts).await;
+    });
+}
+
+/// Open: journal/bugs/bug-runbook-2-4-torn-backups.md.
+#[test]
+#[should_panic(expected = "stuck at the first snapshot")]
+fn backups_whose_logs_end_before_the_first_snapshot_heal() {
+    Simulation::run(0, async |simulation| {
+        let all = witnesses([0, 1, 2, 3]);
+        let cluster = four_validators(&simulation, ids(&all));
+        let story = async {
+            let images = || Vec::from_iter(cluster.hosts.iter().map(|site| site.machine.image()));
+            let early = images();
+            next_snapshot(&cluster, &cluster.hosts).await;
+            let late = images();
+            let first = newest_snapshot(&cluster.hosts[0]).unwrap();
+            customers(&cluster).await;
+            let pairs = cluster.hosts.iter().zip(early.into_iter().zip(late));
+            let torn = pairs.map(|(site, (early, late))| mix(site, early, late, |_| true));
+            restore(&cluster, Vec::from_iter(torn));
+            simulation.wait(IN_CALM).await;
+            assert!(cluster.hosts[0].status().height > first, "stuck at the first snapshot");
+        };
+        witnessed(&cluster, &all, story).await;
     });
 }
