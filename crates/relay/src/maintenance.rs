@@ -191,7 +191,7 @@ pub(crate) async fn follow_ledger(
     }
 }
 
-fn drain_reason(config: &Config, used: ByteCount) -> Option<DrainReason> {
+pub(crate) fn drain_reason(config: &Config, used: ByteCount) -> Option<DrainReason> {
     if config.paused {
         return Some(DrainReason::Paused);
     }

@@ -328,13 +328,18 @@ impl Relay {
         // Claimed at once as well, in case whoever is stopping the relay does not wait.
         sessions.with(|sessions| sessions.claims.flush());
         let _ = timeout(self.drain, self.drained()).await;
-        if pipes.has_ended_upload() {
+        let is_delivering = || {
+            let used = earnings.accounts.lock().carried_this_month();
+            maintenance::drain_reason(&self.config.borrow(), used) != Some(DrainReason::QuotaUsed)
+                && pipes.keep_only_ended_uploads()
+        };
+        if is_delivering() {
             let longest = timers::last_uploads(self.drain);
             tracing::info!(
                 "waiting up to {} s for sites to take finished uploads",
                 longest.as_secs()
             );
-            wait_until(longest, || !pipes.has_ended_upload()).await;
+            wait_until(longest, || !is_delivering()).await;
         }
         status::change(&self.status, |status| status.is_shut = true);
         wait_until(timers::LAST_RECEIPTS, || admission.clients() == 0).await;

@@ -1103,6 +1103,22 @@ async fn a_stopping_relay_delivers_an_upload_whose_site_pauses_for_ten_minutes()
     stop_a_relay_while_a_site_pauses(Duration::from_secs(600)).await;
 }
 
+#[simulated]
+async fn a_relay_that_waits_for_an_upload_ends_other_streams_after_its_drain() {
+    let mut world = World::new(&[true]).await;
+    let client = world.client(world.config(), 1).await;
+    let _site = unread_upload(&client, &content(700_000)).await;
+    let listener = listen();
+    let (_, mut bystander) = socks(&client, listener.local_addr().unwrap().port(), b"").await;
+    let _other_site = listener.accept().await.unwrap();
+    let exit = world.relays.remove(0);
+    let ended = timeout(Duration::from_secs(15), bystander.read_u8());
+    let (stopped, ended) = tokio::join!(exit.relay.stop(), ended);
+    stopped.unwrap();
+    let error = ended.expect("it has outlasted the drain").unwrap_err();
+    assert_eq!(error.kind(), std::io::ErrorKind::ConnectionReset);
+}
+
 async fn stop_a_relay_while_a_site_pauses(pause: Duration) {
     let mut world = World::new(&[true]).await;
     let client = world.client(world.config(), 1).await;

@@ -22,7 +22,7 @@ use super::consent::Consent;
 use super::dial_limits::Attempt;
 use super::meter::{Meter, SHORT_CHUNK};
 use super::server::Peer;
-use super::uploads::{OpenUpload, Uploads};
+use super::uploads::{Entry, Uploads};
 use crate::budget::Budget;
 use crate::status::Status;
 use crate::timers;
@@ -76,9 +76,9 @@ impl Pipes {
         self.streams.present() + self.punched_streams.present()
     }
 
-    /// Whether a site has yet to take an upload that its client has ended.
-    pub fn has_ended_upload(&self) -> bool {
-        self.uploads.has_ended_one()
+    /// Whether a site has yet to take an upload that its client has ended. If so, it ends every other stream.
+    pub fn keep_only_ended_uploads(&self) -> bool {
+        self.uploads.keep_only_ended()
     }
 
     pub(super) async fn serve(&self, peer: &Peer, target: Target, stream: RawStream) {
@@ -113,7 +113,7 @@ impl Pipes {
         let mut pipe = Pipe {
             meter: &peer.meter,
             carried: &self.carried,
-            open_upload: (!is_udp && !is_lane).then(|| self.uploads.add(&stream)),
+            entry: self.uploads.add((!is_udp && !is_lane).then(|| stream.clone()), evicted.clone()),
             stream,
             onward,
             permit: Some(permit),
@@ -210,8 +210,7 @@ struct Pipe<'a> {
     meter: &'a Meter,
     carried: &'a AtomicU64,
     stream: RawStream,
-    /// While a TCP connection to a site is writing.
-    open_upload: Option<OpenUpload<'a>>,
+    entry: Entry<'a>,
     /// Only a UDP flow needs it.
     consent: Option<Consent>,
     /// The last chunk of each direction was short, so the next probably is.
@@ -241,10 +240,11 @@ impl Drop for Pipe<'_> {
             && let Ok(runtime) = tokio::runtime::Handle::try_current()
         {
             let mut onward = std::mem::replace(&mut self.onward, Box::new(tokio::io::empty()));
+            let lingering = self.entry.linger();
             runtime.spawn(async move {
                 let delivered = timeout(timers::LAST_BYTES, onward.shutdown());
                 permit.evicted.run_until_cancelled(delivered).await;
-                drop(permit);
+                drop((permit, lingering));
             });
         }
     }
@@ -270,7 +270,7 @@ impl Pipe<'_> {
                 (Poll::Pending, _) => {}
                 (Poll::Ready(0), Direction::Up) => {
                     self.writing = false;
-                    self.open_upload = None;
+                    self.entry.handle_upload_over();
                 }
                 (Poll::Ready(0), Direction::Down(_)) => self.reading = false,
                 (Poll::Ready(bytes), _) => {
