@@ -146,6 +146,13 @@ fn blocks_that_one_restore_has_dropped_do_not_come_back_with_later_ones_that_new
     restore_twice(&[0, 1, 4, 5], 300);
 }
 
+/// Open: journal/bugs/bug-runbook-5-deleted-witness-keys.md.
+#[test]
+#[should_panic(expected = "for them to vote")]
+fn blocks_that_one_restore_has_dropped_do_not_come_back_once_every_witness_is_replaced() {
+    restore_twice(&[4, 5, 6, 7], 0);
+}
+
 #[test]
 fn a_witness_that_is_ahead_may_return_just_as_restored_validators_first_vote() {
     crate::restores::with_witnesses(async |cluster, clients, all| {

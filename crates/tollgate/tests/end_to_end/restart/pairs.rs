@@ -292,6 +292,10 @@ fn backups_from_before_a_restart_lose_none_of_the_notes_that_witnesses_have() {
 
 #[test]
 fn witnesses_that_a_restart_has_dropped_still_give_back_the_old_log() {
+    get_the_old_log_from_dropped_witnesses(|_| {});
+}
+
+fn get_the_old_log_from_dropped_witnesses(before_the_restore: impl FnOnce(&mut Operators)) {
     let mut operators = Operators::new("4");
     operators.pay();
     operators.back_up();
@@ -300,6 +304,7 @@ fn witnesses_that_a_restart_has_dropped_still_give_back_the_old_log() {
     wait("later epochs", || (validator.settled() > Some(epoch)).then_some(()));
     operators.witnesses = Witnesses::default();
     operators.carry_out(Restart);
+    before_the_restore(&mut operators);
     operators.reboot("validator", restore);
     let file = validator.data.join(format!("epochs/{epoch}"));
     wait("that epoch's file", || file.exists().then_some(()));
@@ -322,4 +327,17 @@ fn witnesses_that_a_restart_has_dropped_are_neither_saved_nor_awaited_from_an_ol
     let saved = file(&validator, "saved.toml");
     succeed(&["verify", "--network", path.to_str().unwrap(), "--save", &saved]);
     assert!(tollgate_config::load::<Contents>(saved.as_ref()).unwrap().witnesses.is_empty());
+}
+
+/// Open: journal/bugs/bug-runbook-5-deleted-witness-keys.md.
+#[test]
+#[should_panic(expected = "gave up waiting for that epoch's file")]
+fn witnesses_that_no_list_names_give_back_the_log_before_a_restart() {
+    get_the_old_log_from_dropped_witnesses(|operators| {
+        operators.reboot("witness", |witness| {
+            let key = file(witness, "witness.key");
+            fs::remove_file(&key).unwrap();
+            tollgate_platform::files::read_or_create_key(key.as_ref()).unwrap();
+        });
+    });
 }
