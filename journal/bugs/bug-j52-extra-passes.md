@@ -27,5 +27,6 @@ So the passes are the price of purses. One takes notes for a day and for at leas
 Longer terms would meet it, by linking more of her channels under one pseudonym. So would no pass on a network of four relays, but one purse's end would then mark the next one's start. We built neither, and this part has no expected failure. We tried one: a simulated two-hop client with 2 relays, which started and fetched 600 MB on each of 3 days, bought no more than 4 passes.
 In the run with 12, a surplus was twice refunded about 110 s after a pass. That may empty a new purse early, which we did not confirm.
 
-The trace showed one real waste, in another user. A client with no path bought a pass at every start, though it knew every relay, since the time of its last purchase was only in memory. The backoff now counts from the newest pass in force:
-`restarts_buy_no_passes_for_a_user_who_knows_every_relay_and_reaches_no_exit` (5 passes before, 2 now). The cost is that a restart no longer cuts short that wait of 36 epochs. A user on a detour does not have it.
+The trace showed one real waste, in another user. A client with no path bought a pass at every start, though it knew every relay, since the time of its last purchase was only in memory. We made the backoff count from the newest pass in force, and 5 passes became 2.
+
+We thought that only a restart was affected. But the simulation's seed 20145 then locked out a two-hop user whose exit had moved, with no restart: 3 draws of 7 stalled, against none before. By reading, a purse's own first pass had started the wait of 36 epochs. A lockout is worse than a fee, so the rule now holds only for a user on a detour, and no draw fails: `a_user_whose_exit_moves_after_a_long_lull_is_not_held_back_by_the_backoff_on_passes`. We did not trace why her older passes failed to show the exit. Expected to fail: `restarts_buy_no_passes_for_a_user_who_knows_every_relay_and_reaches_no_exit`.

@@ -67,7 +67,6 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | wallet 16 | `send-list` silently skips a row of `#N/A` | Fixed: [entry](bug-wallet-16-spreadsheet-error-skipped.md) |
 | wallet 17 | Prepaid credit comes back late, and some never | Fixed: [entry](bug-wallet-17-prepaid-stays-out.md) |
 | wallet 18 | The stated bounds on fees and prepayment fail | Fixed: [entry](bug-wallet-18-stated-bounds.md) |
-| wallet 19 | Two devices with one phrase stall each other | Partly fixed: [entry](bug-wallet-19-two-devices-stall.md). Expected to fail: `copies_that_take_turns_spend_a_deposit_which_lost_debt_has_taken_up` |
 | wallet leads 2, 4 | A restore is slow to show a balance; the page understates what can be given | Fixed: [entry](bug-wallet-leads.md) |
 | wallet 19 | Two devices with one phrase stall each other | Fixed: [entry](bug-wallet-19-two-devices-stall.md) |
 | swaps 1 | A second payment stays in the vault | Fixed: [entry](bug-swaps-1-second-payment-stays.md) |
@@ -294,7 +293,8 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | J49 | After 6 epochs, nobody knows whether a payment ran | Fixed: [entry](bug-known-3-restored-wallet-pays-twice.md) |
 | J50 | A validator and a relay link a purse's channels to an address | Open ([entry](bug-j50-purses-link.md)). Expected to fail: `nothing_in_the_log_joins_a_users_channels_at_two_relays` |
 | J51 | Timing links an account to its purses | Open ([entry](bug-j50-purses-link.md)). Expected to fail: `a_first_look_at_the_balance_does_not_ask_about_the_account_and_a_purse_together` |
-| J52 | Two hops exceed the allowance of fees | Partly fixed: [entry](bug-j52-extra-passes.md). Left: a two-hop user needs a pass for each purse, and so buys more than twice as many passes as there are relays; and a liar who is the only route wastes a pass every 3 epochs. The first has no expected failure. Expected to fail, for the second: `a_liar_who_denies_passes_for_hours_costs_the_wallet_nothing` |
+| J52 | Two hops exceed the allowance of fees | Partly fixed: [entry](bug-j52-extra-passes.md). Left: a two-hop user needs a pass for each purse, and so buys more than twice as many passes as there are relays; and a liar who is the only route wastes a pass every 3 epochs. The first has no expected failure. Expected to fail, for the second: `a_liar_who_denies_passes_for_hours_costs_the_wallet_nothing`, `restarts_buy_no_passes_for_a_user_who_knows_every_relay_and_reaches_no_exit` |
+| seed 20145 | The backoff on passes locks out a user whose exit has moved | Fixed: [entry](bug-j52-extra-passes.md) |
 | J53 | A sponsor cannot call back a vanished relay's stake | Partly fixed: [entry](bug-j53-vanished-relays-stake.md). Left: a running relay of c20f3a7e lapses after 4 weeks with no score or user, and its held pay waits until it bonds again. Expected to fail: `a_sponsored_relay_that_never_registers_again_is_paid_however_long_its_score_is_withheld` |
 | branches 3 | A sponsored relay that rests through a restart is unbonded | Fixed: [entry](bug-stakes-1-2-running-relay-lapses.md) |
 | stakes 1, 2 | A sponsored relay that is still running is unbonded | Fixed: [entry](bug-stakes-1-2-running-relay-lapses.md) |

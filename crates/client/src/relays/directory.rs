@@ -103,7 +103,8 @@ impl Directory {
             return Ok(());
         }
         let in_force = newest.filter(|pass| pass.is_in_force(self.params(), self.now()));
-        if let Some(pass) = &in_force {
+        // Anyone else may buy one pass at once, since only a new pass may show an exit that has moved.
+        if is_blocked && let Some(pass) = &in_force {
             policy.handle_held(self.age(pass.bought()), Instant::now());
         }
         if policy.may_buy(need, in_force.is_some(), Instant::now()) {

@@ -420,7 +420,9 @@ async fn a_restart_does_not_make_a_blocked_user_buy_passes_faster() {
     assert!(third >= 8, "a new block began with the last one's backoff: {third} passes");
 }
 
+/// Open: see `journal/bugs/bug-j52-extra-passes.md`.
 #[simulated]
+#[should_panic(expected = "each start bought a pass")]
 async fn restarts_buy_no_passes_for_a_user_who_knows_every_relay_and_reaches_no_exit() {
     let params = tollgate_protocol::Params::for_epoch_ms(600_000);
     let world = World::under(params, &[false, true]).await;
