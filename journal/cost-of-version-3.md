@@ -39,3 +39,14 @@ The flood follows the host's load, not the commit: both quiet runs of version 3 
 The relay's median is 4% higher, and the clients' 10%. The ranges overlap, but the clients have now been higher twice.
 
 At f3f727ed, with the relay's write for each receipt, four more runs gave a relay 13.2 to 15.0 s/GB against 11.6 to 14.0, and its clients 47.0 to 51.0 against 46.3 to 53.3. Both medians are 4% higher, and within the old ranges.
+
+At 70966e66, which adds the wait for absent probers to settlement and three locks to each of an exit's streams, three runs in turns gave:
+
+| | c20f3a7e | Version 3 |
+| --- | --- | --- |
+| Flood: receipts a second, thousands | 232, 191, 224 | 250, 223, 206 |
+| A relay's CPU, s/GB | 13.4, 14.6, 13.6 | 15.7, 15.4, 15.4 |
+| Its clients' CPU, s/GB | 46.6, 47.3, 53.9 | 62.8, 55.6, 56.9 |
+| The shadowsocks server in the same run, s/GB | 4.0, 4.5, 4.7 | 5.7, 4.5, 4.2 |
+
+The flood's median is unchanged. The relay's is 13% higher and the clients' 20%, and this time the ranges do not overlap. We did not profile it.
