@@ -771,13 +771,13 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [runbook 5](bugs/bug-runbook-5-deleted-witness-keys.md) | Deleting replaced witnesses' keys leaves earlier backups with no way to heal | Fixed |
 | [rebuild](bugs/bug-rebuild-dead-branch.md) | One witness's dropped blocks end the replay of the log before a restart | Fixed |
 | [stakes 3](bugs/bug-stakes-3-restored-before-the-upgrade.md) | A client that was restored before the upgrade pays an id again | Partly fixed |
-| [branches 1](bugs/bug-branches-1-kept-witness-down.md) | A restore waits for one witness of four | Partly fixed |
 | [swaps leads 1, 3 and 6](bugs/bug-swaps-leads.md) | A late consent, a lost claim or an old claim is missed | Fixed |
 | [runbook leads](bugs/bug-runbook-leads.md) | Few open files, and a relay that is started after it has unstaked | Open |
 | [runbook 2 to 4](bugs/bug-runbook-2-4-torn-backups.md) | A backup that is not of one instant loses an epoch, or never heals | Partly fixed |
 | [checks 1](bugs/bug-checks-1-restored-probers-balance.md) | A prober's restored wallet does not know its balance | Fixed |
+| [checks 2](bugs/bug-checks-2-slow-uploads.md) | Two uploads outlast their application's timeout | Open |
+| [trails lead](bugs/bug-trails-lead-restore-just-after-a-restart.md) | A restore just after a restart does not heal | Open |
 | [branches 1](bugs/bug-branches-1-kept-witness-down.md) | A restore waits for one witness of four | Fixed |
-| [swaps leads 1 and 6](bugs/bug-swaps-leads.md) | An exchange misses a late consent, or an old claim | Partly fixed |
 
 ## Old words
 

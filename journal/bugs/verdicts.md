@@ -528,4 +528,6 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | runbook leads | Callers stop a validator with a hard limit under about 1,000 files | Open: [entry](bug-runbook-leads.md). Expected to fail: `a_validator_that_may_open_only_400_files_keeps_some_for_its_disk` |
 | runbook leads | Starting a relay that has unstaked bonds it again | Not a bug: [entry](bug-runbook-leads.md) |
 | checks 1 | A prober's restored wallet does not know its balance | Fixed: [entry](bug-checks-1-restored-probers-balance.md) |
+| checks 2 | Two uploads outlast their application's timeout | Open, not traced ([entry](bug-checks-2-slow-uploads.md)) |
+| trails lead | A restore just after a restart does not heal | Open, not traced ([entry](bug-trails-lead-restore-just-after-a-restart.md)) |
 | upgrade lead 6 | A stopped prober's balance is not known | Same as checks 1 |
