@@ -776,6 +776,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [runbook 2 to 4](bugs/bug-runbook-2-4-torn-backups.md) | A backup that is not of one instant loses an epoch, or never heals | Partly fixed |
 | [checks 1](bugs/bug-checks-1-restored-probers-balance.md) | A prober's restored wallet does not know its balance | Fixed |
 | [checks 2](bugs/bug-checks-2-slow-uploads.md) | Two uploads outlast their application's timeout | Open |
+| [turns 2 and 4, checks 3](bugs/bug-last-finds.md) | Passes after a restart, resets beside a second device, and untraced violations | Open |
 | [trails lead](bugs/bug-trails-lead-restore-just-after-a-restart.md) | A restore just after a restart does not heal | Open |
 | [branches 1](bugs/bug-branches-1-kept-witness-down.md) | A restore waits for one witness of four | Fixed |
 
