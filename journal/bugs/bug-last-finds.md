@@ -13,3 +13,7 @@
 | 5613 | `INVITE` (a newcomer lacks 73 MB), `SHOWN`, `FEES`, `MONEY` |
 | 5614 | `P5` (an upload timed out), `STALE` |
 | 5615 | `P5` (a user was cut off in a halt), `SHOWN`, `TRUST`, `MONEY` |
+
+In both `MONEY` cases, exactly 64 or 256 MiB had left the account of a wallet that had just been restored, and the restore's own total still counted it. Our guess is a withdrawal that was under way as the restore ended. b125dfd5 changed how a restore ends, so look there first. We did not check whether the wallet's next run finds those notes.
+
+`an_export_that_would_have_to_guess_what_a_reclaim_paid_needs_a_declared_loss` failed once in four runs under load, because its export found a final block's batch missing. That is not traced either.
