@@ -653,7 +653,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [apps 10](bugs/bug-apps-10-named-sale-made-twice.md) | `sell --id` sells again from a second copy of the key | Fixed |
 | [device 10](bugs/bug-device-10-restart-forgets-ports.md) | A restarted exit forgets which UDP ports are in quarantine | Partly fixed |
 | [device 12](bugs/bug-device-12-killed-holder.md) | The held filter goes unnoticed when its process is killed | Fixed |
-| [ports 8](bugs/bug-ports-8-answer-blocks-an-upload.md) | A replaced TUN's upload is cut if its site answers at length while it reads | Fixed |
+| [ports 8](bugs/bug-ports-8-answer-blocks-an-upload.md) | A replaced TUN's upload is cut if its site answers at length while it reads | Partly fixed |
 | [draws 4](bugs/bug-draws-4-lagging-stripe.md) | A first hop is paid for 2 MB that a lagging stripe keeps from being read | Fixed |
 | [field 3](bugs/bug-field-3-tun-holds-a-detour.md) | The TUN cuts off a local detour | Open |
 | [field 13](bugs/bug-field-13-quotation-mark.md) | The HTTP proxy refuses a query with a quotation mark | Fixed |

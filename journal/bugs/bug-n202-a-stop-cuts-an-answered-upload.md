@@ -33,7 +33,7 @@
 - **Tests.** `a_stop_delivers_an_upload_whose_site_pauses_for_two_minutes`, and `a_site_that_answers_probes_may_pause_for_longer_than_a_silent_one` on a real socket.
 - **Cost.** A stop takes as long as its uploads, so the systemd unit has no timeout. A site that never reads holds its stream 4 times as long.
 - **A relay's stop.** After `drain_seconds`, an exit now waits while a site has yet to take an upload whose end the exit has received: 30 times the drain, and at most 5 minutes. `a_stopping_relay_delivers_an_upload_that_outlasts_its_drain` passes, also on real sockets. The cost is that any user can make a stop or a restart take that long, and the exit takes no new stream meanwhile.
-  An outside test broke the first form twice. All other streams ran on during the wait, even past the quota: they now end with the drain (`a_relay_that_waits_for_an_upload_ends_other_streams_after_its_drain`), and a used quota ends the wait. And a socket that was still sending after its client had cancelled the stream was not waited for, and now is.
+  An outside test broke the first form twice. All other streams ran on during the wait, even past the quota: they now end with the drain (`a_relay_that_waits_for_an_upload_ends_other_streams_after_its_drain`), and a used quota ends the wait. And a socket that was still sending after its client had cancelled the stream was not waited for, and now is. That has no test: a simulated socket shuts down at once, so it never lingers.
   Waiting for every upload was rejected, since an endless one would hold each stop. Leaving the rest to the kernel was tried on plain sockets: a closed one delivered 860 kB after a pause of 200 s and was reset after one of 400 s, but it takes little more than the exit already gives it.
 - **What is left.** A site that reads nothing for 5 minutes still loses its upload. So does one that outlasts a relay's wait, one whose end is still at the client when the drain is over, and one that outlasts the drain when a quota or a schedule rests the relay. Expected to fail: `a_stop_delivers_an_upload_whose_site_pauses_for_ten_minutes`, `a_stopping_relay_delivers_an_upload_whose_site_pauses_for_ten_minutes`.
   Without the first limit a hung site holds a stop for ever, and without the second any user holds a volunteer's. In both the site sees a reset. A site that reads at all is [waited for](bug-stops-2-slow-upload-looks-stuck.md).

@@ -1,6 +1,6 @@
 # ports 8: A replaced TUN's upload is cut if its site answers at length while it reads
 
-**Fixed.**
+**Partly fixed.** An answer over 64 times its upload still blocks its site. Expected to fail: `a_detached_socket_takes_an_answer_a_hundred_times_its_upload`.
 
 - **Found by** an outside test.
 - **How it showed.** A site answered each piece of an acknowledged upload, and the app replaced its TUN. The site was reset after 2 minutes, with 82 of 700 kB read.

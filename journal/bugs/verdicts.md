@@ -452,7 +452,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | ports 5 | Quick restarts leave an exit with no UDP | Fixed: [entry](bug-device-10-restart-forgets-ports.md) |
 | ports 6 | A firewall that was saved under the TUN cannot be loaded under it | Open ([entry](bug-apps-7-reload-forgets-guests.md)). Expected to fail: `a_firewall_that_was_saved_under_the_tun_can_be_loaded_under_it` |
 | ports 7 | Other traffic makes a stop wait for a stuck upload | Fixed: [entry](bug-stops-2-slow-upload-looks-stuck.md) |
-| ports 8 | A replaced TUN's upload is cut if its site answers at length while it reads | Fixed: [entry](bug-ports-8-answer-blocks-an-upload.md). That covers an upload of 32 KiB or more, whose answer is up to 64 times as long, and 128 MiB |
+| ports 8 | A replaced TUN's upload is cut if its site answers at length while it reads | Partly fixed: [entry](bug-ports-8-answer-blocks-an-upload.md). That covers an upload of 32 KiB or more, whose answer is up to 64 times as long, and 128 MiB. Expected to fail: `a_detached_socket_takes_an_answer_a_hundred_times_its_upload` |
 | joins 1 | With `ndots` above 1, bypassed names are asked through an exit | Fixed: [entry](bug-device-7-unlisted-domains.md) |
 | joins 3 | With `ndots` above 1, a search domain's empty answers end every search | Fixed: [entry](bug-device-7-unlisted-domains.md) |
 | device 11 | With `ndots` above 1, a wildcard search domain or a silent exit ends a search at the wrong name | Open ([entry](bug-device-7-unlisted-domains.md)). Expected to fail: `a_search_that_no_exit_denies_still_comes_to_the_sites_own_name`, `a_search_that_no_exit_answers_still_comes_to_the_sites_own_name` |

@@ -511,6 +511,22 @@ mod tests {
         assert_eq!(fill(&mut detached_after(&[0; 50_000])), BUFFER_BYTES + 3_200_000);
     }
 
+    /// Open: see `journal/bugs/bug-ports-8-answer-blocks-an-upload.md`.
+    #[test]
+    #[should_panic(expected = "the answer has blocked its site")]
+    fn a_detached_socket_takes_an_answer_a_hundred_times_its_upload() {
+        let upload = [0; 50_000];
+        let mut socket = detached_after(&upload);
+        let mut taken = 0;
+        while taken < 100 * upload.len() {
+            let Poll::Ready(size) = socket.write(&[0; 1000]) else {
+                assert!(taken > 64 * upload.len(), "it took only {taken} bytes");
+                panic!("the answer has blocked its site");
+            };
+            taken += size.unwrap();
+        }
+    }
+
     #[test]
     fn a_detached_socket_neither_times_out_nor_ends_a_cut_download_cleanly() {
         let mut socket = detached_after(&[0; 50_000]);
