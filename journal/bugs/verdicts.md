@@ -534,3 +534,4 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | turns 4 | Beside a second device, all connections are reset | Open ([entry](bug-last-finds.md)) |
 | trails lead | A restore just after a restart does not heal | Open, not traced ([entry](bug-trails-lead-restore-just-after-a-restart.md)) |
 | upgrade lead 6 | A stopped prober's balance is not known | Same as checks 1 |
+| busy 1 | A test asks its resolver before that has started | Fixed: [entry](bug-busy-1-forwarder-starts-late.md) |

@@ -331,6 +331,7 @@ replaced_bypass() {
 
 own_forwarder() {
   ask forward 192.168.3.2 192.168.3.1 &
+  eventually listens user udp 192.168.3.2:53
   echo 'nameserver 192.168.3.2' >resolv.conf
   start --invite "$invitation"
   is_direct domestic.example
@@ -488,6 +489,7 @@ kept_resolver_socket() {
 
 local_detour() {
   ask other_tool $foreign >tool.log 2>&1 &
+  eventually listens user tcp 127.0.0.1:9050
   start --invite "$invitation" --detour socks5://127.0.0.1:9050
   router nft "table ip censor { chain through { type filter hook forward priority -1; ip daddr $world drop; }; }"
   stop KILL

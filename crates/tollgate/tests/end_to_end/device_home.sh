@@ -24,6 +24,8 @@ mount -t tmpfs none /run/systemd 2>/dev/null || true
 as_user=(ip netns exec user sh -c 'mount --bind /dev/null /etc/hosts && exec "$@"' -)
 user() { "${as_user[@]}" "$@"; }
 ask() { user python3 "$programs" "$@"; }
+# listens MACHINE PROTOCOL ADDRESS
+listens() { "$1" ss -Hln "--$2" src "$3" | grep .; }
 
 relay exit true 7402 $world
 python3 "$programs" serve $foreign $domestic $listed 2001:db8::20 >sites.log 2>&1 &
@@ -56,5 +58,8 @@ switch() { page /v1/tun -H 'content-type: application/json' -d "$1"; }
 # The strictest setting, which some systems have.
 user sysctl -qw net.ipv4.conf.all.rp_filter=1
 eventually ask address $foreign
+eventually listens env udp $foreign:53
+eventually listens router udp 192.168.3.1:53
+eventually listens user tcp 192.168.3.2
 eventually user sh -c '! ip address | grep tentative'
 before=$(routes)
