@@ -532,6 +532,6 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | checks 3 | Five seeds break promises, two of them about money | Open, not traced ([entry](bug-last-finds.md)) |
 | turns 2 | With no detour, a restart resets the backoff on passes | Open ([entry](bug-last-finds.md)) |
 | turns 4 | Beside a second device, all connections are reset | Open ([entry](bug-last-finds.md)) |
-| trails lead | A restore just after a restart does not heal | Open, not traced ([entry](bug-trails-lead-restore-just-after-a-restart.md)) |
+| trails lead | A restore just after a restart does not heal | Fixed: [entry](bug-trails-lead-restore-just-after-a-restart.md) |
 | upgrade lead 6 | A stopped prober's balance is not known | Same as checks 1 |
 | busy 1 | A test asks its resolver before that has started | Fixed: [entry](bug-busy-1-forwarder-starts-late.md) |

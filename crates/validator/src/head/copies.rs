@@ -87,6 +87,11 @@ impl Copies {
         copies
     }
 
+    /// Waits for the key, which a new log's first blocks or a new member's can precede by seconds.
+    pub async fn until_able_to_seal(&self) {
+        self.key.until(Option::is_some).await;
+    }
+
     /// Takes note of a block that has been executed.
     pub fn add(&self, height: u64, payload: &Payload) {
         let mut parts = vec![Vec::new()];

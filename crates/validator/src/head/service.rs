@@ -376,6 +376,10 @@ impl Heads {
             offers.witnesses.retain(|other, _| context.chain.read(|chain| chain.knows(*other)));
             offers.witnesses.entry(witness).or_default().own = own;
         });
+        // A block that is cosigned with no copy could never be given back, and nor could any after it.
+        if context.host.within(HOLD / 2, self.copies.until_able_to_seal()).await.is_none() {
+            return Response::Shown;
+        }
         let news = async {
             loop {
                 self.offers.until(|offers| offers.next_for(witness, false).is_some()).await;

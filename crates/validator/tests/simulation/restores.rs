@@ -1,6 +1,7 @@
 //! Validators come back from old copies of their disks, beside those who remember the log. See
 //! journal/cosigned-heads.md.
 
+mod first_blocks;
 mod torn;
 
 use std::time::Duration;
