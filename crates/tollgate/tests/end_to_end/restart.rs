@@ -458,7 +458,7 @@ fn a_survivor_takes_no_handover_on_trust_and_comes_to_the_same_by_fetching_block
 fn halted() -> (Devnet, Node, PathBuf) {
     let net = Devnet::start(&["--relays", "1", "--probers", "0"]);
     let validators = net.all("validator");
-    validators.iter().for_each(|validator| net.stop(validator, Signal::KILL));
+    stop_when_stalled(&net);
     export_undamaged(&validators[1], "handover.bin");
     (net, validators[0].clone(), file(&validators[1], "handover.bin").into())
 }
@@ -717,9 +717,9 @@ fn a_survivor_whose_old_log_has_gone_on_since_the_ceremony_does_not_begin_the_ne
         fs::write(config_file(validator), settings).unwrap();
         net.restart(validator);
     }
+    wait("the old log to go on", || validators.iter().all(Node::is_healthy).then_some(()));
     net.settle(1);
-    let survivor = &net.all("validator")[1];
-    net.stop(survivor, Signal::KILL);
+    let survivor = &stop_when_stalled(&net)[1];
 
     let is_refused = || {
         let mut run = Command::new("timeout");

@@ -82,9 +82,7 @@ async fn a_past_eras_file_that_every_validator_has_lost_delays_only_the_reclaims
             files.map(|file| file.path()).filter(|path| path.to_string_lossy().contains("/0-")),
         )
     };
-    for validator in 0..5 {
-        rig.stop(validator).await;
-    }
+    rig.halt().await;
     let backup =
         Vec::from_iter(files(&rig, 0).into_iter().map(|path| (fs::read(&path).unwrap(), path)));
     (0..5)
@@ -117,7 +115,7 @@ async fn an_export_that_would_have_to_guess_what_a_reclaim_paid_needs_a_declared
     crate::idle::copy_missing(rig.data(0), earlier.path().into());
     rig.start(0);
     reclaim(&rig, 0, &unspent).await;
-    rig.stop(0).await;
+    rig.halt().await;
     // As if the log had halted before its next snapshot.
     fs::remove_dir_all(rig.data(0).join("snapshots")).unwrap();
     crate::idle::copy_missing(earlier.path().into(), rig.data(0));

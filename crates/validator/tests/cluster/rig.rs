@@ -14,7 +14,7 @@ use tollgate_platform::testing::spare_address;
 use tollgate_protocol::{
     AccountTx, Action, AddressTag, Allocation, Amount, BlindedNote, ByteCount, Claims,
     Denomination, Endpoint, Genesis, Network, NetworkFile, Note, NoteRequest, Params, Pay,
-    Purchase, Rate, Receipt, SecretKey, Signed, Transaction, Withdrawal,
+    Purchase, Rate, Receipt, Refusal, SecretKey, Signed, Transaction, Withdrawal,
 };
 use tollgate_uplink::{Answer, CallError, Uplink};
 use tollgate_validator::{Config, Handle, History, Hooks, RateLimits, StartError, Validator};
@@ -208,6 +208,22 @@ impl Rig {
         self.running[validator].take().unwrap().stop().await;
     }
 
+    /// Stops them all as the runbook does before an export: the first two last, once the log has halted and they
+    /// have exchanged their last blocks. One that stops under a running log may have a final block without its batches.
+    pub async fn halt(&mut self) {
+        for validator in 2..self.running.len() {
+            self.stop(validator).await;
+        }
+        let are_level = async || {
+            let survivors = [0, 1].map(|validator| self.validator(validator).status());
+            let end = survivors[0].known_height.max(survivors[1].known_height);
+            survivors.iter().all(|status| status.stalled && status.height == end).then_some(())
+        };
+        eventually("the survivors to have every final block", are_level).await;
+        self.stop(0).await;
+        self.stop(1).await;
+    }
+
     pub async fn finish(self) {
         futures::future::join_all(self.running.into_iter().flatten().map(Handle::stop)).await;
     }
@@ -233,16 +249,28 @@ impl Rig {
 
     /// Submits until the ledger has answered.
     pub async fn submit(&self, transaction: Transaction) -> Answer {
+        self.try_submit(transaction).await.unwrap()
+    }
+
+    async fn try_submit(&self, transaction: Transaction) -> Result<Answer, CallError> {
         let attempt = async || match self.uplink.submit(transaction.clone()).await {
             Err(CallError::Unanswered(_)) => None,
-            answer => Some(answer.unwrap()),
+            answer => Some(answer),
         };
         eventually("a proof", attempt).await
     }
 
     pub async fn order(&self, key: &SecretKey, action: Action) -> Answer {
         let sign = async || self.uplink.sign_order(key, action.clone()).await.ok();
-        self.submit(eventually("a nonce", sign).await).await
+        match self.try_submit(eventually("a nonce", &sign).await).await {
+            // A founder's account is empty, so the ledger may have forgotten it since its nonce was read.
+            Err(CallError::Refused(Refusal::WrongNonce { expected: 0 }))
+                if self.keys[..4].iter().any(|founder| founder.public() == key.public()) =>
+            {
+                self.submit(eventually("a nonce", &sign).await).await
+            }
+            answer => answer.unwrap(),
+        }
     }
 
     /// Begins era 1, by starting the first outsider and admitting it.
