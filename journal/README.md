@@ -779,7 +779,8 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [checks 2](bugs/bug-checks-2-slow-uploads.md) | Two uploads outlast their application's timeout | Open |
 | [turns 2 and 4, checks 3](bugs/bug-last-finds.md) | Passes after a restart, resets beside a second device, and untraced violations | Open |
 | [busy 1](bugs/bug-busy-1-forwarder-starts-late.md) | A test asks its resolver before that has started | Fixed |
-| [trails lead](bugs/bug-trails-lead-restore-just-after-a-restart.md) | A restore just after a restart does not heal | Open |
+| [trails 1](bugs/bug-trails-1-unlisted-witnesses-and-a-restart.md) | Witnesses that no list names cannot give back the log before a restart | Fixed |
+| [trails 3](bugs/bug-trails-3-torn-backups-before-a-restart.md) | Torn backups from before a restart lose an epoch | Fixed |
 | [trails lead](bugs/bug-trails-lead-restore-just-after-a-restart.md) | A restore just after a restart does not heal | Fixed |
 | [branches 1](bugs/bug-branches-1-kept-witness-down.md) | A restore waits for one witness of four | Fixed |
 

@@ -24,7 +24,7 @@
 
 ## Found afterwards
 
-An outside test of the fix showed two cases that it misses. Both were there before it, and there was no time to try either fix.
+An outside test of the fix showed two cases that it misses. Both were there before it.
 
-- **trails 3.** If the network is restarted between the backup and the restore, the epoch is still lost. `Rebuild::open` replays the ended log from its newest snapshot. It should choose with `best_start` too.
-- **trails 4.** Backups whose logs end before the only snapshot stay `rolled_back`. The genesis should count as an older snapshot. Expected to fail: `backups_whose_logs_end_before_the_first_snapshot_heal`.
+- **trails 3.** If the network was restarted between the backup and the restore, the epoch was still lost. That is [fixed](bug-trails-3-torn-backups-before-a-restart.md).
+- **trails 4.** Backups whose logs end before the only snapshot stay `rolled_back`. The genesis should count as an older snapshot; there was no time to try that. Expected to fail: `backups_whose_logs_end_before_the_first_snapshot_heal`.

@@ -9,7 +9,7 @@
 - **Tests.** Seven 2's, whose witnesses are strangers to the validators in the same way.
 - **Cost.** Such a heal takes about a second for every 16 blocks.
 
-An outside test of the fix found two cases that stay open. Both failed before it too, and no fix was tried.
+An outside test of the fix found two more cases. Both failed before it too.
 
-- **trails 1.** The replay of the log before a restart takes no guests. So it gets nothing from witnesses with new keys, or from a list in between, and validators stay `fetching_epochs`. Expected to fail: `witnesses_that_no_list_names_give_back_the_log_before_a_restart`.
-- **trails 2.** Replaced witnesses are not waited for. If one that holds a dropped branch comes 5 s before the others, or those are guests, validators execute that branch and stay `rolled_back`. The controls, with the old keys or with all started together, healed. Expected to fail: `blocks_that_one_restore_has_dropped_do_not_come_back_once_every_witness_is_replaced`.
+- **trails 1.** The replay of the log before a restart took no guests. That is [fixed](bug-trails-1-unlisted-witnesses-and-a-restart.md).
+- **trails 2** is open. Replaced witnesses are not waited for. If one that holds a dropped branch comes 5 s before the others, or those are guests, validators execute that branch and stay `rolled_back`. The controls, with the old keys or with all started together, healed. Waiting for a quorum of the replaced list was weighed, and not built: operators replace witnesses because they are gone, so it would halt restores that heal today, and a timeout would only move the case. Expected to fail: `blocks_that_one_restore_has_dropped_do_not_come_back_once_every_witness_is_replaced`.

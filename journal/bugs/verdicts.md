@@ -522,9 +522,9 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | runbook 2 | A backup that is not of one instant loses a settled epoch | Partly fixed: [entry](bug-runbook-2-4-torn-backups.md). Left: a backup that spans two snapshots. Expected to fail: `no_epoch_is_lost_from_backups_that_took_two_snapshots_to_make` |
 | runbook 3 | Such a backup stays `rolled_back` | Same as runbook 2 |
 | runbook 4 | Such a backup heals, and then halts | Same as runbook 2 |
-| trails 1 | Witnesses that no list names cannot give back the log before a restart | Open: [entry](bug-runbook-5-deleted-witness-keys.md). Expected to fail: `witnesses_that_no_list_names_give_back_the_log_before_a_restart` |
+| trails 1 | Witnesses that no list names cannot give back the log before a restart | Fixed: [entry](bug-trails-1-unlisted-witnesses-and-a-restart.md) |
 | trails 2 | A dropped branch gets in before replaced witnesses are heard | Open: [entry](bug-runbook-5-deleted-witness-keys.md). Expected to fail: `blocks_that_one_restore_has_dropped_do_not_come_back_once_every_witness_is_replaced` |
-| trails 3 | Such a backup from before a restart of the network loses an epoch | Open: [entry](bug-runbook-2-4-torn-backups.md). It has no test |
+| trails 3 | Such a backup from before a restart of the network loses an epoch | Fixed: [entry](bug-trails-3-torn-backups-before-a-restart.md) |
 | trails 4 | Such a backup that spans a log's first snapshot stays `rolled_back` | Open: [entry](bug-runbook-2-4-torn-backups.md). Expected to fail: `backups_whose_logs_end_before_the_first_snapshot_heal` |
 | runbook leads | Callers stop a validator with a hard limit under about 1,000 files | Open: [entry](bug-runbook-leads.md). Expected to fail: `a_validator_that_may_open_only_400_files_keeps_some_for_its_disk` |
 | runbook leads | Starting a relay that has unstaked bonds it again | Not a bug: [entry](bug-runbook-leads.md) |

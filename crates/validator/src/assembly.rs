@@ -111,8 +111,13 @@ impl Validator {
         let (mut kept, newest) = newest_sound(&network, &*disk, versions.known)?;
         // From an older snapshot, it must not vote or write a block off before it is back here.
         prior.listed = prior.listed.max(kept.last().map_or(0, Manifest::height));
-        let inventory =
-            Inventory { network: &network, disk: &*disk, history, blocks: &stored_blocks };
+        let inventory = Inventory {
+            network: &network,
+            disk: &*disk,
+            epochs: &*disk,
+            history,
+            blocks: &stored_blocks,
+        };
         let loaded = newest.map(|newest| inventory.best_start(&mut kept, newest)).transpose()?;
         let head_state = loaded.as_ref().map(|(position, _)| position.head_state.clone());
         let (resume, InitialState { ledger, carried, is_placeholder }) =

@@ -6,7 +6,7 @@
 //!
 //! The work is to do for as long as its [`workspace`] exists, so a kill only starts it again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
@@ -26,14 +26,16 @@ use crate::context::Context;
 use crate::execution::executor::tip_of;
 use crate::execution::replay::{Replayer, Step};
 use crate::execution::restart::{Carried, Handover, InitialState};
-use crate::head::copies::{self, Pieces};
-use crate::head::returns::{Need, Returns};
+use crate::head::copies::{self, Opened, Pieces};
+use crate::head::returns::{MAX_GUEST_BYTES, Need, Returns};
 use crate::storage::batches::BatchStore;
 use crate::storage::disk::{Disk, FOUNDING_FILE, Folder, NOTES_DIR, SNAPSHOTS_DIR};
 use crate::storage::epoch::Settled;
 use crate::storage::epoch_files::EpochFiles;
 use crate::storage::secrets;
 use crate::storage::segment::{Damaged, Segment};
+use crate::storage::torn::Inventory;
+use crate::sync::epochs::History;
 use crate::validator::Validator;
 use crate::wire::batch::Batch;
 use crate::wire::message::Span;
@@ -51,6 +53,8 @@ pub struct EndedLog {
     wanted: Watch<Option<u64>>,
     /// The lists of those who may have it.
     witnesses: Watch<Vec<Witnesses>>,
+    /// Callers that none of those lists names. See [`Returns::guests`].
+    guests: Watch<BTreeSet<WitnessId>>,
     pieces: Pieces,
     returned: Watch<BTreeMap<WitnessId, Vec<Vec<u8>>>>,
 }
@@ -73,6 +77,8 @@ struct Progress {
     /// What a witness gave last.
     blocks: Vec<BlockCopy>,
     batches: BTreeMap<Digest, Batch>,
+    /// The block that settled each epoch.
+    settled_at: BTreeMap<Epoch, u64>,
     has_flushed: bool,
     lacking_since: Duration,
 }
@@ -104,14 +110,34 @@ impl EndedLog {
         };
         let network = &context.network;
         let witness: WitnessId = signed.signer();
-        if !self.witnesses.read(|lists| lists.iter().any(|list| list.contains(witness))) {
+        let piece = signed.verify(network.id()).ok().filter(|piece| piece.to == context.me);
+        let piece = piece.ok_or(RpcError::Forbidden)?;
+        if !self.names(witness) && (piece.offset > MAX_GUEST_BYTES || !self.admit_guest(witness)) {
             return Err(RpcError::Forbidden);
         }
-        let piece = signed.verify(network.id()).ok().filter(|piece| piece.to == context.me);
-        if let Some(copies) = self.pieces.assemble(witness, piece.ok_or(RpcError::Forbidden)?) {
+        if let Some(copies) = self.pieces.assemble(witness, piece) {
             self.returned.update(|returned| returned.insert(witness, copies));
         }
         Ok(Response::Shown)
+    }
+
+    fn names(&self, witness: WitnessId) -> bool {
+        self.witnesses.read(|lists| lists.iter().any(|list| list.contains(witness)))
+    }
+
+    fn admit_guest(&self, witness: WitnessId) -> bool {
+        self.guests.update(|guests| {
+            if guests.len() < Witnesses::MAX {
+                guests.insert(witness);
+            }
+            guests.contains(&witness)
+        })
+    }
+
+    /// What witnesses have given since the last call. It waits a little for some.
+    async fn collect(&self, context: &Context) -> BTreeMap<WitnessId, Vec<Vec<u8>>> {
+        context.host.within(TICK, self.returned.until(|all| !all.is_empty())).await;
+        self.returned.update(std::mem::take)
     }
 }
 
@@ -223,7 +249,8 @@ impl Rebuild {
                 continue;
             }
             let this = self.clone();
-            if !has_all && !context.host.compute(move || this.is_needed()).await {
+            let holds_epochs = !progress.replayer.carried.uncertified.is_empty();
+            if !holds_epochs && !context.host.compute(move || this.is_needed()).await {
                 return Ok(());
             }
             let timeout = if has_all { CERTIFICATES_TIMEOUT } else { COPIES_TIMEOUT };
@@ -242,6 +269,9 @@ impl Rebuild {
                 progress.lacking_since = context.now();
             }
             if is_at_end || !has_witnesses || context.now() > progress.lacking_since + timeout {
+                if has_witnesses {
+                    self.recall_certificates(validator, &mut progress).await?;
+                }
                 let certify = self.keep_epochs(validator, &mut progress.replayer.carried, true);
                 context.host.within(COPIES_TIMEOUT, certify).await.transpose()?;
                 return has_all
@@ -254,8 +284,19 @@ impl Rebuild {
 
     /// It blocks.
     fn open(&self) -> Result<Box<Progress>, String> {
-        let (_, loaded) = newest_sound(&self.ended, &*self.old, Version::NEWEST)
+        let (mut kept, newest) = newest_sound(&self.ended, &*self.old, Version::NEWEST)
             .map_err(|why| why.to_string())?;
+        let folder = self.old.path(crate::config::ENGINE);
+        let blocks = &tollgate_engine::stored_blocks(&folder);
+        let inventory = Inventory {
+            network: &self.ended,
+            disk: &*self.old,
+            epochs: &self.live,
+            history: History::default(),
+            blocks,
+        };
+        let best = newest.map(|newest| inventory.best_start(&mut kept, newest));
+        let loaded = best.transpose().map_err(|why| why.to_string())?;
         let head_state = loaded.as_ref().map(|(position, _)| position.head_state.clone());
         let founding = self.old.read(FOUNDING_FILE, 0, usize::MAX);
         let founding = founding.and_then(|bytes| Founding::from_bytes(&bytes).ok());
@@ -266,7 +307,6 @@ impl Rebuild {
             began_empty.then(|| Ledger::new(&self.ended)).ok_or("this disk has no snapshot of it")
         };
         let (resume, InitialState { ledger, carried, .. }) = resume_from(loaded, genesis)?;
-        let folder = self.old.path(crate::config::ENGINE);
         let open = || match resume {
             Some(position) => Replay::after(&self.ended, position, &folder),
             None => Replay::open(&self.ended, &founding.expect("it was just read"), None, &folder),
@@ -280,6 +320,7 @@ impl Rebuild {
             store: BatchStore::open(self.old.clone()),
             blocks: Vec::new(),
             batches: BTreeMap::new(),
+            settled_at: BTreeMap::new(),
             has_flushed: false,
             lacking_since: Duration::ZERO,
         }))
@@ -287,7 +328,7 @@ impl Rebuild {
 
     /// Executes the next block, and writes the segments once all their epochs are over. It blocks.
     fn step(&self, context: &Context, progress: &mut Progress) -> Result<Step, String> {
-        let Progress { replayer, store, blocks, batches, has_flushed, .. } = progress;
+        let Progress { replayer, store, blocks, batches, settled_at, has_flushed, .. } = progress;
         let damaged = |Damaged(segment): Damaged| format!("{} is damaged", segment.span.file());
         replayer.log.extend(blocks);
         if let Some(block) = replayer.log.peek() {
@@ -295,6 +336,9 @@ impl Rebuild {
         }
         let batch = |digest| batches.get(&digest).cloned().or_else(|| store.read(digest, 0).pop());
         let step = replayer.step(batch).map_err(damaged)?;
+        if let Some(settled) = replayer.carried.uncertified.last() {
+            settled_at.entry(settled.epoch()).or_insert(tip_of(&replayer.ledger).height);
+        }
         let wanted = &self.handover.carried.catalogue;
         if !*has_flushed && tip_of(&replayer.ledger).epoch >= wanted.flushed {
             *has_flushed = true;
@@ -351,6 +395,40 @@ impl Rebuild {
         Ok(())
     }
 
+    /// An epoch's certificate is in the copies of the blocks that follow its settlement. Nobody was asked for those
+    /// if this disk has the blocks, as a torn backup does.
+    async fn recall_certificates(
+        &self,
+        validator: &Validator,
+        progress: &mut Progress,
+    ) -> Result<(), Failure> {
+        let Validator { context, ended_log, .. } = validator;
+        let deadline = context.now() + CERTIFICATES_TIMEOUT;
+        while let Some(oldest) = progress.replayer.carried.uncertified.first()
+            && let Some(&height) = progress.settled_at.get(&oldest.epoch())
+            && context.now() < deadline
+        {
+            ended_log.wanted.set(Some(height));
+            for sealed in ended_log.collect(context).await.into_values() {
+                self.open_copies(context, sealed).await;
+            }
+            self.keep_epochs(validator, &mut progress.replayer.carried, false).await?;
+        }
+        Ok(())
+    }
+
+    /// It takes back their notices too. `None` if this disk lacks the key.
+    async fn open_copies(&self, context: &Arc<Context>, sealed: Vec<Vec<u8>>) -> Option<Opened> {
+        let shared = context.clone();
+        let old = self.old.clone();
+        let log = self.ended.log();
+        let open = move || {
+            let secret = secrets::load_from(&*old, &shared.key, log, secrets::DIRECTORY)?;
+            Some(copies::open(&shared, copies::key_of(&secret), sealed, drop))
+        };
+        context.host.compute(open).await
+    }
+
     /// Waits a little for witnesses' copies.
     async fn take_copies(
         &self,
@@ -360,16 +438,8 @@ impl Rebuild {
         height: u64,
         doubted: u64,
     ) -> Result<(), Failure> {
-        context.host.within(TICK, ended_log.returned.until(|all| !all.is_empty())).await;
-        for (witness, sealed) in ended_log.returned.update(std::mem::take) {
-            let shared = context.clone();
-            let old = self.old.clone();
-            let log = self.ended.log();
-            let open = move || {
-                let secret = secrets::load_from(&*old, &shared.key, log, secrets::DIRECTORY)?;
-                Some(copies::open(&shared, copies::key_of(&secret), sealed, drop))
-            };
-            let opened = context.host.compute(open).await;
+        for (witness, sealed) in ended_log.collect(context).await {
+            let opened = self.open_copies(context, sealed).await;
             let (blocks, batches) =
                 opened.ok_or("this disk lacks the key to its copies".to_owned())?;
             let max_faults =
@@ -377,6 +447,8 @@ impl Rebuild {
             // A restart may have dropped the other witnesses, so one is believed until it has misled the replay.
             let has_heard_witnesses = height > doubted;
             let need = Need { height, max_faults, has_heard_witnesses, now: context.now() };
+            returns.guests = ended_log.guests.get();
+            returns.guests.retain(|guest| !ended_log.names(*guest));
             let has_taken_alone = returns.has_taken_alone;
             let blocks = returns.choose(witness, blocks, need);
             let find = |blocks: &[BlockCopy], height| {

@@ -34,7 +34,7 @@ const KEPT_PER_OFFERED: usize = 4;
 
 /// A block, and a list of its batches and of [notices](super::notices).
 type Content = (BlockCopy, Vec<Vec<u8>>);
-type Opened = (Vec<(Option<CopiedBlock>, BlockCopy)>, BTreeMap<Digest, Batch>);
+pub type Opened = (Vec<(Option<CopiedBlock>, BlockCopy)>, BTreeMap<Digest, Batch>);
 
 pub struct Copies {
     context: Arc<Context>,

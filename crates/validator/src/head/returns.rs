@@ -17,6 +17,8 @@ const OTHERS_FIRST: Duration = Duration::from_secs(5);
 const OTHERS_AGAIN: Duration = Duration::from_secs(1);
 /// The most that is taken from a guest at once. Every witness gives as many, so the others' can be compared.
 const GUEST_BLOCKS: u64 = 16;
+/// Of the copies that each guest gives at once, since they wait in memory.
+pub const MAX_GUEST_BYTES: u64 = 8 << 20;
 
 #[derive(Default)]
 pub struct Returns {

@@ -16,7 +16,7 @@ use crate::head::chain::Chain;
 use crate::head::copies::Copies;
 use crate::head::cosignatures;
 use crate::head::hearing::{Heard, REMEMBERED_FILE};
-use crate::head::returns::Need;
+use crate::head::returns::{MAX_GUEST_BYTES, Need};
 use crate::mempool::dissemination::Mempool;
 use crate::standing::Service;
 use crate::sync::peers::Peers;
@@ -32,8 +32,6 @@ const PEERS_FIRST: Duration = Duration::from_secs(3);
 const ABSENT_MEMBERS_FIRST: Duration = Duration::from_secs(600);
 /// After this long with no block, witnesses that no known list names are asked for their copies too.
 const NAMED_WITNESSES_FIRST: Duration = Duration::from_secs(10);
-/// Of the copies that each of those gives at once, since they wait in memory.
-const MAX_GUEST_BYTES: u64 = 8 << 20;
 
 pub struct Heads {
     context: Arc<Context>,

@@ -16,6 +16,8 @@ use crate::sync::epochs::History;
 pub struct Inventory<'a> {
     pub network: &'a Network,
     pub disk: &'a dyn Disk,
+    /// Where settled epochs are kept. An ended log's are not on its `disk`.
+    pub epochs: &'a dyn Disk,
     pub history: History,
     /// The heights of the engine's blocks.
     pub blocks: &'a BTreeSet<u64>,
@@ -65,7 +67,7 @@ impl Inventory<'_> {
     fn missing(&self, (position, catalogue): &Loaded, first_epoch: Epoch) -> BTreeSet<String> {
         let epochs = (first_epoch.0..position.ledger.roots().len() as u64).map(Epoch);
         let mut missing = BTreeSet::from_iter(epochs.map(EpochFiles::name));
-        missing.retain(|name| !self.disk.exists(name));
+        missing.retain(|name| !self.epochs.exists(name));
         missing.extend(catalogue.absent(self.disk).iter().map(|segment| segment.span.file()));
         if self.last_block() < position.engine_state.height() {
             missing.insert("blocks".into());

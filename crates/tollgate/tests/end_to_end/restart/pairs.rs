@@ -199,6 +199,43 @@ fn backups_from_before_a_restart_lose_none_of_the_epochs_that_witnesses_have() {
 }
 
 #[test]
+fn torn_backups_from_before_a_restart_lose_no_epoch_and_no_certificate() {
+    let mut operators = Operators::new("4");
+    let validators = operators.net.all("validator");
+    let first = &validators[0];
+    operators.net.settle(1);
+    let height = |name: &str| first.read("/v1/status")[name].as_u64().unwrap();
+    let settled_by = height("height");
+    let snapshots = || fs::read_dir(first.data.join("snapshots")).into_iter().flatten().flatten();
+    let is_later = |snapshot: &fs::DirEntry| {
+        let name = snapshot.file_name().into_string().unwrap();
+        name.strip_suffix(".manifest").is_some_and(|at| at.parse::<u64>().unwrap() > settled_by)
+    };
+    wait("two snapshots", || (snapshots().filter(is_later).count() >= 2).then_some(()));
+    // The certificate goes to the witnesses with the next blocks.
+    let next = height("height") + 2;
+    wait("cosignatures", || (height("cosigned_height") >= next).then_some(()));
+    operators.back_up();
+
+    // As if `epochs` had been copied first, before the last epoch settled.
+    let is_copied =
+        |epoch: &u64| Path::new(&file(first, &format!("backup/epochs/{epoch}"))).exists();
+    let epoch = (0..).take_while(is_copied).last().unwrap();
+    for validator in &validators {
+        for name in ["summaries".to_owned(), epoch.to_string(), (epoch + 1).to_string()] {
+            fs::remove_file(file(validator, &format!("backup/epochs/{name}"))).ok();
+        }
+    }
+    let pages = [format!("/v1/epochs/{epoch}/payouts"), format!("/v1/epochs/{epoch}")];
+    let read = || pages.each_ref().map(|page| first.read(page));
+    let settled = read();
+    lose_no_epoch_in(operators, |operators| {
+        operators.reboot("validator", restore);
+        assert_eq!(read(), settled);
+    });
+}
+
+#[test]
 fn an_empty_validator_calls_no_epoch_pruned_that_its_peers_are_replaying() {
     lose_no_epoch_from_before_a_restart(|validator| match validator.name.as_str() {
         "validator-1" => fs::remove_dir_all(&validator.data).unwrap(),
@@ -329,9 +366,7 @@ fn witnesses_that_a_restart_has_dropped_are_neither_saved_nor_awaited_from_an_ol
     assert!(tollgate_config::load::<Contents>(saved.as_ref()).unwrap().witnesses.is_empty());
 }
 
-/// Open: journal/bugs/bug-runbook-5-deleted-witness-keys.md.
 #[test]
-#[should_panic(expected = "gave up waiting for that epoch's file")]
 fn witnesses_that_no_list_names_give_back_the_log_before_a_restart() {
     get_the_old_log_from_dropped_witnesses(|operators| {
         operators.reboot("witness", |witness| {
