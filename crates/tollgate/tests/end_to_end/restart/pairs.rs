@@ -87,6 +87,11 @@ impl Operators {
     }
 
     fn appoint(&mut self, witnesses: Witnesses) {
+        // Until its first block, a founder refuses to start with other witnesses than the plan's.
+        for validator in self.net.all("validator") {
+            let note = PathBuf::from(file(&validator, "validator.key.first-start"));
+            wait("its first block", || (!note.exists()).then_some(()));
+        }
         self.reboot("validator", |validator| {
             let settings = Config::load(config_file(validator)).unwrap();
             let settings = Config { witnesses: Some(witnesses.clone()), ..settings };
