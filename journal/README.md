@@ -781,6 +781,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [busy 1](bugs/bug-busy-1-forwarder-starts-late.md) | A test asks its resolver before that has started | Fixed |
 | [trails 1](bugs/bug-trails-1-unlisted-witnesses-and-a-restart.md) | Witnesses that no list names cannot give back the log before a restart | Fixed |
 | [trails 3](bugs/bug-trails-3-torn-backups-before-a-restart.md) | Torn backups from before a restart lose an epoch | Fixed |
+| [trails 4](bugs/bug-trails-4-backups-across-the-first-snapshot.md) | A backup that spans a log's first snapshot does not heal | Fixed |
 | [trails lead](bugs/bug-trails-lead-restore-just-after-a-restart.md) | A restore just after a restart does not heal | Fixed |
 | [branches 1](bugs/bug-branches-1-kept-witness-down.md) | A restore waits for one witness of four | Fixed |
 

@@ -18,7 +18,7 @@
   - Stepping back whenever a file is missing. A validator that has jumped to a peer's snapshot lacks epochs too, and its engine takes the gap before that snapshot for damage. Hence the list of stored blocks.
   - Giving the engine a floor from the witnesses' first block. That ends the halt of 3, but turns it into the silent loss of 2 when `epochs/` is old too.
   - The same choice in `validator export`. With no witnesses to fill a short log, it would export an earlier state than the disk has. It still names what is missing, and the runbook has the validator run first.
-- **Left.** Two snapshots are kept. If both were written after a folder was copied, neither is whole, and the old results remain, less the last epoch. A start does not step back to the genesis or a handover either, so the same holds for a backup that spans a log's first snapshot. The manual now says to copy `data` from a file system snapshot, or with the validator stopped.
+- **Left.** Two snapshots are kept. If both were written after a folder was copied, neither is whole, and the old results remain, less the last epoch. The manual now says to copy `data` from a file system snapshot, or with the validator stopped.
 - **Tests.** In `restores/torn.rs`: `an_epoch_that_settled_while_the_backups_were_made_is_not_lost`, `backups_whose_logs_end_before_their_newest_snapshot_heal`, `backups_that_lack_their_newest_snapshots_nullifiers_heal`, `backups_whose_snapshots_were_copied_last_heal` and `validators_that_are_killed_again_and_again_as_they_replay_torn_backups_lose_nothing` fail without the fix. Two more guard what worked before. Expected to fail: `no_epoch_is_lost_from_backups_that_took_two_snapshots_to_make`.
 - **A changed test.** `old_rows_are_pruned_and_are_fetched_again_while_any_peer_has_them` waited until the newest snapshot was past epoch 0, so that only a peer could supply its rows. With the fix, the validator made them again from the older snapshot, and answered 200 where 410 was expected. The test now waits until both are past it. Its assertions are the same.
 
@@ -27,4 +27,4 @@
 An outside test of the fix showed two cases that it misses. Both were there before it.
 
 - **trails 3.** If the network was restarted between the backup and the restore, the epoch was still lost. That is [fixed](bug-trails-3-torn-backups-before-a-restart.md).
-- **trails 4.** Backups whose logs end before the only snapshot stay `rolled_back`. The genesis should count as an older snapshot; there was no time to try that. Expected to fail: `backups_whose_logs_end_before_the_first_snapshot_heal`.
+- **trails 4.** Backups whose logs ended before the only snapshot stayed `rolled_back`. That is [fixed](bug-trails-4-backups-across-the-first-snapshot.md) too.

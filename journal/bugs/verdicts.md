@@ -525,7 +525,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | trails 1 | Witnesses that no list names cannot give back the log before a restart | Fixed: [entry](bug-trails-1-unlisted-witnesses-and-a-restart.md) |
 | trails 2 | A dropped branch gets in before replaced witnesses are heard | Open: [entry](bug-runbook-5-deleted-witness-keys.md). Expected to fail: `blocks_that_one_restore_has_dropped_do_not_come_back_once_every_witness_is_replaced` |
 | trails 3 | Such a backup from before a restart of the network loses an epoch | Fixed: [entry](bug-trails-3-torn-backups-before-a-restart.md) |
-| trails 4 | Such a backup that spans a log's first snapshot stays `rolled_back` | Open: [entry](bug-runbook-2-4-torn-backups.md). Expected to fail: `backups_whose_logs_end_before_the_first_snapshot_heal` |
+| trails 4 | Such a backup that spans a log's first snapshot stays `rolled_back` | Fixed: [entry](bug-trails-4-backups-across-the-first-snapshot.md) |
 | runbook leads | Callers stop a validator with a hard limit under about 1,000 files | Open: [entry](bug-runbook-leads.md). Expected to fail: `a_validator_that_may_open_only_400_files_keeps_some_for_its_disk` |
 | runbook leads | Starting a relay that has unstaked bonds it again | Not a bug: [entry](bug-runbook-leads.md) |
 | checks 1 | A prober's restored wallet does not know its balance | Fixed: [entry](bug-checks-1-restored-probers-balance.md) |

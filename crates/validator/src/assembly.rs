@@ -84,7 +84,7 @@ impl Validator {
     /// `genesis`. `launch` starts the engine, for this application and from that engine state.
     pub fn start<O: Into<InitialState>, E: From<OtherRelease>>(
         setup: Setup,
-        genesis: impl FnOnce() -> Result<O, E>,
+        genesis: impl Fn() -> Result<O, E>,
         launch: impl FnOnce(
             Arc<dyn Application>,
             Option<EngineState>,
@@ -118,7 +118,12 @@ impl Validator {
             history,
             blocks: &stored_blocks,
         };
-        let loaded = newest.map(|newest| inventory.best_start(&mut kept, newest)).transpose()?;
+        let mut loaded =
+            newest.map(|newest| inventory.best_start(&mut kept, newest)).transpose()?;
+        let initial = || genesis().ok().map(Into::into);
+        if loaded.take_if(|best| inventory.prefers_genesis(best, initial)).is_some() {
+            kept.clear();
+        }
         let head_state = loaded.as_ref().map(|(position, _)| position.head_state.clone());
         let (resume, InitialState { ledger, carried, is_placeholder }) =
             resume_from(loaded, genesis)?;

@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 
 use tollgate_protocol::{Epoch, Network};
 
+use crate::execution::restart::InitialState;
 use crate::storage::disk::Disk;
 use crate::storage::epoch_files::EpochFiles;
 use crate::storage::snapshot::{Loaded, Manifest, OtherRelease};
@@ -61,6 +62,33 @@ impl Inventory<'_> {
         }
         kept.retain(|manifest| manifest.height() <= start);
         Ok(best)
+    }
+
+    /// Whether to start from the log's `initial` state, since the log ends before a snapshot that is too early to have
+    /// an older one. It blocks.
+    pub fn prefers_genesis(
+        &self,
+        (position, _): &Loaded,
+        initial: impl FnOnce() -> Option<InitialState>,
+    ) -> bool {
+        let height = position.engine_state.height();
+        // Any later one with no blocks is a peer's, and starting afresh would only fetch it again.
+        let is_early =
+            position.ledger.roots().len() as u64 <= self.network.origin().start.epoch.0 + 1;
+        let is_whole = |initial: InitialState| {
+            !initial.is_placeholder && initial.carried.catalogue.absent(self.disk).is_empty()
+        };
+        let is_better = is_early
+            && self.last_block() < height
+            && self.leads_on(0, height)
+            && initial().is_some_and(is_whole);
+        if is_better {
+            tracing::warn!(
+                height,
+                "the log ends before the snapshot, so it is replayed from its start"
+            );
+        }
+        is_better
     }
 
     /// Names what a snapshot needs and the disk lacks. Epochs before `first_epoch` may have been pruned.

@@ -141,9 +141,7 @@ fn a_validator_that_has_jumped_to_a_peers_snapshot_does_not_go_back_across_the_g
     });
 }
 
-/// Open: journal/bugs/bug-runbook-2-4-torn-backups.md.
 #[test]
-#[should_panic(expected = "stuck at the first snapshot")]
 fn backups_whose_logs_end_before_the_first_snapshot_heal() {
     Simulation::run(0, async |simulation| {
         let all = witnesses([0, 1, 2, 3]);
@@ -154,12 +152,13 @@ fn backups_whose_logs_end_before_the_first_snapshot_heal() {
             next_snapshot(&cluster, &cluster.hosts).await;
             let late = images();
             let first = newest_snapshot(&cluster.hosts[0]).unwrap();
-            customers(&cluster).await;
+            let clients = customers(&cluster).await;
             let pairs = cluster.hosts.iter().zip(early.into_iter().zip(late));
             let torn = pairs.map(|(site, (early, late))| mix(site, early, late, |_| true));
             restore(&cluster, Vec::from_iter(torn));
             simulation.wait(IN_CALM).await;
             assert!(cluster.hosts[0].status().height > first, "stuck at the first snapshot");
+            assert_nothing_is_lost(&cluster, &clients, &cluster.hosts).await;
         };
         witnessed(&cluster, &all, story).await;
     });
