@@ -18,3 +18,4 @@
 - **Wrong guesses.** That the test's backup, made after a kill, was torn as in trails 3. That the backup lacked the old log's secret: all 248 devnets had saved it by then. That the restore had merely come before any cosignature.
 - **Not chosen.** Holding back any head with a block that cannot be sealed. A batch that stays unreadable would then halt the log, whereas the key comes whenever a quorum is up.
 - **Test.** `witnesses_give_back_the_blocks_that_came_before_the_key_to_their_copies` drops that signature's parts for the first 8 blocks, and fails without the fix.
+- **A changed test.** Afterwards each of the 33 tests in `restart` ran 6 times on a busy machine. One run failed, of `a_restart_loses_nothing_before_or_after_a_change_of_witnesses`. It named other witnesses to a founder that lagged and had no block yet, which rightly refuses to start so. The test now waits for every founder's first block before that change. Its assertions are the same.
