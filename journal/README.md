@@ -757,7 +757,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [trades 8](bugs/bug-trades-8-sale-of-credit-in-notes.md) | `wallet sell` cannot use credit that a running client has in notes | Fixed |
 | [absences 1 to 3](bugs/bug-absences-1-to-3.md) | Three mistakes in the fixes of trades 2, 3 and 5 | Fixed |
 | [trades leads 1 and 4](bugs/bug-trades-leads.md) | A standing order locks lot after lot, and a buyer's page hides what holds her up | Fixed |
-| [links leads](bugs/bug-links-leads.md) | Detours during a join, paths and sizes in settings, and passes after a restart | Partly fixed |
+| [links leads](bugs/bug-links-leads.md) | Detours during a join, paths and sizes in settings, and passes after a restart | Fixed |
 | [relays lead 5](bugs/bug-relays-lead-5-drain-cut-short.md) | A pause cuts a download before `drain_seconds` are over | Fixed |
 | [replays 2 and 3](bugs/bug-replays-2-3-dead-branch-again.md) | One witness's dead branch gets in before the others are heard | Fixed |
 | [stakes 1 and 2](bugs/bug-stakes-1-2-running-relay-lapses.md) | A sponsored relay that is still running is unbonded | Fixed |
@@ -775,6 +775,11 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [swaps leads 1, 3 and 6](bugs/bug-swaps-leads.md) | A late consent, a lost claim or an old claim is missed | Fixed |
 | [runbook leads](bugs/bug-runbook-leads.md) | Few open files, and a relay that is started after it has unstaked | Open |
 | [runbook 2 to 4](bugs/bug-runbook-2-4-torn-backups.md) | A backup that is not of one instant loses an epoch, or never heals | Partly fixed |
+| [turns 2](bugs/bug-turns-2-restart-without-a-detour.md) | With no detour, a restart resets the backoff on passes | Fixed |
+| [turns 4](bugs/bug-turns-4-repeated-orders.md) | Beside a second device, all connections are reset | Fixed |
+| [checks 3, a halt](bugs/bug-checks-3-channel-given-back-in-a-halt.md) | A client gives back a channel during a halt | Fixed |
+| [W14](bugs/bug-w14-renewals-past-a-fifth.md) | A client renews a channel past a fifth of its wallet | Fixed |
+| [D13](bugs/bug-d13-sites-change-exit.md) | A site changes its exit though that path still works | Open |
 | [checks 1](bugs/bug-checks-1-restored-probers-balance.md) | A prober's restored wallet does not know its balance | Fixed |
 | [checks 2](bugs/bug-checks-2-slow-uploads.md) | Two uploads outlast their application's timeout | Open |
 | [turns 2 and 4, checks 3](bugs/bug-last-finds.md) | Passes after a restart, resets beside a second device, and untraced violations | Open |

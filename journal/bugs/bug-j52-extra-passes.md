@@ -30,3 +30,8 @@ In the run with 12, a surplus was twice refunded about 110 s after a pass. That 
 The trace showed one real waste, in another user. A client with no path bought a pass at every start, though it knew every relay, since the time of its last purchase was only in memory. We made the backoff count from the newest pass in force, and 5 passes became 2.
 
 We thought that only a restart was affected. But the simulation's seed 20145 then locked out a two-hop user whose exit had moved, with no restart: 3 draws of 7 stalled, against none before. By reading, a purse's own first pass had started the wait of 36 epochs. A lockout is worse than a fee, so the rule now holds only for a user on a detour, and no draw fails: `a_user_whose_exit_moves_after_a_long_lull_is_not_held_back_by_the_backoff_on_passes`. We did not trace why her older passes failed to show the exit. Expected to fail: `restarts_buy_no_passes_for_a_user_who_knows_every_relay_and_reaches_no_exit`.
+
+## Seeds 5611 and 5613
+
+The same user bought 9 and 10 passes, against 12 on seed 5501 at ca70878e, so this is no regression. We tried again for an expected failure. A simulated two-hop client with 4 relays fetched 300 MB, and in another run 600 MB, over 16 of its network's days. It bought 4 passes each time, so her traffic alone does not use up 7 purses.
+In the real runs, 3 to 6 surpluses went back to her account, most of them seconds before a withdrawal of the same size. That supports the guess that a refund ends a purse early. We did not confirm it.

@@ -2,8 +2,8 @@
 
 **Open.** Outside tests found them all.
 
-- **turns 2.** With all relays blocked and no detour, each start costs 6 fees. By reading, `passes_in_block` counts only once a detour has been taken. Our test failed for another reason, and was left out.
-- **turns 4.** With two busy devices on one wallet and a round trip of 240 ms, one has all its connections reset. By reading, `add_channel` ends the session when a relay calls a renewed channel closed, though the other device may have used it up. It showed in 5 runs of 7, and in 2 of 9 before wallet 19's last fix. We tried forgiving two such renewals, but no test of ours failed without that, so it was left out.
+[turns 2](bug-turns-2-restart-without-a-detour.md) and [turns 4](bug-turns-4-repeated-orders.md) are fixed. So is [the user cut off in a halt](bug-checks-3-channel-given-back-in-a-halt.md). The upload that timed out is [checks 2](bug-checks-2-slow-uploads.md), and `FEES` is [J52](bug-j52-extra-passes.md).
+
 - **checks 3.** The check of the promises failed on five seeds of five at 29e6cc01, on a machine with a load of up to 185. None is traced, so neither the load nor a regression is ruled out.
 
 | Seed | Violations |

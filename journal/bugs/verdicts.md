@@ -518,7 +518,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | links 6 | `wallet redeem` with a stopped client drops the invitation's relays | Fixed: [entry](bug-links-6-redeem-drops-relays.md) |
 | links 7 | A join silently ignores a second link | Fixed: [entry](bug-links-7-join-ignores-second-link.md) |
 | links 8 | `--invite` and `--network` rewrite a hand-kept `client.toml` | Fixed: [entry](bug-links-8-invite-rewrites-settings.md) |
-| links leads | A detour during a join; `~` and sizes in settings; rare checks for blocking; passes after a restart | Partly fixed: [entry](bug-links-leads.md). Left: turns 2 |
+| links leads | A detour during a join; `~` and sizes in settings; rare checks for blocking; passes after a restart | Fixed: [entry](bug-links-leads.md), and turns 2 |
 | runbook 2 | A backup that is not of one instant loses a settled epoch | Partly fixed: [entry](bug-runbook-2-4-torn-backups.md). Left: a backup that spans two snapshots. Expected to fail: `no_epoch_is_lost_from_backups_that_took_two_snapshots_to_make` |
 | runbook 3 | Such a backup stays `rolled_back` | Same as runbook 2 |
 | runbook 4 | Such a backup heals, and then halts | Same as runbook 2 |
@@ -531,8 +531,11 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | checks 1 | A prober's restored wallet does not know its balance | Fixed: [entry](bug-checks-1-restored-probers-balance.md) |
 | checks 2 | Two uploads outlast their application's timeout | Open, not traced ([entry](bug-checks-2-slow-uploads.md)) |
 | checks 3 | Five seeds break promises, two of them about money | Open, not traced ([entry](bug-last-finds.md)) |
-| turns 2 | With no detour, a restart resets the backoff on passes | Open ([entry](bug-last-finds.md)) |
-| turns 4 | Beside a second device, all connections are reset | Open ([entry](bug-last-finds.md)) |
+| turns 2 | With no detour, a restart resets the backoff on passes | Fixed: [entry](bug-turns-2-restart-without-a-detour.md) |
+| turns 4 | Beside a second device, all connections are reset | Fixed: [entry](bug-turns-4-repeated-orders.md) |
+| checks 3 | A client gives back a channel during a halt | Fixed: [entry](bug-checks-3-channel-given-back-in-a-halt.md), for a halt that it can recognise |
+| W14 | A client renews a channel past a fifth of its wallet | Fixed: [entry](bug-w14-renewals-past-a-fifth.md) |
+| D13 | A site changes its exit though that path still works | Open ([entry](bug-d13-sites-change-exit.md)). Expected to fail: `a_site_that_downloads_keeps_its_good_exit_when_a_path_is_added` |
 | trails lead | A restore just after a restart does not heal | Fixed: [entry](bug-trails-lead-restore-just-after-a-restart.md) |
 | upgrade lead 6 | A stopped prober's balance is not known | Same as checks 1 |
 | busy 1 | A test asks its resolver before that has started | Fixed: [entry](bug-busy-1-forwarder-starts-late.md) |

@@ -87,12 +87,15 @@ pub(super) struct ChannelFunder<'a> {
     has_stale_proof: bool,
     /// Channels added only because of that, or because the relay said that its credit window was shut.
     credit_top_ups: u32,
+    /// How many more purchases the relay may call closed. Each channel that it takes resets this.
+    closed_allowance: u32,
 }
 
 impl<'a> ChannelFunder<'a> {
     /// A channel this close to expiry no longer counts towards the reserve.
     const LAST_EPOCHS: u64 = 2;
     const MAX_CREDIT_TOP_UPS: u32 = 3;
+    const MAX_CLOSED_PURCHASES: u32 = 3;
 
     pub fn new(
         id: SessionId,
@@ -119,6 +122,7 @@ impl<'a> ChannelFunder<'a> {
             has_traffic: false,
             has_stale_proof: false,
             credit_top_ups: 0,
+            closed_allowance: 0,
         }
     }
 
@@ -182,19 +186,29 @@ impl<'a> ChannelFunder<'a> {
 
     fn shortage(&mut self, status: &TunnelStatus) -> Option<Shortage> {
         let live = || status.channels.iter().filter(|channel| channel.remaining().0 > 0);
-        let lasting = live().filter(|channel| !self.is_passing(channel));
-        let lasting: ByteCount = lasting.map(ChannelUse::remaining).sum();
         let reserve = self.budget.reserve(self.means(status));
         self.has_traffic &= !live().any(|channel| self.is_passing(channel));
-        let is_short = lasting.min(status.remaining) < reserve || status.credit_blocked;
+        let is_short = self.lasting(status) < reserve || status.credit_blocked;
         let has_room = live().count() < wire::MAX_CHANNELS - 1;
         let cause = if self.has_traffic { Shortage::Traffic } else { Shortage::Maintenance };
         (is_short && has_room).then_some(cause)
     }
 
+    /// What is left on the channels that are not passing.
+    fn lasting(&self, status: &TunnelStatus) -> ByteCount {
+        let lasting = status.channels.iter().filter(|channel| !self.is_passing(channel));
+        lasting.map(ChannelUse::remaining).sum::<ByteCount>().min(status.remaining)
+    }
+
+    /// A passing channel must not raise the reserve, which it does nothing to meet.
     fn means(&self, status: &TunnelStatus) -> Means {
         let sessions = self.paths.funded_sessions();
-        Means::new(self.treasury.balance(), sessions, status.remaining, self.wallet.least_size())
+        Means::new(
+            self.treasury.balance(),
+            sessions,
+            self.lasting(status),
+            self.wallet.least_size(),
+        )
     }
 
     /// Whether to replace a channel when the ledger allows. Taking turns with a clone is slow.
@@ -207,12 +221,20 @@ impl<'a> ChannelFunder<'a> {
         channel.superseded || epoch.is_some_and(|epoch| channel.terms.expires <= epoch.plus(margin))
     }
 
+    /// The ledger's epoch, unless its newest known block is over an epoch old. It may then be halted, and in a halt
+    /// no channel expires, and none can be replaced.
+    fn recent_epoch(&self) -> Option<Epoch> {
+        let uplink = self.wallet.uplink();
+        let latest = uplink.latest()?;
+        let age = Duration::from_millis(uplink.now()?.ms_since(latest.time));
+        (age <= self.epoch).then_some(latest.epoch)
+    }
+
     /// Gives back channels that are spent, and those that are passing once another can take over.
     async fn tidy(&self, status: &TunnelStatus) {
         let lasts = |channel: &ChannelUse| channel.remaining().0 > 0 && !self.is_passing(channel);
         let is_relieved = status.channels.iter().any(lasts);
-        // The wallet's guess at the epoch runs ahead of a halted ledger.
-        let certified = self.wallet.uplink().latest().map(|latest| latest.epoch);
+        let certified = self.recent_epoch();
         for channel in &status.channels {
             let id = channel.terms.id;
             if channel.remaining().0 == 0 {
@@ -255,7 +277,7 @@ impl<'a> ChannelFunder<'a> {
             Vec::from_iter(join_all(spares.into_iter().map(offer)).await.into_iter().flatten());
         self.has_stale_proof = verdicts.len() < offered;
         if verdicts.iter().any(Result::is_ok) {
-            self.paths.clear_trouble(self.id);
+            self.handle_attached();
         }
         let has_offered = !verdicts.is_empty();
         // Another copy of the wallet may have used one up, which is no fault of the relay's.
@@ -268,6 +290,11 @@ impl<'a> ChannelFunder<'a> {
             self.carry_on_or(error.into()).await?;
         }
         Ok(has_offered)
+    }
+
+    fn handle_attached(&mut self) {
+        self.closed_allowance = Self::MAX_CLOSED_PURCHASES;
+        self.paths.clear_trouble(self.id);
     }
 
     /// Whether the relay has a funded channel that this session may not show.
@@ -304,7 +331,11 @@ impl<'a> ChannelFunder<'a> {
                 }
                 self.adopt(funding.key.id()).await;
                 match self.session.attach(funding).await {
-                    Ok(_) => self.paths.clear_trouble(self.id),
+                    Ok(_) => self.handle_attached(),
+                    // Another copy of the wallet may have placed the same order, and used that channel up.
+                    Err(TunnelError::Rejected(Rejection::Closed)) if self.closed_allowance > 0 => {
+                        self.closed_allowance -= 1;
+                    }
                     // Carrying on would let a relay have channel after channel opened.
                     Err(error @ TunnelError::Rejected(Rejection::Closed | Rejection::Expired)) => {
                         return Err(error.into());

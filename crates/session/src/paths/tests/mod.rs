@@ -98,6 +98,23 @@ fn sites_that_began_on_two_paths_spread_to_the_third() {
     assert!(mbps[0] < 41.0 && mbps[1] > 50.0 && mbps[2] > 50.0, "{mbps:?}");
 }
 
+/// Open: see `journal/bugs/bug-d13-sites-change-exit.md`.
+#[test]
+#[should_panic(expected = "a site left a good exit")]
+fn a_site_that_downloads_keeps_its_good_exit_when_a_path_is_added() {
+    let unknown = Relay { is_known: false, ..exit(20.0) };
+    let mut world = World::new(Hops::Auto, &[exit(20.0), exit(20.0), unknown], 0);
+    world.run(5 * SECOND);
+    for _ in 0..2 {
+        (0..6).for_each(|site| world.download(&format!("{site}.example"), 10 * MB));
+        world.run(SECOND);
+        world.relays[2].is_known = true;
+        world.finish(HOUR).unwrap();
+    }
+    let routes = std::collections::BTreeSet::from_iter(&world.routes);
+    assert!(routes.len() == 6, "a site left a good exit: {routes:?}");
+}
+
 #[test]
 fn a_site_stays_on_its_exit_while_that_is_good_and_leaves_when_it_is_not() {
     let mut world = busy(Hops::Auto, &[exit(20.0), exit(25.0), exit(30.0)], 0);
