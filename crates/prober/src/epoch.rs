@@ -13,8 +13,8 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tollgate_protocol::rpc::RpcError;
 use tollgate_protocol::{
-    Amount, Checkpoint, Draw, Epoch, Lottery, Rate, RelayId, Report, Reports, RosterRelay, Signed,
-    Timestamp, Transaction, TxResult,
+    Amount, Checkpoint, Draw, Epoch, Lottery, LotteryTicket, Rate, RelayId, Report, Reports,
+    RosterRelay, Signed, Timestamp, Transaction, TxResult,
 };
 use tollgate_uplink::{Backoff, CallError};
 use tollgate_wallet::{ChannelSize, Lane, Usage};
@@ -196,16 +196,23 @@ impl ProberState {
 
     /// Discloses what the wallet has left from the epochs before `end`. What fails waits for the next epoch.
     async fn disclose_earlier(self: Arc<Self>, end: Epoch, now: Epoch) {
+        /// For all the epochs together, so that the last is still disclosed in time. Their pauses take about 5 s.
+        const RETRIES: u32 = 6;
+        let mut retries = 0;
+        let mut backoff = Backoff::default();
         for (epoch, channels) in self.undisclosed_before(end, now) {
-            // A routine pull goes back only with its own epoch's ticket.
-            let ticket = match self.uplink.draw(epoch).await {
-                Ok(draw) => draw.roster.prober_place(self.id).map(|_| {
-                    Lottery::enter(&self.key, draw.beacon.signature().randomness()).ticket()
-                }),
-                // The epoch had no draw, or nobody has kept it.
-                Err(CallError::Unanswered(RpcError::NotFound | RpcError::Pruned)) => None,
-                // In the last two epochs, all but a routine pull is better than nothing.
-                Err(_) if epoch.plus(Reports::LATE_EPOCHS - 1) <= now => None,
+            let is_last_chance = epoch.plus(Reports::LATE_EPOCHS - 1) <= now;
+            let mut ticket = self.ticket_of(epoch).await;
+            while ticket.is_err() && is_last_chance && retries < RETRIES && self.is_unsettled(now) {
+                // While the ledger is out of reach, no disclosure could be made either.
+                retries += u32::from(self.uplink.tip().await.is_ok());
+                backoff.pause().await;
+                ticket = self.ticket_of(epoch).await;
+            }
+            let ticket = match ticket {
+                Ok(ticket) => ticket,
+                // All but a routine pull is better than nothing.
+                Err(_) if is_last_chance => None,
                 Err(_) => continue,
             };
             // The ledger hears a prober only under an epoch whose draw it was in. A channel that opened
@@ -227,6 +234,19 @@ impl ProberState {
                     disclosures.ids().for_each(|id| self.wallet.give_back(id));
                 }
             }
+        }
+    }
+
+    /// A routine pull goes back only with its own epoch's ticket.
+    async fn ticket_of(&self, epoch: Epoch) -> Result<Option<LotteryTicket>, CallError> {
+        match self.uplink.draw(epoch).await {
+            Ok(draw) => Ok(draw
+                .roster
+                .prober_place(self.id)
+                .map(|_| Lottery::enter(&self.key, draw.beacon.signature().randomness()).ticket())),
+            // The epoch had no draw, or nobody has kept it.
+            Err(CallError::Unanswered(RpcError::NotFound | RpcError::Pruned)) => Ok(None),
+            Err(error) => Err(error),
         }
     }
 
