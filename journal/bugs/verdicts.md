@@ -106,6 +106,10 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | absences 1 | A relay's page gives two people one gift | Fixed: [entry](bug-absences-1-to-3.md) |
 | absences 2 | A correction calls off only one of two equal sales | Fixed: [entry](bug-absences-1-to-3.md) |
 | absences 3 | An exchange that was never sent the order is blamed | Fixed: [entry](bug-absences-1-to-3.md) |
+| absences lead 1 | One failed fetch costs a returning prober its routine pull | Fixed: [entry](bug-last-leads-on-pay.md) |
+| absences lead 2 | A validator takes an absent prober's disclosure for a replay | Fixed: [entry](bug-last-leads-on-pay.md) |
+| absences lead 3 | An old form restores a standing order's wrong address | Fixed: [entry](bug-last-leads-on-pay.md) |
+| turns lead 1 | A lingering socket to another relay prolongs a first hop's stop | Not a bug: only a site's socket lingers ([entry](bug-last-leads-on-pay.md)) |
 | traffic 1 | Under the TUN, an upload silently loses its end | Fixed: [entry](bug-traffic-1-tun-upload-loses-its-end.md) |
 | traffic 2 | The TUN's switch loops the tunnel through itself | Fixed: [entry](bug-traffic-2-tun-switch-loops.md) |
 | traffic 3 | Under the TUN, a closed UDP socket is paid for | Fixed: [entry](bug-traffic-3-tun-pays-for-a-closed-socket.md) |

@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 use tollgate_platform::clock;
-use tollgate_protocol::{AccountId, Amount, Role, Timestamp};
+use tollgate_protocol::{AccountId, Amount, Digest, Role, Timestamp};
 
 use super::{Customer, ORDERED_AT, Sale};
 use crate::machine::Source;
@@ -91,6 +91,30 @@ impl Customer {
         disk.save(ORDERED_AT, clock::now().max(last.plus_ms(1))).await?;
         drop(disk);
         self.correct_standing_sales().await
+    }
+
+    /// Notes that a form asks for this order. Returns whether it has asked before, and another order has been given
+    /// since. A browser sends an old form again when its answer is reloaded.
+    pub async fn is_outdated_form(
+        &self,
+        id: &str,
+        order: Option<StandingOrder>,
+    ) -> Result<bool, SwapError> {
+        /// The file of those forms, each with the time of the order that it found.
+        const FORMS: &str = "forms";
+        /// Several times what a tab's history holds.
+        const KEPT: usize = 256;
+        let form = Digest::of("tollgate/swap/form/1", &(id, order));
+        let disk = self.store.writer().await?;
+        let ordered_at: Timestamp = self.store.load(ORDERED_AT).unwrap_or_default();
+        let mut forms: Vec<(Digest, Timestamp)> = self.store.load(FORMS).unwrap_or_default();
+        if let Some(&(_, found)) = forms.iter().find(|(sent, _)| *sent == form) {
+            return Ok(found != ordered_at && self.standing_order()? != order);
+        }
+        forms.insert(0, (form, ordered_at));
+        forms.truncate(KEPT);
+        disk.save(FORMS, forms).await?;
+        Ok(false)
     }
 
     /// Calls off the standing order's sales to an address that it no longer has. Returns all that were under way to one.

@@ -30,7 +30,7 @@ struct Earnings {
 struct Fields {
     /// Which button was pressed.
     action: String,
-    /// New each time that the form is shown, so that a reload sells nothing more.
+    /// New each time that the form is shown, so that a reload sells nothing more, and undoes no later order.
     id: String,
     amount: String,
     account: String,
@@ -151,10 +151,12 @@ impl Earnings {
     }
 
     async fn carry_out(&self, fields: &Fields) -> anyhow::Result<String> {
-        let customer = self.with_node(Some(fields.rpc.trim())).await?;
+        let with_node = || self.with_node(Some(fields.rpc.trim()));
         let amount = gigabytes(&fields.amount);
         let order = match fields.action.as_str() {
-            "sell" => return sell_now(&customer, &fields.id, amount?, fields.sale()?).await,
+            "sell" => {
+                return sell_now(&*with_node().await?, &fields.id, amount?, fields.sale()?).await;
+            }
             "sell-always" => {
                 Some(StandingOrder { every: amount?, to: Destination::Sale(fields.sale()?) })
             }
@@ -172,7 +174,12 @@ impl Earnings {
             "keep" => None,
             _ => anyhow::bail!("no button was pressed"),
         };
-        let others = customer.set_standing_order(order).await?;
+        if !fields.id.is_empty() && self.customer().is_outdated_form(&fields.id, order).await? {
+            anyhow::bail!(
+                "this form was sent before your last change, which stays. To go back to it, press its button again."
+            );
+        }
+        let others = with_node().await?.set_standing_order(order).await?;
         Ok(others
             .iter()
             .fold("Saved.".into(), |text, sale| text + " " + &describe_other_sale(sale)))
@@ -300,6 +307,7 @@ fn pass_on_form(fields: &Fields) -> Markup {
         form #pass-on method="post" {
             label { "An account to send them to" input name="account" value=(fields.account) placeholder="tollgate1…"; }
             label { "Whenever they reach, in GB" input name="amount" value=(fields.amount) inputmode="decimal"; }
+            input type="hidden" name="id" value=(Customer::new_id());
             button.main name="action" value="send-always" { "Send them on" }
             button name="action" value="keep" { "Keep them" }
         }

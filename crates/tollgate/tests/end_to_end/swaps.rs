@@ -230,6 +230,38 @@ fn on_anvil_a_volunteer_sells_by_command_and_through_the_page_and_has_earnings_p
 }
 
 #[test]
+fn an_old_form_that_is_sent_again_does_not_undo_a_later_standing_order() {
+    let net = Devnet::start(&["--probers", "0", "--relays", "1"]);
+    let relay = net.all("relay").remove(0);
+    let link = wait("the page", || fs::read_to_string(relay.data.join("page.link")).ok());
+    let curl = |form: &[&str]| {
+        let mut curl = Command::new("curl");
+        curl.args(["-s", "--noproxy", "*", &link.trim().replace("/?", "/earnings?")]).args(form);
+        String::from_utf8(curl.output().unwrap().stdout).unwrap()
+    };
+    let new_form = || {
+        let page = curl(&[]);
+        let form = page.split_once(r#"id="pass-on""#).unwrap().1;
+        let id = form.split_once(r#"name="id" value=""#).map_or("", |(_, rest)| rest);
+        id.split('"').next().unwrap().to_owned()
+    };
+    // Returns whether it was saved, and the account that is paid from then on.
+    let send = |id: &str, to: AccountId| {
+        let form = format!("id={id}&action=send-always&amount=1&account={}", to.to_bech32m());
+        let is_saved = curl(&["-d", &form]).contains("Saved.");
+        (is_saved, call(link.trim(), "pass-on", None).1["standing_order"]["to"]["account"].clone())
+    };
+    let [wrong, right] = [8, 9].map(|byte| AccountId([byte; 32]));
+    let form = new_form();
+    assert_eq!(send(&form, wrong), (true, json!(wrong)));
+    // The Back button brings the same form, in which she mends the account. Then she reloads each answer.
+    assert_eq!(send(&form, right), (true, json!(right)));
+    assert_eq!(send(&form, wrong), (false, json!(right)));
+    assert_eq!(send(&form, right), (true, json!(right)));
+    assert_eq!(send(&new_form(), wrong), (true, json!(wrong)));
+}
+
+#[test]
 fn commands_and_a_relay_that_cannot_write_beside_its_key_share_one_standing_order() {
     let mut net = Devnet::start(&["--probers", "0", "--relays", "1"]);
     let founder = friend(&net);
