@@ -24,7 +24,7 @@ The check's `FEES` still fails on this seed: its two-hop user bought 9, 12 and 1
 | Not seen by the client's directory; probably an order that it gave up | 1 |
 
 So the passes are the price of purses. One takes notes for a day and for at least 256 MiB, and the next buys its pass once under 64 MiB is left, whatever is prepaid. Two hops spend twice the credit, and the check's 8 does not grow with that.
-Longer terms would meet it, by linking more of her channels under one pseudonym. So would no pass on a network of four relays, but one purse's end would then mark the next one's start. We built neither, and this part has no expected failure. We tried one: a simulated two-hop client with 2 relays, which started and fetched 600 MB on each of 3 days, bought no more than 4 passes.
+Longer terms would meet it, by linking more of her channels under one pseudonym. So would no pass on a network of four relays, but one purse's end would then mark the next one's start. We built neither. Expected to fail: `a_heavy_two_hop_user_buys_at_most_two_passes_for_each_of_two_relays`, which drives the wallet alone for 12 days. An earlier try did not fail: a simulated two-hop client with 2 relays, which started and fetched 600 MB on each of 3 days, bought no more than 4 passes.
 In the run with 12, a surplus was twice refunded about 110 s after a pass. That may empty a new purse early, which we did not confirm.
 
 The trace showed one real waste, in another user. A client with no path bought a pass at every start, though it knew every relay, since the time of its last purchase was only in memory. We made the backoff count from the newest pass in force, and 5 passes became 2.

@@ -4,7 +4,7 @@
 
 [turns 2](bug-turns-2-restart-without-a-detour.md) and [turns 4](bug-turns-4-repeated-orders.md) are fixed. So is [the user cut off in a halt](bug-checks-3-channel-given-back-in-a-halt.md). The upload that timed out is [checks 2](bug-checks-2-slow-uploads.md), and `FEES` is [J52](bug-j52-extra-passes.md).
 
-- **checks 3.** The check of the promises failed on five seeds of five at 29e6cc01, on a machine with a load of up to 185. None is traced, so neither the load nor a regression is ruled out.
+- **checks 3.** The check of the promises failed on five seeds of five at 29e6cc01, on a machine with a load of up to 185.
 
 | Seed | Violations |
 | --- | --- |
@@ -14,6 +14,6 @@
 | 5614 | `P5` (an upload timed out), `STALE` |
 | 5615 | `P5` (a user was cut off in a halt), `SHOWN`, `TRUST`, `MONEY` |
 
-In both `MONEY` cases, exactly 64 or 256 MiB had left the account of a wallet that had just been restored, and the restore's own total still counted it. Our guess is a withdrawal that was under way as the restore ended. b125dfd5 changed how a restore ends, so look there first. We did not check whether the wallet's next run finds those notes.
+`MONEY`, `SHOWN`, `INVITE`, `TRUST` and `STALE` have since been [traced](bug-checks-3-credit-unaccounted-for.md).
 
 `an_export_that_would_have_to_guess_what_a_reclaim_paid_needs_a_declared_loss` failed once in four runs under load, because its export found a final block's batch missing. That is not traced either.

@@ -18,3 +18,11 @@ The rest tells how it stood before. While two devices run with one seed phrase, 
 - **Tries at breaking it.** Of a tester's three copies, two were right in 10 s. The third stayed 6 MB too high, apparently for a new channel.
   The check of the promises, seed 34201, showed that last case: 532 MB too much, for 2 s. By reading, a rise of the account passes for a payment from outside. To doubt the notes at each such rise would exchange them at every payment, and nothing was tried. The expected failure does not show this case.
   Seed 34303 showed the killed client: 2.5 MB too much, for over a minute after the ledger had those receipts. It too does not ask again about an open channel. That was seen once, and nothing was tried.
+
+## A purchase from a shared purse
+
+The check of the promises reported `STALE` on seeds 5612 and 5614. In both, a second device had bought a channel from a purse that the first knew too, and spent on it. That touches neither the account nor a note. On 5614 the first device found out 3 s later, at its own next purchase. On 5612 it did not for the 80 s that we read, and was about 5 MB too high, because its own purchase succeeded and says nothing of the purse's balance.
+
+We considered reading the purse after each purchase, which would show validators nothing new. It was not built. Two of the three alarms came before any purchase, so both seeds would still fail, and each purchase would cost the ledger a read. An idle device could learn of it only by asking about its purse unprompted, which [J113](bug-j113-killed-client-shows-too-much.md) tried for channels, and which broke a promise of privacy.
+
+Expected to fail: `a_running_wallet_does_not_show_what_a_copy_has_bought_from_their_purse`.

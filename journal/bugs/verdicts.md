@@ -297,7 +297,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | J49 | After 6 epochs, nobody knows whether a payment ran | Fixed: [entry](bug-known-3-restored-wallet-pays-twice.md) |
 | J50 | A validator and a relay link a purse's channels to an address | Open ([entry](bug-j50-purses-link.md)). Expected to fail: `nothing_in_the_log_joins_a_users_channels_at_two_relays` |
 | J51 | Timing links an account to its purses | Open ([entry](bug-j50-purses-link.md)). Expected to fail: `a_first_look_at_the_balance_does_not_ask_about_the_account_and_a_purse_together` |
-| J52 | Two hops exceed the allowance of fees | Partly fixed: [entry](bug-j52-extra-passes.md). Left: a two-hop user needs a pass for each purse, and so buys more than twice as many passes as there are relays; and a liar who is the only route wastes a pass every 3 epochs. The first has no expected failure. Expected to fail, for the second: `a_liar_who_denies_passes_for_hours_costs_the_wallet_nothing`, `restarts_buy_no_passes_for_a_user_who_knows_every_relay_and_reaches_no_exit` |
+| J52 | Two hops exceed the allowance of fees | Partly fixed: [entry](bug-j52-extra-passes.md). Left: a two-hop user needs a pass for each purse, and so buys more than twice as many passes as there are relays; and a liar who is the only route wastes a pass every 3 epochs. Expected to fail: `a_heavy_two_hop_user_buys_at_most_two_passes_for_each_of_two_relays`, `a_liar_who_denies_passes_for_hours_costs_the_wallet_nothing`, `restarts_buy_no_passes_for_a_user_who_knows_every_relay_and_reaches_no_exit` |
 | seed 20145 | The backoff on passes locks out a user whose exit has moved | Fixed: [entry](bug-j52-extra-passes.md) |
 | J53 | A sponsor cannot call back a vanished relay's stake | Partly fixed: [entry](bug-j53-vanished-relays-stake.md). Left: a running relay of c20f3a7e lapses after 4 weeks with no score or user, and its held pay waits until it bonds again. Expected to fail: `a_sponsored_relay_that_never_registers_again_is_paid_however_long_its_score_is_withheld` |
 | branches 3 | A sponsored relay that rests through a restart is unbonded | Fixed: [entry](bug-stakes-1-2-running-relay-lapses.md) |
@@ -369,7 +369,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | J110 | After a restore, an exit may have seen the user's address | No fix possible: the new device holds the same bytes whether or not the dial was made ([entry](bug-p8-forgotten-dials.md)). Expected to fail: `a_relay_that_a_lost_device_only_dialled_is_not_the_exit` |
 | J111 | Former validators read a returning user's passes | Open ([entry](bug-k16-old-keys-and-lists.md)). Expected to fail: `half_of_a_past_committee_that_replays_an_old_checkpoint_reads_no_pass`, `a_former_validator_reads_no_request_of_a_client_whose_clock_is_behind` |
 | J112 | One relay and one validator confine a newcomer | No fix possible: all that she hears comes from the two, and they need only keep silent ([entry](bug-k15-one-validator-deals.md)). Expected to fail: `a_newcomer_whose_only_relay_forwards_to_a_lying_validator_learns_of_others` |
-| J113 | A balance is too high after a kill, or beside a second device | Partly fixed: [entry](bug-j113-killed-client-shows-too-much.md). Left: a second device. Expected to fail: `a_running_wallet_does_not_show_what_a_copy_has_spent_on_their_channel` |
+| J113 | A balance is too high after a kill, or beside a second device | Partly fixed: [entry](bug-j113-killed-client-shows-too-much.md). Left: a second device. Expected to fail: `a_running_wallet_does_not_show_what_a_copy_has_spent_on_their_channel`, `a_running_wallet_does_not_show_what_a_copy_has_bought_from_their_purse` |
 | J114 | A relay that loses its disk exceeds its quota | Open ([entry](bug-n67-quota-after-a-lost-disk.md)). No fix possible while promise 5 holds. Expected to fail: `an_empty_disk_gives_no_new_quota_to_a_relay_that_cannot_reach_the_ledger` |
 | J115 | An application that has closed is not told of a cut upload | No fix possible: [entry](bug-n202-a-stop-cuts-an-answered-upload.md). Expected to fail: `an_application_that_has_had_a_whole_answer_learns_that_a_kill_has_cut_its_upload` |
 | J116 | An epoch with no copy left cannot be checked | No fix possible: no copy exists. `verify` names the epoch ([entry](bug-n164-damaged-before-a-restart.md)) |
@@ -543,3 +543,10 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | trails lead | A restore just after a restart does not heal | Fixed: [entry](bug-trails-lead-restore-just-after-a-restart.md) |
 | upgrade lead 6 | A stopped prober's balance is not known | Same as checks 1 |
 | busy 1 | A test asks its resolver before that has started | Fixed: [entry](bug-busy-1-forwarder-starts-late.md) |
+| checks 3 | One note is missing from the books after a restore | Not a bug: the check killed a client during a withdrawal, and the phrase finds the note ([entry](bug-checks-3-credit-unaccounted-for.md)) |
+| checks 3 | The same five seeds break other promises | Same as J113 (`STALE`), J52 (`FEES`) and checks 2 (an upload) |
+| turns 2 | With no detour, a restart resets the backoff on passes | Open ([entry](bug-last-finds.md)) |
+| turns 4 | Beside a second device, all connections are reset | Open ([entry](bug-last-finds.md)) |
+| trails lead | A restore just after a restart does not heal | Open, not traced ([entry](bug-trails-lead-restore-just-after-a-restart.md)) |
+| upgrade lead 6 | A stopped prober's balance is not known | Same as checks 1 |
+| handover 2 | After a restart of the network, a restored wallet pays a version 2 id again | Partly fixed: [entry](bug-handover-2-restart-hides-a-restore.md). Left: a repeat over a week after the restart. Expected to fail: `a_restart_of_over_a_week_ago_does_not_hide_that_a_restored_wallet_is_behind` |

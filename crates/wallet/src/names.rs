@@ -15,6 +15,7 @@ use tollgate_uplink::CallError;
 
 use crate::driver::Driver;
 use crate::outbox::Entry;
+use crate::outbox::unnamed::Gap;
 use crate::{Event, Origin, PaymentError, RequestId, Transfer, WalletError};
 
 /// What a request that has no live transaction needs.
@@ -81,17 +82,27 @@ impl Driver {
     ) -> Result<(), PaymentError> {
         let now = self.earliest_now();
         let mut outbox = self.outbox.lock();
-        if self.ways.account.network().genesis().version < Version::THIRD
+        let network = self.ways.account.network();
+        let signer = (self.keys.id(), account.next_nonce);
+        if network.genesis().version < Version::THIRD
             && account.bonds.is_empty()
             && self.history.iter().all(|history| history.ownership.files("swaps").is_empty())
-            && outbox.may_lack_unnamed(self.keys.id(), account.next_nonce, now)
+            && let Some(gap) = outbox.unnamed_gap(request, signer, network, now)
             && outbox.ask_once(request, now)
         {
-            return Err(PaymentError::MayRepeat(
-                "this key has been used elsewhere, or before it was restored, and may have paid the same under \
-                 protocol version 2, whose payments the ledger does not remember; check, and run this again to pay anyway"
-                    .into(),
-            ));
+            let why = match gap {
+                Gap::Unexplained => {
+                    "this key has been used elsewhere, or before it was restored, and"
+                }
+                Gap::Restart => {
+                    "the network was restarted in the last week, which hides whether this key was used elsewhere, or \
+                     before a restore; if so, it"
+                }
+            };
+            return Err(PaymentError::MayRepeat(format!(
+                "{why} may have paid the same under protocol version 2, whose payments the ledger does not remember; \
+                 check, and run this again to pay anyway"
+            )));
         }
         Ok(())
     }

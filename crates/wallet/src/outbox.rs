@@ -12,7 +12,7 @@
 //! 6. From version 3, every transfer has a [name](crate::names), so rule 2 holds even if this record is lost.
 
 pub(crate) mod list;
-mod unnamed;
+pub(crate) mod unnamed;
 
 use std::collections::{BTreeMap, BTreeSet};
 

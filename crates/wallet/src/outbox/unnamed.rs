@@ -3,14 +3,31 @@
 
 use std::collections::BTreeSet;
 
-use tollgate_protocol::{AccountId, AccountState, Timestamp};
+use tollgate_protocol::{AccountId, AccountState, EraNumber, Network, Timestamp};
 
 use super::{DAY_MS, Entry, Event, Outbox, Outcome, RequestId, is_remembered};
 
+/// For how long repeats of payments with no names are expected, once no more of them can be made.
+const REPEATS_MS: u64 = 7 * DAY_MS;
+
+/// Why a history may lack a payment that had no name.
+pub(crate) enum Gap {
+    /// The account has used a nonce that the history does not have.
+    Unexplained,
+    /// A restart has raised the account's nonce, so the ledger no longer shows how far it had come.
+    Restart,
+}
+
 impl Outbox {
-    /// Whether the account has transactions that are not among these, and that may have had no names. Repeats of those
-    /// are expected for a week after the first of these that has one.
-    pub fn may_lack_unnamed(&self, signer: AccountId, next_nonce: u64, now: Timestamp) -> bool {
+    /// Why this request may have been paid with no name, by a transaction that is not among these. Payments have names
+    /// from the first of these that has one.
+    pub fn unnamed_gap(
+        &self,
+        request: RequestId,
+        (signer, next_nonce): (AccountId, u64),
+        network: &Network,
+        now: Timestamp,
+    ) -> Option<Gap> {
         let mut end = next_nonce;
         let mut known = BTreeSet::new();
         for entry in self.entries().filter(|entry| entry.outcome != Outcome::NotDone) {
@@ -19,18 +36,26 @@ impl Outbox {
             };
             known.insert(order.unverified().nonce);
             if is_remembered(order) {
-                if now.ms_since(entry.time) > 7 * DAY_MS {
-                    return false;
+                if now.ms_since(entry.time) > REPEATS_MS {
+                    return None;
                 }
                 end = end.min(order.unverified().nonce);
             }
         }
-        let first = next_nonce - next_nonce % AccountState::NONCES_PER_LOG;
+        let log = end / AccountState::NONCES_PER_LOG;
+        let first = log * AccountState::NONCES_PER_LOG;
         let is_noted = |request| self.get(request).is_some_and(|it| it.outcome != Outcome::NotDone);
-        let inherited =
-            (first..=next_nonce).chain([u64::MAX]).rfind(|end| is_noted(inheritance(*end)));
-        (inherited.unwrap_or(first)..end)
+        let is_running = next_nonce - first < AccountState::NONCES_PER_LOG;
+        let last = if is_running { next_nonce } else { end };
+        let inherited = (first..=last).chain([u64::MAX]).rfind(|end| is_noted(inheritance(*end)));
+        if (inherited.unwrap_or(first)..end)
             .any(|nonce| !known.contains(&nonce) && !is_noted(withdrawal(nonce)))
+        {
+            return Some(Gap::Unexplained);
+        }
+        let restart = network.era_at(EraNumber(log)).filter(|era| era.restart.is_some())?;
+        let was_undone = self.get(request).is_some_and(|entry| entry.is_lost);
+        (now.ms_since(restart.start.time) <= REPEATS_MS && !was_undone).then_some(Gap::Restart)
     }
 
     /// Notes that the user is being asked about a request that has no transaction. It says `false` if she just was.

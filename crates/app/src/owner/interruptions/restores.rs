@@ -20,6 +20,22 @@ impl World {
     pub(super) fn times_paid(&self, payee: AccountId) -> u64 {
         self.balance(payee).0 / AMOUNT.0
     }
+
+    /// Pays a friend, restarts the network with no loss, restores the wallet, and asks for the same at the present time.
+    async fn repeat_after_a_restart(self: &Arc<Self>, request: fn() -> Request, has_backup: bool) {
+        self.send(Fate::Answered, OTHER, AMOUNT).await.unwrap();
+        let backup = if has_backup { self.back_up() } else { Vec::new() };
+        self.command(Fate::Answered, request()).await.unwrap();
+        self.chain.restart_from(&self.chain.backup());
+        self.chain.block(
+            clock::now().ms_since(self.checkpoint().time),
+            Transaction::query(Query::Accounts(vec![FRIEND])),
+        );
+        self.restore(&backup);
+        let told = self.command(Fate::Answered, request()).await.err().map(|it| it.to_string());
+        assert_eq!(self.times_paid(FRIEND), 1, "it was paid again, unasked");
+        assert!(told.unwrap().contains("the network was restarted"));
+    }
 }
 
 fn rent(amount: Amount) -> Request {
@@ -244,6 +260,37 @@ async fn a_restored_wallet_asks_before_it_pays_an_id_or_a_list_on_a_ledger_witho
             assert_eq!(PAYEES.map(|payee| world.times_paid(payee)), [1, 2, 1]);
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restart_of_the_network_does_not_hide_that_a_restored_wallet_is_behind() {
+    let requests: [fn() -> Request; 2] = [|| rent(AMOUNT), || list(&[FRIEND], false)];
+    for request in requests {
+        for has_backup in [false, true] {
+            let world = World::without_names();
+            world.repeat_after_a_restart(request, has_backup).await;
+            world.command(Fate::Answered, request()).await.unwrap();
+            assert_eq!(world.times_paid(FRIEND), 2);
+        }
+    }
+}
+
+/// See `journal/bugs/bug-handover-2-restart-hides-a-restore.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it was paid again, unasked")]
+async fn a_restart_of_over_a_week_ago_does_not_hide_that_a_restored_wallet_is_behind() {
+    let world = World::founded(days_ago(8), Version::FIRST);
+    world.repeat_after_a_restart(|| rent(AMOUNT), true).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_id_with_no_name_that_a_restart_undid_is_paid_with_no_question() {
+    let world = World::without_names();
+    let backup = world.chain.backup();
+    world.command(Fate::Answered, rent(AMOUNT)).await.unwrap();
+    world.chain.restart_from(&backup);
+    world.command(Fate::Answered, rent(AMOUNT)).await.unwrap();
+    assert_eq!(world.times_paid(FRIEND), 1);
 }
 
 #[tokio::test(start_paused = true)]

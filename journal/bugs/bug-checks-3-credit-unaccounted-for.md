@@ -1,0 +1,25 @@
+# checks 3: one note is missing from the books after a restore
+
+**Not a bug.** The check miscounted. No credit was lost, and no figure was wrong.
+
+- **Found by** an outside check of the promises, on seeds 5613 and 5615.
+- **How it showed.** `MONEY` and `SHOWN`, and `INVITE` on one: exactly 64 and 256 MiB had left the account of a wallet that had just been restored, and were in none of its notes.
+- **Cause.** After `wallet restore`, the check runs a client until its balance has stood still for 6 s. It then kills the client, reads the account from the ledger, and adds that to the notes that the client last showed. A client restocks at a random moment, on that network within 11 s. These two did so as they were killed, so the note was in neither figure.
+- **How we know.** Each killed client's file has an unanswered withdrawal of one note of just that size. We started copies of both networks again, on the same programs:
+
+| Seed | The check's total | `wallet balance` on the killed client's folder | `wallet restore` from the phrase alone | Difference |
+| --- | ---: | ---: | ---: | ---: |
+| 5613 | 240,844,800 | 307,953,664 | 307,953,664 | 64 MiB |
+| 5615 | 999,714,529,488 | 999,982,964,944 | 999,982,964,944 | 256 MiB |
+
+- **Fix.** None in Tollgate. The check needs two changes. It must read the account amid the equal balances, and not after the kill. And `INVITE` must allow a renewal's fee of 64 KiB, as the specification does, where a channel's deposit falls that far short of a whole MiB. A short run of seed 5613 passed with the first, and the second clears that alarm in the old record. Both still catch all 44 planted faults.
+- **Tests.** `a_note_whose_withdrawal_is_unanswered_at_a_kill_is_found_by_the_folder_and_the_phrase`. It passes with no change.
+- **Wrong guesses.** We suspected b125dfd5, and a withdrawal under way as the restore ended. A restore buys no notes, and both had ended 6 s earlier.
+
+## The same runs' other alarms about credit
+
+| Alarm | Seed | Cause |
+| --- | --- | --- |
+| `INVITE`: a newcomer lacks 8 MiB and 64 KiB | 5613 | The 64 KiB is the fee for a renewal, which is in the log. The check allowed only whole opening fees. |
+| `TRUST`: 68,026,368 bytes prepaid at a new relay, where the check allows 64 MiB | 5615 | By reading, a purse's last channel takes a remainder of under 2 MiB, which could buy no other. The check's limit is from a sentence that c20f3a7e's manual no longer had. |
+| `STALE`: a balance is 1 MB too high | 5612, 5614 | A second device had bought a channel from the same purse. That is [N193](bug-n193-a-running-copy-counts-spent-credit.md#a-purchase-from-a-shared-purse), which is open. |
