@@ -100,8 +100,8 @@ impl Driver {
                 }
             };
             return Err(PaymentError::MayRepeat(format!(
-                "{why} may have paid the same under protocol version 2, whose payments the ledger does not remember; \
-                 check, and run this again to pay anyway"
+                "{why} may have paid the same under protocol version 2 or with an earlier release, whose payments the \
+                 ledger does not remember; check, and run this again to pay anyway"
             )));
         }
         Ok(())
@@ -110,8 +110,9 @@ impl Driver {
     /// Records that a withdrawal or a deposit is about to take this nonce, so that it leaves no gap in the history. It
     /// says whether that is news.
     pub(crate) async fn note_withdrawal(&self, nonce: u64) -> bool {
+        let now = self.earliest_now();
         let is_new = self.ways.account.network().genesis().version < Version::THIRD
-            && self.outbox.lock().handle_withdrawal(nonce);
+            && self.outbox.lock().handle_withdrawal(nonce, now);
         if is_new {
             // Without it, a later payment only asks first.
             self.save_outbox().await.ok();

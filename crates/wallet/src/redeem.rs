@@ -138,6 +138,14 @@ impl Driver {
                 }
                 self.change_entry_of(gift, |entry| entry.order = None);
             }
+            // The ledger keeps a nonce while its order is live, so this one has not run. Validators would turn it
+            // away with no certificate.
+            if balance == Amount::ZERO
+                && live.as_ref().is_some_and(|it| it.unverified().nonce >= reading.0.next_nonce)
+            {
+                self.change_entry_of(gift, |entry| entry.order = None);
+                return Ok((Amount::ZERO, balance));
+            }
             let order = live.unwrap_or_else(|| outbox::sign(network.id(), &key, &reading, rest));
             let amount = match order.unverified().action.transfer() {
                 Some((_, amount)) if amount > Amount::ZERO => amount,

@@ -1,5 +1,5 @@
-//! Under version 2 the ledger remembers no payment. The only sign that a history has missed one is then a nonce of the
-//! account's which it cannot explain.
+//! The ledger remembers no payment that was made under version 2, or by a release of that version. The only sign that
+//! a history has missed one is a nonce of the account's which it cannot explain.
 
 use std::collections::BTreeSet;
 
@@ -7,7 +7,7 @@ use tollgate_protocol::{AccountId, AccountState, EraNumber, Network, Timestamp};
 
 use super::{DAY_MS, Entry, Event, Outbox, Outcome, RequestId, is_remembered};
 
-/// For how long repeats of payments with no names are expected, once no more of them can be made.
+/// For how long repeats of payments with no names are expected, after the first named one or a restart.
 const REPEATS_MS: u64 = 7 * DAY_MS;
 
 /// Why a history may lack a payment that had no name.
@@ -19,8 +19,8 @@ pub(crate) enum Gap {
 }
 
 impl Outbox {
-    /// Why this request may have been paid with no name, by a transaction that is not among these. Payments have names
-    /// from the first of these that has one.
+    /// Why this request may have been paid with no name, by a transaction that is not among these. Another device may
+    /// still run an earlier release after the first of these that has a name.
     pub fn unnamed_gap(
         &self,
         request: RequestId,
@@ -28,7 +28,7 @@ impl Outbox {
         network: &Network,
         now: Timestamp,
     ) -> Option<Gap> {
-        let mut end = next_nonce;
+        let mut first_named = next_nonce;
         let mut known = BTreeSet::new();
         for entry in self.entries().filter(|entry| entry.outcome != Outcome::NotDone) {
             let Some(order) = entry.order.as_ref().filter(|it| signer == it.signer()) else {
@@ -39,18 +39,20 @@ impl Outbox {
                 if now.ms_since(entry.time) > REPEATS_MS {
                     return None;
                 }
-                end = end.min(order.unverified().nonce);
+                first_named = first_named.min(order.unverified().nonce);
             }
         }
-        let log = end / AccountState::NONCES_PER_LOG;
-        let first = log * AccountState::NONCES_PER_LOG;
         let is_noted = |request| self.get(request).is_some_and(|it| it.outcome != Outcome::NotDone);
-        let is_running = next_nonce - first < AccountState::NONCES_PER_LOG;
-        let last = if is_running { next_nonce } else { end };
-        let inherited = (first..=last).chain([u64::MAX]).rfind(|end| is_noted(inheritance(*end)));
-        if (inherited.unwrap_or(first)..end)
-            .any(|nonce| !known.contains(&nonce) && !is_noted(withdrawal(nonce)))
-        {
+        let has_gap_before = |end: u64| {
+            let first = end - end % AccountState::NONCES_PER_LOG;
+            let inherited =
+                (first..=end).chain([u64::MAX]).rfind(|end| is_noted(inheritance(*end)));
+            (inherited.unwrap_or(first)..end)
+                .any(|nonce| !known.contains(&nonce) && !is_noted(withdrawal(nonce)))
+        };
+        let log = first_named / AccountState::NONCES_PER_LOG;
+        let is_earlier_log = log < next_nonce / AccountState::NONCES_PER_LOG;
+        if has_gap_before(next_nonce) || is_earlier_log && has_gap_before(first_named) {
             return Some(Gap::Unexplained);
         }
         let restart = network.era_at(EraNumber(log)).filter(|era| era.restart.is_some())?;
@@ -69,12 +71,15 @@ impl Outbox {
         true
     }
 
-    /// Notes a nonce that moves notes, and says whether that is news. None is needed once payments have names.
-    pub fn handle_withdrawal(&mut self, nonce: u64) -> bool {
+    /// Notes a nonce that moves notes, and says whether that is news. None is needed once gaps are no longer looked for.
+    pub fn handle_withdrawal(&mut self, nonce: u64, now: Timestamp) -> bool {
+        let is_old_and_named = |entry: &Entry| {
+            entry.outcome == Outcome::Done
+                && entry.serial.is_some()
+                && now.ms_since(entry.time) > REPEATS_MS
+        };
         let is_new = self.get(withdrawal(nonce)).is_none_or(|it| it.outcome == Outcome::NotDone)
-            && !self
-                .entries()
-                .any(|entry| entry.outcome == Outcome::Done && entry.serial.is_some());
+            && !self.entries().any(is_old_and_named);
         if is_new {
             self.note(withdrawal(nonce), Outcome::Done);
         }
@@ -107,4 +112,68 @@ fn withdrawal(nonce: u64) -> RequestId {
 
 fn inheritance(end: u64) -> RequestId {
     RequestId::of("inherited nonces", &end)
+}
+
+#[cfg(test)]
+mod tests {
+    use tollgate_protocol::testing::Authority;
+    use tollgate_protocol::{AccountTx, Action, Amount, Digest, Epoch, SecretKey, Signed};
+
+    use super::*;
+
+    const PAID_AT: Timestamp = Timestamp(100 * DAY_MS);
+
+    /// A history that has only a named payment with this nonce.
+    struct History(Outbox, SecretKey, Authority);
+
+    impl History {
+        fn new(nonce: u64) -> Self {
+            let (key, authority) = (SecretKey::generate(), Authority::default());
+            let (to, amount) = (AccountId([1; 32]), Amount(1));
+            let action = Action::NamedTransfer { to, amount, name: Digest::ZERO };
+            let order = AccountTx { nonce, valid_through: Epoch(0), action };
+            let request = RequestId::named("first");
+            let entry = Entry {
+                order: Some(Signed::new(authority.network().id(), &key, order)),
+                outcome: Outcome::Done,
+                serial: Some(0),
+                ..Entry::new(request.0, request, PAID_AT, Event::Sent { amount, to })
+            };
+            Self(Outbox::new([entry], None), key, authority)
+        }
+
+        fn asks(&self, next_nonce: u64, days_later: u64) -> bool {
+            let now = Timestamp(PAID_AT.0 + days_later * DAY_MS);
+            let signer = (self.1.id(), next_nonce);
+            self.0.unnamed_gap(RequestId::named("rent"), signer, self.2.network(), now).is_some()
+        }
+    }
+
+    #[test]
+    fn a_nonce_that_an_old_device_has_used_since_the_first_named_payment_raises_a_question() {
+        let history = History::new(0);
+        assert!(!history.asks(1, 6));
+        assert!(history.asks(2, 6));
+    }
+
+    /// See `journal/bugs/bug-handover-3-old-device-pays-an-id.md`.
+    #[test]
+    #[should_panic(expected = "it would be paid again, unasked")]
+    fn a_nonce_that_an_old_device_has_used_raises_a_question_after_a_week_too() {
+        assert!(History::new(0).asks(2, 8), "it would be paid again, unasked");
+    }
+
+    #[test]
+    fn withdrawals_are_noted_for_as_long_as_they_would_raise_a_question() {
+        let mut history = History::new(0);
+        assert!(history.0.handle_withdrawal(1, Timestamp(PAID_AT.0 + 6 * DAY_MS)));
+        assert!(!history.asks(2, 6));
+        assert!(!history.0.handle_withdrawal(2, Timestamp(PAID_AT.0 + 8 * DAY_MS)));
+    }
+
+    #[test]
+    fn a_gap_before_a_named_payment_outlasts_a_restart() {
+        assert!(!History::new(0).asks(AccountState::NONCES_PER_LOG, 1));
+        assert!(History::new(1).asks(AccountState::NONCES_PER_LOG, 1));
+    }
 }

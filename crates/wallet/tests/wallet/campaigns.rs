@@ -13,7 +13,7 @@ use tollgate_testkit::{Chain, Fate, Pace};
 use tollgate_uplink::Uplink;
 use tollgate_wallet::{
     CampaignError, Gift, GiftRequest, Invitation, Kind, Link, Order, Origin, RequestId, Row,
-    SINGLES, State, Wallet,
+    SINGLES, State, Wallet, WalletError,
 };
 
 const FUNDS: Amount = Amount(1 << 40);
@@ -474,4 +474,24 @@ async fn a_dated_pass_that_is_proved_late_lasts_no_longer_and_none_is_sold_late(
     uplink.deal(late).await.unwrap_err();
     buy(0).await.unwrap_err();
     assert_eq!(world.spent(), FEE);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_gift_that_is_reclaimed_while_it_is_being_taken_is_called_spent_and_jams_nothing() {
+    for version in [Version::FIRST, Version::NEWEST] {
+        let world = World::founded_at(version, 0).await;
+        let gift = gift(&give(world.wallet().await, named(Kind::Gift, 1)).await.unwrap()[0]);
+        let uplink = world.chain.uplink_with(|request| match request.transaction() {
+            Some(Transaction::Account(_)) => Fate::Deny,
+            _ => Fate::Answer,
+        });
+        let folder = tempfile::tempdir().unwrap();
+        let owner = Home::within(folder.path()).take().unwrap();
+        let taker = Wallet::open_account(&owner, SecretKey::generate(), None, uplink).unwrap();
+        assert!(matches!(taker.redeem(gift).await, Err(WalletError::Ledger(_))));
+
+        world.wallet().await.reclaim_gifts("launch").await.unwrap();
+        taker.settle().await.unwrap();
+        assert!(matches!(taker.redeem(gift).await, Err(WalletError::SpentGift)));
+    }
 }
