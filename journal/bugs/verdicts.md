@@ -534,7 +534,6 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | runbook leads | Starting a relay that has unstaked bonds it again | Not a bug: [entry](bug-runbook-leads.md) |
 | checks 1 | A prober's restored wallet does not know its balance | Fixed: [entry](bug-checks-1-restored-probers-balance.md) |
 | checks 2 | Two uploads outlast their application's timeout | Open, not traced ([entry](bug-checks-2-slow-uploads.md)) |
-| checks 3 | Five seeds break promises, two of them about money | Open, not traced ([entry](bug-last-finds.md)) |
 | turns 2 | With no detour, a restart resets the backoff on passes | Fixed: [entry](bug-turns-2-restart-without-a-detour.md) |
 | turns 4 | Beside a second device, all connections are reset | Fixed: [entry](bug-turns-4-repeated-orders.md) |
 | checks 3 | A client gives back a channel during a halt | Fixed: [entry](bug-checks-3-channel-given-back-in-a-halt.md), for a halt that it can recognise |
@@ -545,10 +544,6 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | busy 1 | A test asks its resolver before that has started | Fixed: [entry](bug-busy-1-forwarder-starts-late.md) |
 | checks 3 | One note is missing from the books after a restore | Not a bug: the check killed a client during a withdrawal, and the phrase finds the note ([entry](bug-checks-3-credit-unaccounted-for.md)) |
 | checks 3 | The same five seeds break other promises | Same as J113 (`STALE`), J52 (`FEES`) and checks 2 (an upload) |
-| turns 2 | With no detour, a restart resets the backoff on passes | Open ([entry](bug-last-finds.md)) |
-| turns 4 | Beside a second device, all connections are reset | Open ([entry](bug-last-finds.md)) |
-| trails lead | A restore just after a restart does not heal | Open, not traced ([entry](bug-trails-lead-restore-just-after-a-restart.md)) |
-| upgrade lead 6 | A stopped prober's balance is not known | Same as checks 1 |
 | handover 2 | After a restart of the network, a restored wallet pays a version 2 id again | Partly fixed: [entry](bug-handover-2-restart-hides-a-restore.md). Left: a repeat over a week after the restart. Expected to fail: `a_restart_of_over_a_week_ago_does_not_hide_that_a_restored_wallet_is_behind` |
 | handover 3 | An id that a device on c20f3a7e has paid is paid again | Partly fixed: [entry](bug-handover-3-old-device-pays-an-id.md). Left: over a week after the first named payment. Expected to fail: `a_nonce_that_an_old_device_has_used_raises_a_question_after_a_week_too` |
 | record5 1 | A gift that is reclaimed while it is being redeemed jams its taker's commands | Fixed: [entry](bug-record5-1-reclaimed-gift-jams-its-taker.md) |
