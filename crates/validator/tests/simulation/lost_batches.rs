@@ -203,7 +203,10 @@ fn restore_twice(later_list: &[usize], delay_ms: u64) {
                 later_list.iter().filter_map(|&place| ids(&all[place..=place]).iter().next());
             let list = Vec::from_iter(list).try_into().unwrap();
             crate::cold_starts::appoint(cluster, &cluster.hosts, &list).await;
-            all[4..].iter().for_each(|witness| witness.journal.borrow_mut().clear());
+            // Unless one is kept, nobody else has the blocks that have followed the appointment.
+            if later_list.iter().any(|&place| place < 4) {
+                all[4..].iter().for_each(|witness| witness.journal.borrow_mut().clear());
+            }
         }
 
         if !later_list.is_empty() && delay_ms > 0 {
