@@ -547,3 +547,5 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | handover 2 | After a restart of the network, a restored wallet pays a version 2 id again | Partly fixed: [entry](bug-handover-2-restart-hides-a-restore.md). Left: a repeat over a week after the restart. Expected to fail: `a_restart_of_over_a_week_ago_does_not_hide_that_a_restored_wallet_is_behind` |
 | handover 3 | An id that a device on c20f3a7e has paid is paid again | Partly fixed: [entry](bug-handover-3-old-device-pays-an-id.md). Left: over a week after the first named payment. Expected to fail: `a_nonce_that_an_old_device_has_used_raises_a_question_after_a_week_too` |
 | record5 1 | A gift that is reclaimed while it is being redeemed jams its taker's commands | Fixed: [entry](bug-record5-1-reclaimed-gift-jams-its-taker.md) |
+| datagrams 9 | `send-list` skips wrong rows in silence | Fixed: [entry](bug-datagrams-9-rows-taken-for-comments.md) |
+| datagrams 10 | A sound phrase is refused under a title | Fixed: [entry](bug-datagrams-10-title-makes-a-second-phrase.md) |

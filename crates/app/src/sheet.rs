@@ -42,12 +42,18 @@ pub fn labels(text: &str) -> anyhow::Result<Vec<String>> {
             ))
         );
         let label = cell.map_or(line.into(), |cell| cell.trim().replace("\"\"", "\""));
-        if !label.is_empty() && (number, &*label) != (1, "sep=") {
+        if !label.chars().all(is_invisible) && (number, &*label) != (1, "sep=") {
             labels.push(label);
         }
     }
     ensure!(!labels.is_empty(), bad("no line has a label".into()));
     Ok(labels)
+}
+
+/// White space, or a mark that right-to-left editors add.
+pub fn is_invisible(character: char) -> bool {
+    character.is_whitespace()
+        || matches!(character, '\u{200b}'..='\u{200f}' | '\u{202a}'..='\u{202e}' | '\u{feff}')
 }
 
 /// Whether a cell is like `#N/A`, `#REF!` or `#NAME?`. Spreadsheets translate these, so they are known by their shape.
@@ -86,6 +92,7 @@ mod tests {
         for text in [
             "Doe, Jane\nمینا \"M\"",
             "sep=;\r\n\"Doe, Jane\";;\r\n;;\r\n\"مینا \"\"M\"\"\"\r\n",
+            "Doe, Jane\n\u{200f}\n\u{200b},\nمینا \"M\"",
             "# for May, and June;\r Doe, Jane\u{a0}\r\"\"\rمینا \"M\"\r",
         ] {
             assert_eq!(labels(text).unwrap(), ["Doe, Jane", "مینا \"M\""], "{text:?}");

@@ -18,35 +18,52 @@ pub fn key_of(text: &str) -> Result<SecretKey, BadPhrase> {
     let lines: Vec<_> = lines.collect();
     let mut found = Err(BadPhrase::Length(lines.iter().map(Vec::len).sum()));
     let mut fewest_unknown = WORDS / 2;
+    let (mut found_end, mut found_layout) = (0, Layout::Ragged);
     for first in 0..lines.len() {
-        let mut words = Vec::new();
-        for line in &lines[first..] {
-            if words.len() >= WORDS {
-                break;
-            }
-            words.extend(line);
+        let (mut words, mut end) = (Vec::new(), first);
+        while words.len() < WORDS && end < lines.len() {
+            words.extend(&lines[end]);
+            end += 1;
         }
         if words.len() != WORDS {
             continue;
         }
+        let is_even = lines[first..end].iter().all(|line| line.len() == lines[first].len());
+        let mut layout = if is_even { Layout::Even } else { Layout::Ragged };
         // A sheet that has them in columns is read across.
         let mut by_number = words.clone();
         by_number.sort();
         if by_number.iter().zip(1..).all(|(&(number, _), place)| number == Some(place)) {
-            words = by_number;
+            (words, layout) = (by_number, Layout::Numbered);
         }
         let words: Vec<_> = words.into_iter().map(|(_, word)| word).collect();
         let unknown = words.iter().filter(|it| Language::English.find_word(it).is_none()).count();
         match (&found, decode(&words.join(" "))) {
-            (Ok(seed), Ok(other)) if *seed != other => return Err(BadPhrase::Several),
+            (Ok(seed), Ok(other)) if *seed != other => {
+                // Words of a title can add up with most of a phrase by chance.
+                if first >= found_end || layout == found_layout {
+                    return Err(BadPhrase::Several);
+                }
+                if layout > found_layout {
+                    (found, found_end, found_layout) = (Ok(other), end, layout);
+                }
+            }
             (Err(_), decoded) if unknown <= fewest_unknown || lines.len() == 1 => {
                 fewest_unknown = unknown;
-                found = decoded;
+                (found, found_end, found_layout) = (decoded, end, layout);
             }
             _ => {}
         }
     }
     found.map(SecretKey::from_seed)
+}
+
+/// How some words stand on their lines. A later kind is likelier to have been written as one phrase.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+enum Layout {
+    Ragged,
+    Even,
+    Numbered,
 }
 
 /// Each word of a line, with the number that stands before it.
@@ -117,6 +134,28 @@ mod tests {
         }
         let two = format!("{phrase}\n{}", phrase_of(&SecretKey::from_seed([7; 32])));
         assert_eq!(key_of(&two).unwrap_err(), BadPhrase::Several);
+    }
+
+    #[test]
+    fn a_title_whose_words_are_in_the_list_makes_no_second_phrase() {
+        // About 16 of these also add up with the title and their first 22 words, and as many with the advice.
+        for number in 0..4096_u16 {
+            let mut seed = [3; 32];
+            seed[8..10].copy_from_slice(&number.to_le_bytes());
+            let key = SecretKey::from_seed(seed);
+            let column = phrase_of(&key).replace(' ', "\n");
+            let numbered = (1..).zip(column.lines()).map(|(n, word)| format!("{n}. {word}\n"));
+            let numbered = String::from_iter(numbered);
+            for kept in [
+                format!("Seed phrase\n{column}"),
+                format!("{column}\nKeep safe"),
+                format!("Phrase\n{numbered}"),
+            ] {
+                assert_eq!(key_of(&kept).map(|it| it.seed()), Ok(seed), "{kept}");
+            }
+            let other = phrase_of(&SecretKey::from_seed([7; 32]));
+            assert_eq!(key_of(&format!("{numbered}{other}")).unwrap_err(), BadPhrase::Several);
+        }
     }
 
     #[test]

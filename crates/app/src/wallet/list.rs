@@ -5,7 +5,7 @@ use tollgate_protocol::Amount;
 use tollgate_wallet::Transfer;
 
 use super::recipient::Recipient;
-use crate::sheet::is_error_cell;
+use crate::sheet::{is_error_cell, is_invisible};
 
 /// Reads an account and an amount from each line, as an editor or a spreadsheet saves them. `#` starts a comment.
 /// One bad line fails them all.
@@ -18,9 +18,10 @@ pub(super) fn parse(text: &str) -> anyhow::Result<Vec<(Recipient, Transfer)>> {
                  if the line is a comment, put a space after the `#`"
             );
         }
+        let has_account = || text.split(is_separator).any(|cell| Recipient::parse(cell).is_ok());
         let text = text.split('#').next().unwrap_or_default().trim_matches(is_separator);
         // Every account has a digit, so a heading that has none is no mistyped payment.
-        let is_heading = transfers.is_empty() && !text.contains(char::is_numeric);
+        let is_heading = transfers.is_empty() && !text.contains(char::is_numeric) && !has_account();
         if text.is_empty() || is_heading {
             continue;
         }
@@ -48,21 +49,25 @@ pub(super) fn parse(text: &str) -> anyhow::Result<Vec<(Recipient, Transfer)>> {
     Ok(transfers)
 }
 
-/// A first cell that is an error in any language, or that begins like one and is followed by an amount.
+/// A first cell that is an error in any language, or that begins like one and is followed by an amount, or by
+/// such an error.
 fn spreadsheet_error(line: &str) -> Option<&str> {
     let mut cells = line.split(is_separator).filter(|cell| !cell.is_empty());
     let first = cells.next()?;
     let word = first.strip_prefix('#')?;
     let is_capitals = word.starts_with(char::is_alphabetic) && !word.contains(char::is_lowercase);
+    let (second, third) = (cells.next().unwrap_or_default(), cells.next().unwrap_or_default());
+    let is_amount =
+        |text: &str| text.split('#').next().unwrap_or_default().parse::<Amount>().is_ok();
+    let has_amount = is_amount(second) || is_amount(&format!("{second}{third}"));
     let is_row =
-        String::from_iter(cells).parse::<Amount>().is_ok() && Recipient::parse(word).is_err();
+        (has_amount || second == first || is_error_cell(second)) && Recipient::parse(word).is_err();
     (is_error_cell(first) || is_capitals && is_row).then_some(first)
 }
 
-/// Quotes and the marks that right-to-left editors add count too.
+/// Quotes count too.
 fn is_separator(character: char) -> bool {
-    character.is_whitespace()
-        || matches!(character, ',' | ';' | '|' | '"' | '\u{200b}'..='\u{200f}' | '\u{202a}'..='\u{202e}' | '\u{feff}')
+    is_invisible(character) || matches!(character, ',' | ';' | '|' | '"')
 }
 
 #[cfg(test)]
@@ -83,6 +88,8 @@ mod tests {
         for text in [
             "# stakes\n@ 1.5GB\n",
             "#TODO\n@ 1.5GB\n#@,2GB",
+            "#TODO #URGENT 2 more\n@ 1.5GB\n",
+            "account,amount # for 2027\n@ 1.5GB\n",
             "# stakes\r@ 1.5GB\r",
             "account,amount\r\n@,1.5GB\r\n,\r\n",
             "sep=;\n\"@\";\"1.5 GB\";;",
@@ -107,6 +114,10 @@ mod tests {
             ("@,1GB\n#N/A,2GB", "line 2: `#N/A` is a spreadsheet's error"),
             ("\"#REF!\";#REF!\n@;1GB", "line 1: `#REF!`"),
             ("@,1GB\n#NV\t2GB", "line 2: `#NV`"),
+            ("@,1GB\n#YOK,2MB,# Ali", "line 2: `#YOK`"),
+            ("@,1GB\n#YOK;2 MB;Ali", "line 2: `#YOK`"),
+            ("@,1GB\n#YOK,#YOK", "line 2: `#YOK`"),
+            ("Order #12,@,7MB\n@,1GB", "line 1"),
         ] {
             let told = format!("{:#}", read(text).unwrap_err());
             assert!(told.contains(reason), "{told}");
