@@ -790,6 +790,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [record5 1](bugs/bug-record5-1-reclaimed-gift-jams-its-taker.md) | A gift that is reclaimed while it is being redeemed jams its taker's commands | Fixed |
 | [turns 2 and 4, checks 3](bugs/bug-last-finds.md) | Passes after a restart, resets beside a second device, and untraced violations | Open |
 | [busy 1](bugs/bug-busy-1-forwarder-starts-late.md) | A test asks its resolver before that has started | Fixed |
+| [record5 2](bugs/bug-record5-2-stalled-disk.md) | A disk that hangs freezes the whole relay or client | Open |
 | [datagrams 9](bugs/bug-datagrams-9-rows-taken-for-comments.md) | `send-list` skips wrong rows in silence | Fixed |
 | [datagrams 10](bugs/bug-datagrams-10-title-makes-a-second-phrase.md) | A sound phrase is refused under a title | Fixed |
 | [trails 1](bugs/bug-trails-1-unlisted-witnesses-and-a-restart.md) | Witnesses that no list names cannot give back the log before a restart | Fixed |

@@ -549,3 +549,4 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | record5 1 | A gift that is reclaimed while it is being redeemed jams its taker's commands | Fixed: [entry](bug-record5-1-reclaimed-gift-jams-its-taker.md) |
 | datagrams 9 | `send-list` skips wrong rows in silence | Fixed: [entry](bug-datagrams-9-rows-taken-for-comments.md) |
 | datagrams 10 | A sound phrase is refused under a title | Fixed: [entry](bug-datagrams-10-title-makes-a-second-phrase.md) |
+| record5 2 | A disk that hangs freezes the whole relay or client | Open ([entry](bug-record5-2-stalled-disk.md)). Expected to fail: `a_disk_that_hangs_holds_up_no_session` |

@@ -1,7 +1,7 @@
 //! The receipts of the last few seconds, appended to a file as they come.
 //!
 //! The [store](super::store) is synced once a second. These files are never synced: they are for a process that
-//! is killed, whose writes the kernel still has. A disk that hangs holds up only one thread.
+//! is killed, whose writes the kernel still has. A disk that hangs holds up the thread that writes.
 
 use std::fs::{self, File, OpenOptions};
 use std::io::Write;
@@ -110,5 +110,22 @@ mod tests {
         assert_eq!(recent.read(NETWORK), highest([receipt(1, 7), receipt(3, 1)].into_iter()));
         run(&recent, &[receipt(3, 2)]);
         assert_eq!(recent.read(NETWORK), [receipt(3, 2)]);
+    }
+
+    /// Open: see `journal/bugs/bug-record5-2-stalled-disk.md`. A pipe that nobody reads stands for the disk.
+    #[cfg(unix)]
+    #[test]
+    #[should_panic(expected = "the disk has held up the sessions")]
+    fn a_disk_that_hangs_holds_up_no_session() {
+        let (_unread, disk) = std::io::pipe().unwrap();
+        let recent = Recent::new(Path::new("unused"));
+        *recent.file.lock() = Some(std::os::fd::OwnedFd::from(disk).into());
+        let (done, is_done) = std::sync::mpsc::channel();
+        std::thread::spawn(move || {
+            let receipt = receipt(1, 1);
+            (0..100_000).for_each(|_| recent.add(&receipt));
+            done.send(()).ok();
+        });
+        is_done.recv_timeout(Duration::from_secs(5)).expect("the disk has held up the sessions");
     }
 }
