@@ -10,4 +10,5 @@
 - **Cost.** Generations are drawn from 2^20, so a rotation repeats a given earlier one once in a million. A larger one that was set by hand is not found again. Validators hold a silent relay's last address until it unbonds, and their saved directory has a new format.
   The answer is as good as the directory. A rotation that no answering validator has heard of is undone by a restore, so `rotate` again after one that closely followed a rotation.
   The key alone cannot tell the two cases apart, and waiting for every validator would let one block all restores. Expected to fail: `a_rotation_is_not_undone_though_only_a_silent_validator_heard_of_it`.
+- **J101, read again; nothing was built.** `init` gets the same answers from three stale validators and a silent one as from three current ones and a dead one, and must succeed in the second case. Telling more validators does not help either: the relay tells all of them at its start, and its heartbeats are passed on, at most 2 minutes apart. So the disk must be lost before the next heartbeat gets through. What is left to try is a `rotate` that reports success only once a quorum has the new secret. It now works offline, so that is a new design.
 - **Tries at breaking it.** The directory's test announces an old descriptor again after the relay has lapsed, and the newer is still the one shown. A tester had it take one quick validator's word: [N127](bug-n127-last-secret-from-one-validator.md).

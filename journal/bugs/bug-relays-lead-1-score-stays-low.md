@@ -10,3 +10,10 @@
 - **Cost.** Three more pulls, once, for such a relay.
 - **Rejected, and wrong guesses.** We dismissed the finder's guess that empty pulls had spent the budget, since its runs showed none wanted. Our two reruns, on busy cores, showed just that. We also blamed the scheduler's brake on a relay that is over its cap, but 3.3 Mbps was simply a third of the link.
 - **What is left.** With epochs of 12 s, a pull of 0.5 Mbps is four TLS records, and many read 0. In both reruns those spent the budget, and the score stayed at 0.25 Mbps, so neither run reached the two fixes. A budget that a raised claim refills would let a neighbour have the prefix pulled for ever, as in [J39](bug-j39-neighbours-delay-a-newcomer.md). Expected to fail: `a_relay_whose_erratic_spell_has_spent_the_budget_has_its_score_back_within_three_epochs`.
+- **A later try, not kept: after an empty pull, order one and not three.** A bad spell then spends the budget a third as fast. The table has the epochs until the score is back, by the length of the spell's last part; the expected failure's is 3.
+  It only moves the limit. It also failed 3 tests of other promises, such as `one_false_pull_neither_raises_nor_ruins_a_score_and_is_outvoted`. Keeping two pulls of the budget for after one has carried something changed no figure.
+
+| Epochs with good probes and empty pulls | 0 | 1 | 3 | 6 | 12 | 50 |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: |
+| Today's wait | 1 | 31 | 29 | 26 | 32 | 30 |
+| With one pull at a time | 2 | 2 | 5 | 26 | 32 | 30 |
