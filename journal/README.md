@@ -797,6 +797,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [trails 3](bugs/bug-trails-3-torn-backups-before-a-restart.md) | Torn backups from before a restart lose an epoch | Fixed |
 | [trails 4](bugs/bug-trails-4-backups-across-the-first-snapshot.md) | A backup that spans a log's first snapshot does not heal | Fixed |
 | [trails lead](bugs/bug-trails-lead-restore-just-after-a-restart.md) | A restore just after a restart does not heal | Fixed |
+| [record5 lead](bugs/bug-record5-lead-retired-survivor.md) | Seven restored validators heal, vote, and stay halted | Open |
 | [branches 1](bugs/bug-branches-1-kept-witness-down.md) | A restore waits for one witness of four | Fixed |
 
 ## Old words

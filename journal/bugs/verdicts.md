@@ -540,6 +540,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | W14 | A client renews a channel past a fifth of its wallet | Fixed: [entry](bug-w14-renewals-past-a-fifth.md) |
 | D13 | A site changes its exit though that path still works | Open ([entry](bug-d13-sites-change-exit.md)). Expected to fail: `a_site_that_downloads_keeps_its_good_exit_when_a_path_is_added` |
 | trails lead | A restore just after a restart does not heal | Fixed: [entry](bug-trails-lead-restore-just-after-a-restart.md) |
+| record5 lead | Seven restored validators heal, vote, and stay halted | Open, as what is left of record 6: [entry](bug-record5-lead-retired-survivor.md). Expected to fail: `the_log_goes_on_past_a_final_block_of_which_only_the_votes_are_left` |
 | upgrade lead 6 | A stopped prober's balance is not known | Same as checks 1 |
 | busy 1 | A test asks its resolver before that has started | Fixed: [entry](bug-busy-1-forwarder-starts-late.md) |
 | checks 3 | One note is missing from the books after a restore | Not a bug: the check killed a client during a withdrawal, and the phrase finds the note ([entry](bug-checks-3-credit-unaccounted-for.md)) |
