@@ -1,8 +1,8 @@
 //! A running witness: it keeps a few requests waiting at every validator, and writes what they bring.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use futures::future::{join, join_all};
@@ -215,14 +215,25 @@ impl Shared {
         }
     }
 
-    /// Gives a validator the copies from this height on. If it takes none in pieces, as before protocol 3, they are
-    /// returned for the next testimony.
+    /// Gives a validator the copies from this height on. If it takes none in pieces, they are returned for the next
+    /// testimony. One from before protocol 3 cannot decode a piece.
     async fn return_copies(&self, to: (ValidatorId, u128), first: u64) -> Vec<Vec<u8>> {
-        let copies = self.read_copies(self.log, first).await;
+        let copies = self.read_copies(journal::read_copies, self.log, first).await;
         let network = self.uplink.network().id();
-        let ask = |request| self.ask(to.0, request);
-        let is_done = copies.is_empty() || give_back(network, &self.key, to, &copies, ask).await;
-        if is_done { Vec::new() } else { copies }
+        let is_old = &AtomicBool::new(false);
+        let ask = |request| async move {
+            let answer = self.try_ask(to.0, request).await;
+            let is_unread = matches!(answer, Err(CallError::Unanswered(RpcError::Malformed(_))));
+            is_old.store(is_unread, Relaxed);
+            answer.ok()
+        };
+        if copies.is_empty() || give_back(network, &self.key, to, &copies, ask).await {
+            Vec::new()
+        } else if is_old.load(Relaxed) {
+            self.read_copies(journal::read_one_copy_each, self.log, first).await
+        } else {
+            copies
+        }
     }
 
     /// Serves a validator whose disk is from before the last restart.
@@ -233,7 +244,7 @@ impl Shared {
         loop {
             let mut pause = REVIEW_EVERY;
             if let Some(Response::Behind(Some(first))) = send(None).await {
-                let copies = self.read_copies(ended.log(), first).await;
+                let copies = self.read_copies(journal::read_copies, ended.log(), first).await;
                 if !copies.is_empty() {
                     let send = |piece| send(Some(piece));
                     send_in_pieces(ended.id(), &self.key, (validator, 0), &copies, send).await;
@@ -244,16 +255,29 @@ impl Shared {
         }
     }
 
-    async fn read_copies(&self, log: NetworkId, first: u64) -> Vec<Vec<u8>> {
+    async fn read_copies(
+        &self,
+        read: fn(&Path, NetworkId, u64) -> Vec<Vec<u8>>,
+        log: NetworkId,
+        first: u64,
+    ) -> Vec<Vec<u8>> {
         let data = self.data.clone();
-        let read = tokio::task::spawn_blocking(move || journal::read_copies(&data, log, first));
-        read.await.expect("it does not panic")
+        let copies = tokio::task::spawn_blocking(move || read(&data, log, first));
+        copies.await.expect("it does not panic")
     }
 
     async fn ask(&self, validator: ValidatorId, request: Request) -> Option<Response> {
+        self.try_ask(validator, request).await.ok()
+    }
+
+    async fn try_ask(
+        &self,
+        validator: ValidatorId,
+        request: Request,
+    ) -> Result<Response, CallError> {
         let routes = self.uplink.routes();
-        let route = routes.iter().find(|route| route.validator() == Some(validator))?;
-        exchange(&**route, rpc::encode(&request).into()).await.ok()
+        let route = routes.iter().find(|route| route.validator() == Some(validator));
+        exchange(&**route.ok_or(RpcError::Unreachable)?, rpc::encode(&request).into()).await
     }
 
     async fn accept_heads(self: Arc<Self>) {
@@ -333,5 +357,69 @@ impl Shared {
             }
             logged = problem;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use axum::body::Bytes;
+    use tollgate_protocol::rpc::Reply;
+    use tollgate_protocol::testing::Authority;
+    use tollgate_protocol::{Ancestry, Digest, Timestamp};
+
+    use super::*;
+
+    /// A validator that lacks every block, and takes no piece.
+    struct Restored {
+        refusal: RpcError,
+        testified: mpsc::UnboundedSender<Vec<Vec<u8>>>,
+    }
+
+    #[async_trait::async_trait]
+    impl Route for Restored {
+        async fn exchange(&self, request: Bytes) -> Result<Bytes, RpcError> {
+            let reply: Reply = match rpc::decode_request(&request).unwrap() {
+                Request::Testify(signed) => {
+                    let copies = &signed.unverified().copies;
+                    if !copies.is_empty() {
+                        self.testified.send(copies.clone()).ok();
+                    }
+                    Ok(Response::Behind(Some(1)))
+                }
+                _ => Err(self.refusal.clone()),
+            };
+            Ok(rpc::encode(&reply).into())
+        }
+
+        fn validator(&self) -> Option<ValidatorId> {
+            Some(ValidatorId([1; 32]))
+        }
+    }
+
+    /// What a witness with two copies of block 1, and two of block 2, puts in its testimony.
+    async fn testimony_after(refusal: RpcError) -> Vec<Vec<u8>> {
+        let folder = tempfile::tempdir().unwrap();
+        let [key, data] = ["key", "data"].map(|name| folder.path().join(name));
+        let config = Config { key, data, ..Config::default() };
+        files::read_or_create_key(&config.key).unwrap();
+        let authority = Authority::default();
+        let network = authority.network().clone();
+        let ancestry = Ancestry { height: 2, chain: Digest::ZERO };
+        let head =
+            Head { ancestry, time: Timestamp(0), settled: None, witnesses: Default::default() };
+        let copies = vec![(1, vec![10]), (1, vec![11]), (2, vec![20]), (2, vec![21])];
+        let entry = Entry { head: authority.certify(head), copies };
+        Journal::open(&config.data, network.log()).unwrap().0.append(&[entry]).unwrap();
+
+        let (testified, mut testimonies) = mpsc::unbounded_channel();
+        let uplink = Uplink::new(network, vec![Arc::new(Restored { refusal, testified })]);
+        let _witness = start_with(&config, uplink).unwrap();
+        testimonies.recv().await.unwrap()
+    }
+
+    #[tokio::test]
+    async fn only_a_validator_from_before_protocol_3_is_given_just_one_copy_of_each_block() {
+        assert_eq!(testimony_after(RpcError::Malformed(String::new())).await, [[10], [20]]);
+        assert_eq!(testimony_after(RpcError::Busy).await, [[10], [11], [20], [21]]);
     }
 }
