@@ -739,6 +739,8 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [upgrade lead 3](bugs/bug-upgrade-leads.md) | Root cannot read a key from a pipe | Fixed |
 | [heals 6](bugs/bug-heals-6-roots-kill.md) | After root's validator is killed, the folder's owner cannot start it | Partly fixed |
 | [keepers 1](bugs/bug-keepers-1-backfilling-too-early.md) | `backfilling` is false while a member that is away has the missing rows | Fixed |
+| [handover 1](bugs/bug-handover-1-old-validators-do-not-heal.md) | Upgraded witnesses stop c20f3a7e's validators from healing | Fixed |
+| [handover 4](bugs/bug-handover-4-mixed-committee-keeps-lost-witnesses.md) | With two of four validators upgraded, lost witnesses cannot be replaced | Fixed |
 | [final 1](bugs/bug-final-1-exports-under-a-running-log.md) | Validators' tests fail now and then on an export, or on a founder's nonce | Fixed |
 | [ledger lead 1](bugs/bug-ledger-lead-lagging-witness.md) | A distant witness never catches up with a busy log | Fixed |
 | [links 3](bugs/bug-links-3-outage-called-blocking.md) | A short outage gets a relay listed as blocked | Fixed |

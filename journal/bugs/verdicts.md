@@ -489,6 +489,8 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | branches 1 | With a kept witness down, the runbook declares a needless loss | Fixed: [entry](bug-branches-1-kept-witness-down.md) |
 | branches 4 | After root's kill, an owner outside the folder's group needs `chown` | Open ([entry](bug-heals-6-roots-kill.md)). Expected to fail: `what_root_writes_is_its_owners_again_after_a_kill_though_the_group_is_roots` |
 | late witness | A witness that is ahead returns just as restored validators first vote | Fixed: [entry](bug-late-witness-at-first-vote.md). A validator that is cut off meanwhile must still be emptied |
+| handover 1 | Upgraded witnesses stop c20f3a7e's validators from healing | Fixed: [entry](bug-handover-1-old-validators-do-not-heal.md) |
+| handover 4 | With two of four validators upgraded, lost witnesses cannot be replaced | Fixed: [entry](bug-handover-4-mixed-committee-keeps-lost-witnesses.md) |
 | final 1 | Validators' tests fail now and then on an export, or on a founder's nonce | Fixed: [entry](bug-final-1-exports-under-a-running-log.md) |
 | seven 1 | A reverted list of witnesses leaves blocks with no copy | Fixed: [entry](bug-seven-1-reverted-list.md) |
 | seven 2 | After two changes of the witnesses, the middle list's copies are refused | Fixed: [entry](bug-seven-2-middle-list.md). But 16 strangers, or a run of blocks over 8 MiB, still need operators |
