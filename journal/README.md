@@ -800,6 +800,11 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [trails 4](bugs/bug-trails-4-backups-across-the-first-snapshot.md) | A backup that spans a log's first snapshot does not heal | Fixed |
 | [trails lead](bugs/bug-trails-lead-restore-just-after-a-restart.md) | A restore just after a restart does not heal | Fixed |
 | [record5 lead](bugs/bug-record5-lead-retired-survivor.md) | Seven restored validators heal, vote, and stay halted | Open |
+| [datagrams 1](bugs/bug-datagrams-1-helpers-of-another-family.md) | An IPv6 relay makes IPv4 relays unreachable | Fixed |
+| [datagrams 2](bugs/bug-datagrams-2-flow-outlives-its-address.md) | A UDP flow stays dead, and paid for, after its exit's address changes | Fixed |
+| [datagrams 4](bugs/bug-datagrams-4-renumbered-within-a-prefix.md) | An IPv6 relay announces an address that it has lost | Fixed |
+| [datagrams 6](bugs/bug-datagrams-6-source-bypassed.md) | An exit's `source` is bypassed | Partly fixed |
+| [datagrams 11](bugs/bug-datagrams-11-nat66.md) | Behind NAT66, a relay announces the first address of its /56 | Fixed |
 | [branches 1](bugs/bug-branches-1-kept-witness-down.md) | A restore waits for one witness of four | Fixed |
 
 ## Old words

@@ -553,3 +553,8 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | datagrams 9 | `send-list` skips wrong rows in silence | Fixed: [entry](bug-datagrams-9-rows-taken-for-comments.md) |
 | datagrams 10 | A sound phrase is refused under a title | Fixed: [entry](bug-datagrams-10-title-makes-a-second-phrase.md) |
 | record5 2 | A disk that hangs freezes the whole relay or client | Open ([entry](bug-record5-2-stalled-disk.md)). Expected to fail: `a_disk_that_hangs_holds_up_no_session` |
+| datagrams 1 | An IPv6 relay makes IPv4 relays unreachable | Fixed: [entry](bug-datagrams-1-helpers-of-another-family.md) |
+| datagrams 2 | A UDP flow stays dead, and paid for, after its exit's address changes | Fixed: [entry](bug-datagrams-2-flow-outlives-its-address.md) |
+| datagrams 4 | An IPv6 relay announces an address that it has lost | Fixed: [entry](bug-datagrams-4-renumbered-within-a-prefix.md) |
+| datagrams 6 | An exit's `source` is bypassed | Partly fixed ([entry](bug-datagrams-6-source-bypassed.md)). Expected to fail: `on_two_families_a_site_with_only_ipv6_sees_no_address_but_an_ipv4_source` |
+| datagrams 11 | Behind NAT66, a relay announces the first address of its /56 | Fixed: [entry](bug-datagrams-11-nat66.md) |

@@ -281,7 +281,10 @@ impl Listing {
     async fn heartbeat(&mut self, host: &Host, prefix: Certified<RoutedPrefix>) -> bool {
         let Host { uplink, config, key, .. } = host;
         let contact = match &self.ingress {
-            Some(ingress) if self.is_recorded && ingress.still_serves(self.ip_prefix).await => {
+            Some(ingress)
+                if self.is_recorded
+                    && ingress.still_serves(config, self.listening, self.ip_prefix).await =>
+            {
                 ingress.contact.clone()
             }
             _ => return false,
@@ -325,7 +328,9 @@ impl Listing {
     ) -> Result<(), RegistrationError> {
         let Host { uplink, config, key, .. } = host;
         let ingress = match &self.ingress {
-            Some(ingress) if ingress.still_serves(self.ip_prefix).await => ingress,
+            Some(ingress) if ingress.still_serves(config, self.listening, self.ip_prefix).await => {
+                ingress
+            }
             old => {
                 let new = Ingress::open(host, self.listening, self.ip_prefix, old.as_ref()).await?;
                 new.save(config);

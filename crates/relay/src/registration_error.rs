@@ -24,6 +24,10 @@ pub(crate) enum RegistrationError {
     Unreachable(u16),
     #[error("The validators see this machine only over IPv6, and the relay listens only on IPv4.")]
     WrongFamily,
+    #[error(
+        "A router translates this machine's IPv6 address, and no other relay could say to what."
+    )]
+    UnknownAddress,
 }
 
 impl RegistrationError {
@@ -37,6 +41,9 @@ impl RegistrationError {
             }
             Self::WrongFamily => {
                 "Set `listen = \"[::]:0\"`. Only users who have IPv6 will reach it."
+            }
+            Self::UnknownAddress => {
+                "Forward the relay's port to this machine, and set `public_address`."
             }
             Self::NoLedger(_) => "Check the connection, and the endpoints in the network file.",
             Self::NoStake { .. } => {

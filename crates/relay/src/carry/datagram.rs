@@ -102,7 +102,11 @@ impl AsyncRead for UdpFlow {
         while self.incoming.is_empty() {
             let mut space = [const { std::mem::MaybeUninit::uninit() }; wire::MAX_DATAGRAM_BYTES];
             let mut datagram = ReadBuf::uninit(&mut space);
-            ready!(self.poll_answer(cx, &mut datagram));
+            if self.poll_answer(cx, &mut datagram).is_pending() {
+                // The client then opens a new flow, from the address that the exit has now.
+                ready!(self.port.source_gone.as_mut().poll(cx));
+                return Poll::Ready(Err(io::ErrorKind::AddrNotAvailable.into()));
+            }
             self.incoming = wire::datagram(datagram.filled());
         }
         let size = self.incoming.len().min(buffer.remaining());

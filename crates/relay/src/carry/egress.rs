@@ -77,6 +77,8 @@ impl Internet {
     }
 
     /// The addresses of a host that the policy allows. There is at least one.
+    ///
+    /// If `source` can reach any of them, the others are left out.
     async fn allowed(
         &self,
         asker: ChannelId,
@@ -88,8 +90,19 @@ impl Internet {
         } else if !self.policy.may_resolve(host, port) {
             return Err(Denial::Forbidden);
         }
+        let mut addresses = self.resolver.resolve(asker, host, port).await?;
+        for address in &mut addresses {
+            address.set_ip(address.ip().to_canonical());
+        }
+        let is_of_source = |address: &SocketAddr| {
+            self.source.is_none_or(|source| source.is_ipv4() == address.is_ipv4())
+        };
+        addresses.sort_by_key(|address| !is_of_source(address));
         let mut allowed = Vec::new();
-        for address in self.resolver.resolve(asker, host, port).await? {
+        for address in addresses {
+            if allowed.first().is_some_and(is_of_source) && !is_of_source(&address) {
+                break;
+            }
             if self.policy.may_exit(host, address) && allowed.len() < Budget::FILES_PER_DIAL {
                 match self.guard.check(address.ip()).await {
                     Ok(()) => allowed.push(address),

@@ -1,4 +1,4 @@
-//! Ends an exit's connections to sites when the address that they were made from is gone.
+//! Ends an exit's connections and UDP flows when the address that they were made from is gone.
 //!
 //! Users resume their sessions at a relay's new address, but its old connections are dead, and the
 //! kernel says so only after a timeout that each write starts again. Behind NAT the site resets them.
@@ -15,14 +15,17 @@ use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio_util::sync::{CancellationToken, WaitForCancellationFutureOwned};
 
-/// The local addresses that connections have been made from.
-#[derive(Debug, Default)]
+/// The local addresses that connections have been made from. Clones share them.
+#[derive(Clone, Debug, Default)]
 pub(super) struct SourceAddresses(Arc<Mutex<BTreeMap<IpAddr, CancellationToken>>>);
+
+/// Resolves once a source address is gone.
+pub(super) type Gone = Pin<Box<WaitForCancellationFutureOwned>>;
 
 /// A stream whose reads fail once its source address is gone.
 pub(super) struct Tied<S> {
     stream: S,
-    gone: Pin<Box<WaitForCancellationFutureOwned>>,
+    gone: Gone,
 }
 
 impl SourceAddresses {
@@ -30,13 +33,17 @@ impl SourceAddresses {
 
     /// Ties a new stream to its source, which is watched with `is_gone` from now on.
     pub fn tie<S>(&self, stream: S, source: IpAddr, is_gone: fn(IpAddr) -> bool) -> Tied<S> {
+        Tied { stream, gone: self.until_gone(source, is_gone) }
+    }
+
+    pub fn until_gone(&self, source: IpAddr, is_gone: fn(IpAddr) -> bool) -> Gone {
         let mut sources = self.0.lock();
         let gone = sources.entry(source).or_insert_with(|| {
             tokio::spawn(Self::watch(Arc::downgrade(&self.0), source, is_gone));
             CancellationToken::new()
         });
         // A token of its own, so that streams share no lock.
-        Tied { stream, gone: Box::pin(gone.child_token().cancelled_owned()) }
+        Box::pin(gone.child_token().cancelled_owned())
     }
 
     async fn watch(

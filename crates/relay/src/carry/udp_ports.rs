@@ -13,6 +13,7 @@ use tollgate_runtime::net;
 
 use super::port_log::PortLog;
 use super::quarantine::{ANY_PORT, Mapping, Quarantine};
+use super::source_address::{Gone, SourceAddresses};
 
 /// By default, Linux chooses no port from here up.
 const FIRST_SPARE: u16 = 61_000;
@@ -24,11 +25,14 @@ const SPARE_DRAWS: usize = 32;
 pub(super) struct UdpPorts {
     quarantine: Arc<Mutex<Quarantine>>,
     log: Arc<Mutex<PortLog>>,
+    sources: SourceAddresses,
 }
 
 /// A connected socket, whose port is quarantined when it is dropped.
 pub(super) struct UdpPort {
     pub socket: UdpSocket,
+    /// Connecting has fixed its source address, and the system does not say when that is lost.
+    pub source_gone: Gone,
     user: ChannelId,
     mapping: Mapping,
     ports: UdpPorts,
@@ -36,7 +40,8 @@ pub(super) struct UdpPort {
 
 impl UdpPorts {
     pub fn load(folder: &Path) -> Self {
-        Self { quarantine: Arc::default(), log: Arc::new(Mutex::new(PortLog::load(folder))) }
+        let log = Arc::new(Mutex::new(PortLog::load(folder)));
+        Self { quarantine: Arc::default(), log, sources: SourceAddresses::default() }
     }
 
     pub fn connect(&self, user: ChannelId, from: IpAddr, to: SocketAddr) -> io::Result<UdpPort> {
@@ -54,11 +59,12 @@ impl UdpPorts {
             let mapping = Mapping { port: socket.local_addr()?.port(), destination };
             let is_inherited = self.log.lock().is_inherited(mapping);
             if !is_inherited && self.quarantine.lock().take(user, candidate, mapping) {
-                let socket = connect_empty(socket, to).inspect_err(|_| {
+                let (socket, source) = connect_empty(socket, to).inspect_err(|_| {
                     self.quarantine.lock().insert(user, mapping, Instant::now())
                 })?;
                 self.log.lock().handle_open(mapping);
-                return Ok(UdpPort { socket, user, mapping, ports: self.clone() });
+                let source_gone = self.sources.until_gone(source, net::has_lost_address);
+                return Ok(UdpPort { socket, source_gone, user, mapping, ports: self.clone() });
             }
         }
         Err(io::ErrorKind::AddrInUse.into())
@@ -84,10 +90,12 @@ impl Drop for UdpPort {
 }
 
 /// Until it is connected, a socket hears from anyone, such as the destination of the port's last flow.
-fn connect_empty(socket: std::net::UdpSocket, to: SocketAddr) -> io::Result<UdpSocket> {
+/// Returns it with the source address that it then has.
+fn connect_empty(socket: std::net::UdpSocket, to: SocketAddr) -> io::Result<(UdpSocket, IpAddr)> {
     socket.connect(to)?;
     while socket.recv(&mut [0]).is_ok() {}
-    UdpSocket::from_std(socket)
+    let source = socket.local_addr()?.ip();
+    Ok((UdpSocket::from_std(socket)?, source))
 }
 
 #[cfg(test)]

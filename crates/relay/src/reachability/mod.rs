@@ -11,7 +11,7 @@ mod router;
 mod standby;
 
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -29,6 +29,7 @@ use tollgate_protocol::rpc::{Request, RpcError};
 use tollgate_protocol::{
     Contact, FindRendezvous, IpPrefix, Rendezvous, SecretKey, Sighting, Signed, Timestamp, codec,
 };
+use tollgate_runtime::net;
 use tollgate_transport::punch::{self, Callback, stun};
 use tollgate_transport::{Denial, RelayConnection, TunnelError, wire};
 use tollgate_uplink::{CallError, Uplink};
@@ -186,6 +187,23 @@ impl Way {
     fn is_mapped_to(&self, port: u16) -> bool {
         self.reachability == Reachability::Mapped && self.port == port
     }
+
+    /// Whether the relay has moved to another address of the same IPv6 prefix, which validators do not see.
+    async fn is_renumbered(&self, config: &Config, listening: SocketAddr) -> bool {
+        let announced = self.address.ip();
+        let ip_prefix = IpPrefix::of(announced);
+        if announced.is_ipv4() {
+            return false;
+        }
+        if config.public_address.is_some() {
+            let mut stated = config.public_addresses().await;
+            stated.retain(|address| IpPrefix::of(address.ip()) == ip_prefix);
+            return !stated.is_empty() && stated.iter().all(|address| address.ip() != announced);
+        }
+        // Any address that the machine still has takes connections, but holes are punched from its newest.
+        own_address(config, listening, ip_prefix).is_some_and(|own| own.ip() != announced)
+            && (self.via.is_some() || net::has_lost_address(announced))
+    }
 }
 
 /// A [`Way`] that is held open, and opened again whenever it fails, until this is dropped.
@@ -247,11 +265,21 @@ impl Ingress {
         if let Some(address) = known.filter(|address| address.ip().is_loopback()) {
             return Ok(direct(address));
         }
-        let helpers = helpers(relay).await;
-        let address = SocketAddr::new(ip_prefix.first_address(), listening.port());
-        let address = known.unwrap_or(address);
-        let punched =
-            previous.filter(|old| old.way.address.ip() == address.ip() && old.way.via.is_some());
+        let helpers = helpers(relay, ip_prefix).await;
+        let address = match known {
+            Some(address) => address,
+            None => match outside_ip(config, &helpers, ip_prefix).await {
+                Some(outside) => SocketAddr::new(outside, port),
+                None => {
+                    let mapped = relay.mapper.map(ip_prefix).await;
+                    SocketAddr::new(mapped.ok_or(RegistrationError::UnknownAddress)?.ip(), port)
+                }
+            },
+        };
+        let punched = previous.filter(|old| {
+            old.way.address.ip() == address.ip()
+                && old.way.via.is_some_and(|via| is_in_family(via.address, ip_prefix))
+        });
         let was_direct = Way::load(config)
             .is_some_and(|way| way.reachability == Reachability::Direct && way.address == address);
         // With nobody to ask, a port that ought to be open is taken to be. A guess is not.
@@ -313,11 +341,19 @@ impl Ingress {
     }
 
     /// Whether to keep it. Punching is a last resort, so the other ways are tried again at least hourly.
-    pub async fn still_serves(&self, ip_prefix: IpPrefix) -> bool {
+    pub async fn still_serves(
+        &self,
+        config: &Config,
+        listening: SocketAddr,
+        ip_prefix: IpPrefix,
+    ) -> bool {
         let is_due =
             |tested: Instant| self.retest_after.is_some_and(|wait| tested.elapsed() > wait);
         let is_stale = self.tested.is_none_or(is_due);
-        IpPrefix::of(self.way.address.ip()) == ip_prefix && !is_stale && self.is_open().await
+        IpPrefix::of(self.way.address.ip()) == ip_prefix
+            && !is_stale
+            && !self.way.is_renumbered(config, listening).await
+            && self.is_open().await
     }
 
     /// Has the better ways tried again, since other relays help only a relay that is bonded.
@@ -373,12 +409,39 @@ fn own_address(config: &Config, listening: SocketAddr, ip_prefix: IpPrefix) -> O
     if own.ip().is_unspecified() {
         let toward = SocketAddr::new(ip_prefix.first_address(), listening.port());
         let source = config.source.filter(|source| source.is_ipv4() == toward.is_ipv4());
-        own.set_ip(source.or_else(|| tollgate_runtime::net::local_ip_towards(toward).ok())?);
+        own.set_ip(source.or_else(|| net::local_ip_towards(toward).ok())?);
     }
     (IpPrefix::of(own.ip()) == ip_prefix).then_some(own)
 }
 
-async fn helpers(relay: &Host) -> Vec<Rendezvous> {
+/// The address that a NAT gives this machine. Validators tell only the prefix of an IPv6 address, so that is
+/// the one there that most helpers see, or else the last that they saw.
+async fn outside_ip(
+    config: &Config,
+    helpers: &[Rendezvous],
+    ip_prefix: IpPrefix,
+) -> Option<IpAddr> {
+    let first = ip_prefix.first_address();
+    if first.is_ipv4() {
+        return Some(first);
+    }
+    let is_in_prefix = |ip: &IpAddr| IpPrefix::of(*ip) == ip_prefix;
+    let seen = reflections(config, helpers).await.unwrap_or_default();
+    let seen = Vec::from_iter(seen.iter().flatten().map(SocketAddr::ip).filter(is_in_prefix));
+    let most_seen = seen.iter().max_by_key(|&ip| seen.iter().filter(|&other| other == ip).count());
+    // Earlier releases saved the first address as a guess.
+    let last =
+        || Some(Way::load(config)?.address.ip()).filter(|ip| is_in_prefix(ip) && *ip != first);
+    most_seen.copied().or_else(last)
+}
+
+/// A helper calls back, and a caller punches, in the family of the helper's address.
+fn is_in_family(helper: SocketAddr, ip_prefix: IpPrefix) -> bool {
+    helper.is_ipv4() == ip_prefix.first_address().is_ipv4()
+}
+
+/// Other relays that can test, or arrange, a way to this prefix.
+async fn helpers(relay: &Host, ip_prefix: IpPrefix) -> Vec<Rendezvous> {
     let request = Request::FindRendezvous(Signed::new(
         relay.uplink.network().id(),
         &relay.key,
@@ -392,6 +455,7 @@ async fn helpers(relay: &Host) -> Vec<Rendezvous> {
         if helpers.len() < 8
             && descriptor.prefix.is_some()
             && via.is_none()
+            && is_in_family(address, ip_prefix)
             && relay.server.guard.check(address.ip()).await.is_ok()
         {
             let relay = descriptor.contact.relay;
@@ -426,13 +490,18 @@ async fn is_open(relay: &Host, helpers: &[Rendezvous], port: u16) -> Option<bool
     (opened + refused > 0).then_some(opened > refused)
 }
 
+/// Where each helper sees one UDP socket, if it answers STUN.
+async fn reflections(config: &Config, helpers: &[Rendezvous]) -> Option<Vec<Option<SocketAddr>>> {
+    let socket = punch::bind_toward(helpers.first()?.address, config.source).await.ok()?;
+    Some(stun::ask_all(&socket, helpers).await)
+}
+
 /// Sorts rendezvous relays so that those that answer STUN come first, and tells what kind the NAT is.
 async fn classify_nat(
     config: &Config,
     helpers: Vec<Rendezvous>,
 ) -> Option<(Vec<Rendezvous>, Reachability)> {
-    let socket = punch::bind_toward(helpers.first()?.address, config.source).await.ok()?;
-    let mut seen = Vec::from_iter(stun::ask_all(&socket, &helpers).await.into_iter().zip(helpers));
+    let mut seen = Vec::from_iter(reflections(config, &helpers).await?.into_iter().zip(helpers));
     seen.sort_by_key(|(address, _)| address.is_none());
     let mut ports: Vec<_> =
         seen.iter().filter_map(|(address, _)| Some((*address)?.port())).collect();

@@ -2,6 +2,7 @@
 
 #![allow(clippy::unwrap_used, reason = "a failed step should fail its test")]
 
+mod addresses;
 mod backoff;
 mod carrying;
 mod datagrams;
