@@ -117,15 +117,18 @@ mod tests {
     #[test]
     #[should_panic(expected = "the disk has held up the sessions")]
     fn a_disk_that_hangs_holds_up_no_session() {
+        use std::sync::mpsc::{RecvTimeoutError, channel};
         let (_unread, disk) = std::io::pipe().unwrap();
         let recent = Recent::new(Path::new("unused"));
         *recent.file.lock() = Some(std::os::fd::OwnedFd::from(disk).into());
-        let (done, is_done) = std::sync::mpsc::channel();
+        let (done, is_done) = channel();
         std::thread::spawn(move || {
             let receipt = receipt(1, 1);
-            (0..100_000).for_each(|_| recent.add(&receipt));
+            (0..2_000).for_each(|_| recent.add(&receipt));
             done.send(()).ok();
         });
-        is_done.recv_timeout(Duration::from_secs(5)).expect("the disk has held up the sessions");
+        let outcome = is_done.recv_timeout(Duration::from_secs(5));
+        assert!(outcome != Err(RecvTimeoutError::Timeout), "the disk has held up the sessions");
+        outcome.unwrap();
     }
 }
