@@ -1,10 +1,10 @@
-# turns 2 and 4, checks 3: finds that have no test yet
+# checks 3: Five seeds of five break a promise
 
-**Open.** Outside tests found them all.
+**Partly fixed.** Outside tests found them all. What is open is J52, N193 and checks 2.
 
-[turns 2](bug-turns-2-restart-without-a-detour.md) and [turns 4](bug-turns-4-repeated-orders.md) are fixed. So is [the user cut off in a halt](bug-checks-3-channel-given-back-in-a-halt.md). The upload that timed out is [checks 2](bug-checks-2-slow-uploads.md), and `FEES` is [J52](bug-j52-extra-passes.md).
+[The user cut off in a halt](bug-checks-3-channel-given-back-in-a-halt.md) is fixed. The upload that timed out is [checks 2](bug-checks-2-slow-uploads.md), and `FEES` is [J52](bug-j52-extra-passes.md).
 
-- **checks 3.** The check of the promises failed on five seeds of five at 29e6cc01, on a machine with a load of up to 185.
+The check of the promises failed on five seeds of five at 29e6cc01, on a machine with a load of up to 185.
 
 | Seed | Violations |
 | --- | --- |
@@ -15,5 +15,3 @@
 | 5615 | `P5` (a user was cut off in a halt), `SHOWN`, `TRUST`, `MONEY` |
 
 `MONEY`, `SHOWN`, `INVITE`, `TRUST` and `STALE` have since been [traced](bug-checks-3-credit-unaccounted-for.md).
-
-`an_export_that_would_have_to_guess_what_a_reclaim_paid_needs_a_declared_loss` failed once in four runs under load, because its export found a final block's batch missing. That is not traced either.
