@@ -746,6 +746,10 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [links 3](bugs/bug-links-3-outage-called-blocking.md) | A short outage gets a relay listed as blocked | Fixed |
 | [links 4](bugs/bug-links-4-proxy-detour-unused.md) | Two kinds of newcomer never use their proxy | Fixed |
 | [links 5](bugs/bug-links-5-stopped-library-keeps-folder.md) | The library's `stop` does not free its folder while another call waits | Fixed |
+| [datagrams 3](bugs/bug-datagrams-3-site-of-one-family.md) | A site of one family is never reached, though a known exit reaches it | Open |
+| [datagrams 5](bugs/bug-datagrams-5-socket-closed-early.md) | A socket that closes before its first answer is paid for, for 2 minutes | Partly fixed |
+| [datagrams 7](bugs/bug-datagrams-7-no-route-called-blocking.md) | Users without IPv6 get an IPv6 relay listed as blocked | Fixed |
+| [datagrams 8](bugs/bug-datagrams-8-busy-after-failed-dials.md) | Datagrams to one dead destination make a client drop healthy exits | Fixed |
 | [links 6](bugs/bug-links-6-redeem-drops-relays.md) | `wallet redeem` with a stopped client drops the invitation's relays | Fixed |
 | [links 7](bugs/bug-links-7-join-ignores-second-link.md) | A join silently ignores a second link | Fixed |
 | [links 8](bugs/bug-links-8-invite-rewrites-settings.md) | `--invite` and `--network` rewrite a hand-kept `client.toml` | Fixed |

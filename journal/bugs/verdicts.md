@@ -521,6 +521,10 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | links 3 | A short outage gets a relay listed as blocked | Fixed: [entry](bug-links-3-outage-called-blocking.md) |
 | links 4 | Two kinds of newcomer never use their proxy | Fixed: [entry](bug-links-4-proxy-detour-unused.md) |
 | links 5 | The library's `stop` keeps its folder while a call waits | Fixed: [entry](bug-links-5-stopped-library-keeps-folder.md) |
+| datagrams 3 | A site of one family is never reached, though a known exit reaches it | Open: [entry](bug-datagrams-3-site-of-one-family.md). Expected to fail: `a_site_that_no_open_path_has_a_route_to_is_reached_by_another_known_exit` |
+| datagrams 5 | A socket that closes before its first answer is paid for, for 2 minutes | Partly fixed: [entry](bug-datagrams-5-socket-closed-early.md). Left: a socket outside loopback that closes at once. Expected to fail: `a_stream_ends_at_once_if_a_socket_outside_loopback_closed_before_it_began` |
+| datagrams 7 | Users without IPv6 get an IPv6 relay listed as blocked | Fixed: [entry](bug-datagrams-7-no-route-called-blocking.md) |
+| datagrams 8 | Datagrams to one dead destination make a client drop healthy exits | Fixed: [entry](bug-datagrams-8-busy-after-failed-dials.md) |
 | links 6 | `wallet redeem` with a stopped client drops the invitation's relays | Fixed: [entry](bug-links-6-redeem-drops-relays.md) |
 | links 7 | A join silently ignores a second link | Fixed: [entry](bug-links-7-join-ignores-second-link.md) |
 | links 8 | `--invite` and `--network` rewrite a hand-kept `client.toml` | Fixed: [entry](bug-links-8-invite-rewrites-settings.md) |

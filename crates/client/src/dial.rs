@@ -179,6 +179,9 @@ impl Dialer {
                 || status.channels.is_empty() && !status.attaching;
             // One exit's policy or reach says nothing of another's, so each open path gets a try.
             let is_final = error.is_destinations_fault() || error == Denial::Forbidden.into();
+            if is_final {
+                self.paths.record_failed_dial(path);
+            }
             if tried.len() >= ATTEMPTS && !is_final
                 || error == Denial::BadTarget.into()
                 || !(is_denied || early_data.is_repeatable())
@@ -193,7 +196,10 @@ impl Dialer {
                 Some(other) => other,
                 None if is_final => return Err(error.into()),
                 None => {
-                    self.paths.record_failure(path, Stall::Refused, began);
+                    // An exit limits a client's failed dials, and says `Busy` to those beyond the limit.
+                    if error != Denial::Busy.into() || !self.paths.has_recent_failed_dial(path) {
+                        self.paths.record_failure(path, Stall::Refused, began);
+                    }
                     let other = self.paths.until(|| self.paths.assign(&to, &tried));
                     match timeout(Liveness::MIN_TIMEOUT / 2, other).await {
                         Ok(other) => other,

@@ -18,6 +18,8 @@ pub const CONNECT: Duration = PATH.saturating_mul(2);
 pub const ABANDONED_AFTER: Duration = Duration::from_secs(60);
 /// How long another path has to open, before one that has been silent only for as long is reset too.
 pub const EVICT_AFTER: Duration = Liveness::MAX_TIMEOUT;
+/// For how long a dial that failed at an exit explains its `Busy`. At its limit, an exit lets another fail sooner.
+pub const FAILED_DIAL: Duration = Liveness::DIAL_TIMEOUT;
 
 // The ledger, through relays.
 

@@ -35,6 +35,7 @@ use crate::relays::links::LinkCache;
 use crate::relays::roster::{RelayTable, choice_weight};
 use crate::session::Session;
 use crate::status::{HopStatus, PathStatus, Status};
+use crate::timers;
 
 /// A client's paths. Its lock is taken before the roster's, and no hook but `pull` runs under it.
 pub(crate) struct Paths {
@@ -78,6 +79,8 @@ struct Hop {
     command: watch::Sender<Command>,
     /// The pool has granted an opening, which has not begun yet.
     may_open: bool,
+    /// When its exit last denied a connection because of its destination.
+    failed_dial: Option<Instant>,
     /// The tasks of the sessions that run through it.
     dependents: TaskTracker,
 }
@@ -268,6 +271,18 @@ impl Paths {
     pub fn record_failure(&self, path: SessionId, stall: Stall, asked: Instant) {
         self.state.lock().pool.handle_failure(path, stall, asked, Instant::now());
         self.wake();
+    }
+
+    /// A path's exit has denied a connection because of its destination.
+    pub fn record_failed_dial(&self, path: SessionId) {
+        if let Some(hop) = self.state.lock().hops.get_mut(&path) {
+            hop.failed_dial = Some(Instant::now());
+        }
+    }
+
+    pub fn has_recent_failed_dial(&self, path: SessionId) -> bool {
+        let latest = self.state.lock().hops.get(&path).and_then(|hop| hop.failed_dial);
+        latest.is_some_and(|at| at.elapsed() < timers::FAILED_DIAL)
     }
 
     pub fn set_ledger_unreachable(&self, is_unreachable: bool) {

@@ -304,7 +304,17 @@ impl Supervisor {
             run.instrument(debug_span!("session", ?id, relay = %format_args!("{relay:.8}"), ?via)),
         );
         let received = Arc::default();
-        Hop { relay, way, session: None, leg: None, received, command, may_open: false, dependents }
+        Hop {
+            relay,
+            way,
+            session: None,
+            leg: None,
+            received,
+            command,
+            may_open: false,
+            failed_dial: None,
+            dependents,
+        }
     }
 }
 

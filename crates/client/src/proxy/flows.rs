@@ -102,12 +102,14 @@ impl<Deliver: Fn(&[u8])> Flow<Deliver> {
         mut is_paused: watch::Receiver<bool>,
     ) {
         let Self { host, port, application, deliver, .. } = self;
+        let recipient = Recipient::new(application, port);
         let mut first = EarlyData::repeatable(first.into());
         let target = Target::Datagrams { host, port };
         let Ok(connection) = dialer.dial(&target, &mut first).await else { return };
         let (mut from_exit, mut to_exit) = tokio::io::split(connection);
         place.handle_datagram();
-        let recipient = Recipient::new(application, port);
+        // The dial's time is not the application's silence.
+        recipient.handle_upload();
         let upload = async {
             while let Some(frame) = frames.recv().await {
                 to_exit.write_all(&frame).await?;

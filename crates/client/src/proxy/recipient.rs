@@ -31,15 +31,35 @@ struct Signs {
 
 #[derive(Clone, Copy)]
 enum Socket {
-    Unchecked(SocketAddr),
+    Unanswered(SocketAddr),
     Open { address: SocketAddr, checked: Instant },
     OutOfSight,
 }
 
+impl Socket {
+    /// A free port may be one that has just closed, or one that a NAT on this machine uses for another device.
+    /// No NAT uses a loopback address. Other systems than Linux also let a port be bound beside a wildcard socket.
+    fn find(address: SocketAddr) -> Self {
+        let is_linux = cfg!(any(target_os = "linux", target_os = "android"));
+        if is_linux && address.ip().to_canonical().is_loopback()
+            || bind_failure(address) == Some(io::ErrorKind::AddrInUse)
+        {
+            Self::Unanswered(address)
+        } else {
+            Self::OutOfSight
+        }
+    }
+}
+
+fn bind_failure(address: SocketAddr) -> Option<io::ErrorKind> {
+    net::bind_udp_now(address).err().map(|error| error.kind())
+}
+
 impl Recipient {
-    /// For a flow from this socket, if it has one, to a destination with this port.
+    /// For a flow from this socket, if it has one, to a destination with this port. Call it as soon as the
+    /// first datagram comes, while the socket is most likely to be open.
     pub fn new(socket: Option<SocketAddr>, destination_port: u16) -> Self {
-        let socket = socket.map_or(Socket::OutOfSight, Socket::Unchecked);
+        let socket = socket.map_or(Socket::OutOfSight, Socket::find);
         Self {
             timeout: if destination_port == DNS_PORT { timers::DNS_IDLE } else { timers::UDP_IDLE },
             signs: Mutex::new(Signs { socket, latest: Instant::now() }),
@@ -56,19 +76,18 @@ impl Recipient {
     pub fn handle_download(&self) {
         let now = Instant::now();
         let mut signs = self.signs.lock();
-        let (address, was_open) = match signs.socket {
-            Socket::Unchecked(address) => (address, false),
+        let (address, is_first) = match signs.socket {
+            Socket::Unanswered(address) => (address, true),
             Socket::Open { address, checked } if now >= checked + timers::SOCKET_CHECK => {
-                (address, true)
+                (address, false)
             }
             Socket::Open { .. } | Socket::OutOfSight => return,
         };
-        let failure = net::bind_udp_now(address).err().map(|error| error.kind());
-        match failure {
+        match bind_failure(address) {
             Some(io::ErrorKind::AddrInUse) => {
                 *signs = Signs { socket: Socket::Open { address, checked: now }, latest: now };
             }
-            _ if !was_open => signs.socket = Socket::OutOfSight,
+            Some(_) if is_first => signs.socket = Socket::OutOfSight,
             None | Some(io::ErrorKind::AddrNotAvailable) => self.closed.cancel(),
             Some(_) => {}
         }
@@ -116,6 +135,39 @@ mod tests {
         assert_eq!(stream_s(&recipient, false).await, HOUR_S);
         drop(socket);
         assert_eq!(stream_s(&recipient, false).await, 0);
+    }
+
+    /// For how many seconds a stream goes on, whose socket closed before or after the flow began.
+    #[cfg(target_os = "linux")]
+    async fn unanswered_stream_s(closes_first: bool) -> u64 {
+        tollgate_testkit::ip("link set lo up");
+        tollgate_testkit::ip("address add 192.0.2.2/32 dev lo");
+        let socket = net::bind_udp_now(([192, 0, 2, 2], 0).into()).unwrap();
+        let address = socket.local_addr().ok();
+        let socket = (!closes_first).then_some(socket);
+        let recipient = Recipient::new(address, 5004);
+        drop(socket);
+        stream_s(&recipient, false).await
+    }
+
+    #[cfg(target_os = "linux")]
+    #[tokio::test(start_paused = true)]
+    async fn a_stream_ends_at_once_if_a_socket_outside_loopback_closed_during_the_dial() {
+        if !tollgate_testkit::ran_apart(&["unshare", "--net"]) {
+            assert_eq!(unanswered_stream_s(false).await, 0);
+        }
+    }
+
+    /// Open: see `journal/bugs/bug-datagrams-5-socket-closed-early.md`.
+    #[cfg(target_os = "linux")]
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "a closed socket was paid for")]
+    async fn a_stream_ends_at_once_if_a_socket_outside_loopback_closed_before_it_began() {
+        // The other process passes only by failing as expected.
+        if tollgate_testkit::ran_apart(&["unshare", "--net"]) {
+            panic!("a closed socket was paid for");
+        }
+        assert_eq!(unanswered_stream_s(true).await, 0, "a closed socket was paid for");
     }
 
     #[tokio::test(start_paused = true)]

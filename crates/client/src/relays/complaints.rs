@@ -5,12 +5,14 @@
 //! That hop passes the complaint on for free, so the relay does not see whose it is.
 
 use std::collections::BTreeMap;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
 use tokio::time::{Instant, sleep_until, timeout};
 use tollgate_protocol::{Contact, RelayId, Version};
+use tollgate_runtime::net;
 use tollgate_transport::{Denial, Tunnel, TunnelError};
 
 use super::FailureReason;
@@ -56,7 +58,9 @@ async fn keep_checking(access: Arc<Access>, mut next_checks: BTreeMap<RelayId, I
             continue;
         }
         let mut due = suspects(&access);
-        due.retain(|contact| !next_checks.contains_key(&contact.relay));
+        due.retain(|contact| {
+            !next_checks.contains_key(&contact.relay) && has_route(contact.address)
+        });
         due.truncate(MOST_AT_ONCE);
         let check = async |contact: Contact| {
             let verdict =
@@ -78,6 +82,18 @@ fn suspects(access: &Access) -> Vec<Contact> {
     };
     let roster = access.roster.lock();
     roster.known.relays.values().filter(is_suspect).map(|entry| entry.contact.clone()).collect()
+}
+
+/// Whether a dial could arrive if nothing blocked it. A link that works may lack the relay's address family.
+fn has_route(relay: SocketAddr) -> bool {
+    // Many routers with no IPv6 uplink still announce a default route, and only such addresses.
+    let is_local = |address: IpAddr| match address {
+        IpAddr::V4(_) => false,
+        IpAddr::V6(address) => {
+            address.is_loopback() || address.is_unicast_link_local() || address.is_unique_local()
+        }
+    };
+    net::local_ip_towards(relay).is_ok_and(|own| !is_local(own) || is_local(relay.ip()))
 }
 
 async fn complain_if_blocked(access: &Access, contact: &Contact) -> Option<Verdict> {
@@ -103,4 +119,30 @@ async fn complain_if_blocked(access: &Access, contact: &Contact) -> Option<Verdi
 
 fn first_hop(access: &Access) -> Option<Tunnel> {
     access.first_hop().filter(|hop| hop.status().version >= Version::THIRD)
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use tollgate_testkit::{ip, ran_apart};
+
+    use super::*;
+
+    #[test]
+    fn a_relay_is_no_suspect_while_this_machine_lacks_its_address_family() {
+        if ran_apart(&["unshare", "--net"]) {
+            return;
+        }
+        let families =
+            || ["203.0.113.1:443", "[2001:db8:1::1]:443"].map(|it| has_route(it.parse().unwrap()));
+        ip("link set lo up");
+        assert_eq!(families(), [false, false]);
+        ip("address add 192.168.1.2/24 dev lo");
+        ip("route add default dev lo");
+        assert_eq!(families(), [true, false]);
+        ip("address add fd00::2/64 dev lo nodad");
+        ip("-6 route add local default dev lo");
+        assert_eq!(families(), [true, false]);
+        ip("address add 2001:db8:2::2/64 dev lo nodad");
+        assert_eq!(families(), [true, true]);
+    }
 }

@@ -70,6 +70,42 @@ async fn a_destination_is_reached_by_whichever_one_open_path_can() {
     assert!(world.relays.iter().all(|relay| relay.conduct.targets.lock().len() == 1));
 }
 
+/// Open: see `journal/bugs/bug-datagrams-3-site-of-one-family.md`.
+#[simulated]
+#[should_panic(expected = "the exit that has a route was never tried")]
+async fn a_site_that_no_open_path_has_a_route_to_is_reached_by_another_known_exit() {
+    let world = World::new(&[true; 3]).await;
+    let client = world.client(world.config(), 2).await;
+    let paths = client.status().paths;
+    assert_eq!(paths.len(), 2);
+    for relay in &world.relays {
+        if paths.iter().any(|path| path.hops[0].relay == relay.id()) {
+            *relay.conduct.act.lock() = Act::Deny(Denial::Refused);
+        }
+    }
+    for _ in 0..10 {
+        if world.fetch(&client, 1000).await.is_ok() {
+            return;
+        }
+        tokio::time::sleep(Duration::from_secs(2)).await;
+    }
+    panic!("the exit that has a route was never tried");
+}
+
+#[simulated]
+async fn an_exit_that_is_always_busy_is_blamed_though_it_once_refused_a_dead_site() {
+    let world = World::new(&[true]).await;
+    let client = world.client(world.config(), 1).await;
+    let exit = &world.relays[0];
+    *exit.conduct.act.lock() = Act::Deny(Denial::Refused);
+    world.fetch(&client, 1000).await.unwrap_err();
+    *exit.conduct.act.lock() = Act::Deny(Denial::Busy);
+    for _ in 0..20 {
+        world.fetch(&client, 1000).await.unwrap_err();
+    }
+    assert_eq!(client.status().paths[0].health, Health::Poor);
+}
+
 const PAGE: usize = 100_000;
 
 /// An application loads a page, and hangs up if it is wrong. Returns the exit, and whether it was right.

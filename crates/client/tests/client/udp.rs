@@ -6,9 +6,11 @@ use std::time::Duration;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpStream, UdpSocket};
 use tokio::time::timeout;
-use tollgate_client::{Client, Config, Hops};
+use tollgate_client::{Client, Config, Flow, Hops};
+use tollgate_testkit::simulated;
+use tollgate_transport::Denial;
 
-use crate::world::{World, content, signed, until};
+use crate::world::{Act, World, content, signed, until};
 
 /// The connection that holds an association open, and a socket that is connected to its port.
 async fn associate(client: &Client) -> (TcpStream, UdpSocket) {
@@ -129,6 +131,49 @@ async fn a_stream_ends_with_its_socket_though_the_association_stays_open() {
     socket.recv(&mut [0; 64]).await.unwrap();
     drop(socket);
     until("the flow to end", || client.status().paths[0].streams == 0).await;
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stream_ends_at_once_if_its_socket_closed_before_the_first_answer() {
+    let world = World::new(&[true]).await;
+    let client = world.client(world.config(), 1).await;
+    // No other test has this address, so none can take the port once it is free.
+    let address = SocketAddr::from(([127, 0, 0, 78], 0));
+    let application = UdpSocket::bind(address).await.unwrap().local_addr().ok();
+    let site = UdpSocket::bind("127.0.0.1:0").await.unwrap();
+    let port = site.local_addr().unwrap().port();
+    let mut flows = client.flows();
+    let deliver = |_: &[u8]| ();
+    let flow = Flow { host: "127.0.0.1".into(), port, association: 1, application, deliver };
+    flows.send((), b"play", || flow);
+    let (_, exit) = site.recv_from(&mut [0; 4]).await.unwrap();
+    tokio::spawn(async move {
+        loop {
+            site.send_to(b"frame", exit).await.unwrap();
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    });
+    // That is sooner than the flow would end for being idle.
+    until("the flow to end", || client.status().paths[0].streams == 0).await;
+}
+
+#[simulated]
+async fn no_exit_is_blamed_for_limiting_datagrams_to_a_destination_that_none_can_reach() {
+    let world = World::new(&[true; 3]).await;
+    let client = world.client(world.config(), 2).await;
+    for relay in &world.relays {
+        *relay.conduct.act.lock() = Act::Deny(Denial::Refused);
+    }
+    let mut flows = client.flows();
+    for _ in 0..3000 {
+        let deliver = |_: &[u8]| ();
+        let host = "localhost".into();
+        let flow = Flow { host, port: 5004, association: 1, application: None, deliver };
+        flows.send((), b"anyone?", || flow);
+        tokio::time::sleep(Duration::from_millis(20)).await;
+        world.assert_nobody_is_blamed(&client);
+    }
 }
 
 /// It takes 15 s.
