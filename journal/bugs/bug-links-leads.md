@@ -1,6 +1,6 @@
 # links leads: Detours during a join, paths and sizes in settings, and passes after a restart
 
-**Fixed.**
+**Partly fixed.** Left: [turns 2](bug-turns-2-restart-without-a-detour.md).
 
 An outside test saw the first three once each, and read the rest.
 

@@ -1,12 +1,13 @@
 # turns 2: With no detour, a restart resets the backoff on passes
 
-**Fixed.**
+**Open.** A fix was undone.
 
 - **Found by** an outside test.
 - **How it showed.** A client could reach validators, and none of 60 relays. Each of 4 runs of 25 s cost 6 fees, where one run of 100 s cost 8 in all.
 - **Cause.** [The saved count of passes](bug-links-leads.md) was kept and read only once a detour had been taken.
-- **Fix.** Every pass that is bought with no path is counted. If a run's first purchase is such a pass, the backoff carries on from the count. Any path clears it, as before.
-- **Test.** `a_restart_does_not_make_a_blocked_user_without_a_detour_buy_passes_faster`: 8 passes and then 7 before, 8 and then 1 now. It also checks that a later block starts afresh. The outside test's four runs now cost 6, 1, 1 and 1 fees.
-- **Cost.** A restart no longer hurries the search for a relay, beyond one pass. A user who takes a detour after a time with no path starts from that time's backoff.
+- **What we tried.** Every pass that was bought with no path was counted, and a run's backoff carried on from the count. The four runs then cost 6, 1, 1 and 1 fees.
+- **Why it was undone (copies 6).** An outside test restarted a blocked client six times, and then gave it a working detour. Each start's first pass had doubled the backoff, and the detour inherited it. She was still cut off after 167 s, and by reading for half an hour, where it had been 19 s. That is worse than 12 MB of fees.
+- **Left to try.** A second saved count, which a detour does not inherit, and to which a start's first pass does not add.
+- **Test.** Expected to fail: `a_restart_does_not_make_a_blocked_user_without_a_detour_buy_passes_faster`.
 - **Rejected.** Setting the backoff at the start would slow a client whose block has ended meanwhile. Holding back a start's first pass [once locked a user out](bug-j52-extra-passes.md).
 - **What failed.** Our first test had too few relays. Two passes that show nothing new end the search, which hid the bug.

@@ -294,10 +294,8 @@ impl Directory {
         self.treasury.ready().await?;
         let pass = self.wallet.buy_pass(lane).await?;
         self.paths.roster.lock().keep_pass(pass.clone());
-        if !self.paths.is_ready() {
-            let known = &mut self.paths.roster.lock().known;
-            policy.resume_backoff(known.passes_in_block);
-            known.passes_in_block += 1;
+        if self.detours.is_blocked() {
+            self.paths.roster.lock().known.passes_in_block += 1;
         }
         self.paths.roster_changed.notify_one();
         let known = self.known_relays();

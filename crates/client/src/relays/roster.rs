@@ -35,7 +35,7 @@ pub(crate) struct Known {
     pub fruitless_passes: u32,
     /// The latest that the client had seen, so that after a start it seals nothing to an older gateway key.
     pub epoch: Epoch,
-    /// How many passes the client has bought since it last had a path. Format 9 keeps it after the rest.
+    /// How many passes a blocked client has bought since it last had a path. Format 9 keeps it after the rest.
     #[borsh(skip)]
     pub passes_in_block: u32,
 }

@@ -141,7 +141,9 @@ async fn a_relay_that_calls_four_purchases_in_a_row_closed_is_left() {
     assert!(why.to_string().contains("closed or spent"), "{why}");
 }
 
+/// Open: see `journal/bugs/bug-turns-2-restart-without-a-detour.md`.
 #[simulated]
+#[should_panic(expected = "a restart reset the backoff")]
 async fn a_restart_does_not_make_a_blocked_user_without_a_detour_buy_passes_faster() {
     let world = World::under(Params::for_epoch_ms(600_000), &[true; 40]).await;
     let mut config = world.config();

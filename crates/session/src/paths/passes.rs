@@ -107,14 +107,6 @@ impl PassPolicy {
         self.is_blocked = is_blocked;
     }
 
-    /// Carries on from earlier runs, which `bought` so many passes since the client last had a path. It does nothing
-    /// once this run has a purchase to count from.
-    pub fn resume_backoff(&mut self, bought: u32) {
-        if self.bought.is_none() {
-            self.doublings = self.doublings.max(bought);
-        }
-    }
-
     /// The newest pass is this old. If an earlier run bought it, the backoff counts from then.
     pub fn handle_held(&mut self, age: Duration, now: Instant) {
         self.bought = self.bought.or(now.checked_sub(age));
