@@ -763,7 +763,6 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [trades 8](bugs/bug-trades-8-sale-of-credit-in-notes.md) | `wallet sell` cannot use credit that a running client has in notes | Fixed |
 | [absences 1 to 3](bugs/bug-absences-1-to-3.md) | Three mistakes in the fixes of trades 2, 3 and 5 | Fixed |
 | [trades leads 1 and 4](bugs/bug-trades-leads.md) | A standing order locks lot after lot, and a buyer's page hides what holds her up | Fixed |
-| [links leads](bugs/bug-links-leads.md) | Detours during a join, paths and sizes in settings, and passes after a restart | Fixed |
 | [absences leads 1 to 3, turns lead 1](bugs/bug-last-leads-on-pay.md) | A lost ticket, a stale disclosure, an old form and a lingering socket | Fixed |
 | [links leads](bugs/bug-links-leads.md) | Detours during a join, paths and sizes in settings, and passes after a restart | Partly fixed |
 | [relays lead 5](bugs/bug-relays-lead-5-drain-cut-short.md) | A pause cuts a download before `drain_seconds` are over | Fixed |
@@ -783,7 +782,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [swaps leads 1, 3 and 6](bugs/bug-swaps-leads.md) | A late consent, a lost claim or an old claim is missed | Fixed |
 | [runbook leads](bugs/bug-runbook-leads.md) | Few open files, and a relay that is started after it has unstaked | Open |
 | [runbook 2 to 4](bugs/bug-runbook-2-4-torn-backups.md) | A backup that is not of one instant loses an epoch, or never heals | Partly fixed |
-| [turns 2](bugs/bug-turns-2-restart-without-a-detour.md) | With no detour, a restart resets the backoff on passes | Fixed |
+| [turns 2](bugs/bug-turns-2-restart-without-a-detour.md) | With no detour, a restart resets the backoff on passes | Open |
 | [turns 4](bugs/bug-turns-4-repeated-orders.md) | Beside a second device, all connections are reset | Fixed |
 | [checks 3, a halt](bugs/bug-checks-3-channel-given-back-in-a-halt.md) | A client gives back a channel during a halt | Fixed |
 | [W14](bugs/bug-w14-renewals-past-a-fifth.md) | A client renews a channel past a fifth of its wallet | Fixed |
@@ -794,7 +793,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [handover 2](bugs/bug-handover-2-restart-hides-a-restore.md) | After a restart of the network, a restored wallet pays a version 2 id again | Partly fixed |
 | [handover 3](bugs/bug-handover-3-old-device-pays-an-id.md) | An id that a device on c20f3a7e has paid is paid again | Partly fixed |
 | [record5 1](bugs/bug-record5-1-reclaimed-gift-jams-its-taker.md) | A gift that is reclaimed while it is being redeemed jams its taker's commands | Fixed |
-| [turns 2 and 4, checks 3](bugs/bug-last-finds.md) | Passes after a restart, resets beside a second device, and untraced violations | Open |
+| [checks 3](bugs/bug-last-finds.md) | Five seeds of five break a promise | Partly fixed |
 | [busy 1](bugs/bug-busy-1-forwarder-starts-late.md) | A test asks its resolver before that has started | Fixed |
 | [record5 2](bugs/bug-record5-2-stalled-disk.md) | A disk that hangs freezes the whole relay or client | Open |
 | [datagrams 9](bugs/bug-datagrams-9-rows-taken-for-comments.md) | `send-list` skips wrong rows in silence | Fixed |

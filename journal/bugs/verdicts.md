@@ -528,7 +528,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | links 6 | `wallet redeem` with a stopped client drops the invitation's relays | Fixed: [entry](bug-links-6-redeem-drops-relays.md) |
 | links 7 | A join silently ignores a second link | Fixed: [entry](bug-links-7-join-ignores-second-link.md) |
 | links 8 | `--invite` and `--network` rewrite a hand-kept `client.toml` | Fixed: [entry](bug-links-8-invite-rewrites-settings.md) |
-| links leads | A detour during a join; `~` and sizes in settings; rare checks for blocking; passes after a restart | Fixed: [entry](bug-links-leads.md), and turns 2 |
+| links leads | A detour during a join; `~` and sizes in settings; rare checks for blocking; passes after a restart | Partly fixed: [entry](bug-links-leads.md). Left: turns 2 |
 | runbook 2 | A backup that is not of one instant loses a settled epoch | Partly fixed: [entry](bug-runbook-2-4-torn-backups.md). Left: a backup that spans two snapshots. Expected to fail: `no_epoch_is_lost_from_backups_that_took_two_snapshots_to_make` |
 | runbook 3 | Such a backup stays `rolled_back` | Same as runbook 2 |
 | runbook 4 | Such a backup heals, and then halts | Same as runbook 2 |
@@ -540,7 +540,8 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | runbook leads | Starting a relay that has unstaked bonds it again | Not a bug: [entry](bug-runbook-leads.md) |
 | checks 1 | A prober's restored wallet does not know its balance | Fixed: [entry](bug-checks-1-restored-probers-balance.md) |
 | checks 2 | Two uploads outlast their application's timeout | Open, not traced ([entry](bug-checks-2-slow-uploads.md)) |
-| turns 2 | With no detour, a restart resets the backoff on passes | Fixed: [entry](bug-turns-2-restart-without-a-detour.md) |
+| turns 2 | With no detour, a restart resets the backoff on passes | Open ([entry](bug-turns-2-restart-without-a-detour.md)). Expected to fail: `a_restart_does_not_make_a_blocked_user_without_a_detour_buy_passes_faster` |
+| copies 6 | Restarts keep a user with a working detour cut off | Fixed, by undoing the fix of [turns 2](bug-turns-2-restart-without-a-detour.md) |
 | turns 4 | Beside a second device, all connections are reset | Fixed: [entry](bug-turns-4-repeated-orders.md) |
 | checks 3 | A client gives back a channel during a halt | Fixed: [entry](bug-checks-3-channel-given-back-in-a-halt.md), for a halt that it can recognise |
 | W14 | A client renews a channel past a fifth of its wallet | Fixed: [entry](bug-w14-renewals-past-a-fifth.md) |
@@ -555,6 +556,9 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | handover 3 | An id that a device on c20f3a7e has paid is paid again | Partly fixed: [entry](bug-handover-3-old-device-pays-an-id.md). Left: over a week after the first named payment. Expected to fail: `a_nonce_that_an_old_device_has_used_raises_a_question_after_a_week_too` |
 | record5 1 | A gift that is reclaimed while it is being redeemed jams its taker's commands | Fixed: [entry](bug-record5-1-reclaimed-gift-jams-its-taker.md) |
 | datagrams 9 | `send-list` skips wrong rows in silence | Fixed: [entry](bug-datagrams-9-rows-taken-for-comments.md) |
+| copies 2 | An error's row is skipped if its amount has three parts | Fixed: [entry](bug-datagrams-9-rows-taken-for-comments.md) |
+| copies 5 | A wrapped phrase is refused under a title; other invisible marks count as labels | Fixed: [phrases](bug-datagrams-10-title-makes-a-second-phrase.md), [labels](bug-datagrams-9-rows-taken-for-comments.md) |
+| copies 7 | An older batch whose labels had an invisible line cannot be repeated | Not a bug: it is the cost of [datagrams 9](bug-datagrams-9-rows-taken-for-comments.md), and the changelog gives the step |
 | datagrams 10 | A sound phrase is refused under a title | Fixed: [entry](bug-datagrams-10-title-makes-a-second-phrase.md) |
 | record5 2 | A disk that hangs freezes the whole relay or client | Open ([entry](bug-record5-2-stalled-disk.md)). Expected to fail: `a_disk_that_hangs_holds_up_no_session` |
 | datagrams 1 | An IPv6 relay makes IPv4 relays unreachable | Fixed: [entry](bug-datagrams-1-helpers-of-another-family.md) |

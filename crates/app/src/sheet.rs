@@ -16,17 +16,18 @@ pub fn labels(text: &str) -> anyhow::Result<Vec<String>> {
     let mut labels = Vec::new();
     for (number, line) in (1..).zip(text.replace("\r\n", "\n").split(['\n', '\r'])) {
         let line = line.trim_matches(is_padding);
+        let visible = line.trim_matches(is_invisible);
         ensure!(
-            !line.strip_prefix("# ").is_some_and(|rest| rest.starts_with(char::is_numeric)),
+            !visible.strip_prefix("# ").is_some_and(|rest| rest.starts_with(char::is_numeric)),
             bad(format!(
                 "line {number} may be a comment or a label; remove it, or put it in quotes"
             ))
         );
         ensure!(
-            !is_error_cell(line.trim_matches('"')),
+            !is_error_cell(visible.trim_matches('"')),
             bad(format!("line {number} is a spreadsheet's error, `{line}`"))
         );
-        if line.starts_with("# ") || line.starts_with("```") {
+        if visible.starts_with("# ") || visible.starts_with("```") {
             continue;
         }
         ensure!(
@@ -53,7 +54,7 @@ pub fn labels(text: &str) -> anyhow::Result<Vec<String>> {
 /// White space, or a mark that right-to-left editors add.
 pub fn is_invisible(character: char) -> bool {
     character.is_whitespace()
-        || matches!(character, '\u{200b}'..='\u{200f}' | '\u{202a}'..='\u{202e}' | '\u{feff}')
+        || matches!(character, '\u{61c}' | '\u{200b}'..='\u{200f}' | '\u{202a}'..='\u{202e}' | '\u{2060}'..='\u{2069}' | '\u{feff}')
 }
 
 /// Whether a cell is like `#N/A`, `#REF!` or `#NAME?`. Spreadsheets translate these, so they are known by their shape.
@@ -92,7 +93,7 @@ mod tests {
         for text in [
             "Doe, Jane\nمینا \"M\"",
             "sep=;\r\n\"Doe, Jane\";;\r\n;;\r\n\"مینا \"\"M\"\"\"\r\n",
-            "Doe, Jane\n\u{200f}\n\u{200b},\nمینا \"M\"",
+            "Doe, Jane\n\u{200f}\n\u{200b},\n\u{61c}\n\u{2067}\u{2069}\n\u{200f}# note\nمینا \"M\"",
             "# for May, and June;\r Doe, Jane\u{a0}\r\"\"\rمینا \"M\"\r",
         ] {
             assert_eq!(labels(text).unwrap(), ["Doe, Jane", "مینا \"M\""], "{text:?}");
@@ -102,7 +103,7 @@ mod tests {
             assert!(labels(table).unwrap_err().to_string().contains("line 2 has several columns"));
         }
         assert!(labels(",\n").is_err());
-        for unclear in ["a\n#N/A", "a\n\"#REF!\"", "a\n# 12"] {
+        for unclear in ["a\n#N/A", "a\n\u{200f}#N/A", "a\n\"#REF!\"", "a\n# 12"] {
             assert!(labels(unclear).unwrap_err().to_string().contains("line 2"));
         }
         assert_eq!(labels("#12\n\"# 13\"\n#VIP").unwrap(), ["#12", "# 13", "#VIP"]);

@@ -28,7 +28,9 @@ pub fn key_of(text: &str) -> Result<SecretKey, BadPhrase> {
         if words.len() != WORDS {
             continue;
         }
-        let is_even = lines[first..end].iter().all(|line| line.len() == lines[first].len());
+        let width = lines[first].len();
+        let is_even = lines[first..end - 1].iter().all(|line| line.len() == width)
+            && lines[end - 1].len() <= width;
         let mut layout = if is_even { Layout::Even } else { Layout::Ragged };
         // A sheet that has them in columns is read across.
         let mut by_number = words.clone();
@@ -144,10 +146,13 @@ mod tests {
             seed[8..10].copy_from_slice(&number.to_le_bytes());
             let key = SecretKey::from_seed(seed);
             let column = phrase_of(&key).replace(' ', "\n");
+            let words = Vec::from_iter(column.lines());
+            let wrapped = Vec::from_iter(words.chunks(11).map(|line| line.join(" "))).join("\n");
             let numbered = (1..).zip(column.lines()).map(|(n, word)| format!("{n}. {word}\n"));
             let numbered = String::from_iter(numbered);
             for kept in [
                 format!("Seed phrase\n{column}"),
+                format!("Seed phrase\n{wrapped}"),
                 format!("{column}\nKeep safe"),
                 format!("Phrase\n{numbered}"),
             ] {

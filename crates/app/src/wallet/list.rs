@@ -18,10 +18,13 @@ pub(super) fn parse(text: &str) -> anyhow::Result<Vec<(Recipient, Transfer)>> {
                  if the line is a comment, put a space after the `#`"
             );
         }
-        let has_account = || text.split(is_separator).any(|cell| Recipient::parse(cell).is_ok());
+        let is_row = || {
+            text.split('#').skip(1).any(|rest| rest.starts_with(char::is_numeric))
+                || text.split(is_separator).any(|cell| Recipient::parse(cell).is_ok())
+        };
         let text = text.split('#').next().unwrap_or_default().trim_matches(is_separator);
         // Every account has a digit, so a heading that has none is no mistyped payment.
-        let is_heading = transfers.is_empty() && !text.contains(char::is_numeric) && !has_account();
+        let is_heading = transfers.is_empty() && !text.contains(char::is_numeric) && !is_row();
         if text.is_empty() || is_heading {
             continue;
         }
@@ -56,12 +59,13 @@ fn spreadsheet_error(line: &str) -> Option<&str> {
     let first = cells.next()?;
     let word = first.strip_prefix('#')?;
     let is_capitals = word.starts_with(char::is_alphabetic) && !word.contains(char::is_lowercase);
-    let (second, third) = (cells.next().unwrap_or_default(), cells.next().unwrap_or_default());
+    // An amount may be in several parts, as in `1 500,5 MB`.
+    let rest = Vec::from_iter(cells.take(8));
     let is_amount =
         |text: &str| text.split('#').next().unwrap_or_default().parse::<Amount>().is_ok();
-    let has_amount = is_amount(second) || is_amount(&format!("{second}{third}"));
-    let is_row =
-        (has_amount || second == first || is_error_cell(second)) && Recipient::parse(word).is_err();
+    let has_amount = (1..=rest.len()).any(|parts| is_amount(&rest[..parts].concat()));
+    let has_error = rest.first().is_some_and(|&second| second == first || is_error_cell(second));
+    let is_row = (has_amount || has_error) && Recipient::parse(word).is_err();
     (is_error_cell(first) || is_capitals && is_row).then_some(first)
 }
 
@@ -117,6 +121,10 @@ mod tests {
             ("@,1GB\n#YOK,2MB,# Ali", "line 2: `#YOK`"),
             ("@,1GB\n#YOK;2 MB;Ali", "line 2: `#YOK`"),
             ("@,1GB\n#YOK,#YOK", "line 2: `#YOK`"),
+            ("@,1GB\n#YOK;1,5 GB", "line 2: `#YOK`"),
+            ("@,1GB\n#YOK,\"1 500 MB\",Ali", "line 2: `#YOK`"),
+            ("Order #12,#N/A,7MB\n@,1GB", "line 1"),
+            ("Order #A,@,7MB\n@,1GB", "line 1"),
             ("Order #12,@,7MB\n@,1GB", "line 1"),
         ] {
             let told = format!("{:#}", read(text).unwrap_err());
