@@ -21,7 +21,7 @@
 
 - **How it showed.** An owner gave a wrong address on her relay's page, and corrected it. Reloading the first answer then put the wrong one back, and said "Saved". The forms for sending earnings on and for keeping them did the same.
 - **Cause.** Only "Sell now" looked at its form's id.
-- **Fix.** The swaps' folder notes each form's id and order, with the time of the order that it found. The same pair is refused if another order has been given since. So a double click, a retry, and mending the address after the Back button all still work.
+- **Fix.** The swaps' folder notes each form's id and order, with the time of the order that it found. The same pair is refused if another order has been given since. So a double click, a retry, and mending the address after the Back button all still work. [A wider check](bug-copies-1-and-4-old-forms.md) has since replaced this one.
 - **Rejected.** Refusing every form that is older than the order: it would refuse the correction that follows the Back button.
 - **Cost.** One more small file, `forms`, of the last 256.
 - **Test.** `an_old_form_that_is_sent_again_does_not_undo_a_later_standing_order`.

@@ -109,6 +109,8 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | absences lead 1 | One failed fetch costs a returning prober its routine pull | Fixed: [entry](bug-last-leads-on-pay.md) |
 | absences lead 2 | A validator takes an absent prober's disclosure for a replay | Fixed: [entry](bug-last-leads-on-pay.md) |
 | absences lead 3 | An old form restores a standing order's wrong address | Fixed: [entry](bug-last-leads-on-pay.md) |
+| copies 1 | An old form that failed calls off a corrected sale | Fixed: [entry](bug-copies-1-and-4-old-forms.md) |
+| copies 4 | An old form brings back a replaced node | Fixed: [entry](bug-copies-1-and-4-old-forms.md) |
 | turns lead 1 | A lingering socket to another relay prolongs a first hop's stop | Not a bug: only a site's socket lingers ([entry](bug-last-leads-on-pay.md)) |
 | traffic 1 | Under the TUN, an upload silently loses its end | Fixed: [entry](bug-traffic-1-tun-upload-loses-its-end.md) |
 | traffic 2 | The TUN's switch loops the tunnel through itself | Fixed: [entry](bug-traffic-2-tun-switch-loops.md) |

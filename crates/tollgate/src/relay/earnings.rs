@@ -19,6 +19,8 @@ use tollgate_web::page::{self, Frame, Markup, Tone, html, section, table, text};
 /// The running relay's, which is new after each restart.
 pub type Current = watch::Receiver<Arc<Customer>>;
 
+const OUTDATED: &str = "this form was sent before your last change, which stays. To use it all the same, press its button again.";
+
 #[derive(Clone)]
 struct Earnings {
     customer: Current,
@@ -30,7 +32,7 @@ struct Earnings {
 struct Fields {
     /// Which button was pressed.
     action: String,
-    /// New each time that the form is shown, so that a reload sells nothing more, and undoes no later order.
+    /// New each time that the form is shown, so that a reload sells nothing more, and undoes nothing later.
     id: String,
     amount: String,
     account: String,
@@ -151,12 +153,13 @@ impl Earnings {
     }
 
     async fn carry_out(&self, fields: &Fields) -> anyhow::Result<String> {
-        let with_node = || self.with_node(Some(fields.rpc.trim()));
+        let Fields { action, id, amount, account, rpc, token, min_price, to } = fields;
+        let all = [action, id, amount, account, rpc, token, min_price, to].map(String::as_str);
+        let is_outdated = !id.is_empty() && self.customer().is_outdated_form(&all).await?;
+        let customer = self.with_node(Some(rpc.trim()).filter(|_| !is_outdated)).await?;
         let amount = gigabytes(&fields.amount);
         let order = match fields.action.as_str() {
-            "sell" => {
-                return sell_now(&*with_node().await?, &fields.id, amount?, fields.sale()?).await;
-            }
+            "sell" => return sell_now(&customer, id, is_outdated, amount?, fields.sale()?).await,
             "sell-always" => {
                 Some(StandingOrder { every: amount?, to: Destination::Sale(fields.sale()?) })
             }
@@ -174,15 +177,14 @@ impl Earnings {
             "keep" => None,
             _ => anyhow::bail!("no button was pressed"),
         };
-        if !fields.id.is_empty() && self.customer().is_outdated_form(&fields.id, order).await? {
-            anyhow::bail!(
-                "this form was sent before your last change, which stays. To go back to it, press its button again."
-            );
-        }
-        let others = with_node().await?.set_standing_order(order).await?;
-        Ok(others
-            .iter()
-            .fold("Saved.".into(), |text, sale| text + " " + &describe_other_sale(sale)))
+        let (saved, others) = if is_outdated {
+            anyhow::ensure!(customer.standing_order()? == order, OUTDATED);
+            let saved = "Saved. This form was sent before, so nothing has changed.";
+            (saved, customer.correct_standing_sales().await?)
+        } else {
+            ("Saved.", customer.set_standing_order(order).await?)
+        };
+        Ok(others.iter().fold(saved.into(), |text, sale| text + " " + &describe_other_sale(sale)))
     }
 
     async fn render(&self, query: Option<String>, fields: &Fields, notice: Markup) -> Html<String> {
@@ -227,6 +229,7 @@ impl Earnings {
 async fn sell_now(
     customer: &Customer,
     form: &str,
+    is_outdated: bool,
     amount: Amount,
     sale: Sale,
 ) -> anyhow::Result<String> {
@@ -234,6 +237,7 @@ async fn sell_now(
     let id = format!("{form} {}", sale.to);
     let mut others = Vec::new();
     if !customer.has_begun(&id)? {
+        anyhow::ensure!(!is_outdated, OUTDATED);
         others = customer.correct_address(amount, sale).await?;
     }
     let told = Vec::from_iter(others.iter().map(describe_other_sale)).join(" ");

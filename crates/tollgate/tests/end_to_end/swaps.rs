@@ -262,6 +262,44 @@ fn an_old_form_that_is_sent_again_does_not_undo_a_later_standing_order() {
 }
 
 #[test]
+fn on_anvil_an_old_form_that_failed_calls_off_no_later_sale_and_brings_back_no_node() {
+    let evm = chain();
+    let mut net = Devnet::start(&["--probers", "0", "--relays", "1"]);
+    let founder = friend(&net);
+    open_exchange(&mut net, &evm, &founder);
+    let relay = net.all("relay").remove(0);
+    wallet(&founder, &["send", &relay.id, "8GB"]);
+    let link = wait("the page", || fs::read_to_string(relay.data.join("page.link")).ok());
+    let send = |id: &str, to: ChainAddress, rpc: &str| {
+        let terms = format!("amount=2&min_price=0.02&token={}&to={to}&rpc={rpc}", evm.token);
+        let mut curl = Command::new("curl");
+        curl.args(["-s", "--noproxy", "*", &link.trim().replace("/?", "/earnings?")]);
+        curl.args(["-d", &format!("id={id}&action=sell&{terms}")]);
+        String::from_utf8(curl.output().unwrap().stdout).unwrap()
+    };
+    let mistyped = ChainAddress([0x33; 20]);
+    let old_node = format!("{}/?replaced", evm.url().trim_end_matches('/'));
+    let knows_old_node = || {
+        let settings = fs::read(net.path(&relay.name).join("relay.swaps/settings")).unwrap();
+        String::from_utf8_lossy(&settings).contains(&old_node)
+    };
+    let refusal = send("first", mistyped, &old_node);
+    let gas = refusal.split_once("for gas, from ").expect(&refusal).1;
+    assert!(refusal.contains("That did not work") && knows_old_node(), "{refusal}");
+    evm.give_gas(gas[..42].parse().unwrap());
+    let answer = send("second", SAVINGS, &evm.url());
+    assert!(answer.contains("The sale has begun"), "{answer}");
+
+    let answer = send("first", mistyped, &old_node);
+    assert!(!knows_old_node(), "the replaced node is back");
+    assert!(answer.contains("sent before your last change"), "{answer}");
+    wait("her tokens", || (evm.tokens(SAVINGS) == 40_000).then_some(()));
+    let answer = send("second", SAVINGS, &evm.url());
+    assert!(!answer.contains("That did not work"), "{answer}");
+    assert_eq!(call(link.trim(), "swaps", None).1.as_array().unwrap().len(), 1);
+}
+
+#[test]
 fn commands_and_a_relay_that_cannot_write_beside_its_key_share_one_standing_order() {
     let mut net = Devnet::start(&["--probers", "0", "--relays", "1"]);
     let founder = friend(&net);
