@@ -13,7 +13,8 @@
 ## absences lead 2: a validator takes an absent prober's disclosure for a replay
 
 - **Cause.** Admission had its own copy of the 12-epoch limit, which J42's fix missed. Such a disclosure was still logged. But it had only the one place of a stale submission, and behind any other it went to the slow queue.
-- **Fix.** Admission asks the ledger, by `may_disclose`. Before version 3 that is the same limit.
+- **Fix.** Beyond the old limit, admission asks the ledger, by `may_disclose`.
+- **What failed.** The first form asked only that, which is stricter for a prober that was not yet on the roster. `replays_of_a_probers_old_reports_do_not_hold_up_its_late_disclosure` then failed.
 - **Cost.** Old reports with a channel that the ledger will not refund can be replayed into their prober's quota for as long as their epoch is kept, and not only for 12 epochs.
 - **Test.** `an_absent_probers_old_disclosure_is_new_until_it_has_run`.
 

@@ -28,7 +28,8 @@ pub fn submission(ledger: LedgerView, transaction: &Transaction) -> Option<Submi
             let Reports { epoch, reports: sent, channels, .. } = reports.unverified();
             let items = sent.len().max(channels.len());
             let settled = ledger.checkpoint().and_then(|tip| tip.settled);
-            let discloses = ledger.may_disclose(reports.signer(), *epoch)
+            let is_recent = settled < Some(epoch.plus(Reports::LATE_EPOCHS));
+            let discloses = (is_recent || ledger.may_disclose(reports.signer(), *epoch))
                 && channels.iter().any(|channel| ledger.is_undisclosed(channel.receipt.channel));
             let is_new = settled < Some(*epoch) || discloses;
             (reports.signer(), Role::Prober, items, Transaction::MAX_ITEMS, is_new)
