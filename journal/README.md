@@ -796,6 +796,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [record5 1](bugs/bug-record5-1-reclaimed-gift-jams-its-taker.md) | A gift that is reclaimed while it is being redeemed jams its taker's commands | Fixed |
 | [checks 3](bugs/bug-last-finds.md) | Five seeds of five break a promise | Partly fixed |
 | [busy 1](bugs/bug-busy-1-forwarder-starts-late.md) | A test asks its resolver before that has started | Fixed |
+| [busy 2](bugs/bug-busy-2-any-panic-passes.md) | An expected failure in its own process passes on any panic | Fixed |
 | [record5 2](bugs/bug-record5-2-stalled-disk.md) | A disk that hangs freezes the whole relay or client | Open |
 | [datagrams 9](bugs/bug-datagrams-9-rows-taken-for-comments.md) | `send-list` skips wrong rows in silence | Fixed |
 | [datagrams 10](bugs/bug-datagrams-10-title-makes-a-second-phrase.md) | A sound phrase is refused under a title | Fixed |

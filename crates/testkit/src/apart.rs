@@ -22,7 +22,9 @@ pub fn ran_apart(wrapper: &[&str]) -> bool {
         .output()
         .expect("`env` should run");
     let [said, complained] = [&done.stdout, &done.stderr].map(|text| String::from_utf8_lossy(text));
-    assert!(done.status.success() && said.contains(" 1 passed"), "{said}{complained}");
+    // Not in the panic's message, where the text that an expected failure quotes would pass for that failure.
+    eprintln!("{said}{complained}");
+    assert!(done.status.success() && said.contains(" 1 passed"), "it failed in its own process");
     true
 }
 
