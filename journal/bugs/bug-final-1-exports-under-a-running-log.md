@@ -18,7 +18,7 @@
 - **Found by** a full run at a load of 600.
 - **How it showed.** `a_newcomer_replaces_a_founder_and_certifies` was refused with `WrongNonce { expected: 0 }`.
 - **Cause.** The rig's founders have empty accounts, which are [forgotten after 7 epochs](../../docs/spec/ledger.md#accounts), nonce and all. That fell between the read of a nonce and the order's block. An order that is signed in epoch 6 and sent in epoch 7 gets this refusal every time.
-- **Fix.** On that refusal alone, and only for a founder, the rig signs once more. Funding the founders was rejected, since the tests would no longer show that voting needs no credit.
+- **Fix.** On that refusal alone, and only for a founder, the rig signs once more. A second reader saw that this would hide an account that was forgotten too early, so it first asserts that the last order has expired. Funding the founders was rejected, since the tests would no longer show that voting needs no credit.
 
 ## A second reading of three changed tests
 

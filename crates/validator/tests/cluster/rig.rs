@@ -1,8 +1,10 @@
 //! Real validators in this process, on real sockets and files, and a user and a relay to serve.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use serde_json::Value;
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -12,9 +14,9 @@ use tollgate_engine::Founding;
 use tollgate_platform::files;
 use tollgate_platform::testing::spare_address;
 use tollgate_protocol::{
-    AccountTx, Action, AddressTag, Allocation, Amount, BlindedNote, ByteCount, Claims,
-    Denomination, Endpoint, Genesis, Network, NetworkFile, Note, NoteRequest, Params, Pay,
-    Purchase, Rate, Receipt, Refusal, SecretKey, Signed, Transaction, Withdrawal,
+    AccountId, AccountTx, Action, AddressTag, Allocation, Amount, BlindedNote, ByteCount, Claims,
+    Denomination, Endpoint, Epoch, Genesis, Network, NetworkFile, Note, NoteRequest, Params, Pay,
+    Purchase, Query, Rate, Receipt, Refusal, SecretKey, Signed, Transaction, Withdrawal,
 };
 use tollgate_uplink::{Answer, CallError, Uplink};
 use tollgate_validator::{Config, Handle, History, Hooks, RateLimits, StartError, Validator};
@@ -33,6 +35,8 @@ pub struct Rig {
     running: Vec<Option<Handle>>,
     /// The relay, as far as it tells validators that it remembers nothing.
     forgetful_relay: Option<AbortOnDropHandle<()>>,
+    /// Of each account's last order.
+    valid_through: Mutex<BTreeMap<AccountId, Epoch>>,
     folder: TempDir,
 }
 
@@ -110,6 +114,7 @@ impl Rig {
             configs,
             running,
             forgetful_relay: None,
+            valid_through: Mutex::default(),
             folder,
         }
     }
@@ -262,11 +267,17 @@ impl Rig {
 
     pub async fn order(&self, key: &SecretKey, action: Action) -> Answer {
         let sign = async || self.uplink.sign_order(key, action.clone()).await.ok();
-        match self.try_submit(eventually("a nonce", &sign).await).await {
+        let order = eventually("a nonce", &sign).await;
+        let Transaction::Account(signed) = &order else { unreachable!("it is an order") };
+        let earlier = self.valid_through.lock().insert(key.id(), signed.unverified().valid_through);
+        match self.try_submit(order).await {
             // A founder's account is empty, so the ledger may have forgotten it since its nonce was read.
             Err(CallError::Refused(Refusal::WrongNonce { expected: 0 }))
                 if self.keys[..4].iter().any(|founder| founder.public() == key.public()) =>
             {
+                let read = self.submit(Transaction::query(Query::Accounts(vec![key.id()]))).await;
+                let has_expired = earlier.is_some_and(|last| last < read.checkpoint.epoch);
+                assert!(has_expired, "an account was forgotten before its last order had expired");
                 self.submit(eventually("a nonce", &sign).await).await
             }
             answer => answer.unwrap(),

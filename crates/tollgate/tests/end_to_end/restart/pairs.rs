@@ -129,6 +129,13 @@ fn restore(validator: &Node) {
     fs::rename(file(validator, "backup"), &validator.data).unwrap();
 }
 
+/// Of the finished snapshots in a data folder.
+fn snapshot_heights(data: &Path) -> Vec<u64> {
+    let files = fs::read_dir(data.join("snapshots")).into_iter().flatten().flatten();
+    let names = files.filter_map(|file| file.file_name().into_string().ok());
+    names.filter_map(|name| name.strip_suffix(".manifest")?.parse().ok()).collect()
+}
+
 fn lose_nothing_in(procedures: &[Procedure]) {
     let mut operators = Operators::new("4");
     procedures.iter().for_each(|procedure| operators.carry_out(*procedure));
@@ -210,23 +217,30 @@ fn torn_backups_from_before_a_restart_lose_no_epoch_and_no_certificate() {
     let first = &validators[0];
     operators.net.settle(1);
     let height = |name: &str| first.read("/v1/status")[name].as_u64().unwrap();
-    let settled_by = height("height");
-    let snapshots = || fs::read_dir(first.data.join("snapshots")).into_iter().flatten().flatten();
-    let is_later = |snapshot: &fs::DirEntry| {
-        let name = snapshot.file_name().into_string().unwrap();
-        name.strip_suffix(".manifest").is_some_and(|at| at.parse::<u64>().unwrap() > settled_by)
-    };
-    wait("two snapshots", || (snapshots().filter(is_later).count() >= 2).then_some(()));
+    let epoch = height("epoch");
+    // A block from after that epoch's snapshot, and before its settlement.
+    let mut late_block = 0;
+    wait("the epoch to end", || {
+        let status = first.get("/v1/status")?;
+        if status["epoch"] == epoch {
+            late_block = status["height"].as_u64()?;
+        }
+        (status["epoch"] != epoch).then_some(())
+    });
+    for validator in &validators {
+        let has_next = || snapshot_heights(&validator.data).iter().any(|&at| at > late_block);
+        let is_past = || validator.settled() >= Some(epoch) && has_next();
+        wait("the next epoch's snapshot", || is_past().then_some(()));
+    }
     // The certificate goes to the witnesses with the next blocks.
     let next = height("height") + 2;
     wait("cosignatures", || (height("cosigned_height") >= next).then_some(()));
     operators.back_up();
 
-    // As if `epochs` had been copied first, before the last epoch settled.
-    let is_copied =
-        |epoch: &u64| Path::new(&file(first, &format!("backup/epochs/{epoch}"))).exists();
-    let epoch = (0..).take_while(is_copied).last().unwrap();
+    // As if `epochs` had been copied first, before that epoch settled.
     for validator in &validators {
+        let kept = snapshot_heights(file(validator, "backup").as_ref());
+        assert!(kept.iter().any(|&at| at <= late_block), "{kept:?} are all after {late_block}");
         for name in ["summaries".to_owned(), epoch.to_string(), (epoch + 1).to_string()] {
             fs::remove_file(file(validator, &format!("backup/epochs/{name}"))).ok();
         }
