@@ -793,6 +793,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [checks 3](bugs/bug-checks-3-credit-unaccounted-for.md) | One note is missing from the books after a restore | Not a bug |
 | [handover 2](bugs/bug-handover-2-restart-hides-a-restore.md) | After a restart of the network, a restored wallet pays a version 2 id again | Partly fixed |
 | [handover 3](bugs/bug-handover-3-old-device-pays-an-id.md) | An id that a device on c20f3a7e has paid is paid again | Partly fixed |
+| [copies 3](bugs/bug-copies-3-restart-hides-an-old-device.md) | After a restart of the network, an id that a device on c20f3a7e paid is paid again | Fixed |
 | [record5 1](bugs/bug-record5-1-reclaimed-gift-jams-its-taker.md) | A gift that is reclaimed while it is being redeemed jams its taker's commands | Fixed |
 | [checks 3](bugs/bug-last-finds.md) | Five seeds of five break a promise | Partly fixed |
 | [busy 1](bugs/bug-busy-1-forwarder-starts-late.md) | A test asks its resolver before that has started | Fixed |

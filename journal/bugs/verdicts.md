@@ -557,6 +557,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | checks 3 | The same five seeds break other promises | Same as J113 (`STALE`), J52 (`FEES`) and checks 2 (an upload) |
 | handover 2 | After a restart of the network, a restored wallet pays a version 2 id again | Partly fixed: [entry](bug-handover-2-restart-hides-a-restore.md). Left: a repeat over a week after the restart. Expected to fail: `a_restart_of_over_a_week_ago_does_not_hide_that_a_restored_wallet_is_behind` |
 | handover 3 | An id that a device on c20f3a7e has paid is paid again | Partly fixed: [entry](bug-handover-3-old-device-pays-an-id.md). Left: over a week after the first named payment. Expected to fail: `a_nonce_that_an_old_device_has_used_raises_a_question_after_a_week_too` |
+| copies 3 | After a restart of the network, an id that a device on c20f3a7e paid is paid again | Fixed: [entry](bug-copies-3-restart-hides-an-old-device.md) |
 | record5 1 | A gift that is reclaimed while it is being redeemed jams its taker's commands | Fixed: [entry](bug-record5-1-reclaimed-gift-jams-its-taker.md) |
 | datagrams 9 | `send-list` skips wrong rows in silence | Fixed: [entry](bug-datagrams-9-rows-taken-for-comments.md) |
 | copies 2 | An error's row is skipped if its amount has three parts | Fixed: [entry](bug-datagrams-9-rows-taken-for-comments.md) |

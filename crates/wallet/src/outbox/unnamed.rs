@@ -50,8 +50,8 @@ impl Outbox {
             (inherited.unwrap_or(first)..end)
                 .any(|nonce| !known.contains(&nonce) && !is_noted(withdrawal(nonce)))
         };
-        let log = first_named / AccountState::NONCES_PER_LOG;
-        let is_earlier_log = log < next_nonce / AccountState::NONCES_PER_LOG;
+        let log = next_nonce / AccountState::NONCES_PER_LOG;
+        let is_earlier_log = first_named / AccountState::NONCES_PER_LOG < log;
         if has_gap_before(next_nonce) || is_earlier_log && has_gap_before(first_named) {
             return Some(Gap::Unexplained);
         }
@@ -118,6 +118,7 @@ fn inheritance(end: u64) -> RequestId {
 mod tests {
     use tollgate_protocol::testing::Authority;
     use tollgate_protocol::{AccountTx, Action, Amount, Digest, Epoch, SecretKey, Signed};
+    use tollgate_testkit::{Chain, Pace};
 
     use super::*;
 
@@ -175,5 +176,21 @@ mod tests {
     fn a_gap_before_a_named_payment_outlasts_a_restart() {
         assert!(!History::new(0).asks(AccountState::NONCES_PER_LOG, 1));
         assert!(History::new(1).asks(AccountState::NONCES_PER_LOG, 1));
+    }
+
+    #[test]
+    fn a_restart_after_a_named_payment_may_hide_what_an_old_device_paid_in_between() {
+        let History(outbox, key, authority) = History::new(0);
+        let chain = Chain::new(authority, Pace::Manual);
+        *chain.start.lock() = PAID_AT;
+        chain.run_until(|_| true);
+        chain.restart_from(&chain.backup());
+        let signer = (key.id(), chain.ledger(|ledger| ledger.account(key.id())).next_nonce);
+        let gap = |days_later: u64| {
+            let now = Timestamp(PAID_AT.0 + days_later * DAY_MS);
+            outbox.unnamed_gap(RequestId::named("rent"), signer, chain.network(), now)
+        };
+        assert!(matches!(gap(6), Some(Gap::Restart)), "it would be paid again, unasked");
+        assert!(gap(8).is_none());
     }
 }
