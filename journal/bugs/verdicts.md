@@ -549,6 +549,9 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | W14 | A client renews a channel past a fifth of its wallet | Fixed: [entry](bug-w14-renewals-past-a-fifth.md) |
 | D13 | A site changes its exit though that path still works | Open ([entry](bug-d13-sites-change-exit.md)). Expected to fail: `a_site_that_downloads_keeps_its_good_exit_when_a_path_is_added` |
 | trails lead | A restore just after a restart does not heal | Fixed: [entry](bug-trails-lead-restore-just-after-a-restart.md) |
+| mends 1 | A backup that spans a restarted log's first snapshot loses an epoch, or halts | Fixed: [entry](bug-mends-1-epoch-before-the-first-snapshot.md) |
+| mends 2 | A restore before a restarted log's first cosignature stays `rolled_back` | Open: [entry](bug-mends-2-restore-before-the-first-cosignature.md). Expected to fail: `founders_begin_again_if_every_member_is_empty_and_the_witnesses_have_cosigned_nothing` |
+| mends 3 | With late witnesses, a healed epoch gets another certificate | Fixed: [entry](bug-mends-3-late-witnesses-and-certificates.md) |
 | record5 lead | Seven restored validators heal, vote, and stay halted | Open, as what is left of record 6: [entry](bug-record5-lead-retired-survivor.md). Expected to fail: `the_log_goes_on_past_a_final_block_of_which_only_the_votes_are_left` |
 | upgrade lead 6 | A stopped prober's balance is not known | Same as checks 1 |
 | busy 1 | A test asks its resolver before that has started | Fixed: [entry](bug-busy-1-forwarder-starts-late.md) |

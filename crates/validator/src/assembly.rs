@@ -118,10 +118,11 @@ impl Validator {
             history,
             blocks: &stored_blocks,
         };
+        let snapshots = kept.len();
         let mut loaded =
             newest.map(|newest| inventory.best_start(&mut kept, newest)).transpose()?;
         let initial = || genesis().ok().map(Into::into);
-        if loaded.take_if(|best| inventory.prefers_genesis(best, initial)).is_some() {
+        if loaded.take_if(|best| inventory.prefers_genesis(best, snapshots, initial)).is_some() {
             kept.clear();
         }
         let head_state = loaded.as_ref().map(|(position, _)| position.head_state.clone());

@@ -363,6 +363,21 @@ mod tests {
         assert!(reappointing.may_vote() && reappointing.problem().is_some());
     }
 
+    /// Open: journal/bugs/bug-mends-2-restore-before-the-first-cosignature.md. With no first-start note, `listed` is 1.
+    #[test]
+    #[should_panic(expected = "it waits for a block that nobody has")]
+    fn founders_begin_again_if_every_member_is_empty_and_the_witnesses_have_cosigned_nothing() {
+        let restored = Facts {
+            height: 0,
+            finalized: 0,
+            listed: 1,
+            witnesses: Heard::Enough,
+            standstill: Some(Standstill { has_everyone: true, ..COLD }),
+            ..after_a_power_cut()
+        };
+        assert!(Standing::of(&restored).may_vote(), "it waits for a block that nobody has");
+    }
+
     /// Open: journal/bugs/bug-known-2-no-witnesses-fork.md.
     #[test]
     #[should_panic(expected = "it waits for the member that is down")]

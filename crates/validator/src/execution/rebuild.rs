@@ -83,6 +83,12 @@ struct Progress {
     lacking_since: Duration,
 }
 
+/// How long first certificates are waited for, before the new committee gives others.
+struct Recall {
+    deadline: Duration,
+    is_answered: bool,
+}
+
 /// Why a replay ended too soon.
 enum Failure {
     /// Its blocks were not all on the log that the handover ends.
@@ -99,6 +105,27 @@ impl From<String> for Failure {
 /// It has hard links to the old snapshot's segments, which the new log would prune.
 pub fn workspace(network: &Network) -> String {
     format!("{NOTES_DIR}/rebuild-{:.12}", network.log())
+}
+
+impl Recall {
+    fn new(now: Duration) -> Self {
+        Self { deadline: now + COPIES_TIMEOUT, is_answered: false }
+    }
+
+    /// A witness has given the blocks, so what they lack is hardly worth a wait.
+    fn answer(&mut self, now: Duration) {
+        if !std::mem::replace(&mut self.is_answered, true) {
+            self.deadline = now + CERTIFICATES_TIMEOUT;
+        }
+    }
+
+    /// Silence counts only while the new log runs.
+    fn is_over(&mut self, now: Duration, has_rejoined: bool) -> bool {
+        if !self.is_answered && !has_rejoined {
+            *self = Self::new(now);
+        }
+        now >= self.deadline
+    }
 }
 
 impl EndedLog {
@@ -403,14 +430,18 @@ impl Rebuild {
         progress: &mut Progress,
     ) -> Result<(), Failure> {
         let Validator { context, ended_log, .. } = validator;
-        let deadline = context.now() + CERTIFICATES_TIMEOUT;
+        let mut recall = Recall::new(context.now());
         while let Some(oldest) = progress.replayer.carried.uncertified.first()
             && let Some(&height) = progress.settled_at.get(&oldest.epoch())
-            && context.now() < deadline
+            && !recall.is_over(context.now(), context.engine.status().has_rejoined)
         {
             ended_log.wanted.set(Some(height));
             for sealed in ended_log.collect(context).await.into_values() {
-                self.open_copies(context, sealed).await;
+                // Without the key, no answer can be better.
+                let opened = self.open_copies(context, sealed).await;
+                if opened.is_none_or(|(blocks, _)| !blocks.is_empty()) {
+                    recall.answer(context.now());
+                }
             }
             self.keep_epochs(validator, &mut progress.replayer.carried, false).await?;
         }
@@ -468,5 +499,30 @@ impl Rebuild {
             }
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LATE: Duration = Duration::from_secs(35);
+
+    #[test]
+    fn a_late_witness_is_awaited_before_an_epoch_gets_another_certificate() {
+        let mut recall = Recall::new(Duration::ZERO);
+        assert!(!recall.is_over(LATE, true));
+        recall.answer(LATE);
+        assert!(!recall.is_over(LATE + TICK, true));
+        recall.answer(LATE + TICK);
+        assert!(recall.is_over(LATE + CERTIFICATES_TIMEOUT, false));
+    }
+
+    #[test]
+    fn silent_witnesses_are_given_up_only_once_the_new_log_has_run_for_a_while() {
+        let mut recall = Recall::new(Duration::ZERO);
+        assert!(!recall.is_over(COPIES_TIMEOUT, false));
+        assert!(!recall.is_over(COPIES_TIMEOUT + LATE, true));
+        assert!(recall.is_over(2 * COPIES_TIMEOUT, true));
     }
 }

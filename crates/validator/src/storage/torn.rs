@@ -64,28 +64,42 @@ impl Inventory<'_> {
         Ok(best)
     }
 
-    /// Whether to start from the log's `initial` state, since the log ends before a snapshot that is too early to have
-    /// an older one. It blocks.
+    /// Whether to start from the log's `initial` state, since the disk lacks what that would make again, and the `best`
+    /// of so many `snapshots` is too early to have an older one. It blocks.
     pub fn prefers_genesis(
         &self,
-        (position, _): &Loaded,
+        best: &Loaded,
+        snapshots: usize,
         initial: impl FnOnce() -> Option<InitialState>,
     ) -> bool {
-        let height = position.engine_state.height();
+        let height = best.0.engine_state.height();
+        let settled = best.0.ledger.roots().len();
         // Any later one with no blocks is a peer's, and starting afresh would only fetch it again.
-        let is_early =
-            position.ledger.roots().len() as u64 <= self.network.origin().start.epoch.0 + 1;
-        let is_whole = |initial: InitialState| {
-            !initial.is_placeholder && initial.carried.catalogue.absent(self.disk).is_empty()
+        let is_early = settled as u64 <= self.network.origin().start.epoch.0 + 1;
+        // A second snapshot prunes the batches before the first.
+        let has_batches = snapshots == 1 || self.last_block() < height;
+        if !is_early || !has_batches || !self.leads_on(0, height) {
+            return false;
+        }
+        let mut missing = self.missing(best, self.history.oldest_recent(settled));
+        if missing.is_empty() {
+            return false;
+        }
+        let Some(InitialState { ledger, carried, is_placeholder: false }) = initial() else {
+            return false;
         };
-        let is_better = is_early
-            && self.last_block() < height
-            && self.leads_on(0, height)
-            && initial().is_some_and(is_whole);
+        // No replay of this log makes these.
+        for inherited in (0..ledger.roots().len() as u64).map(Epoch) {
+            if !carried.has(inherited) {
+                missing.remove(&EpochFiles::name(inherited));
+            }
+        }
+        let is_better = !missing.is_empty() && carried.catalogue.absent(self.disk).is_empty();
         if is_better {
             tracing::warn!(
                 height,
-                "the log ends before the snapshot, so it is replayed from its start"
+                ?missing,
+                "the snapshot needs what this disk lacks, so the log is replayed from its start"
             );
         }
         is_better

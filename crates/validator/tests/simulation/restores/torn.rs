@@ -3,6 +3,8 @@
 use std::time::Duration;
 
 use tollgate_engine::simulation::{Image, Simulation};
+use tollgate_ledger::{Block, Ledger};
+use tollgate_protocol::{Epoch, Network, Params, Timestamp};
 
 use super::{assert_nothing_is_lost, customers, four_validators, restore, with_witnesses};
 use crate::clients::Clients;
@@ -159,6 +161,47 @@ fn backups_whose_logs_end_before_the_first_snapshot_heal() {
             simulation.wait(IN_CALM).await;
             assert!(cluster.hosts[0].status().height > first, "stuck at the first snapshot");
             assert_nothing_is_lost(&cluster, &clients, &cluster.hosts).await;
+        };
+        witnessed(&cluster, &all, story).await;
+    });
+}
+
+/// As a restart inherits it from a log that ended after the epoch's snapshot.
+fn ledger_late_in_its_epoch(network: &Network) -> Ledger {
+    let mut ledger = Ledger::new(network);
+    for height in 0..4 {
+        // Ahead of the simulation's clocks, so that no outage postpones the epoch's end.
+        let time = Timestamp((1 << 42) + height * network.params().epoch_ms / 5);
+        ledger.execute(&Block { height, time, drained: true, transactions: &[] });
+    }
+    ledger.into_new_log()
+}
+
+#[test]
+fn an_epoch_that_settled_before_a_logs_first_snapshot_is_not_lost() {
+    Simulation::run(0, async |simulation| {
+        let all = witnesses([0, 1, 2, 3]);
+        // Shorter epochs do not each have a snapshot.
+        let mut cluster = Cluster::with(&simulation, 4, Params::for_epoch_ms(10_000), 24);
+        cluster.witnesses = ids(&all);
+        cluster.awaits_bonded = true;
+        cluster.genesis = ledger_late_in_its_epoch;
+        (0..4).for_each(|number| cluster.add(number, false));
+        let story = async {
+            let images = || Vec::from_iter(cluster.hosts.iter().map(|site| site.machine.image()));
+            let early = images();
+            next_snapshot(&cluster, &cluster.hosts).await;
+            let file = |site: &Site| site.machine.disk().read("epochs/0");
+            let settled = file(&cluster.hosts[0]).expect("it precedes the snapshot");
+            let is_early = |name: &str| name.starts_with("epochs/");
+            let pairs = cluster.hosts.iter().zip(early.into_iter().zip(images()));
+            let torn = pairs.map(|(site, (early, late))| mix(site, late, early, is_early));
+            restore(&cluster, Vec::from_iter(torn));
+            let goes_on = |site: &Site| site.status().settled_epoch > Some(Epoch(1));
+            simulation.expect("later epochs", IN_CALM, || cluster.hosts.iter().all(goes_on)).await;
+            for site in &cluster.hosts {
+                assert_eq!(file(site).as_ref(), Some(&settled), "a settled epoch was lost");
+            }
         };
         witnessed(&cluster, &all, story).await;
     });
