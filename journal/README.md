@@ -814,6 +814,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [datagrams 4](bugs/bug-datagrams-4-renumbered-within-a-prefix.md) | An IPv6 relay announces an address that it has lost | Fixed |
 | [datagrams 6](bugs/bug-datagrams-6-source-bypassed.md) | An exit's `source` is bypassed | Partly fixed |
 | [datagrams 11](bugs/bug-datagrams-11-nat66.md) | Behind NAT66, a relay announces the first address of its /56 | Fixed |
+| [families 1 to 3](bugs/bug-families-1-3-new-ipv6-addresses.md) | A new IPv6 address costs a relay its invitations or its users | Partly fixed |
 | [branches 1](bugs/bug-branches-1-kept-witness-down.md) | A restore waits for one witness of four | Fixed |
 
 ## Old words

@@ -8,4 +8,5 @@
 - **Fix.** Each `UdpPort` watches its source, and a flow fails once its port's is gone. The client opens a new flow for the next datagram. The watch belongs to the port because a flow may move to the other family while it searches a name's addresses.
 - **Not chosen.** Ending a flow on a failed send would miss IPv6, and would end flows on a passing error.
 - **Cost.** An idle read polls one more future. The address is checked every 5 s, so that much of a flow can still be paid for and lost, as in any other outage beyond the exit.
+- **A short loss (families 4).** An outside test took the address away for 7 s and gave it back. The flow came back on another port, so a site that only streams to the first was not heard again. That is kept: a NAT's new mapping does the same, TCP connections end by the same check, and waiting longer would make every real move lose and charge more.
 - **Test.** `on_two_families_a_udp_flow_ends_when_its_exit_loses_the_address_that_it_is_sent_from`.

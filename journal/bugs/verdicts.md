@@ -573,3 +573,8 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | datagrams 4 | An IPv6 relay announces an address that it has lost | Fixed: [entry](bug-datagrams-4-renumbered-within-a-prefix.md) |
 | datagrams 6 | An exit's `source` is bypassed | Partly fixed ([entry](bug-datagrams-6-source-bypassed.md)). Expected to fail: `on_two_families_a_site_with_only_ipv6_sees_no_address_but_an_ipv4_source` |
 | datagrams 11 | Behind NAT66, a relay announces the first address of its /56 | Fixed: [entry](bug-datagrams-11-nat66.md) |
+| families 1a | A new IPv6 address costs a relay the rendezvous that its invitations name | Fixed: [entry](bug-families-1-3-new-ipv6-addresses.md) |
+| families 1b | Between two firewalls, an invitation fails after the relay's next IPv6 address | Open ([entry](bug-families-1-3-new-ipv6-addresses.md)) |
+| families 2 | A closed IPv6 port is announced as direct | Fixed: [entry](bug-families-1-3-new-ipv6-addresses.md) |
+| families 3 | A deprecated address that is no longer routed stays announced | Fixed: [entry](bug-families-1-3-new-ipv6-addresses.md) |
+| families 4 | A UDP flow changes its port after a short loss of the exit's address | Not a bug: a cost of [datagrams 2](bug-datagrams-2-flow-outlives-its-address.md) |

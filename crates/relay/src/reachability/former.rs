@@ -4,6 +4,7 @@
 //! standing by at each, whenever it is there.
 
 use tollgate_platform::files;
+use tollgate_protocol::IpPrefix;
 
 use super::holder::Holder;
 use super::{Host, Ingress, Way};
@@ -31,7 +32,7 @@ impl FormerWays {
         self.0.retain(|(way, _)| {
             way.via.is_some()
                 && rendezvous(way) != rendezvous(&new.way)
-                && way.address.ip() == new.way.address.ip()
+                && IpPrefix::of(way.address.ip()) == IpPrefix::of(new.way.address.ip())
         });
         self.0.drain(..self.0.len().saturating_sub(Self::KEPT));
         let ways = self.ways();

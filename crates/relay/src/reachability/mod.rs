@@ -20,6 +20,7 @@ pub(crate) use former::FormerWays;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use holder::Holder;
+use ipnet::IpNet;
 pub(crate) use mapping::PortMapper;
 use serde::{Deserialize, Serialize};
 pub(crate) use standby::CheckLimit;
@@ -200,9 +201,11 @@ impl Way {
             stated.retain(|address| IpPrefix::of(address.ip()) == ip_prefix);
             return !stated.is_empty() && stated.iter().all(|address| address.ip() != announced);
         }
-        // Any address that the machine still has takes connections, but holes are punched from its newest.
-        own_address(config, listening, ip_prefix).is_some_and(|own| own.ip() != announced)
-            && (self.via.is_some() || net::has_lost_address(announced))
+        let Some(own) = own_address(config, listening, ip_prefix) else { return false };
+        // An older address of the same LAN still takes connections, but holes are punched from the newest.
+        let is_on_lan = IpNet::new_assert(own.ip(), 64).contains(&announced);
+        own.ip() != announced
+            && (self.via.is_some() || !is_on_lan || net::has_lost_address(announced))
     }
 }
 
@@ -277,7 +280,7 @@ impl Ingress {
             },
         };
         let punched = previous.filter(|old| {
-            old.way.address.ip() == address.ip()
+            IpPrefix::of(old.way.address.ip()) == ip_prefix
                 && old.way.via.is_some_and(|via| is_in_family(via.address, ip_prefix))
         });
         let was_direct = Way::load(config)
@@ -310,7 +313,8 @@ impl Ingress {
             && old.is_open().await
         {
             let mut way = old.way;
-            // Invitations name the rendezvous, so only the verdict changes.
+            way.address.set_ip(address.ip());
+            // Invitations name the rendezvous, so only the address and the verdict change.
             if way.reachability == Reachability::Untested
                 && let Some((_, reachability)) = classify_nat(config, helpers).await
             {

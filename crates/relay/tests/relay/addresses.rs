@@ -2,6 +2,7 @@
 
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -10,7 +11,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream, UdpSocket};
 use tokio::time::timeout;
 use tollgate_protocol::Params;
-use tollgate_protocol::rpc::{self, RpcError};
+use tollgate_protocol::rpc::{self, Reply, Request, Response, RpcError};
 use tollgate_relay::{Config, Reachability, Relay, RelayHooks};
 use tollgate_testkit::{Chain, ip, ran_apart};
 use tollgate_transport::{Target, Tunnel, wire};
@@ -163,6 +164,12 @@ async fn on_two_families_a_relay_behind_nat66_guesses_no_address_and_is_reached_
     assert_serves(&world, &relay).await;
 }
 
+fn close_port() {
+    ip("-6 rule add pref 2 lookup local");
+    ip("-6 rule add pref 1 ipproto tcp dport 7000 prohibit");
+    ip("-6 rule delete pref 0");
+}
+
 async fn assert_moves_to_new_address(relay: &Relay) {
     until("the new address", || (relay.contact().address.ip().to_string() == NEW).then_some(()))
         .await;
@@ -201,9 +208,7 @@ async fn on_two_families_a_relay_behind_a_firewall_announces_the_address_that_it
     if ran_on_two_families() {
         return;
     }
-    ip("-6 rule add pref 2 lookup local");
-    ip("-6 rule add pref 1 ipproto tcp dport 7000 prohibit");
-    ip("-6 rule delete pref 0");
+    close_port();
     let world = brisk_world().await;
     let _helper = ipv6_helper(&world).await;
     let relay = listed_at(&world, listening(&world, 0, "[::]:7000"), OLD).await;
@@ -211,6 +216,54 @@ async fn on_two_families_a_relay_behind_a_firewall_announces_the_address_that_it
     ip(&format!("address add {NEW}/64 dev lan nodad"));
     ip(&format!("address change {OLD}/64 dev lan nodad preferred_lft 0"));
     assert_moves_to_new_address(&relay).await;
+}
+
+/// A validator that deals no helpers once it is told not to.
+struct Dealer(SeenAt, AtomicBool);
+
+#[async_trait]
+impl Route for Dealer {
+    async fn exchange(&self, request: Bytes) -> Result<Bytes, RpcError> {
+        match rpc::decode_request(&request).unwrap() {
+            Request::FindRendezvous(_) if self.1.load(SeqCst) => {
+                Ok(rpc::encode(&Reply::Ok(Response::Listings(Vec::new()))).into())
+            }
+            _ => self.0.exchange(request).await,
+        }
+    }
+}
+
+#[tokio::test]
+async fn on_two_families_a_new_address_keeps_the_rendezvous_that_invitations_name() {
+    if ran_on_two_families() {
+        return;
+    }
+    close_port();
+    let world = brisk_world().await;
+    let _helper = ipv6_helper(&world).await;
+    let dealer = Arc::new(Dealer(SeenAt(world.chain.clone(), OLD.parse().unwrap()), false.into()));
+    let config = listening(&world, 0, "[::]:7000");
+    let relay = world.start_behind(dealer.clone(), 0, config, RelayHooks::default()).await;
+    relay.listed().await;
+    let rendezvous = relay.contact().via.unwrap();
+    dealer.1.store(true, SeqCst);
+    ip(&format!("address add {NEW}/64 dev lan nodad"));
+    ip(&format!("address change {OLD}/64 dev lan nodad preferred_lft 0"));
+    assert_moves_to_new_address(&relay).await;
+    assert_eq!(relay.contact().via, Some(rendezvous));
+}
+
+#[tokio::test]
+async fn on_two_families_a_relay_leaves_a_deprecated_address_of_its_former_lan() {
+    if ran_on_two_families() {
+        return;
+    }
+    let world = brisk_world().await;
+    let relay = listed_at(&world, listening(&world, 0, "[::]:7000"), OLD).await;
+    let new: IpAddr = "2001:db8:2:1::2".parse().unwrap();
+    ip(&format!("address add {new}/64 dev lan nodad"));
+    ip(&format!("address change {OLD}/64 dev lan nodad preferred_lft 0"));
+    until("the new address", || (relay.contact().address.ip() == new).then_some(())).await;
 }
 
 #[tokio::test]
