@@ -764,7 +764,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [absences 1 to 3](bugs/bug-absences-1-to-3.md) | Three mistakes in the fixes of trades 2, 3 and 5 | Fixed |
 | [trades leads 1 and 4](bugs/bug-trades-leads.md) | A standing order locks lot after lot, and a buyer's page hides what holds her up | Fixed |
 | [absences leads 1 to 3, turns lead 1](bugs/bug-last-leads-on-pay.md) | A lost ticket, a stale disclosure, an old form and a lingering socket | Fixed |
-| [copies 1 and 4](bugs/bug-copies-1-and-4-old-forms.md) | An old form calls off a corrected sale, or brings back a replaced node | Fixed |
+| [copies 1 and 4](bugs/bug-copies-1-and-4-old-forms.md) | An old form calls off a corrected sale, or brings back a replaced node | Partly fixed |
 | [links leads](bugs/bug-links-leads.md) | Detours during a join, paths and sizes in settings, and passes after a restart | Partly fixed |
 | [relays lead 5](bugs/bug-relays-lead-5-drain-cut-short.md) | A pause cuts a download before `drain_seconds` are over | Fixed |
 | [replays 2 and 3](bugs/bug-replays-2-3-dead-branch-again.md) | One witness's dead branch gets in before the others are heard | Fixed |

@@ -1,6 +1,6 @@
 # copies 1 and 4: An old form calls off a corrected sale, or brings back a replaced node
 
-**Fixed.**
+**Partly fixed.**
 
 - **Found by** an outside test of the fix for [absences lead 3](bug-last-leads-on-pay.md). Both are older than that fix.
 - **How it showed.** A "Sell now" with a wrong address failed for want of gas. The owner added gas and sold to the right address. Reloading the first answer then called that sale off, and the wrong address got the tokens. And reloading a standing order's answer brought back the chain's node that she had replaced.

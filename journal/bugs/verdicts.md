@@ -110,7 +110,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | absences lead 2 | A validator takes an absent prober's disclosure for a replay | Fixed: [entry](bug-last-leads-on-pay.md) |
 | absences lead 3 | An old form restores a standing order's wrong address | Fixed: [entry](bug-last-leads-on-pay.md) |
 | copies 1 | An old form that failed calls off a corrected sale | Fixed: [entry](bug-copies-1-and-4-old-forms.md) |
-| copies 4 | An old form brings back a replaced node | Fixed: [entry](bug-copies-1-and-4-old-forms.md) |
+| copies 4 | An old form brings back a replaced node | Partly fixed: [entry](bug-copies-1-and-4-old-forms.md). Left, with no test: the newest form, after a command has changed only the node |
 | turns lead 1 | A lingering socket to another relay prolongs a first hop's stop | Not a bug: only a site's socket lingers ([entry](bug-last-leads-on-pay.md)) |
 | traffic 1 | Under the TUN, an upload silently loses its end | Fixed: [entry](bug-traffic-1-tun-upload-loses-its-end.md) |
 | traffic 2 | The TUN's switch loops the tunnel through itself | Fixed: [entry](bug-traffic-2-tun-switch-loops.md) |
@@ -564,7 +564,9 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | record5 1 | A gift that is reclaimed while it is being redeemed jams its taker's commands | Fixed: [entry](bug-record5-1-reclaimed-gift-jams-its-taker.md) |
 | datagrams 9 | `send-list` skips wrong rows in silence | Fixed: [entry](bug-datagrams-9-rows-taken-for-comments.md) |
 | copies 2 | An error's row is skipped if its amount has three parts | Fixed: [entry](bug-datagrams-9-rows-taken-for-comments.md) |
-| copies 5 | A wrapped phrase is refused under a title; other invisible marks count as labels | Fixed: [phrases](bug-datagrams-10-title-makes-a-second-phrase.md), [labels](bug-datagrams-9-rows-taken-for-comments.md) |
+| copies 5 | A wrapped phrase is refused under a title; other invisible marks count as labels | Fixed for [labels](bug-datagrams-9-rows-taken-for-comments.md). The phrase is [ambiguous](bug-datagrams-10-title-makes-a-second-phrase.md), so its refusal is right |
+| blames 1 | A wrapped phrase above advice restores the wrong wallet | Fixed: [entry](bug-datagrams-10-title-makes-a-second-phrase.md) |
+| blames 5 | More error rows are skipped, and an empty comment is a label | Fixed: [entry](bug-datagrams-9-rows-taken-for-comments.md) |
 | copies 7 | An older batch whose labels had an invisible line cannot be repeated | Not a bug: it is the cost of [datagrams 9](bug-datagrams-9-rows-taken-for-comments.md), and the changelog gives the step |
 | datagrams 10 | A sound phrase is refused under a title | Fixed: [entry](bug-datagrams-10-title-makes-a-second-phrase.md) |
 | record5 2 | A disk that hangs freezes the whole relay or client | Open ([entry](bug-record5-2-stalled-disk.md)). Expected to fail: `a_disk_that_hangs_holds_up_no_session` |

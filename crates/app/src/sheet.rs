@@ -16,7 +16,7 @@ pub fn labels(text: &str) -> anyhow::Result<Vec<String>> {
     let mut labels = Vec::new();
     for (number, line) in (1..).zip(text.replace("\r\n", "\n").split(['\n', '\r'])) {
         let line = line.trim_matches(is_padding);
-        let visible = line.trim_matches(is_invisible);
+        let visible = line.trim_start_matches(is_invisible);
         ensure!(
             !visible.strip_prefix("# ").is_some_and(|rest| rest.starts_with(char::is_numeric)),
             bad(format!(
@@ -24,7 +24,7 @@ pub fn labels(text: &str) -> anyhow::Result<Vec<String>> {
             ))
         );
         ensure!(
-            !is_error_cell(visible.trim_matches('"')),
+            !is_error_cell(visible.trim_end_matches(is_invisible).trim_matches('"')),
             bad(format!("line {number} is a spreadsheet's error, `{line}`"))
         );
         if visible.starts_with("# ") || visible.starts_with("```") {
@@ -93,7 +93,7 @@ mod tests {
         for text in [
             "Doe, Jane\nمینا \"M\"",
             "sep=;\r\n\"Doe, Jane\";;\r\n;;\r\n\"مینا \"\"M\"\"\"\r\n",
-            "Doe, Jane\n\u{200f}\n\u{200b},\n\u{61c}\n\u{2067}\u{2069}\n\u{200f}# note\nمینا \"M\"",
+            "Doe, Jane\n\u{200f}\n\u{200b},\n\u{61c}\n\u{2067}\u{2069}\n\u{200f}# note\n# \u{200f}\nمینا \"M\"",
             "# for May, and June;\r Doe, Jane\u{a0}\r\"\"\rمینا \"M\"\r",
         ] {
             assert_eq!(labels(text).unwrap(), ["Doe, Jane", "مینا \"M\""], "{text:?}");

@@ -28,9 +28,7 @@ pub fn key_of(text: &str) -> Result<SecretKey, BadPhrase> {
         if words.len() != WORDS {
             continue;
         }
-        let width = lines[first].len();
-        let is_even = lines[first..end - 1].iter().all(|line| line.len() == width)
-            && lines[end - 1].len() <= width;
+        let is_even = lines[first..end].iter().all(|line| line.len() == lines[first].len());
         let mut layout = if is_even { Layout::Even } else { Layout::Ragged };
         // A sheet that has them in columns is read across.
         let mut by_number = words.clone();
@@ -147,17 +145,19 @@ mod tests {
             let key = SecretKey::from_seed(seed);
             let column = phrase_of(&key).replace(' ', "\n");
             let words = Vec::from_iter(column.lines());
-            let wrapped = Vec::from_iter(words.chunks(11).map(|line| line.join(" "))).join("\n");
             let numbered = (1..).zip(column.lines()).map(|(n, word)| format!("{n}. {word}\n"));
             let numbered = String::from_iter(numbered);
             for kept in [
                 format!("Seed phrase\n{column}"),
-                format!("Seed phrase\n{wrapped}"),
                 format!("{column}\nKeep safe"),
                 format!("Phrase\n{numbered}"),
             ] {
                 assert_eq!(key_of(&kept).map(|it| it.seed()), Ok(seed), "{kept}");
             }
+            // The last 20 words and the advice look as much like a wrapped phrase as the true one does.
+            let wrapped = [&words[..4], &words[4..14], &words[14..]].map(|line| line.join(" "));
+            let read = key_of(&format!("{}\nKeep this phrase secret.", wrapped.join("\n")));
+            assert!([Ok(seed), Err(BadPhrase::Several)].contains(&read.map(|it| it.seed())));
             let other = phrase_of(&SecretKey::from_seed([7; 32]));
             assert_eq!(key_of(&format!("{numbered}{other}")).unwrap_err(), BadPhrase::Several);
         }

@@ -19,7 +19,7 @@ pub(super) fn parse(text: &str) -> anyhow::Result<Vec<(Recipient, Transfer)>> {
             );
         }
         let is_row = || {
-            text.split('#').skip(1).any(|rest| rest.starts_with(char::is_numeric))
+            text.split('#').skip(1).any(|rest| rest.trim_start().starts_with(char::is_numeric))
                 || text.split(is_separator).any(|cell| Recipient::parse(cell).is_ok())
         };
         let text = text.split('#').next().unwrap_or_default().trim_matches(is_separator);
@@ -65,7 +65,9 @@ fn spreadsheet_error(line: &str) -> Option<&str> {
         |text: &str| text.split('#').next().unwrap_or_default().parse::<Amount>().is_ok();
     let has_amount = (1..=rest.len()).any(|parts| is_amount(&rest[..parts].concat()));
     let has_error = rest.first().is_some_and(|&second| second == first || is_error_cell(second));
-    let is_row = (has_amount || has_error) && Recipient::parse(word).is_err();
+    let is_in_table = line.split_once(first).is_some_and(|(_, rest)| !rest.starts_with(' '));
+    let has_figure = is_in_table && rest.first().is_some_and(|it| it.starts_with(char::is_numeric));
+    let is_row = (has_amount || has_figure || has_error) && Recipient::parse(word).is_err();
     (is_error_cell(first) || is_capitals && is_row).then_some(first)
 }
 
@@ -124,6 +126,9 @@ mod tests {
             ("@,1GB\n#YOK;1,5 GB", "line 2: `#YOK`"),
             ("@,1GB\n#YOK,\"1 500 MB\",Ali", "line 2: `#YOK`"),
             ("Order #12,#N/A,7MB\n@,1GB", "line 1"),
+            ("@,1GB\n#YOK;1.500.000 kB", "line 2: `#YOK`"),
+            ("@,1GB\n#YOK\t500", "line 2: `#YOK`"),
+            ("Order # 12,#N/A,7MB\n@,1GB", "line 1"),
             ("Order #A,@,7MB\n@,1GB", "line 1"),
             ("Order #12,@,7MB\n@,1GB", "line 1"),
         ] {
