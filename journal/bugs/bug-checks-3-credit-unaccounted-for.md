@@ -12,8 +12,8 @@
 | 5613 | 240,844,800 | 307,953,664 | 307,953,664 | 64 MiB |
 | 5615 | 999,714,529,488 | 999,982,964,944 | 999,982,964,944 | 256 MiB |
 
-- **Fix.** None in Tollgate. Our copy of the check reads the account once, amid the equal balances, and not after the kill.
-- **What failed.** A first copy read it twelve times, which gave a stale figure longer to heal. It also let `INVITE` allow a renewal's fee wherever a deposit fell short of a whole MiB, which would excuse real losses too. A second reader found both. So `INVITE` is unchanged, and can still raise that false alarm.
+- **Fix.** None in Tollgate. The check should read the account amid the equal balances too, and where that differs from the reading after the kill, ask the killed client's folder. We still run the original.
+- **What failed.** A first copy read it twelve times, which gave a stale figure longer to heal. It also let `INVITE` allow a renewal's fee wherever a deposit fell short of a whole MiB, which would excuse real losses too. A second reader found both. A second copy read it only once, before the kill, and so could miss a later debit that was never shown.
 - **Tests.** `a_note_whose_withdrawal_is_unanswered_at_a_kill_is_found_by_the_folder_and_the_phrase`. It passes with no change.
 - **Wrong guesses.** We suspected b125dfd5, and a withdrawal under way as the restore ended. A restore buys no notes, and both had ended 6 s earlier.
 

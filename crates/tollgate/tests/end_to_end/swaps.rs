@@ -295,7 +295,7 @@ fn on_anvil_an_old_form_that_failed_calls_off_no_later_sale_and_brings_back_no_n
     assert!(answer.contains("sent before your last change"), "{answer}");
     wait("her tokens", || (evm.tokens(SAVINGS) == 40_000).then_some(()));
     let answer = send("second", SAVINGS, &evm.url());
-    assert!(!answer.contains("That did not work"), "{answer}");
+    assert!(!answer.is_empty() && !answer.contains("That did not work"), "{answer}");
     assert_eq!(call(link.trim(), "swaps", None).1.as_array().unwrap().len(), 1);
 }
 
