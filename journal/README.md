@@ -750,6 +750,9 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [datagrams 5](bugs/bug-datagrams-5-socket-closed-early.md) | A socket that closes before its first answer is paid for, for 2 minutes | Partly fixed |
 | [datagrams 7](bugs/bug-datagrams-7-no-route-called-blocking.md) | Users without IPv6 get an IPv6 relay listed as blocked | Fixed |
 | [datagrams 8](bugs/bug-datagrams-8-busy-after-failed-dials.md) | Datagrams to one dead destination make a client drop healthy exits | Fixed |
+| [blames 2](bugs/bug-blames-2-burst-then-close.md) | A program that sends datagrams and closes loses all but the first | Fixed |
+| [blames 3](bugs/bug-blames-3-nat-to-loopback.md) | Behind a NAT to loopback, a UDP flow ends at its first answer | Open |
+| [blames 4](bugs/bug-blames-4-site-that-drops-packets.md) | Retries of a site that drops packets make a client drop healthy exits | Open |
 | [links 6](bugs/bug-links-6-redeem-drops-relays.md) | `wallet redeem` with a stopped client drops the invitation's relays | Fixed |
 | [links 7](bugs/bug-links-7-join-ignores-second-link.md) | A join silently ignores a second link | Fixed |
 | [links 8](bugs/bug-links-8-invite-rewrites-settings.md) | `--invite` and `--network` rewrite a hand-kept `client.toml` | Fixed |

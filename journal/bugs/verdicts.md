@@ -527,6 +527,9 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | datagrams 5 | A socket that closes before its first answer is paid for, for 2 minutes | Partly fixed: [entry](bug-datagrams-5-socket-closed-early.md). Left: a socket outside loopback that closes at once. Expected to fail: `a_stream_ends_at_once_if_a_socket_outside_loopback_closed_before_it_began` |
 | datagrams 7 | Users without IPv6 get an IPv6 relay listed as blocked | Fixed: [entry](bug-datagrams-7-no-route-called-blocking.md) |
 | datagrams 8 | Datagrams to one dead destination make a client drop healthy exits | Fixed: [entry](bug-datagrams-8-busy-after-failed-dials.md) |
+| blames 2 | A program that sends datagrams and closes loses all but the first | Fixed: [entry](bug-blames-2-burst-then-close.md) |
+| blames 3 | Behind a NAT to loopback, a UDP flow ends at its first answer | Open: [entry](bug-blames-3-nat-to-loopback.md). Expected to fail: `a_stream_to_a_device_behind_a_nat_to_loopback_lasts_while_it_sends` |
+| blames 4 | Retries of a site that drops packets make a client drop healthy exits | Open: [entry](bug-blames-4-site-that-drops-packets.md). Expected to fail: `no_exit_is_dropped_for_retries_of_a_site_that_drops_packets` |
 | links 6 | `wallet redeem` with a stopped client drops the invitation's relays | Fixed: [entry](bug-links-6-redeem-drops-relays.md) |
 | links 7 | A join silently ignores a second link | Fixed: [entry](bug-links-7-join-ignores-second-link.md) |
 | links 8 | `--invite` and `--network` rewrite a hand-kept `client.toml` | Fixed: [entry](bug-links-8-invite-rewrites-settings.md) |

@@ -41,6 +41,8 @@ pub const UDP_IDLE: Duration = Duration::from_secs(120);
 pub const DNS_IDLE: Duration = Duration::from_secs(5);
 /// Between checks that a stream's UDP socket is still open. Each costs 3 system calls.
 pub const SOCKET_CHECK: Duration = Duration::from_millis(20);
+/// How long an exit gets to forward the last datagrams of a socket that has closed. It does not say when it has.
+pub const LAST_DATAGRAMS: Duration = Liveness::MAX_TIMEOUT.saturating_mul(2);
 /// Between probes of an application on another device.
 pub const DEVICE_PROBE: Duration = Duration::from_secs(15);
 /// One that has missed two probes is sent no datagrams until it is back.

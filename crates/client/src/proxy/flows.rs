@@ -12,11 +12,13 @@ use bytes::Bytes;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
+use tokio::time::{Instant, timeout_at};
 use tollgate_transport::{Target, wire};
 
 use super::flow_limit::Place;
 use super::recipient::Recipient;
 use crate::dial::{Dialer, EarlyData};
+use crate::timers;
 
 /// Datagrams that may wait for a flow's stream. More are dropped.
 const QUEUE: usize = 128;
@@ -110,9 +112,13 @@ impl<Deliver: Fn(&[u8])> Flow<Deliver> {
         place.handle_datagram();
         // The dial's time is not the application's silence.
         recipient.handle_upload();
+        let mut unwritten = Bytes::new();
+        let mut forwarded_by = Instant::now();
         let upload = async {
             while let Some(frame) = frames.recv().await {
-                to_exit.write_all(&frame).await?;
+                unwritten = frame;
+                forwarded_by = Instant::now() + timers::LAST_DATAGRAMS;
+                to_exit.write_all_buf(&mut unwritten).await?;
                 recipient.handle_upload();
                 place.handle_datagram();
             }
@@ -131,9 +137,25 @@ impl<Deliver: Fn(&[u8])> Flow<Deliver> {
         };
         tokio::select! {
             biased;
-            _ = download => {}
-            _ = upload => {}
+            _ = download => return,
+            _ = upload => return,
             () = recipient.gone() => {}
         }
+        if !recipient.has_closed() {
+            return;
+        }
+        // An exit forwards no more of a cancelled stream. Answers are no longer taken, so they stop.
+        frames.close();
+        if !frames.is_empty() {
+            forwarded_by = Instant::now() + timers::LAST_DATAGRAMS;
+        }
+        let rest = async {
+            to_exit.write_all(&unwritten).await?;
+            while let Some(frame) = frames.recv().await {
+                to_exit.write_all(&frame).await?;
+            }
+            std::future::pending::<io::Result<()>>().await
+        };
+        timeout_at(forwarded_by, rest).await.ok();
     }
 }

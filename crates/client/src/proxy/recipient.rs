@@ -38,7 +38,7 @@ enum Socket {
 
 impl Socket {
     /// A free port may be one that has just closed, or one that a NAT on this machine uses for another device.
-    /// No NAT uses a loopback address. Other systems than Linux also let a port be bound beside a wildcard socket.
+    /// Few NATs use a loopback address. Other systems than Linux also let a port be bound beside a wildcard socket.
     fn find(address: SocketAddr) -> Self {
         let is_linux = cfg!(any(target_os = "linux", target_os = "android"));
         if is_linux && address.ip().to_canonical().is_loopback()
@@ -91,6 +91,11 @@ impl Recipient {
             None | Some(io::ErrorKind::AddrNotAvailable) => self.closed.cancel(),
             Some(_) => {}
         }
+    }
+
+    /// Whether an answer has found its socket closed.
+    pub fn has_closed(&self) -> bool {
+        self.closed.is_cancelled()
     }
 
     /// Waits until its socket has closed, or has given no sign for as long as a flow may be idle.
@@ -168,6 +173,20 @@ mod tests {
             panic!("a closed socket was paid for");
         }
         assert_eq!(unanswered_stream_s(true).await, 0, "a closed socket was paid for");
+    }
+
+    /// Open: see `journal/bugs/bug-blames-3-nat-to-loopback.md`.
+    #[cfg(target_os = "linux")]
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "a live stream was cut")]
+    async fn a_stream_to_a_device_behind_a_nat_to_loopback_lasts_while_it_sends() {
+        // The other process passes only by failing as expected.
+        if tollgate_testkit::ran_apart(&["unshare", "--net"]) {
+            panic!("a live stream was cut");
+        }
+        tollgate_testkit::ip("link set lo up");
+        let recipient = Recipient::new("127.0.0.1:5004".parse().ok(), 5004);
+        assert_eq!(stream_s(&recipient, true).await, HOUR_S, "a live stream was cut");
     }
 
     #[tokio::test(start_paused = true)]

@@ -918,6 +918,22 @@ async fn many_small_writes_wait_for_a_site_that_is_being_dialled() {
     bystander.read_u8().await.unwrap();
 }
 
+/// Open: see `journal/bugs/bug-blames-4-site-that-drops-packets.md`.
+#[simulated]
+#[should_panic(expected = "a healthy exit was dropped")]
+async fn no_exit_is_dropped_for_retries_of_a_site_that_drops_packets() {
+    let world = World::new(&[true; 4]).await;
+    let client = world.client(world.config(), 2).await;
+    world.relays.iter().for_each(|relay| *relay.conduct.act.lock() = Act::Hesitate);
+    let mut tries = Vec::new();
+    for _ in 0..180 {
+        tries.push(socks(&client, 80, b"hi").await);
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        let departures = world.departures.lock();
+        assert!(departures.is_empty(), "a healthy exit was dropped: {departures:?}");
+    }
+}
+
 #[simulated(and_real)]
 async fn stray_bytes_after_an_early_answer_do_not_cut_the_upload() {
     let world = World::new(&[true]).await;

@@ -158,6 +158,28 @@ async fn a_stream_ends_at_once_if_its_socket_closed_before_the_first_answer() {
     until("the flow to end", || client.status().paths[0].streams == 0).await;
 }
 
+/// It takes 10 s. On one thread, the whole burst is queued before its flow begins.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_burst_is_passed_on_whole_though_its_socket_closed_before_the_first_answer() {
+    let world = World::new(&[true]).await;
+    let client = world.client(world.config(), 1).await;
+    *world.relays[0].conduct.act.lock() = Act::Send(b"\0\x02ok".to_vec());
+    let address = SocketAddr::from(([127, 0, 0, 79], 0));
+    let application = UdpSocket::bind(address).await.unwrap().local_addr().ok();
+    let mut flows = client.flows();
+    for _ in 0..15 {
+        let deliver = |_: &[u8]| ();
+        let host = "localhost".into();
+        let flow = Flow { host, port: 5004, association: 1, application, deliver };
+        flows.send((), &[0; 20_000], || flow);
+    }
+    until("the flow to begin", || !world.relays[0].conduct.targets.lock().is_empty()).await;
+    until("the flow to end", || client.status().paths[0].streams == 0).await;
+    client.stop().await.unwrap();
+    assert_eq!(signed(&client, None), 15 * (20_000 + 2) + (2 + 2));
+}
+
 #[simulated]
 async fn no_exit_is_blamed_for_limiting_datagrams_to_a_destination_that_none_can_reach() {
     let world = World::new(&[true; 3]).await;
