@@ -11,6 +11,7 @@
 | 3 | The LAN moved to another /64 of the /56, and the old address stayed announced. | A direct way lasted while the machine had its address. | It also ends when the preferred address is in another /64. |
 | 1b | An invited user who has a firewall too cannot use an invitation from before the change. | She punches towards the old address, and the relay from its newest. | None |
 
+- **What failed (finals 1).** After 3's fix, a relay that joined a second LAN announced that LAN's firewalled address. It took its preferred address from the route to its prefix's first address, which lies on subnet 0. It now takes it from the default route, where that is in the prefix: `on_two_families_a_relay_on_two_lans_announces_the_address_of_its_default_route`.
 - **Left.** Punching from the old address would serve old invitations only until that expires, and a call does not say which address it aims at. Not tried. It has no expected failure yet, since that needs two machines with stateful firewalls.
 - **Cost.** A machine whose preferred address moves between two working /64s announces each move.
 - **Tests.** `on_two_families_a_new_address_keeps_the_rendezvous_that_invitations_name` (1a and 2) and `on_two_families_a_relay_leaves_a_deprecated_address_of_its_former_lan` (3).

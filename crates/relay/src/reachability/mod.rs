@@ -11,7 +11,7 @@ mod router;
 mod standby;
 
 use std::collections::BTreeMap;
-use std::net::{IpAddr, SocketAddr};
+use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -411,9 +411,16 @@ impl Ingress {
 fn own_address(config: &Config, listening: SocketAddr, ip_prefix: IpPrefix) -> Option<SocketAddr> {
     let mut own = listening;
     if own.ip().is_unspecified() {
-        let toward = SocketAddr::new(ip_prefix.first_address(), listening.port());
-        let source = config.source.filter(|source| source.is_ipv4() == toward.is_ipv4());
-        own.set_ip(source.or_else(|| net::local_ip_towards(toward).ok())?);
+        /// Nobody has it, so it is reached by the default route. A prefix's first address may be on a second LAN.
+        const FAR: IpAddr = IpAddr::V6(Ipv6Addr::new(0x2000, 0, 0, 0, 0, 0, 0, 1));
+        let first = ip_prefix.first_address();
+        let towards = |peer: IpAddr| {
+            let local = net::local_ip_towards(SocketAddr::new(peer, listening.port()));
+            local.ok().filter(|local| IpPrefix::of(*local) == ip_prefix)
+        };
+        let source = config.source.filter(|source| source.is_ipv4() == first.is_ipv4());
+        let by_default = || first.is_ipv6().then_some(FAR).and_then(towards);
+        own.set_ip(source.or_else(by_default).or_else(|| towards(first))?);
     }
     (IpPrefix::of(own.ip()) == ip_prefix).then_some(own)
 }

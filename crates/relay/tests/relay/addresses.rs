@@ -254,6 +254,20 @@ async fn on_two_families_a_new_address_keeps_the_rendezvous_that_invitations_nam
 }
 
 #[tokio::test]
+async fn on_two_families_a_relay_on_two_lans_announces_the_address_of_its_default_route() {
+    if ran_on_two_families() {
+        return;
+    }
+    let cable = "2001:db8:2:7::2";
+    ip(&format!("address add {cable}/64 dev lan nodad"));
+    until("the address", || std::net::UdpSocket::bind((cable, 0)).ok()).await;
+    ip(&format!("-6 route add default dev lan src {cable}"));
+    let world = World::new().await;
+    let relay = listed_at(&world, listening(&world, 0, "[::]:7000"), cable).await;
+    assert_eq!(relay.contact().address.ip().to_string(), cable);
+}
+
+#[tokio::test]
 async fn on_two_families_a_relay_leaves_a_deprecated_address_of_its_former_lan() {
     if ran_on_two_families() {
         return;
