@@ -582,4 +582,6 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | families 1b | Between two firewalls, an invitation fails after the relay's next IPv6 address | Open ([entry](bug-families-1-3-new-ipv6-addresses.md)) |
 | families 2 | A closed IPv6 port is announced as direct | Fixed: [entry](bug-families-1-3-new-ipv6-addresses.md) |
 | families 3 | A deprecated address that is no longer routed stays announced | Fixed: [entry](bug-families-1-3-new-ipv6-addresses.md) |
+| finals 1 | A relay that joins a second LAN announces that LAN's address | Fixed: [entry](bug-families-1-3-new-ipv6-addresses.md) |
+| finals 2 | A reloaded form that had failed is told "Saved" | Fixed: [entry](bug-copies-1-and-4-old-forms.md) |
 | families 4 | A UDP flow changes its port after a short loss of the exit's address | Not a bug: a cost of [datagrams 2](bug-datagrams-2-flow-outlives-its-address.md) |

@@ -178,7 +178,8 @@ impl Earnings {
             _ => anyhow::bail!("no button was pressed"),
         };
         let (saved, others) = if is_outdated {
-            anyhow::ensure!(customer.standing_order()? == order, OUTDATED);
+            let has_node = rpc.trim().is_empty() || customer.uses_node(rpc.trim())?;
+            anyhow::ensure!(has_node && customer.standing_order()? == order, OUTDATED);
             let saved = "Saved. This form was sent before, so nothing has changed.";
             (saved, customer.correct_standing_sales().await?)
         } else {

@@ -259,6 +259,11 @@ fn an_old_form_that_is_sent_again_does_not_undo_a_later_standing_order() {
     assert_eq!(send(&form, wrong), (false, json!(right)));
     assert_eq!(send(&form, right), (true, json!(right)));
     assert_eq!(send(&new_form(), wrong), (true, json!(wrong)));
+
+    let with_bad_node = format!("{}&rpc=nonsense", new_form());
+    assert_eq!(send(&with_bad_node, right), (false, json!(wrong)));
+    assert_eq!(send(&new_form(), right), (true, json!(right)));
+    assert_eq!(send(&with_bad_node, right), (false, json!(right)), "its node was never saved");
 }
 
 #[test]
