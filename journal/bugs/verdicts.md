@@ -555,6 +555,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | mends 1 | A backup that spans a restarted log's first snapshot loses an epoch, or halts | Fixed: [entry](bug-mends-1-epoch-before-the-first-snapshot.md) |
 | mends 2 | A restore before a restarted log's first cosignature stays `rolled_back` | Open: [entry](bug-mends-2-restore-before-the-first-cosignature.md). Expected to fail: `founders_begin_again_if_every_member_is_empty_and_the_witnesses_have_cosigned_nothing` |
 | mends 3 | With late witnesses, a healed epoch gets another certificate | Fixed: [entry](bug-mends-3-late-witnesses-and-certificates.md) |
+| finals 3 | A backup as in mends 1 loses an epoch if the network is restarted again before the restore | Open ([entry](bug-finals-3-torn-backup-and-a-second-restart.md)). It has no test |
 | record5 lead | Seven restored validators heal, vote, and stay halted | Open, as what is left of record 6: [entry](bug-record5-lead-retired-survivor.md). Expected to fail: `the_log_goes_on_past_a_final_block_of_which_only_the_votes_are_left` |
 | upgrade lead 6 | A stopped prober's balance is not known | Same as checks 1 |
 | busy 1 | A test asks its resolver before that has started | Fixed: [entry](bug-busy-1-forwarder-starts-late.md) |
