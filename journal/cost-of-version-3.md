@@ -50,3 +50,5 @@ At 70966e66, which adds the wait for absent probers to settlement and three lock
 | The shadowsocks server in the same run, s/GB | 4.0, 4.5, 4.7 | 5.7, 4.5, 4.2 |
 
 The flood's median is unchanged. The relay's is 13% higher and the clients' 20%, and this time the ranges do not overlap. We did not profile it.
+
+At 6ba3ff08, three more runs in turns gave a relay 14.9, 13.9 and 13.5 s/GB against 12.8, 12.9 and 13.5, and its clients 46.3, 48.7 and 46.2 against 46.1, 46.6 and 55.5. So the relay's median is 8% higher, and the clients' is unchanged. That command sends no UDP, whose flows gained a clock read for each datagram and were not timed.
