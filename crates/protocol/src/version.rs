@@ -64,8 +64,10 @@ impl Version {
     pub const FIRST: Self = Self(2);
     /// `docs/spec/ledger.md` lists what it changes.
     pub const THIRD: Self = Self(3);
+    /// `docs/spec/ledger.md` lists what it changes.
+    pub const FOURTH: Self = Self(4);
     /// The newest that this program knows. It executes every version from [`Self::FIRST`] to this.
-    pub const NEWEST: Self = Self::THIRD;
+    pub const NEWEST: Self = Self::FOURTH;
 
     /// The one after.
     pub fn next(self) -> Self {
