@@ -4,6 +4,7 @@ mod balance;
 mod commands;
 mod gifts;
 mod history;
+mod leaving;
 mod list;
 mod recipient;
 mod trade;
@@ -112,10 +113,13 @@ enum Command {
     /// Move all notes and purses to the account, from which they can be sent. Validators may then guess which relays
     /// this wallet has used lately. A prober's pay moves from its bond too, but its notes only once it has stopped.
     Collect,
-    /// Leave a role. The stake comes back after the unbonding delay.
+    /// Leave a role. The stake comes back after the unbonding delay. A relay first waits for its held pay.
     Unstake {
         /// Which.
         role: RoleName,
+        /// Leave without waiting for a relay's held pay, which then waits until it bonds again.
+        #[arg(long)]
+        now: bool,
     },
     /// As a validator in the committee, agree to admit one that has staked. It takes over two thirds.
     Approve {
@@ -251,7 +255,7 @@ async fn execute(arguments: Arguments, output: Output) -> anyhow::Result<()> {
         Command::Trade(command) => session.trade(command).await,
         Command::Stake { role } => session.stake(role).await,
         Command::Collect => session.collect().await,
-        Command::Unstake { role } => session.unstake(role).await,
+        Command::Unstake { role, now } => session.unstake(role, now).await,
         Command::Approve { subject: Subject::Validator { id } } => {
             session.vote(Action::Approve(id), "approve", id).await
         }

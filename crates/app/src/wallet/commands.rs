@@ -20,7 +20,7 @@ use tollgate_wallet::{
 };
 
 use super::recipient::{self, Recipient};
-use super::{RoleName, Stake, balance, gifts, history, install_key, list, read_key};
+use super::{RoleName, Stake, balance, gifts, history, install_key, leaving, list, read_key};
 use crate::output::{Output, error_line, spinner};
 use crate::owner::{self, Caller, LedgerAccess, Owner, Reply, Report, Request};
 
@@ -267,12 +267,15 @@ impl Session {
         self.output.show(&account, text)
     }
 
-    pub async fn unstake(&self, role: RoleName) -> anyhow::Result<()> {
+    pub async fn unstake(&self, role: RoleName, at_once: bool) -> anyhow::Result<()> {
         let role = match role {
             RoleName::Relay => Role::Relay,
             RoleName::Prober => Role::Prober,
             RoleName::Validator => Role::Validator,
         };
+        if role == Role::Relay && !at_once {
+            leaving::drain(&self.uplink, self.key.id()).await?;
+        }
         self.show_bonds(&self.act(Action::Unbond(role)).await?).await
     }
 

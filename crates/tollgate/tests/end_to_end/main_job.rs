@@ -2,7 +2,7 @@
 
 use rustix::process::Signal;
 
-use crate::devnet::{Devnet, list, total, wait};
+use crate::devnet::{Devnet, list, tollgate, total, wait};
 use crate::origin::{Origin, Proxy};
 use crate::promises::{self, earned};
 
@@ -62,10 +62,39 @@ fn without_a_majority_of_probers_the_score_is_withheld_and_the_pay_waits() {
     assert!(rows.iter().all(|row| row["capacity_bps"].is_null() && row["paid_bytes"] == 0));
     assert!(total(rows.last(), "held_bytes") >= moved);
 
+    let key = net.all("relay")[0].data.with_file_name("relay.key");
+    let network = net.path("network.toml");
+    let files = ["--key", key.to_str().unwrap(), "--network", network.to_str().unwrap()];
+    let refused = tollgate(&[&["wallet", "unstake", "relay"], &files[..]].concat());
+    let why = String::from_utf8_lossy(&refused.stderr);
+    assert!(!refused.status.success() && why.contains("has no score to release it"), "{why}");
+
     absent.iter().for_each(|prober| net.restart(prober));
     let paid = wait("the held pay", || {
         let rows = list(validator.get(&format!("/v1/epochs/{}/payouts", validator.settled()?))?);
         Some(total(&rows, "paid_bytes")).filter(|&paid| paid > 0)
     });
     assert_eq!(paid, total(&net.channels(), "signed_bytes"));
+}
+
+#[test]
+fn a_relay_that_is_told_to_leave_is_first_paid_what_its_cap_has_held() {
+    let mut net = Devnet::start(&["--relays", "1", "--relay-mbps", "10"]);
+    let probers = net.all("prober");
+    probers.iter().for_each(|prober| net.stop(prober, Signal::KILL));
+    let moved = Origin::start().download(&net.client(), Proxy::Socks, 25_000_000);
+    probers.iter().for_each(|prober| net.restart(prober));
+    let validator = net.all("validator").remove(0);
+    wait("a payout that leaves some pay held", || {
+        let rows = list(validator.get(&format!("/v1/epochs/{}/payouts", validator.settled()?))?);
+        (total(&rows, "paid_bytes") > 0 && total(&rows, "held_bytes") > 0).then_some(())
+    });
+
+    let key = net.all("relay")[0].data.with_file_name("relay.key");
+    let network = net.path("network.toml");
+    let files = ["--key", key.to_str().unwrap(), "--network", network.to_str().unwrap()];
+    let left = tollgate(&[&["wallet", "unstake", "relay"], &files[..]].concat());
+    assert!(left.status.success(), "{}", String::from_utf8_lossy(&left.stderr));
+    let rows = promises::hold_through(&net, net.settle(1));
+    assert!(total(&rows, "paid_bytes") >= moved);
 }
