@@ -1,6 +1,6 @@
 # J36: An overloaded or unmeasured relay loses the pay that its caps never cover
 
-**Open.** Two fixes were built, and each broke a promise.
+**Fixed** in version 4, which [never burns held pay](../held-pay.md). Three earlier fixes each broke a promise. Their expected failures are now plain tests, and the second asks for payment in the end, under the published caps.
 
 - **Found by** a reading of [the journal](../catch-up.md).
 - **How it showed.** Overloaded relays scored 0.2 to 1.7 Mbps where they delivered 2 ([J38](bug-j38-honest-scores-read-low.md)). A relay whose score is withheld in a long epoch, while most others are scored, gets no cap for those hours. Either loses its held pay if it leaves before spare cap has covered it.

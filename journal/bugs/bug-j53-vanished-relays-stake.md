@@ -1,6 +1,6 @@
 # J53: A sponsor cannot call back a vanished relay's stake
 
-**Partly fixed.**
+**Fixed.** What was left concerned only relays of c20f3a7e, which no longer run, so its expected failure is gone. From version 4 a lapsed relay's [pay waits with no row](../held-pay.md).
 
 - **Found by** a reading of [the journal](../campaigns.md).
 - **Cause.** Only a relay's own key could unbond it.

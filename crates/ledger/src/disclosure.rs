@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use tollgate_protocol::{
     Amount, ByteCount, ChannelId, ChannelState, ChannelTerms, Denomination, Epoch, Measurement,
-    Payout, ProbeChannel, ProberId, RelayId, Role, parallel,
+    Payout, ProbeChannel, ProberId, RelayId, Role, Version, parallel,
 };
 
 use crate::execute::BlockRun;
@@ -118,17 +118,23 @@ impl BlockRun<'_> {
         payouts: &mut [Payout],
         guarantees: &BTreeMap<RelayId, ByteCount>,
     ) -> Vec<usize> {
+        let version = self.state.upgrades.version();
         let State { probes, accounts, stakes, fees, refunds, .. } = self.state;
         let now = self.now;
         let kept_ppm = u128::from(1_000_000 - self.params.fee_ppm);
         let mut places = Vec::new();
         probes.debts.retain(|&relay, debts| {
-            let place = payouts.binary_search_by_key(&relay, |row| row.relay);
-            let place = place.expect("every debtor has a row");
+            // With no row it has left, and its debts wait with the held pay that covers them.
+            let Ok(place) = payouts.binary_search_by_key(&relay, |row| row.relay) else {
+                return true;
+            };
             places.push(place);
             let row = &mut payouts[place];
             let mut funds = accounts.balance(relay.account()).buys();
             let mut burned = row.burned_bytes;
+            let is_bonded = stakes.bond(Role::Relay, relay.account()).is_some();
+            let has_left = !is_bonded && version >= Version::FOURTH;
+            let mut cover = row.held_bytes;
             debts.retain(|(_, prober), debt| {
                 // Held pay goes oldest first. What of it is burned or still held has earned the
                 // relay nothing, and may be these bytes.
@@ -137,6 +143,11 @@ impl BlockRun<'_> {
                 burned -= forgiven;
                 debt.bytes -= forgiven;
                 debt.held = unpaid.saturating_sub(row.burned_bytes);
+                if has_left {
+                    // It may never return, so its debts may wait only as far as its held pay covers their sum.
+                    debt.held = debt.held.min(debt.bytes).min(cover);
+                    cover -= debt.held;
+                }
 
                 let bytes = debt.bytes.saturating_sub(debt.held).min(funds);
                 let earned = Amount((u128::from(bytes.price().0) * kept_ppm / 1_000_000) as u64);
@@ -149,7 +160,6 @@ impl BlockRun<'_> {
                 debt.bytes -= bytes;
                 debt.bytes > ByteCount::ZERO
             });
-            let is_bonded = stakes.bond(Role::Relay, relay.account()).is_some();
             if let Some(mut left) = guarantees.get(&relay).copied().filter(|_| !is_bonded) {
                 for (&(_, prober), debt) in debts.iter_mut() {
                     let bytes = debt.bytes.saturating_sub(debt.held).min(left);
@@ -162,6 +172,11 @@ impl BlockRun<'_> {
                     left -= bytes;
                     row.returned_bytes += bytes;
                 }
+            }
+            if has_left {
+                // Its account is empty, so the rest is given up.
+                debts.values_mut().for_each(|debt| debt.bytes = debt.held);
+                debts.retain(|_, debt| debt.bytes > ByteCount::ZERO);
             }
             (is_bonded || row.held_bytes.0 > 0) && !debts.is_empty()
         });

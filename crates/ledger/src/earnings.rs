@@ -1,16 +1,18 @@
 //! What each relay is owed, and how much of it its caps let it have.
 //!
 //! Each scored epoch gives a relay a cap of its score times the epoch's length. Pay is the lesser of
-//! what it is owed and the cap that it has; the rest of either waits, and the oldest is used first.
-//! Spare cap expires after `cap_epochs`, and held pay is burned after `hold_epochs`.
+//! what it is owed and the cap that it has; the rest of either waits. Spare cap expires, oldest first,
+//! after `cap_epochs` scored epochs, so a committee's silence costs a relay nothing.
 //!
-//! Both are counted on the relay's own clock, which stands still while its score is withheld, so a
-//! committee's silence costs it nothing. And since the oldest pay goes first, a relay that is always
-//! full still never loses a backlog: pay is burned only when `hold_epochs` of cap cannot cover it.
+//! Held pay never expires. That of a relay with no stake waits, with no row, until the relay bonds again.
+//!
+//! Version 3 burns held pay after `hold_epochs`, and also counts the epochs in which a relay has no stake.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use tollgate_protocol::{Amount, ByteCount, Epoch, Params, Payout, Rate, RelayId, parallel};
+use tollgate_protocol::{
+    Amount, ByteCount, Epoch, Params, Payout, Rate, RelayId, Version, parallel,
+};
 
 state! {
     /// An entry for each relay that has stake, a channel, or pay waiting.
@@ -34,7 +36,7 @@ state! {
         signed: ByteCount,
         /// The part of `signed` that has gone back to probers.
         probe: ByteCount,
-        /// How many epochs have settled in which it had a score, or no stake.
+        /// How many epochs have settled in which it had a score.
         age: u64,
         held: Buckets,
         spare_cap: Buckets,
@@ -138,6 +140,7 @@ impl Earnings {
     pub fn settle(
         &mut self,
         params: &Params,
+        version: Version,
         length_ms: u64,
         scores: &[Score],
         debtors: &BTreeSet<RelayId>,
@@ -157,23 +160,22 @@ impl Earnings {
         let mut entries = Vec::from_iter(self.relays.iter_mut().map(Some));
         let mut due = Vec::with_capacity(self.indexes.len());
         let mut finished = Vec::new();
+        let burns = version < Version::FOURTH;
         for (&relay, index) in &self.indexes {
             let entry = entries[index.0 as usize].take().expect("no two relays share an index");
             let score = scores.next_if(|score| score.relay == relay);
             // What is taken from a debtor's account must show in a row.
-            let is_idle = score.is_none()
-                && entry.signed == ByteCount::ZERO
-                && entry.held.0.is_empty()
-                && !debtors.contains(&relay);
-            if !is_idle {
-                // One that has left will never be scored again, so its clock must run without.
-                due.push((entry, score, score.is_some() || !has_stake(relay)));
-            } else if entry.channels == 0 && !has_stake(relay) {
+            let is_active =
+                score.is_some() || entry.signed > ByteCount::ZERO || debtors.contains(&relay);
+            let is_owed = !entry.held.0.is_empty();
+            if is_active || is_owed && (burns || has_stake(relay)) {
+                due.push((entry, score, score.is_some() || burns && !has_stake(relay)));
+            } else if !is_owed && entry.channels == 0 && !has_stake(relay) {
                 finished.push(relay);
             }
         }
         let rows = parallel::map_mut(&mut due, |(entry, score, ages)| {
-            entry.settle(params, length_ms, *score, *ages)
+            entry.settle(params, length_ms, *score, *ages, burns)
         });
         self.owed -= rows.iter().map(|row| (row.paid_bytes + row.burned_bytes).price()).sum();
         self.vacant.extend(finished.iter().filter_map(|relay| self.indexes.remove(relay)));
@@ -204,7 +206,7 @@ impl Earnings {
 }
 
 impl RelayEarnings {
-    /// Held pay is grouped so that a relay has about this many buckets, however long the horizon.
+    /// Version 3 groups held pay so that a relay has about this many buckets, however long the horizon.
     const HELD_BUCKETS: u64 = 8;
 
     fn settle(
@@ -213,6 +215,7 @@ impl RelayEarnings {
         length_ms: u64,
         score: Option<&Score>,
         ages: bool,
+        burns: bool,
     ) -> Payout {
         self.age += u64::from(ages);
         if let Some(score) = score {
@@ -222,13 +225,14 @@ impl RelayEarnings {
         let signed_bytes = std::mem::take(&mut self.signed);
         let probe_bytes = std::mem::take(&mut self.probe);
         let grouped = self.age.next_multiple_of(params.hold_epochs.div_ceil(Self::HELD_BUCKETS));
-        self.held.add(grouped.saturating_add(params.hold_epochs), signed_bytes - probe_bytes);
+        let lasts = if burns { grouped.saturating_add(params.hold_epochs) } else { u64::MAX };
+        self.held.add(lasts, signed_bytes - probe_bytes);
 
         let paid_bytes = self.held.total().min(self.spare_cap.total());
         self.held.take(paid_bytes);
         self.spare_cap.take(paid_bytes);
         self.spare_cap.expire(self.age);
-        let burned_bytes = self.held.expire(self.age);
+        let burned_bytes = if burns { self.held.expire(self.age) } else { ByteCount::ZERO };
         let fee = u128::from(paid_bytes.price().0) * u128::from(params.fee_ppm) / 1_000_000;
         let fee = Amount(u64::try_from(fee).expect("the fee is at most the whole"));
         Payout {

@@ -1,5 +1,4 @@
-//! From version 3, a sponsored relay that has vanished leaves by itself, so that its sponsor gets the stake back.
-//! It did not choose to leave, so its held pay does not age until it bonds again.
+//! A sponsored relay that has vanished leaves by itself, so that its sponsor gets the stake back.
 
 use std::collections::BTreeMap;
 
@@ -14,8 +13,8 @@ use crate::snapshot::Tail;
 /// A relay has vanished after so many times `hold_epochs`, or 4 weeks by default.
 const HOLDS: u64 = 4;
 
-/// For how many epochs in a row each sponsored relay has had no score, receipt or registration. The count of one
-/// that has vanished goes on while its pay waits.
+/// For how many epochs in a row each sponsored relay has had no score, receipt or registration. Under version 3 the
+/// count of one that has vanished goes on while it has held pay, so that the pay is not burned.
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct Absences(BTreeMap<RelayId, u64>);
 
@@ -34,9 +33,7 @@ impl Absences {
 impl BlockRun<'_> {
     /// Counts a settled epoch. Both lists are in order of relay.
     pub fn unbond_vanished(&mut self, scores: &[Score], payouts: &[Payout]) {
-        if self.state.upgrades.version() < Version::THIRD {
-            return;
-        }
+        let burns = self.state.upgrades.version() < Version::FOURTH;
         let returns = self.unbonding_ends();
         let longest = longest_absence(self.params);
         let State { stakes, tail: Tail { absences, .. }, .. } = self.state;
@@ -59,7 +56,7 @@ impl BlockRun<'_> {
                 return true;
             }
             stakes.leave(Role::Relay, relay.account(), returns).ok();
-            row(relay).is_some_and(|row| row.held_bytes > ByteCount::ZERO)
+            burns && row(relay).is_some_and(|row| row.held_bytes > ByteCount::ZERO)
         });
     }
 }

@@ -243,9 +243,11 @@ impl Probes {
         owed.chain(undisclosed).fold(ByteCount::ZERO, ByteCount::saturating_add)
     }
 
-    /// The relays that have something to give back.
+    /// The relays that have something to give back, and have been paid for it.
     pub fn debtors(&self) -> BTreeSet<RelayId> {
-        self.debts.keys().copied().collect()
+        let can_pay = |debt: &Debt| debt.bytes > debt.held;
+        let due = self.debts.iter().filter(|(_, debts)| debts.values().any(can_pay));
+        due.map(|(&relay, _)| relay).collect()
     }
 
     /// Marks the relays that have left a disclosed channel open for too long.

@@ -26,6 +26,7 @@ use crate::{Chore, Event, Settlement};
 impl BlockRun<'_> {
     pub fn settle(&mut self, mut span: Span) {
         self.take_back_the_rest(span.epoch);
+        let version = self.state.upgrades.version();
         let Findings { scorer, census, mut measurements, is_patchy, scores, mut tree, shares } =
             self.ahead.take(self.params, self.state);
         let replaced =
@@ -49,7 +50,7 @@ impl BlockRun<'_> {
         }
         let length_ms = span.length_ms();
         let (mut payouts, gone) =
-            earnings.settle(self.params, length_ms, &scores, &probes.debtors(), |id| {
+            earnings.settle(self.params, version, length_ms, &scores, &probes.debtors(), |id| {
                 stakes.bond(Role::Relay, id.account()).is_some()
                     || tail.absences.has_lapsed(self.params, id)
             });
@@ -79,7 +80,7 @@ impl BlockRun<'_> {
             accounts.credit(now, account, stake);
         }
         self.forget(span.epoch);
-        self.state.board.expire(span.end, self.state.upgrades.version());
+        self.state.board.expire(span.end, version);
         let debtors = self.collect_debts(&mut payouts, &guarantees);
         self.take_security(span.epoch, security, &payouts);
         payout_tree.replace(&payouts, debtors);
@@ -98,7 +99,7 @@ impl BlockRun<'_> {
             payouts: payout_tree.root(),
             probes: measurement_tree.root(),
             supply: self.state.supply(),
-            version: self.state.upgrades.version(),
+            version,
         };
         let State { roots, totals, scorer, .. } = self.state;
         roots.push(summary.root());

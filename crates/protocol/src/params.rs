@@ -20,7 +20,7 @@ document! {
         pub closed_epochs: u64,
         /// How long unused cap keeps.
         pub cap_epochs: u64,
-        /// For how many scored epochs pay over the cap is held before it is burned.
+        /// How long the ledger waits for an absent party, and remembers an ended lock. Version 3 burns pay held for longer.
         pub hold_epochs: u64,
         /// The network's share of each payout, in millionths.
         pub fee_ppm: u64,

@@ -2,12 +2,12 @@
 //!
 //! A score gives a cap of itself times its epoch's length, and unused cap keeps for `cap_epochs`.
 //! Whether an epoch with no score ages it depends on the relay's stake, so each bound takes the
-//! reading that is kinder to the ledger. Pay may be burned only after it has waited `hold_epochs`, not
-//! counting epochs in which a relay that meant to stay had no score.
+//! reading that is kinder to the ledger. Pay is never burned. Under version 3 it may be, after it has waited
+//! `hold_epochs`, not counting epochs in which a relay that meant to stay had no score.
 
 use std::collections::{HashMap, VecDeque};
 
-use tollgate_protocol::{ByteCount, Params, Payout, RelayId, Role};
+use tollgate_protocol::{ByteCount, Params, Payout, RelayId, Role, Version};
 
 use super::Violations;
 use crate::Breach;
@@ -40,7 +40,8 @@ pub(super) fn check(history: &History, params: &Params, violations: &mut Violati
             }
             let leaving = history.unbonded.contains(&(relay.account(), Role::Relay));
             caps.waited_epochs += u64::from(capacity_bps.is_some() || leaving);
-            if honest && burned_bytes > ByteCount::ZERO && caps.waited_epochs < params.hold_epochs {
+            let is_early = honest && caps.waited_epochs < params.hold_epochs;
+            if burned_bytes > ByteCount::ZERO && (summary.version >= Version::FOURTH || is_early) {
                 let waited = caps.waited_epochs;
                 let detail = format_args!(
                     "epoch {epoch}: {relay:.12} had {burned_bytes} burned after {waited} epochs"

@@ -2,7 +2,9 @@
 
 use std::collections::HashMap;
 
-use tollgate_protocol::{Amount, ByteCount, Epoch, Network, Payout, RelayId, Supply};
+use tollgate_protocol::{
+    Amount, ByteCount, Epoch, Network, Payout, RelayId, Role, Supply, Version,
+};
 
 use super::Violations;
 use crate::history::History;
@@ -55,15 +57,20 @@ fn check_rows(history: &History, fee_ppm: u64, violations: &mut Violations) {
                 violations.add(Breach::DoubleCount, detail);
             }
         }
+        for (relay, bytes) in before.into_iter().filter(|(_, bytes)| bytes.0 > 0) {
+            let has_left = history.unbonded.contains(&(relay.account(), Role::Relay));
+            if has_left && summary.version >= Version::FOURTH {
+                held.insert(relay, bytes);
+            } else {
+                let detail = format_args!("epoch {epoch} drops the {bytes} held for {relay:.12}");
+                violations.add(Breach::Unconserved, detail);
+            }
+        }
         let owed = sum(held.values().map(|bytes| bytes.price()));
         let kept = summary.supply.held.0;
         if owed != u128::from(kept) {
             let detail =
                 format_args!("epoch {epoch} owes relays {owed}, and keeps {kept} for them");
-            violations.add(Breach::Unconserved, detail);
-        }
-        for (relay, bytes) in before.into_iter().filter(|(_, bytes)| bytes.0 > 0) {
-            let detail = format_args!("epoch {epoch} drops the {bytes} held for {relay:.12}");
             violations.add(Breach::Unconserved, detail);
         }
     }

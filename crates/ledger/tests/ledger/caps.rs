@@ -54,8 +54,18 @@ fn a_withheld_score_pays_nothing_and_burns_nothing_however_long_it_lasts() {
 }
 
 #[test]
-fn what_the_whole_horizon_of_caps_cannot_cover_is_burned() {
+fn a_backlog_that_takes_longer_than_the_horizon_is_paid_in_the_end() {
     let mut world = World::new();
+    let (key, _) = world.open();
+    world.claim(&key, 8 * CAP).unwrap();
+    for left in (0..8).rev() {
+        assert_eq!(paid_held_burned(world.row(true)), [CAP, left * CAP, 0]);
+    }
+}
+
+#[test]
+fn version_3_burns_what_the_whole_horizon_of_caps_cannot_cover() {
+    let mut world = World::founded_at(Version::THIRD, params());
     let (key, _) = world.open();
     world.claim(&key, 8 * CAP).unwrap();
     for _ in 0..params().hold_epochs {
@@ -66,13 +76,21 @@ fn what_the_whole_horizon_of_caps_cannot_cover_is_burned() {
 }
 
 #[test]
-fn the_row_of_a_relay_that_left_unscored_does_not_stay_for_ever() {
+fn the_pay_of_a_relay_that_left_unscored_waits_with_no_row_until_it_bonds_again() {
     let mut world = World::new();
     let (key, _) = world.open();
     world.claim(&key, 900).unwrap();
     world.act(&relay(0), Action::Unbond(Role::Relay));
-    world.skip(params().unbond_epochs + params().hold_epochs + 2);
-    assert_eq!((world.row(false), world.ledger.supply().burned), (None, Amount(900)));
+    world.skip(params().unbond_epochs + 2);
+    for _ in 0..params().channel_epochs + 2 * params().hold_epochs {
+        assert_eq!(world.row(false), None);
+    }
+    let supply = world.ledger.supply();
+    assert_eq!((supply.held, supply.burned), (Amount(900), Amount::ZERO));
+
+    world.act(&relay(0), world.relay_entry(0));
+    assert_eq!(paid_held_burned(world.row(false)), [0, 900, 0]);
+    assert_eq!(paid_held_burned(world.row(true)), [900, 0, 0]);
 }
 
 #[test]
@@ -157,9 +175,7 @@ fn a_new_tag_is_no_move_just_after_a_restart_and_is_one_later() {
     }
 }
 
-/// Open: journal/bugs/bug-j36-pay-beyond-the-caps.md.
 #[test]
-#[should_panic(expected = "its pay was burned")]
 fn a_relay_that_probers_missed_in_an_outage_is_paid_for_those_hours_though_it_soon_leaves() {
     let mut world = after_an_outage();
     world.measure_at(Rate::ZERO);
@@ -183,9 +199,9 @@ fn a_scored_relay_that_claims_late_keeps_an_outages_cap_though_an_unscored_one_i
     assert_eq!(paid_held_burned(world.row(false)), [4 * CAP, 0, 0]);
 }
 
-/// What two scored relays are paid in the epoch of an outage and in the next, in halves of [`CAP`]. Probers miss
+/// What two scored relays are paid in the epoch of an outage and in the next five, in halves of [`CAP`]. Probers miss
 /// the first relay in the outage. Each has carried so many halves.
-fn paid_when_one_is_missed(carried: [u64; 2]) -> [[u64; 2]; 2] {
+fn paid_when_one_is_missed(carried: [u64; 2]) -> [[u64; 2]; 6] {
     let mut world = World::new();
     let channels = [0, 1].map(|index| world.open_to(index).0);
     let settle = |world: &mut World, first: Rate| {
@@ -208,15 +224,14 @@ fn paid_when_one_is_missed(carried: [u64; 2]) -> [[u64; 2]; 2] {
             world.time = world.time.plus_ms(4 * EPOCH_MS);
         }
     }
-    let paid = [Rate::ZERO, SPEED].map(|first| settle(&mut world, first));
+    let paid =
+        [Rate::ZERO, SPEED, SPEED, SPEED, SPEED, SPEED].map(|first| settle(&mut world, first));
     let [long, next] = [1, 2].map(|epoch| &world.settled[epoch].summary);
     assert_eq!(long.end_ms, next.start_ms, "an hour is in two epochs, or in none");
     paid
 }
 
-/// Open: see `journal/bugs/bug-j36-pay-beyond-the-caps.md`.
 #[test]
-#[should_panic(expected = "its backlog still waits")]
-fn a_relay_that_is_missed_in_an_outage_beside_a_full_one_is_paid_for_it_by_its_next_score() {
-    assert_eq!(paid_when_one_is_missed([8, 8])[1][0], 8, "its backlog still waits",);
+fn a_relay_that_is_missed_in_an_outage_beside_a_full_one_is_paid_for_it_under_its_next_caps() {
+    assert_eq!(paid_when_one_is_missed([8, 8]).map(|paid| paid[0]), [0, 2, 2, 2, 2, 0]);
 }

@@ -290,12 +290,3 @@ fn a_vanished_relay_that_bonds_again_after_two_years_gets_its_held_pay_and_stays
         assert_eq!(world.ledger.account(relay(0).id()).bonds[0].returns, None);
     }
 }
-
-/// A running relay of c20f3a7e is one. Open: journal/bugs/bug-j53-vanished-relays-stake.md.
-#[test]
-#[should_panic(expected = "its held pay is not paid")]
-fn a_sponsored_relay_that_never_registers_again_is_paid_however_long_its_score_is_withheld() {
-    let row = unscored_with_pay_held(8, false).row(true).unwrap();
-    assert_eq!(row.paid_bytes + row.held_bytes, ByteCount(900));
-    assert_eq!(row.paid_bytes, ByteCount(900), "its held pay is not paid");
-}

@@ -95,7 +95,8 @@ impl Model {
             let relay = self.relays.entry(row.relay).or_default();
             assert_eq!(row.signed_bytes.0, std::mem::take(&mut relay.saved), "lost or doubled");
             assert!(row.probe_bytes <= row.signed_bytes);
-            let gone = row.probe_bytes + row.paid_bytes + row.burned_bytes;
+            assert_eq!(row.burned_bytes, ByteCount::ZERO);
+            let gone = row.probe_bytes + row.paid_bytes;
             relay.held = relay.held + row.signed_bytes.0 - gone.0;
             assert_eq!(row.held_bytes.0, relay.held);
             assert_eq!(row.amount + row.fee, row.paid_bytes.price());
@@ -104,7 +105,7 @@ impl Model {
             let cap = u128::from(row.capacity_bps.unwrap_or_default().0) * length_ms;
             let room = (relay.room + cap).checked_sub(8_000 * u128::from(row.paid_bytes.0));
             relay.room = room.expect("paid over the cap");
-            let held_back = row.held_bytes + row.burned_bytes > ByteCount::ZERO;
+            let held_back = row.held_bytes > ByteCount::ZERO;
             assert!(
                 !held_back || u128::from(row.paid_bytes.0) >= cap / 8_000,
                 "held under the cap"
@@ -117,8 +118,12 @@ impl Model {
         }
         for (id, relay) in &self.relays {
             let has_row = payouts.iter().any(|row| row.relay == *id);
-            assert!(has_row || (relay.saved, relay.held) == (0, 0), "{id} has no row");
+            let is_on_roster = measurements.iter().any(|row| row.relay == *id);
+            let is_owed = relay.saved > 0 || is_on_roster && relay.held > 0;
+            assert!(has_row || !is_owed, "{id} has no row");
         }
+        let held: u64 = self.relays.values().map(|relay| relay.held).sum();
+        assert_eq!(summary.supply.held, ByteCount(held).price());
         let drawn = measurements.iter().filter(|row| !row.committee.is_empty());
         self.probed.extend(drawn.map(|row| (row.relay, summary.epoch)));
         self.channels.retain(|_, Channel { state, last_epoch }| {

@@ -28,11 +28,18 @@ fn totals_follow_a_relays_rows_until_it_has_left_and_is_owed_nothing() {
     let RelayTotals { signed_bytes, paid_bytes, burned_bytes, held_bytes, .. } = totals.unwrap();
     assert_eq!(
         [signed_bytes.0, paid_bytes.0, burned_bytes.0, held_bytes.0],
-        [CAP + 500, CAP, 500, 0]
+        [CAP + 500, CAP, 0, 500]
     );
     assert_eq!(months[0].signed_bytes, signed_bytes);
 
     world.submit(world.claims(&relay(0), vec![], &[key.id()]));
+    world.skip(6);
+    assert_eq!(record(&mut world).totals, totals);
+
+    world.act(&relay(0), world.relay_entry(0));
+    world.skip(1);
+    assert_eq!(world.row(true).unwrap().paid_bytes.0, 500);
+    world.act(&relay(0), Action::Unbond(Role::Relay));
     world.skip(6);
     assert_eq!(record(&mut world).totals, None);
 }

@@ -58,7 +58,7 @@ document! {
         pub returned_bytes: ByteCount,
         /// Paid now, under the cap.
         pub paid_bytes: ByteCount,
-        /// Held for so long that it is given up.
+        /// Held for so long that it was given up. From version 4 it is always zero.
         pub burned_bytes: ByteCount,
         /// Still waiting for cap.
         pub held_bytes: ByteCount,

@@ -1,16 +1,18 @@
 //! One relay's held pay and spare cap, worked out again from its rows.
 //!
-//! Both run out by the relay's own clock, which ticks in an epoch that scores it, and in one after it has left.
-//! Rows do not say whether a relay that is off the roster has left, so an auditor keeps the least and the most
-//! that the clock can read. For a relay that stays on the roster they are equal.
+//! Spare cap runs out by the relay's own clock, which ticks in an epoch that scores it.
+//!
+//! Before version 4 held pay ran out too, and the clock also ticked after the relay had left. Rows do not say
+//! whether a relay that is off the roster has left, so an auditor keeps the least and the most that the clock can
+//! read. For a relay that stays on the roster they are equal.
 
 use std::collections::VecDeque;
 
-use tollgate_protocol::{ByteCount, Params, Payout};
+use tollgate_protocol::{ByteCount, EpochSummary, Params, Payout, Version};
 
 use super::audit::{BrokenRule, require};
 
-/// The ledger burns held pay in groups, so up to this fraction of `hold_epochs` late.
+/// Held pay was burned in groups, so up to this fraction of `hold_epochs` late.
 const HELD_GROUPS: u64 = 8;
 
 #[derive(Clone, Default)]
@@ -58,17 +60,19 @@ impl Books {
         Self { spare_cap: Buckets::default(), ..self.clone() }
     }
 
-    /// Checks the next row, of an epoch that lasted `length_ms`.
+    /// Checks the next row.
     pub fn enter(
         &mut self,
         params: &Params,
-        length_ms: u64,
+        summary: &EpochSummary,
         row: &Payout,
         is_on_roster: bool,
     ) -> Result<(), BrokenRule> {
         let relay = row.relay;
+        let length_ms = summary.end_ms.ms_since(summary.start_ms);
+        let burns = summary.version < Version::FOURTH;
         self.clock.sure += u64::from(row.capacity_bps.is_some());
-        self.clock.possible += u64::from(row.capacity_bps.is_some() || !is_on_roster);
+        self.clock.possible += u64::from(row.capacity_bps.is_some() || burns && !is_on_roster);
         if let Some(score) = row.capacity_bps {
             let end = self.clock.plus(params.cap_epochs, params.cap_epochs);
             self.spare_cap.0.push_back((end, score.over_ms(length_ms)));
@@ -85,7 +89,12 @@ impl Books {
         self.held.take(due);
         self.spare_cap.take(due);
 
-        require(self.held.expire(self.clock, row.held_bytes), BrokenRule::Burned(relay))?;
+        let is_burn_right = if burns {
+            self.held.expire(self.clock, row.held_bytes)
+        } else {
+            row.burned_bytes == ByteCount::ZERO
+        };
+        require(is_burn_right, BrokenRule::Burned(relay))?;
         require(
             self.spare_cap.expire(self.clock, row.spare_cap_bytes),
             BrokenRule::SpareCap(relay),

@@ -12,14 +12,15 @@ use super::audit::Audit;
 
 /// Relays leave, come back, idle and overrun their caps. Probers hold uneven stakes, fall silent and
 /// disclose channels late. Outages make epochs long.
-fn history(seed: u64) -> World {
+fn history(version: Version, seed: u64) -> World {
     let mut rolls = 0;
     let mut below = |bound: u64| {
         rolls += 1_u64;
         u64::from_le_bytes(Digest::of("roll", &(seed, rolls)).0[..8].try_into().unwrap()) % bound
     };
     let hold_epochs = [1, 2, 4, 9, 17][below(5) as usize];
-    let mut world = World::with(Params { hold_epochs, cap_epochs: 1 + below(4), ..params() });
+    let params = Params { hold_epochs, cap_epochs: 1 + below(4), ..params() };
+    let mut world = World::founded_at(version, params);
     let mut channels = Vec::new();
     let mut scored_in_8 = [7; RELAYS as usize];
     for _ in 0..48 {
@@ -34,7 +35,7 @@ fn history(seed: u64) -> World {
                 3 => scored_in_8[index as usize] = below(9),
                 4..=8 => {
                     let note = [world.note(size(6))];
-                    let deposit = (size(6).value() - params().open_fee).buys();
+                    let deposit = (size(6).value() - world.params().open_fee).buys();
                     let purchase = Purchase::Channel { relay: relay(index).id(), deposit };
                     let (payment, key) = world.pay(&purse(0), &note, purchase);
                     channels.push(key);
@@ -72,9 +73,14 @@ fn history(seed: u64) -> World {
 
 #[test]
 fn honest_books_pass_whichever_epochs_are_pruned() {
+    assert!(audited_rows(Version::THIRD).iter().any(|row| row.burned_bytes.0 > 0));
+    assert!(audited_rows(Version::NEWEST).iter().all(|row| row.burned_bytes.0 == 0));
+}
+
+fn audited_rows(version: Version) -> Vec<Payout> {
     let mut rows = Vec::new();
     for seed in 0..8 {
-        let world = history(seed);
+        let world = history(version, seed);
         let network = world.authority.network();
         let draw_of = |event: &Event| match event {
             Event::Drawn(proof) => Some(DrawProof::clone(proof).verify(network).unwrap()),
@@ -96,6 +102,6 @@ fn honest_books_pass_whichever_epochs_are_pruned() {
         }
         rows.extend(world.settled.into_iter().flat_map(|settled| settled.payouts));
     }
-    assert!(rows.iter().any(|row| row.burned_bytes.0 > 0));
     assert!(rows.iter().any(|row| row.returned_bytes.0 > 0));
+    rows
 }
