@@ -5,6 +5,7 @@ pub mod clock;
 pub mod files;
 pub mod home;
 mod links;
+pub mod memory_file;
 #[cfg_attr(unix, path = "unix.rs")]
 #[cfg_attr(windows, path = "windows.rs")]
 mod os;

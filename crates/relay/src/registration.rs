@@ -456,6 +456,9 @@ async fn register(
     let Host { uplink, key, config, .. } = host;
     let account = uplink.account(key.id()).await?;
     let bonded = account.bonds.iter().find(|bond| bond.role == Role::Relay);
+    if bonded.is_none() && !config.has_registered {
+        host.server.services.pipes.dial.handle_first_run();
+    }
     let offered = config.voucher.filter(|_| bonded.is_none());
     let voucher = match offered {
         Some(voucher) if is_funded(uplink, voucher).await? => offered,

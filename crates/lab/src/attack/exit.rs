@@ -103,6 +103,14 @@ impl State {
 
 #[async_trait]
 impl Dial for Exit {
+    fn serves_udp(&self) -> bool {
+        self.honest.serves_udp()
+    }
+
+    fn handle_first_run(&self) {
+        self.honest.handle_first_run();
+    }
+
     async fn dial(
         &self,
         client: PayingClient,

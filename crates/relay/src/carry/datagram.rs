@@ -174,7 +174,10 @@ mod tests {
 
     fn open(addresses: Vec<SocketAddr>) -> UdpFlow {
         let folder = tempfile::tempdir().unwrap();
-        UdpFlow::open(&UdpPorts::load(folder.path()), ChannelId([0; 32]), addresses, None).unwrap()
+        let ports =
+            UdpPorts::load(&crate::Config { data: folder.path().into(), ..Default::default() });
+        ports.handle_first_run();
+        UdpFlow::open(&ports, ChannelId([0; 32]), addresses, None).unwrap()
     }
 
     /// Writes 50 datagrams in pieces that do not follow the frames, and counts those that arrive.

@@ -37,6 +37,14 @@ pub trait Dial: Send + Sync + 'static {
 
     /// The relay's speed limit has changed.
     fn set_limit(&self, _limit: Rate) {}
+
+    /// Whether it takes UDP flows now.
+    fn serves_udp(&self) -> bool {
+        true
+    }
+
+    /// The relay's key is not bonded yet, so no earlier run has had users.
+    fn handle_first_run(&self) {}
 }
 
 /// The [`Dial`] of an honest relay: wherever its [`ExitConfig`] allows.
@@ -66,7 +74,7 @@ impl Internet {
             guard: AddressGuard::new(config),
             source: config.source,
             sources: SourceAddresses::default(),
-            udp_ports: UdpPorts::load(&config.data),
+            udp_ports: UdpPorts::load(config),
             limit: Mutex::new(config.limit()),
             resolver: Resolver::default(),
             uplink: uplink.clone(),
@@ -204,5 +212,13 @@ impl Dial for Internet {
 
     fn set_limit(&self, limit: Rate) {
         *self.limit.lock() = limit;
+    }
+
+    fn serves_udp(&self) -> bool {
+        self.udp_ports.is_ready()
+    }
+
+    fn handle_first_run(&self) {
+        self.udp_ports.handle_first_run();
     }
 }

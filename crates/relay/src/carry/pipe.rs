@@ -39,7 +39,7 @@ const LONGEST_ANSWER: u64 = 64 << 10;
 
 /// Serves metered streams.
 pub(crate) struct Pipes {
-    dial: Arc<dyn Dial>,
+    pub dial: Arc<dyn Dial>,
     status: watch::Receiver<Status>,
     /// Counts the payload.
     carried: Arc<AtomicU64>,
@@ -189,6 +189,11 @@ impl Pipes {
         let target = target.checked()?;
         if self.status.borrow().drain_reason.is_some() {
             return Err(Denial::Resting);
+        }
+        // Clients of every release try another exit after `Forbidden`, and blame nobody. It comes before the limit on
+        // failed dials, beyond which the answer is `Busy`.
+        if matches!(target, Target::Datagrams { .. }) && !self.dial.serves_udp() {
+            return Err(Denial::Forbidden);
         }
         let (attempt, _turn) = peer.dials.admit(&target).await.ok_or(Denial::Busy)?;
         let client =

@@ -19,7 +19,7 @@ const CROWDED_DESTINATION: usize = 1 << 13;
 const CROWDED_TABLE: usize = 1 << 17;
 /// With 9 ports in 10 quarantined for its destination, about 1 flow in 1,000 is refused.
 const TRIES: usize = 64;
-pub(super) const ANY_PORT: u16 = 0;
+const ANY_PORT: u16 = 0;
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(super) struct Mapping {
@@ -75,10 +75,6 @@ impl Quarantine {
             ports.extend([ANY_PORT; TRIES]);
         }
         ports
-    }
-
-    pub fn contains(&self, mapping: Mapping) -> bool {
-        self.by_mapping.contains_key(&mapping)
     }
 
     /// Gives a user the mapping that a candidate has led to, if it is free, or is her own and was asked for.

@@ -2,23 +2,18 @@
 
 use std::io;
 use std::net::{IpAddr, SocketAddr};
-use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 use tokio::net::UdpSocket;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 use tollgate_protocol::ChannelId;
 use tollgate_runtime::net;
 
-use super::port_log::PortLog;
-use super::quarantine::{ANY_PORT, Mapping, Quarantine};
+use super::port_log::{PortLog, REWRITE_EVERY};
+use super::quarantine::{Mapping, Quarantine};
 use super::source_address::{Gone, SourceAddresses};
-
-/// By default, Linux chooses no port from here up.
-const FIRST_SPARE: u16 = 61_000;
-/// With 2 in 3 of them taken, about 1 flow in 400,000 finds none.
-const SPARE_DRAWS: usize = 32;
+use crate::Config;
 
 /// Clones share them.
 #[derive(Clone)]
@@ -39,21 +34,31 @@ pub(super) struct UdpPort {
 }
 
 impl UdpPorts {
-    pub fn load(folder: &Path) -> Self {
-        let log = Arc::new(Mutex::new(PortLog::load(folder)));
+    pub fn load(config: &Config) -> Self {
+        let log = Arc::new(Mutex::new(PortLog::load(config)));
+        tokio::spawn(keep_current(Arc::downgrade(&log), config.exit.enabled));
         Self { quarantine: Arc::default(), log, sources: SourceAddresses::default() }
     }
 
+    /// Whether it knows which ports were in use in the last 2 minutes. Until then it gives out none.
+    pub fn is_ready(&self) -> bool {
+        self.log.lock().is_complete()
+    }
+
+    /// The relay has had no users before this run.
+    pub fn handle_first_run(&self) {
+        self.log.lock().handle_first_run();
+    }
+
     pub fn connect(&self, user: ChannelId, from: IpAddr, to: SocketAddr) -> io::Result<UdpPort> {
+        if !self.is_ready() {
+            return Err(io::ErrorKind::AddrInUse.into());
+        }
         let destination = SocketAddr::new(to.ip().to_canonical(), to.port());
         let candidates = self.quarantine.lock().candidates(user, destination, Instant::now());
-        let mut spares = self.spare_ports(destination);
         for candidate in candidates {
-            let spare = if candidate == ANY_PORT { spares.next() } else { None };
-            let socket = match net::bind_udp_now((from, spare.unwrap_or(candidate)).into()) {
-                Err(error) if spare.is_some() || error.kind() == io::ErrorKind::AddrInUse => {
-                    continue;
-                }
+            let socket = match net::bind_udp_now((from, candidate).into()) {
+                Err(error) if error.kind() == io::ErrorKind::AddrInUse => continue,
                 socket => socket?.into_std()?,
             };
             let mapping = Mapping { port: socket.local_addr()?.port(), destination };
@@ -69,16 +74,21 @@ impl UdpPorts {
         }
         Err(io::ErrorKind::AddrInUse.into())
     }
+}
 
-    /// The ports to try before the system's choice. The log of the last run may be lost, or may lack its end.
-    fn spare_ports(&self, destination: SocketAddr) -> impl Iterator<Item = u16> {
-        let draws = if self.log.lock().is_new_run() { SPARE_DRAWS } else { 0 };
-        let draw = |_| tollgate_runtime::random_range(FIRST_SPARE..=u16::MAX);
-        (0..draws).map(draw).filter(move |&port| {
-            let mapping = Mapping { port, destination };
-            let is_inherited = self.log.lock().is_inherited(mapping);
-            !is_inherited && !self.quarantine.lock().contains(mapping)
-        })
+async fn keep_current(log: Weak<Mutex<PortLog>>, is_exit: bool) {
+    let mut was_complete = true;
+    loop {
+        sleep(REWRITE_EVERY).await;
+        let Some(log) = log.upgrade() else { return };
+        let mut log = log.lock();
+        log.rewrite();
+        if is_exit && was_complete && !log.is_complete() {
+            tracing::info!(
+                "UDP is refused for 2 minutes from the start, since the last run's ports are unknown"
+            );
+        }
+        was_complete = log.is_complete();
     }
 }
 
@@ -101,8 +111,21 @@ fn connect_empty(socket: std::net::UdpSocket, to: SocketAddr) -> io::Result<(Udp
 #[cfg(test)]
 mod tests {
     use std::collections::HashSet;
+    use std::time::Duration;
+
+    use tempfile::TempDir;
 
     use super::*;
+
+    fn config(folder: &TempDir) -> Config {
+        Config { data: folder.path().into(), ..Config::default() }
+    }
+
+    fn first_run(folder: &TempDir) -> UdpPorts {
+        let ports = UdpPorts::load(&config(folder));
+        ports.handle_first_run();
+        ports
+    }
 
     fn ports_of(ports: &UdpPorts, user: u8, flows: usize) -> HashSet<u16> {
         let site: SocketAddr = "127.0.0.1:9".parse().unwrap();
@@ -113,17 +136,13 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn no_port_serves_one_destination_twice_in_two_minutes() {
         let folder = tempfile::tempdir().unwrap();
-        assert_eq!(
-            ports_of(&UdpPorts::load(folder.path()), 0, 3000).len(),
-            3000,
-            "a port was used again"
-        );
+        assert_eq!(ports_of(&first_run(&folder), 0, 3000).len(), 3000, "a port was used again");
     }
 
     #[tokio::test(start_paused = true)]
     async fn busy_users_of_one_resolver_shut_nobody_out_and_share_no_port() {
         let folder = tempfile::tempdir().unwrap();
-        let ports = UdpPorts::load(folder.path());
+        let ports = first_run(&folder);
         let mut used = HashSet::new();
         for (user, flows) in (0..).zip([35_000, 10_000, 10_000, 10_000, 10]) {
             assert!(ports_of(&ports, user, flows).into_iter().all(|port| used.insert(port)));
@@ -131,59 +150,70 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    #[cfg(target_os = "linux")]
     async fn quick_restarts_after_a_long_run_serve_everyone_and_share_no_port() {
         let folder = tempfile::tempdir().unwrap();
-        let first = UdpPorts::load(folder.path());
+        let first = first_run(&folder);
         // These have left the quarantine by the first restart.
         ports_of(&first, 0, 100);
-        tokio::time::advance(std::time::Duration::from_secs(120)).await;
+        tokio::time::advance(Duration::from_secs(120)).await;
         let used = ports_of(&first, 0, 3000);
         assert_eq!(used.len(), 3000, "a port that the system chose was used again");
-        assert_restarts_avoid(used, folder.path());
+        assert_restarts_avoid(used, &folder);
     }
 
-    fn assert_restarts_avoid(mut used: HashSet<u16>, folder: &Path) {
+    #[cfg(target_os = "linux")]
+    fn assert_restarts_avoid(mut used: HashSet<u16>, folder: &TempDir) {
         for user in 1..12 {
-            let ports = ports_of(&UdpPorts::load(folder), user, 1100);
+            let ports = ports_of(&UdpPorts::load(&config(folder)), user, 1100);
             assert!(ports.into_iter().all(|port| used.insert(port)), "run {user}");
         }
     }
 
     #[tokio::test(start_paused = true)]
+    #[cfg(target_os = "linux")]
     async fn quick_restarts_share_no_port_that_was_used_119_s_before() {
         let folder = tempfile::tempdir().unwrap();
-        let first = UdpPorts::load(folder.path());
+        let first = first_run(&folder);
         let mut used = ports_of(&first, 0, 100);
-        tokio::time::advance(std::time::Duration::from_secs(119)).await;
+        tokio::time::advance(Duration::from_secs(119)).await;
         used.extend(ports_of(&first, 0, 3000));
-        assert_restarts_avoid(used, folder.path());
+        assert_restarts_avoid(used, &folder);
     }
 
     #[tokio::test(start_paused = true)]
+    #[cfg(target_os = "linux")]
     async fn a_restarted_exit_gives_nobody_a_port_that_another_user_just_had() {
         let folder = tempfile::tempdir().unwrap();
-        let [hers, his] = [0, 1].map(|user| ports_of(&UdpPorts::load(folder.path()), user, 3000));
+        let hers = ports_of(&first_run(&folder), 0, 3000);
+        let his = ports_of(&UdpPorts::load(&config(&folder)), 1, 3000);
         assert!(hers.is_disjoint(&his), "another user has her port");
     }
 
     #[tokio::test(start_paused = true)]
     #[cfg(target_os = "linux")]
     async fn an_exit_that_comes_back_with_an_empty_disk_avoids_the_ports_of_a_long_run() {
-        let folders = [(); 2].map(|()| tempfile::tempdir().unwrap());
-        let first = UdpPorts::load(folders[0].path());
-        tokio::time::advance(std::time::Duration::from_secs(120)).await;
+        let folder = tempfile::tempdir().unwrap();
+        let first = first_run(&folder);
+        tokio::time::advance(Duration::from_secs(120)).await;
         let hers = ports_of(&first, 0, 3000);
-        let his = ports_of(&UdpPorts::load(folders[1].path()), 1, 2500);
+        std::fs::remove_dir_all(folder.path()).unwrap();
+        let his = ports_of(&UdpPorts::load(&config(&folder)), 1, 2500);
         assert!(hers.is_disjoint(&his), "another user has her port");
     }
 
-    /// Open: see `journal/bugs/bug-device-10-restart-forgets-ports.md`.
+    /// It has lost its memory too, as after a reboot or a move.
     #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "another user has her port")]
     async fn an_exit_that_has_lost_its_disk_gives_nobody_a_port_that_another_user_just_had() {
         let folders = [(); 2].map(|()| tempfile::tempdir().unwrap());
-        let hers = ports_of(&UdpPorts::load(folders[0].path()), 0, 3000);
-        let his = ports_of(&UdpPorts::load(folders[1].path()), 1, 3000);
-        assert!(hers.is_disjoint(&his), "another user has her port");
+        ports_of(&first_run(&folders[0]), 0, 3000);
+        let next = UdpPorts::load(&config(&folders[1]));
+        let site: SocketAddr = "127.0.0.1:9".parse().unwrap();
+        for second in 0..120 {
+            let flow = next.connect(ChannelId([1; 32]), site.ip(), site);
+            assert!(flow.is_err(), "another user may have her port after {second} s");
+            tokio::time::advance(Duration::from_secs(1)).await;
+        }
+        assert_eq!(ports_of(&next, 1, 3000).len(), 3000);
     }
 }

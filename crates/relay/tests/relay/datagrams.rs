@@ -6,7 +6,7 @@ use std::time::Duration;
 use tokio::io::{AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::UdpSocket;
 use tokio::time::Instant;
-use tollgate_transport::{Target, wire};
+use tollgate_transport::{Denial, Target, wire};
 
 use crate::world::*;
 
@@ -130,4 +130,24 @@ async fn more_flows_send_no_more_to_a_host_that_never_answers() {
         arrived += flood(&mut tunnel.open(&target).await.unwrap(), &site, round).await.0;
     }
     assert!(arrived <= 17 + began.elapsed().as_secs(), "each flow has its own allowance");
+}
+
+#[tokio::test]
+#[cfg(target_os = "linux")]
+async fn a_killed_exit_serves_udp_at_once_and_one_that_has_moved_forbids_only_udp() {
+    let world = World::new().await;
+    let (_site, target) = site().await;
+    drop(world.relay().await);
+    let restarted = world.relay().await;
+    let (tunnel, _) = world.user(&restarted, 3 * MB).await;
+    tunnel.open(&target).await.unwrap();
+    drop(restarted);
+
+    let moved = world.relay_with(0, |config| config.data.set_file_name("moved")).await;
+    let (tunnel, _) = world.user(&moved, 3 * MB).await;
+    // This is more than a client may have of failed dials.
+    for _ in 0..1000 {
+        assert_eq!(tunnel.open(&target).await.err(), Some(Denial::Forbidden.into()));
+    }
+    world.download(&tunnel, 1000).await;
 }
