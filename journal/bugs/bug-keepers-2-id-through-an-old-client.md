@@ -1,6 +1,6 @@
 # keepers 2: A payment through an earlier release's running client has no name
 
-**Fixed.**
+**Fixed.** This check and its test have since [gone with version 2](../old-payments.md).
 
 - **Found by** an outside test.
 - **How it showed.** At version 3, the new `send --id rent` said "Sent" while the old client still ran. A second device then paid it again.

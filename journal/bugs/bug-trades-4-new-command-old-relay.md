@@ -1,6 +1,6 @@
 # trades 4: The new `wallet swaps` stops the swaps of a running c20f3a7e relay
 
-**Partly fixed.**
+**Gone with version 2.** A relay of c20f3a7e need no longer run beside this release, so swaps are written in format 2 again, which a99c1319 reads. The fix and the two tests below were removed. `a_file_of_format_1_takes_its_notes_from_its_copy_and_keeps_them_once_it_is_saved` covers what that fix left on disks.
 
 - **Found by.** An outside test.
 - **How it showed.** One look rewrote a sale in format 2. The relay then read nothing in the folder, and 5 GB were locked and not sold.

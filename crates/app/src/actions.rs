@@ -28,7 +28,7 @@ pub enum Cause {
     TooLittleCredit,
     /// The gift has been taken.
     SpentGift,
-    /// The folder has another wallet, the id was used for another payment, or no offer covers a trade.
+    /// The folder has another wallet, the id was or may have been used for another payment, or no offer covers a trade.
     Conflict,
     /// No relay or validator answered. The action may still take effect, and is safe to repeat.
     Unreachable,
@@ -82,7 +82,7 @@ impl Cause {
                 _,
             ) => Self::BadInput,
             (.., Some(PaymentError::Short(_))) => Self::TooLittleCredit,
-            (.., Some(PaymentError::ReusedId)) => Self::Conflict,
+            (.., Some(PaymentError::ReusedId | PaymentError::UnconfirmedHistory)) => Self::Conflict,
             _ if error.is::<BadLink>() || error.is::<BadPhrase>() => Self::BadInput,
             _ if error.is::<tollgate_client::BadDetour>() => Self::BadInput,
             _ if error.is::<OtherWallet>() => Self::Conflict,

@@ -46,6 +46,11 @@ impl Embedded {
         actions::invite(&self.owner.service(), &self.client, gift).await
     }
 
+    /// Allows gifts with ids on a network from before protocol version 3, as `tollgate wallet confirm-history` does.
+    pub async fn confirm_history(&self) -> anyhow::Result<()> {
+        Ok(self.client.wallet().confirm_history().await?)
+    }
+
     /// Buys credit. The client sees each swap through for as long as it runs.
     pub fn customer(&self) -> anyhow::Result<Arc<Customer>> {
         self.owner.service().customer()

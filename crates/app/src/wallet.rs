@@ -74,6 +74,11 @@ enum Command {
         #[arg(long)]
         again: bool,
     },
+    /// On a network from before protocol version 3, allow payments with ids and lists.
+    ///
+    /// The ledger does not remember what was paid before that version. Run this once, when every device that has this
+    /// key is upgraded, and `wallet history` has each id and list from then that you may run again.
+    ConfirmHistory,
     /// Make a link that carries credit. Redeeming it yourself takes it back.
     Gift {
         /// Such as 500MB or 2.5GB.
@@ -245,6 +250,7 @@ async fn execute(arguments: Arguments, output: Output) -> anyhow::Result<()> {
         Command::History => session.history().await,
         Command::Send { to, amount, id } => session.send(to, amount, id.as_deref()).await,
         Command::SendList { file, again } => session.send_list(&file, again).await,
+        Command::ConfirmHistory => session.confirm_history().await,
         Command::Gift { amount, invite, options } => session.gift(amount, invite, options).await,
         Command::Sponsor(options) => session.sponsor(options).await,
         Command::Gifts(command) => session.gifts(command).await,

@@ -181,6 +181,11 @@ impl Tollgate {
         Ok(self.wait(async |running| running.invite(gift).await)?.to_string())
     }
 
+    /// Allows gifts on a network from before protocol version 3, as `tollgate wallet confirm-history` does.
+    pub fn confirm_history(&self) -> Result<(), TollgateError> {
+        self.wait(async |running| running.confirm_history().await)
+    }
+
     /// The JSON of the program's `/v1/offers`.
     pub fn offers(&self) -> Result<String, TollgateError> {
         self.wait(async |running| to_json(running.customer()?.offers().await))

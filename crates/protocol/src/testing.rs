@@ -54,6 +54,20 @@ impl Authority {
         Self { network: Network::new(genesis).expect("the version should exist"), ..self }
     }
 
+    /// The same, for a network that goes on from one of storage format 1.
+    pub fn with_predecessor(self) -> Self {
+        let before = self.network.genesis().clone();
+        let predecessor = crate::Predecessor {
+            genesis: before.hash(),
+            key: before.key,
+            unsettled: crate::Epoch(0),
+            undrawn: crate::Epoch(0),
+            handover: crate::Digest::ZERO,
+        };
+        let genesis = Genesis { predecessors: vec![predecessor], ..before };
+        Self { network: Network::new(genesis).expect("only the predecessor is new"), ..self }
+    }
+
     /// The network that it speaks for.
     pub fn network(&self) -> &Network {
         &self.network

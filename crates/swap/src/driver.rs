@@ -271,7 +271,7 @@ impl Driver {
                 let is_named = order.side() == Side::Sell
                     && swap.notes.source == Source::Named
                     && !swap.has_revealed();
-                let name = ledger::name_of_sale(uplink, order.nonce).filter(|_| is_named);
+                let name = is_named.then(|| ledger::name_of_sale(order.nonce));
                 act(name.map_or(SwapAction::Lock(terms), |name| SwapAction::NamedLock(terms, name)))
                     .await?
             }

@@ -9,7 +9,7 @@ use tollgate_protocol::rpc::RpcError;
 use tollgate_protocol::{
     AccountId, AccountTx, Action, Amount, Checkpoint, Digest, Letter, ListedOffer, LockId,
     LockState, Preimage, Query, SecretKey, SwapQuery, SwapTx, Timestamp, Transaction, TxResult,
-    Version, codec,
+    codec,
 };
 use tollgate_uplink::{Answer, CallError, Uplink};
 
@@ -99,11 +99,9 @@ pub async fn top_up(
     .await
 }
 
-/// The name under which the ledger remembers that a customer has locked credit for the order with this nonce, if it
-/// takes names.
-pub fn name_of_sale(uplink: &Uplink, nonce: [u8; 16]) -> Option<Digest> {
-    let has_names = uplink.latest().is_some_and(|tip| tip.version >= Version::THIRD);
-    has_names.then(|| Digest::of("tollgate/swap/name/1", &nonce))
+/// The name under which the ledger remembers that a customer has locked credit for the order with this nonce.
+pub fn name_of_sale(nonce: [u8; 16]) -> Digest {
+    Digest::of("tollgate/swap/name/1", &nonce)
 }
 
 pub async fn has_used(

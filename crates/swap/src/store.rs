@@ -3,9 +3,6 @@
 //! Those that have ended are in a subfolder named after the ledger's log. So a round reads only those under way,
 //! until a restart begins another log.
 //!
-//! A swap's notes are only in its copy, so a relay or client that was started before an upgrade can still read the
-//! file. The exception is a sale that has been called off, which such a process would finish.
-//!
 //! Several processes may share the folder. A swap is changed only if it is still as its writer read it.
 
 use std::collections::BTreeMap;
@@ -121,10 +118,7 @@ impl Writer {
             let name = name_of(&swap);
             let path = folder.join(&name);
             files::save(&path.with_added_extension(COPY), SWAP_FORMAT, &swap)?;
-            match FirstFormat::of(swap) {
-                Some(plain) => files::save(&path, 1, &plain)?,
-                None => files::save(&path, SWAP_FORMAT, &swap)?,
-            }
+            files::save(&path, SWAP_FORMAT, &swap)?;
             remove_ended(folder, &name);
             let Some(ended) = swap.ended_in.map(|log| ended_in(folder, log)) else { return Ok(()) };
             files::create_folder(&ended)?;
@@ -171,6 +165,7 @@ async fn lock_soon(folder: &Path) -> Result<FolderLock, FileError> {
     }
 }
 
+/// Earlier releases wrote the file in format 1, and kept the notes only in its copy.
 fn load_swap(path: &Path) -> Result<Option<Swap>, FileError> {
     match files::load(path, SWAP_FORMAT) {
         Err(FileError { problem: Problem::Format { found: 1, .. }, .. }) => {
@@ -263,28 +258,22 @@ mod tests {
         }
     }
 
-    /// Saves a change, and reads the file as a process of c20f3a7e does.
-    async fn save_beside_first_release(change: fn(&mut Swap)) {
+    /// Release a99c1319 left the file in format 1, beside a copy that has the notes.
+    #[tokio::test]
+    async fn a_file_of_format_1_takes_its_notes_from_its_copy_and_keeps_them_once_it_is_saved() {
         let folder = tempfile::tempdir().unwrap();
         let store = Store(folder.path().into());
         let old = Store(Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/format1/customer"));
         let mut swap = old.swaps(None).unwrap().swaps[0];
-        change(&mut swap);
-        store.writer().await.unwrap().save_swap(swap).await.unwrap();
+        swap.notes.source = Source::Unnamed;
+        let path = store.0.join(name_of(&swap));
+        let copy = path.with_added_extension(COPY);
+        fs::copy(old.0.join(name_of(&swap)), &path).unwrap();
+        files::save(&copy, SWAP_FORMAT, &swap).unwrap();
         assert_eq!(store.swaps(None).unwrap().swaps, [swap]);
-        files::load::<FirstFormat>(&store.0.join(name_of(&swap)), 1).expect("it cannot read that");
-    }
 
-    #[tokio::test]
-    async fn a_relay_that_was_started_before_an_upgrade_reads_what_a_command_saves() {
-        save_beside_first_release(|swap| swap.notes.source = Source::Unnamed).await;
-        save_beside_first_release(|swap| swap.stage = Stage::Unknown).await;
-    }
-
-    /// See `journal/bugs/bug-trades-4-new-command-old-relay.md`.
-    #[tokio::test]
-    #[should_panic(expected = "it cannot read that")]
-    async fn a_relay_that_was_started_before_an_upgrade_reads_its_folder_after_a_correction() {
-        save_beside_first_release(|swap| swap.notes.is_called_off = true).await;
+        store.writer().await.unwrap().save_swap(swap).await.unwrap();
+        fs::write(copy, "damaged").unwrap();
+        assert_eq!(store.swaps(None).unwrap().swaps, [swap]);
     }
 }

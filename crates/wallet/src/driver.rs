@@ -178,17 +178,7 @@ impl Driver {
             _turn = Some(self.nonce_lock.lock().await);
             self.machine.lock().renew_nonce(job, &mut call);
         }
-        let noted = match call {
-            Call::Withdraw { nonce, .. } if self.note_withdrawal(nonce).await => Some(nonce),
-            _ => None,
-        };
         let outcome = Box::pin(call.perform(&self.keys, &self.ways)).await;
-        if let Some(nonce) = noted
-            && outcome.as_ref().is_err_and(|error| error.refusal().is_some())
-        {
-            self.outbox.lock().handle_refused_withdrawal(nonce);
-            self.save_outbox().await.ok();
-        }
         match &outcome {
             Ok(_) => drop(self.answered.fetch_add(usize::from(job != Job::Tip), Relaxed)),
             Err(error) => tracing::debug!(?job, "the wallet's call has failed: {error}"),

@@ -31,6 +31,10 @@ pub enum WalletError {
     Stopped,
     #[error("the data folder belongs to another key or network; choose another folder")]
     ForeignFolder,
+    #[error(
+        "the network still runs protocol version 2; its validators must switch to version 3 first"
+    )]
+    OldNetwork,
     #[error(transparent)]
     Ledger(#[from] CallError),
     #[error(transparent)]
@@ -52,6 +56,13 @@ pub enum PaymentError {
     MayRepeat(String),
     #[error("nothing was sent, because that id has been used for another payment")]
     ReusedId,
+    #[error(
+        "nothing was sent, because the ledger does not remember payments from before protocol version 3, and this \
+         wallet's history may lack some if it was restored or its key was used elsewhere. Upgrade every device that \
+         has the key, check that no id or list that you will run was paid then without being in `tollgate wallet \
+         history`, and run `tollgate wallet confirm-history` once"
+    )]
+    UnconfirmedHistory,
     /// It was sent, and may yet run.
     #[error("{0}")]
     Unconfirmed(String),

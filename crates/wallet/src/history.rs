@@ -39,8 +39,8 @@ struct Line {
     order: Option<String>,
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     is_unreported: bool,
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    is_named: bool,
+    #[serde(default, rename = "is_named", skip_serializing_if = "std::ops::Not::not")]
+    was_mentioned: bool,
     // The first release wrote none of the rest.
     #[serde(skip_serializing_if = "Option::is_none")]
     gift: Option<String>,
@@ -66,7 +66,7 @@ impl History {
         // Lines that have no version are put in order by how far they have come.
         let rank = |entry: &Entry| {
             let is_settled = entry.outcome != Outcome::Pending;
-            (entry.version, is_settled, !entry.is_unreported, entry.is_named)
+            (entry.version, is_settled, !entry.is_unreported, entry.was_mentioned)
         };
         let mut entries = BTreeMap::<Digest, Entry>::new();
         let mut damage = None;
@@ -122,7 +122,7 @@ impl History {
             outcome: entry.outcome,
             order: entry.order.as_ref().map(|order| hex::encode(codec::encode(&(network, order)))),
             is_unreported: entry.is_unreported,
-            is_named: entry.is_named,
+            was_mentioned: entry.was_mentioned,
             list_end: entry.list_end,
             serial: entry.serial,
             asked_ms: entry.asked,
@@ -167,7 +167,7 @@ impl History {
             order: order.filter(|_| !is_void),
             gift: line.gift.and_then(|link| link.parse().ok()),
             is_unreported: line.is_unreported || was_cut_off,
-            is_named: line.is_named,
+            was_mentioned: line.was_mentioned,
             list_end: line.list_end,
             serial: line.serial,
             asked: line.asked_ms,

@@ -8,14 +8,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tollgate_protocol::{
-    AccountId, AccountState, AccountTx, Action, Amount, Digest, Query, Transaction, TxResult,
-    Version,
+    AccountId, AccountTx, Action, Amount, Digest, Query, Transaction, TxResult,
 };
 use tollgate_uplink::CallError;
 
 use crate::driver::Driver;
 use crate::outbox::Entry;
-use crate::outbox::unnamed::Gap;
 use crate::{Event, Origin, PaymentError, RequestId, Transfer, WalletError};
 
 /// What a request that has no live transaction needs.
@@ -29,8 +27,13 @@ pub(crate) enum Naming {
     Refuse(PaymentError),
 }
 
+/// A transfer whose name only makes the ledger remember whether it ran.
+pub(crate) fn remembered_transfer(to: AccountId, amount: Amount) -> Action {
+    Action::NamedTransfer { to, amount, name: Digest(tollgate_runtime::random()) }
+}
+
 impl Driver {
-    /// Gives a transfer its name, where the ledger takes names. `is_behind` says that its last name was in use.
+    /// Gives a transfer its name. `is_behind` says that its last name was in use.
     pub(crate) async fn name(
         &self,
         request: RequestId,
@@ -39,7 +42,7 @@ impl Driver {
         origin: Origin,
         is_behind: bool,
     ) -> Result<Naming, WalletError> {
-        let Some((to, amount)) = action.transfer().filter(|_| self.has_names()) else {
+        let Some((to, amount)) = action.transfer() else {
             return Ok(Naming::Sign { action: action.clone(), serial: None });
         };
         let sign = |name, serial| Naming::Sign {
@@ -73,69 +76,11 @@ impl Driver {
         Ok(Naming::Sign { action, serial: Some(serial) })
     }
 
-    /// Refuses a request once if it may have been paid under version 2, which has no names, by a copy of the key that
-    /// the history knows nothing of. An account with a stake or swaps also has transactions that are in no history.
-    pub(crate) fn check_unnamed(
-        &self,
-        request: RequestId,
-        account: &AccountState,
-    ) -> Result<(), PaymentError> {
-        let now = self.earliest_now();
-        let mut outbox = self.outbox.lock();
-        let network = self.ways.account.network();
-        let signer = (self.keys.id(), account.next_nonce);
-        if network.genesis().version < Version::THIRD
-            && account.bonds.is_empty()
-            && self.history.iter().all(|history| history.ownership.files("swaps").is_empty())
-            && let Some(gap) = outbox.unnamed_gap(request, signer, network, now)
-            && outbox.ask_once(request, now)
-        {
-            let why = match gap {
-                Gap::Unexplained => {
-                    "this key has been used elsewhere, or before it was restored, and"
-                }
-                Gap::Restart => {
-                    "the network was restarted in the last week, which hides whether this key was used elsewhere, or \
-                     before a restore; if so, it"
-                }
-            };
-            return Err(PaymentError::MayRepeat(format!(
-                "{why} may have paid the same under protocol version 2 or with an earlier release, whose payments the \
-                 ledger does not remember; check, and run this again to pay anyway"
-            )));
-        }
-        Ok(())
-    }
-
-    /// Records that a withdrawal or a deposit is about to take this nonce, so that it leaves no gap in the history. It
-    /// says whether that is news.
-    pub(crate) async fn note_withdrawal(&self, nonce: u64) -> bool {
-        let now = self.earliest_now();
-        let is_new = self.ways.account.network().genesis().version < Version::THIRD
-            && self.outbox.lock().handle_withdrawal(nonce, now);
-        if is_new {
-            // Without it, a later payment only asks first.
-            self.save_outbox().await.ok();
-        }
-        is_new
-    }
-
-    /// A transfer whose name only makes the ledger remember whether it ran.
-    pub(crate) fn remembered_transfer(&self, to: AccountId, amount: Amount) -> Action {
-        match self.has_names() {
-            true => Action::NamedTransfer { to, amount, name: RequestId::random().0 },
-            false => Action::Transfer { to, amount },
-        }
-    }
-
     /// Those of these unsigned lines for which the ledger has an equal payment that the history lacks.
     pub(crate) async fn paid_elsewhere(
         &self,
         lines: &[Transfer],
     ) -> Result<Vec<Transfer>, WalletError> {
-        if !self.has_names() {
-            return Ok(Vec::new());
-        }
         let mut ids = Vec::new();
         {
             let outbox = self.outbox.lock();
@@ -194,12 +139,6 @@ impl Driver {
             }
         }
         Ok(answers)
-    }
-
-    /// The account must have been read.
-    pub(crate) fn has_names(&self) -> bool {
-        let running = self.ways.account.latest().map(|tip| tip.version);
-        running.unwrap_or(self.ways.account.network().genesis().version) >= Version::THIRD
     }
 
     fn serial_name(&self, to: AccountId, amount: Amount, serial: u32) -> Digest {

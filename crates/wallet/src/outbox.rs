@@ -9,10 +9,9 @@
 //!    equal request that has no id of its user's choosing.
 //! 5. What was confirmed in a block that a restart has lost is pending again, until the new log says that it never
 //!    ran. That log takes nothing that was signed for the old one, so rule 2 holds across a loss.
-//! 6. From version 3, every transfer has a [name](crate::names), so rule 2 holds even if this record is lost.
+//! 6. Every new transfer has a [name](crate::names), so rule 2 holds even if this record is lost.
 
 pub(crate) mod list;
-pub(crate) mod unnamed;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -41,9 +40,17 @@ pub(crate) type Reading = (AccountState, Epoch);
 pub struct RequestId(pub(crate) Digest);
 
 impl RequestId {
+    /// Ends every id that no release from before version 3 can have used.
+    const RECENT: &[u8; 8] = b"since v3";
+
     /// One that has never been used.
     pub fn random() -> Self {
-        Self(Digest(tollgate_runtime::random()))
+        Self(Digest(tollgate_runtime::random())).tagged_as_recent()
+    }
+
+    /// That of a page's form, from the random token that the form was drawn with.
+    pub fn of_form(token: &str) -> Self {
+        Self::of("form", &token).tagged_as_recent()
     }
 
     /// The one that a user has given this name.
@@ -58,6 +65,17 @@ impl RequestId {
 
     pub(crate) fn of(kind: &str, value: &impl BorshSerialize) -> Self {
         Self(Digest::of("tollgate/request/1", &(kind, value)))
+    }
+
+    /// Whether it may have been paid [before payments had names](crate::old_payments).
+    pub(crate) fn may_be_old(self) -> bool {
+        !self.0.0.ends_with(Self::RECENT)
+    }
+
+    fn tagged_as_recent(self) -> Self {
+        let mut bytes = self.0.0;
+        bytes[size_of::<Digest>() - Self::RECENT.len()..].copy_from_slice(Self::RECENT);
+        Self(Digest(bytes))
     }
 }
 
@@ -137,9 +155,10 @@ pub(crate) struct Entry {
     pub gift: Option<Gift>,
     /// Whether no user has yet been told how it ended.
     pub is_unreported: bool,
-    /// Whether a refusal or a listing has named it. It then answers no list's line, and a single payment asks first.
-    pub is_named: bool,
-    /// When a refusal last named it. The same command on that day answers the question, and a later one does not.
+    /// Whether a refusal or a listing has mentioned this payment. If so, never match it to a list's line, and ask
+    /// before making an equal payment.
+    pub was_mentioned: bool,
+    /// When a refusal last mentioned it. The same command on that day answers the question, and a later one does not.
     pub asked: Option<Timestamp>,
     /// If it pays a line of a list, the request of that list's last line.
     pub list_end: Option<RequestId>,
@@ -215,7 +234,7 @@ impl Entry {
             order: None,
             gift: None,
             is_unreported: false,
-            is_named: false,
+            was_mentioned: false,
             asked: None,
             list_end: None,
             serial: None,
@@ -238,7 +257,7 @@ impl Entry {
     }
 
     fn ask_about(&mut self, now: Timestamp) {
-        self.is_named = true;
+        self.was_mentioned = true;
         self.asked = Some(now);
     }
 
@@ -266,10 +285,12 @@ impl Entry {
                  ask the payee, and run this again to pay anyway"
                     .into(),
             ),
-            Outcome::Done if now.ms_since(self.time) > DAY_MS || self.is_named => Some(format!(
-                "a command that was cut short paid the same on {}; run this again to pay a second time",
-                self.time.utc()
-            )),
+            Outcome::Done if now.ms_since(self.time) > DAY_MS || self.was_mentioned => {
+                Some(format!(
+                    "a command that was cut short paid the same on {}; run this again to pay a second time",
+                    self.time.utc()
+                ))
+            }
             _ => None,
         }
     }
@@ -475,7 +496,7 @@ impl Outbox {
             let answers = |entry: &&Entry| match origin {
                 Origin::KeepsId => event == Event::Other,
                 Origin::Command => entry.is_unreported,
-                Origin::List(_) => entry.is_unreported && !entry.is_named,
+                Origin::List(_) => entry.is_unreported && !entry.was_mentioned,
             };
             let Some(earlier) = self.abandoned().filter(answers).find(|entry| is_equal(entry))
             else {

@@ -82,17 +82,15 @@ impl Wallet {
     ) -> Result<Run, PaymentError> {
         let driver = &self.driver;
         // Any reading tells the uplink the ledger's time.
-        let (account, _) = retry(|| driver.read_account(driver.keys.id())).await?;
+        retry(|| driver.read_account(driver.keys.id())).await?;
         retry(|| driver.settle()).await?;
         let run = driver.outbox.lock().handle_list(lines, again, begun, driver.earliest_now());
         driver.save_outbox().await?;
         let mut run = run?;
         run.repeats = retry(|| driver.paid_elsewhere(&run.unsigned)).await?;
         run.check_repeats(again)?;
-        if let Some(&first) = run.requests.first().filter(|_| !run.may_repeat(again)) {
-            let checked = driver.check_unnamed(first, &account);
-            driver.save_outbox().await?;
-            checked?;
+        if !run.may_repeat(again) {
+            driver.check_history()?;
         }
         Ok(run)
     }
@@ -231,21 +229,17 @@ impl Payment<'_> {
                                 return Ok(Ok(driver.read_account(own).await?.0));
                             }
                         };
+                    if origin == Origin::KeepsId
+                        && event != Event::Other
+                        && request.may_be_old()
+                        && let Err(error) = driver.check_history()
+                    {
+                        return Ok(Err(error));
+                    }
                     match driver.shortfall(&reading.0, &action) {
                         Some(_) if is_guess => continue,
                         Some(refusal) => return Ok(Err(PaymentError::Short(refusal))),
                         None => {}
-                    }
-                    // The id of a gift from a client's page lasts only as long as that page.
-                    let may_be_old = match event {
-                        Event::Gave { .. } => reading.0.memo.is_none(),
-                        event => event != Event::Other,
-                    };
-                    if origin == Origin::KeepsId
-                        && may_be_old
-                        && let Err(error) = driver.check_unnamed(request, &reading.0)
-                    {
-                        return Ok(Err(error));
                     }
                     has_signed.store(true, Relaxed);
                     self.begin(&reading, action, serial, event, origin).await?
@@ -263,7 +257,7 @@ impl Payment<'_> {
                         short @ Refusal::InsufficientFunds { .. },
                     ))),
                 ) => {
-                    // From version 3, that refusal has used up the nonce.
+                    // That refusal has used up the nonce.
                     driver.settle_by(own, &driver.read_account(own).await?).await?;
                     if driver.outbox.lock().pending().any(|entry| entry.id == id) {
                         return Err(CallError::Refused(short).into());

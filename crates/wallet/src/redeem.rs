@@ -13,6 +13,7 @@ use crate::driver::Driver;
 use crate::error::WalletError;
 use crate::gift::Gift;
 use crate::machine::{ATTEMPTS, Request};
+use crate::names::remembered_transfer;
 use crate::outbox::{self, Confirmation, Entry, Event, Outcome, RequestId};
 
 impl Driver {
@@ -125,7 +126,7 @@ impl Driver {
             let balance = reading.0.balance;
             let is_charged = charged_balance == Some(balance);
             let fee = if is_charged { network.params().transfer_fee() } else { Amount::ZERO };
-            let rest = self.remembered_transfer(self.keys.id(), balance.saturating_sub(fee));
+            let rest = remembered_transfer(self.keys.id(), balance.saturating_sub(fee));
             let earlier = sent.take();
             let live = earlier.as_ref().and_then(|entry| entry.live_order(reading.1).cloned());
             if let Some(Entry { order: Some(order), event: Event::Redeemed { amount }, .. }) =

@@ -88,7 +88,7 @@ impl Wallet {
     /// Whether the ledger shows that a key which was made lately, and its folder, hold nothing, and that no gift
     /// is on its way to it.
     pub async fn is_unused(&self, folder: &Path) -> Result<bool, WalletError> {
-        self.assume_new_key();
+        self.assume_no_old_notes();
         // This comes first, since a transfer can run after the account is read and then expire.
         let (_, epoch) = self.driver.read_account(self.account()).await?;
         // A gift that a first withdrawal takes has no order of its own.

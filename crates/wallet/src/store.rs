@@ -100,18 +100,6 @@ impl Store {
         folder.join(Self::RESTORED).exists()
     }
 
-    /// If only earlier releases have used a folder, the account's next nonce as they last saw it. The first kept none.
-    /// A folder that was restored from the phrase vouches for no nonce.
-    pub fn inherited_nonce(folder: &Path) -> Option<u64> {
-        if Totals::path(folder).exists() || Self::is_restored(folder) {
-            return None;
-        }
-        let record = Self::read(folder).ok()??;
-        let seen = record.account?.next_nonce + u64::from(record.ordered.is_some());
-        let is_first = format1::File::read(&folder.join(Self::NAME)).is_ok();
-        Some(if is_first { u64::MAX } else { seen })
-    }
-
     pub fn remove_from(folder: &Path) -> Result<(), FileError> {
         let _lock = FolderLock::take(folder)?;
         files::remove(&Totals::path(folder)).ok();

@@ -11,7 +11,7 @@ use tollgate_platform::clock;
 use tollgate_platform::home::{Home, Ownership};
 use tollgate_protocol::{
     AccountId, Amount, ByteCount, ChannelId, Epoch, Network, NetworkId, PublicKey, RelayId,
-    SecretKey, Timestamp, Version,
+    SecretKey, Timestamp,
 };
 use tollgate_transport::{Funding, ReceiptObserver};
 use tollgate_uplink::{CallError, Uplink};
@@ -134,6 +134,11 @@ impl Wallet {
 
     /// Says that the key has just been made, which spares it every question about its past.
     pub fn assume_new_key(&self) {
+        self.driver.confirm_history();
+        self.assume_no_old_notes();
+    }
+
+    pub(crate) fn assume_no_old_notes(&self) {
         self.driver.is_new_key.store(true, Relaxed);
         self.driver.handle(Event::NewKey);
     }
@@ -502,7 +507,7 @@ impl Wallet {
     }
 }
 
-/// A key's saved outbox, with what an earlier release's record knows of its gifts and nonces.
+/// A key's saved outbox, with what an earlier release's record knows of its gifts.
 fn read_outbox(
     owner: &Ownership,
     key: &SecretKey,
@@ -518,11 +523,6 @@ fn read_outbox(
         if known.is_none_or(|known| known.id != gift.id && known.outcome != Outcome::Done) {
             outbox.put(gift);
         }
-    }
-    if network.genesis().version < Version::THIRD
-        && let Some(end) = folder.and_then(Store::inherited_nonce)
-    {
-        outbox.inherit_nonces(end);
     }
     Ok((history, outbox))
 }

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, bail};
 use async_trait::async_trait;
 use bytes::Bytes;
 use tokio::sync::Mutex;
@@ -13,9 +13,9 @@ use tokio::time::{Instant, sleep, timeout};
 use tollgate_client::{Access, Config};
 use tollgate_platform::home::{Home, Ownership};
 use tollgate_protocol::rpc::RpcError;
-use tollgate_protocol::{Network, NetworkId, SecretKey, Version, codec};
+use tollgate_protocol::{Network, NetworkId, SecretKey, codec};
 use tollgate_uplink::{Route, Uplink};
-use tollgate_wallet::{Wallet, retry};
+use tollgate_wallet::Wallet;
 
 use super::wire::{Peer, Reply, Report, Request};
 use super::{Holdings, Owner, POLL, Relays, turn};
@@ -110,22 +110,6 @@ impl Caller {
                 Err(_) | Ok(Ok(Reply::Busy)) => sleep(POLL).await,
                 Ok(reply) => return reply,
             }
-        }
-    }
-
-    /// Fails if the ledger would remember a payment, but the owner is an earlier release, which would not name it.
-    pub async fn ensure_names(&self, uplink: &Uplink) -> anyhow::Result<()> {
-        match self.ask(Request::HasNames).await {
-            Err(error) if error.to_string().contains(Reply::WRONG) => {
-                let tip = retry(|| uplink.tip()).await.context("nothing was sent")?;
-                ensure!(
-                    tip.version < Version::THIRD,
-                    "{}, whose payments another device could repeat; nothing was sent. Restart it with this program",
-                    Reply::WRONG
-                );
-                Ok(())
-            }
-            reply => reply.map(drop),
         }
     }
 

@@ -2,6 +2,7 @@
 
 mod absences;
 mod model;
+mod old_payments;
 mod restores;
 
 use std::path::PathBuf;
@@ -11,6 +12,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
+use serde_json::json;
 use tokio::time::{sleep, timeout};
 use tollgate_platform::clock;
 use tollgate_protocol::rpc::{self, Response, RpcError};
@@ -54,20 +56,18 @@ impl World {
         Self::at(clock::now())
     }
 
-    /// A network that has not been upgraded, whose ledger forgets every transfer.
-    fn without_names() -> Arc<Self> {
-        Self::founded(clock::now(), Version::FIRST)
-    }
-
     fn at(ledgers_time: Timestamp) -> Arc<Self> {
-        Self::founded(ledgers_time, Version::NEWEST)
+        Self::founded(ledgers_time, |authority| authority)
     }
 
-    fn founded(ledgers_time: Timestamp, version: Version) -> Arc<Self> {
+    fn founded(
+        ledgers_time: Timestamp,
+        adapt: fn(testing::Authority) -> testing::Authority,
+    ) -> Arc<Self> {
         let key = SecretKey::generate();
         let funds = vec![Allocation { account: key.id(), amount: FUNDS }];
         let chain = Chain::new(
-            testing::Authority::new(Params::for_epoch_ms(EPOCH_MS), funds).founded_at(version),
+            adapt(testing::Authority::new(Params::for_epoch_ms(EPOCH_MS), funds)),
             Pace::Manual,
         );
         *chain.start.lock() = ledgers_time;
@@ -237,6 +237,10 @@ fn transfer(to: AccountId, amount: Amount) -> Request {
     Request::Send { request: RequestId::random(), to, amount, origin: Origin::Command }
 }
 
+fn rent(amount: Amount) -> Request {
+    Request::Send { request: RequestId::named("rent"), to: FRIEND, amount, origin: Origin::KeepsId }
+}
+
 fn gift() -> Request {
     let id = RequestId::random();
     Request::Give(GiftRequest { id, amount: AMOUNT, origin: Origin::Command, invitation: None })
@@ -337,9 +341,9 @@ async fn a_line_that_was_named_as_sent_is_paid_twice_if_that_is_asked_for() {
 
 #[tokio::test(start_paused = true)]
 async fn one_refusal_names_the_lines_that_were_sent_and_those_that_may_have_been() {
-    let world = World::without_names();
+    let world = World::new();
     world.send(Fate::Answered, OTHER, AMOUNT).await.unwrap();
-    world.kill_a_send(Fate::AnswerLost).await;
+    world.kill_an_old_send();
     world.outlive_transactions();
     let told = world.send_list(&[OTHER, FRIEND, OTHER], false).await.unwrap_err().to_string();
     for part in ["in the last day: 1;", "no longer remembers: 2;", "so keep them: 3"] {
@@ -372,8 +376,8 @@ async fn a_send_that_is_repeated_after_a_list_named_it_asks_before_it_pays_again
 
 #[tokio::test(start_paused = true)]
 async fn a_list_asks_about_a_doubtful_line_before_it_pays_any_other() {
-    let world = World::without_names();
-    world.kill_a_send(Fate::AnswerLost).await;
+    let world = World::new();
+    world.kill_an_old_send();
     world.outlive_transactions();
     let told = world.send_list(&[OTHER, FRIEND], true).await.unwrap_err().to_string();
     assert!(told.contains("run this again"), "{told}");
@@ -391,8 +395,8 @@ async fn of_two_equal_lines_only_the_one_that_was_paid_is_named_as_sent() {
 
 #[tokio::test(start_paused = true)]
 async fn a_list_that_is_resumed_too_late_to_tell_names_the_line_as_doubtful() {
-    let world = World::without_names();
-    world.kill_a_send(Fate::AnswerLost).await;
+    let world = World::new();
+    world.kill_an_old_send();
     world.outlive_transactions();
     let told = world.check_list().await.unwrap_err().to_string();
     assert!(told.contains("may have been paid"), "{told}");
@@ -439,10 +443,12 @@ async fn a_send_that_is_repeated_after_a_lists_refusal_and_another_payment_is_no
 #[tokio::test(start_paused = true)]
 async fn a_send_that_may_be_a_repeat_or_a_second_payment_is_refused_once() {
     for (is_forgotten, is_listed) in [(true, false), (false, false), (true, true), (false, true)] {
-        let world = if is_forgotten { World::without_names() } else { World::new() };
-        world.kill_a_send(Fate::AnswerLost).await;
+        let world = World::new();
         if is_forgotten {
+            world.kill_an_old_send();
             world.outlive_transactions();
+        } else {
+            world.kill_a_send(Fate::AnswerLost).await;
         }
         if is_listed {
             world.check_list().await.unwrap_err();
@@ -470,10 +476,13 @@ async fn a_gift_that_a_killed_command_took_is_not_called_spent_after_another_com
 
 #[tokio::test(start_paused = true)]
 async fn a_gift_that_a_killed_command_took_long_ago_is_not_blamed_on_another() {
-    let world = World::without_names();
+    let world = World::new();
     let gift = Gift::new(AMOUNT);
     world.send(Fate::Answered, gift.account(), AMOUNT).await.unwrap();
-    timeout(Duration::from_secs(5), world.redeem(Fate::AnswerLost, gift)).await.unwrap_err();
+    let order = world.sign_unnamed(&gift.key(), world.key.id());
+    let redeemed = json!({ "event": "redeemed", "gift": gift.to_string() });
+    world.record_pending(&order, RequestId::of_gift(gift.account()), redeemed);
+    world.chain.submit(Transaction::Account(order));
     world.outlive_transactions();
     let told = world.redeem(Fate::Answered, gift).await.unwrap_err().to_string();
     assert!(told.contains("cut off while taking it"), "{told}");
@@ -510,10 +519,11 @@ async fn a_payment_with_an_id_is_made_once_whether_or_not_a_restart_loses_it() {
 
 #[tokio::test(start_paused = true)]
 async fn a_lost_payment_that_has_since_expired_is_neither_called_done_nor_made_again() {
-    let world = World::without_names();
+    let world = World::new();
     let request = RequestId::named("rent");
     let send = || Request::Send { request, to: FRIEND, amount: AMOUNT, origin: Origin::KeepsId };
     let backup = world.chain.backup();
+    world.pay_unnamed(request);
     world.command(Fate::Answered, send()).await.unwrap();
     world.chain.restart_from(&backup);
     world.replay();
@@ -613,33 +623,32 @@ async fn another_payment_takes_the_place_of_one_that_never_arrived() {
 
 #[tokio::test(start_paused = true)]
 async fn a_refused_transfer_that_a_validator_runs_later_is_not_paid_again() {
-    for (world, verdict) in
-        [(World::without_names(), "could still take effect"), (World::new(), "nothing was changed")]
-    {
-        // Taking all of it needs a fee, once it has come by a free transfer.
-        let gift = SecretKey::generate();
-        let pay = async |from: &SecretKey, to, amount| {
-            run(world.command_as(Fate::Answered, "other.key", from), transfer(to, amount))
-                .await
-                .map(drop)
-        };
-        let payer = SecretKey::generate();
-        pay(&world.key, gift.id(), AMOUNT).await.unwrap();
-        pay(&gift, payer.id(), AMOUNT).await.unwrap();
-        let told = pay(&payer, FRIEND, AMOUNT).await.unwrap_err().to_string();
-        assert!(told.contains(verdict), "{told}");
-        pay(&world.key, payer.id(), Amount(100 << 20)).await.unwrap();
-        world.replay();
-        assert_eq!(world.balance(FRIEND) == Amount::ZERO, verdict == "nothing was changed");
-        pay(&payer, FRIEND, AMOUNT).await.unwrap();
-        assert_eq!(world.balance(FRIEND), AMOUNT);
-    }
+    let world = World::new();
+    // Taking all of it needs a fee, once it has come by a free transfer.
+    let gift = SecretKey::generate();
+    let pay = async |from: &SecretKey, to, amount| {
+        run(world.command_as(Fate::Answered, "other.key", from), transfer(to, amount))
+            .await
+            .map(drop)
+    };
+    let payer = SecretKey::generate();
+    pay(&world.key, gift.id(), AMOUNT).await.unwrap();
+    pay(&gift, payer.id(), AMOUNT).await.unwrap();
+    let told = pay(&payer, FRIEND, AMOUNT).await.unwrap_err().to_string();
+    assert!(told.contains("nothing was changed"), "{told}");
+    pay(&world.key, payer.id(), Amount(100 << 20)).await.unwrap();
+    world.replay();
+    assert_eq!(world.balance(FRIEND), Amount::ZERO);
+    pay(&payer, FRIEND, AMOUNT).await.unwrap();
+    assert_eq!(world.balance(FRIEND), AMOUNT);
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_send_that_was_suspended_past_its_expiry_does_not_say_that_nothing_was_changed() {
-    let world = World::without_names();
-    let told = world.send(Fate::Suspended, FRIEND, AMOUNT).await.unwrap_err().to_string();
+async fn an_unnamed_send_that_expired_unanswered_does_not_say_that_nothing_was_changed() {
+    let world = World::new();
+    world.pay_unnamed(RequestId::named("rent"));
+    world.outlive_transactions();
+    let told = world.command(Fate::Answered, rent(AMOUNT)).await.err().unwrap().to_string();
     assert_eq!(world.balance(FRIEND), AMOUNT);
     assert!(told.contains("may have taken effect") && !told.contains("nothing"), "{told}");
 }

@@ -287,6 +287,8 @@ impl Service {
             }
             Request::Collect => Reply::Collected(None),
             Request::Release(amount) => wallet.release(amount).await.map(|_| Reply::Done)?,
+            Request::CheckHistory => wallet.check_history().map(|()| Reply::Done)?,
+            Request::ConfirmHistory => wallet.confirm_history().await.map(|()| Reply::Done)?,
             Request::Invite => Reply::Invitation(relays.invitation()?),
             Request::Redeem { link } => redeem(wallet, relays, link.parse()?, reporter).await?,
             Request::Restore { .. } => {

@@ -72,10 +72,13 @@ pub enum Request {
         data: OsString,
     },
     StepDown,
-    /// Only an owner that gives payments their names can read this.
+    /// Release a99c1319's commands ask this before they pay. It can go once they need no longer work.
     HasNames,
     /// Has notes put back into the account, if it can then send this much.
     Release(Amount),
+    /// Fails if the history must be confirmed before an id is paid.
+    CheckHistory,
+    ConfirmHistory,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -294,42 +297,4 @@ async fn read<T: DeserializeOwned>(from: &mut (impl AsyncRead + Unpin)) -> io::R
     let mut bytes = Vec::new();
     from.take(length).read_to_end(&mut bytes).await?;
     Ok(serde_json::from_slice(&bytes)?)
-}
-
-#[cfg(test)]
-mod tests {
-    use tollgate_platform::home::Home;
-    use tollgate_protocol::testing::Authority;
-    use tollgate_protocol::{Params, Version};
-    use tollgate_testkit::{Chain, Pace};
-
-    use super::*;
-    use crate::owner::{Caller, LedgerAccess};
-
-    #[tokio::test]
-    async fn an_earlier_releases_client_is_asked_to_pay_only_while_the_ledger_has_no_names() {
-        let folder = tempfile::tempdir().unwrap();
-        let home = Home::within(folder.path());
-        let key = SecretKey::generate();
-        let ownership = home.take().unwrap();
-        let mut listener = ownership.listen().unwrap();
-        for version in [Version::FIRST, Version::THIRD] {
-            let authority = Authority::new(Params::for_epoch_ms(60_000), Vec::new());
-            let chain = Chain::new(authority.founded_at(version), Pace::Manual);
-            chain.run_until(|_| true);
-            let uplink = chain.uplink();
-            let access = LedgerAccess::Given(uplink.clone());
-            let caller = Caller::new(home.clone(), key.clone(), None, access).unwrap();
-            let earlier_client = async {
-                let Peer(mut stream) = Peer::answer(listener.accept().await?, &key).await?;
-                read::<serde_json::Value>(&mut stream).await?;
-                let error = anyhow!("{} (unknown variant)", Reply::WRONG);
-                let error = OwnersError { cause: Cause::of(&error), message: error.to_string() };
-                write(&mut stream, &Answer::Reply(Err(error))).await
-            };
-            let (checked, answered) = tokio::join!(caller.ensure_names(&uplink), earlier_client);
-            answered.unwrap();
-            assert_eq!(checked.is_ok(), version < Version::THIRD);
-        }
-    }
 }

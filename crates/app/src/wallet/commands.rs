@@ -16,7 +16,7 @@ use tollgate_swap::Customer;
 use tollgate_uplink::Uplink;
 use tollgate_wallet::{
     Balance, GiftRequest, Invitation, Kind, Origin, RequestId, Transfer, Wallet, WalletError,
-    key_of, retry,
+    key_of, predates_names, retry,
 };
 
 use super::recipient::{self, Recipient};
@@ -132,7 +132,6 @@ impl Session {
             Some(id) => (RequestId::named(id), Origin::KeepsId),
             None => (RequestId::random(), Origin::Command),
         };
-        self.owner.ensure_names(&self.uplink).await?;
         self.pay(Request::Send { request, to: to.account, amount, origin }).await.map(drop)
     }
 
@@ -140,8 +139,14 @@ impl Session {
     pub async fn send_list(&self, file: &Path, again: bool) -> anyhow::Result<()> {
         let (recipients, lines): (Vec<_>, _) = list::parse(&text::read(file)?)?.into_iter().unzip();
         recipient::check(&recipients, &self.uplink, self.output).await?;
-        self.owner.ensure_names(&self.uplink).await?;
         self.pay(Request::SendList { lines, again, run: None }).await.map(drop)
+    }
+
+    pub async fn confirm_history(&self) -> anyhow::Result<()> {
+        self.ask(WAITING, Request::ConfirmHistory).await?;
+        let text =
+            "Confirmed. Back up the `.history` file beside the key again, since it records this.";
+        self.output.show(&json!({ "is_confirmed": true }), text)
     }
 
     pub async fn gift(
@@ -201,6 +206,9 @@ impl Session {
     }
 
     pub async fn trade(&self, command: super::trade::Command) -> anyhow::Result<()> {
+        if command.is_sale_with_id() && predates_names(self.uplink.network()) {
+            self.owner.ask(Request::CheckHistory).await?;
+        }
         let home = self.files.home();
         let customer = Customer::of_command(self.key.clone(), self.uplink.clone(), &home).await?;
         let owner = self.owner.clone();

@@ -137,7 +137,7 @@ impl Customer {
             return Ok(self.report(&swap));
         }
         let decimals = self.check_sale(chain, sale).await?;
-        if let Some(name) = id.and_then(|id| ledger::name_of_sale(&self.uplink, self.nonce(id)))
+        if let Some(name) = id.map(|id| ledger::name_of_sale(self.nonce(id)))
             && ledger::has_used(&self.uplink, self.key.id(), name).await?
             && self.earlier(request)?.is_none()
         {

@@ -257,8 +257,8 @@ impl Swap {
 }
 
 impl FirstFormat {
-    /// A sale that has been called off must not be read without its notes.
-    pub(crate) fn of(Swap { order, stage, role, ended_in, notes }: Swap) -> Option<Self> {
+    /// What earlier releases wrote beside this copy. They wrote a sale that was called off in format 2.
+    fn of(Swap { order, stage, role, ended_in, notes }: Swap) -> Option<Self> {
         let stage = if stage == Stage::Unknown { Stage::Settling } else { stage };
         (!notes.is_called_off).then_some(Self(order, stage, role, ended_in))
     }

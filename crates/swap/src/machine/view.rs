@@ -2,7 +2,6 @@
 
 use tollgate_protocol::{
     AccountId, Checkpoint, LockState, LockStatus, LockTerms, NetworkId, Preimage, Timestamp,
-    Version,
 };
 
 use crate::Order;
@@ -65,10 +64,9 @@ impl View {
         self.ledger?.lock.filter(|lock| lock.status == LockStatus::Locked).map(|lock| lock.terms)
     }
 
-    /// Whether the credit is locked for this account, on a ledger that lets it decline.
+    /// Whether the credit is locked for this account, which may then decline it.
     pub(crate) fn can_give_back(&self, account: AccountId) -> bool {
-        self.ledger.is_some_and(|ledger| ledger.block.version >= Version::THIRD)
-            && self.locked().is_some_and(|lock| lock.to == account)
+        self.locked().is_some_and(|lock| lock.to == account)
     }
 
     pub(crate) fn finalized(&self) -> Option<Vault> {

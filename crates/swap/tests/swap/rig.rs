@@ -36,17 +36,13 @@ pub fn address(name: &str) -> ChainAddress {
 impl Rig {
     /// The "exchange", its "rival" and the "volunteer" have credit and gas. Anyone else has nothing.
     pub fn start() -> Self {
-        Self::founded_at(Version::NEWEST)
-    }
-
-    pub fn founded_at(version: Version) -> Self {
         let evm = Evm::start();
         let names = ["exchange", "rival", "volunteer"];
         names.iter().for_each(|name| evm.give_gas(address(name)));
         evm.mint(address("exchange"), Evm::FUNDS);
         let funds = names.map(|name| Allocation { account: key(name).id(), amount: STOCK });
         let ledger = Chain::new(
-            Authority::new(Params::for_epoch_ms(6 * HOUR_MS), funds.into()).founded_at(version),
+            Authority::new(Params::for_epoch_ms(6 * HOUR_MS), funds.into()),
             Pace::Manual,
         );
         *ledger.start.lock() = clock::now();

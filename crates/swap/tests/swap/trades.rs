@@ -177,8 +177,8 @@ async fn on_anvil_a_buyer_who_lost_her_folder_is_refunded_though_her_exchange_ne
 }
 
 /// The exchange has paid a volunteer who vanished, and has taken its tokens back.
-async fn after_a_volunteer_has_vanished(version: Version) -> Rig {
-    let rig = Rig::founded_at(version);
+async fn after_a_volunteer_has_vanished() -> Rig {
+    let rig = Rig::start();
     let mut exchange = rig.exchange("exchange").await;
     let volunteer = rig.customer("volunteer");
     volunteer.use_node(&rig.evm.url()).await.unwrap();
@@ -201,20 +201,8 @@ async fn after_a_volunteer_has_vanished(version: Version) -> Rig {
 
 #[tokio::test]
 async fn on_anvil_both_get_their_own_back_when_a_volunteer_vanishes_after_the_exchange_has_paid() {
-    let rig = after_a_volunteer_has_vanished(Version::NEWEST).await;
+    let rig = after_a_volunteer_has_vanished().await;
     assert_eq!(rig.advance("volunteer").await, Stage::Cancelled);
-    assert_eq!(rig.credit("volunteer"), STOCK - rig.ledger.network().params().transfer_fee());
-}
-
-#[tokio::test]
-async fn on_anvil_a_volunteer_who_vanished_takes_her_credit_back_herself_under_version_2() {
-    let rig = after_a_volunteer_has_vanished(Version(2)).await;
-    assert_eq!(rig.advance("volunteer").await, Stage::Returning);
-    rig.until("the credit", async || {
-        rig.skip(HOUR_MS);
-        rig.advance("volunteer").await == Stage::Cancelled
-    })
-    .await;
     assert_eq!(rig.credit("volunteer"), STOCK - rig.ledger.network().params().transfer_fee());
 }
 

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use futures::{StreamExt, stream};
 use tollgate_protocol::rpc::{Request, Response};
 use tollgate_protocol::{
-    AccountTx, Descriptor, Discover, ExitPolicy, Mirror, Pay, Purchase, Refusal, Signed, Version,
+    AccountTx, Descriptor, Discover, ExitPolicy, Mirror, Pay, Purchase, Refusal, Signed,
 };
 use tollgate_uplink::CallError;
 
@@ -69,7 +69,7 @@ impl Wallet {
             first_nonce: tollgate_runtime::random(),
         });
         saved.record(self, Step::Buying(tickets)).await?;
-        // Under version 2, only a pass shows whether any relay is listed, so the first is bought alone.
+        // The first pass is bought alone, so that finding no relay after all costs only one.
         let wanted = Vec::from_iter(wanted);
         for wanted in [wanted[..1].to_vec(), wanted[1..].to_vec()] {
             let deals = stream::iter(wanted).map(|deal| self.buy_deal(tickets, deal, mirrors));
@@ -89,7 +89,7 @@ impl Wallet {
         mirrors: &[Mirror],
     ) -> Result<(), CampaignError> {
         let expired = saved.tickets.filter(|tickets| tickets.valid_through < self.latest_epoch());
-        let Some(tickets) = expired.filter(|_| self.driver.has_names()) else { return Ok(()) };
+        let Some(tickets) = expired else { return Ok(()) };
         // So many were on their way, and as many more may have been waiting for the disk.
         let unsure = Vec::from_iter(saved.wanted_deals().into_iter().take(2 * AT_ONCE));
         let deals = stream::iter(unsure).map(|deal| self.buy_deal(tickets, deal, mirrors));
@@ -104,9 +104,6 @@ impl Wallet {
     /// Fails if each validator that answers says that a pass would show no relay.
     pub(super) async fn ensure_relays(&self) -> Result<(), CampaignError> {
         let uplink = self.account_uplink();
-        if uplink.latest().is_none_or(|tip| tip.version < Version::THIRD) {
-            return Ok(());
-        }
         let none = Response::HasRelays(false);
         if uplink.ask(&Request::HasRelays, Some).await.ok().is_none_or(|first| first != none) {
             return Ok(());
@@ -129,8 +126,7 @@ impl Wallet {
             let (transaction, _) = pay.sign(network, self.key());
             retry(move || uplink.submit(transaction.clone()))
         };
-        let mut answer =
-            buy(if self.driver.has_names() { Purchase::DatedPass } else { Purchase::Pass }).await;
+        let mut answer = buy(Purchase::DatedPass).await;
         if let Err(WalletError::Ledger(CallError::Refused(Refusal::WrongNonce { .. }))) = answer {
             // This ticket bought its pass before version 3.
             answer = buy(Purchase::Pass).await;

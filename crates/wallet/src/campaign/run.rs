@@ -51,9 +51,8 @@ impl Wallet {
         let mut saved = Saved::new(self, order.clone());
         self.read_batches(&mut saved.campaign).await?;
         saved.campaign.check_batches()?;
-        // The releases that ran version 2 paid in order, so there this may be their unfinished work.
         let paid = saved.campaign.batches.iter().flatten().map(|batch| batch.count).sum();
-        if paid > 0 && saved.campaign.batches.last() == Some(&None) && self.driver.has_names() {
+        if paid > 0 && saved.campaign.batches.last() == Some(&None) {
             return Err(CampaignError::OtherCount { name: order.name, paid });
         }
         self.ensure_funds(&saved).await?;

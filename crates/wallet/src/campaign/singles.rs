@@ -31,7 +31,7 @@ impl Wallet {
             for id in
                 Vec::from_iter(gifts.filter(|entry| entry.is_unreported).map(|entry| entry.id))
             {
-                outbox.change(id, |entry| entry.is_named = true);
+                outbox.change(id, |entry| entry.was_mentioned = true);
             }
         }
         if let Err(error) = self.driver.save_outbox().await {

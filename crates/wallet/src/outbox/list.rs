@@ -127,7 +127,8 @@ impl Outbox {
             return Err(PaymentError::MayRepeat(reason));
         }
         // A question about one line comes before any other is paid.
-        let abandoned = self.abandoned().filter(|it| !it.is_named && !own.contains(&it.request));
+        let abandoned =
+            self.abandoned().filter(|it| !it.was_mentioned && !own.contains(&it.request));
         let doubtful = Vec::from_iter(abandoned).into_iter().find_map(|entry| {
             let is_equal =
                 |it: &&Transfer| entry.event == Event::Sent { amount: it.amount, to: it.to };

@@ -29,15 +29,11 @@ struct World {
 
 impl World {
     async fn new(relays: u8) -> Self {
-        Self::founded_at(Version::NEWEST, relays).await
-    }
-
-    async fn founded_at(version: Version, relays: u8) -> Self {
         let key = |number| SecretKey::from_seed([number; 32]);
         let funds =
             (0..=relays).map(|number| Allocation { account: key(number).id(), amount: FUNDS });
         let authority = Authority::new(Params::for_epoch_ms(EPOCH_MS), funds.collect());
-        let chain = Chain::new(authority.founded_at(version), Pace::Manual);
+        let chain = Chain::new(authority, Pace::Manual);
         chain.run_until(|_| true);
         let world = Self { chain, key: key(0), folder: tempfile::tempdir().unwrap() };
         world.announce(relays, 1).await;
@@ -315,20 +311,11 @@ async fn a_name_costs_nothing_more_on_a_second_machine() {
     }
 }
 
-async fn cost_of_finding_no_relay(version: Version) -> u64 {
-    let world = World::founded_at(version, 0).await;
-    give(world.wallet().await, named(Kind::Invitation, 1000)).await.unwrap_err();
-    world.spent()
-}
-
-#[tokio::test(start_paused = true)]
-async fn finding_no_relay_costs_at_most_one_pass() {
-    assert!(cost_of_finding_no_relay(Version::FIRST).await <= FEE);
-}
-
 #[tokio::test(start_paused = true)]
 async fn finding_no_relay_costs_nothing() {
-    assert_eq!(cost_of_finding_no_relay(Version::NEWEST).await, 0, "a pass was bought");
+    let world = World::new(0).await;
+    give(world.wallet().await, named(Kind::Invitation, 1000)).await.unwrap_err();
+    assert_eq!(world.spent(), 0, "a pass was bought");
 }
 
 #[tokio::test(start_paused = true)]
@@ -392,18 +379,15 @@ async fn a_campaign_whose_file_is_lost_is_not_taken_back_with_the_single_gifts()
 /// The releases that ran version 2 paid for the first batch first, so a campaign that was cut short has only that.
 #[tokio::test(start_paused = true)]
 async fn an_earlier_releases_unfinished_campaign_is_finished_or_reclaimed_from_another_machine() {
-    for (version, count) in [(Version::FIRST, 1025), (Version::NEWEST, 1024)] {
-        let mut world = World::founded_at(version, 0).await;
-        give(world.wallet().await, named(Kind::Gift, 1024)).await.unwrap();
-        world.folder = tempfile::tempdir().unwrap();
-        if let Err(error) = give(world.wallet().await, named(Kind::Gift, 1025)).await {
-            assert!(matches!(error, CampaignError::OtherCount { paid: 1024, .. }), "{error}");
-            give(world.wallet().await, named(Kind::Gift, 1024)).await.unwrap();
-        }
-        assert_eq!(world.spent(), count * (AMOUNT.0 + FEE));
-        world.wallet().await.reclaim_gifts("launch").await.unwrap();
-        assert_eq!(world.spent(), count * FEE);
-    }
+    let mut world = World::new(0).await;
+    give(world.wallet().await, named(Kind::Gift, 1024)).await.unwrap();
+    world.folder = tempfile::tempdir().unwrap();
+    let error = give(world.wallet().await, named(Kind::Gift, 1025)).await.unwrap_err();
+    assert!(matches!(error, CampaignError::OtherCount { paid: 1024, .. }), "{error}");
+    give(world.wallet().await, named(Kind::Gift, 1024)).await.unwrap();
+    assert_eq!(world.spent(), 1024 * (AMOUNT.0 + FEE));
+    world.wallet().await.reclaim_gifts("launch").await.unwrap();
+    assert_eq!(world.spent(), 1024 * FEE);
 }
 
 #[tokio::test(start_paused = true)]
@@ -478,20 +462,18 @@ async fn a_dated_pass_that_is_proved_late_lasts_no_longer_and_none_is_sold_late(
 
 #[tokio::test(start_paused = true)]
 async fn a_gift_that_is_reclaimed_while_it_is_being_taken_is_called_spent_and_jams_nothing() {
-    for version in [Version::FIRST, Version::NEWEST] {
-        let world = World::founded_at(version, 0).await;
-        let gift = gift(&give(world.wallet().await, named(Kind::Gift, 1)).await.unwrap()[0]);
-        let uplink = world.chain.uplink_with(|request| match request.transaction() {
-            Some(Transaction::Account(_)) => Fate::Deny,
-            _ => Fate::Answer,
-        });
-        let folder = tempfile::tempdir().unwrap();
-        let owner = Home::within(folder.path()).take().unwrap();
-        let taker = Wallet::open_account(&owner, SecretKey::generate(), None, uplink).unwrap();
-        assert!(matches!(taker.redeem(gift).await, Err(WalletError::Ledger(_))));
+    let world = World::new(0).await;
+    let gift = gift(&give(world.wallet().await, named(Kind::Gift, 1)).await.unwrap()[0]);
+    let uplink = world.chain.uplink_with(|request| match request.transaction() {
+        Some(Transaction::Account(_)) => Fate::Deny,
+        _ => Fate::Answer,
+    });
+    let folder = tempfile::tempdir().unwrap();
+    let owner = Home::within(folder.path()).take().unwrap();
+    let taker = Wallet::open_account(&owner, SecretKey::generate(), None, uplink).unwrap();
+    assert!(matches!(taker.redeem(gift).await, Err(WalletError::Ledger(_))));
 
-        world.wallet().await.reclaim_gifts("launch").await.unwrap();
-        taker.settle().await.unwrap();
-        assert!(matches!(taker.redeem(gift).await, Err(WalletError::SpentGift)));
-    }
+    world.wallet().await.reclaim_gifts("launch").await.unwrap();
+    taker.settle().await.unwrap();
+    assert!(matches!(taker.redeem(gift).await, Err(WalletError::SpentGift)));
 }

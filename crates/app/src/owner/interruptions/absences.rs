@@ -1,4 +1,4 @@
-//! Commands that are cut short, and taken up once their transactions have expired. From version 3 nothing is in doubt.
+//! Commands that are cut short, and taken up once their transactions have expired. Their names leave nothing in doubt.
 
 use super::*;
 

@@ -20,26 +20,6 @@ impl World {
     pub(super) fn times_paid(&self, payee: AccountId) -> u64 {
         self.balance(payee).0 / AMOUNT.0
     }
-
-    /// Pays a friend, restarts the network with no loss, restores the wallet, and asks for the same at the present time.
-    async fn repeat_after_a_restart(self: &Arc<Self>, request: fn() -> Request, has_backup: bool) {
-        self.send(Fate::Answered, OTHER, AMOUNT).await.unwrap();
-        let backup = if has_backup { self.back_up() } else { Vec::new() };
-        self.command(Fate::Answered, request()).await.unwrap();
-        self.chain.restart_from(&self.chain.backup());
-        self.chain.block(
-            clock::now().ms_since(self.checkpoint().time),
-            Transaction::query(Query::Accounts(vec![FRIEND])),
-        );
-        self.restore(&backup);
-        let told = self.command(Fate::Answered, request()).await.err().map(|it| it.to_string());
-        assert_eq!(self.times_paid(FRIEND), 1, "it was paid again, unasked");
-        assert!(told.unwrap().contains("the network was restarted"));
-    }
-}
-
-fn rent(amount: Amount) -> Request {
-    Request::Send { request: RequestId::named("rent"), to: FRIEND, amount, origin: Origin::KeepsId }
 }
 
 #[tokio::test(start_paused = true)]
@@ -116,11 +96,15 @@ async fn one_list_on_two_machines_at_once_is_paid_once() {
 
 #[tokio::test(start_paused = true)]
 async fn a_second_run_of_a_list_that_is_resumed_late_pays_no_finished_line_again() {
-    for (world, is_in_doubt) in [(World::new(), false), (World::without_names(), true)] {
+    for is_in_doubt in [false, true] {
+        let world = World::new();
         world.send_list(&PAYEES, false).await.unwrap();
         world.kill_a_list(&PAYEES, true, 1).await;
         world.look_at_history().await;
         assert!(world.command(Fate::RequestLost, list(&PAYEES, true)).await.is_err());
+        if is_in_doubt {
+            world.unname_pending_transfer();
+        }
         world.outlive_transactions();
         if is_in_doubt {
             let told = world.send_list(&PAYEES, true).await.unwrap_err().to_string();
@@ -242,58 +226,6 @@ async fn equal_payments_with_other_ids_are_all_made_though_each_device_has_misse
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_restored_wallet_asks_before_it_pays_an_id_or_a_list_on_a_ledger_without_names() {
-    let requests: [fn() -> Request; 2] = [|| rent(AMOUNT), || list(&[FRIEND], false)];
-    for request in requests {
-        for has_backup in [false, true] {
-            let world = World::without_names();
-            world.send(Fate::Answered, OTHER, AMOUNT).await.unwrap();
-            let backup = if has_backup { world.back_up() } else { Vec::new() };
-            world.command(Fate::Answered, request()).await.unwrap();
-            world.restore(&backup);
-            world.send(Fate::Answered, THIRD, AMOUNT).await.unwrap();
-            let told =
-                world.command(Fate::Answered, request()).await.err().map(|it| it.to_string());
-            assert_eq!(world.times_paid(FRIEND), 1, "it was paid again, unasked");
-            assert!(told.unwrap().contains("run this again to pay anyway"));
-            world.command(Fate::Answered, request()).await.unwrap();
-            assert_eq!(PAYEES.map(|payee| world.times_paid(payee)), [1, 2, 1]);
-        }
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_restart_of_the_network_does_not_hide_that_a_restored_wallet_is_behind() {
-    let requests: [fn() -> Request; 2] = [|| rent(AMOUNT), || list(&[FRIEND], false)];
-    for request in requests {
-        for has_backup in [false, true] {
-            let world = World::without_names();
-            world.repeat_after_a_restart(request, has_backup).await;
-            world.command(Fate::Answered, request()).await.unwrap();
-            assert_eq!(world.times_paid(FRIEND), 2);
-        }
-    }
-}
-
-/// See `journal/bugs/bug-handover-2-restart-hides-a-restore.md`.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "it was paid again, unasked")]
-async fn a_restart_of_over_a_week_ago_does_not_hide_that_a_restored_wallet_is_behind() {
-    let world = World::founded(days_ago(8), Version::FIRST);
-    world.repeat_after_a_restart(|| rent(AMOUNT), true).await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn an_id_with_no_name_that_a_restart_undid_is_paid_with_no_question() {
-    let world = World::without_names();
-    let backup = world.chain.backup();
-    world.command(Fate::Answered, rent(AMOUNT)).await.unwrap();
-    world.chain.restart_from(&backup);
-    world.command(Fate::Answered, rent(AMOUNT)).await.unwrap();
-    assert_eq!(world.times_paid(FRIEND), 1);
-}
-
-#[tokio::test(start_paused = true)]
 async fn a_send_that_the_ledger_refuses_for_its_fee_is_over_and_its_id_is_free() {
     let world = World::new();
     let second = SecretKey::generate();
@@ -303,20 +235,6 @@ async fn a_send_that_the_ledger_refuses_for_its_fee_is_over_and_its_id_is_free()
     assert!(told.ends_with("nothing was changed"), "{told}");
     run(command(), rent(AMOUNT)).await.unwrap();
     assert_eq!(world.balance(FRIEND), AMOUNT);
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_restored_client_asks_before_it_pays_an_id_on_a_ledger_without_names() {
-    let world = World::without_names();
-    let (wallet, owner) = world.start_owner(Fate::Answered).await;
-    wallet.expect(Usage::Client { has_two_lanes: false });
-    world.until_sent(1).await;
-    wallet.stop().await.unwrap();
-    drop((wallet, owner));
-    world.command(Fate::Answered, rent(AMOUNT)).await.unwrap();
-    world.restore(&[]);
-    world.command(Fate::Answered, rent(AMOUNT)).await.ok();
-    assert_eq!(world.times_paid(FRIEND), 1, "it was paid again, unasked");
 }
 
 #[tokio::test(start_paused = true)]
@@ -352,65 +270,4 @@ async fn an_equal_payment_of_a_restored_wallets_own_does_not_hide_a_line_that_wa
         world.redate(days_ago(2));
         world.send_list(&PAYEES, false).await.unwrap();
     }
-}
-
-#[tokio::test(start_paused = true)]
-async fn an_earlier_releases_withdrawals_raise_no_question_and_its_backup_does() {
-    let world = World::without_names();
-    let data = world.folder.path().join("data");
-    world.run_client_until_it_has_notes().await;
-    let record = std::fs::read(data.join("wallet")).unwrap();
-    for is_backup in [false, true] {
-        world.restore(&[]);
-        std::fs::write(data.join("wallet"), &record).unwrap();
-        std::fs::remove_file(data.join("totals")).unwrap();
-        let (wallet, _owner) = world.start_owner(Fate::Answered).await;
-        let payment = wallet.payment(RequestId::named("rent"));
-        assert_eq!(payment.send(FRIEND, AMOUNT, Origin::KeepsId).await.is_err(), is_backup);
-        wallet.stop().await.unwrap();
-    }
-    assert_eq!(world.times_paid(FRIEND), 1);
-}
-
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "it was paid again, unasked")]
-async fn a_restored_relay_asks_before_it_pays_an_id_on_a_ledger_without_names() {
-    let world = World::without_names();
-    let uplink = world.uplink(Fate::Answered);
-    let stake = uplink.network().params().relay_stake;
-    let bond = Action::Relay { stake, claim: Rate::mbps(1), tag: AddressTag([0; 16]) };
-    uplink.submit(uplink.sign_order(&world.key, bond).await.unwrap()).await.unwrap();
-    world.command(Fate::Answered, rent(AMOUNT)).await.unwrap();
-    world.restore(&[]);
-    world.command(Fate::Answered, rent(AMOUNT)).await.ok();
-    assert_eq!(world.times_paid(FRIEND), 1, "it was paid again, unasked");
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_phrase_that_an_earlier_release_restored_asks_before_it_pays_an_id() {
-    pay_after_an_earlier_releases_restore(true).await;
-}
-
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "it was paid again, unasked")]
-async fn a_backup_that_an_earlier_release_has_run_on_asks_before_it_pays_an_id() {
-    pay_after_an_earlier_releases_restore(false).await;
-}
-
-async fn pay_after_an_earlier_releases_restore(is_from_phrase: bool) {
-    let world = World::without_names();
-    let data = world.folder.path().join("data");
-    world.command(Fate::Answered, rent(AMOUNT)).await.unwrap();
-    if is_from_phrase {
-        Wallet::restore_later(&data).unwrap();
-    }
-    let (wallet, owner) = world.start_owner(Fate::Answered).await;
-    wallet.refresh().await.unwrap();
-    wallet.stop().await.unwrap();
-    drop((wallet, owner));
-    world.restore(&[]);
-    std::fs::remove_file(data.join("totals")).unwrap();
-    let (wallet, _owner) = world.start_owner(Fate::Answered).await;
-    wallet.payment(RequestId::named("rent")).send(FRIEND, AMOUNT, Origin::KeepsId).await.ok();
-    assert_eq!(world.times_paid(FRIEND), 1, "it was paid again, unasked");
 }
