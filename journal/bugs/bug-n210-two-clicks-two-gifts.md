@@ -10,3 +10,4 @@
 - **Cost.** None. A request with no nonce, or after one that failed, still makes a gift of its own.
 - **Tries at breaking it.** The first fix had no limit in time. A tester pressed Back and asked for another invitation, and got the first friend's link again. The test now has that case.
   With the limit, Back gave a tester a new link, and clicks up to 1.5 s apart made one gift.
+- **Later.** A reload after a lost answer still paid twice. [One mechanism for every form](../forms.md) replaced the timer, and `one_form_makes_one_gift_at_a_second_click_after_a_restart_and_beside_a_refused_amount` replaced the test.

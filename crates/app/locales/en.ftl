@@ -108,6 +108,7 @@ invite-hint = Giving costs a fee of { $fee }. Leave the amount empty for an invi
 invite-amount = Credit to include, in GB
 invite-button = Make an invitation
 invite-made = Your invitation
+invite-last = Your last invitation
 invite-made-hint = Give it to one person only. Whoever uses it first gets its { $amount }, and could block its relays. To take the credit back, paste it under “Add credit”.
 invite-qr = The invitation as a QR code
 tun-title = Whole device
@@ -177,6 +178,10 @@ backup-button = Show the words
 ## Why an action failed
 
 failed = That did not work.
+form-repeated = This form had already been sent.
+form-repeated-advice = Nothing was done twice. To do it again, fill in a new form.
+form-outdated = The settings have changed since that form was loaded.
+form-outdated-advice = It has not undone that change. Check the settings, and send the form again if you still want to.
 unconfirmed = The network has not answered.
 unconfirmed-advice = What you asked for may still happen. It is safe to paste the same link again. Look at your credit before you give or pay again. ({ $reason })
 error-link-kind = No Tollgate link was found in that text. Copy the message again.

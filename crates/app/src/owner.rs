@@ -23,7 +23,7 @@ use tollgate_platform::files::{self, FileError};
 use tollgate_platform::home::{Home, Listener, Ownership, Stream};
 use tollgate_protocol::{Amount, SecretKey};
 use tollgate_uplink::Uplink;
-use tollgate_wallet::{Balance, Gift, GiftRequest, RequestId, Wallet, WalletError};
+use tollgate_wallet::{Balance, Gift, GiftRequest, Wallet, WalletError};
 
 pub(crate) use self::caller::{Caller, LedgerAccess};
 use self::service::{Holdings, Relays, collect};
@@ -72,22 +72,19 @@ pub async fn take_over(home: &Home) -> Result<Ownership, FileError> {
     }
 }
 
-/// Makes a gift with a node's key, as a command in its folder would. `on_paid` is told which request paid for it,
-/// before that is acknowledged.
+/// Makes a gift with a node's key, as a command in its folder would.
 pub async fn give(
     key: &Path,
     data: &Path,
     uplink: Uplink,
     request: GiftRequest,
-    mut on_paid: impl FnMut(RequestId) + Send,
 ) -> anyhow::Result<Gift> {
     let home = Home::of(key, Some(data));
     let caller = Caller::new(home, files::read_key(key)?, None, LedgerAccess::Given(uplink))?;
     let mut gift = None;
     let keep = |report| {
-        if let Report::Gave { request, link, .. } = report {
+        if let Report::Gave { link, .. } = report {
             gift = Some(link.parse()?);
-            on_paid(request);
         }
         Ok(())
     };

@@ -111,26 +111,36 @@ fn summary(prober: &ProberState, view: &View) -> Markup {
         None => html! { "prober " (page::id(prober.id)) },
     };
     let probed = now.measured + now.failed;
+    let if_known = |is_known: bool, tile: (&'static str, Markup, Markup)| {
+        if is_known { tile } else { page::unknown_tile(tile.0) }
+    };
+    let has_account = view.account.is_some();
     tiles([
-        (
-            "Probed",
-            html! { (count("probed", probed)) " of " (count("planned", now.planned)) },
-            text("relays in this epoch"),
+        if_known(
+            !view.epochs.is_empty(),
+            (
+                "Probed",
+                html! { (count("probed", probed)) " of " (count("planned", now.planned)) },
+                text("relays in this epoch"),
+            ),
         ),
         (
             "Link",
             figure("link", prober.pool.link(), prober.pool.link().0),
             html! { (now.fetched_bytes) " fetched in this epoch" },
         ),
-        ("Stake", figure("stake", stake, stake.0), stake_remark),
-        ("Earned", figure("earned", earned, earned.0), html! { "counts as stake until collected" }),
+        if_known(has_account, ("Stake", figure("stake", stake, stake.0), stake_remark)),
+        if_known(
+            has_account,
+            ("Earned", figure("earned", earned, earned.0), text("counts as stake until collected")),
+        ),
         match wallet {
             Some(wallet) => (
                 "Credit",
                 figure("credit", wallet.free(), wallet.free().0),
                 html! { "and " (wallet.channels.saturating_add(wallet.returning)) " in channels" },
             ),
-            None => ("Credit", text("…"), text("not known until the ledger has answered")),
+            None => page::unknown_tile("Credit"),
         },
     ])
 }

@@ -125,7 +125,7 @@ pub fn run(Arguments { command, config: path }: Arguments, output: Output) -> an
             Command::Run(_) => unreachable!("it has runtimes of its own"),
             Command::Invite { amount } => {
                 let gift = amount.map(|amount| (RequestId::random(), amount));
-                let link = invite::make(&config()?, gift, Origin::Command, drop).await?;
+                let link = invite::make(&config()?, gift, Origin::Command).await?;
                 output.show(&serde_json::json!({ "link": link, "amount": amount }), link)
             }
             Command::Rotate => config().and_then(|_| rotate(&path, output)),

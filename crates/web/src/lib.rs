@@ -5,6 +5,7 @@
 //! from another site, and names that a stranger could point at this address (DNS rebinding).
 
 pub mod chart;
+pub mod form;
 pub mod page;
 
 use std::io;
@@ -95,7 +96,7 @@ pub fn guard(routes: Router, audience: Audience) -> Router {
 
 /// Serves guarded routes to the node's operator until `stop`.
 pub async fn serve(listener: TcpListener, routes: Router, stop: CancellationToken) {
-    let routes = guard(routes, Audience::Operator);
+    let routes = guard(routes.layer(middleware::from_fn(form::seal)), Audience::Operator);
     let cap = ConnectionCap::new(MAX_CONNECTIONS);
     let mut server = http1::Builder::new();
     // With a timer, it hangs up on whoever asks nothing for 30 s.

@@ -55,8 +55,10 @@ document.addEventListener("click", async ({ target: button }) => {
   }
 });
 
-// A second click must not give a second gift. A button that is disabled at once would be left out of its form.
-document.addEventListener("submit", ({ submitter }) => setTimeout(() => submitter?.setAttribute("disabled", "")));
+document.addEventListener("submit", ({ target }) => target.classList.add("sent"));
+
+// The Back button may bring a page from memory. Its forms have been sent, so they would only show their results again.
+addEventListener("pageshow", ({ persisted }) => persisted && location.reload());
 
 localise(document);
 if (document.getElementById("status")) schedule();

@@ -106,6 +106,11 @@ pub fn tiles(tiles: impl IntoIterator<Item = (impl Display, Markup, Markup)>) ->
     }
 }
 
+/// One of those, for a figure that the node cannot know yet. It must not be shown as zero.
+pub fn unknown_tile(label: &str) -> (&str, Markup, Markup) {
+    (label, text("…"), text("not known until the ledger has answered"))
+}
+
 /// A titled part of the page, with a sentence on how to read it.
 pub fn section(title: &str, explanation: &str, body: Markup) -> Markup {
     html! { section { h2 { (title) } p.hint { (explanation) } (body) } }

@@ -35,7 +35,7 @@ async fn home(witness: State<Arc<Shared>>) -> Html<String> {
             (page::notice(Tone::Bad, problem, "Keep this witness's data folder as it is, and ask the validators' operators."))
         }
         (tiles([
-            ("Block", exact("height", view.height.unwrap_or_default()), view.time_ms.map_or_else(|| text("none yet"), page::time)),
+            ("Block", view.height.map_or_else(|| text("…"), |height| exact("height", height)), view.time_ms.map_or_else(|| text("none yet"), page::time)),
             ("Copies", exact("restorable_blocks", view.restorable_blocks), text("blocks that it could give back")),
             ("Validators", exact("validators", view.validators as u64), html! { "answer witness " (page::id(view.id)) }),
         ]))

@@ -1,87 +1,131 @@
-//! What the owner can do from the page: join, add credit, invite a friend and back up.
+//! What the owner can do from the page: join, add credit and back up.
 
 use std::fmt::Write;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use axum::Form;
 use axum::extract::State;
-use axum::response::{Html, Redirect};
+use axum::response::Html;
 use qrcode::{Color, EcLevel, QrCode};
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
-use tokio::time::{Instant, timeout};
 use tollgate_client::Client;
 use tollgate_protocol::{AccountId, Amount, SecretKey};
-use tollgate_wallet::{GiftRequest, Invitation, Link, Origin, RequestId, WalletError, key_of};
+use tollgate_wallet::{Link, WalletError, key_of};
+use tollgate_web::form::{Form, Shown};
 use tollgate_web::page::{self, Markup, Tone, html, section};
 
 use super::failure::{self, BadAmount};
 use super::state::{Join, Running, Site};
 use super::visitor::{Owner, Visitor};
-use crate::owner::Request;
 use crate::{actions, wallet};
 
 type Page = Html<String>;
 
-/// The fields of every form.
 #[derive(Default, Deserialize)]
 #[serde(default)]
-pub struct Fields {
+pub struct JoinForm {
     link: String,
     phrase: String,
-    amount: String,
-    /// New each time that the form for an invitation is shown.
-    nonce: String,
 }
 
-pub fn join_form(visitor: &Visitor, is_joining: bool) -> Page {
-    join_page(visitor, &Fields::default(), html! { @if is_joining { (joining_notice(visitor)) } })
+#[derive(Default, Deserialize)]
+#[serde(default)]
+pub struct Redeem {
+    link: String,
 }
 
-fn joining_notice(visitor: &Visitor) -> Markup {
-    page::notice(Tone::Warning, visitor.text("join-waiting"), "")
+/// What a link has brought.
+#[derive(Serialize, Deserialize)]
+pub enum Redeemed {
+    Credit,
+    RelaysOnly,
+    AlreadyTaken,
 }
 
-fn join_page(visitor: &Visitor, typed: &Fields, outcome: Markup) -> Page {
-    let Fields { link, phrase, .. } = typed;
-    let form = html! {
-        form method="post" action=(visitor.link("/")) {
-            label { (visitor.text("join-link")) (link_field(link)) }
-            details open[!phrase.is_empty()] {
-                summary { (visitor.text("join-restore")) }
-                label {
-                    (visitor.text("join-phrase"))
-                    textarea name="phrase" rows="3" dir="ltr" autocomplete="off" spellcheck="false" { (phrase) }
-                }
+/// Asks for the seed phrase, which is read as the page is shown, so that it is not saved with the form.
+#[derive(Default, Deserialize)]
+pub struct Backup {}
+
+impl Form for JoinForm {
+    type Site = Site;
+    type Done = ();
+    const ACTION: &str = "/";
+    const NEXT: Option<&str> = Some("/");
+
+    fn settings(_: &Site) -> Option<String> {
+        None
+    }
+
+    async fn carry_out(self, site: Arc<Site>, _: String) -> anyhow::Result<()> {
+        let phrase = Some(self.phrase.trim()).filter(|phrase| !phrase.is_empty());
+        try_to_join(&site, &self.link, phrase).await
+    }
+}
+
+impl Form for Redeem {
+    type Site = Site;
+    type Done = Redeemed;
+    const ACTION: &str = "/redeem";
+
+    fn settings(_: &Site) -> Option<String> {
+        None
+    }
+
+    async fn carry_out(self, site: Arc<Site>, _: String) -> anyhow::Result<Redeemed> {
+        let wallet = site.running()?.wallet();
+        let redeemed = match self.link.parse().ok().and_then(|link: Link| link.gift()) {
+            Some(gift) if wallet.has_redeemed(gift) => Redeemed::AlreadyTaken,
+            Some(_) => Redeemed::Credit,
+            None => Redeemed::RelaysOnly,
+        };
+        actions::redeem(&site.service, self.link).await?;
+        Ok(redeemed)
+    }
+}
+
+impl Form for Backup {
+    type Site = Site;
+    type Done = ();
+    const ACTION: &str = "/backup";
+
+    fn settings(_: &Site) -> Option<String> {
+        None
+    }
+
+    async fn carry_out(self, _: Arc<Site>, _: String) -> anyhow::Result<()> {
+        Ok(())
+    }
+}
+
+pub fn join_page(visitor: &Visitor, form: &Shown<JoinForm>, is_joining: bool) -> Page {
+    let blank = JoinForm::default();
+    let JoinForm { link, phrase } = form.typed.as_ref().unwrap_or(&blank);
+    let joining = page::notice(Tone::Warning, visitor.text("join-waiting"), "");
+    let fields = html! {
+        label { (visitor.text("join-link")) (link_field(link)) }
+        details open[!phrase.is_empty()] {
+            summary { (visitor.text("join-restore")) }
+            label {
+                (visitor.text("join-phrase"))
+                textarea name="phrase" rows="3" dir="ltr" spellcheck="false" { (phrase) }
             }
-            button.main { (visitor.text("join-button")) }
-            div.pending { (joining_notice(visitor)) }
         }
+        button.main { (visitor.text("join-button")) }
+        div.pending { (joining) }
     };
     let body = html! {
-        (outcome)
+        @if is_joining && form.outcome.is_none() { (joining) }
         @if visitor.is_owner() {
-            (section(&visitor.text("join-title"), &visitor.text("join-hint"), form))
+            (failure::outcome(visitor, form))
+            (section(&visitor.text("join-title"), &visitor.text("join-hint"), form.around(fields)))
             a href=(visitor.link("/detour")) { (visitor.text("detour-title")) }
         } @else {
             (page::notice(Tone::Warning, visitor.text("locked"), visitor.text("locked-advice")))
         }
     };
     visitor.page(&visitor.text("not-joined"), None, body)
-}
-
-pub async fn join(
-    State(site): State<Arc<Site>>,
-    Owner(visitor): Owner,
-    Form(fields): Form<Fields>,
-) -> Result<Redirect, Page> {
-    let phrase = Some(fields.phrase.trim()).filter(|phrase| !phrase.is_empty());
-    match try_to_join(&site, &fields.link, phrase).await {
-        Ok(()) => Ok(Redirect::to(&visitor.link("/"))),
-        Err(error) => Err(join_page(&visitor, &fields, failure::notice(&visitor, &error))),
-    }
 }
 
 pub async fn try_to_join(site: &Arc<Site>, link: &str, phrase: Option<&str>) -> anyhow::Result<()> {
@@ -106,98 +150,56 @@ pub async fn try_to_join(site: &Arc<Site>, link: &str, phrase: Option<&str>) -> 
     }
 }
 
-pub async fn redeem_form(Owner(visitor): Owner, Running(client): Running) -> Page {
-    redeem_page(&visitor, &client, "", html! {})
-}
-
-pub async fn redeem(
-    State(site): State<Arc<Site>>,
+pub async fn redeem_page(
     Owner(visitor): Owner,
     Running(client): Running,
-    Form(fields): Form<Fields>,
+    form: Shown<Redeem>,
 ) -> Page {
-    let gift = fields.link.parse().ok().and_then(|link: Link| link.gift());
-    let was_taken = gift.is_some_and(|gift| client.wallet().has_redeemed(gift));
-    match finish(take(site.clone(), fields.link.clone())).await {
-        Ok(()) if was_taken => {
-            let notice = page::notice(
-                Tone::Warning,
-                visitor.text("redeem-none"),
-                visitor.text("redeem-own"),
-            );
-            redeem_page(&visitor, &client, "", notice)
-        }
-        Ok(()) => {
-            // A gift that has just arrived is often being turned into notes.
-            let done = match client.wallet().known_balance_within(Duration::from_secs(3)).await {
-                Some(balance) => visitor.format("redeem-done", &[("amount", &balance.total())]),
-                None => visitor.text("redeem-done-unknown"),
-            };
-            let notice = match gift {
-                Some(_) => page::notice(Tone::Good, done, ""),
-                None => page::notice(Tone::Warning, visitor.text("redeem-relays-only"), done),
-            };
-            redeem_page(&visitor, &client, "", notice)
-        }
-        Err(error) => {
-            redeem_page(&visitor, &client, &fields.link, failure::notice(&visitor, &error))
-        }
-    }
-}
-
-pub async fn invite_form(
-    State(site): State<Arc<Site>>,
-    Owner(visitor): Owner,
-    Running(client): Running,
-) -> Page {
-    let mut made = site.invitation.lock().clone();
-    if let Some(invitation) = &made
-        && is_spent(&client, invitation).await
-    {
-        made = None;
-    }
-    let made = html! { @if let Some(invitation) = made { (show(&visitor, &invitation)) } };
-    invite_page(&visitor, &client, made)
-}
-
-pub async fn invite(
-    State(site): State<Arc<Site>>,
-    Owner(visitor): Owner,
-    Running(client): Running,
-    Form(fields): Form<Fields>,
-) -> Result<Redirect, Page> {
-    match give(&site, &client, fields).await {
-        Ok(()) => Ok(Redirect::to(&visitor.link("/invite"))),
-        Err(error) => Err(invite_page(&visitor, &client, failure::notice(&visitor, &error))),
-    }
-}
-
-pub async fn backup_form(Owner(visitor): Owner, Running(client): Running) -> Page {
-    let form = html! {
-        form method="post" action=(visitor.link("/backup")) {
-            button.main { (visitor.text("backup-button")) }
-        }
+    // A gift that has just arrived is often being turned into notes.
+    let credit = async || match client.wallet().known_balance_within(Duration::from_secs(3)).await {
+        Some(balance) => visitor.format("redeem-done", &[("amount", &balance.total())]),
+        None => visitor.text("redeem-done-unknown"),
     };
-    backup_page(&visitor, &client, form)
+    let warning = |what, advice| page::notice(Tone::Warning, visitor.text(what), advice);
+    let done = match form.done() {
+        Some(Redeemed::Credit) => page::notice(Tone::Good, credit().await, ""),
+        Some(Redeemed::RelaysOnly) => warning("redeem-relays-only", credit().await),
+        Some(Redeemed::AlreadyTaken) => warning("redeem-none", visitor.text("redeem-own")),
+        None => html! {},
+    };
+    let link = form.typed.as_ref().map_or("", |typed| &typed.link);
+    let fields = html! {
+        label { (visitor.text("redeem-link")) (link_field(link)) }
+        button.main { (visitor.text("redeem-button")) }
+    };
+    let body = html! {
+        (done)
+        (failure::outcome(&visitor, &form))
+        (section(&visitor.text("redeem-title"), &visitor.text("redeem-hint"), form.around(fields)))
+    };
+    inner_page(&visitor, &client, body)
 }
 
-pub async fn backup(
+pub async fn backup_page(
     State(site): State<Arc<Site>>,
     Owner(visitor): Owner,
     Running(client): Running,
+    form: Shown<Backup>,
 ) -> Page {
-    let body = match actions::seed_phrase(&site.wallet_key) {
-        Ok(phrase) => html! {
+    let body = match form.done().map(|()| actions::seed_phrase(&site.wallet_key)) {
+        None => form.around(html! { button.main { (visitor.text("backup-button")) } }),
+        Some(Ok(phrase)) => html! {
             ol #phrase dir="ltr" lang="en" translate="no" {
                 @for word in phrase.split(' ') { li { (word) } }
             }
         },
-        Err(error) => failure::notice(&visitor, &error),
+        Some(Err(error)) => failure::notice(&visitor, &error),
     };
-    backup_page(&visitor, &client, body)
+    let body = section(&visitor.text("backup-title"), &visitor.text("backup-hint"), body);
+    inner_page(&visitor, &client, body)
 }
 
-/// Runs work that moves money to its end, even if the browser goes away.
+/// Runs work that moves money to its end, even if its caller goes away.
 pub async fn finish<T: Send + 'static>(
     work: impl Future<Output = anyhow::Result<T>> + Send + 'static,
 ) -> anyhow::Result<T> {
@@ -206,54 +208,6 @@ pub async fn finish<T: Send + 'static>(
 
 async fn take(site: Arc<Site>, link: String) -> anyhow::Result<()> {
     actions::redeem(&site.service, link).await
-}
-
-/// If the ledger does not answer, or the browser goes away, the gift is not acknowledged, and answers the next equal form.
-async fn give(site: &Arc<Site>, client: &Client, fields: Fields) -> anyhow::Result<()> {
-    let Fields { amount: typed, nonce, .. } = fields;
-    // A browser without scripts sends the form again at a second click. So does one whose user has seen the link,
-    // gone back, and asked for another, but that takes longer.
-    const SECOND_CLICK: Duration = Duration::from_secs(2);
-    let sent = Instant::now();
-    let mut last_form = site.last_invite_form.lock().await;
-    let is_repeat = last_form.as_ref().is_some_and(|(form, made)| {
-        (&form.0, &form.1) == (&nonce, &typed) && sent < *made + SECOND_CLICK
-    });
-    if is_repeat && !nonce.is_empty() {
-        return Ok(());
-    }
-    let amount = (!typed.trim().is_empty()).then(|| gigabytes(&typed)).transpose()?;
-    let mut invitation = actions::relays_of(client)?;
-    *site.invitation.lock() = None;
-    if let Some(amount) = amount {
-        let request = Request::Give(GiftRequest {
-            id: RequestId::random(),
-            amount,
-            origin: Origin::Command,
-            invitation: Some(invitation.clone()),
-        });
-        let turn = site.service.take_turn(&request).await?;
-        let (request, gift) = actions::give(&site.service, request).await?;
-        invitation.gift = Some(gift);
-        // Nothing is awaited from here on, so a second click finds either the form or an unacknowledged gift.
-        let wallet = client.wallet().clone();
-        tokio::spawn(async move {
-            if let Err(error) = wallet.payment(request).acknowledge().await {
-                tracing::warn!("the next equal invitation will have the same gift: {error}");
-            }
-            drop(turn);
-        });
-    }
-    *site.invitation.lock() = Some(invitation);
-    *last_form = Some(((nonce, typed), Instant::now()));
-    Ok(())
-}
-
-/// Whether the ledger says at once that an invitation's gift has been taken, or taken back.
-async fn is_spent(client: &Client, invitation: &Invitation) -> bool {
-    const TIMEOUT: Duration = Duration::from_secs(2);
-    let Some(gift) = invitation.gift else { return false };
-    matches!(timeout(TIMEOUT, client.wallet().is_waiting(gift)).await, Ok(Ok(false)))
 }
 
 /// A number as it is typed on a Latin, Persian, Arabic or Chinese keyboard, in ASCII.
@@ -282,43 +236,6 @@ pub fn gigabytes(typed: &str) -> Result<Amount, BadAmount> {
     format!("{number}GB").parse().map_err(|_| BadAmount::Unreadable)
 }
 
-fn redeem_page(visitor: &Visitor, client: &Client, link: &str, outcome: Markup) -> Page {
-    let form = html! {
-        form method="post" action=(visitor.link("/redeem")) {
-            label { (visitor.text("redeem-link")) (link_field(link)) }
-            button.main { (visitor.text("redeem-button")) }
-        }
-    };
-    let form = section(&visitor.text("redeem-title"), &visitor.text("redeem-hint"), form);
-    inner_page(visitor, client, html! { (outcome) (form) })
-}
-
-fn invite_page(visitor: &Visitor, client: &Client, outcome: Markup) -> Page {
-    let fee = client.wallet().network().params().transfer_fee();
-    let mut hint = visitor.format("invite-hint", &[("fee", &fee)]);
-    if client.wallet().known_balance().is_some() {
-        let most = visitor.format("invite-most", &[("most", &client.wallet().most_to_send())]);
-        hint = format!("{most} {hint}");
-    }
-    let form = html! {
-        form method="post" action=(visitor.link("/invite")) {
-            label {
-                (visitor.text("invite-amount"))
-                input name="amount" inputmode="decimal" dir="ltr" autocomplete="off";
-            }
-            input type="hidden" name="nonce" value=(tollgate_runtime::random::<u64>());
-            button.main { (visitor.text("invite-button")) }
-        }
-    };
-    let form = section(&visitor.text("invite-title"), &hint, form);
-    inner_page(visitor, client, html! { (outcome) (form) })
-}
-
-fn backup_page(visitor: &Visitor, client: &Client, body: Markup) -> Page {
-    let body = section(&visitor.text("backup-title"), &visitor.text("backup-hint"), body);
-    inner_page(visitor, client, body)
-}
-
 pub fn inner_page(visitor: &Visitor, client: &Client, body: Markup) -> Page {
     let body =
         html! { (body) nav { a.button href=(visitor.link("/")) { (visitor.text("back")) } } };
@@ -327,19 +244,8 @@ pub fn inner_page(visitor: &Visitor, client: &Client, body: Markup) -> Page {
 
 fn link_field(link: &str) -> Markup {
     html! {
-        textarea name="link" rows="5" dir="ltr" required autocomplete="off" spellcheck="false" { (link) }
+        textarea name="link" rows="5" dir="ltr" required spellcheck="false" { (link) }
     }
-}
-
-fn show(visitor: &Visitor, invitation: &Invitation) -> Markup {
-    let amount = invitation.gift.map(|gift| gift.amount()).unwrap_or_default();
-    let link = invitation.to_string();
-    let body = html! {
-        (qr_code(&link, &visitor.text("invite-qr")))
-        (visitor.copyable("invitation", "join-link", &link))
-    };
-    let hint = visitor.format("invite-made-hint", &[("amount", &amount)]);
-    section(&visitor.text("invite-made"), &hint, body)
 }
 
 /// Nothing, if the text is too long for one.

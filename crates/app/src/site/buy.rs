@@ -2,16 +2,15 @@
 
 use std::sync::Arc;
 
-use axum::Form;
 use axum::extract::State;
-use axum::response::{Html, Redirect};
+use axum::response::Html;
 use serde::Deserialize;
-use tollgate_client::Client;
 use tollgate_protocol::AccountId;
-use tollgate_swap::{Choice, Customer, Quote, Report, Side, Stage};
+use tollgate_swap::{Choice, Quote, Report, Side, Stage};
+use tollgate_web::form::{Form, Shown};
 use tollgate_web::page::{self, Markup, Tone, badge, html, section};
 
-use super::actions::{finish, gigabytes};
+use super::actions::gigabytes;
 use super::failure;
 use super::state::{Running, Site};
 use super::visitor::{Owner, Visitor};
@@ -24,35 +23,24 @@ pub struct Fields {
     exchange: Option<AccountId>,
     amount: String,
     refund_to: String,
-    /// New each time that the form is shown, so that sending it twice orders once.
-    nonce: String,
 }
 
-pub async fn form(
-    State(site): State<Arc<Site>>,
-    Owner(visitor): Owner,
-    Running(client): Running,
-) -> Html<String> {
-    form_page(&site, &visitor, &client, &Fields::default(), None).await
-}
+impl Form for Fields {
+    type Site = Site;
+    type Done = ();
+    const ACTION: &str = "/buy";
+    const NEXT: Option<&str> = Some("/purchases");
 
-pub async fn order(
-    State(site): State<Arc<Site>>,
-    Owner(visitor): Owner,
-    Running(client): Running,
-    Form(fields): Form<Fields>,
-) -> Result<Redirect, Html<String>> {
-    let order = async {
-        let customer = site.service.customer()?;
-        let amount = gigabytes(&fields.amount)?;
-        let refund_to = fields.refund_to.trim().parse()?;
-        let choice = Choice { exchange: fields.exchange, ..Choice::default() };
-        let id = fields.nonce.clone();
-        finish(async move { Ok(customer.buy(&id, amount, refund_to, choice).await?) }).await
-    };
-    match order.await {
-        Ok(_) => Ok(Redirect::to(&visitor.link("/purchases"))),
-        Err(error) => Err(form_page(&site, &visitor, &client, &fields, Some(error)).await),
+    fn settings(_: &Site) -> Option<String> {
+        None
+    }
+
+    async fn carry_out(self, site: Arc<Site>, name: String) -> anyhow::Result<()> {
+        let amount = gigabytes(&self.amount)?;
+        let refund_to = self.refund_to.trim().parse()?;
+        let choice = Choice { exchange: self.exchange, ..Choice::default() };
+        site.service.customer()?.buy(&name, amount, refund_to, choice).await?;
+        Ok(())
     }
 }
 
@@ -75,35 +63,34 @@ pub async fn purchases(
     visitor.page(&client.wallet().network().genesis().name, Some(status), body)
 }
 
-async fn form_page(
-    site: &Site,
-    visitor: &Visitor,
-    client: &Client,
-    fields: &Fields,
-    error: Option<anyhow::Error>,
+pub async fn page(
+    State(site): State<Arc<Site>>,
+    Owner(visitor): Owner,
+    Running(client): Running,
+    mut form: Shown<Fields>,
 ) -> Html<String> {
+    let visitor = &visitor;
+    let fields = form.typed.take().unwrap_or_default();
     let offers = async { anyhow::Ok(site.service.customer()?.offers().await?) }.await;
     let sellers = Vec::from_iter(offers.iter().flatten().filter(|quote| quote.sells_at.is_some()));
     let chosen = fields.exchange.or(sellers.first().map(|quote| quote.exchange));
-    let form = html! {
-        form method="post" action=(visitor.link("/buy")) {
-            @for quote in &sellers { (choice(visitor, quote, chosen == Some(quote.exchange))) }
-            label {
-                (visitor.text("buy-amount"))
-                input name="amount" value=(fields.amount) inputmode="decimal" dir="ltr" required;
-            }
-            label {
-                (visitor.text("buy-refund-to"))
-                input name="refund_to" value=(fields.refund_to) placeholder="0x…" dir="ltr" spellcheck="false" required;
-            }
-            input type="hidden" name="nonce" value=(Customer::new_id());
-            button.main { (visitor.text("buy-button")) }
+    let order = form.around(html! {
+        @for quote in &sellers { (choice(visitor, quote, chosen == Some(quote.exchange))) }
+        label {
+            (visitor.text("buy-amount"))
+            input name="amount" value=(fields.amount) inputmode="decimal" dir="ltr" required;
         }
-    };
+        label {
+            (visitor.text("buy-refund-to"))
+            input name="refund_to" value=(fields.refund_to) placeholder="0x…" dir="ltr" spellcheck="false" required;
+        }
+        button.main { (visitor.text("buy-button")) }
+    });
     let body = html! {
-        @if let Some(error) = error.as_ref().or(offers.as_ref().err()) { (failure::notice(visitor, error)) }
+        (failure::outcome(visitor, &form))
+        @if let (Err(error), None) = (&offers, &form.outcome) { (failure::notice(visitor, error)) }
         (section(&visitor.text("buy-title"), &visitor.text("buy-hint"), html! {
-            @if !sellers.is_empty() { (form) } @else if offers.is_ok() { p.empty { (visitor.text("buy-no-sellers")) } }
+            @if !sellers.is_empty() { (order) } @else if offers.is_ok() { p.empty { (visitor.text("buy-no-sellers")) } }
         }))
         (links(visitor, "/purchases", "purchases-title"))
     };

@@ -2,35 +2,34 @@
 
 use std::sync::Arc;
 
-use axum::Form;
-use axum::extract::State;
 use axum::response::Html;
 use serde::Deserialize;
 use tollgate_client::Detour;
-use tollgate_web::page::{Markup, Tone, html, notice, section};
+use tollgate_web::form::{Form, Shown};
+use tollgate_web::page::{Tone, html, notice, section};
 
 use super::failure;
 use super::state::Site;
-use super::visitor::{Owner, Visitor};
+use super::visitor::Owner;
 
-#[derive(Deserialize)]
+#[derive(Default, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Fields {
     address: String,
 }
 
-pub async fn form(Owner(visitor): Owner) -> Html<String> {
-    page(&visitor, "", html! {})
-}
+impl Form for Fields {
+    type Site = Site;
+    type Done = ();
+    const ACTION: &str = "/detour";
 
-pub async fn submit(
-    State(site): State<Arc<Site>>,
-    Owner(visitor): Owner,
-    Form(fields): Form<Fields>,
-) -> Html<String> {
-    match add(&site, &fields).await {
-        Ok(()) => page(&visitor, "", notice(Tone::Good, visitor.text("detour-saved"), "")),
-        Err(error) => page(&visitor, &fields.address, failure::notice(&visitor, &error)),
+    /// A proxy replaces the last one. A mirror replaces nothing.
+    fn settings(site: &Site) -> Option<String> {
+        Some(Detour::proxy_saved_in(&site.data).unwrap_or_default())
+    }
+
+    async fn carry_out(self, site: Arc<Site>, _: String) -> anyhow::Result<()> {
+        add(&site, &self).await
     }
 }
 
@@ -43,19 +42,18 @@ pub async fn add(site: &Site, fields: &Fields) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn page(visitor: &Visitor, address: &str, outcome: Markup) -> Html<String> {
-    let form = html! {
-        form method="post" action=(visitor.link("/detour")) {
-            label {
-                (visitor.text("detour-address"))
-                input name="address" value=(address) dir="ltr" autocomplete="off" spellcheck="false";
-            }
-            button.main { (visitor.text("detour-button")) }
+pub async fn page(Owner(visitor): Owner, form: Shown<Fields>) -> Html<String> {
+    let fields = html! {
+        label {
+            (visitor.text("detour-address"))
+            input name="address" value=[form.typed.as_ref().map(|typed| &typed.address)] dir="ltr" spellcheck="false";
         }
+        button.main { (visitor.text("detour-button")) }
     };
     let body = html! {
-        (outcome)
-        (section(&visitor.text("detour-title"), &visitor.text("detour-hint"), form))
+        @if form.done().is_some() { (notice(Tone::Good, visitor.text("detour-saved"), "")) }
+        (failure::outcome(&visitor, &form))
+        (section(&visitor.text("detour-title"), &visitor.text("detour-hint"), form.around(fields)))
         a href=(visitor.link("/")) { (visitor.text("back")) }
     };
     visitor.page(&visitor.text("detour-title"), None, body)

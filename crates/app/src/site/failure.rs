@@ -4,7 +4,8 @@ use tollgate_client::{ConnectError, StartError};
 use tollgate_protocol::{BadChainAddress, BadHostRule};
 use tollgate_swap::SwapError;
 use tollgate_wallet::{BadLink, BadPhrase, CampaignError, PaymentError, WalletError};
-use tollgate_web::page::{self, Markup, Tone};
+use tollgate_web::form::{Form, Outcome, Shown};
+use tollgate_web::page::{self, Markup, Tone, html};
 
 use super::visitor::Visitor;
 use crate::Cause;
@@ -19,6 +20,18 @@ const UNCONFIRMED: &str = "unconfirmed-advice";
 pub enum BadAmount {
     #[error("not a number of gigabytes")]
     Unreadable,
+}
+
+/// What there is to say of a form, unless it has simply succeeded.
+pub fn outcome<F: Form>(visitor: &Visitor, form: &Shown<F>) -> Markup {
+    let warning =
+        |what, advice| page::notice(Tone::Warning, visitor.text(what), visitor.text(advice));
+    match &form.outcome {
+        Some(Outcome::Failed(error)) => notice(visitor, error),
+        Some(Outcome::Repeated(_)) => warning("form-repeated", "form-repeated-advice"),
+        Some(Outcome::Outdated) => warning("form-outdated", "form-outdated-advice"),
+        Some(Outcome::Done(_)) | None => html! {},
+    }
 }
 
 pub fn notice(visitor: &Visitor, error: &anyhow::Error) -> Markup {

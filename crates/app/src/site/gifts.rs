@@ -5,14 +5,15 @@ use std::sync::Arc;
 use anyhow::bail;
 use axum::extract::{DefaultBodyLimit, Path, State};
 use axum::http::header::{CONTENT_DISPOSITION, CONTENT_TYPE};
-use axum::response::{Html, IntoResponse, Redirect, Response};
+use axum::response::{Html, IntoResponse, Response};
 use axum::routing::{get, post};
-use axum::{Form, Json, Router};
+use axum::{Json, Router};
 use serde::Deserialize;
 use serde_json::json;
 use tollgate_client::Client;
 use tollgate_protocol::Amount;
 use tollgate_wallet::{CampaignError, Gifts, Kind, Order, Row, Summary};
+use tollgate_web::form::{self, Form, Shown};
 use tollgate_web::page::{self, Markup, html, section};
 
 use super::actions::{finish, gigabytes, inner_page, latin_digits};
@@ -29,7 +30,7 @@ const BODY_LIMIT: usize = 64 << 20;
 
 type Shared = State<Arc<Site>>;
 
-#[derive(Clone, Default, Deserialize)]
+#[derive(Default, Deserialize)]
 #[serde(default)]
 struct Fields {
     name: String,
@@ -52,28 +53,52 @@ struct Asked {
     life_ms: Option<u64>,
 }
 
+/// A button beside a campaign.
+#[derive(Default, Deserialize)]
+struct Change {
+    campaign: String,
+    /// If not, its invitations get new relays.
+    reclaim: bool,
+}
+
+impl Form for Fields {
+    type Site = Site;
+    type Done = ();
+    const ACTION: &str = "/gifts";
+
+    fn settings(_: &Site) -> Option<String> {
+        None
+    }
+
+    /// The campaign's name is its id.
+    async fn carry_out(self, site: Arc<Site>, _: String) -> anyhow::Result<()> {
+        make(site.clone(), site.running()?.clone(), self.read()?).await.map(drop)
+    }
+}
+
+impl Form for Change {
+    type Site = Site;
+    type Done = ();
+    const ACTION: &str = "/change-gifts";
+    const PAGE: &str = "/gifts";
+
+    fn settings(_: &Site) -> Option<String> {
+        None
+    }
+
+    async fn carry_out(self, site: Arc<Site>, _: String) -> anyhow::Result<()> {
+        let action = if self.reclaim { GiftsAction::Reclaim } else { GiftsAction::Refresh };
+        act(site, self.campaign, action).await.map(drop)
+    }
+}
+
 pub fn pages() -> Router<Arc<Site>> {
-    let act = |action| {
-        post(
-            move |State(site): Shared,
-                  Owner(visitor): Owner,
-                  Running(client): Running,
-                  Path(name)| async move {
-                match finish(act(site.clone(), name, action)).await {
-                    Ok(_) => Ok(Redirect::to(&visitor.link("/gifts"))),
-                    Err(error) => {
-                        Err(render(&site, &visitor, &client, &Fields::default(), Some(error)).await)
-                    }
-                }
-            },
-        )
-    };
-    Router::new()
-        .route("/gifts", get(show).post(make_by_form))
-        .route("/gifts/{name}", get(download))
-        .route("/gifts/{name}/reclaim", act(GiftsAction::Reclaim))
-        .route("/gifts/{name}/refresh", act(GiftsAction::Refresh))
-        .layer(DefaultBodyLimit::max(BODY_LIMIT))
+    Router::new().route("/gifts", get(show)).route("/gifts/{name}", get(download))
+}
+
+/// The caller must ask for the page's key.
+pub fn forms() -> Router<Arc<Site>> {
+    form::route::<Fields>().layer(DefaultBodyLimit::max(BODY_LIMIT)).merge(form::route::<Change>())
 }
 
 /// The caller must ask for the page's key.
@@ -110,21 +135,24 @@ async fn show(
     State(site): Shared,
     Owner(visitor): Owner,
     Running(client): Running,
+    order: Shown<Fields>,
+    change: Shown<Change>,
 ) -> Html<String> {
-    render(&site, &visitor, &client, &Fields::default(), None).await
-}
-
-async fn make_by_form(
-    State(site): Shared,
-    Owner(visitor): Owner,
-    Running(client): Running,
-    Form(fields): Form<Fields>,
-) -> Result<Redirect, Html<String>> {
-    let made = async { finish(make(site.clone(), client.clone(), fields.read()?)).await };
-    match made.await {
-        Ok(_) => Ok(Redirect::to(&visitor.link("/gifts"))),
-        Err(error) => Err(render(&site, &visitor, &client, &fields, Some(error)).await),
-    }
+    let made = match summaries(&site).await {
+        Ok(all) => table(&visitor, &all, &change),
+        Err(_) if order.typed.is_some() || change.typed.is_some() => html! {},
+        Err(error) => failure::notice(&visitor, &error),
+    };
+    let fee = client.wallet().network().params().transfer_fee();
+    let hint = visitor.format("gifts-hint", &[("fee", &fee)]);
+    let fields = fields(&visitor, order.typed.as_ref().unwrap_or(&Fields::default()));
+    let body = html! {
+        (failure::outcome(&visitor, &order))
+        (failure::outcome(&visitor, &change))
+        (section(&visitor.text("gifts-made"), &visitor.text("gifts-made-hint"), made))
+        (section(&visitor.text("gifts-title"), &hint, order.around(fields)))
+    };
+    inner_page(&visitor, &client, body)
 }
 
 async fn download(
@@ -137,13 +165,13 @@ async fn download(
         (CONTENT_TYPE, "text/csv; charset=utf-8"),
         (CONTENT_DISPOSITION, "attachment; filename=links.csv"),
     ];
-    match lines(site.clone(), name, sheet::line).await {
+    match lines(site, name, sheet::line).await {
         // Without a byte order mark, Excel takes it for a legacy code page.
         Ok(lines) => {
             (HEADERS, format!("\u{feff}{}\n{}\n", sheet::HEADING, lines.join("\n"))).into_response()
         }
         Err(error) => {
-            render(&site, &visitor, &client, &Fields::default(), Some(error)).await.into_response()
+            inner_page(&visitor, &client, failure::notice(&visitor, &error)).into_response()
         }
     }
 }
@@ -209,37 +237,15 @@ impl Fields {
     }
 }
 
-async fn render(
-    site: &Site,
-    visitor: &Visitor,
-    client: &Client,
-    fields: &Fields,
-    error: Option<anyhow::Error>,
-) -> Html<String> {
-    let made = match summaries(site).await {
-        Ok(all) => table(visitor, &all),
-        Err(_) if error.is_some() => html! {},
-        Err(error) => failure::notice(visitor, &error),
-    };
-    let fee = client.wallet().network().params().transfer_fee();
-    let hint = visitor.format("gifts-hint", &[("fee", &fee)]);
-    let body = html! {
-        @if let Some(error) = error { (failure::notice(visitor, &error)) }
-        (section(&visitor.text("gifts-made"), &visitor.text("gifts-made-hint"), made))
-        (section(&visitor.text("gifts-title"), &hint, form(visitor, fields)))
-    };
-    inner_page(visitor, client, body)
-}
-
-fn table(visitor: &Visitor, all: &[Summary]) -> Markup {
+fn table(visitor: &Visitor, all: &[Summary], change: &Shown<Change>) -> Markup {
     let rows = all.iter().rev().map(|summary| {
         let path = format!("/gifts/{}", summary.name.replace(' ', "%20"));
-        let button = |action, label| {
-            html! {
-                form method="post" action=(visitor.link(&format!("{path}/{action}"))) {
-                    button { (visitor.text(label)) }
-                }
-            }
+        let button = |reclaim: bool, label| {
+            change.around(html! {
+                input type="hidden" name="campaign" value=(summary.name);
+                input type="hidden" name="reclaim" value=(reclaim);
+                button { (visitor.text(label)) }
+            })
         };
         let count = |name, count: u32| page::exact(&format!("{name}:{}", summary.name), count.into());
         [
@@ -251,9 +257,9 @@ fn table(visitor: &Visitor, all: &[Summary]) -> Markup {
             summary.expires_ms.map_or(page::text("–"), page::time),
             html! {
                 @if summary.waiting > 0 {
-                    @if summary.kind == Kind::Invitation { (button("refresh", "gifts-refresh")) }
+                    @if summary.kind == Kind::Invitation { (button(false, "gifts-refresh")) }
                     // It cannot be undone, so it takes two clicks.
-                    details { summary { (visitor.text("gifts-reclaim")) } (button("reclaim", "gifts-confirm")) }
+                    details { summary { (visitor.text("gifts-reclaim")) } (button(true, "gifts-confirm")) }
                 }
             },
         ]
@@ -271,9 +277,12 @@ fn table(visitor: &Visitor, all: &[Summary]) -> Markup {
     page::table(headings, rows, &visitor.text("none-yet"))
 }
 
-fn form(visitor: &Visitor, Fields { name, kind, amount, count, labels, days }: &Fields) -> Markup {
+fn fields(
+    visitor: &Visitor,
+    Fields { name, kind, amount, count, labels, days }: &Fields,
+) -> Markup {
     let input = |label, name, value| {
-        html! { label { (visitor.text(label)) input name=(name) value=(value) dir="auto" autocomplete="off"; } }
+        html! { label { (visitor.text(label)) input name=(name) value=(value) dir="auto"; } }
     };
     let kinds = [
         (Kind::Invitation, "invitation", "gifts-invitations"),
@@ -281,23 +290,21 @@ fn form(visitor: &Visitor, Fields { name, kind, amount, count, labels, days }: &
         (Kind::Volunteer, "volunteer", "gifts-volunteers"),
     ];
     html! {
-        form method="post" action=(visitor.link("/gifts")) {
-            (input("gifts-name", "name", name))
-            label {
-                (visitor.text("gifts-kind"))
-                select name="kind" {
-                    @for (option, value, label) in kinds {
-                        option value=(value) selected[*kind == Some(option)] {
-                            (visitor.text(label))
-                        }
+        (input("gifts-name", "name", name))
+        label {
+            (visitor.text("gifts-kind"))
+            select name="kind" {
+                @for (option, value, label) in kinds {
+                    option value=(value) selected[*kind == Some(option)] {
+                        (visitor.text(label))
                     }
                 }
             }
-            (input("gifts-amount", "amount", amount))
-            (input("gifts-count", "count", count))
-            label { (visitor.text("gifts-labels")) textarea name="labels" rows="4" dir="auto" { (labels) } }
-            (input("gifts-days", "days", days))
-            button.main { (visitor.text("gifts-button")) }
         }
+        (input("gifts-amount", "amount", amount))
+        (input("gifts-count", "count", count))
+        label { (visitor.text("gifts-labels")) textarea name="labels" rows="4" dir="auto" { (labels) } }
+        (input("gifts-days", "days", days))
+        button.main { (visitor.text("gifts-button")) }
     }
 }

@@ -21,22 +21,8 @@ pub fn render(visitor: &Visitor, client: &Client, has_tun: bool) -> Html<String>
     wallet.refresh_later();
     let status = client.status();
     let params = wallet.network().params();
-    let newest = status.epoch.unwrap_or_default().0;
-    let epochs = newest.saturating_sub(EPOCHS_SHOWN - 1)..=newest;
-    let clock = |epoch| start_of(wallet, Epoch(epoch)).strftime("%H:%M").to_string();
-    let labels: Vec<_> = epochs.clone().map(clock).collect();
-    let spending = wallet.spending();
-    let spent: Vec<_> = epochs
-        .clone()
-        .map(|epoch| spending.get(&Epoch(epoch)).map_or(0, |bytes| bytes.0))
-        .collect();
-    let lately = ByteCount(spent.iter().sum());
-    let mut fees = Amount::ZERO;
-    for channel in wallet.channels() {
-        if epochs.contains(&params.opening(channel.expires).0) {
-            fees = fees.saturating_add(params.open_fee);
-        }
-    }
+    // Like the balance, it may be out of date until the ledger has borne the record out.
+    let spending = status.balance.and(status.epoch).map(|newest| Spending::until(newest, wallet));
     let streams: usize = status.paths.iter().map(|path| path.streams).sum();
     let titled = |title, hint, body| section(&visitor.text(title), &visitor.text(hint), body);
     let prices = [("open", &params.open_fee as _), ("pass", &params.pass_fee as _)];
@@ -54,11 +40,13 @@ pub fn render(visitor: &Visitor, client: &Client, has_tun: bool) -> Html<String>
             ),
             None => ("credit-left", text("…"), visitor.text("credit-unknown")),
         },
-        (
-            "spent",
-            figure("spent", lately, lately.0),
-            visitor.format("spent-fees", &[("fees", &fees)]),
-        ),
+        match &spending {
+            Some(Spending { total, fees, .. }) => {
+                let fees = visitor.format("spent-fees", &[("fees", fees)]);
+                ("spent", figure("spent", total, total.0), fees)
+            }
+            None => ("spent", text("…"), visitor.text("credit-unknown")),
+        },
         ("connections", text(streams), visitor.format("connections-failed", &failures)),
         (
             "relays-known",
@@ -81,8 +69,12 @@ pub fn render(visitor: &Visitor, client: &Client, has_tun: bool) -> Html<String>
             (proxies(visitor, client))
             p #tun { strong { (super::tun::describe(visitor, has_tun)) } }
         }))
-        (section(&visitor.text("spending-title"), &visitor.format("spending-hint", &prices),
-            chart(&labels, &[Series::bars(&visitor.text("spending-series"), spent)], |bytes| ByteCount(bytes).to_string())))
+        (section(&visitor.text("spending-title"), &visitor.format("spending-hint", &prices), match spending {
+            Some(Spending { labels, bytes, .. }) => {
+                chart(&labels, &[Series::bars(&visitor.text("spending-series"), bytes)], |bytes| ByteCount(bytes).to_string())
+            }
+            None => html! { p.empty { (visitor.text("credit-unknown")) } },
+        }))
         (titled("paths-title", "paths-hint", paths(visitor, &status.paths)))
         (titled("where-title", "where-hint", html! {
             @if let Some(balance) = &status.balance { (whereabouts(visitor, balance)) }
@@ -96,6 +88,41 @@ pub fn render(visitor: &Visitor, client: &Client, has_tun: bool) -> Html<String>
         badge(Tone::Bad, visitor.text("not-connected"))
     };
     visitor.page(&wallet.network().genesis().name, Some(state), body)
+}
+
+/// What was spent in the latest epochs.
+struct Spending {
+    /// When each began.
+    labels: Vec<String>,
+    bytes: Vec<u64>,
+    total: ByteCount,
+    /// For the channels that were opened in them.
+    fees: Amount,
+}
+
+impl Spending {
+    fn until(newest: Epoch, wallet: &Wallet) -> Self {
+        let params = wallet.network().params();
+        let epochs = newest.0.saturating_sub(EPOCHS_SHOWN - 1)..=newest.0;
+        let mut fees = Amount::ZERO;
+        // After a kill or a restore, a channel may have bytes whose epoch was not recorded.
+        let mut in_new_channels = ByteCount::ZERO;
+        for channel in wallet.channels() {
+            if epochs.contains(&params.opening(channel.expires).0) {
+                fees = fees.saturating_add(params.open_fee);
+                in_new_channels += channel.signed_bytes;
+            }
+        }
+        let clock = |epoch| {
+            start_of(wallet, Epoch(epoch))
+                .map_or("…".into(), |start| start.strftime("%H:%M").to_string())
+        };
+        let signed = wallet.spending();
+        let bytes = |epoch| signed.get(&Epoch(epoch)).map_or(0, |bytes| bytes.0);
+        let bytes = Vec::from_iter(epochs.clone().map(bytes));
+        let total = ByteCount(bytes.iter().sum()).max(in_new_channels);
+        Self { labels: epochs.map(clock).collect(), bytes, total, fees }
+    }
 }
 
 /// How much traffic the credit that can be used pays for. Each relay of a path is paid.
@@ -225,11 +252,12 @@ fn channels(visitor: &Visitor, wallet: &Wallet) -> Markup {
     let rows = channels.iter().rev().take(CHANNELS_SHOWN).map(|channel| {
         let bytes =
             |name, count: ByteCount| figure(&format!("{name}-{}", channel.id), count, count.0);
-        let until = if channel.open {
-            let end = start_of(wallet, channel.expires);
-            html! { time datetime=(end.timestamp()) { (end.strftime("%Y-%m-%d %H:%M")) } }
-        } else {
-            text(visitor.text("channel-closed"))
+        let until = match start_of(wallet, channel.expires) {
+            _ if !channel.open => text(visitor.text("channel-closed")),
+            Some(end) => {
+                html! { time datetime=(end.timestamp()) { (end.strftime("%Y-%m-%d %H:%M")) } }
+            }
+            None => text("…"),
         };
         [
             id(channel.relay),
@@ -242,15 +270,16 @@ fn channels(visitor: &Visitor, wallet: &Wallet) -> Markup {
     table(headings.map(|id| visitor.text(id)), rows, &visitor.text("none-yet"))
 }
 
-/// When an epoch starts, in local time, if no outage stretches the epochs between then and now.
-fn start_of(wallet: &Wallet, epoch: Epoch) -> jiff::Zoned {
+/// When an epoch starts, in local time, if no outage stretches the epochs between then and now. It is not known
+/// until the ledger has said what epoch it is.
+fn start_of(wallet: &Wallet, epoch: Epoch) -> Option<jiff::Zoned> {
     let epoch_ms = wallet.network().params().epoch_ms as i64;
     let (next, starts_ms) = match wallet.uplink().latest() {
         Some(checkpoint) => (checkpoint.epoch.next(), checkpoint.epoch_ends.0 as i64),
-        None => (wallet.epoch().unwrap_or_default(), Timestamp::now().as_millisecond()),
+        None => (wallet.epoch()?, Timestamp::now().as_millisecond()),
     };
     let time_ms = starts_ms + (epoch.0 as i64 - next.0 as i64) * epoch_ms;
-    Timestamp::from_millisecond(time_ms).unwrap_or_default().to_zoned(TimeZone::system())
+    Some(Timestamp::from_millisecond(time_ms).ok()?.to_zoned(TimeZone::system()))
 }
 
 /// Nobody is shown more than they have.

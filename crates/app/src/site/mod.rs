@@ -9,6 +9,7 @@ mod detour;
 mod failure;
 mod gifts;
 mod home;
+mod invite;
 mod json_actions;
 mod language;
 mod state;
@@ -21,18 +22,22 @@ use std::sync::{Arc, OnceLock};
 
 use axum::Router;
 use axum::extract::State;
+use axum::middleware::from_extractor_with_state;
+use axum::response::Html;
 use axum::routing::get;
 use tokio::sync::mpsc;
 use tokio_util::sync::CancellationToken;
 use tollgate_client::{Client, Config};
 use tollgate_platform::files;
 use tollgate_runtime::net::TcpListener;
+use tollgate_web::form::{self, Forms, Shown};
 
 pub use self::actions::{gigabytes, qr_code};
+pub use self::invite::invite_by_form;
 pub use self::json_actions::{Failure, Invite};
 pub(crate) use self::state::Join;
 use self::state::Site;
-use self::visitor::Visitor;
+use self::visitor::{Owner, Visitor};
 use crate::device::Switch;
 use crate::owner::Service;
 
@@ -68,8 +73,7 @@ impl Server {
             client: OnceLock::new(),
             joins: sender,
             is_joining: false.into(),
-            invitation: Default::default(),
-            last_invite_form: Default::default(),
+            forms: Forms::open(&config.data),
         });
         let listeners = vec![listener, owners_listener];
         Ok(Self { site, joins, listeners, stop: CancellationToken::new() })
@@ -117,23 +121,42 @@ impl Drop for Server {
 }
 
 fn routes(site: &Arc<Site>) -> Router {
-    let home = async |State(site): State<Arc<Site>>, visitor: Visitor| match site.client.get() {
-        Some(client) => home::render(&visitor, client, site.tun.setting().enabled),
-        None => actions::join_form(&visitor, site.is_joining.load(Relaxed)),
-    };
+    let forms = Router::new()
+        .merge(form::route::<actions::JoinForm>())
+        .merge(form::route::<actions::Redeem>())
+        .merge(form::route::<actions::Backup>())
+        .merge(form::route::<buy::Fields>())
+        .merge(form::route::<invite::Fields>())
+        .merge(form::route::<detour::Fields>())
+        .merge(form::route::<tun::Fields>())
+        .merge(gifts::forms())
+        .route_layer(from_extractor_with_state::<Owner, _>(site.clone()));
     Router::new()
-        .route("/", get(home).post(actions::join))
-        .route("/redeem", get(actions::redeem_form).post(actions::redeem))
-        .route("/buy", get(buy::form).post(buy::order))
+        .route("/", get(main_page))
+        .route("/redeem", get(actions::redeem_page))
+        .route("/buy", get(buy::page))
         .route("/purchases", get(buy::purchases))
-        .route("/invite", get(actions::invite_form).post(actions::invite))
-        .route("/detour", get(detour::form).post(detour::submit))
-        .route("/tun", get(tun::form).post(tun::submit))
-        .route("/backup", get(actions::backup_form).post(actions::backup))
+        .route("/invite", get(invite::page))
+        .route("/detour", get(detour::page))
+        .route("/tun", get(tun::page))
+        .route("/backup", get(actions::backup_page))
         .merge(gifts::pages())
+        .merge(forms)
         .with_state(site.clone())
         .merge(api::routes(site.clone()))
         .merge(json_actions::routes(site.clone()))
+}
+
+async fn main_page(
+    State(site): State<Arc<Site>>,
+    visitor: Visitor,
+    join: Shown<actions::JoinForm>,
+) -> Html<String> {
+    // A form for joining can fail after the client has joined by other means.
+    match site.client.get().filter(|_| join.typed.is_none()) {
+        Some(client) => home::render(&visitor, client, site.tun.setting().enabled),
+        None => actions::join_page(&visitor, &join, site.is_joining.load(Relaxed)),
+    }
 }
 
 /// Listens at one of about 2^38 loopback addresses and ports.

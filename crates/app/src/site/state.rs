@@ -5,15 +5,15 @@ use std::path::PathBuf;
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 
+use anyhow::Context;
 use axum::extract::FromRequestParts;
 use axum::http::StatusCode;
 use axum::http::request::Parts;
-use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::Instant;
 use tollgate_client::Client;
 use tollgate_protocol::SecretKey;
 use tollgate_wallet::Invitation;
+use tollgate_web::form::Forms;
 
 use crate::device::Switch;
 use crate::owner::Service;
@@ -40,11 +40,7 @@ pub struct Site {
     pub joins: mpsc::Sender<Join>,
     /// Whether one of those is being tried.
     pub is_joining: AtomicBool,
-    /// The last one made here, so that reloading the page shows it again and makes no other.
-    pub invitation: Mutex<Option<Invitation>>,
-    /// The nonce and the amount of the form that asked for it, and when it was made. The lock is held while
-    /// another is made.
-    pub last_invite_form: tokio::sync::Mutex<Option<((String, String), Instant)>>,
+    pub forms: Forms,
 }
 
 /// A request from the page to start the client.
@@ -60,6 +56,16 @@ pub struct Running(pub Arc<Client>);
 
 impl Site {
     pub const NOT_JOINED: &str = "no network yet: open the page and paste an invitation";
+
+    pub fn running(&self) -> anyhow::Result<&Arc<Client>> {
+        self.client.get().context(Self::NOT_JOINED)
+    }
+}
+
+impl AsRef<Forms> for Site {
+    fn as_ref(&self) -> &Forms {
+        &self.forms
+    }
 }
 
 impl FromRequestParts<Arc<Site>> for Running {

@@ -2,12 +2,13 @@
 
 use std::sync::Arc;
 
+use axum::Json;
 use axum::extract::State;
-use axum::response::{Html, Redirect};
-use axum::{Form, Json};
+use axum::response::Html;
 use serde::Deserialize;
 use serde_json::json;
 use tollgate_protocol::HostRule;
+use tollgate_web::form::{Form, Shown};
 use tollgate_web::page::{html, section};
 
 use super::failure;
@@ -16,7 +17,7 @@ use super::state::{Running, Site};
 use super::visitor::{Owner, Visitor};
 use crate::device::{BypassList, Setting};
 
-#[derive(Deserialize)]
+#[derive(Default, Deserialize)]
 pub struct Fields {
     enabled: bool,
     bypass: String,
@@ -31,29 +32,20 @@ pub struct Change {
     bypass: Option<Vec<HostRule>>,
 }
 
-pub async fn form(
-    State(site): State<Arc<Site>>,
-    Owner(visitor): Owner,
-    _: Running,
-) -> Html<String> {
-    let Setting { enabled, bypass } = site.tun.setting();
-    let lines = Vec::from_iter(bypass.iter().map(HostRule::to_string));
-    page(&visitor, enabled, &lines.join("\n"), None)
-}
+impl Form for Fields {
+    type Site = Site;
+    type Done = ();
+    const ACTION: &str = "/tun";
+    const NEXT: Option<&str> = Some("/");
 
-pub async fn submit(
-    State(site): State<Arc<Site>>,
-    Owner(visitor): Owner,
-    _: Running,
-    Form(fields): Form<Fields>,
-) -> Result<Redirect, Html<String>> {
-    let changed = async {
-        let BypassList(bypass) = fields.bypass.parse()?;
-        site.tun.set(Setting { enabled: fields.enabled, bypass }).await
-    };
-    match changed.await {
-        Ok(()) => Ok(Redirect::to(&visitor.link("/"))),
-        Err(error) => Err(page(&visitor, site.tun.setting().enabled, &fields.bypass, Some(&error))),
+    fn settings(site: &Site) -> Option<String> {
+        Some(json!(site.tun.setting()).to_string())
+    }
+
+    async fn carry_out(self, site: Arc<Site>, _: String) -> anyhow::Result<()> {
+        site.running()?;
+        let BypassList(bypass) = self.bypass.parse()?;
+        site.tun.set(Setting { enabled: self.enabled, bypass }).await
     }
 }
 
@@ -75,26 +67,29 @@ pub fn describe(visitor: &Visitor, is_on: bool) -> String {
     visitor.text(if is_on { "tun-on" } else { "tun-off" })
 }
 
-fn page(
-    visitor: &Visitor,
-    is_on: bool,
-    bypass: &str,
-    error: Option<&anyhow::Error>,
+pub async fn page(
+    State(site): State<Arc<Site>>,
+    Owner(visitor): Owner,
+    _: Running,
+    form: Shown<Fields>,
 ) -> Html<String> {
-    let form = html! {
-        p { strong { (describe(visitor, is_on)) } }
-        form method="post" action=(visitor.link("/tun")) {
+    let Setting { enabled: is_on, bypass } = site.tun.setting();
+    let bypass = Vec::from_iter(bypass.iter().map(HostRule::to_string)).join("\n");
+    let bypass = form.typed.as_ref().map_or(&bypass, |typed| &typed.bypass);
+    let switch = html! {
+        p { strong { (describe(&visitor, is_on)) } }
+        (form.around(html! {
             input type="hidden" name="enabled" value=(!is_on);
             label {
                 (visitor.text("tun-bypass"))
                 textarea name="bypass" rows="4" dir="ltr" spellcheck="false" readonly[is_on] { (bypass) }
             }
             button.main { (visitor.text(if is_on { "tun-turn-off" } else { "tun-turn-on" })) }
-        }
+        }))
     };
     let body = html! {
-        @if let Some(error) = error { (failure::notice(visitor, error)) }
-        (section(&visitor.text("tun-title"), &visitor.text("tun-hint"), form))
+        (failure::outcome(&visitor, &form))
+        (section(&visitor.text("tun-title"), &visitor.text("tun-hint"), switch))
         a href=(visitor.link("/")) { (visitor.text("back")) }
     };
     visitor.page(&visitor.text("tun-title"), None, body)

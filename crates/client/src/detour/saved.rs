@@ -50,6 +50,11 @@ impl Detour {
         saved.add(self);
         saved.save(data)
     }
+
+    /// The address of the proxy that is saved in this data folder.
+    pub fn proxy_saved_in(data: &Path) -> Option<String> {
+        Saved::load(data).proxy
+    }
 }
 
 impl FromStr for Detour {

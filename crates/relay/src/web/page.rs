@@ -47,11 +47,19 @@ pub(super) fn render(relay: &Sources) -> Html<String> {
                 (reports(measurement))
             }))
         }
-        (page::section("Statement", "Where every byte has got to. One unit of money buys one byte.", statement(&overview.statement)))
+        (page::section("Statement", "Where every byte has got to. One unit of money buys one byte.", match knows_pay(&overview) {
+            true => statement(&overview.statement),
+            false => html! { p.empty { "It is not known until the ledger has answered." } },
+        }))
         (page::section("Recent epochs", "Each row was checked against the network's certificate.", recent(&epochs)))
         p.hint { "This relay's id is " (page::id(overview.id)) ", and its account is " (page::account(overview.id.account())) "." @if let Some(reachability) = overview.reachability { " Users reach it " (reachability) "." } }
     };
     page::page("relay", relay.uplink.network(), status, body)
+}
+
+/// A relay with no record may be new, or may have lost its disk. Only the ledger can tell.
+fn knows_pay(overview: &Overview) -> bool {
+    overview.latest.is_some() || !overview.stake_unknown
 }
 
 fn tiles(overview: &Overview) -> Markup {
@@ -62,18 +70,19 @@ fn tiles(overview: &Overview) -> Markup {
         Some(score) => page::figure("score_bps", score, score.0),
         None => page::text("none"),
     };
+    let earned = page::figure("earned", earned, earned.0);
+    let earned = ("Earned", earned, html! { "and " (held_bytes) " held for later" });
+    let score = ("Score", score, html! { "of " (overview.claim_bps) " claimed" });
+    let [earned, score] = [earned, score]
+        .map(|tile| if knows_pay(overview) { tile } else { page::unknown_tile(tile.0) });
     page::tiles([
-        (
-            "Earned",
-            page::figure("earned", earned, earned.0),
-            html! { "and " (held_bytes) " held for later" },
-        ),
+        earned,
         (
             "Carrying",
             page::text(speed),
             html! { "users: " (overview.clients) ", streams: " (overview.streams) },
         ),
-        ("Score", score, html! { "of " (overview.claim_bps) " claimed" }),
+        score,
         (
             "This month, with overhead",
             page::text(overview.month_bytes),

@@ -93,29 +93,18 @@ impl Customer {
         self.correct_standing_sales().await
     }
 
-    /// Notes a form by all its fields. Returns whether it has come before, and another form, a standing order or a swap
-    /// has followed. A browser sends an old form again when its answer is reloaded.
-    pub async fn is_outdated_form(&self, fields: &[&str]) -> Result<bool, SwapError> {
-        /// The file of those forms, newest first, each with the order's time and the count of swaps that it found.
-        const FORMS: &str = "forms";
-        /// Several times what a tab's history holds.
-        const KEPT: usize = 256;
-        let form = Digest::of("tollgate/swap/form/1", &fields);
-        let disk = self.store.writer().await?;
+    /// A hash of all that a later request can undo: the standing order, the nodes, and the sales whose address can be
+    /// [corrected](Self::correct_address).
+    pub fn revision(&self) -> Digest {
         let ordered_at: Timestamp = self.store.load(ORDERED_AT).unwrap_or_default();
-        let found = (ordered_at, self.own_swaps().map_or(0, |swaps| swaps.len() as u64));
-        let mut forms: Vec<(Digest, (Timestamp, u64))> = self.store.load(FORMS).unwrap_or_default();
-        if forms.iter().any(|(sent, _)| *sent == form) {
-            return Ok(forms[0] != (form, found));
-        }
-        forms.insert(0, (form, found));
-        forms.truncate(KEPT);
-        disk.save(FORMS, forms).await?;
-        Ok(false)
+        let swaps = self.own_swaps().unwrap_or_default();
+        let sales = swaps.iter().filter(|swap| swap.notes.source == Source::Unnamed);
+        let sales = Vec::from_iter(sales.map(|swap| swap.order.id()));
+        Digest::of("tollgate/swap/revision/1", &(self.settings().ok(), ordered_at, sales))
     }
 
     /// Calls off the standing order's sales to an address that it no longer has. Returns all that were under way to one.
-    pub async fn correct_standing_sales(&self) -> Result<Vec<Report>, SwapError> {
+    pub(super) async fn correct_standing_sales(&self) -> Result<Vec<Report>, SwapError> {
         // These are read first, so that none is newer than the order.
         let swaps = self.unfinished()?.swaps;
         let Some(StandingOrder { to: Destination::Sale(sale), .. }) = self.standing_order()? else {

@@ -169,12 +169,6 @@ impl Customer {
         .map(drop)
     }
 
-    /// Whether this is the node that was given last.
-    pub fn uses_node(&self, url: &str) -> Result<bool, SwapError> {
-        let Settings { nodes, chain, .. } = self.settings()?;
-        Ok(nodes.get(&chain).is_some_and(|node| node == url))
-    }
-
     /// Opens purchases' locks with a preimage that was read from the chain by other means. A seller may have used its
     /// hash for several.
     pub async fn unlock(&self, preimage: Preimage) -> Result<(), SwapError> {

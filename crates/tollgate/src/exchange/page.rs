@@ -77,16 +77,13 @@ fn home(network: &Network, status: &Status) -> Html<String> {
 impl Collector for Metrics {
     fn encode(&self, mut encoder: DescriptorEncoder) -> std::fmt::Result {
         let status = self.0.borrow();
-        for (name, help, value) in [
-            (
-                "credit",
-                "The credit in its account",
-                status.offer.as_ref().map_or(0, |offer| offer.credit.0),
-            ),
+        let offer = status.offer.iter();
+        let credit = offer.map(|offer| ("credit", "The credit in its account", offer.credit.0));
+        for (name, help, value) in credit.chain([
             ("healthy", "1 if its last round had no problem", status.problem.is_none().into()),
             ("open_swaps", "Swaps under way", status.open_swaps as u64),
             ("unpaid_orders", "Orders that nobody has paid for", status.unpaid_orders as u64),
-        ] {
+        ]) {
             encoder
                 .encode_descriptor(name, help, None, MetricType::Gauge)?
                 .encode_gauge(&(value as f64))?;

@@ -12,7 +12,6 @@ pub async fn make(
     config: &Config,
     gift: Option<(RequestId, Amount)>,
     origin: Origin,
-    on_paid: impl FnMut(RequestId) + Send,
 ) -> anyhow::Result<Invitation> {
     let contact = tollgate_relay::last_contact(config, &files::read_key(&config.key)?).context(
         "the relay has no address yet; run it until `tollgate relay status` says how it is reached",
@@ -24,7 +23,7 @@ pub async fn make(
     let mut invitation = Invitation::to(uplink.network(), vec![own], Vec::from_iter(mirrors));
     if let Some((id, amount)) = gift {
         let request = GiftRequest { id, amount, origin, invitation: Some(invitation.clone()) };
-        let gift = tollgate_app::owner::give(&config.key, &config.data, uplink, request, on_paid);
+        let gift = tollgate_app::owner::give(&config.key, &config.data, uplink, request);
         invitation.gift = Some(gift.await?);
     }
     Ok(invitation)

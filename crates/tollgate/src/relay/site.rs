@@ -3,16 +3,15 @@
 //! As with a client's, its address and its key are new at each start. It has a thread of its own, so it outlives a
 //! restart of the relay.
 
-use std::collections::BTreeMap;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use axum::extract::rejection::JsonRejection;
-use axum::extract::{Request, State};
+use axum::extract::{Query, Request, State};
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{Html, IntoResponse, Response};
 use axum::routing::{get, post};
-use axum::{Form, Json, Router};
+use axum::{Json, Router};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use subtle::ConstantTimeEq;
@@ -21,7 +20,9 @@ use tollgate_app::site::{self, Failure};
 use tollgate_platform::files;
 use tollgate_protocol::Amount;
 use tollgate_relay::Config;
+use tollgate_swap::Customer;
 use tollgate_wallet::{Invitation, Origin, RequestId};
+use tollgate_web::form::{self, Form, Forms, Outcome, Shown};
 use tollgate_web::page::{self, Frame, Markup, Tone, html, section};
 
 use super::limits::{BadSetting, Limits};
@@ -30,40 +31,48 @@ use super::{earnings, invite};
 /// In the data folder. It has the page's address, with its key.
 pub const LINK: &str = "page.link";
 
-struct Site {
+pub struct Site {
     config: PathBuf,
     network: String,
-    /// `key=…`
-    query: String,
+    /// What a visitor must know.
+    key: String,
+    customer: earnings::Current,
+    forms: Forms,
+    /// One invitation at a time.
+    inviting: Mutex<()>,
+    limits: RunningLimits,
+}
+
+/// The limits that the relay runs with, and the way to change them.
+struct RunningLimits {
+    running: Mutex<Limits>,
     saved: Arc<Notify>,
-    /// One invitation at a time. It has the request whose gift each form was given, for when that is reloaded.
-    turn: Mutex<BTreeMap<RequestId, RequestId>>,
-    /// Those that the relay runs with.
-    limits: Mutex<Limits>,
 }
 
 type Shared = State<Arc<Site>>;
 
 #[derive(Default, Deserialize)]
 #[serde(default)]
-struct Fields {
+struct InviteForm {
     amount: String,
-    /// New each time that the form is shown, so that a reload gives the same gift.
-    id: String,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default)]
+struct LimitsForm {
     mbps: String,
     quota: String,
     hours: String,
     paused: bool,
 }
 
-impl From<Limits> for Fields {
+impl From<Limits> for LimitsForm {
     fn from(limits: Limits) -> Self {
         Self {
             mbps: limits.claim_mbps.to_string(),
             quota: limits.monthly_quota_gb.map(|quota| quota.to_string()).unwrap_or_default(),
             hours: limits.hours.map(|hours| hours.to_string()).unwrap_or_default(),
             paused: limits.paused,
-            ..Self::default()
         }
     }
 }
@@ -81,91 +90,122 @@ pub fn start(
     std::thread::spawn(move || runtime.block_on(std::future::pending::<()>()));
     let _entered = handle.enter();
     let listener = site::listen_at_new_origin()?;
-    let query = format!("key={:032x}", u128::from_le_bytes(tollgate_runtime::random()));
-    let link = format!("http://{}/?{query}", listener.local_addr()?);
+    let key = format!("{:032x}", u128::from_le_bytes(tollgate_runtime::random()));
+    let link = format!("http://{}/?key={key}", listener.local_addr()?);
     files::write(&config.data.join(LINK), format!("{link}\n").as_bytes())?;
     let site = Arc::new(Site {
         config: path,
         network,
-        query,
-        saved,
-        turn: Mutex::default(),
-        limits: Mutex::new(Limits::of(config)),
+        key,
+        customer,
+        forms: Forms::open(&config.data),
+        inviting: Mutex::default(),
+        limits: RunningLimits { running: Mutex::new(Limits::of(config)), saved },
     });
     let routes = Router::new()
-        .route("/", get(async |site: Shared| site.render(Ok(html! {}), None)))
-        .route("/invite", post(invite_by_form))
-        .route("/limits", post(limit_by_form))
+        .route("/", get(home))
+        .merge(form::route::<InviteForm>())
+        .merge(form::route::<LimitsForm>())
         .route("/v1/invite", post(invite_by_json))
         .route("/v1/limits", get(limits_as_json).post(limit_by_json))
+        .merge(earnings::routes())
         .with_state(site.clone())
-        .merge(earnings::routes(customer, site.network.clone()))
         .route_layer(from_fn_with_state(site, require_key))
         .merge(tollgate_web::assets());
     tokio::spawn(tollgate_web::serve(listener, routes, Default::default()));
     Ok(link)
 }
 
+/// What there is to say of a form, unless it has simply succeeded.
+pub fn outcome<F: Form>(form: &Shown<F>) -> Markup {
+    match &form.outcome {
+        Some(Outcome::Failed(error)) => failure(error),
+        Some(Outcome::Repeated(_)) => page::notice(
+            Tone::Warning,
+            "This form had already been sent.",
+            "Nothing was done twice. To do it again, fill in a new form.",
+        ),
+        Some(Outcome::Outdated) => page::notice(
+            Tone::Warning,
+            "The settings have changed since that form was loaded.",
+            "It has not undone that change. Check the settings, and send the form again if you still want to.",
+        ),
+        Some(Outcome::Done(_)) | None => html! {},
+    }
+}
+
+fn failure(error: &anyhow::Error) -> Markup {
+    page::notice(Tone::Bad, "That did not work:", format!("{error:#}"))
+}
+
 async fn require_key(site: Shared, request: Request, next: Next) -> Response {
-    let query = request.uri().query().unwrap_or_default();
-    if query.as_bytes().ct_eq(site.query.as_bytes()).into() {
+    #[derive(Default, Deserialize)]
+    struct Parameters {
+        key: String,
+    }
+    let Query(Parameters { key }) = Query::try_from_uri(request.uri()).unwrap_or_default();
+    if key.as_bytes().ct_eq(site.key.as_bytes()).into() {
         return next.run(request).await;
     }
     Failure::no_key("use the link that `tollgate relay status` prints, which is new at each start")
         .into_response()
 }
 
-async fn invite_by_form(site: Shared, Form(Fields { amount, id, .. }): Form<Fields>) -> Response {
-    let made = async {
-        let amount = (!amount.trim().is_empty()).then(|| site::gigabytes(&amount)).transpose()?;
-        let gift = amount.map(|amount| (RequestId::named(&id), amount));
-        let link = site.invite_once_per_form(gift).await?.to_string();
-        let body = html! {
-            (site::qr_code(&link, "The invitation as a QR code"))
-            div.copyable {
-                code #invitation { (link) }
-                button type="button" data-copy="invitation" data-done="Copied" { "Copy" }
-            }
+impl Form for InviteForm {
+    type Site = Site;
+    type Done = Invitation;
+    const ACTION: &str = "/invite";
+    const PAGE: &str = "/";
+    /// A gift whose link nobody waits for is not acknowledged, so it answers the next equal form.
+    const OUTLIVES_BROWSER: bool = false;
+
+    fn settings(_: &Site) -> Option<String> {
+        None
+    }
+
+    async fn carry_out(self, site: Arc<Site>, name: String) -> anyhow::Result<Invitation> {
+        let made = || site.forms.results::<Self>();
+        site::invite_by_form(&name, &self.amount, made, |gift| site.invite(gift, Origin::Command))
+            .await
+    }
+}
+
+impl Form for LimitsForm {
+    type Site = Site;
+    type Done = ();
+    const ACTION: &str = "/limits";
+    const PAGE: &str = "/";
+
+    /// A new speed may remove `limit_mbps`.
+    fn settings(site: &Site) -> Option<String> {
+        let limits = site.load().ok().map(|config| (Limits::of(&config), config.limit_mbps));
+        Some(json!(limits).to_string())
+    }
+
+    async fn carry_out(self, site: Arc<Site>, _: String) -> anyhow::Result<()> {
+        fn read<T: std::str::FromStr>(
+            typed: &str,
+            rule: impl ToString,
+        ) -> Result<Option<T>, BadSetting> {
+            let typed = Some(typed.trim()).filter(|typed| !typed.is_empty());
+            typed.map(str::parse).transpose().map_err(|_| BadSetting(rule.to_string()))
+        }
+        let limits = Limits {
+            claim_mbps: read(&self.mbps, "the speed is a number, such as 50 or 7.5")?
+                .unwrap_or(0.0),
+            monthly_quota_gb: read(&self.quota, "the quota is a whole number of gigabytes")?,
+            hours: read(&self.hours, tollgate_relay::BadHours)?,
+            paused: self.paused,
         };
-        let hint = "Whoever uses it first gets its credit. Whoever sees it can block your relay.";
-        Ok(section("Your invitation", hint, body))
-    };
-    site.render(made.await, None)
+        site.limits.set(limits, &site.config).await
+    }
 }
 
 async fn invite_by_json(
     site: Shared,
     body: Result<Json<site::Invite>, JsonRejection>,
 ) -> Result<Json<Value>, Failure> {
-    Ok(Json(json!({ "link": site.invite(body?.0.gift()).await? })))
-}
-
-async fn limit_by_form(site: Shared, Form(fields): Form<Fields>) -> Response {
-    fn read<T: std::str::FromStr>(
-        typed: &str,
-        rule: impl ToString,
-    ) -> Result<Option<T>, BadSetting> {
-        let typed = Some(typed.trim()).filter(|typed| !typed.is_empty());
-        typed.map(str::parse).transpose().map_err(|_| BadSetting(rule.to_string()))
-    }
-    let saved = async {
-        site.limit(Limits {
-            claim_mbps: read(&fields.mbps, "the speed is a number, such as 50 or 7.5")?
-                .unwrap_or(0.0),
-            monthly_quota_gb: read(&fields.quota, "the quota is a whole number of gigabytes")?,
-            hours: read(&fields.hours, tollgate_relay::BadHours)?,
-            paused: fields.paused,
-        })
-        .await?;
-        Ok(page::notice(
-            Tone::Good,
-            "Saved.",
-            "If the relay must now rest, open connections get a few seconds to finish.",
-        ))
-    };
-    let saved = saved.await;
-    let refused = saved.is_err().then_some(fields);
-    site.render(saved, refused)
+    Ok(Json(json!({ "link": site.invite(body?.0.gift(), Origin::KeepsId).await? })))
 }
 
 async fn limits_as_json(site: Shared) -> Result<Json<Limits>, Failure> {
@@ -176,40 +216,62 @@ async fn limit_by_json(
     site: Shared,
     body: Result<Json<Limits>, JsonRejection>,
 ) -> Result<Json<Limits>, Failure> {
-    match site.limit(body?.0).await {
+    match site.limits.set(body?.0, &site.config).await {
         Err(error) if error.is::<BadSetting>() => Err(Failure::bad_input(error)),
         Err(error) => Err(error.into()),
         Ok(()) => limits_as_json(site).await,
     }
 }
 
+impl AsRef<Forms> for Site {
+    fn as_ref(&self) -> &Forms {
+        &self.forms
+    }
+}
+
 impl Site {
+    pub fn customer(&self) -> Arc<Customer> {
+        self.customer.borrow().clone()
+    }
+
+    pub fn link(&self, path: &str) -> String {
+        format!("{path}?key={}", self.key)
+    }
+
+    pub fn page(&self, body: Markup) -> Html<String> {
+        let frame = Frame {
+            role: "relay",
+            network: &self.network,
+            language: "en",
+            is_right_to_left: false,
+            home: &self.link("/"),
+            status: None,
+            offline: "",
+            menu: html! {},
+        };
+        frame.around(body)
+    }
+
     fn load(&self) -> anyhow::Result<Config> {
         Ok(Config::load(&self.config)?)
     }
 
-    async fn invite(&self, gift: Option<(RequestId, Amount)>) -> anyhow::Result<Invitation> {
-        let _turn = self.turn.lock().await;
-        invite::make(&self.load()?, gift, Origin::KeepsId, drop).await
-    }
-
-    /// A gift is a form's own only once it is paid for. Until then, any equal form or command may take it over.
-    async fn invite_once_per_form(
+    async fn invite(
         &self,
         gift: Option<(RequestId, Amount)>,
+        origin: Origin,
     ) -> anyhow::Result<Invitation> {
-        let Some((form, amount)) = gift else { return self.invite(None).await };
-        let mut given = self.turn.lock().await;
-        let request = given.get(&form).copied().unwrap_or_else(RequestId::random);
-        let on_paid = |request| _ = given.insert(form, request);
-        invite::make(&self.load()?, Some((request, amount)), Origin::Command, on_paid).await
+        let _turn = self.inviting.lock().await;
+        invite::make(&self.load()?, gift, origin).await
     }
+}
 
-    async fn limit(&self, limits: Limits) -> anyhow::Result<()> {
-        let mut running = self.limits.lock().await;
-        let is_unsaved = limits != Limits::of(&self.load()?);
+impl RunningLimits {
+    async fn set(&self, limits: Limits, file: &Path) -> anyhow::Result<()> {
+        let mut running = self.running.lock().await;
+        let is_unsaved = limits != Limits::of(&Config::load(file)?);
         if is_unsaved {
-            limits.save(&self.config)?;
+            limits.save(file)?;
         }
         if is_unsaved || limits != *running {
             *running = limits;
@@ -217,59 +279,67 @@ impl Site {
         }
         Ok(())
     }
+}
 
-    fn render(&self, outcome: anyhow::Result<Markup>, refused: Option<Fields>) -> Response {
-        let shown = |part: anyhow::Result<Markup>| {
-            let failed =
-                |error| page::notice(Tone::Bad, "That did not work:", format!("{error:#}"));
-            part.unwrap_or_else(failed)
-        };
-        let frame = Frame {
-            role: "relay",
-            network: &self.network,
-            language: "en",
-            is_right_to_left: false,
-            home: &format!("/?{}", self.query),
-            status: None,
-            offline: "",
-            menu: html! {},
-        };
-        let forms = self.load().map(|config| self.forms(&config, refused));
-        Html::into_response(frame.around(html! { (shown(outcome)) (shown(forms)) }))
-    }
+async fn home(
+    site: Shared,
+    invite: Shown<InviteForm>,
+    mut limits: Shown<LimitsForm>,
+) -> Html<String> {
+    let config = match site.load() {
+        Ok(config) => config,
+        Err(error) => return site.page(failure(&error)),
+    };
+    let LimitsForm { mbps, quota, hours, paused } =
+        limits.typed.take().unwrap_or_else(|| Limits::of(&config).into());
+    let amount = invite.typed.as_ref().map(|typed| &typed.amount);
+    let invite_fields = html! {
+        label { "Credit to include, in GB" input name="amount" value=[amount] inputmode="decimal"; }
+        button.main { "Make an invitation" }
+    };
+    let limits_fields = html! {
+        label { "Upload speed, in Mbps" input name="mbps" value=(mbps) required; }
+        label { "Monthly quota, in GB" input name="quota" value=(quota); }
+        label { "Hours" input name="hours" value=(hours) placeholder="Mon-Fri 22:00-07:00, Sat-Sun"; }
+        label {
+            "State"
+            select name="paused" {
+                option value="false" { "Relaying" }
+                option value="true" selected[paused] { "Paused" }
+            }
+        }
+        button.main { "Save" }
+    };
+    site.page(html! {
+        @if limits.done().is_some() {
+            (page::notice(Tone::Good, "Saved.", "If the relay must now rest, open connections get a few seconds to finish."))
+        }
+        (outcome(&limits))
+        (outcome(&invite))
+        @if let Some(made) = invite.done() {
+            (section("Your invitation", "Whoever uses it first gets its credit. Whoever sees it can block your relay.", show(made)))
+        }
+        (section("Invite your family", "The link leads to this relay. A newcomer needs credit, which comes from your earnings.", html! {
+            (invite.around(invite_fields))
+            @if let (None, Some(last)) = (invite.done(), site.forms.results::<InviteForm>().first()) {
+                details { summary { "Your last invitation, which may have been used" } (show(last)) }
+            }
+        }))
+        (section("Limits", "Leave the quota or the hours empty for no limit.", limits.around(limits_fields)))
+        nav {
+            a.button href=(site.link("/earnings")) { "Sell or pass on earnings" }
+            @if let Some(api) = config.api { a.button href={ "http://" (api) } { "Traffic and earnings" } }
+        }
+    })
+}
 
-    fn forms(&self, config: &Config, refused: Option<Fields>) -> Markup {
-        let Fields { mbps, quota, hours, paused, .. } =
-            refused.unwrap_or_else(|| Limits::of(config).into());
-        let invite = html! {
-            form method="post" action={ "/invite?" (self.query) } {
-                label { "Credit to include, in GB" input name="amount" inputmode="decimal" autocomplete="off"; }
-                input type="hidden" name="id" value=(tollgate_runtime::random::<u64>());
-                button.main { "Make an invitation" }
-            }
-        };
-        let limits = html! {
-            form method="post" action={ "/limits?" (self.query) } {
-                label { "Upload speed, in Mbps" input name="mbps" value=(mbps) required; }
-                label { "Monthly quota, in GB" input name="quota" value=(quota); }
-                label { "Hours" input name="hours" value=(hours) placeholder="Mon-Fri 22:00-07:00, Sat-Sun"; }
-                label {
-                    "State"
-                    select name="paused" {
-                        option value="false" { "Relaying" }
-                        option value="true" selected[paused] { "Paused" }
-                    }
-                }
-                button.main { "Save" }
-            }
-        };
-        html! {
-            (section("Invite your family", "The link leads to this relay. A newcomer needs credit, which comes from your earnings.", invite))
-            (section("Limits", "Leave the quota or the hours empty for no limit.", limits))
-            nav {
-                a.button href={ "/earnings?" (self.query) } { "Sell or pass on earnings" }
-                @if let Some(api) = config.api { a.button href={ "http://" (api) } { "Traffic and earnings" } }
-            }
+fn show(invitation: &Invitation) -> Markup {
+    let link = invitation.to_string();
+    html! {
+        (site::qr_code(&link, "The invitation as a QR code"))
+        div.copyable {
+            code #invitation { (link) }
+            button type="button" data-copy="invitation" data-done="Copied" { "Copy" }
         }
     }
 }
@@ -281,24 +351,16 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_a_change_of_limits_is_passed_to_the_relay_and_it_waits_for_no_invitation() {
+    fn only_a_change_of_limits_is_passed_to_the_relay() {
         let folder = tempfile::tempdir().unwrap();
         let config = folder.path().join("relay.toml");
         std::fs::write(&config, "claim_mbps = 5").unwrap();
         let limits =
             |paused| Limits { claim_mbps: 5.0, monthly_quota_gb: None, hours: None, paused };
-        let site = Site {
-            config,
-            network: String::new(),
-            query: String::new(),
-            saved: Arc::default(),
-            turn: Mutex::default(),
-            limits: Mutex::new(limits(false)),
-        };
-        let _inviting = site.turn.try_lock().unwrap();
+        let running = RunningLimits { running: Mutex::new(limits(false)), saved: Arc::default() };
         for paused in [false, true] {
-            site.limit(limits(paused)).now_or_never().unwrap().unwrap();
-            assert_eq!(site.saved.notified().now_or_never().is_some(), paused);
+            running.set(limits(paused), &config).now_or_never().unwrap().unwrap();
+            assert_eq!(running.saved.notified().now_or_never().is_some(), paused);
         }
     }
 }

@@ -236,7 +236,7 @@ fn an_old_form_that_is_sent_again_does_not_undo_a_later_standing_order() {
     let link = wait("the page", || fs::read_to_string(relay.data.join("page.link")).ok());
     let curl = |form: &[&str]| {
         let mut curl = Command::new("curl");
-        curl.args(["-s", "--noproxy", "*", &link.trim().replace("/?", "/earnings?")]).args(form);
+        curl.args(["-sL", "--noproxy", "*", &link.trim().replace("/?", "/earnings?")]).args(form);
         String::from_utf8(curl.output().unwrap().stdout).unwrap()
     };
     let new_form = || {
@@ -278,7 +278,7 @@ fn on_anvil_an_old_form_that_failed_calls_off_no_later_sale_and_brings_back_no_n
     let send = |id: &str, to: ChainAddress, rpc: &str| {
         let terms = format!("amount=2&min_price=0.02&token={}&to={to}&rpc={rpc}", evm.token);
         let mut curl = Command::new("curl");
-        curl.args(["-s", "--noproxy", "*", &link.trim().replace("/?", "/earnings?")]);
+        curl.args(["-sL", "--noproxy", "*", &link.trim().replace("/?", "/earnings?")]);
         curl.args(["-d", &format!("id={id}&action=sell&{terms}")]);
         String::from_utf8(curl.output().unwrap().stdout).unwrap()
     };
@@ -297,7 +297,7 @@ fn on_anvil_an_old_form_that_failed_calls_off_no_later_sale_and_brings_back_no_n
 
     let answer = send("first", mistyped, &old_node);
     assert!(!knows_old_node(), "the replaced node is back");
-    assert!(answer.contains("sent before your last change"), "{answer}");
+    assert!(answer.contains("settings have changed"), "{answer}");
     wait("her tokens", || (evm.tokens(SAVINGS) == 40_000).then_some(()));
     let answer = send("second", SAVINGS, &evm.url());
     assert!(!answer.is_empty() && !answer.contains("That did not work"), "{answer}");
@@ -353,7 +353,7 @@ fn post(relay: &Node, path: &str, form: &str, seconds: &str) -> String {
     let link = wait("the page", || fs::read_to_string(relay.data.join("page.link")).ok());
     let url = link.trim().replace("/?", &format!("{path}?"));
     let curl = Command::new("curl")
-        .args(["-s", "--noproxy", "*", "-m", seconds, "-d", form, &url])
+        .args(["-sL", "--noproxy", "*", "-m", seconds, "-d", form, &url])
         .output();
     String::from_utf8(curl.unwrap().stdout).unwrap()
 }

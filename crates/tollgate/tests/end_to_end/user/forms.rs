@@ -1,4 +1,4 @@
-//! A form keeps what was typed into it, and says what became of it.
+//! A form takes effect once, undoes no newer setting, keeps what was typed into it, and says what became of it.
 
 use std::fs;
 
@@ -7,7 +7,7 @@ use tollgate_protocol::AccountId;
 
 use super::{User, friend, home, post_link, request, text, wallet};
 use crate::browser::Browser;
-use crate::devnet::{Devnet, wait};
+use crate::devnet::{Devnet, tollgate, wait};
 
 fn typed(browser: &Browser, field: &str) -> String {
     text(&browser.run(&format!("return document.querySelector('{field}').value")))
@@ -18,6 +18,79 @@ fn relays_own_page(net: &Devnet) -> Browser {
     let link = net.all("relay")[0].data.join("page.link");
     browser.open(wait("its link", || fs::read_to_string(&link).ok()).trim());
     browser
+}
+
+/// The text between two marks.
+fn between<'a>(page: &'a str, start: &str, end: char) -> &'a str {
+    page.split_once(start).expect(page).1.split(end).next().unwrap()
+}
+
+#[test]
+fn one_form_makes_one_gift_at_a_second_click_after_a_restart_and_beside_a_refused_amount() {
+    let mut net = Devnet::without_validators(1);
+    let (client, owner) = (net.client(), friend(&net));
+    let gifts = || {
+        let history = tollgate(&["wallet", "history", &owner[0], &owner[1]]).stdout;
+        String::from_utf8(history).unwrap().matches("-500").count()
+    };
+    let link = |method, body: &str| {
+        let page = request(&client, method, "/invite", body);
+        between(&page, r#"id="invitation" dir="ltr">"#, '<').to_owned()
+    };
+    let mut links = Vec::new();
+    for made in [1, 2] {
+        let page = request(&client, "GET", "/invite", "");
+        let form = format!("amount=0.5&id={}", between(&page, r#"name="id" value=""#, '"'));
+        std::thread::scope(|scope| {
+            scope.spawn(|| request(&client, "POST", "/invite", &form));
+            links.push(link("POST", &form));
+        });
+        assert_eq!(gifts(), made);
+        net.stop(&net.client(), Signal::TERM);
+        net.restart(&client);
+        net.client().read("/v1/channels");
+        assert!(request(&client, "POST", "/invite", &form).contains("had already been sent"));
+        for (method, body) in [("POST", &*form), ("POST", "amount=lots"), ("GET", "")] {
+            assert_eq!(link(method, body), links[made - 1], "{method} {body}");
+        }
+        assert_eq!(gifts(), made);
+    }
+    assert_ne!(links[0], links[1]);
+}
+
+#[test]
+fn an_old_limits_form_ends_no_pause_that_the_page_or_an_edit_of_the_file_has_begun() {
+    let net = Devnet::without_validators(1);
+    let file = net.path(&net.all("relay")[0].name).join("relay.toml");
+    let is_paused = || fs::read_to_string(&file).unwrap().contains("paused = true");
+    let browser = relays_own_page(&net);
+    let keep_form = || {
+        let script = "const form = document.forms[1]; return [form.action, `${new URLSearchParams(new FormData(form))}`]";
+        browser.run(script)
+    };
+    let send = |form: &serde_json::Value| {
+        let script = format!(
+            "return fetch({}, {{ method: 'POST', body: new URLSearchParams({}) }}).then(answer => answer.text())",
+            form[0], form[1]
+        );
+        text(&browser.run(&script))
+    };
+    let set_state = |paused: bool| {
+        browser.run(&format!("document.querySelector('[name=paused]').value = '{paused}'"));
+        browser.follow("[action^='/limits'] button");
+        assert_eq!(is_paused(), paused, "{}", browser.text(".notice"));
+    };
+    browser.fill("[name=mbps]", "20");
+    let sent = keep_form();
+    browser.follow("[action^='/limits'] button");
+    assert!(browser.text(".notice.good").contains("Saved."));
+    set_state(true);
+    assert!(send(&sent).contains("settings have changed") && is_paused());
+
+    set_state(false);
+    let unsent = keep_form();
+    fs::write(&file, format!("paused = true\n{}", fs::read_to_string(&file).unwrap())).unwrap();
+    assert!(send(&unsent).contains("settings have changed") && is_paused());
 }
 
 #[test]

@@ -178,6 +178,11 @@ fn a_volunteer_starts_from_one_link_invites_her_family_and_pauses_from_her_page(
     assert_eq!(call(&url("/v1/limits"), Some(json!({ "claim_mbps": 0 }))).0, 400);
     assert_eq!(call(&url("/v1/limits"), Some(json!({ "claim_mbps": 50, "paused": true }))).0, 200);
     wait("the pause", || node.get("/v1/status").filter(|status| status["resting"] == "paused"));
+    // The form is from before the pause, so only the next one can end it.
+    browser.follow("[action^='/limits'] button");
+    assert!(browser.text(".notice").contains("settings have changed"));
+    assert!(call(&url("/v1/limits"), None).1.contains(r#""paused":true"#));
+    browser.click("option[value=false]");
     browser.fill("[name=mbps]", "20");
     browser.follow("[action^='/limits'] button");
     wait("the new claim", || {

@@ -61,19 +61,28 @@ fn witnesses(status: &Status) -> Markup {
 }
 
 fn summary(status: &Status, channels: usize, last: Option<&(Epoch, Totals)>) -> Markup {
-    let totals = last.map(|(_, totals)| *totals).unwrap_or_default();
-    let when = html! {
-        @if let Some((_, totals)) = last { "in the epoch to " (page::time(totals.end)) } @else { "nothing has settled yet" }
+    let (paid, capacity) = match last {
+        Some((_, totals)) => (
+            (
+                "Paid",
+                bytes("last_paid_bytes", totals.paid),
+                html! { "in the epoch to " (page::time(totals.end)) },
+            ),
+            (
+                "Capacity",
+                speed("last_capacity_bps", totals.capacity),
+                html! { (totals.scored) " of " (totals.relays) " relays scored" },
+            ),
+        ),
+        None => ["Paid", "Capacity"]
+            .map(|label| (label, text("…"), text("nothing has settled yet")))
+            .into(),
     };
     let left_s = status.epoch_ends_ms.ms_since(status.time_ms) / 1000;
     tiles([
         ("Epoch", exact("epoch", status.epoch.0), html! { "ends in " (left_s) " s" }),
-        ("Paid", bytes("last_paid_bytes", totals.paid), when),
-        (
-            "Capacity",
-            speed("last_capacity_bps", totals.capacity),
-            html! { (totals.scored) " of " (totals.relays) " relays scored" },
-        ),
+        paid,
+        capacity,
         ("Channels", exact("channels", channels as u64), text("open or lately closed")),
     ])
 }
