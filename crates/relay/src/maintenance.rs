@@ -1,4 +1,4 @@
-//! A relay's periodic jobs: counting traffic, keeping its hours, writing its disk, and following the ledger.
+//! A relay's periodic jobs: counting traffic, keeping its hours, and following the ledger.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -8,7 +8,6 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
-use tokio_util::sync::CancellationToken;
 use tollgate_platform::files::FileError;
 use tollgate_protocol::{ByteCount, Rate, RelayId};
 use tollgate_uplink::Uplink;
@@ -16,7 +15,6 @@ use tollgate_uplink::Uplink;
 use crate::Config;
 use crate::registration::Registration;
 use crate::sessions::SessionTable;
-use crate::settle::store::{Archive, Store};
 use crate::settle::{Earnings, PAY_AT_RISK, is_pay_at_risk, ledger_time};
 use crate::status::{self, Status};
 use crate::timers;
@@ -38,8 +36,6 @@ pub enum DrainReason {
 
 const TICK: Duration = Duration::from_secs(1);
 const KEPT_TICKS: usize = 120;
-/// The count of bytes carried, which the quota rests on, is never older than this on disk.
-const ARCHIVE_EVERY: Duration = Duration::from_secs(60);
 
 /// The relay's speed in each of the last few seconds.
 pub(crate) type Traffic = Arc<Mutex<VecDeque<Rate>>>;
@@ -97,50 +93,7 @@ pub(crate) async fn expire_channels(uplink: Uplink, sessions: SessionTable) {
     }
 }
 
-/// Writes what has changed, each second, until `stop`. It ends early only if the disk fails.
-pub(crate) async fn persist(
-    mut store: Store,
-    uplink: Uplink,
-    sessions: SessionTable,
-    earnings: Arc<Earnings>,
-    stop: CancellationToken,
-) -> Result<(), FileError> {
-    let _stopped = stop.clone().drop_guard();
-    let mut written = 0;
-    let mut archived = Instant::now();
-    let mut has_failed = false;
-    loop {
-        let is_last = timeout(TICK, stop.cancelled()).await.is_ok();
-        let changes = sessions.with(|sessions| {
-            let has_news = std::mem::replace(&mut written, sessions.revision()) != written;
-            let is_due = is_last || has_failed || (has_news && archived.elapsed() >= ARCHIVE_EVERY);
-            let archive = (earnings.take_archive_request() || is_due).then(|| Archive {
-                checkpoint: uplink.latest(),
-                channels: sessions.stored(),
-                accounts: earnings.accounts.lock().clone(),
-                acknowledged: std::mem::take(&mut earnings.acknowledged.lock()),
-            });
-            (has_news || archive.is_some())
-                .then(|| (sessions.claims.unsaved().copied().collect(), archive))
-        });
-        let Some((unsaved, archive)) = changes else { continue };
-        if archive.is_some() {
-            archived = Instant::now();
-        }
-        has_failed = match store.save(unsaved, archive).await {
-            Err(error) if error.is_out_of_files() && !is_last => {
-                tracing::warn!("{error}; trying again");
-                true
-            }
-            saved => saved.map(|()| false)?,
-        };
-        if is_last {
-            return Ok(());
-        }
-    }
-}
-
-/// Runs [`persist`], and has the relay show a fault if that fails.
+/// Runs [`persist`](crate::settle::persist::persist), and has the relay show a fault if that fails.
 pub(crate) async fn report_disk_failure(
     persist: impl Future<Output = Result<(), FileError>>,
     status: watch::Sender<Status>,

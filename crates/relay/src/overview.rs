@@ -122,7 +122,7 @@ impl Overview {
         let status = *relay.status.borrow();
         let (statement, month_bytes, unsaved_channels) = relay.sessions.with(|sessions| {
             let accounts = relay.earnings.accounts.lock();
-            let statement = accounts.statement(&sessions.claims);
+            let statement = accounts.durable_statement(&sessions.claims, sessions.unsynced_bytes());
             (statement, accounts.carried_this_month(), sessions.claims.unsaved().len())
         });
         let latest = relay.earnings.latest();

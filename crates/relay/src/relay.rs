@@ -33,7 +33,7 @@ use crate::settle::Earnings;
 use crate::settle::claimed::Claimed;
 use crate::settle::claims::{Books, Claimer};
 use crate::settle::payouts::Payouts;
-use crate::settle::recent::Recent;
+use crate::settle::persist::persist;
 use crate::settle::store::Store;
 use crate::status::{self, Status};
 use crate::tasks::Tasks;
@@ -204,7 +204,7 @@ pub fn start_with(
         tokio::spawn(tollgate_web::serve(api, crate::web::routes(&sources), tasks.killed.clone()));
     }
     let disk_done = CancellationToken::new();
-    let persist = maintenance::persist(store, uplink, sessions, earnings, disk_done.clone());
+    let persist = persist(store, uplink, sessions, earnings, disk_done.clone());
     let disk = tasks.spawn(maintenance::report_disk_failure(persist, status.clone()));
     Ok(Relay {
         sources,
@@ -351,9 +351,6 @@ impl Relay {
         earnings.count_carried();
         self.disk_done.cancel();
         let saved = self.disk.await.ok().flatten().unwrap_or(Ok(()));
-        if saved.is_ok() {
-            Recent::new(&self.config.borrow().data).clear();
-        }
         self.mapper.release().await;
         saved
     }
@@ -396,11 +393,7 @@ fn assemble_server(
         tasks: tasks.clone(),
         running: Default::default(),
     };
-    let recent = Recent::new(&config.data);
-    recent.begin_file();
-    tasks.spawn(recent.clone().rotate());
     let control = Control {
-        recent,
         key: key.clone(),
         uplink: uplink.clone(),
         status: status.subscribe(),

@@ -1,6 +1,7 @@
 //! Shares the [`Sessions`] state machine among a relay's tasks, and wakes those that it names.
 
 use std::collections::HashMap;
+use std::future::poll_fn;
 use std::sync::Arc;
 use std::task::{Poll, Wake, Waker};
 
@@ -18,6 +19,8 @@ pub(crate) struct SessionTable(Arc<Mutex<Table>>);
 struct Table {
     sessions: Sessions,
     wakers: HashMap<SessionId, SessionWakers>,
+    /// Of the task that writes the disk, while it waits.
+    writer: Option<Waker>,
 }
 
 /// How to wake one connection.
@@ -30,7 +33,7 @@ pub(crate) struct SessionWakers {
 
 impl SessionTable {
     pub fn new(sessions: Sessions) -> Self {
-        Self(Arc::new(Mutex::new(Table { sessions, wakers: HashMap::new() })))
+        Self(Arc::new(Mutex::new(Table { sessions, wakers: HashMap::new(), writer: None })))
     }
 
     pub fn with<T>(&self, act: impl FnOnce(&mut Sessions) -> T) -> T {
@@ -44,7 +47,23 @@ impl SessionTable {
                 (None, _) => {}
             }
         }
+        if let Some(writer) = table.writer.take_if(|_| table.sessions.has_changed_claims()) {
+            writer.wake();
+        }
         result
+    }
+
+    /// Waits until there are claims to write to the disk. Only one task may.
+    pub async fn until_claims_change(&self) {
+        poll_fn(|cx| {
+            let mut table = self.0.lock();
+            if table.sessions.has_changed_claims() {
+                return Poll::Ready(());
+            }
+            table.writer = Some(cx.waker().clone());
+            Poll::Pending
+        })
+        .await;
     }
 
     pub fn open(&self) -> (SessionId, SessionWakers) {

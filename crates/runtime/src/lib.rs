@@ -93,7 +93,7 @@ pub fn spawn_blocking<T: Send + 'static>(
     }
 }
 
-/// Like [`File::sync_all`]. A simulation kills processes but cuts no power, so it does not wait.
+/// Like [`File::sync_all`]. A simulation only takes note of it.
 pub fn sync(file: &File) -> io::Result<()> {
-    if host::is_simulated() { Ok(()) } else { file.sync_all() }
+    host::with(|host| host.sync(file)).unwrap_or_else(|| file.sync_all())
 }

@@ -15,6 +15,7 @@ pub mod libc_overrides;
 pub mod loopback;
 pub mod machine;
 pub mod net;
+pub mod power;
 #[cfg(feature = "virtual-time")]
 mod run;
 

@@ -155,6 +155,10 @@ impl Host for System {
         Duration::from_millis(self.rng.borrow_mut().random_range(1..20))
     }
 
+    fn sync(&self, file: &std::fs::File) -> io::Result<()> {
+        crate::power::note_sync(file)
+    }
+
     fn local_ip(&self, peer: IpAddr) -> IpAddr {
         if peer.is_loopback() { LOCALHOST } else { self.network.lock().address(self.id) }
     }

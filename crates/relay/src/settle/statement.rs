@@ -23,7 +23,7 @@ pub struct Statement {
     pub unknown_bytes: ByteCount,
     /// The part whose receipts were acknowledged, and whose deposits were in blocks that the ledger lost.
     pub lost_bytes: ByteCount,
-    /// Covered by receipts.
+    /// Covered by receipts that are synced to the relay's disk, or that the ledger has.
     pub signed_bytes: ByteCount,
     /// In receipts that the ledger's own figures do not show yet.
     pub unsaved_bytes: ByteCount,

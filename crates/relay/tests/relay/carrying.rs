@@ -33,7 +33,7 @@ async fn both_ends_count_the_same_bytes_in_both_directions() {
     moved += 8 + 18 * MB;
 
     tunnel.close().await;
-    let statement = relay.overview().statement;
+    let statement = synced_statement(&relay).await;
     assert_eq!([signed(&tunnel), statement.carried_bytes.0, statement.signed_bytes.0], [moved; 3]);
 }
 
@@ -52,7 +52,7 @@ async fn a_download_crosses_two_successors_unbroken() {
     tunnel.close().await;
     let totals: Vec<_> = tunnel.status().channels.iter().map(|channel| channel.signed.0).collect();
     assert_eq!(totals, [3 * MB, 3 * MB, moved - 6 * MB]);
-    assert_eq!(relay.overview().statement.signed_bytes.0, moved);
+    assert_eq!(synced_statement(&relay).await.signed_bytes.0, moved);
 }
 
 #[simulated]
@@ -68,7 +68,7 @@ async fn a_cancelled_stream_is_paid_for_as_far_as_it_was_read_and_the_channel_go
     let moved = moved + world.download(&tunnel, 2 * MB).await;
     tunnel.close().await;
     assert_eq!(signed(&tunnel), moved);
-    assert!(relay.overview().statement.unsigned_bytes.0 <= MB);
+    assert!(synced_statement(&relay).await.unsigned_bytes.0 <= MB);
 }
 
 #[simulated(and_real)]
@@ -359,4 +359,10 @@ async fn the_end_of_an_upload_is_unconfirmed_until_a_later_ping_is_answered() {
     stream.shutdown().await.unwrap();
     assert!(tunnel.status().unconfirmed_end);
     assert_eq!(tunnel.wait_for(|status| !status.unconfirmed_end).await.ended, None);
+}
+
+/// The statement counts a receipt once it is synced, which is within a second.
+async fn synced_statement(relay: &tollgate_relay::Relay) -> tollgate_relay::Statement {
+    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+    relay.overview().statement
 }

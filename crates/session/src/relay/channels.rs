@@ -296,7 +296,7 @@ impl Sessions {
         self.channel(terms);
         self.handle_dead(terms.id);
         self.claims.handle_close(terms.id, time);
-        self.revision += 1;
+        self.note_changed_claim(terms.id);
     }
 
     /// Closes and forgets the channels that have expired by this epoch. One that is in use is first
@@ -447,8 +447,10 @@ impl Sessions {
         self.claims.handle_receipt(receipt, news, time);
         if is_in_doubt || channel.checked < self.unplaced {
             self.claims.doubt(receipt.channel, news);
+        } else {
+            self.taken_bytes += news;
         }
-        self.revision += 1;
+        self.note_changed_claim(receipt.channel);
     }
 
     /// A channel's record, which is made if there is none.

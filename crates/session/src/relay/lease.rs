@@ -107,7 +107,7 @@ impl Sessions {
             self.sessions.get(&id).map_or(ByteCount::ZERO, |session| session.meter.debt());
         if session_debt + channel.account.debt <= self.rule.first_window() {
             self.claims.handle_close(channel_id, time);
-            self.revision += 1;
+            self.note_changed_claim(channel_id);
         }
         self.retire(channel_id);
     }

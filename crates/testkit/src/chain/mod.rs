@@ -224,7 +224,9 @@ impl Chain {
         network.follow(&[EraProof { era, certificate: None, approvals }]);
         let state = &mut *self.state.lock();
         state.ledger = ledger.into_new_log();
-        // The new committee certifies the old epochs again.
+        // The new committee certifies the old epochs again, except those that it has undone.
+        let unsettled = network.newest_era().start.unsettled;
+        state.settled.retain(|&epoch, _| epoch < unsettled);
         for settled in state.settled.values_mut() {
             let tables = settled.tables.clone();
             *settled = Arc::new(Settled { summary: Default::default(), tables });
