@@ -1,7 +1,7 @@
 //! Reads a ledger that was stored in format 1, and converts it.
 //!
 //! A part whose encoding has not changed is read by today's type. The fixture in
-//! `crates/tollgate/tests/format1` fails if such a part changes and gets no reader of its own.
+//! `crates/tollgate/tests/archives` fails if such a part changes and gets no reader of its own.
 
 use std::io::Read;
 

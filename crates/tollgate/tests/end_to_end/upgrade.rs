@@ -1,4 +1,4 @@
-//! What e217baac stored opens whole. `tests/format1/write.py` says what each archive holds.
+//! What e217baac stored opens whole. `tests/archives/write.py` says what each archive holds.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -284,7 +284,7 @@ pub fn in_own_network(test: impl FnOnce()) {
 
 pub fn unpack(name: &str) -> TempDir {
     let folder = tempfile::tempdir().unwrap();
-    let archive = format!("{}/tests/format1/{name}.tar.xz", env!("CARGO_MANIFEST_DIR"));
+    let archive = format!("{}/tests/archives/{name}.tar.xz", env!("CARGO_MANIFEST_DIR"));
     let tar = Command::new("tar").args(["xJf", &archive, "-C"]).arg(folder.path()).status();
     assert!(tar.unwrap().success());
     for (file, content) in files_in(folder.path()) {

@@ -1,5 +1,5 @@
 //! Wallets that e217baac left in every state come through whole, though their sweep is killed at each of its
-//! transactions. `tests/format1/write_wallets.py` says what the archive holds.
+//! transactions. `tests/archives/write_wallets.py` says what the archive holds.
 
 use std::fs;
 use std::path::Path;

@@ -1,8 +1,14 @@
-"""Wrote the archives beside it: write.py E217BAAC/tollgate founded|restarted
+"""Wrote the archives beside it: write.py NAME PROGRAM [LATER_PROGRAM]
 
-Each is a devnet of e217baac whose nodes were all killed in mid-epoch, after a fifth validator had
-joined. Its validators have exported, as the upgrade asks. `restarted` also lost its quorum earlier,
-and was restarted. `expected.json` has what the old programs said. Run this in a network namespace.
+Each is a devnet whose nodes were all killed in mid-epoch. It has notes, open channels, unclaimed receipts and an
+invitation. `expected.json` has what the old programs said. Run this in a network namespace.
+
+| NAME      | Programs             | Also                                                            |
+| founded   | e217baac             | A fifth validator joined. The validators have exported.         |
+| restarted | e217baac             | The same, after it lost its quorum and was restarted            |
+| version2  | c20f3a7e             | Witnesses, held pay and a gift. Three validators have exported. |
+| version3  | a99c1319             | Witnesses, held pay and a gift                                  |
+| switched  | c20f3a7e, a99c1319   | The same, after the switch from version 2 to version 3          |
 """
 
 import http.server
@@ -23,8 +29,9 @@ from pathlib import Path
 from typing import Any
 
 Node = dict[str, Any]
-OLD, KIND = sys.argv[1:]
-FOLDER = Path("/tmp/format1", KIND)
+KIND, FOUNDER, OLD = sys.argv[1], sys.argv[2], sys.argv[-1]
+IS_FORMAT_1 = KIND in ("founded", "restarted")
+FOLDER = Path("/tmp/format1" if IS_FORMAT_1 else "/tmp/archives", KIND)
 NETWORK = ["--network", str(FOLDER / "network.toml")]
 
 
@@ -56,10 +63,10 @@ def config(node: Node) -> Path:
     return Path(node["command"][node["command"].index("--config") + 1])
 
 
-def configure(node: Node, **settings: str | Path) -> None:
+def configure(node: Node, **settings: str | Path | float) -> None:
     text = config(node).read_text()
     for key, value in settings.items():
-        text = f'{key} = "{value}"\n' + re.sub(rf"(?m)^{key} = .*\n", "", text)
+        text = f"{key} = {json.dumps(value, default=str)}\n" + re.sub(rf"(?m)^{key} = .*\n", "", text)
     config(node).write_text(text)
 
 
@@ -137,11 +144,39 @@ def admit(validators: list[Node]) -> Node:
     return node
 
 
+def switch(nodes: list[Node], validators: list[Node]) -> None:
+    kill(nodes)
+    for node in nodes:
+        node["command"][0] = OLD
+        start(node)
+    wait(lambda: get(validators[0], "/v1/status").get("version") == 3)
+    settle(validators[0], 2)
+
+
+def outrun_scores(relays: list[Node]) -> None:
+    """Lets the relays carry far more than they claim, so that their pay is held."""
+    kill(relays)
+    for relay in relays:
+        configure(relay, limit_mbps=200.0)
+        start(relay)
+
+
+def exported_by_a_copy(validator: Node) -> str:
+    """The digest of its export. A real export would leave a note beside its key."""
+    copy = FOLDER / "copy"
+    shutil.copytree(config(validator).parent, copy)
+    configure({"command": ["--config", str(copy / "validator.toml")]}, key=copy / "validator.key", data=copy / "data")
+    digest = old("validator", "export", "--config", copy / "validator.toml", "--out", copy / "export.bin")["digest"]
+    shutil.rmtree(copy)
+    return str(digest)
+
+
 def main() -> None:
     server = http.server.ThreadingHTTPServer(("127.0.0.1", 8000), Origin)
     threading.Thread(target=server.serve_forever, daemon=True).start()
     sizes = ["--epoch", "15s", "--clients", "2", "--relays", "2", "--probers", "5"]
-    devnet = subprocess.Popen([OLD, "devnet", "--dir", str(FOLDER), *sizes])
+    sizes += [] if IS_FORMAT_1 else ["--relay-mbps", "4"]
+    devnet = subprocess.Popen([FOUNDER, "devnet", "--dir", str(FOLDER), *sizes])
     listing = FOLDER / "devnet.json"
     wait(listing.exists)
     nodes: list[Node] = json.loads(listing.read_text())["nodes"]
@@ -153,16 +188,25 @@ def main() -> None:
     if KIND == "restarted":
         restart_network(nodes, validators)
         moved += download(user, 1_000_000) + download(absent, 1_000_000)
-    validators.append(admit(validators))
+    if KIND == "switched":
+        switch(nodes, validators)
+    if IS_FORMAT_1:
+        validators.append(admit(validators))
+    else:
+        outrun_scores([node for node in nodes if node["role"] == "relay"])
+        moved += download(user, 200_000_000)
     listing.write_text(json.dumps({"nodes": validators + others}).replace(OLD, "tollgate"))
 
     expected = {
         "invitation": old("wallet", "gift", "1GB", "--invite", "--config", config(user))["link"],
         "phrase": old("wallet", "backup", "--config", config(absent))["phrase"],
     }
+    if not IS_FORMAT_1:
+        expected["gift"] = old("wallet", "gift", "100MB", "--config", config(user))["link"]
     last = settle(validators[0], 2)
     paths = [f"/v1/epochs/{epoch}{part}" for epoch in range(last + 1) for part in ("", "/payouts", "/probes")]
     expected["answers"] = {path: get(validators[0], path) for path in paths}
+    assert IS_FORMAT_1 or any(row["held_bytes"] for row in expected["answers"][f"/v1/epochs/{last}/payouts"])
     expected["issued"] = get(validators[0], "/v1/supply")["issued"]
     moved += download(user, 2_000_000)
     time.sleep(4)
@@ -178,8 +222,13 @@ def main() -> None:
     expected["moved"] = moved + expected["unclaimed"]
     time.sleep(3)
     kill(others)
-    digests = export(validators, "upgrade.bin")
-    assert digests.count(digests[0]) == 4 and digests[3] != digests[0], digests
+    if IS_FORMAT_1:
+        digests = export(validators, "upgrade.bin")
+        assert digests.count(digests[0]) == 4 and digests[3] != digests[0], digests
+    elif KIND == "version2":
+        assert len(set(export(validators[:3], "upgrade.bin"))) == 1
+    else:
+        expected["export"] = exported_by_a_copy(validators[0])
     devnet.terminate()
     devnet.wait()
     (FOLDER / "expected.json").write_text(json.dumps(expected))
