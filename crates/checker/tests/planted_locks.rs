@@ -12,13 +12,12 @@ const UNLOCKED: Option<LockStatus> = Some(LockStatus::Unlocked(PREIMAGE));
 const REFUNDED: Option<LockStatus> = Some(LockStatus::Refunded);
 
 fn breaches_with(amount: Amount, escrow: Amount, reads: &[Option<LockStatus>]) -> Vec<Breach> {
-    breaches_if_refunded_by(Version::FIRST, &[], amount, escrow, reads)
+    breaches_if_refunded_by(&[], amount, escrow, reads)
 }
 
 /// A lock that expires with epoch 2 is read once in each epoch, and is shown with `amount`. Epoch 0 settles with `escrow`.
 /// Key 2 sends it to key 3.
 fn breaches_if_refunded_by(
-    version: Version,
     signers: &[u8],
     amount: Amount,
     escrow: Amount,
@@ -54,7 +53,7 @@ fn breaches_if_refunded_by(
             epoch_ends: Timestamp(epoch.next().0 * epoch_ms),
             settled: epoch.previous(),
             outcomes: Digest::ZERO,
-            version,
+            version: Version::NEWEST,
             upgrade_at: None,
         };
         let read = SwapQuery::Locks(vec![LockId::of(key.id(), terms.tag)]);
@@ -73,7 +72,7 @@ fn breaches_if_refunded_by(
         payouts: Digest::ZERO,
         probes: Digest::ZERO,
         supply: Supply { escrow, staked: network.genesis().issued() - escrow, ..Supply::default() },
-        version,
+        version: Version::NEWEST,
     }));
     let violations = recorder.check(network).expect("it is in memory");
     // No epoch's rows are read here.
@@ -114,15 +113,7 @@ fn locked_credit_that_the_supply_does_not_keep_in_escrow_is_unconserved() {
 
 #[test]
 fn only_its_recipients_signature_excuses_a_locks_early_refund() {
-    let early = |signers| {
-        breaches_if_refunded_by(Version::THIRD, signers, AMOUNT, AMOUNT, &[LOCKED, REFUNDED])
-    };
+    let early = |signers| breaches_if_refunded_by(signers, AMOUNT, AMOUNT, &[LOCKED, REFUNDED]);
     assert_eq!(early(&[3]), []);
     assert_eq!(early(&[2, 4]), [Breach::BrokenLock]);
-}
-
-#[test]
-fn under_version_2_not_even_its_recipient_can_refund_a_lock_early() {
-    let breaches = breaches_if_refunded_by(Version(2), &[3], AMOUNT, AMOUNT, &[LOCKED, REFUNDED]);
-    assert_eq!(breaches, [Breach::BrokenLock]);
 }

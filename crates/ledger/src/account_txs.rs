@@ -6,7 +6,7 @@
 
 use tollgate_protocol::{
     AccountId, AccountTx, Action, Amount, Digest, Epoch, Refusal, Role, SwapAction, TxResult,
-    Version, Voucher, Withdrawal,
+    Voucher, Withdrawal,
 };
 
 use crate::execute::BlockRun;
@@ -27,10 +27,7 @@ impl BlockRun<'_> {
                         tx.action,
                         Action::Swap(SwapAction::Lock(_) | SwapAction::NamedLock(..))
                     );
-                if is_payment
-                    && matches!(refusal, Refusal::InsufficientFunds { .. })
-                    && self.state.upgrades.version() >= Version::THIRD
-                {
+                if is_payment && matches!(refusal, Refusal::InsufficientFunds { .. }) {
                     self.state.accounts.use_nonce(self.now, id);
                 }
                 return Err(refusal);
@@ -42,11 +39,9 @@ impl BlockRun<'_> {
 
     /// Carries out the members' votes that a smaller committee has made a quorum.
     pub(crate) fn recount_votes(&mut self) {
-        if self.state.upgrades.version() >= Version::THIRD {
-            for (voter, vote) in self.state.validators.carried() {
-                // One that is refused stays on record, as it would if it were cast again.
-                self.act(voter.account(), &vote).ok();
-            }
+        for (voter, vote) in self.state.validators.carried() {
+            // One that is refused stays on record, as it would if it were cast again.
+            self.act(voter.account(), &vote).ok();
         }
     }
 
@@ -81,7 +76,7 @@ impl BlockRun<'_> {
             Action::Deposit(ref deposit) => self.deposit(id, deposit),
             Action::Relay { stake, claim, tag } => {
                 self.bond(id, Entry::Relay { claim, tag }, stake)?;
-                self.state.tail.absences.end(id.key().into());
+                self.state.absences.end(id.key().into());
                 Ok(())
             }
             Action::SponsoredRelay { voucher, claim, tag } => {
@@ -100,7 +95,7 @@ impl BlockRun<'_> {
             }
             Action::Unbond(Role::Validator) => {
                 state.stakes.bond(Role::Validator, id).ok_or(Refusal::NotBonded)?;
-                state.validators.resign(id.key().into(), state.upgrades.version())?;
+                state.validators.resign(id.key().into())?;
                 state.stakes.leave(Role::Validator, id, returns)
             }
             Action::Unbond(role) => state.stakes.leave(role, id, returns),
@@ -147,7 +142,7 @@ impl BlockRun<'_> {
         self.state.accounts.debit(self.now, source, stake)?;
         self.state.stakes.enter(id, entry, stake);
         self.state.stakes.record_loan(id, sponsor, stake);
-        self.state.tail.absences.end(id.key().into());
+        self.state.absences.end(id.key().into());
         self.paid += stake;
         Ok(())
     }

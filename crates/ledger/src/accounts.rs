@@ -13,9 +13,6 @@
 //! for free, which whatever funded it has paid for; a free transfer does not pass that right on. So one fee
 //! never opens more than two accounts.
 
-use std::io::{self, Read};
-
-use borsh::BorshDeserialize;
 use tollgate_protocol::{
     AccountId, AccountState, AccountTx, Action, Amount, Denomination, Digest, Epoch, EraNumber,
     Memo, Params, Refusal, parallel,
@@ -330,36 +327,6 @@ impl Account {
         }
         let share = params.hold_epochs.saturating_mul(2 * self.balance.0) / note.0;
         epoch.plus(AccountTx::LIFE_EPOCHS).plus(share).into()
-    }
-}
-
-/// The accounts as format 1 stored them.
-pub struct Format1Accounts(pub Accounts);
-
-impl BorshDeserialize for Format1Accounts {
-    fn deserialize_reader<R: Read>(from: &mut R) -> io::Result<Self> {
-        /// The id, the balance, the next nonce, the right to a free transfer, and whether a fee had paid for it.
-        type Old = (AccountId, Amount, u64, bool, bool);
-        let mut accounts = Table::default();
-        for (deadline, pages) in Vec::<(Deadline, Vec<Vec<Old>>)>::deserialize_reader(from)? {
-            for (id, balance, next_nonce, may_empty_for_free, _) in pages.into_iter().flatten() {
-                // One that no fee had paid for was to be charged at its deadline. That is waived.
-                let is_dust = balance < Denomination::SMALLEST.value();
-                let payer = Payer::NONE;
-                let account = Account {
-                    id,
-                    balance,
-                    next_nonce,
-                    may_empty_for_free,
-                    has_gift: false,
-                    payer,
-                    memo: None,
-                };
-                accounts.insert(if is_dust { deadline } else { Deadline::NEVER }, account);
-            }
-        }
-        let (executed, total) = BorshDeserialize::deserialize_reader(from)?;
-        Ok(Self(Accounts { accounts, executed, total, least_nonce: 0 }))
     }
 }
 

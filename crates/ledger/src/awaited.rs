@@ -1,11 +1,11 @@
-//! From version 3, the ledger waits up to `hold_epochs` for an absent prober to disclose its last probes.
+//! The ledger waits up to `hold_epochs` for an absent prober to disclose its last probes.
 //!
 //! Keeping every epoch's allowances and channels for so long would take gigabytes. But a prober that vanishes leaves
 //! undisclosed only the probes that it made just after it was last heard from, so only those epochs are kept.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tollgate_protocol::{Draw, Epoch, Params, ProberId, Reports, Version};
+use tollgate_protocol::{Draw, Epoch, Params, ProberId, Reports};
 
 use crate::execute::BlockRun;
 
@@ -69,10 +69,7 @@ impl Awaited {
 impl BlockRun<'_> {
     /// A prober has reported, or has bonded as it does at each start. So it is running.
     pub fn hear_prober(&mut self, prober: ProberId) {
-        if self.state.upgrades.version() >= Version::THIRD {
-            let awaited = &mut self.state.tail.awaited;
-            awaited.add(prober, self.state.clock.claiming());
-            awaited.running.insert(prober);
-        }
+        self.state.awaited.add(prober, self.state.clock.claiming());
+        self.state.awaited.running.insert(prober);
     }
 }

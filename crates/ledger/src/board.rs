@@ -6,9 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use tollgate_protocol::{
-    AccountId, Letter, ListedOffer, Offer, Refusal, Timestamp, TxResult, Version,
-};
+use tollgate_protocol::{AccountId, Letter, ListedOffer, Offer, Refusal, Timestamp, TxResult};
 
 use crate::accounts::Accounts;
 use crate::execute::BlockRun;
@@ -69,10 +67,9 @@ impl Board {
         TxResult::Letters { next: first + letters.len() as u64, letters }
     }
 
-    pub fn expire(&mut self, now: Timestamp, version: Version) {
+    pub fn expire(&mut self, now: Timestamp) {
         // A buyer may consent for 3 hours, and her exchange may have no credit left to renew with.
-        let life_ms = if version >= Version::THIRD { 4 * Offer::LIFE_MS } else { Offer::LIFE_MS };
-        self.0.retain(|_, listing| now.ms_since(listing.renewed) < life_ms);
+        self.0.retain(|_, listing| now.ms_since(listing.renewed) < 4 * Offer::LIFE_MS);
     }
 }
 

@@ -6,9 +6,6 @@
 //!
 //! An open channel that nothing changes for an hour moves out of the table, to the [idle](crate::idle) ones.
 
-use std::io::{self, Read};
-
-use borsh::BorshDeserialize;
 use tollgate_protocol::{
     Amount, ByteCount, ChannelId, ChannelState, ChannelTerms, Epoch, Params, Receipt, Refusal,
     RelayId, Reports,
@@ -383,42 +380,6 @@ impl Channel {
             return Change { channel: self.id, payer: Payer::NONE, amount: Amount::ZERO };
         }
         Change { channel: self.id, payer: self.payer, amount: self.escrow() }
-    }
-}
-
-/// The channels as format 1 stored them.
-pub struct Format1Channels(pub Channels);
-
-impl BorshDeserialize for Format1Channels {
-    fn deserialize_reader<R: Read>(from: &mut R) -> io::Result<Self> {
-        type Old = (ChannelId, ByteCount, ByteCount, u32, RelayIndex, Deadline, u16, bool, bool);
-        let mut table = Table::default();
-        for (deadline, pages) in Vec::<(Deadline, Vec<Vec<Old>>)>::deserialize_reader(from)? {
-            for old in pages.into_iter().flatten() {
-                let (id, deposit, saved, fresh, relay, expires, touched, closed, named) = old;
-                let payer = Payer::NONE;
-                table.insert(
-                    deadline,
-                    Channel {
-                        id,
-                        deposit,
-                        saved,
-                        fresh,
-                        relay,
-                        payer,
-                        expires,
-                        touched,
-                        closed,
-                        named,
-                    },
-                );
-            }
-        }
-        Ok(Self(Channels {
-            table,
-            escrow: Amount::deserialize_reader(from)?,
-            ..Channels::default()
-        }))
     }
 }
 

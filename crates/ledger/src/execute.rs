@@ -190,14 +190,14 @@ impl BlockRun<'_> {
 
     fn draw(&mut self, beacon: &Certified<Beacon>) -> Result<TxResult, Refusal> {
         let era = self.state.notes.keysets.era();
-        let State { scorer, probes, census, clock, tail, .. } = self.state;
+        let State { scorer, probes, census, clock, awaited, .. } = self.state;
         if beacon.era() != era {
             return Err(Refusal::BadSignature);
         }
         if let Some(proof) = scorer.draw(self.params, beacon)? {
             let draw = scorer.committees().expect("the committees have just been drawn");
             probes.begin_epoch(self.params, draw.clone());
-            tail.awaited.begin_epoch(draw);
+            awaited.begin_epoch(draw);
             census.begin_epoch(self.params, draw, clock.running().end);
             self.events.push(Event::Drawn(proof));
         }

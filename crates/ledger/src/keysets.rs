@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use tollgate_protocol::{Epoch, EraNumber, Keyset, Params};
+use tollgate_protocol::{Epoch, EraNumber, Keyset};
 
 use crate::nullifiers::{Fact, Lookup};
 
@@ -24,13 +24,6 @@ state! {
 }
 
 impl Keysets {
-    /// For a ledger that left format 1 in this epoch.
-    pub fn after_format1(params: &Params, epoch: Epoch) -> Self {
-        let epochs = params.generation_epochs;
-        let oldest = (epoch.0 / epochs).saturating_sub(params.redeem_generations);
-        Self { generations: Some(Generations { epochs, oldest }), eras: vec![epoch] }
-    }
-
     /// The era that is running.
     pub fn era(&self) -> EraNumber {
         EraNumber(self.eras.len() as u64 - 1)

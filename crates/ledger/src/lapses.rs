@@ -8,7 +8,6 @@ use tollgate_protocol::{ByteCount, Params, Payout, Rate, RelayId, Role, Version}
 use crate::earnings::Score;
 use crate::execute::BlockRun;
 use crate::ledger::State;
-use crate::snapshot::Tail;
 
 /// A relay has vanished after so many times `hold_epochs`, or 4 weeks by default.
 const HOLDS: u64 = 4;
@@ -36,7 +35,7 @@ impl BlockRun<'_> {
         let burns = self.state.upgrades.version() < Version::FOURTH;
         let returns = self.unbonding_ends();
         let longest = longest_absence(self.params);
-        let State { stakes, tail: Tail { absences, .. }, .. } = self.state;
+        let State { stakes, absences, .. } = self.state;
         let row = |relay: &RelayId| {
             payouts.binary_search_by_key(relay, |row| row.relay).ok().map(|at| &payouts[at])
         };

@@ -10,19 +10,20 @@ use tollgate_protocol::{
 
 use crate::accounts::{Accounts, Now};
 use crate::ahead::Ahead;
+use crate::awaited::Awaited;
 use crate::board::Board;
 use crate::census::{Census, CensusCount};
 use crate::channels::Channels;
 use crate::clock::{Clock, Closing};
 use crate::earnings::Earnings;
 use crate::gifts::Batch;
+use crate::lapses::Absences;
 use crate::locks::Locks;
 use crate::measurement::Scorer;
 use crate::notes::Notes;
 use crate::probes::Probes;
 use crate::purses::Purses;
 use crate::refunds::Refunds;
-use crate::snapshot::Tail;
 use crate::stakes::{Entry, Stakes};
 use crate::table::Table;
 use crate::totals::Totals;
@@ -105,8 +106,8 @@ state! {
         pub board: Board,
         pub census: Census,
         pub purses: Purses,
-        #[borsh(skip)]
-        pub tail: Tail,
+        pub absences: Absences,
+        pub awaited: Awaited,
     }
 }
 
@@ -235,7 +236,7 @@ impl Ledger {
         self.state.upgrades.signal_of(id)
     }
 
-    /// The protocol version of the next block. A program that does not know it must not run that block.
+    /// The protocol version of the next block. Only a program that has its rules may run that block: see [`Version::OLDEST`].
     pub fn version(&self) -> Version {
         self.state.upgrades.version()
     }
@@ -243,7 +244,7 @@ impl Ledger {
     /// Who should be the committee, in order of id.
     pub fn nominees(&self, wants_new_keys: bool) -> Vec<ValidatorId> {
         let now = self.state.checkpoint.map_or(Timestamp(0), |checkpoint| checkpoint.time);
-        self.state.validators.nominees(now, wants_new_keys && self.version() >= Version::THIRD)
+        self.state.validators.nominees(now, wants_new_keys)
     }
 
     /// Whether this validator is in the committee.

@@ -6,7 +6,7 @@
 
 use tollgate_protocol::{
     AccountId, Amount, Denomination, Epoch, LockId, LockState, LockStatus, LockTerms, Preimage,
-    Refusal, SwapAction, SwapQuery, SwapTx, TxResult, Version,
+    Refusal, SwapAction, SwapQuery, SwapTx, TxResult,
 };
 
 use crate::execute::BlockRun;
@@ -110,7 +110,7 @@ impl BlockRun<'_> {
 
     fn refund_lock(&mut self, by: AccountId, id: LockId) -> Result<(), Refusal> {
         let lock = self.state.locks.get(id).ok_or(Refusal::UnknownLock)?;
-        let is_declined = lock.terms.to == by && self.state.upgrades.version() >= Version::THIRD;
+        let is_declined = lock.terms.to == by;
         if !is_declined && lock.from != by {
             return Err(Refusal::UnknownLock);
         }

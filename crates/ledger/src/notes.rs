@@ -31,11 +31,6 @@ impl Fresh {
 }
 
 impl Notes {
-    /// The notes of a ledger in format 1.
-    pub fn from_format1(nullifiers: Nullifiers, outstanding: Amount, keysets: Keysets) -> Self {
-        Self { nullifiers, outstanding, keysets }
-    }
-
     /// The worth of all notes issued and not spent.
     pub fn outstanding(&self) -> Amount {
         self.outstanding

@@ -31,10 +31,20 @@ impl BlockRun<'_> {
             self.ahead.take(self.params, self.state);
         let replaced =
             (replace(&mut self.state.scorer, scorer), replace(&mut self.state.census, census));
-        let State { clock, earnings, probes, stakes, accounts, fees, refunds, tail, .. } =
-            self.state;
-        tail.awaited.end_epoch(self.params, span.epoch);
-        let ended = probes.end_epoch(self.params, span.epoch, &tail.awaited);
+        let State {
+            clock,
+            earnings,
+            probes,
+            stakes,
+            accounts,
+            fees,
+            refunds,
+            absences,
+            awaited,
+            ..
+        } = self.state;
+        awaited.end_epoch(self.params, span.epoch);
+        let ended = probes.end_epoch(self.params, span.epoch, awaited);
         if is_patchy {
             clock.carry_over(self.params, &mut span);
         }
@@ -52,7 +62,7 @@ impl BlockRun<'_> {
         let (mut payouts, gone) =
             earnings.settle(self.params, version, length_ms, &scores, &probes.debtors(), |id| {
                 stakes.bond(Role::Relay, id.account()).is_some()
-                    || tail.absences.has_lapsed(self.params, id)
+                    || absences.has_lapsed(self.params, id)
             });
         self.unbond_vanished(&scores, &payouts);
         // A validator's unbonding delay starts only when its vote is no longer needed.
@@ -61,7 +71,7 @@ impl BlockRun<'_> {
             self.state.stakes.postpone(Role::Validator, validator.account(), returns);
         }
         let guarantees = self.guarantees();
-        let security = self.release_security();
+        let collateral = self.release_collateral();
         let now = self.now;
         let relays = payouts.len();
         let State { stakes, accounts, fees, burned, .. } = self.state;
@@ -80,9 +90,9 @@ impl BlockRun<'_> {
             accounts.credit(now, account, stake);
         }
         self.forget(span.epoch);
-        self.state.board.expire(span.end, version);
+        self.state.board.expire(span.end);
         let debtors = self.collect_debts(&mut payouts, &guarantees);
-        self.take_security(span.epoch, security, &payouts);
+        self.take_collateral(span.epoch, collateral, &payouts);
         payout_tree.replace(&payouts, debtors);
 
         let list = || {
@@ -135,11 +145,11 @@ impl BlockRun<'_> {
         const AT_ONCE: usize = 8192;
         self.expire_locks(settled, AT_ONCE);
         for _ in 0..AT_ONCE {
-            let State { channels, earnings, probes, tail, .. } = self.state;
+            let State { channels, earnings, probes, awaited, .. } = self.state;
             let is_awaited = |relay, expires| {
                 let opened = self.params.opening(expires);
                 opened.plus(Reports::LATE_EPOCHS) <= settled
-                    && probes.is_awaited(self.params, &tail.awaited, relay, opened)
+                    && probes.is_awaited(self.params, awaited, relay, opened)
             };
             let last_call = |relay, expires| probes.last_call(relay, self.params.opening(expires));
             let Some(change) = channels.expire(earnings, settled, last_call, is_awaited) else {

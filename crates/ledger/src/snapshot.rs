@@ -9,8 +9,6 @@ use std::io::{self, BufReader, BufWriter, Read, Write};
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::{Checkpoint, Digest, Network, UnknownVersion, Version};
 
-use crate::awaited::Awaited;
-use crate::lapses::Absences;
 use crate::ledger::State;
 use crate::{FlushedNullifiers, Ledger};
 
@@ -30,6 +28,10 @@ pub enum BadSnapshot {
     Unbalanced,
     #[error("this is not the snapshot that the network's genesis names")]
     NotTheGenesis,
+    #[error(
+        "it is of protocol version 2, which this release does not run; convert it with `tollgate validator upgrade --export`"
+    )]
+    Retired,
     #[error(transparent)]
     Outdated(#[from] UnknownVersion),
 }
@@ -62,9 +64,6 @@ impl Snapshot {
     pub fn write(&self, to: impl Write) -> io::Result<Digest> {
         let mut to = BufWriter::with_capacity(BUFFER_BYTES, Hashing::new(to));
         (HEADER, &self.0).serialize(&mut to)?;
-        if self.version() >= Version::THIRD {
-            self.0.tail.serialize(&mut to)?;
-        }
         to.flush()?;
         Ok(to.get_ref().digest())
     }
@@ -78,8 +77,12 @@ impl Ledger {
 
     /// Reads a snapshot, to the reader's end. Believe it only if the digest is one that you trust.
     pub fn restore(network: &Network, from: impl Read) -> Result<(Self, Digest), BadSnapshot> {
-        let (Stored(state), digest) = read(HEADER, from)?;
-        Ok((Self::from_state(network, state)?, digest))
+        let mut from = BufReader::with_capacity(BUFFER_BYTES, Hashing::new(from));
+        if <[u8; 16]>::deserialize_reader(&mut from)? != HEADER {
+            return Err(BadSnapshot::Format);
+        }
+        let state = borsh::from_reader(&mut from)?;
+        Ok((Self::from_state(network, state)?, from.get_ref().digest()))
     }
 
     pub(crate) fn from_state(network: &Network, state: State) -> Result<Self, BadSnapshot> {
@@ -113,41 +116,6 @@ impl Ledger {
         self.state.channels.restart(self.state.clock.running().epoch);
         self
     }
-}
-
-state! {
-    /// The state that version 3 adds. From then on it ends a snapshot.
-    #[derive(Default)]
-    pub(crate) struct Tail {
-        pub absences: Absences,
-        pub awaited: Awaited,
-    }
-}
-
-/// A state with all that its version adds.
-struct Stored(State);
-
-impl BorshDeserialize for Stored {
-    fn deserialize_reader<R: Read>(from: &mut R) -> io::Result<Self> {
-        let mut state = State::deserialize_reader(from)?;
-        if state.upgrades.version() >= Version::THIRD {
-            state.tail = Tail::deserialize_reader(from)?;
-        }
-        Ok(Self(state))
-    }
-}
-
-/// The state that follows `header`, and the digest of both.
-pub(crate) fn read<S: BorshDeserialize>(
-    header: [u8; 16],
-    from: impl Read,
-) -> Result<(S, Digest), BadSnapshot> {
-    let mut from = BufReader::with_capacity(BUFFER_BYTES, Hashing::new(from));
-    if <[u8; 16]>::deserialize_reader(&mut from)? != header {
-        return Err(BadSnapshot::Format);
-    }
-    let state = borsh::from_reader(&mut from)?;
-    Ok((state, from.get_ref().digest()))
 }
 
 /// Hashes all that passes through.

@@ -20,11 +20,6 @@ state! {
         loans: BTreeMap<(Role, AccountId), (AccountId, Amount)>,
     }
 
-    /// The bonds as format 1 stored them.
-    pub struct Format1Stakes {
-        members: BTreeMap<(Role, AccountId), Member>,
-        total: Amount,
-    }
 
     /// What a member says about itself.
     #[allow(missing_docs, reason = "the fields are those of the actions")]
@@ -203,12 +198,6 @@ impl Stakes {
         (self.members.range((role, AccountId([0; 32]))..=(role, AccountId([u8::MAX; 32]))))
             .filter(|(_, member)| member.returns.is_none())
             .map(|(&(_, id), member)| (id, member))
-    }
-}
-
-impl From<Format1Stakes> for Stakes {
-    fn from(Format1Stakes { members, total }: Format1Stakes) -> Self {
-        Self { members, total, loans: BTreeMap::new() }
     }
 }
 

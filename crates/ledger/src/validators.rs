@@ -13,9 +13,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tollgate_protocol::{
-    Action, Amount, Endpoint, Genesis, Refusal, Role, Timestamp, ValidatorId, Version,
-};
+use tollgate_protocol::{Action, Amount, Endpoint, Genesis, Refusal, Role, Timestamp, ValidatorId};
 
 use crate::stakes::Stakes;
 
@@ -169,10 +167,10 @@ impl Validators {
 
     /// Gives up a validator's approval, unless the committee cannot spare it. Bonding again does not
     /// bring that back, or one member could keep restarting every dealing by changing its mind.
-    pub fn resign(&mut self, id: ValidatorId, version: Version) -> Result<(), Refusal> {
+    pub fn resign(&mut self, id: ValidatorId) -> Result<(), Refusal> {
         let mut staying = Vec::from_iter(self.staying());
         // A leaver that is approved again has no shares among those that have been dealt.
-        if version >= Version::THIRD && !self.incoming.is_empty() {
+        if !self.incoming.is_empty() {
             staying.retain(|member| self.incoming.contains(member));
         }
         if staying.contains(&id) && staying.len() <= least_size(staying.len()) {

@@ -66,12 +66,19 @@ impl Version {
     pub const THIRD: Self = Self(3);
     /// `docs/spec/ledger.md` lists what it changes.
     pub const FOURTH: Self = Self(4);
-    /// The newest that this program knows. It executes every version from [`Self::FIRST`] to this.
+    /// The oldest that this program executes, and speaks. It audits older epochs, and converts older disks.
+    pub const OLDEST: Self = Self::THIRD;
+    /// The newest that this program knows.
     pub const NEWEST: Self = Self::FOURTH;
 
     /// The one after.
     pub fn next(self) -> Self {
         Self(self.0.saturating_add(1))
+    }
+
+    /// Whether this program reads the files of that version, and lacks its rules.
+    pub fn is_retired(self) -> bool {
+        self == Self::FIRST
     }
 
     /// Checks that a program whose newest version is `known` has this one's rules.

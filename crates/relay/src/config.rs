@@ -136,7 +136,7 @@ impl Config {
     }
 
     /// What it claims while it is owed pay, if its quota is too small for it to be probed in every epoch. In other
-    /// epochs it claims nothing, and from version 3 probers then leave it alone.
+    /// epochs it claims nothing, and probers then leave it alone.
     pub(crate) fn claim_on_demand(&self, params: &Params) -> Option<Rate> {
         let is_too_small = self.steady_probe_bytes(params).0 > self.quota()?.0 / 10;
         is_too_small.then(|| self.claim().min(Self::ON_DEMAND))
@@ -338,15 +338,6 @@ mod tests {
     #[test]
     fn probes_take_a_tenth_of_a_quota_of_5_gb() {
         assert_probes_take_a_tenth(5);
-    }
-
-    /// Open: journal/bugs/bug-pay-11-small-quota.md.
-    #[test]
-    #[should_panic(expected = "probes take")]
-    fn at_version_2_probes_take_a_tenth_of_a_quota_of_5_gb() {
-        let config = Config { claim_mbps: 50.0, monthly_quota_gb: Some(5), ..Config::default() };
-        let taken = config.steady_probe_bytes(&Params::for_epoch_ms(600_000));
-        assert!(taken.0 <= 500_000_000, "probes take {taken}");
     }
 
     fn assert_probes_take_a_tenth(quota_gb: u64) {

@@ -108,9 +108,8 @@ pub(crate) struct Sources {
 }
 
 impl Sources {
-    /// [`Config::claim_on_demand`], if the ledger runs a version that has it.
+    /// [`Config::claim_on_demand`] on this network.
     pub fn claim_on_demand(&self) -> Option<Rate> {
-        self.uplink.latest().filter(|tip| tip.version >= tollgate_protocol::Version::THIRD)?;
         self.config.borrow().claim_on_demand(self.uplink.network().params())
     }
 }

@@ -15,7 +15,7 @@ use tollgate_protocol::rpc::{Request, Response, RpcError};
 use tollgate_protocol::{
     AccountState, Action, AddressTag, Amount, Certified, Contact, Descriptor, Epoch, IpPrefix,
     Locate, NetworkId, Params, Rate, Refusal, Role, RoutedPrefix, Sighting, Signed, Timestamp,
-    TxResult, ValidatorId, Version, Voucher,
+    TxResult, ValidatorId, Voucher,
 };
 use tollgate_uplink::{Announced, Backoff, CallError, Homes, Uplink};
 
@@ -234,7 +234,7 @@ impl Registrar {
     /// score, shows it by registering again.
     async fn keep_loan(&mut self) -> Option<()> {
         let Self { host, registration, registered, renewed, listing } = self;
-        let tip = host.uplink.latest().filter(|tip| tip.version >= Version::THIRD)?;
+        let tip = host.uplink.latest()?;
         let params = host.uplink.network().params();
         let account = registration.borrow().account.clone()?;
         account.bonds.iter().find(|bond| bond.lent > Amount::ZERO && bond.returns.is_none())?;

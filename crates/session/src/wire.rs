@@ -30,7 +30,7 @@ pub const MAX_LEDGER_REPLY_BYTES: usize = 2 << 20;
 pub const MAX_CHANNELS: usize = 8;
 /// The most streams on one connection.
 pub const MAX_STREAMS: u32 = 256;
-/// The same for a session that has attached a channel, at a relay that knows [`Version::THIRD`].
+/// The same for a session that has attached a channel.
 pub const MAX_PAID_STREAMS: u32 = 768;
 /// The longest name of a destination (RFC 1035, section 2.3.4).
 pub const MAX_HOST_BYTES: usize = 255;
@@ -57,7 +57,7 @@ pub enum Request {
     Udp,
     /// Says, through a first hop, that the client cannot reach the relay directly.
     Complaint,
-    /// Has a first hop make that complaint to this relay, for free. It needs [`Version::THIRD`].
+    /// Has a first hop make that complaint to this relay, for free.
     PassComplaint(Contact),
     /// The same, but the first hop only shakes hands with that relay, which shows that it is up.
     CheckRelay(Contact),

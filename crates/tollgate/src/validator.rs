@@ -93,6 +93,7 @@ async fn export(
     output: Output,
 ) -> anyhow::Result<()> {
     ensure!(!out.exists(), "{} exists, and would be replaced", out.display());
+    tollgate_validator::check_release(&config)?;
     let key = config.key.clone();
     let data = config.data.clone();
     // An earlier export stays in force, untouched, unless this one succeeds.
@@ -143,6 +144,7 @@ async fn export(
 }
 
 async fn serve(config: Config) -> anyhow::Result<()> {
+    tollgate_validator::check_release(&config)?;
     let high_water = Some(high_water(&config)?);
     let (note, is_first_start) = first_start(&config)?;
     let config = Config { awaits_log: !is_first_start, high_water, ..config };

@@ -127,7 +127,7 @@ impl Tunnel {
                 offers: VecDeque::new(),
                 pings: VecDeque::new(),
                 timer: now,
-                version: Version::FIRST,
+                version: Version::OLDEST,
                 ended: None,
             }),
             timer_moved: Notify::new(),
@@ -294,13 +294,13 @@ impl Tunnel {
         }
     }
 
-    /// Fails unless the relay can shake hands with another. It needs [`Version::THIRD`].
+    /// Fails unless the relay can shake hands with another.
     pub async fn check_relay(&self, other: &Contact) -> Result<(), TunnelError> {
         let request = crate::wire::Request::CheckRelay(other.clone());
         self.connection().exchange(request, Bytes::new()).await.map(drop)
     }
 
-    /// Has the relay tell another that this client cannot reach it. It needs [`Version::THIRD`].
+    /// Has the relay tell another that this client cannot reach it.
     pub async fn pass_complaint(&self, blocked: &Contact) -> Result<(), TunnelError> {
         let request = crate::wire::Request::PassComplaint(blocked.clone());
         self.connection().exchange(request, Bytes::new()).await.map(drop)
@@ -422,10 +422,8 @@ impl Driver {
 
     async fn listen(&self, control: RawStream) -> Result<(), TunnelError> {
         let version = control.granted().await?;
-        if version >= Version::THIRD {
-            self.connection.link().allow_paid_streams();
-        }
-        self.state.lock().version = version.clamp(Version::FIRST, Version::NEWEST);
+        self.connection.link().allow_paid_streams();
+        self.state.lock().version = version.clamp(Version::OLDEST, Version::NEWEST);
         let mut messages = Deframer::default();
         while let Some(chunk) = control.data().await? {
             messages.push(&chunk);
@@ -601,7 +599,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_session_speaks_the_older_ends_version() {
-        let (first, newest) = (Version::FIRST, Version::NEWEST);
+        let (first, newest) = (Version::OLDEST, Version::NEWEST);
         for (relays, common) in
             [(Version(0), first), (first, first), (newest, newest), (Version(255), newest)]
         {

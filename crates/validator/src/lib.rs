@@ -58,5 +58,5 @@ pub use storage::epoch::{Settled, Table};
 pub use storage::idle::IdleArchive;
 pub use storage::snapshot::OtherRelease;
 pub use sync::epochs::History;
-pub use upgrade::{Past, Upgrade, UpgradeError};
+pub use upgrade::{Conversion, Past, Upgrade, UpgradeError, check_release};
 pub use validator::{Status, Validator, WitnessStatus};

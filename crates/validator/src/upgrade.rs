@@ -1,4 +1,4 @@
-//! Upgrades a validator's disk from storage format 1.
+//! Upgrades a validator's disk from storage format 1. [`version2`] is for the release after that.
 //!
 //! The earlier release replays its own log and exports the last state, so this one needs none of its
 //! rules. That state is converted, and a new log begins from it with the same committee and keys.
@@ -7,6 +7,7 @@
 //! quorum shares an honest member with the quorum behind any old certificate, so nothing certified is lost.
 
 mod past;
+mod version2;
 
 use std::fs::{self, File};
 use std::io::{self, BufReader};
@@ -22,6 +23,7 @@ use tollgate_protocol::{
 };
 
 pub use self::past::Past;
+pub use self::version2::{Conversion, check_release};
 use crate::config::{BASE, Config, ENGINE};
 use crate::execution::executor;
 use crate::execution::restart::{Carried, Handover};
@@ -65,8 +67,14 @@ pub enum UpgradeError {
         "the export cannot be used: {0}; write it with the earlier release's `validator export`"
     )]
     Export(#[from] BadSnapshot),
-    #[error("the data folder has no log in format 1; if it has been upgraded, start the validator")]
+    #[error(
+        "the data folder has no log in format 1; if it is of protocol version 2, give --export, and otherwise start the validator"
+    )]
     NothingToUpgrade,
+    #[error(
+        "the export is of protocol version {0}, which needs no upgrade step; start the validator"
+    )]
+    NeedsNone(Version),
     #[error(
         "the founding file was upgraded from another state than this export's; if a quorum has that file, \
          run this again without --export"

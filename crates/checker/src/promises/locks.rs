@@ -3,9 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use tollgate_protocol::{
-    AccountId, Epoch, LockId, LockState, LockStatus, LockTerms, Params, Version,
-};
+use tollgate_protocol::{AccountId, Epoch, LockId, LockState, LockStatus, LockTerms, Params};
 
 use super::Violations;
 use crate::Breach;
@@ -54,7 +52,7 @@ impl Locks {
 pub(super) fn check(history: &History, params: &Params, violations: &mut Violations) {
     let mut locked = BTreeMap::<Epoch, u128>::new();
     for (id, lock) in &history.locks.0 {
-        if let Some(fault) = lock.fault(history, params) {
+        if let Some(fault) = lock.fault(params) {
             violations.add(Breach::BrokenLock, format_args!("lock {id:.12} {fault}"));
         }
         for (before, after) in lock.reads.iter().zip(lock.reads.iter().skip(1)) {
@@ -79,7 +77,7 @@ pub(super) fn check(history: &History, params: &Params, violations: &mut Violati
 }
 
 impl LockHistory {
-    fn fault(&self, history: &History, params: &Params) -> Option<&'static str> {
+    fn fault(&self, params: &Params) -> Option<&'static str> {
         // Each state, and the height at which it was first read.
         let mut seen = Vec::<(LockState, u64)>::new();
         for read in &self.reads {
@@ -99,9 +97,7 @@ impl LockHistory {
             if !self.signed.contains(&(state.from, state.terms)) {
                 return Some("has terms that its sender never signed");
             }
-            let mut blocks = history.checkpoints.get(&read.height).into_iter().flatten();
-            let is_declined = self.refunders.contains(&state.terms.to)
-                && blocks.any(|block| block.version >= Version::THIRD);
+            let is_declined = self.refunders.contains(&state.terms.to);
             match state.status {
                 LockStatus::Unlocked(preimage) if preimage.hash() != state.terms.hash => {
                     return Some("was opened without its preimage");

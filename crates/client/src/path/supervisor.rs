@@ -8,7 +8,7 @@ use futures::FutureExt;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_util::task::TaskTracker;
-use tollgate_protocol::{ByteCount, ChannelId, Contact, RelayId, Version};
+use tollgate_protocol::{ByteCount, ChannelId, Contact, RelayId};
 use tollgate_runtime::net;
 use tollgate_session::Liveness;
 use tollgate_session::paths::{Action, ChannelSummary, Closing, Funds, SessionId, SessionStatus};
@@ -519,6 +519,5 @@ fn summary(status: &TunnelStatus, received: u64) -> SessionStatus {
         is_broken: status.broken,
         is_draining: status.draining,
         is_overloaded: status.overloaded,
-        has_paid_streams: status.version >= Version::THIRD,
     }
 }

@@ -11,9 +11,9 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tokio::time::{Instant, sleep_until, timeout};
-use tollgate_protocol::{Contact, RelayId, Version};
+use tollgate_protocol::{Contact, RelayId};
 use tollgate_runtime::net;
-use tollgate_transport::{Denial, Tunnel, TunnelError};
+use tollgate_transport::{Denial, TunnelError};
 
 use super::FailureReason;
 use super::access::Access;
@@ -54,7 +54,7 @@ async fn keep_checking(access: Arc<Access>, mut next_checks: BTreeMap<RelayId, I
         sleep_until(looked_at + PAUSE).await;
         looked_at = Instant::now();
         next_checks.retain(|_, at| *at > looked_at);
-        if first_hop(&access).is_none() {
+        if access.first_hop().is_none() {
             continue;
         }
         let mut due = suspects(&access);
@@ -103,7 +103,7 @@ async fn complain_if_blocked(access: &Access, contact: &Contact) -> Option<Verdi
         return Some(Verdict::Reachable);
     }
     let asked = Instant::now();
-    match first_hop(access)?.check_relay(contact).await {
+    match access.first_hop()?.check_relay(contact).await {
         Err(TunnelError::Denied(Denial::Refused | Denial::TimedOut)) => return Some(Verdict::Down),
         answer => answer.ok()?,
     }
@@ -113,12 +113,8 @@ async fn complain_if_blocked(access: &Access, contact: &Contact) -> Option<Verdi
     if answers_within(DIAL_LIMIT + 3 * asked.elapsed()).await {
         return Some(Verdict::Reachable);
     }
-    first_hop(access)?.pass_complaint(contact).await.ok()?;
+    access.first_hop()?.pass_complaint(contact).await.ok()?;
     Some(Verdict::Blocked)
-}
-
-fn first_hop(access: &Access) -> Option<Tunnel> {
-    access.first_hop().filter(|hop| hop.status().version >= Version::THIRD)
 }
 
 #[cfg(all(test, target_os = "linux"))]

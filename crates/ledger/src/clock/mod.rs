@@ -11,10 +11,9 @@
 //! is for validators to judge, and is no part of the ledger's state. The ledger only tells them when the
 //! log has run for `max_grace_ms` since the end.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 
-use borsh::BorshDeserialize;
-use tollgate_protocol::{Digest, Epoch, Params, Timestamp, ValidatorId};
+use tollgate_protocol::{Digest, Epoch, Params, Timestamp};
 
 state! {
     /// The ledger's time. It starts with the first block.
@@ -68,23 +67,6 @@ pub struct Closing {
     pub end: Timestamp,
     /// Whether its grace has lasted its longest, so that no more claims should be waited for.
     pub is_overdue: bool,
-}
-
-/// A [`Clock`] as format 1 stored it.
-#[derive(BorshDeserialize)]
-pub struct OldClock {
-    now: Option<Timestamp>,
-    running: Span,
-    /// With what the grace's leaders had said.
-    grace: Option<(Span, u64, u64, BTreeSet<ValidatorId>)>,
-    outages: Outages,
-}
-
-impl From<OldClock> for Clock {
-    fn from(OldClock { now, running, grace, outages }: OldClock) -> Self {
-        let grace = grace.map(|(of, ran_ms, ..)| Grace { of, ran_ms, blocks: VecDeque::new() });
-        Self { now, running, grace, outages }
-    }
 }
 
 /// Idle blocks come a second apart and a failed leader costs a few more, whatever the epoch.

@@ -197,27 +197,13 @@ fn a_full_board_takes_only_an_account_with_more_credit_and_no_offer_has_control_
 }
 
 #[test]
-fn from_version_3_a_locks_recipient_and_nobody_else_can_send_it_back_early() {
-    for (version, answer, status) in [
-        (Version(2), Err(Refusal::UnknownLock), LockStatus::Locked),
-        (Version::THIRD, Ok(()), LockStatus::Refunded),
-    ] {
-        let mut world = World::founded_at(version, params());
-        world.swap(&user(0), SwapAction::Lock(LockTerms { to: user(1).id(), ..terms(5) })).unwrap();
-        assert_eq!(world.swap(&user(0), SwapAction::Refund(id())), Err(Refusal::LockNotExpired));
-        assert_eq!(world.swap(&user(2), SwapAction::Refund(id())), Err(Refusal::UnknownLock));
-        assert_eq!(world.swap(&user(1), SwapAction::Refund(id())), answer);
-        assert_eq!((world.lock_status(), world.balance(&user(1))), (Some(status), RICH));
-        let held = world.balance(&user(0)) + world.ledger.supply().escrow;
-        assert_eq!(held, RICH - params().transfer_fee());
-    }
-}
-
-#[test]
-fn under_version_2_an_offer_still_ends_after_an_hour() {
-    let mut world = World::founded_at(Version(2), params());
-    world.swap(&user(0), SwapAction::Offer(offer().into())).unwrap();
-    world.time = world.time.plus_ms(Offer::LIFE_MS);
-    world.skip(2);
-    assert_eq!(world.listed(), []);
+fn a_locks_recipient_and_nobody_else_can_send_it_back_early() {
+    let mut world = World::founded_at(Version::NEWEST, params());
+    world.swap(&user(0), SwapAction::Lock(LockTerms { to: user(1).id(), ..terms(5) })).unwrap();
+    assert_eq!(world.swap(&user(0), SwapAction::Refund(id())), Err(Refusal::LockNotExpired));
+    assert_eq!(world.swap(&user(2), SwapAction::Refund(id())), Err(Refusal::UnknownLock));
+    assert_eq!(world.swap(&user(1), SwapAction::Refund(id())), Ok(()));
+    assert_eq!((world.lock_status(), world.balance(&user(1))), (Some(LockStatus::Refunded), RICH));
+    let held = world.balance(&user(0)) + world.ledger.supply().escrow;
+    assert_eq!(held, RICH - params().transfer_fee());
 }

@@ -214,12 +214,11 @@ impl Pool {
         self.place(to, path, now)
     }
 
-    /// The full paths whose relays take more streams.
+    /// The full paths that have room for paid streams.
     fn roomy_paths(&self, to: &Destination) -> impl Iterator<Item = SessionId> {
         self.full_paths(to).filter(|path| {
-            let session = &self.sessions[path];
-            session.status.has_paid_streams
-                && session.connections.len() + Self::OWN_STREAMS < wire::MAX_PAID_STREAMS as usize
+            self.sessions[path].connections.len() + Self::OWN_STREAMS
+                < wire::MAX_PAID_STREAMS as usize
         })
     }
 

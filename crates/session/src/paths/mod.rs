@@ -201,8 +201,6 @@ pub struct SessionStatus {
     pub is_draining: bool,
     /// The relay says that its link is overloaded.
     pub is_overloaded: bool,
-    /// The relay takes [`MAX_PAID_STREAMS`](crate::wire::MAX_PAID_STREAMS).
-    pub has_paid_streams: bool,
 }
 
 /// Why a session wants a channel to be opened.

@@ -39,6 +39,14 @@ pub fn note_declaration(key: &Path, handover: Digest, shown: Declaration) -> Res
     files::save(&declaration_note(key), DECLARATION_FORMAT, &(handover, shown))
 }
 
+/// Makes what was noted of an export hold for the handover that it was converted to.
+pub fn carry_declaration(key: &Path, export: Digest, handover: Digest) -> Result<(), FileError> {
+    match load_declaration(key)? {
+        Some((of, declared)) if of == export => note_declaration(key, handover, declared),
+        _ => Ok(()),
+    }
+}
+
 fn load_declaration(key: &Path) -> Result<Option<(Digest, Declaration)>, FileError> {
     let note = declaration_note(key);
     match files::load(&note, DECLARATION_FORMAT) {

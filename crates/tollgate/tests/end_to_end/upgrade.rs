@@ -1,6 +1,6 @@
-//! What e217baac stored opens whole. `tests/archives/write.py` says what each archive holds.
+//! What each earlier release stored opens whole. `tests/archives/write.py` says what each archive holds.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::io::Write;
 use std::path::{Path, PathBuf};
@@ -18,6 +18,7 @@ use crate::promises;
 pub const PROGRAM: &str = env!("CARGO_BIN_EXE_tollgate");
 /// The most that a start may spend on a pass and on opening channels.
 const FEES: u64 = 10_000_000;
+const GIFT: u64 = 100_000_000;
 
 /// What the old programs said before they were killed.
 #[derive(Deserialize)]
@@ -31,16 +32,94 @@ struct Expected {
     saved: BTreeMap<String, u64>,
     /// With the bytes that relays had not claimed.
     moved: u64,
+    /// A link that nobody has taken.
+    gift: Option<String>,
+    /// The digest of the first validator's export, by the program that ran it.
+    export: Option<String>,
 }
 
 #[test]
 fn a_network_of_format_1_loses_nothing() {
-    in_own_network(|| loses_nothing("founded"));
+    in_own_network(|| loses_nothing("founded", upgrade_from_format_1));
 }
 
 #[test]
 fn a_network_of_format_1_that_was_restarted_loses_nothing() {
-    in_own_network(|| loses_nothing("restarted"));
+    in_own_network(|| loses_nothing("restarted", upgrade_from_format_1));
+}
+
+#[test]
+fn a_network_of_version_2_loses_nothing() {
+    in_own_network(|| {
+        loses_nothing("version2", |net| {
+            let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/upgrade-devnet");
+            let done =
+                Command::new(script).args(["-", PROGRAM]).arg(net.path("")).output().unwrap();
+            assert!(done.status.success(), "{}", String::from_utf8_lossy(&done.stderr));
+        });
+    });
+}
+
+#[test]
+fn a_network_of_version_3_loses_nothing_with_no_step() {
+    in_own_network(|| loses_nothing("version3", |_| {}));
+}
+
+#[test]
+fn a_network_of_version_2_that_has_switched_loses_nothing_with_no_step_and_one_empty_disk() {
+    in_own_network(|| {
+        loses_nothing("switched", |net| fs::remove_dir_all(net.path("validator-4/data")).unwrap());
+    });
+}
+
+/// An export has the whole snapshot. From the older of a disk's two, the replay settles an epoch too.
+#[test]
+fn under_version_3_the_same_blocks_give_the_last_releases_snapshot_byte_for_byte() {
+    for archive in ["version3", "switched"] {
+        let folder = unpack(archive);
+        let validator = folder.path().join("validator-1");
+        let snapshots = validator.join("data/snapshots");
+        let height =
+            |name: &PathBuf| name.file_stem().unwrap().to_str().unwrap().parse::<u64>().unwrap();
+        let heights = BTreeSet::from_iter(files_in(&snapshots).keys().map(height));
+        assert_eq!(heights.len(), 2);
+        fs::remove_file(snapshots.join(format!("{}.manifest", heights.last().unwrap()))).unwrap();
+        let export = json(run_in(&validator, &["validator", "export"]));
+        assert_eq!(export["digest"], expected_in(folder.path()).export.unwrap(), "{archive}");
+    }
+}
+
+#[test]
+fn a_disk_of_version_2_is_left_as_it_is_and_the_step_is_named() {
+    let folder = unpack("version2");
+    let before = files_in(folder.path());
+    for command in ["run", "export"] {
+        let said = refusal(run_in(&folder.path().join("validator-1"), &["validator", command]));
+        assert!(said.contains("version 2") && said.contains("validator upgrade --help"), "{said}");
+    }
+    assert!(files_in(folder.path()) == before);
+}
+
+#[test]
+fn only_a_validators_own_whole_export_of_version_2_is_converted_and_twice_is_as_once() {
+    let folder = unpack("version2");
+    let [validator, behind] = ["validator-1", "validator-4"].map(|name| folder.path().join(name));
+    let export = fs::read(validator.join("upgrade.bin")).unwrap();
+    let mut flipped = export.clone();
+    flipped[export.len() - 200] ^= 1;
+    for (validator, export, message) in [
+        (&behind, &export[..], "not what this validator has exported"),
+        (&validator, &export[..export.len() - 1], "the export cannot be used"),
+        (&validator, &flipped, "the export cannot be used"),
+    ] {
+        assert_refused(validator, export, message);
+    }
+    fs::write(validator.join("upgrade.bin"), export).unwrap();
+    let digest = json(upgrade(Command::new(PROGRAM), &validator))["digest"].take();
+    let converted = files_in(&validator);
+    assert_eq!(json(upgrade(Command::new(PROGRAM), &validator))["digest"], digest);
+    assert!(files_in(&validator) == converted);
+    assert_refused(&validator, &converted[Path::new("handover.bin")], "needs no upgrade step");
 }
 
 #[test]
@@ -77,13 +156,17 @@ fn an_export_that_is_damaged_or_another_validators_is_refused_and_no_file_change
         (&own[..own.len() - 1], "the export cannot be used"),
         (&[], "the export cannot be used"),
     ] {
-        fs::write(validator.join("upgrade.bin"), export).unwrap();
-        let before = files_in(&validator);
-        let done = upgrade(Command::new(PROGRAM), &validator);
-        let said = String::from_utf8_lossy(&done.stderr);
-        assert!(!done.status.success() && said.contains(message), "{said}");
-        assert!(files_in(&validator) == before);
+        assert_refused(&validator, export, message);
     }
+}
+
+/// An upgrade with this export fails with these words, and changes no file.
+fn assert_refused(validator: &Path, export: &[u8], message: &str) {
+    fs::write(validator.join("upgrade.bin"), export).unwrap();
+    let before = files_in(validator);
+    let said = refusal(upgrade(Command::new(PROGRAM), validator));
+    assert!(said.contains(message), "{said}");
+    assert!(files_in(validator) == before);
 }
 
 #[test]
@@ -158,7 +241,7 @@ fn the_upgrade_adds_no_field_to_a_settled_epochs_answers() {
 /// Upgrades and starts all validators but the fourth, which stopped early, with these epochs' files lost.
 fn upgraded_without(epochs: &[u64]) -> (Devnet, Expected, Vec<Node>) {
     let mut net = Devnet::stopped(unpack("founded"));
-    let expected = serde_json::from_slice(&fs::read(net.path("expected.json")).unwrap()).unwrap();
+    let expected = expected_in(&net.path(""));
     let mut validators = net.all("validator");
     validators.remove(3);
     for validator in &validators {
@@ -177,11 +260,7 @@ fn upgraded_without(epochs: &[u64]) -> (Devnet, Expected, Vec<Node>) {
     (net, expected, validators)
 }
 
-fn loses_nothing(archive: &str) {
-    let mut net = Devnet::stopped(unpack(archive));
-    let expected = fs::read(net.path("expected.json")).unwrap();
-    let expected: Expected = serde_json::from_slice(&expected).unwrap();
-
+fn upgrade_from_format_1(net: &Devnet) {
     // The fourth stopped early, so its export is of no use.
     let mut validators = net.all("validator");
     let behind = validators.remove(3);
@@ -191,7 +270,14 @@ fn loses_nothing(archive: &str) {
     let config = |node: &Node| tollgate_validator::Config::load(node.command[4].as_ref()).unwrap();
     fs::copy(config(&validators[0]).founding, config(&behind).founding).unwrap();
     json(tollgate(&["--json", "validator", "upgrade", "--config", &behind.command[4]]));
-    validators.push(behind);
+}
+
+/// Starts an archive's nodes after the `step`, and looks for all that the old programs had.
+fn loses_nothing(archive: &str, step: impl FnOnce(&Devnet)) {
+    let mut net = Devnet::stopped(unpack(archive));
+    let expected = expected_in(&net.path(""));
+    step(&net);
+    let validators = net.all("validator");
     // With no validator up, a relay has only its own files.
     let old_rows = expected.answers.iter().filter(|(path, _)| path.ends_with("/payouts"));
     let old_rows = Vec::from_iter(old_rows.flat_map(|(_, rows)| rows.as_array().unwrap()));
@@ -207,7 +293,7 @@ fn loses_nothing(archive: &str) {
         }
         relays.push((format!("/v1/relays/{}", status["id"].as_str().unwrap()), own));
     }
-    for node in [validators.clone(), net.all("prober")].concat() {
+    for node in [validators.clone(), net.all("witness"), net.all("prober")].concat() {
         net.restart(&node);
     }
     for (path, own) in relays {
@@ -236,11 +322,22 @@ fn loses_nothing(archive: &str) {
     let spent = expected.balances[0] - total([&balance], "total");
     assert!((used..used + FEES).contains(&spent), "she used {used}, and spent {spent}");
 
-    // The old file leads to new keys, and those vouch for every old summary.
-    wait("new keys", || (validators[0].read("/v1/status")["era"].as_u64() > Some(0)).then_some(()));
     let network = net.path("network.toml").display().to_string();
-    let audit = json(tollgate(&["--json", "verify", "--network", &network]));
-    assert!(audit["era"].as_u64() > Some(0), "{audit}");
+    if let Some(gift) = &expected.gift {
+        let wallet = ["--json", "wallet", "--config", &user.command[4]];
+        json(tollgate(&[&wallet[..], &["redeem", gift]].concat()));
+        let after = json(tollgate(&[&wallet[..], &["balance"]].concat()));
+        let gained = total([&after], "total") - total([&balance], "total");
+        assert!((GIFT - FEES..=GIFT).contains(&gained), "the gift brought {gained}");
+    }
+    if expected.export.is_none() {
+        // After a step, the old file leads to new keys, and those vouch for every old summary.
+        wait("new keys", || {
+            (validators[0].read("/v1/status")["era"].as_u64() > Some(0)).then_some(())
+        });
+        let audit = json(tollgate(&["--json", "verify", "--network", &network]));
+        assert!(audit["era"].as_u64() > Some(0), "{audit}");
+    }
     let found = restore(&expected.phrase, &net.path("restored"), &network);
     assert!(expected.balances[1] - found < FEES, "the phrase finds {found}");
 
@@ -290,12 +387,26 @@ pub fn unpack(name: &str) -> TempDir {
     for (file, content) in files_in(folder.path()) {
         if file.extension().is_some_and(|kind| kind == "toml" || kind == "json") {
             let text = String::from_utf8(content).unwrap();
+            let moved = text.replace("/tmp/format1/", "/tmp/archives/");
             let moved =
-                text.replace(&format!("/tmp/format1/{name}"), folder.path().to_str().unwrap());
+                moved.replace(&format!("/tmp/archives/{name}"), folder.path().to_str().unwrap());
             fs::write(folder.path().join(file), moved).unwrap();
         }
     }
     folder
+}
+
+fn expected_in(folder: &Path) -> Expected {
+    serde_json::from_slice(&fs::read(folder.join("expected.json")).unwrap()).unwrap()
+}
+
+fn run_in(folder: &Path, arguments: &[&str]) -> Output {
+    Command::new(PROGRAM).arg("--json").args(arguments).current_dir(folder).output().unwrap()
+}
+
+fn refusal(done: Output) -> String {
+    assert!(!done.status.success());
+    String::from_utf8(done.stderr).unwrap()
 }
 
 /// Every file under `folder`, by its path from there.

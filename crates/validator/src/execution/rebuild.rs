@@ -334,6 +334,11 @@ impl Rebuild {
             began_empty.then(|| Ledger::new(&self.ended)).ok_or("this disk has no snapshot of it")
         };
         let (resume, InitialState { ledger, carried, .. }) = resume_from(loaded, genesis)?;
+        if ledger.version().is_retired() {
+            return Err(
+                "it is of protocol version 2, which release a99c1319 was the last to run".into()
+            );
+        }
         let open = || match resume {
             Some(position) => Replay::after(&self.ended, position, &folder),
             None => Replay::open(&self.ended, &founding.expect("it was just read"), None, &folder),

@@ -43,7 +43,7 @@ pub struct Replayer {
 pub enum Step {
     Executed,
     LacksBatch,
-    /// There is none, or it is of a version that this release does not know.
+    /// There is none, or it is of a version whose rules this release lacks.
     Ended,
 }
 
@@ -98,7 +98,8 @@ impl Replayer {
             idle,
             lost_runs,
         } = self;
-        let next = log.peek().zip(log.digest()).filter(|_| ledger.version() <= Version::NEWEST);
+        let has_rules = (Version::OLDEST..=Version::NEWEST).contains(&ledger.version());
+        let next = log.peek().zip(log.digest()).filter(|_| has_rules);
         let Some((block, digest)) = next else { return Ok(Step::Ended) };
         let mut payload = Payload::decode(&block.payload).expect("an honest voter passed it");
         if pledges.write_off(network, block, log.engine_state().committee()) {

@@ -69,7 +69,15 @@ impl Carried {
 
 impl From<Ledger> for InitialState {
     fn from(ledger: Ledger) -> Self {
-        Self { ledger, carried: Carried::default(), is_placeholder: false }
+        // The first blocks of such a log cannot be executed, so its state must come from a peer.
+        let is_placeholder = ledger.version().is_retired();
+        if is_placeholder {
+            tracing::warn!(
+                "the log began under protocol version 2, so this validator waits for a peer's snapshot of a later \
+                 version; if the network has not switched, see `tollgate validator upgrade --help`"
+            );
+        }
+        Self { ledger, carried: Carried::default(), is_placeholder }
     }
 }
 
@@ -80,6 +88,9 @@ impl InitialState {
         let handover = Handover::read(&mut from)?;
         if network.origin().restart.map(|restart| restart.handover) != Some(handover.digest()) {
             return Err(BadSnapshot::NotTheGenesis);
+        }
+        if handover.checkpoint.version.is_retired() {
+            return Ok(Self::placeholder(network));
         }
         let ledger = handover.read_ledger(network, from)?.into_new_log();
         Ok(Self { carried: handover.carried, ..ledger.into() })
@@ -93,12 +104,14 @@ impl InitialState {
             let ledger = handover.read_ledger(network, from).ok()?;
             Some(Self { carried: handover.carried, ..ledger.into() })
         };
-        read().unwrap_or_else(|| {
-            tracing::info!(
-                "this disk lacks the state that the log began from, and waits for a snapshot"
-            );
-            Self { is_placeholder: true, ..Ledger::new(network).into() }
-        })
+        read().unwrap_or_else(|| Self::placeholder(network))
+    }
+
+    fn placeholder(network: &Network) -> Self {
+        tracing::info!(
+            "this validator lacks the state that the log began from, and waits for a snapshot"
+        );
+        Self { is_placeholder: true, ..Ledger::new(network).into() }
     }
 }
 
@@ -115,6 +128,9 @@ impl Handover {
     /// Reads the rest of the file.
     fn read_ledger(&self, network: &Network, from: impl Read) -> Result<Ledger, BadSnapshot> {
         self.checkpoint.version.check_known(Version::NEWEST)?;
+        if self.checkpoint.version.is_retired() {
+            return Err(BadSnapshot::Retired);
+        }
         let (ledger, digest) = Ledger::restore(network, from)?;
         (digest == self.ledger).then_some(ledger).ok_or(BadSnapshot::NotTheGenesis)
     }

@@ -481,7 +481,7 @@ impl<'a> Writer<'a> {
 
 #[cfg(test)]
 mod tests {
-    use tollgate_protocol::{Denomination, EraNumber, Params};
+    use tollgate_protocol::{Denomination, EraNumber};
 
     use super::*;
     use crate::storage::catalogue::Catalogue;
@@ -695,8 +695,9 @@ mod tests {
 
     #[test]
     fn spans_cover_every_flushed_epoch_once_and_only_ever_merge() {
-        let params = Params { generation_epochs: 9, ..Params::for_epoch_ms(1000) };
-        let mut keysets = Keysets::after_format1(&params, Epoch(23));
+        // It left format 1 in epoch 23, with generations of 9 epochs, none of them void.
+        let upgraded = borsh::to_vec(&(Some((9_u64, 0_u64)), vec![Epoch(23)])).unwrap();
+        let mut keysets: Keysets = borsh::from_slice(&upgraded).unwrap();
         for (era, began) in [(1, 23), (2, 24), (3, 45)] {
             keysets.begin(EraNumber(era), Epoch(began));
         }

@@ -45,6 +45,12 @@ pub enum OtherRelease {
          `tollgate validator upgrade --help`, or run that release again"
     )]
     Format,
+    #[error(
+        "the data folder is of protocol version 2, which this release does not run, and is left as it is; see \
+         `tollgate validator upgrade --help`. If the network has switched to version 3 already, run release \
+         a99c1319 here until two more epochs have settled, or move the folder away to fetch it afresh"
+    )]
+    Retired,
 }
 
 /// What validators certify of a snapshot.
@@ -108,6 +114,9 @@ impl Manifest {
 
     /// The state that it describes, or `None` if that is damaged. Certified bytes that do not decode are not.
     pub fn load(&self, network: &Network, disk: &dyn Disk) -> Result<Option<Loaded>, OtherRelease> {
+        if self.version().is_retired() {
+            return Err(OtherRelease::Retired);
+        }
         let mut from = Chunks::new(disk, self.height(), self.chunks.clone());
         match decode(network, &mut from) {
             None if !from.is_damaged => Err(OtherRelease::Format),
@@ -140,7 +149,21 @@ pub fn survey(network: &Network, disk: &dyn Disk) -> Vec<Manifest> {
         }
         manifest
     };
-    heights(&names).into_iter().filter_map(finished).collect()
+    let mut found = Vec::from_iter(heights(&names).into_iter().filter_map(finished));
+    // Those from before a switch are nothing to fall back on.
+    if found.last().is_some_and(|newest| !newest.version().is_retired()) {
+        found.retain(|manifest| !manifest.version().is_retired());
+    }
+    found
+}
+
+/// Whether a disk has snapshots, and all are of a retired version. It checks no certificate, and changes nothing.
+pub fn are_all_retired(disk: &dyn Disk) -> bool {
+    let version = |height| {
+        let bytes = disk.read(&manifest_name(height), 0, usize::MAX)?;
+        Some(borsh::from_slice::<Manifest>(bytes.strip_prefix(&[VERSION])?).ok()?.version())
+    };
+    heights(&disk.list(DIR)).into_iter().filter_map(version).max().is_some_and(Version::is_retired)
 }
 
 /// Deletes every snapshot before this height, sound or not.

@@ -209,7 +209,7 @@ impl Snapshots {
             if manifest.seal.era() == context.network.era() {
                 context.hearing.update(|hearing| hearing.see_height(manifest.height()));
             }
-            if manifest.height() <= above {
+            if manifest.height() <= above || manifest.version().is_retired() {
                 without_offer.lock().push(peer);
                 return None;
             }

@@ -191,9 +191,7 @@ fn before_the_first_version(network: &Network) -> Ledger {
     // After the snapshot's header, and an absent checkpoint.
     const PLACE_OF_VERSION: usize = 16 + 1;
     let mut bytes = Vec::new();
-    // Later versions add to a snapshot.
-    let first = tollgate_protocol::Genesis { version: Version::FIRST, ..network.genesis().clone() };
-    Ledger::new(&Network::new(first).unwrap()).snapshot().write(&mut bytes).unwrap();
+    Ledger::new(network).snapshot().write(&mut bytes).unwrap();
     bytes[PLACE_OF_VERSION] = 0;
     let (ledger, _) = Ledger::restore(network, &*bytes).unwrap();
     assert_eq!(ledger.version(), Version(0));

@@ -1,12 +1,12 @@
-//! The security for what a sponsored relay may come to owe probers.
+//! The collateral for what a sponsored relay may come to owe probers.
 //!
 //! A relay's own stake returns to its account, from which its [debts](crate::probes::Debt) are taken. A lent stake
-//! does not, so from version 3 two things stand in for it. The fees guarantee the first 1/32 of the loan. For the
+//! does not, so two things stand in for it. The fees guarantee the first 1/32 of the loan. For the
 //! rest, pay waits in the relay's bond for as long as a prober could still disclose it as a probe's.
 
 use std::collections::BTreeMap;
 
-use tollgate_protocol::{Amount, Bond, ByteCount, Epoch, Payout, RelayId, Role, Version, parallel};
+use tollgate_protocol::{Amount, Bond, ByteCount, Epoch, Payout, RelayId, Role, parallel};
 
 use crate::execute::BlockRun;
 use crate::ledger::State;
@@ -17,10 +17,7 @@ const LOANS_PER_GUARANTEE: u64 = 32;
 impl BlockRun<'_> {
     /// How much of each debtor's debts the fees make good if it leaves.
     pub fn guarantees(&self) -> BTreeMap<RelayId, ByteCount> {
-        let State { probes, stakes, upgrades, .. } = &*self.state;
-        if upgrades.version() < Version::THIRD {
-            return BTreeMap::new();
-        }
+        let State { probes, stakes, .. } = &*self.state;
         let of_debtor = |&relay: &RelayId| {
             Some((relay, guarantee(&stakes.bond(Role::Relay, relay.account())?).buys()))
         };
@@ -28,7 +25,7 @@ impl BlockRun<'_> {
     }
 
     /// Moves the pay in relays' bonds to their accounts, where debts are collected, and returns each one's.
-    pub fn release_security(&mut self) -> BTreeMap<RelayId, Amount> {
+    pub fn release_collateral(&mut self) -> BTreeMap<RelayId, Amount> {
         let released = self.state.stakes.take_relays_pay();
         for (relay, &pay) in &released {
             self.state.accounts.credit(self.now, relay.account(), pay);
@@ -37,15 +34,12 @@ impl BlockRun<'_> {
     }
 
     /// Bonds as much as is needed of what was `released`, and of this epoch's pay. Older pay is never touched.
-    pub fn take_security(
+    pub fn take_collateral(
         &mut self,
         settled: Epoch,
         mut released: BTreeMap<RelayId, Amount>,
         payouts: &[Payout],
     ) {
-        if self.state.upgrades.version() < Version::THIRD {
-            return;
-        }
         let State { probes, stakes, accounts, totals, .. } = self.state;
         let sponsored = Vec::from_iter(stakes.sponsored().map(|id| (id, released.remove(&id))));
         let needed = parallel::map(&sponsored, |&(relay, released)| {
