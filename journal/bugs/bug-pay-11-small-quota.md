@@ -11,4 +11,4 @@
 - **Rejected.** We had thought that the relay must keep its score between probes, which breaks promise 4. Probing in every n-th epoch makes its pay wait for hours, and costs an idle relay as much as a busy one. Refusing such a quota would stop relays that run today.
 - **Tests.** `probes_take_a_tenth_of_a_quota_of_5_gb`, `a_relay_with_a_small_quota_is_probed_only_while_it_is_owed_pay`, `a_relay_that_claims_nothing_is_not_probed_has_no_score_and_keeps_its_history`.
 - **Cost.** Between its spells it is dealt as an unscored relay, and its pay can be held for two epochs. Each spell takes two registrations.
-- **Limits.** A network at version 2 is as before. Expected to fail: `at_version_2_probes_take_a_tenth_of_a_quota_of_5_gb`. Probes go on while pay is owed and no score comes, as with most probers down. Beside a neighbour it misses the prefix's pulls, so a spell can order three. A first form of the test had spent that budget, and its pay waited 16 epochs ([J39](bug-j39-neighbours-delay-a-newcomer.md)). With epochs under about a minute they take over a tenth of what a busy relay carries.
+- **Limits.** Probes go on while pay is owed and no score comes, as with most probers down. Beside a neighbour it misses the prefix's pulls, so a spell can order three. A first form of the test had spent that budget, and its pay waited 16 epochs ([J39](bug-j39-neighbours-delay-a-newcomer.md)). With epochs under about a minute they take over a tenth of what a busy relay carries.
