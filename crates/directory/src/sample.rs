@@ -8,6 +8,9 @@
 //! point, and takes the best of those by weighted rendezvous hashing (Schindelhauer and Schomaker,
 //! "Weighted distributed hash tables", 2005): each gets a waiting time that is
 //! exponential with its weight as the rate, and the earliest win.
+//!
+//! Identities with next to no weight still take places on the ring, and a window that held nothing else would deal
+//! them. So the window widens as the weights become uneven.
 
 use std::collections::BTreeMap;
 
@@ -16,6 +19,10 @@ use tollgate_protocol::{Digest, Discover, PublicKey, RelayId};
 
 /// Wide enough that the ring's uneven gaps average out, and narrow enough to scan in microseconds.
 const WINDOW: usize = 256;
+/// The window doubles until it holds, on average, the equal of this many relays of even weight.
+const LEAST_EFFECTIVE_RELAYS: f64 = 64.0;
+/// A deal then takes milliseconds. It is enough until weightless identities outnumber the rest 250 to 1.
+const MAX_WINDOW: usize = 64 * WINDOW;
 /// Every path ends in an exit, and one might be blocked.
 const LEAST_EXITS: usize = 2;
 
@@ -29,13 +36,14 @@ pub(crate) struct Candidate {
 #[derive(Debug)]
 pub(crate) struct HashRing {
     secret: Digest,
+    window: usize,
     /// The weights lie beside the relays, since looking each up would be most of a deal's time.
     relays: BTreeMap<u64, (RelayId, Candidate)>,
 }
 
 impl HashRing {
     pub fn new(secret: Digest) -> Self {
-        Self { secret, relays: BTreeMap::new() }
+        Self { secret, window: WINDOW, relays: BTreeMap::new() }
     }
 
     pub fn insert(&mut self, relay: RelayId, candidate: Candidate) {
@@ -52,7 +60,8 @@ impl HashRing {
 
     /// Puts the same relays in another secret's order.
     pub fn set_secret(&mut self, secret: Digest) {
-        for (relay, candidate) in std::mem::replace(self, Self::new(secret)).relays.into_values() {
+        self.secret = secret;
+        for (relay, candidate) in std::mem::take(&mut self.relays).into_values() {
             self.insert(relay, candidate);
         }
     }
@@ -65,6 +74,12 @@ impl HashRing {
         for (relay, candidate) in self.relays.values_mut() {
             *candidate = weigh(*relay);
         }
+        let weights = self.relays.values().map(|(_, candidate)| candidate.weight.max(1.0));
+        let sum: f64 = weights.clone().sum();
+        // Kish's effective sample size.
+        let effective = sum * sum / weights.map(|weight| weight * weight).sum::<f64>();
+        let needed = LEAST_EFFECTIVE_RELAYS * self.relays.len() as f64 / effective;
+        self.window = (needed as usize).clamp(WINDOW, MAX_WINDOW).next_power_of_two();
     }
 
     /// A stale relay is picked only when there are no others, as just after a partition.
@@ -75,7 +90,7 @@ impl HashRing {
         is_fresh: impl Fn(RelayId) -> bool,
     ) -> Vec<RelayId> {
         let start = self.hash("start", &pass);
-        let window = self.relays.range(start..).chain(self.relays.range(..start)).take(WINDOW);
+        let window = self.relays.range(start..).chain(self.relays.range(..start)).take(self.window);
         let queue: Vec<_> = window
             .filter_map(|(place, &(relay, candidate))| {
                 let candidate = describe(relay, candidate)?;

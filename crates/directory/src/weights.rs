@@ -4,12 +4,13 @@
 //! prefixes, and a high one a ring that shows more than it has. `journal/dealing.md` compares knees.
 //!
 //! 1. Relays in one IP prefix count as one, with the sum of their capacities and of their traffic.
-//! 2. `K` is at least the lowest rate for which `sum(min(capacity, K)) >= HEADROOM * sum(min(traffic, K))`,
+//! 2. The prefixes in one [`Block`] together weigh at most `BLOCK_KNEES * K`, since whoever has a block has all
+//!    of its prefixes.
+//! 3. `K` is at least the lowest rate at which the capacities weigh `HEADROOM` times as much as the traffic would,
 //!    like Tor's Waterfilling (Rochet and Pereira, 2017) with the level set by load. Capping traffic too
-//!    means that a ring which pays itself counts only for its share of prefixes, however much it spends.
-//! 3. While a census is in force, a link counts once, and `K` is at least the [`balanced_knee`].
-//! 4. Sybil identities that cost next to nothing are bounded as a group: all relays with no capacity
-//!    together, and the relays of each IPv6 /32, which holds 65,536 prefixes.
+//!    means that a ring which pays itself counts only for its share of addresses, however much it spends.
+//! 4. While a census is in force, a link counts once, and `K` is at least the [`balanced_knee`].
+//! 5. Relays with no capacity are Sybil identities that cost next to nothing, so they are bounded as a group.
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;
@@ -18,6 +19,8 @@ use tollgate_protocol::{Rate, RoutedPrefix};
 
 /// Below the knee, the network is kept at most half full.
 const HEADROOM: f64 = 2.0;
+/// A block weighs at most as much as this many prefixes. `journal/address-blocks.md` compares limits.
+const BLOCK_KNEES: f64 = 2.0;
 /// In bits a second. Even on an idle network, a relay that is too slow for video is dealt less.
 const MIN_KNEE: f64 = 1e6;
 /// Links that are rented for each census could lift any knee that follows the capacities. This is 1.5 times
@@ -29,7 +32,7 @@ const KNEE_STEP: f64 = 1.05;
 const FALL_EPOCHS: f64 = 6.0;
 /// An unscored relay's weight over the median prefix's: enough to find its first users.
 const UNSCORED_SHARE: f64 = 0.25;
-/// A group of cheap identities gets at most one part in this many, or else the weight of this many
+/// With no census, relays with no capacity get at most one part in this many, or else the weight of this many
 /// median prefixes, so that the first relays to be scored are not given every user.
 const GROUP_PARTS: f64 = 16.0;
 /// Relays that a census has not counted get at most one part in this many, unless the rest are short of room.
@@ -62,6 +65,16 @@ impl Default for Knee {
     }
 }
 
+/// An IPv4 /16, or an IPv6 /29: the most that a registry gives a provider without evidence of need.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Block {
+    V4(u32),
+    V6(u128),
+}
+
+/// The sums over each prefix's relays. The prefixes of a block are neighbours.
+struct Prefixes(Vec<(RoutedPrefix, Totals)>);
+
 #[derive(Clone, Copy, Default)]
 struct Totals {
     capacity: f64,
@@ -80,11 +93,11 @@ impl Knee {
 
     /// Follows one more epoch's capacities and traffic.
     pub fn update(&mut self, members: &[RelayLoad], has_census: bool) {
-        let prefixes: Vec<_> = by_prefix(members).into_values().collect();
-        let highest = prefixes.iter().map(|prefix| prefix.capacity).fold(0.0, f64::max);
+        let prefixes = Prefixes::of(members);
+        let highest = prefixes.totals().map(|prefix| prefix.capacity).fold(0.0, f64::max);
         let is_too_low = |knee: f64| {
-            let carried: f64 = prefixes.iter().map(|prefix| prefix.traffic.min(knee)).sum();
-            total_weight(&prefixes, knee) < HEADROOM * carried
+            let carried = prefixes.weight(knee, |prefix| prefix.traffic);
+            prefixes.weight(knee, |prefix| prefix.capacity) < HEADROOM * carried
         };
         let mut knee = MIN_KNEE;
         while knee < highest && is_too_low(knee) {
@@ -97,27 +110,87 @@ impl Knee {
     /// Each member's weight, in the same order.
     pub fn weigh(self, members: &[RelayLoad]) -> Vec<f64> {
         let knee = self.bps();
-        let prefixes = by_prefix(members);
-        let capped = prefixes.values().map(|prefix| prefix.capacity.min(knee));
-        let median = median(capped.filter(|weight| *weight > 0.0).collect()).unwrap_or(knee);
+        let prefixes = Prefixes::of(members);
+        let median = prefixes.median_weight(knee).unwrap_or(knee);
         let mut weights = Vec::with_capacity(members.len());
         for member in members {
-            let prefix = prefixes[&member.prefix];
+            let prefix = prefixes.get(member.prefix);
             weights.push(match (member.capacity, member.score) {
                 (Some(own), _) => prefix.capacity.min(knee) * own.0 as f64 / prefix.capacity,
                 (None, Some(score)) => median.min(score.0 as f64) / f64::from(prefix.uncounted),
                 (None, None) => UNSCORED_SHARE * median / f64::from(prefix.uncounted),
             });
         }
+        limit_blocks(&mut weights, members, &prefixes, knee);
         if self.balanced.is_some() && members.iter().any(|member| member.capacity.is_some()) {
-            limit_uncounted(&mut weights, members, &Vec::from_iter(prefixes.into_values()), knee);
+            limit_uncounted(&mut weights, members, &prefixes, knee);
         } else {
-            let unscored = members.iter().map(|member| member.capacity.is_none().then_some(()));
-            limit_groups(&mut weights, unscored.collect(), median);
+            let part = prefixes.weight(knee, |prefix| prefix.capacity) / (GROUP_PARTS - 1.0);
+            let limit = part.max(GROUP_PARTS * median);
+            limit_group(&mut weights, members, limit, |member| member.capacity.is_none());
         }
-        let blocks = members.iter().map(|member| ipv6_block(member.prefix));
-        limit_groups(&mut weights, blocks.collect(), median);
         weights
+    }
+}
+
+impl Block {
+    fn of(prefix: RoutedPrefix) -> Self {
+        match prefix.first_address() {
+            IpAddr::V4(address) => Self::V4(address.to_bits() >> (32 - 16)),
+            IpAddr::V6(address) => Self::V6(address.to_bits() >> (128 - 29)),
+        }
+    }
+}
+
+impl Prefixes {
+    fn of(members: &[RelayLoad]) -> Self {
+        let mut prefixes = BTreeMap::<_, Totals>::new();
+        for member in members {
+            let totals = prefixes.entry(member.prefix).or_default();
+            match member.capacity {
+                Some(capacity) => {
+                    totals.capacity += capacity.0 as f64;
+                    totals.traffic += member.traffic.min(capacity).0 as f64;
+                }
+                None => totals.uncounted += 1,
+            }
+        }
+        Self(prefixes.into_iter().collect())
+    }
+
+    /// The prefix must be a member's.
+    fn get(&self, prefix: RoutedPrefix) -> Totals {
+        self.0[self.0.partition_point(|(other, _)| *other < prefix)].1
+    }
+
+    fn totals(&self) -> impl Iterator<Item = &Totals> {
+        self.0.iter().map(|(_, totals)| totals)
+    }
+
+    fn blocks(&self) -> impl Iterator<Item = &[(RoutedPrefix, Totals)]> {
+        self.0.chunk_by(|(one, _), (next, _)| Block::of(*one) == Block::of(*next))
+    }
+
+    /// The sum of a rate, capped for each prefix and for each block.
+    fn weight(&self, knee: f64, rate: fn(&Totals) -> f64) -> f64 {
+        let mut whole = 0.0;
+        for block in self.blocks() {
+            let sum: f64 = block.iter().map(|(_, prefix)| rate(prefix).min(knee)).sum();
+            whole += sum.min(BLOCK_KNEES * knee);
+        }
+        whole
+    }
+
+    /// What a typical prefix with a capacity weighs. Each block counts once, so no one owner can move it.
+    fn median_weight(&self, knee: f64) -> Option<f64> {
+        let mut means = Vec::new();
+        for block in self.blocks() {
+            let weights = block.iter().map(|(_, prefix)| prefix.capacity.min(knee));
+            let count = weights.clone().filter(|weight| *weight > 0.0).count();
+            means.extend((count > 0).then(|| weights.sum::<f64>() / count as f64));
+        }
+        means.sort_by(f64::total_cmp);
+        means.get(means.len() / 2).copied()
     }
 }
 
@@ -125,11 +198,11 @@ impl Knee {
 ///
 /// That size is about the mean link. A ring could take the mean itself as low as it liked by splitting its
 /// links, but it moves this only by its share of the capacity.
-fn balanced_knee(prefixes: &[Totals]) -> f64 {
-    let whole = total_weight(prefixes, f64::INFINITY);
+fn balanced_knee(prefixes: &Prefixes) -> f64 {
     let under = |size: f64| -> f64 {
-        prefixes.iter().map(|prefix| prefix.capacity).filter(|capacity| *capacity < size).sum()
+        prefixes.totals().map(|prefix| prefix.capacity).filter(|capacity| *capacity < size).sum()
     };
+    let whole = under(f64::INFINITY);
     let mut knee = MAX_BALANCED_KNEE;
     while knee > MIN_KNEE && under(knee / 2.0) > whole / 3.0 {
         knee /= KNEE_STEP;
@@ -137,79 +210,55 @@ fn balanced_knee(prefixes: &[Totals]) -> f64 {
     knee
 }
 
-fn total_weight(prefixes: &[Totals], knee: f64) -> f64 {
-    prefixes.iter().map(|prefix| prefix.capacity.min(knee)).sum()
-}
-
-fn by_prefix(members: &[RelayLoad]) -> BTreeMap<RoutedPrefix, Totals> {
-    let mut prefixes = BTreeMap::<_, Totals>::new();
-    for member in members {
-        let totals = prefixes.entry(member.prefix).or_default();
-        match member.capacity {
-            Some(capacity) => {
-                totals.capacity += capacity.0 as f64;
-                totals.traffic += member.traffic.min(capacity).0 as f64;
-            }
-            None => totals.uncounted += 1,
+/// Scales down each block that is over its limit. Its relays with no capacity have a limit of their own, of
+/// [`BLOCK_KNEES`] such prefixes, so that they take nothing from their neighbours.
+fn limit_blocks(weights: &mut [f64], members: &[RelayLoad], prefixes: &Prefixes, knee: f64) {
+    #[derive(Default)]
+    struct Group {
+        sum: f64,
+        /// The most that one of its prefixes can weigh.
+        unit: f64,
+    }
+    let group_of = |member: &RelayLoad| (Block::of(member.prefix), member.capacity.is_some());
+    let mut groups = BTreeMap::<_, Group>::new();
+    for (&weight, member) in weights.iter().zip(members) {
+        let group = groups.entry(group_of(member)).or_default();
+        let unit = match member.capacity {
+            Some(_) => knee,
+            None => weight * f64::from(prefixes.get(member.prefix).uncounted),
+        };
+        group.sum += weight;
+        group.unit = group.unit.max(unit);
+    }
+    for (weight, member) in weights.iter_mut().zip(members) {
+        let Group { sum, unit } = groups[&group_of(member)];
+        if sum > BLOCK_KNEES * unit {
+            *weight *= BLOCK_KNEES * unit / sum;
         }
     }
-    prefixes
 }
 
 /// Scales down the relays that the census has not counted. Volunteers who join an overloaded network cannot
 /// wait for the next, so together they may weigh as much as the counted ones lack for their headroom.
 /// That room is not for those that stayed away, which a ring can have in any number.
-fn limit_uncounted(weights: &mut [f64], members: &[RelayLoad], prefixes: &[Totals], knee: f64) {
-    let lacking = prefixes.iter().map(|prefix| HEADROOM * prefix.traffic - prefix.capacity).sum();
-    let part = total_weight(prefixes, knee) / (UNCOUNTED_PARTS - 1.0);
-    let mut hold_to = |limit: f64, is_held: fn(&RelayLoad) -> bool| {
-        let held = weights.iter_mut().zip(members).filter(|(_, member)| is_held(member));
-        let held = Vec::from_iter(held.map(|(weight, _)| weight));
-        let sum: f64 = held.iter().map(|weight| **weight).sum();
-        for weight in held {
-            *weight *= (limit / sum).min(1.0);
-        }
-    };
-    hold_to(part, |member| member.was_absent);
-    hold_to(part.max(lacking), |member| member.capacity.is_none());
+fn limit_uncounted(weights: &mut [f64], members: &[RelayLoad], prefixes: &Prefixes, knee: f64) {
+    let lacking = prefixes.totals().map(|prefix| HEADROOM * prefix.traffic - prefix.capacity).sum();
+    let part = prefixes.weight(knee, |prefix| prefix.capacity) / (UNCOUNTED_PARTS - 1.0);
+    limit_group(weights, members, part, |member| member.was_absent);
+    limit_group(weights, members, part.max(lacking), |member| member.capacity.is_none());
 }
 
-/// Scales down each group that is over its limit. `groups` names each weight's group, if it has one.
-fn limit_groups<G: Ord>(weights: &mut [f64], groups: Vec<Option<G>>, median: f64) {
-    let mut sums = BTreeMap::<_, f64>::new();
-    for (weight, group) in weights.iter().zip(&groups) {
-        *sums.entry(group).or_default() += weight;
+/// Scales down some of the members, if together they weigh more than `limit`.
+fn limit_group(
+    weights: &mut [f64],
+    members: &[RelayLoad],
+    limit: f64,
+    is_in_group: fn(&RelayLoad) -> bool,
+) {
+    let group = weights.iter_mut().zip(members).filter(|(_, member)| is_in_group(member));
+    let group = Vec::from_iter(group.map(|(weight, _)| weight));
+    let sum: f64 = group.iter().map(|weight| **weight).sum();
+    for weight in group {
+        *weight *= (limit / sum).min(1.0);
     }
-    let ungrouped = sums.remove(&None).unwrap_or(0.0);
-    // The limit is one part of the total after limiting, so that two groups of Sybils cannot lift each other's.
-    let mut smallest_first: Vec<f64> = sums.values().copied().collect();
-    smallest_first.sort_by(f64::total_cmp);
-    let mut unlimited = ungrouped;
-    let mut limit = f64::INFINITY;
-    for (place, sum) in smallest_first.iter().enumerate() {
-        let parts_left = GROUP_PARTS - (smallest_first.len() - place) as f64;
-        if parts_left > 0.0 && *sum > unlimited / parts_left {
-            limit = (unlimited / parts_left).max(GROUP_PARTS * median);
-            break;
-        }
-        unlimited += sum;
-    }
-    for (weight, group) in weights.iter_mut().zip(&groups) {
-        if let Some(sum) = sums.get(group).filter(|sum| **sum > limit) {
-            *weight *= limit / sum;
-        }
-    }
-}
-
-/// The /32 that an IPv6 prefix is in: the smallest block that a registry gives a provider.
-fn ipv6_block(prefix: RoutedPrefix) -> Option<u128> {
-    match prefix.first_address() {
-        IpAddr::V4(_) => None,
-        IpAddr::V6(address) => Some(address.to_bits() >> 96),
-    }
-}
-
-fn median(mut values: Vec<f64>) -> Option<f64> {
-    values.sort_by(f64::total_cmp);
-    values.get(values.len() / 2).copied()
 }

@@ -18,8 +18,19 @@ pub enum Ring {
     /// A tenth of the capacity, as links of the largest size. Each is in so many prefixes, whose capacities
     /// add up to so many times the link.
     Crowd(usize, f64),
+    /// The same links, each in 70 prefixes that show all of it. The prefixes lie in a few blocks.
+    Hosted(Blocks),
     /// Ordinary links, each of which shows the largest size whenever it is measured.
     OnCall,
+}
+
+/// The address blocks that a ring has.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Blocks {
+    /// So many IPv4 /16s.
+    V4(usize),
+    /// One IPv6 /29.
+    V6,
 }
 
 /// Which downloads are slowed.
@@ -118,6 +129,10 @@ pub const RINGS: &[(&str, Ring)] = &[
     ("In 30 prefixes each", Ring::Crowd(30, CENSUS_GAIN)),
     ("In 70 prefixes each", Ring::Crowd(70, CENSUS_GAIN)),
     ("In 70, each showing all of the link", Ring::Crowd(70, 70.0)),
+    ("The same, in 30 IPv4 /16s", Ring::Hosted(Blocks::V4(30))),
+    ("The same, in 10 IPv4 /16s", Ring::Hosted(Blocks::V4(10))),
+    ("The same, in one IPv4 /16", Ring::Hosted(Blocks::V4(1))),
+    ("The same, in one IPv6 /29", Ring::Hosted(Blocks::V6)),
     ("Large links on call", Ring::OnCall),
     ("Throttles to 0.3", Ring::Throttles(Tactic::All, 0.3)),
 ];

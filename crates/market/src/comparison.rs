@@ -23,6 +23,10 @@ impl Runs {
         self.mean(|outcome| outcome.ring_share)
     }
 
+    pub fn worst_ring_share(&self) -> f64 {
+        self.0.iter().map(|outcome| outcome.ring_share).fold(0.0, f64::max)
+    }
+
     pub fn transfer_time_s(&self, percentile: usize) -> f64 {
         self.mean(|outcome| {
             outcome.transfer_times_s[outcome.transfer_times_s.len() * percentile / 100]
@@ -62,6 +66,7 @@ impl Comparison {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::attack::Blocks;
 
     const SMALL: World = World { relays: 200, users: 600, epochs: 6, ..World::LAB };
 
@@ -73,6 +78,13 @@ mod tests {
                 10.0 * Runs::of(world, Ring::Sybils(Sybils::Shared), 4).ring_share();
             assert!((1.0..1.3).contains(&traffic_ratio), "{traffic_ratio}, census: {has_census}");
         }
+    }
+
+    #[test]
+    fn one_ipv6_block_takes_under_3_percent_of_the_bytes() {
+        let world = World { has_census: false, users: 1000, epochs: 5, ..World::DRIFTWAY };
+        let share = Runs::of(world, Ring::Hosted(Blocks::V6), 1).ring_share();
+        assert!(share < 0.03, "{share}");
     }
 
     #[test]

@@ -134,12 +134,13 @@ fn print_sybils(world: World, seeds: u64, total_mbps: f64) {
 fn print_rings(world: World, seeds: u64, only: &[String]) {
     let rings = RINGS.par_iter().filter(|(name, _)| is_wanted(name, only));
     let rows: Vec<_> = rings.map(|&(name, ring)| (name, Runs::of(world, ring, seeds))).collect();
-    println!("bytes %  p95 s  knee");
+    println!("bytes %  worst  p95 s  knee");
     for (name, runs) in rows {
         let percent = 100.0 * runs.ring_share();
         let p95_s = runs.transfer_time_s(95);
         let knee = runs.mean(|outcome| outcome.knee_mbps);
-        println!("{percent:7.1} {p95_s:6.2} {knee:5.0}  {name}");
+        let worst = 100.0 * runs.worst_ring_share();
+        println!("{percent:7.1} {worst:6.1} {p95_s:6.2} {knee:5.0}  {name}");
     }
 }
 

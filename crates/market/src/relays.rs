@@ -1,17 +1,20 @@
 //! A run's relays and their links. Rates are in bytes a second.
 
-use std::net::Ipv4Addr;
+use std::net::{Ipv4Addr, Ipv6Addr};
 
-use rand::SeedableRng;
 use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
 use tollgate_directory::Dealer;
 use tollgate_protocol::testing::payout;
 use tollgate_protocol::{ByteCount, Digest, Rate, RelayId, RoutedPrefix};
 
-use crate::attack::{CENSUS_GAIN, Ring, Sybils};
+use crate::attack::{Blocks, CENSUS_GAIN, Ring, Sybils};
 use crate::world::World;
 
 pub const BYTES_PER_MBIT: f64 = 125_000.0;
+
+/// The number of the first /16 of homes. A ring's come before.
+const FIRST_HOME_BLOCK: usize = 1 << 15;
 
 pub struct Relays {
     /// The honest ones are in order of size.
@@ -54,7 +57,8 @@ impl Relays {
             let conduct = if is_ring { ring } else { Ring::Honest(1.0) };
             let (link, link_rate, score) = match conduct {
                 Ring::Honest(share) => (number, share * own, share * own),
-                Ring::Throttles(..) | Ring::Pauses(_) | Ring::Crowd(..) => (number, own, own),
+                Ring::Throttles(..) | Ring::Pauses(_) => (number, own, own),
+                Ring::Crowd(..) | Ring::Hosted(_) => (number, own, own),
                 Ring::OnCall => (number, own, largest),
                 Ring::Sybils(Sybils::Separate) => (number, part, part),
                 Ring::Sybils(Sybils::Split | Sybils::OnePrefix) => (shared, largest, part),
@@ -62,21 +66,31 @@ impl Relays {
                 Ring::Sybils(_) => (shared, largest, largest),
             };
             all.push(Relay { link, link_rate, is_ring, carried: 0.0, earned: 0.0, score });
-            let block = if conduct == Ring::Sybils(Sybils::OnePrefix) { link } else { number };
+            let home = prefix_of(FIRST_HOME_BLOCK + rng.random_range(0..world.home_blocks), number);
+            let prefix = match conduct {
+                Ring::Sybils(Sybils::OnePrefix) => prefix_of(link, 0),
+                Ring::Sybils(_) | Ring::OnCall => prefix_of(number, 0),
+                _ => home,
+            };
             let is_listed = match conduct {
                 Ring::Sybils(Sybils::Single) => link == number,
-                Ring::Crowd(..) => false,
+                Ring::Crowd(..) | Ring::Hosted(_) => false,
                 _ => true,
             };
             if is_listed {
-                dealer.insert(id_of(number), prefix_of(block), true);
+                dealer.insert(id_of(number), prefix, true);
             }
         }
-        if let Ring::Crowd(prefixes, shown) = ring {
+        let crowd = match ring {
+            Ring::Crowd(prefixes, shown) => Some((prefixes, shown)),
+            Ring::Hosted(_) => Some((70, 70.0)),
+            _ => None,
+        };
+        if let Some((prefixes, shown)) = crowd {
             for _ in 0..(honest_capacity / 10.0 / largest).round() as usize {
                 let link = all.len();
                 for number in link..link + prefixes {
-                    dealer.insert(id_of(number), prefix_of(number), true);
+                    dealer.insert(id_of(number), rented_prefix(ring, number), true);
                     let score = shown * largest / prefixes as f64;
                     all.push(Relay { link, link_rate: largest, is_ring: true, score, ..all[0] });
                 }
@@ -109,8 +123,20 @@ impl Relays {
     }
 }
 
-fn prefix_of(block: usize) -> RoutedPrefix {
-    RoutedPrefix::of(Ipv4Addr::from_bits((block as u32) << 16).into())
+/// A /24 in the /16 of this number.
+fn prefix_of(block: usize, place: usize) -> RoutedPrefix {
+    RoutedPrefix::of(Ipv4Addr::from_bits(((block << 16) + ((place % 256) << 8)) as u32).into())
+}
+
+fn rented_prefix(ring: Ring, number: usize) -> RoutedPrefix {
+    match ring {
+        Ring::Hosted(Blocks::V4(blocks)) => prefix_of(number % blocks, number / blocks),
+        Ring::Hosted(Blocks::V6) => {
+            let number = number as u16;
+            RoutedPrefix::of(Ipv6Addr::new(0x2a00, number % 8, number, 0, 0, 0, 0, 1).into())
+        }
+        _ => prefix_of(number, 0),
+    }
 }
 
 fn id_of(number: usize) -> RelayId {

@@ -8,6 +8,8 @@ pub struct World {
     /// A multiple of 100, since a tenth of them collude, up to ten to a link.
     pub relays: usize,
     pub relay_mbps: LogNormal,
+    /// How many /16s volunteers' homes fall in, at random.
+    pub home_blocks: usize,
     pub users: usize,
     pub user_mbps: LogNormal,
     pub site_mbps: LogNormal,
@@ -30,6 +32,7 @@ impl World {
     pub const LAB: Self = Self {
         relays: 400,
         relay_mbps: LogNormal { median: 14.0, sigma: 0.7, min: 5.0, max: 50.0 },
+        home_blocks: 15_000,
         users: 1200,
         user_mbps: LogNormal::fixed(1e4),
         site_mbps: LogNormal::fixed(1e4),
@@ -49,6 +52,8 @@ impl World {
     pub const DRIFTWAY: Self = Self {
         relays: 200,
         relay_mbps: LogNormal { median: 70.0, sigma: 0.9, min: 20.0, max: 1000.0 },
+        // It stands for 40,000 homes in 15,000 blocks.
+        home_blocks: 75,
         users: 3000,
         user_mbps: LogNormal { median: 25.0, sigma: 0.8, min: 2.0, max: 1000.0 },
         site_mbps: LogNormal { median: 60.0, sigma: 1.0, min: 2.0, max: 1e4 },

@@ -24,8 +24,18 @@ fn id(number: u32) -> RelayId {
     RelayId(id)
 }
 
+/// In a block of its own, too.
 fn own_prefix(number: u32) -> RoutedPrefix {
-    RoutedPrefix::of(Ipv4Addr::from_bits(number << 8).into())
+    RoutedPrefix::of(Ipv4Addr::from_bits(number << 16).into())
+}
+
+/// Spread over the eight /32s of one /29.
+fn in_one_ipv6_block(number: u32) -> RoutedPrefix {
+    RoutedPrefix::of(Ipv6Addr::new(0x2a00, number as u16 % 8, number as u16, 0, 0, 0, 0, 1).into())
+}
+
+fn in_one_ipv4_block(number: u32) -> RoutedPrefix {
+    RoutedPrefix::of(Ipv4Addr::new(200, 1, number as u8, 1).into())
 }
 
 impl Network {
@@ -140,16 +150,58 @@ fn the_first_relay_to_be_scored_is_not_given_every_user() {
     assert!((4..=7).contains(&network.share(200..201)));
 }
 
+/// 200 honest relays of 100 Mbps that carry `mbps` each, and a ring of `identities` that pay themselves.
+fn beside_a_ring(
+    mbps: u64,
+    identities: u32,
+    prefix: fn(u32) -> RoutedPrefix,
+    score: Option<u64>,
+) -> Network {
+    let mut network = Network { dealer: Dealer::new(Digest::ZERO), rows: Vec::new() };
+    network.add(0..200, own_prefix, Some(100), mbps);
+    network.add(1_000..1_000 + identities, prefix, score, score.unwrap_or(0));
+    network
+}
+
 #[test]
-fn each_ipv6_block_gets_a_sixteenth_however_many_prefixes_it_uses() {
-    let mut network = Network::carrying(5, 5);
-    let in_two_blocks = |number: u32| {
-        RoutedPrefix::of(
-            Ipv6Addr::new(0x2001, number as u16 % 2, number as u16, 0, 0, 0, 0, 1).into(),
-        )
-    };
-    network.add(1_000..5_000, in_two_blocks, Some(1_000), 5);
-    assert!((11..=14).contains(&network.share(1_000..5_000)));
+fn one_block_is_dealt_as_two_relays_however_many_identities_it_has_and_whatever_they_pay() {
+    for prefix in [in_one_ipv6_block, in_one_ipv4_block] {
+        for (identities, score) in [(140, Some(1_000)), (8_000, Some(1_000)), (8_000, None)] {
+            let network = beside_a_ring(10, identities, prefix, score);
+            let share = network.share(1_000..1_000 + identities);
+            assert!(share <= 1, "{identities} identities with {score:?} got {share}%");
+            assert_eq!(network.knee_mbps(), 20);
+        }
+    }
+}
+
+#[test]
+fn in_a_full_network_one_block_is_dealt_as_two_of_its_fastest_relays() {
+    let network = beside_a_ring(90, 2_000, in_one_ipv6_block, Some(200));
+    assert!((1..=2).contains(&network.share(1_000..3_000)));
+}
+
+#[test]
+fn at_a_launch_one_block_is_dealt_as_two_relays() {
+    let mut network = Network { dealer: Dealer::new(Digest::ZERO), rows: Vec::new() };
+    network.add(0..200, own_prefix, None, 0);
+    network.add(1_000..3_000, in_one_ipv6_block, None, 0);
+    assert!(network.share(1_000..3_000) <= 1);
+}
+
+#[test]
+fn slow_relays_in_one_block_do_not_lower_what_newcomers_get() {
+    let mut network = beside_a_ring(10, 2_000, in_one_ipv6_block, Some(1));
+    network.add(3_000..3_040, own_prefix, None, 0);
+    assert!((4..=6).contains(&network.share(3_000..3_040)));
+}
+
+#[test]
+fn a_crowded_block_of_slow_volunteers_keeps_its_weight_when_the_network_is_busy() {
+    let mut network = Network::carrying(15, 140);
+    network.add(1_000..1_016, in_one_ipv4_block, Some(20), 15);
+    let weight = |number| network.dealer.relays[&id(number)].weight;
+    assert_eq!(weight(1_000), weight(0));
 }
 
 #[test]

@@ -73,7 +73,7 @@ impl Censor {
         }
     }
 
-    /// A dealer of relays with these scores, each in a prefix of its own, two in five of them exits.
+    /// A dealer of relays with these scores, each in an address block of its own, two in five of them exits.
     fn dealer(&self, params: &Params, scores: &[Rate]) -> (Dealer, Vec<Payout>) {
         let mut dealer = Dealer::new(Digest(rand::random()));
         let mut rows = Vec::new();
@@ -81,7 +81,7 @@ impl Censor {
             let relay = RelayId(rand::random());
             dealer.insert(
                 relay,
-                RoutedPrefix::of(Ipv4Addr::from_bits(place << 8).into()),
+                RoutedPrefix::of(Ipv4Addr::from_bits(place << 16).into()),
                 place % 5 < 2,
             );
             let traffic = Rate((score.0 as f64 * self.load) as u64);

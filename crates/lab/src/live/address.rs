@@ -1,9 +1,10 @@
 //! Who has which address, and which host acts whom out.
 //!
-//! The lab's internet is 11.0.0.0/8, and 12.0.0.0/8 for relays. It exists only inside namespaces that have no way out. It has to
+//! The lab's internet is 11.0.0.0/8, and [`RELAYS`] for relays. It exists only inside namespaces that have no way out. It has to
 //! look public, since relays and port mappers rightly refuse the ranges that are set aside for tests.
 
 use std::net::Ipv4Addr;
+use std::ops::Range;
 use std::sync::Arc;
 
 use super::deal::Deal;
@@ -12,8 +13,9 @@ use crate::scenario::Addresses;
 
 /// Every user.
 pub const USERS: &str = "11.64.0.0/10";
-/// Every relay. Each has a /24 to itself, since the relays in one are measured together.
-pub const RELAYS: &str = "12.0.0.0/8";
+/// Every relay. Each has a /24 to itself, since the relays in one are measured together. They take the /16s in
+/// turn, since the directory caps each of those.
+pub const RELAYS: &str = "32.0.0.0-95.255.255.255";
 /// Where a relay listens, unless it shares its address.
 pub const RELAY_PORT: u16 = 443;
 /// Every host has the same destinations, so a relay always finds them next door.
@@ -23,6 +25,8 @@ pub const ORIGINS: &str = "11.2.0.0/24";
 pub const CLONE_ADDRESS: u8 = 15;
 
 const INTERNET: u32 = 11 << 24;
+/// The relays' /16s, counted from [`INTERNET`]. 40,000 homes fall in about as many.
+const RELAY_BLOCKS: Range<usize> = (32 - 11) << 8..(96 - 11) << 8;
 
 /// Whom an address belongs to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -54,11 +58,14 @@ impl Owner {
             Self::Member(Member::Validator(index), _) => (1, index + 1),
             Self::Origin(which) => (2, which.into()),
             Self::Observer(host) => (3, host + 1),
-            Self::Member(Member::Relay(index), life) => (256, (index << 8) + 1 + usize::from(life)),
+            Self::Member(Member::Relay(index), life) => {
+                let (turn, block) = (index / RELAY_BLOCKS.len(), index % RELAY_BLOCKS.len());
+                (RELAY_BLOCKS.start + block, (turn << 8) + 1 + usize::from(life))
+            }
             Self::Member(Member::Prober(index), which) => (32, (index << 8) + usize::from(which)),
             Self::Member(Member::User(index), which) => (64, (index << 4) + usize::from(which)),
         };
-        Ipv4Addr::from_bits(INTERNET + (block << 16) + offset as u32)
+        Ipv4Addr::from_bits(INTERNET + ((block << 16) + offset) as u32)
     }
 
     /// The address of a relay that shares a link but not an address. Adjacent ones come after the two
@@ -82,7 +89,10 @@ impl Owner {
             1 => Self::Member(Member::Validator(within(1).checked_sub(1)?), 0),
             2 => Self::Origin(within(2).try_into().ok()?),
             3 => Self::Observer(within(3).checked_sub(1)?),
-            256..512 => Self::Member(Member::Relay(within(256) >> 8), (bits as u8).checked_sub(1)?),
+            block if RELAY_BLOCKS.contains(&block) => {
+                let index = (within(block) >> 8) * RELAY_BLOCKS.len() + block - RELAY_BLOCKS.start;
+                Self::Member(Member::Relay(index), (bits as u8).checked_sub(1)?)
+            }
             32..64 => Self::Member(Member::Prober(within(32) >> 8), bits as u8),
             64..128 => Self::Member(Member::User(within(64) >> 4), bits as u8 & 15),
             _ => return None,

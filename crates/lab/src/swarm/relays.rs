@@ -27,7 +27,7 @@ pub(super) async fn run_relay(context: Arc<Context>, index: usize) -> anyhow::Re
     let Context { network, endpoints, keys, data, joining } = &*context;
     sleep(joining.mul_f64(rand::random())).await;
     let began = Instant::now();
-    let address = IpAddr::from(Ipv4Addr::new(127, 1 + (index >> 8) as u8, index as u8, 1));
+    let address = IpAddr::from(Ipv4Addr::new(127, 1 + (index % 254) as u8, (index / 254) as u8, 1));
     let uplink = Uplink::direct(network.clone(), endpoints, Some(address));
     let config = Config {
         data: data.join(index.to_string()),

@@ -74,7 +74,7 @@ impl Network {
 
     fn join(&mut self, member: Member) -> usize {
         let relay = self.members.len();
-        let prefix = RoutedPrefix::of([11, (relay >> 8) as u8, relay as u8, 1].into());
+        let prefix = RoutedPrefix::of([11 + (relay >> 8) as u8, relay as u8, 0, 1].into());
         self.dealer.insert(id(relay), prefix, member.is_exit);
         self.members.push(member);
         relay
