@@ -30,7 +30,8 @@ pub struct Channel {
     pub user: Option<usize>,
     terms: ChannelTerms,
     pub signed: u64,
-    pub signed_at: Option<Duration>,
+    /// When its relay last took a receipt. A client also signs while its relay is out of reach.
+    pub paid_at: Option<Duration>,
     /// It was last paid on before its user had dialled its relay.
     was_hidden: Option<bool>,
     /// Its wallet has it open. A wallet that merely forgets it does not clear this.
@@ -79,7 +80,6 @@ impl Record {
         };
         channel.user = user;
         channel.signed = channel.signed.max(total.0);
-        channel.signed_at = Some(now());
         let Some(place) = user.filter(|place| self.users[*place].hops == Hops::Two) else { return };
         let is_hidden = !self.users[place].dialled.contains(&channel.relay);
         if channel.was_hidden.replace(is_hidden) == Some(true) && !is_hidden {
@@ -139,6 +139,7 @@ impl Record {
             Some(channel) => {
                 channel.accepted_lately.push_back((now(), receipt.total.0));
                 channel.age_receipts();
+                channel.paid_at = Some(now());
             }
             None => {
                 self.violate(Property::Overpayment, format!("{:.8} is not its", receipt.channel))
@@ -211,7 +212,7 @@ impl Record {
                 user: None,
                 terms,
                 signed: 0,
-                signed_at: None,
+                paid_at: None,
                 was_hidden: None,
                 is_held: false,
                 is_closed: false,

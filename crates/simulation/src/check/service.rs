@@ -302,7 +302,7 @@ impl Record {
             };
             let funds: u64 = channels().map(|channel| channel.remaining(self.epoch)).sum();
             // A relay that has moved is out of reach until the user has found it again, or could have.
-            let last_paid = channels().filter_map(|channel| channel.signed_at).max();
+            let last_paid = channels().filter_map(|channel| channel.paid_at).max();
             let is_located = self.users[place].last_unfindable[relay].is_none()
                 || state.moved.is_none_or(|moved| last_paid > Some(moved + STALL_BOUND));
             let is_known = funds > 0 || self.users[place].invited_to.contains(&relay);
