@@ -37,4 +37,11 @@
   Waiting for every upload was rejected, since an endless one would hold each stop. Leaving the rest to the kernel was tried on plain sockets: a closed one delivered 860 kB after a pause of 200 s and was reset after one of 400 s, but it takes little more than the exit already gives it.
 - **What is left.** A site that reads nothing for 5 minutes still loses its upload. So does one that outlasts a relay's wait, one whose end is still at the client when the drain is over, and one that outlasts the drain when a quota or a schedule rests the relay. Expected to fail: `a_stop_delivers_an_upload_whose_site_pauses_for_ten_minutes`, `a_stopping_relay_delivers_an_upload_whose_site_pauses_for_ten_minutes`.
   Without the first limit a hung site holds a stop for ever, and without the second any user holds a volunteer's. In both the site sees a reset. A site that reads at all is [waited for](bug-stops-2-slow-upload-looks-stuck.md).
+- **Since then, a client's stop has no limit for an application that has closed.** The multiplexer already acknowledged each stream's end, and the stop now waits for that alone. It no longer looks at the session's backlog.
+  A close can be queued behind a blocked upload, so a stop first reads up to 16 MiB ahead to find it. Without that it would have had to wait for ever on every blocked upload, also those whose applications can still be told.
+  An exit keeps a site that answers probes for an hour, where it was 5 minutes. No limit at all was rejected: an upload whose application has gone would hold its stream and its session for ever.
+  A second signal, a lost exit or 5 minutes without credit ends the wait, and the program then fails with the number of uploads that were cut.
+  Tests: `a_stop_delivers_an_upload_whose_site_pauses_for_ten_minutes`, `a_stop_delivers_a_paused_upload_whose_close_is_queued_behind_it`, `a_stop_counts_the_uploads_that_a_second_signal_or_a_lost_exit_has_cut`.
+  Costs: a hung site can hold a stop for an hour, and one of an exit's streams as long. A stop can take 16 MiB of memory for each blocked upload.
+  Still limits: a relay's own stop; an upload that its exit gives up, which is not counted; and an application that writes its last byte after sending 16 MiB during the stop, just before its reset.
 - **No fix is possible for J115.** Once the application has read the site's end and sent its own, the kernel has acknowledged everything and TCP has no error left to give. Holding the site's end back would hang every application that waits for it before it sends.

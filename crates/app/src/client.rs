@@ -221,6 +221,7 @@ async fn serve(
         () = second_stop => {}
     }
     client.stop().await?;
+    client.check_uploads()?;
     ended
 }
 

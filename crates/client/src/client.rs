@@ -19,7 +19,7 @@ use crate::config::{Config, Hooks};
 use crate::connection::Connection;
 use crate::detour::Detour;
 use crate::dial::{Dialer, EarlyData};
-use crate::error::{ConnectError, StartError};
+use crate::error::{ConnectError, CutUploads, StartError};
 use crate::path::{Paths, Supervisor};
 use crate::proxy;
 use crate::proxy::uploads::Uploads;
@@ -398,6 +398,15 @@ impl Client {
     /// A stop begins with this, unless it has been called before.
     pub async fn finish_uploads(&self) {
         self.all_uploads().finish().await;
+    }
+
+    /// Fails if a stop, or the end of some [`Uploads`], has cut uploads whose applications had closed, and so were
+    /// not told.
+    pub fn check_uploads(&self) -> Result<(), CutUploads> {
+        match self.dialer.tasks.cut_uploads() {
+            0 => Ok(()),
+            count => Err(CutUploads(count)),
+        }
     }
 
     /// Pays what is owed and hangs up. Its channels stay open, so the next start needs no ledger.

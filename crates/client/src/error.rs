@@ -12,6 +12,13 @@ use tollgate_uplink::CallError;
 use tollgate_wallet::WalletError;
 use tollgate_web::ListenError;
 
+/// So many uploads were cut after their applications had closed.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "uploads that may not have reached their sites, though their applications had finished: {0}"
+)]
+pub struct CutUploads(pub usize);
+
 /// Why a client did not start.
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "each variant's message describes it")]

@@ -1,7 +1,7 @@
 //! The lifetime of a client's tasks.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use tokio_util::sync::{CancellationToken, DropGuard};
@@ -20,6 +20,29 @@ pub(crate) struct Tasks {
     /// For a [part](Self::part), the same of the whole.
     outer_delays: Option<TaskTracker>,
     is_leaving: Arc<AtomicBool>,
+    unconfirmed_uploads: Arc<AtomicUsize>,
+}
+
+/// An upload that a stop is waiting for, and whose application has closed. Dropping it before the client has
+/// stopped says that it has arrived.
+pub(crate) struct UnconfirmedUpload {
+    count: Option<Arc<AtomicUsize>>,
+    stopping: CancellationToken,
+}
+
+impl UnconfirmedUpload {
+    /// Leaves it in the count.
+    pub fn give_up(mut self) {
+        self.count = None;
+    }
+}
+
+impl Drop for UnconfirmedUpload {
+    fn drop(&mut self) {
+        if let Some(count) = self.count.take().filter(|_| !self.stopping.is_cancelled()) {
+            count.fetch_sub(1, Relaxed);
+        }
+    }
 }
 
 impl Tasks {
@@ -34,6 +57,7 @@ impl Tasks {
             delays: TaskTracker::new(),
             outer_delays: None,
             is_leaving: Arc::default(),
+            unconfirmed_uploads: Arc::default(),
         };
         (tasks, dropped.drop_guard())
     }
@@ -64,7 +88,18 @@ impl Tasks {
         self.serve(self.delays.track_future(async move { drop((task.await, outer)) }));
     }
 
-    /// Waits for those tasks, and for any that join them. It returns `None` if there are none.
+    pub fn unconfirmed_upload(&self) -> UnconfirmedUpload {
+        self.unconfirmed_uploads.fetch_add(1, Relaxed);
+        let count = Some(self.unconfirmed_uploads.clone());
+        UnconfirmedUpload { count, stopping: self.stopping.clone() }
+    }
+
+    /// How many [`UnconfirmedUpload`]s have not arrived.
+    pub fn cut_uploads(&self) -> usize {
+        self.unconfirmed_uploads.load(Relaxed)
+    }
+
+    /// Waits for the tasks that delay a stop, and for any that join them. It returns `None` if there are none.
     pub fn delays(&self) -> Option<impl Future<Output = ()>> {
         self.delays.close();
         (!self.delays.is_empty()).then(|| self.delays.wait())

@@ -61,7 +61,7 @@ pub const PAUSED_APPLICATION: Duration =
 /// How long the proxies get to find what waits in their sockets, when a stop is asked for and when a
 /// connection has opened.
 pub const UNREAD_UPLOAD: Duration = Duration::from_millis(200);
-/// An upload that has not moved for this long is no longer waited for.
-pub const STILL_UPLOAD: Duration = Liveness::LONGEST_UPLOAD_PAUSE;
+/// A stop gives up an upload that has had no credit for this long.
+pub const UNPAID_UPLOAD: Duration = OPEN_UPLOAD;
 /// An application that is still writing after so much of a stop is reset, and hears that.
 pub const OPEN_UPLOAD: Duration = Duration::from_secs(300);

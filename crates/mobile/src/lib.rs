@@ -217,18 +217,18 @@ impl Tollgate {
         Ok(self.running()?.seed_phrase()?)
     }
 
-    /// Finishes uploads, pays what is owed, and hangs up. A process that is killed instead loses no credit.
+    /// Finishes uploads, pays what is owed, and hangs up. It fails if an upload was cut. A process that is killed instead loses no credit.
     pub fn stop(&self) -> Result<(), TollgateError> {
         self.stopping.cancel();
         let Some(running) = self.running.write().take() else { return Ok(()) };
         let stopped = self.runtime.block_on(async move {
-            let stopped = running.client().stop().await;
+            let stopped = running.client().stop().await.map_err(anyhow::Error::from);
             let mut tuns = std::mem::take(&mut *self.tuns.lock());
             tuns.tasks.shutdown().await;
             resolve_with(None);
-            stopped
+            stopped.and(running.client().check_uploads().map_err(anyhow::Error::from))
         });
-        Ok(stopped.map_err(anyhow::Error::from)?)
+        Ok(stopped?)
     }
 }
 

@@ -76,10 +76,10 @@ pub const LEDGER_HEALTH: Duration = Duration::from_secs(8);
 
 // Stopping.
 
-/// For sites to take the uploads that have ended, after a drain of this length. The default drain allows a site
-/// its longest pause.
+/// For sites to take the uploads that have ended, after a drain of this length. Any user can make a stop take
+/// this long, so it is at most 5 minutes.
 pub fn last_uploads(drain: Duration) -> Duration {
-    drain.saturating_mul(30).min(Liveness::UNREAD_UPLOAD)
+    drain.saturating_mul(30).min(Duration::from_secs(300))
 }
 
 /// Longer than the gap between two receipts of a user who is still reading.

@@ -86,8 +86,9 @@ impl Liveness {
     pub const HANDSHAKE_TIMEOUT: Duration = Self::MAX_TIMEOUT.saturating_mul(6);
     /// A relay gives up a client or a site that has been silent for three keepalives.
     pub const GIVE_UP_AFTER: Duration = Self::KEEPALIVE.saturating_mul(3);
-    /// An exit waits this long for a site that answers TCP's probes, and reads nothing.
-    pub const UNREAD_UPLOAD: Duration = Self::GIVE_UP_AFTER.saturating_mul(4);
+    /// An exit waits this long for a site that answers TCP's probes, and reads nothing. Without a limit, an upload
+    /// whose application has gone would hold its stream and its session for ever.
+    pub const UNREAD_UPLOAD: Duration = Duration::from_secs(3600);
     /// By then it has given that site up, and has said so.
     pub const LONGEST_UPLOAD_PAUSE: Duration =
         Self::UNREAD_UPLOAD.saturating_add(Self::MAX_TIMEOUT);

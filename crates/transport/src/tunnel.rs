@@ -199,13 +199,6 @@ impl Tunnel {
         self.driver.ping().await
     }
 
-    /// Asks how much of a stream's upload the relay has passed on. It is `None` once no more will be.
-    pub async fn track(&self, stream: u32) -> Option<ByteCount> {
-        self.link().passed_on(stream)?;
-        self.ping().await.ok()?;
-        self.link().passed_on(stream)
-    }
-
     /// Pays for everything, waits a little for the relay to have it, and hangs up.
     pub async fn close(&self) {
         self.driver.close().await;

@@ -105,7 +105,6 @@ impl Accepted {
         let upload = connection.linger(&self.tasks);
         upload.handle_write(already_sent.len());
         drop(self.opening);
-        let on_late_upload = || upload.handle_early_answer();
-        pipe::carry(application, taken, on_late_upload, connection, &already_sent, unsent).await
+        pipe::carry(application, taken, Some(upload), connection, &already_sent, unsent).await
     }
 }

@@ -9,6 +9,7 @@ pub(crate) mod framing;
 pub(crate) mod http;
 pub(crate) mod password;
 mod pipe;
+mod read_ahead;
 pub(crate) mod recipient;
 pub(crate) mod socks;
 mod socks4;

@@ -8,11 +8,14 @@ use std::io;
 use std::pin::{Pin, pin};
 use std::task::{Context, Poll, ready};
 
-use tokio::io::{AsyncBufRead, AsyncRead, AsyncReadExt, AsyncWrite, BufReader};
+use futures::future::{FusedFuture, FutureExt, OptionFuture};
+use tokio::io::{AsyncBufRead, AsyncRead, AsyncWrite, BufReader};
 use tollgate_session::paths::Stall;
 
 use super::deadlock::DeadlockTimer;
 use super::framing::Framing;
+use super::read_ahead::ReadAhead;
+use super::upload::{MOST_DURING_STOP, Upload};
 use crate::connection::Connection;
 
 const UPLOAD_BUFFER: usize = 32 << 10;
@@ -24,33 +27,35 @@ impl Connection {
     ///
     /// The socket is shut down only at the end of a whole download. After an error, reset it.
     pub async fn carry(self, application: impl AsyncRead + AsyncWrite) -> io::Result<()> {
-        carry(pin!(application), |_| None, || {}, self, &[], &[]).await
+        carry(pin!(application), |_| None, None, self, &[], &[]).await
     }
 }
 
 /// Runs until both directions have ended, or either fails. Of what has been read from the application,
 /// `already_sent` has been sent, and `unsent` has not. `taken` tells how much has reached it.
-/// `on_late_upload` is called if an upload goes on after the download has ended.
+/// `lingering` is told what a stop needs to know of the application.
 pub(super) async fn carry<A: AsyncRead + AsyncWrite + Unpin>(
     application: A,
     taken: impl Fn(&A) -> Option<u64>,
-    on_late_upload: impl FnOnce(),
+    lingering: Option<Upload>,
     mut connection: Connection,
     already_sent: &[u8],
     unsent: &[u8],
 ) -> io::Result<()> {
-    let mut reader = BufReader::with_capacity(UPLOAD_BUFFER, unsent.chain(application));
+    let mut reader = BufReader::with_capacity(UPLOAD_BUFFER, ReadAhead::new(unsent, application));
     let mut upload = Direction::default();
     let mut download = Direction::default();
     let mut framing = Framing::default();
     framing.sent(already_sent);
     let mut deadlock = DeadlockTimer::default();
     let gone = connection.gone();
-    let mut on_late_upload = Some(on_late_upload);
+    let mut not_yet_late = lingering.as_ref();
+    let mut stop_begins =
+        pin!(OptionFuture::from(lingering.as_ref().map(Upload::stop_begins)).fuse());
     let mut written_before_end = 0;
     let carried = poll_fn(|cx| {
         let written = (upload.written, download.written);
-        let (_, writer) = reader.get_mut().get_mut();
+        let writer = &mut reader.get_mut().application;
         let received =
             download.poll(cx, &mut connection, writer, |bytes| framing.received(bytes))?;
         let sent = upload.poll(cx, &mut reader, &mut connection, |bytes| {
@@ -60,16 +65,22 @@ pub(super) async fn carry<A: AsyncRead + AsyncWrite + Unpin>(
         if !download.ended {
             written_before_end = upload.written;
         } else if upload.written + upload.inspected as u64 > written_before_end + GOODBYE_BYTES
-            && let Some(report) = on_late_upload.take()
+            && let Some(lingering) = not_yet_late.take()
         {
-            report();
+            lingering.handle_early_answer();
+        }
+        if upload.is_held_up()
+            && let Some(lingering) = &lingering
+            && (stop_begins.is_terminated() || stop_begins.as_mut().poll(cx).is_ready())
+        {
+            lingering.handle_look(reader.get_mut().look(cx, MOST_DURING_STOP));
         }
         if written != (upload.written, download.written) {
             deadlock.stop();
         }
         if upload.is_held_up() && download.is_held_up() {
             let is_site_gone = upload.is_refused || gone.is_cancelled();
-            deadlock.run(cx, is_site_gone, || taken(reader.get_ref().get_ref().1))?;
+            deadlock.run(cx, is_site_gone, || taken(&reader.get_ref().application))?;
         }
         match sent {
             // A destination that has stopped listening may have answered in full.

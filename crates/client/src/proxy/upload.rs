@@ -1,7 +1,8 @@
 //! Makes a stop wait for uploads that the proxies have taken, like `SO_LINGER`.
 //!
-//! An application that has closed, or has read a clean end, hears no reset. Its close can be queued
-//! behind its upload, where the proxy cannot see it. So a stop waits for every upload.
+//! An application that has closed hears no reset. So a stop waits until the exit has acknowledged the end of its
+//! upload, however long the site pauses, and counts the upload as cut if that never comes. An application that is
+//! still open does hear a reset, so its upload is waited for only within limits.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,8 +13,9 @@ use tokio::time::{Instant, sleep};
 use tollgate_protocol::ByteCount;
 use tollgate_transport::Tunnel;
 
+use super::read_ahead::Behind;
 use crate::error::ConnectError;
-use crate::tasks::Tasks;
+use crate::tasks::{Tasks, UnconfirmedUpload};
 use crate::timers;
 
 /// Writes that are closer together than this are one burst.
@@ -22,7 +24,7 @@ const PAUSE: Duration = Duration::from_secs(1);
 const SMALLEST_UPLOAD: u64 = 32 << 10;
 /// More than the sockets between an application and a proxy hold. An application that sends this much
 /// during a stop is still writing, and so hears the reset.
-const MOST_DURING_STOP: u64 = 16 << 20;
+pub(super) const MOST_DURING_STOP: usize = 16 << 20;
 
 /// Holds a stop while a connection opens, since its application may already have sent everything and closed.
 pub(super) struct Opening {
@@ -54,10 +56,10 @@ pub(crate) struct Upload {
 }
 
 struct Progress {
-    all_bytes: u64,
     burst_bytes: u64,
     moved: Instant,
     writer: Writer,
+    /// Some of it has not been written to the stream yet.
     is_blocked: bool,
     is_followed: bool,
 }
@@ -67,14 +69,15 @@ enum Writer {
     Open,
     /// It goes on after a whole answer, so its pauses are waited out.
     Answered,
-    Finished,
+    /// It has sent so much during a stop, or for so long, that it is not waited for, unless it closes.
+    Endless,
+    Closed,
     Reset,
 }
 
 impl Upload {
     pub fn new(tunnel: Tunnel, stream: u32, tasks: Tasks) -> Self {
         let progress = Progress {
-            all_bytes: 0,
             burst_bytes: 0,
             moved: Instant::now(),
             writer: Writer::Open,
@@ -90,11 +93,10 @@ impl Upload {
         if !progress.is_followed && now > progress.moved + PAUSE {
             progress.burst_bytes = 0;
         }
-        progress.all_bytes += bytes as u64;
         progress.burst_bytes += bytes as u64;
         progress.moved = now;
         progress.is_blocked = false;
-        if progress.burst_bytes >= SMALLEST_UPLOAD {
+        if progress.is_large() {
             self.follow(&mut progress);
         }
     }
@@ -115,9 +117,18 @@ impl Upload {
         self.follow(&mut progress);
     }
 
+    /// A stop has read past the write that is held up.
+    pub fn handle_look(&self, behind: Behind) {
+        match behind {
+            Behind::Nothing => {}
+            Behind::End => self.handle_shutdown(),
+            Behind::More => self.progress.lock().writer = Writer::Endless,
+        }
+    }
+
     pub fn handle_shutdown(&self) {
         let mut progress = self.progress.lock();
-        progress.writer = Writer::Finished;
+        progress.writer = Writer::Closed;
         if progress.burst_bytes > 0 {
             self.follow(&mut progress);
         }
@@ -125,76 +136,84 @@ impl Upload {
 
     pub fn handle_close(&self) {
         let mut progress = self.progress.lock();
-        if progress.writer != Writer::Finished {
+        if progress.writer != Writer::Closed {
             progress.writer = Writer::Reset;
         }
     }
 
+    pub fn stop_begins(&self) -> impl Future<Output = ()> + use<> {
+        self.tasks.draining.clone().cancelled_owned()
+    }
+
     fn follow(&self, progress: &mut Progress) {
-        if !std::mem::replace(&mut progress.is_followed, true) {
+        if progress.writer != Writer::Endless && !std::mem::replace(&mut progress.is_followed, true)
+        {
             self.tasks.delay_stop(self.clone().passed_on());
         }
     }
 
-    /// Waits until the exit has passed the burst on, or never will.
+    /// Waits until the exit has passed the upload on, or never will.
     async fn passed_on(self) {
-        let mut seen_backlog = ByteCount::ZERO;
-        let mut seen_passed = ByteCount::ZERO;
-        let mut seen_bytes = 0;
         let mut bytes_before_stop = 0;
         let mut stop_began = Instant::now();
+        let mut paid_at = Instant::now();
+        let mut unconfirmed = None;
         loop {
             sleep(PAUSE / 10).await;
-            // The session's backlog includes what reset uploads have left, so a stop asks about this one.
             let is_draining = self.tasks.draining.is_cancelled();
-            let mut passed = ByteCount::ZERO;
-            if is_draining && self.tunnel.status().backlog.0 > 0 {
-                let Some(so_far) = self.tunnel.track(self.stream).await else { return };
-                passed = so_far;
-            }
+            let unpassed = self.tunnel.link().unpassed(self.stream);
             let status = self.tunnel.status();
-            let mut progress = self.progress.lock();
-            let has_written =
-                std::mem::replace(&mut seen_bytes, progress.burst_bytes) != progress.burst_bytes;
-            let has_shrunk = std::mem::replace(&mut seen_backlog, status.backlog) > status.backlog;
-            let has_passed = passed > seen_passed;
-            seen_passed = seen_passed.max(passed);
-            // Other streams move the backlog too, and must not hold a stop.
-            if has_written || has_passed || has_shrunk && !is_draining {
-                progress.moved = Instant::now();
+            if !status.credit_blocked || !is_draining {
+                paid_at = Instant::now();
             }
-            if !is_draining {
-                bytes_before_stop = seen_bytes;
-                stop_began = Instant::now();
-            }
-            let still = progress.moved.elapsed();
-            let is_passed_on = status.backlog.0 == 0 || seen_bytes < SMALLEST_UPLOAD;
-            let is_over = match progress.writer {
-                Writer::Open if progress.is_blocked => false,
-                Writer::Open if seen_bytes < SMALLEST_UPLOAD => still >= PAUSE / 10,
-                Writer::Open => (is_passed_on || passed.0 == progress.all_bytes) && still > PAUSE,
-                Writer::Answered => false,
-                Writer::Finished => is_passed_on && !status.unconfirmed_end,
-                Writer::Reset => true,
-            };
-            // The proxy has read all that its application has written, and no close.
-            let is_open = progress.writer != Writer::Finished && !progress.is_blocked;
-            if is_over
-                || is_open && status.backlog.0 == 0 && still > timers::PAUSED_APPLICATION
-                || is_open && stop_began.elapsed() > timers::OPEN_UPLOAD
-                || status.ended.is_some()
-                || still > timers::STILL_UPLOAD
-                || seen_bytes > bytes_before_stop + MOST_DURING_STOP
             {
-                // One that a stop has given up is not followed again.
-                progress.is_followed = is_draining && !is_over;
-                if progress.is_followed && status.backlog.0 > 0 {
-                    tracing::warn!(
-                        "an upload is cut; if its application has already closed, it cannot be told"
-                    );
+                let mut progress = self.progress.lock();
+                if !is_draining {
+                    bytes_before_stop = progress.burst_bytes;
+                    stop_began = Instant::now();
                 }
-                return;
+                let is_endless = stop_began.elapsed() > timers::OPEN_UPLOAD
+                    || progress.burst_bytes > bytes_before_stop + MOST_DURING_STOP as u64;
+                if is_endless && progress.writer != Writer::Closed {
+                    progress.writer = Writer::Endless;
+                }
+                let is_lost = status.ended.is_some() || paid_at.elapsed() > timers::UNPAID_UPLOAD;
+                if is_lost || unpassed.is_none_or(|unpassed| progress.is_over(unpassed)) {
+                    progress.is_followed = false;
+                    if let Some(upload) = unconfirmed.filter(|_| is_lost) {
+                        UnconfirmedUpload::give_up(upload);
+                    }
+                    return;
+                }
+                // What the exit has passed on of a large upload may still be in its socket.
+                let is_at_risk = progress.is_large() || unpassed > Some(ByteCount::ZERO);
+                if is_draining && progress.writer == Writer::Closed && is_at_risk {
+                    unconfirmed.get_or_insert_with(|| self.tasks.unconfirmed_upload());
+                }
             }
+            if is_draining && unpassed > Some(ByteCount::ZERO) {
+                // The exit's acknowledgements wait for something else to send.
+                self.tunnel.ping().await.ok();
+            }
+        }
+    }
+}
+
+impl Progress {
+    fn is_large(&self) -> bool {
+        self.burst_bytes >= SMALLEST_UPLOAD
+    }
+
+    /// Whether a stop need not wait, though the exit has not acknowledged the end.
+    fn is_over(&self, unpassed: ByteCount) -> bool {
+        let still = self.moved.elapsed();
+        let is_passed_on = unpassed == ByteCount::ZERO && !self.is_blocked;
+        match self.writer {
+            Writer::Open if !self.is_large() => !self.is_blocked && still >= PAUSE / 10,
+            Writer::Open => is_passed_on && still > PAUSE,
+            Writer::Answered => is_passed_on && still > timers::PAUSED_APPLICATION,
+            Writer::Closed => false,
+            Writer::Endless | Writer::Reset => true,
         }
     }
 }

@@ -1050,6 +1050,7 @@ async fn stop_while_a_site_pauses(pause: Duration) {
         "the upload was given up at {} bytes: {stopped:?}, {read:?}",
         arrived.len()
     );
+    client.check_uploads().unwrap();
 }
 
 #[simulated]
@@ -1150,11 +1151,47 @@ async fn stop_a_relay_while_a_site_pauses(pause: Duration) {
     assert!(arrived == upload, "the relay's stop has cut it");
 }
 
-/// Open: see `journal/bugs/bug-n202-a-stop-cuts-an-answered-upload.md`.
 #[simulated]
-#[should_panic(expected = "the upload was given up")]
 async fn a_stop_delivers_an_upload_whose_site_pauses_for_ten_minutes() {
     stop_while_a_site_pauses(Duration::from_secs(600)).await;
+}
+
+#[simulated]
+async fn a_stop_delivers_a_paused_upload_whose_close_is_queued_behind_it() {
+    let world = World::new(&[true]).await;
+    let client = world.client(world.config(), 1).await;
+    let (mut application, mut site) = answered_early(&client, false).await;
+    let mut written = 0;
+    while let Ok(wrote) = timeout(Duration::from_secs(5), application.write(&[7; 10_000])).await {
+        written += wrote.unwrap();
+    }
+    drop(application);
+    let mut arrived = Vec::new();
+    let reading = async {
+        tokio::time::sleep(Duration::from_secs(600)).await;
+        site.read_to_end(&mut arrived).await
+    };
+    let (stopped, read) = tokio::join!(client.stop(), reading);
+    assert_eq!(read.ok(), Some(written));
+    stopped.unwrap();
+    client.check_uploads().unwrap();
+}
+
+#[simulated]
+async fn a_stop_counts_the_uploads_that_a_second_signal_or_a_lost_exit_has_cut() {
+    for is_exit_lost in [false, true] {
+        let mut world = World::new(&[true]).await;
+        let client = world.client(world.config(), 1).await;
+        let upload = content(700_000);
+        let _sites = [unread_upload(&client, &upload).await, unread_upload(&client, &upload).await];
+        timeout(Duration::from_secs(20), client.finish_uploads()).await.unwrap_err();
+        if is_exit_lost {
+            world.kill(0).await;
+            tokio::time::sleep(Duration::from_secs(120)).await;
+        }
+        client.stop().await.unwrap();
+        assert_eq!(client.check_uploads().unwrap_err().0, 2, "exit lost: {is_exit_lost}");
+    }
 }
 
 #[simulated]

@@ -22,6 +22,8 @@ use tollgate_session::Liveness;
 pub(super) struct SiteStream {
     stream: TcpStream,
     give_up_after: Duration,
+    /// For how long a site that answers probes may read nothing.
+    longest_pause: Duration,
     next_look: Pin<Box<Sleep>>,
     bytes_read: u64,
     /// What had been read at the last look.
@@ -37,8 +39,6 @@ pub(super) struct SiteStream {
 
 impl SiteStream {
     const LOOKS_PER_TIMEOUT: u32 = 15;
-    const TIMEOUTS_UNREAD: u32 =
-        (Liveness::UNREAD_UPLOAD.as_secs() / Liveness::GIVE_UP_AFTER.as_secs()) as u32;
     /// The longest user timeout that Linux takes.
     const NEVER: Duration = Duration::from_millis(i32::MAX as u64);
 
@@ -47,6 +47,7 @@ impl SiteStream {
         Self {
             stream,
             give_up_after,
+            longest_pause: Liveness::UNREAD_UPLOAD - Liveness::GIVE_UP_AFTER,
             next_look: Box::pin(sleep(give_up_after / Self::LOOKS_PER_TIMEOUT)),
             bytes_read: 0,
             read_before: 0,
@@ -83,7 +84,7 @@ impl SiteStream {
         let lately = self.give_up_after - self.give_up_after / Self::LOOKS_PER_TIMEOUT;
         let is_excused = info.unsent_bytes > 0
             && info.since_ack < lately
-            && self.active_at.elapsed() < Self::TIMEOUTS_UNREAD * lately;
+            && self.active_at.elapsed() < self.longest_pause;
         if std::mem::replace(&mut self.is_put_off, is_excused) != is_excused {
             self.stream.limit_silence(if is_excused { Self::NEVER } else { self.give_up_after });
         }
@@ -162,7 +163,9 @@ mod tests {
         let stream = TcpStream::connect(listener.local_addr().unwrap(), None).await.unwrap();
         stream.limit_backoff(LONGEST_RTO, TIMEOUT);
         stream.limit_silence(TIMEOUT);
-        (SiteStream::new(stream, TIMEOUT), listener.accept().await.unwrap().0)
+        let mut stream = SiteStream::new(stream, TIMEOUT);
+        stream.longest_pause = 4 * TIMEOUT;
+        (stream, listener.accept().await.unwrap().0)
     }
 
     #[tokio::test]

@@ -384,10 +384,10 @@ impl Link {
         !self.0.state.lock().finishing.is_empty()
     }
 
-    /// What the peer has said it has passed on of a stream, unless no more will be.
-    pub fn passed_on(&self, id: StreamId) -> Option<ByteCount> {
+    /// What the peer has yet to pass on of a stream, or to say so, unless it has confirmed the end or takes no more.
+    pub fn unpassed(&self, id: StreamId) -> Option<ByteCount> {
         let outgoing = self.0.state.lock().mux.streams.outgoing(id)?;
-        outgoing.state.is_live().then_some(ByteCount(outgoing.taken))
+        outgoing.state.is_live().then(|| ByteCount(outgoing.written - outgoing.taken))
     }
 
     /// What the peer has yet to pass on, or to say so, of the streams that have not been reset.

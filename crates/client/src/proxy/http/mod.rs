@@ -101,8 +101,7 @@ async fn forward(
     };
     let mut exchange = Exchange::new(application, request, early);
     let taken = |exchange: &&mut Exchange<'_>| deadlock::taken_by(exchange.application());
-    let on_late_upload = || upload.handle_early_answer();
-    match pipe::carry(&mut exchange, taken, on_late_upload, connection, &[], &[]).await {
+    match pipe::carry(&mut exchange, taken, Some(upload), connection, &[], &[]).await {
         Err(error) if !exchange.is_answered() => {
             Ok(Err(Refusal(StatusCode::BAD_GATEWAY, error.to_string())))
         }
