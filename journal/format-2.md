@@ -45,6 +45,8 @@ neither runs on a disk that is half upgraded.
 
 ## The tests
 
+Since then, the conversion has [frozen layouts, and leads to version 3](retiring-version-2.md).
+
 `crates/tollgate/tests/archives` has two devnets that e217baac wrote, each 0.8 MB or less. Every node was killed in mid-epoch, after a fifth
 validator had joined, with one validator some blocks behind and 1 MB of receipts that no ledger had seen. The tests compare every old
 epoch's JSON, saved totals, a wallet, a bare phrase and an unused invitation. Another kills the upgrade at each of its syncs in turn.

@@ -144,7 +144,7 @@ async fn export(
 }
 
 async fn serve(config: Config) -> anyhow::Result<()> {
-    tollgate_validator::check_release(&config)?;
+    tollgate_validator::check_release_or_network(&config).await?;
     let high_water = Some(high_water(&config)?);
     let (note, is_first_start) = first_start(&config)?;
     let config = Config { awaits_log: !is_first_start, high_water, ..config };

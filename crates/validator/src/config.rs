@@ -206,7 +206,7 @@ impl Config {
     ///
     /// The validator waits for that list's height even after an edit of the network file. Only the members that the
     /// file does not name may have those blocks, so it keeps their addresses.
-    fn local_network(&self) -> Result<LocalNetwork, FileError> {
+    pub(crate) fn local_network(&self) -> Result<LocalNetwork, FileError> {
         let fallback = self.key.with_added_extension("validators.toml");
         let mut file = LocalNetwork::load(&self.network, Some(&fallback))?;
         file.endpoints.append(&mut file.overruled);

@@ -58,5 +58,7 @@ pub use storage::epoch::{Settled, Table};
 pub use storage::idle::IdleArchive;
 pub use storage::snapshot::OtherRelease;
 pub use sync::epochs::History;
-pub use upgrade::{Conversion, Past, Upgrade, UpgradeError, check_release};
+pub use upgrade::{
+    Conversion, Past, Upgrade, UpgradeError, check_release, check_release_or_network,
+};
 pub use validator::{Status, Validator, WitnessStatus};

@@ -23,7 +23,7 @@ use tollgate_protocol::{
 };
 
 pub use self::past::Past;
-pub use self::version2::{Conversion, check_release};
+pub use self::version2::{Conversion, check_release, check_release_or_network};
 use crate::config::{BASE, Config, ENGINE};
 use crate::execution::executor;
 use crate::execution::restart::{Carried, Handover};

@@ -8,7 +8,7 @@ invitation. `expected.json` has what the old programs said. Run this in a networ
 | restarted | e217baac             | The same, after it lost its quorum and was restarted            |
 | version2  | c20f3a7e             | Witnesses, held pay and a gift. Three validators have exported. |
 | version3  | a99c1319             | Witnesses, held pay and a gift                                  |
-| switched  | c20f3a7e, a99c1319   | The same, after the switch from version 2 to version 3          |
+| switched  | c20f3a7e, a99c1319   | The same, after the switch, and a backup from before it         |
 """
 
 import http.server
@@ -146,6 +146,7 @@ def admit(validators: list[Node]) -> Node:
 
 def switch(nodes: list[Node], validators: list[Node]) -> None:
     kill(nodes)
+    shutil.copytree(validators[3]["data"], FOLDER / "data-of-version-2")
     for node in nodes:
         node["command"][0] = OLD
         start(node)

@@ -72,6 +72,30 @@ fn a_network_of_version_2_that_has_switched_loses_nothing_with_no_step_and_one_e
     });
 }
 
+#[test]
+fn a_network_of_version_2_that_has_switched_heals_a_disk_from_before_the_switch() {
+    in_own_network(|| {
+        let mut net = Devnet::stopped(unpack("switched"));
+        let mut validators = net.all("validator");
+        let restored = validators.remove(3);
+        fs::remove_dir_all(&restored.data).unwrap();
+        fs::rename(net.path("data-of-version-2"), &restored.data).unwrap();
+        for node in [validators.clone(), net.all("witness")].concat() {
+            net.restart(&node);
+        }
+        validators[0].read("/v1/supply");
+        net.restart(&restored);
+        for (path, old) in &expected_in(&net.path("")).answers {
+            assert!(extends(&restored.read(path), old), "{path}");
+        }
+        // Without this one, the log needs the restored one's vote.
+        net.stop(&validators[0], Signal::KILL);
+        let height = || restored.read("/v1/status")["height"].as_u64().unwrap();
+        let before = height();
+        wait("more blocks", || (height() > before + 20).then_some(()));
+    });
+}
+
 /// An export has the whole snapshot. From the older of a disk's two, the replay settles an epoch too.
 #[test]
 fn under_version_3_the_same_blocks_give_the_last_releases_snapshot_byte_for_byte() {

@@ -47,8 +47,8 @@ pub enum OtherRelease {
     Format,
     #[error(
         "the data folder is of protocol version 2, which this release does not run, and is left as it is; see \
-         `tollgate validator upgrade --help`. If the network has switched to version 3 already, run release \
-         a99c1319 here until two more epochs have settled, or move the folder away to fetch it afresh"
+         `tollgate validator upgrade --help`. If the network has switched to version 3 already, start this validator \
+         once the others run, or let release a99c1319 run it for two more epochs"
     )]
     Retired,
 }
@@ -114,9 +114,6 @@ impl Manifest {
 
     /// The state that it describes, or `None` if that is damaged. Certified bytes that do not decode are not.
     pub fn load(&self, network: &Network, disk: &dyn Disk) -> Result<Option<Loaded>, OtherRelease> {
-        if self.version().is_retired() {
-            return Err(OtherRelease::Retired);
-        }
         let mut from = Chunks::new(disk, self.height(), self.chunks.clone());
         match decode(network, &mut from) {
             None if !from.is_damaged => Err(OtherRelease::Format),
@@ -149,12 +146,9 @@ pub fn survey(network: &Network, disk: &dyn Disk) -> Vec<Manifest> {
         }
         manifest
     };
-    let mut found = Vec::from_iter(heights(&names).into_iter().filter_map(finished));
-    // Those from before a switch are nothing to fall back on.
-    if found.last().is_some_and(|newest| !newest.version().is_retired()) {
-        found.retain(|manifest| !manifest.version().is_retired());
-    }
-    found
+    let found = heights(&names).into_iter().filter_map(finished);
+    // The blocks after one of a retired version cannot be executed.
+    found.filter(|manifest| !manifest.version().is_retired()).collect()
 }
 
 /// Whether a disk has snapshots, and all are of a retired version. It checks no certificate, and changes nothing.

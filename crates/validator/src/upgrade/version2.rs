@@ -7,10 +7,14 @@
 use std::fs::File;
 use std::io::{self, BufReader};
 use std::path::Path;
+use std::time::Duration;
 
+use tokio::time::{sleep, timeout};
+use tollgate_config::network_file::LocalNetwork;
 use tollgate_ledger::{BadSnapshot, Ledger, Snapshot};
 use tollgate_platform::files::{self, FileError, FolderLock};
-use tollgate_protocol::{Checkpoint, Digest};
+use tollgate_protocol::{Checkpoint, Digest, Version};
+use tollgate_uplink::Uplink;
 
 use super::UpgradeError;
 use crate::config::{Config, StartError};
@@ -18,6 +22,9 @@ use crate::execution::executor;
 use crate::execution::restart::Handover;
 use crate::storage::disk::Folder;
 use crate::storage::snapshot::{self, OtherRelease};
+
+/// For a checkpoint that shows the network's version.
+const PEERS_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// An export of version 2, converted in memory. The validator cannot start while this is held.
 pub struct Conversion {
@@ -29,11 +36,31 @@ pub struct Conversion {
 
 /// Fails if a validator's data is of version 2. It changes no file, so call it before anything that does.
 pub fn check_release(config: &Config) -> Result<(), StartError> {
-    let (network, _) = tollgate_config::load_network(&config.network)?;
+    let network = config.local_network()?.network;
     if snapshot::are_all_retired(&Folder::of(&network, &config.data)) {
         return Err(OtherRelease::Retired.into());
     }
     Ok(())
+}
+
+/// The same for a start, unless the network shows that it has gone on to a later version. The disk is then only an old
+/// one, whose snapshots are passed over for a peer's.
+pub async fn check_release_or_network(config: &Config) -> Result<(), StartError> {
+    let Err(refusal) = check_release(config) else { return Ok(()) };
+    let LocalNetwork { network, endpoints, .. } = config.local_network()?;
+    let uplink = Uplink::direct(network, &endpoints, None);
+    let tip = async {
+        loop {
+            match uplink.tip().await {
+                Ok(tip) => return tip,
+                Err(_) => sleep(PEERS_TIMEOUT / 10).await,
+            }
+        }
+    };
+    match timeout(PEERS_TIMEOUT, tip).await {
+        Ok(tip) if tip.version >= Version::OLDEST => Ok(()),
+        _ => Err(refusal),
+    }
 }
 
 impl Conversion {
