@@ -1,5 +1,6 @@
 //! The EVM chain: its keys, the contract in `contract/Swaps.sol`, and a node that reads and writes it.
 
+mod answer;
 mod claims;
 mod contract;
 mod key;

@@ -22,6 +22,8 @@ use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsConnector;
 use tollgate_runtime::net;
 
+use super::answer;
+
 const TIMEOUT: Duration = Duration::from_secs(15);
 /// How long to wait before each further try of a call that is over the node's rate limit.
 const BACKOFF_MS: [u64; 8] = [50, 100, 200, 400, 800, 1600, 3200, 6400];
@@ -84,27 +86,6 @@ pub(super) struct Quantity(pub u128);
 /// Bytes, likewise.
 pub(super) struct Data(pub Vec<u8>);
 
-impl ChainError {
-    /// Whether it is a refusal that has one of these phrases. Nodes agree on no error codes.
-    pub(super) fn says(&self, phrases: &[&str]) -> bool {
-        let Self::Refused(why) = self else { return false };
-        phrases.iter().any(|phrase| why.to_lowercase().contains(phrase))
-    }
-
-    fn of_answer(error: &Value) -> Self {
-        let why = error.get("message").unwrap_or(error).to_string();
-        let refusal = Self::Refused(why.clone());
-        if refusal.says(&["revert"]) {
-            Self::Reverted(why)
-        } else if refusal.says(&["rate limit", "request limit", "too many requests", "per second"])
-        {
-            Self::RateLimited(why)
-        } else {
-            refusal
-        }
-    }
-}
-
 impl FromStr for Rpc {
     type Err = ChainError;
 
@@ -155,16 +136,7 @@ impl Rpc {
         let answer = timeout(TIMEOUT, self.post(body)).await;
         let answer = answer.unwrap_or_else(|late| Err(late.into()));
         let (status, body) = answer.map_err(|error| ChainError::Unanswered(error.to_string()))?;
-        if status == StatusCode::TOO_MANY_REQUESTS {
-            return Err(ChainError::RateLimited(format!("status {status}")));
-        }
-        let Ok(Value::Object(mut answer)) = serde_json::from_slice(&body) else {
-            return Err(ChainError::Unanswered(format!("status {status}, and no JSON")));
-        };
-        match answer.get("error").filter(|error| !error.is_null()) {
-            Some(error) => Err(ChainError::of_answer(error)),
-            None => Ok(answer.remove("result").unwrap_or_default()),
-        }
+        answer::result_of(status, &body)
     }
 
     async fn post(&self, body: Bytes) -> Result<(StatusCode, Bytes), Failure> {
@@ -224,16 +196,20 @@ async fn handshake(
 
 impl<'de> Deserialize<'de> for Quantity {
     fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
-        let text = String::deserialize(from)?;
-        u128::from_str_radix(text.trim_start_matches("0x"), 16).map(Self).map_err(de::Error::custom)
+        u128::from_str_radix(&hex_digits(from)?, 16).map(Self).map_err(de::Error::custom)
     }
 }
 
 impl<'de> Deserialize<'de> for Data {
     fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
-        let text = String::deserialize(from)?;
-        hex::decode(text.trim_start_matches("0x")).map(Self).map_err(de::Error::custom)
+        hex::decode(hex_digits(from)?).map(Self).map_err(de::Error::custom)
     }
+}
+
+/// Without the prefix, a decimal number or an empty string would be misread.
+fn hex_digits<'de, D: Deserializer<'de>>(from: D) -> Result<String, D::Error> {
+    let text = String::deserialize(from)?;
+    text.strip_prefix("0x").map(String::from).ok_or_else(|| de::Error::custom("expected `0x`"))
 }
 
 #[cfg(test)]

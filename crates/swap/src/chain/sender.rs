@@ -2,10 +2,13 @@
 
 use serde_json::{Value, json};
 use tokio::time::Instant;
+use tollgate_protocol::keccak;
 
+use super::contract::Word;
 use super::key::Transaction;
 use super::node::hexadecimal;
 use super::nonces::{MAX_PRICE_MULTIPLE, Prices};
+use super::rpc::Data;
 use super::{Call, ChainError, Node};
 use crate::{Decimal, SwapError};
 
@@ -93,18 +96,38 @@ impl Node {
         let (nonce, gas_price) = nonces.offer(account.next_nonce, prices, Instant::now());
         let transaction =
             Transaction { chain: self.chain(), nonce, gas_price, gas, to, data: &data };
-        let signed = hexadecimal(&self.key.sign_transaction(&transaction));
-        let sent = match self.rpc.call::<Value>("eth_sendRawTransaction", json!([signed])).await {
-            // Another process of this key has sent the very same transaction.
-            Err(error) if error.says(&["already known", "already imported"]) => Ok(()),
-            sent => sent.map(drop),
-        };
+        let sent = self.submit(&self.key.sign_transaction(&transaction)).await;
         match sent {
             Ok(()) => nonces.handle_answer(call, (nonce, gas_price), Some(Instant::now())),
             Err(ChainError::Refused(_)) => nonces.handle_answer(call, (nonce, gas_price), None),
             Err(_) => {}
         }
         sent
+    }
+
+    /// Succeeds if the node has this transaction, even if an earlier run or another process of this key sent it.
+    async fn submit(&self, signed: &[u8]) -> Result<(), ChainError> {
+        let sent = self.rpc.call("eth_sendRawTransaction", json!([hexadecimal(signed)])).await;
+        let error = match sent {
+            Ok(Data(hash)) if hash.len() == size_of::<Word>() => return Ok(()),
+            Ok(_) => ChainError::Unreadable("eth_sendRawTransaction: expected a hash".into()),
+            // The next try sends the same transaction.
+            Err(error @ (ChainError::Unanswered(_) | ChainError::RateLimited(_))) => {
+                return Err(error);
+            }
+            // Behind a load balancer or a private mempool, the lookup below may not find it.
+            Err(error) if error.is_known_transaction() => return Ok(()),
+            Err(error) => error,
+        };
+        let hash = hexadecimal(&keccak(signed));
+        match self.rpc.call::<Value>("eth_getTransactionByHash", json!([hash])).await {
+            Ok(found)
+                if found["hash"].as_str().is_some_and(|it| it.eq_ignore_ascii_case(&hash)) =>
+            {
+                Ok(())
+            }
+            _ => Err(error),
+        }
     }
 
     async fn claim_reserve(&self) -> Result<u128, ChainError> {

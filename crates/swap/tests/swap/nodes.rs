@@ -91,6 +91,38 @@ async fn on_anvil_failed_sends_never_raise_the_price_of_gas_beyond_the_balance()
 }
 
 #[tokio::test]
+async fn on_anvil_a_call_counts_as_sent_only_if_the_node_has_it() {
+    let rig = Rig::start();
+    let proxy = Proxy::start(&rig.evm);
+    rig.evm.rpc("evm_setAutomine", json!([false]));
+    let connect = async || Node::connect(&proxy.url, ChainKey::of(&key("user"))).await.unwrap();
+    let node = connect().await;
+    rig.evm.rpc("anvil_setBalance", json!([node.address(), format!("{:#x}", u64::MAX)]));
+    let call = Call::Approve(rig.evm.token);
+    let answer_sends_with = |answer: Option<Answer>| {
+        proxy.set(move |asked| answer.clone().filter(|_| asked.method == "eth_sendRawTransaction"))
+    };
+    for answer in [
+        (403, json!({ "message": "Forbidden" })),
+        (200, json!({})),
+        (200, json!({ "result": null })),
+        (200, json!({ "result": "0x" })),
+        (200, json!({ "result": false })),
+    ] {
+        answer_sends_with(Some(answer));
+        node.send(call).await.unwrap_err();
+    }
+    answer_sends_with(None);
+    node.send(call).await.unwrap();
+    assert_eq!(pooled(&rig), 1);
+
+    answer_sends_with(refusal(200, "Doppelt"));
+    connect().await.send(call).await.expect("a restarted party's transaction is in the pool");
+    rig.evm.rpc("anvil_dropAllTransactions", json!([]));
+    connect().await.send(call).await.unwrap_err();
+}
+
+#[tokio::test]
 async fn on_anvil_an_exchange_reveals_only_as_many_preimages_as_it_has_gas_to_claim_with() {
     const GAS_PRICE: u128 = 20_000_000_000;
     let rig = Rig::start();
