@@ -99,7 +99,7 @@ enum Command {
     Gifts(gifts::Command),
     /// Make an invitation with no credit in it.
     Invite,
-    /// Take the credit of a gift or an invitation.
+    /// Take the credit of a gift or an invitation. It is safe to repeat.
     Redeem {
         /// The link.
         link: String,

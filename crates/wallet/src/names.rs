@@ -14,7 +14,7 @@ use tollgate_uplink::CallError;
 
 use crate::driver::Driver;
 use crate::outbox::Entry;
-use crate::{Event, Origin, PaymentError, RequestId, Transfer, WalletError};
+use crate::{Event, Gift, Origin, PaymentError, RequestId, Transfer, WalletError};
 
 /// What a request that has no live transaction needs.
 pub(crate) enum Naming {
@@ -25,11 +25,6 @@ pub(crate) enum Naming {
     /// The ledger has made this payment, though the history lacks it.
     Paid,
     Refuse(PaymentError),
-}
-
-/// A transfer whose name only makes the ledger remember whether it ran.
-pub(crate) fn remembered_transfer(to: AccountId, amount: Amount) -> Action {
-    Action::NamedTransfer { to, amount, name: Digest(tollgate_runtime::random()) }
 }
 
 impl Driver {
@@ -74,6 +69,24 @@ impl Driver {
         let Some(name) = own_name else { return Ok(sign(alias, Some(serial))) };
         let action = Action::AliasedTransfer { to, amount, name, alias };
         Ok(Naming::Sign { action, serial: Some(serial) })
+    }
+
+    /// The name under which this key takes a gift.
+    pub(crate) fn redemption_name(&self, gift: Gift) -> Digest {
+        Digest(self.keys.account.derive("tollgate/redemption-name/1", &gift.account()))
+    }
+
+    /// What any copy of this key has taken from a gift, going by the ledger. The account must have been read.
+    pub(crate) async fn redeemed_elsewhere(&self, gift: Gift) -> Result<Option<Amount>, CallError> {
+        if self.machine.lock().has_key_joined_with(gift.account()) {
+            return Ok(Some(gift.amount()));
+        }
+        let name_id = AccountTx::name_id(gift.account(), self.redemption_name(gift));
+        let fee = self.ways.account.network().params().transfer_fee();
+        let amounts = [gift.amount(), gift.amount().saturating_sub(fee)];
+        let ids = amounts.map(|amount| AccountTx::payment_id(name_id, self.keys.id(), amount));
+        let mut answers = amounts.into_iter().zip(self.have_executed(&ids).await?);
+        Ok(answers.find_map(|(amount, has_run)| has_run.then_some(amount)))
     }
 
     /// Those of these unsigned lines for which the ledger has an equal payment that the history lacks.

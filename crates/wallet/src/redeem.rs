@@ -4,16 +4,16 @@
 //! ledger has certified that, and from then on the phrase alone finds it.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use tollgate_platform::clock;
-use tollgate_protocol::{Amount, Refusal, Timestamp, Transaction};
+use tollgate_protocol::{Action, Amount, Digest, Refusal, Timestamp, Transaction};
 use tollgate_uplink::CallError;
 
 use crate::driver::Driver;
 use crate::error::WalletError;
 use crate::gift::Gift;
 use crate::machine::{ATTEMPTS, Request};
-use crate::names::remembered_transfer;
 use crate::outbox::{self, Confirmation, Entry, Event, Outcome, RequestId};
 
 impl Driver {
@@ -41,6 +41,7 @@ impl Driver {
         let gifts: Vec<_> = self.outbox.lock().pending().filter_map(|it| it.gift).collect();
         for gift in gifts {
             match self.take(gift).await {
+                Ok(Amount::ZERO) => {}
                 Ok(arrived) => tracing::info!("a gift of {arrived} has arrived"),
                 Err(error) if error.is_empty_gift() => tracing::warn!("{error}"),
                 Err(error) => tracing::debug!("a gift will be tried again: {error}"),
@@ -88,7 +89,12 @@ impl Driver {
             self.read_account(self.keys.id()).await?;
         }
         let moved = joined().unwrap_or(moved);
-        let (outcome, result) = if moved > Amount::ZERO {
+        // This key may have taken it on another device, or before a restore.
+        let mut earlier = None;
+        if moved == Amount::ZERO && !self.is_new_key.load(Relaxed) {
+            earlier = self.redeemed_elsewhere(gift).await?;
+        }
+        let (outcome, result) = if moved > Amount::ZERO || earlier.is_some() {
             (Outcome::Done, Ok(moved))
         } else if left > Amount::ZERO {
             (Outcome::NotDone, Err(WalletError::SmallGift { left }))
@@ -103,7 +109,8 @@ impl Driver {
         self.change_entry_of(gift, |entry| {
             entry.outcome = outcome;
             if let Ok(amount) = result {
-                entry.event = Event::Redeemed { amount };
+                entry.event = Event::Redeemed { amount: earlier.unwrap_or(amount) };
+                entry.is_unreported &= earlier.is_none();
                 entry.confirmation = confirmation;
                 entry.is_lost = false;
             }
@@ -121,12 +128,17 @@ impl Driver {
         let mut sent = self.entry_of(gift);
         // Only a refusal shows that an account may not be emptied for free.
         let mut charged_balance = None;
+        let mut name = self.redemption_name(gift);
         for _ in 0..ATTEMPTS {
             let reading = self.read_account(key.id()).await?;
             let balance = reading.0.balance;
             let is_charged = charged_balance == Some(balance);
             let fee = if is_charged { network.params().transfer_fee() } else { Amount::ZERO };
-            let rest = remembered_transfer(self.keys.id(), balance.saturating_sub(fee));
+            let rest = Action::NamedTransfer {
+                to: self.keys.id(),
+                amount: balance.saturating_sub(fee),
+                name,
+            };
             let earlier = sent.take();
             let live = earlier.as_ref().and_then(|entry| entry.live_order(reading.1).cloned());
             if let Some(Entry { order: Some(order), event: Event::Redeemed { amount }, .. }) =
@@ -166,6 +178,10 @@ impl Driver {
                     if available == amount =>
                 {
                     charged_balance = Some(available);
+                }
+                // The gift has been paid into again since this key took it.
+                Err(CallError::Refused(Refusal::NameUsed)) => {
+                    name = Digest(tollgate_runtime::random())
                 }
                 Err(CallError::Refused(_)) => {}
                 Err(error) => return Err(error.into()),

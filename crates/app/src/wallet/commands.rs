@@ -201,8 +201,11 @@ impl Session {
     }
 
     pub async fn redeem(&self, link: String) -> anyhow::Result<()> {
-        ensure!(self.pay(Request::Redeem { link }).await?, WalletError::SpentGift);
-        Ok(())
+        if self.pay(Request::Redeem { link }).await? {
+            return Ok(());
+        }
+        let text = "This wallet has already redeemed that gift, so nothing more was added.";
+        self.output.show(&json!({ "amount": Amount::ZERO, "is_repeat": true }), text)
     }
 
     pub async fn trade(&self, command: super::trade::Command) -> anyhow::Result<()> {
@@ -439,8 +442,9 @@ fn show_payment(report: Report, output: Output) -> anyhow::Result<()> {
                 json!({ "to": to, "amount": amount, "balance": balance, "is_repeat": is_repeat });
             output.show(&value, text).context("it was sent")
         }
-        Report::Redeemed(amount) => {
-            output.show(&json!({ "amount": amount }), format_args!("Redeemed {amount}."))
-        }
+        Report::Redeemed(amount) => output.show(
+            &json!({ "amount": amount, "is_repeat": false }),
+            format_args!("Redeemed {amount}."),
+        ),
     }
 }

@@ -47,7 +47,9 @@ fn a_newcomer_joins_browses_gives_loses_the_device_and_restores_from_the_phrase(
 
     let gift = &text(&wallet(&phone, &["gift", "500MB"])["link"]);
     assert_eq!(wallet(&friend, &["redeem", gift])["amount"], GB / 2);
-    assert!(failure(&["wallet", "redeem", gift, &friend[0], &friend[1]]).contains("spent gift"));
+    assert_eq!(wallet(&friend, &["redeem", gift]), json!({ "amount": 0, "is_repeat": true }));
+    assert_eq!(wallet(&phone, &["redeem", link])["is_repeat"], true);
+    assert!(failure(&["wallet", "redeem", gift, &phone[0], &phone[1]]).contains("spent gift"));
     let account = &text(&wallet(&phone, &["balance"])["account"]);
     let shown = tollgate(&["wallet", "balance", &phone[0], &phone[1]]).stdout;
     let shown = String::from_utf8(shown).unwrap();

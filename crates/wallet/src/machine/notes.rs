@@ -44,6 +44,11 @@ impl Machine {
         self.record.first_gift.filter(|(account, _)| *account == gift)?.1
     }
 
+    /// Whether the account's memo says that any device's first withdrawal took the gift in this account.
+    pub(crate) fn has_key_joined_with(&self, gift: AccountId) -> bool {
+        self.record.outline.gift == Digest(gift.0).prefix()
+    }
+
     /// `shortfall` is what the waiting purchases lack in notes.
     pub(super) fn plan_notes(&mut self, shortfall: Amount) {
         let era = self.record.outline.era;

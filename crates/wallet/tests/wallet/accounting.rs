@@ -518,7 +518,7 @@ async fn a_wiped_wallet_that_retries_its_gift_does_not_count_the_notes_that_it_o
     uplink.tip().await.unwrap();
     let wallet = world.wallet_in(world.folder.path(), uplink).await;
     wallet.expect(CLIENT);
-    assert!(matches!(wallet.redeem(world.gift).await, Err(WalletError::SpentGift)));
+    assert_eq!(wallet.redeem(world.gift).await.unwrap(), Amount::ZERO);
     wallet.catch_up().await.unwrap();
     assert_eq!(wallet.open_to(world.relay.id()).len(), 1);
     assert_eq!(wallet.balance().total(), GIFT - world.fee(1));

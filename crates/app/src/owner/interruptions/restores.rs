@@ -271,3 +271,22 @@ async fn an_equal_payment_of_a_restored_wallets_own_does_not_hide_a_line_that_wa
         world.send_list(&PAYEES, false).await.unwrap();
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_gift_is_not_called_spent_to_the_wallet_that_took_it_before_a_restore() {
+    let world = World::new();
+    let gift = Gift::new(AMOUNT);
+    for _paid_into in 0..2 {
+        world.send(Fate::Answered, gift.account(), AMOUNT).await.unwrap();
+        world.restore(&[]);
+        assert!(world.redeem(Fate::Answered, gift).await.unwrap().is_some());
+        world.outlive_transactions();
+        world.restore(&[]);
+        for _ in 0..2 {
+            assert_eq!(world.redeem(Fate::Answered, gift).await.unwrap(), None);
+        }
+    }
+    let stranger = world.command_as(Fate::Answered, "other.key", &SecretKey::generate());
+    let told = run(stranger, Request::Redeem { link: gift.to_string() }).await.err().unwrap();
+    assert!(told.to_string().contains("spent gift"), "{told}");
+}
