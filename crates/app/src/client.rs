@@ -15,7 +15,6 @@ use tollgate_platform::{files, process};
 use tollgate_uplink::Backoff;
 use tollgate_wallet::Invitation;
 
-use crate::actions;
 use crate::device::{BypassList, Device, Switch, WAY_BACK};
 use crate::folder::Home;
 use crate::output::Output;
@@ -23,6 +22,7 @@ use crate::owner::{self, Owner};
 use crate::restarts::{self, Ended};
 use crate::site::{Join, Server};
 use crate::status::UNKNOWN_CREDIT;
+use crate::{actions, api_address};
 
 /// Run a SOCKS5 and HTTP proxy that pays relays for what they carry.
 #[derive(Args, Clone)]
@@ -145,6 +145,7 @@ async fn serve(
     let owner = Owner::start(ownership);
     let listen = |address| Server::listen(address, &config, owner.service(), switch.clone());
     let mut server = config.api.map(listen).transpose()?;
+    api_address::record(&config.key, &config.data, server.as_ref().map(Server::address));
 
     let needs_invitation = config.invite.is_none()
         && config.network.is_none()

@@ -3,6 +3,7 @@
 //! They are part of the `tollgate` program, and all of the smaller `tollgate-client`.
 
 mod actions;
+pub mod api_address;
 pub mod client;
 mod device;
 mod embedded;

@@ -15,9 +15,10 @@ use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
 use tollgate_platform::files;
-use tollgate_protocol::{AccountId, Amount, PublicKey, Rivals, UpgradeNotice};
+use tollgate_protocol::{AccountId, Amount, Rivals, UpgradeNotice};
 use tollgate_uplink::WentBack;
 
+use crate::api_address;
 use crate::folder::Home;
 use crate::output::Output;
 
@@ -27,7 +28,7 @@ use crate::output::Output;
 pub struct Arguments {
     #[command(flatten)]
     home: Home,
-    /// Where the client's page is, if it was started with --api.
+    /// Ask whichever client serves its page here.
     #[arg(long, value_name = "ADDRESS")]
     api: Option<SocketAddr>,
 }
@@ -53,6 +54,16 @@ struct ClientStatus {
     failed_connections: u64,
 }
 
+/// A running node's `/v1/status`.
+pub struct Found<Status> {
+    /// Where the node answered.
+    pub api: SocketAddr,
+    /// What is shown of it.
+    pub status: Status,
+    /// All of it.
+    pub json: Value,
+}
+
 impl Arguments {
     /// Whether a flag names a client, so that it does not matter what the current folder holds.
     pub fn names_client(&self) -> bool {
@@ -63,15 +74,10 @@ impl Arguments {
 /// Shows how the client is doing.
 pub async fn of_client(arguments: Arguments, output: Output) -> anyhow::Result<()> {
     let config = arguments.home.load()?;
-    let api = arguments.api.or(config.api);
-    let api = api.context("this client serves no page; set `api` in its configuration")?;
-    let absent =
-        || format!("no client that has joined answers at {api}; start it with `tollgate client`");
-    let value: Value = ask(api, "/v1/status").await.with_context(absent)?;
-    let status = ClientStatus::deserialize(&value).with_context(absent)?;
-    if arguments.api.is_none() && config.key.exists() {
-        ensure_own(status.account.key(), &config.key, api)?;
-    }
+    let Found::<ClientStatus> { status, json: value, .. } = match arguments.api {
+        Some(api) => ask_status("client", api).await?,
+        None => find("client", &config.key, &config.data, config.api).await?,
+    };
     let ClientStatus { known_relays, connections, failed_connections, .. } = status;
     let sum =
         |parts: BTreeMap<_, _>| parts.into_values().fold(Amount::ZERO, Amount::saturating_add);
@@ -122,11 +128,55 @@ pub async fn ask<T: DeserializeOwned>(api: SocketAddr, path: &str) -> anyhow::Re
     tokio::time::timeout(TIMEOUT, fetch).await?
 }
 
-/// Fails unless the node that answered at `api` has the key in this file.
-pub fn ensure_own(answered: PublicKey, key_file: &Path, api: SocketAddr) -> anyhow::Result<()> {
+/// Finds the running node that has this role and key.
+pub async fn find<Status: DeserializeOwned>(
+    role: &str,
+    key: &Path,
+    data: &Path,
+    configured: Option<SocketAddr>,
+) -> anyhow::Result<Found<Status>> {
+    let mut first_error = None;
+    for api in api_address::candidates(key, data, configured) {
+        match ask_own(role, key, api).await {
+            Ok(found) => return Ok(found),
+            Err(error) => first_error = first_error.or(Some(error)),
+        }
+    }
+    Err(first_error
+        .unwrap_or_else(|| anyhow!("this {role} serves no API; set `api` in its configuration")))
+}
+
+async fn ask_own<Status: DeserializeOwned>(
+    role: &str,
+    key: &Path,
+    api: SocketAddr,
+) -> anyhow::Result<Found<Status>> {
+    let found = ask_status(role, api).await?;
+    let id = found.json.get("id").unwrap_or(&found.json["account"]);
+    let id = AccountId::deserialize(id).with_context(|| absence(role, api))?;
+    // A user may ask about a client that another user runs.
+    let is_any = role == "client" && !key.exists();
     anyhow::ensure!(
-        files::read_key(key_file)?.public() == answered,
+        is_any || files::read_key(key)?.public() == id.key(),
         "another node answers at {api}, so this one is not running; give each its own `api` address"
     );
-    Ok(())
+    Ok(found)
+}
+
+async fn ask_status<Status: DeserializeOwned>(
+    role: &str,
+    api: SocketAddr,
+) -> anyhow::Result<Found<Status>> {
+    let json: Value = ask(api, "/v1/status").await.with_context(|| absence(role, api))?;
+    let status = Status::deserialize(&json).with_context(|| absence(role, api))?;
+    Ok(Found { api, status, json })
+}
+
+fn absence(role: &str, api: SocketAddr) -> String {
+    match role {
+        "client" => {
+            format!("no client that has joined answers at {api}; start it with `tollgate client`")
+        }
+        _ => format!("no {role} answers at {api}; start it with `tollgate {role} run`"),
+    }
 }

@@ -141,18 +141,14 @@ async fn serve(config: &Config) -> anyhow::Result<Ended> {
     let network = uplink.network().clone();
     let mut exchange = Exchange::open(config.clone(), files::read_key(&config.key)?, uplink)?;
     let status = watch::Sender::new(exchange.status());
-    if let Some(address) = config.api {
+    let listener = config.api.map(tollgate_web::listen).transpose()?;
+    let api = listener.as_ref().map(|listener| listener.local_addr()).transpose()?;
+    tollgate_app::api_address::record(&config.key, &config.data, api);
+    if let Some(listener) = listener {
         let routes = page::routes(network.clone(), status.subscribe());
-        tokio::spawn(tollgate_web::serve(
-            tollgate_web::listen(address)?,
-            routes,
-            Default::default(),
-        ));
+        tokio::spawn(tollgate_web::serve(listener, routes, Default::default()));
     }
-    tracing::info!(
-        page = config.api.map(|address| format!("http://{address}")),
-        "exchange started"
-    );
+    tracing::info!(page = api.map(|address| format!("http://{address}")), "exchange started");
     let trade = async {
         loop {
             exchange.advance().await.ok();

@@ -99,6 +99,7 @@ async fn serve(config: &mut Config) -> anyhow::Result<Ended> {
     let (wallet, owner) = Owner::with_wallet(&ownership, key, &config.data, &uplink)?;
     let prober = tollgate_prober::start_with(config, wallet.clone(), Hooks::default())?;
     tokio::spawn(remember);
+    tollgate_app::api_address::record(&config.key, &config.data, prober.api());
     let page = prober.api().map(|api| format!("http://{api}/"));
     tracing::info!(prober = %prober.id(), page, "the prober is running");
     let ended = tokio::select! {

@@ -158,7 +158,8 @@ fn rotate(path: &Path, output: Output) -> anyhow::Result<()> {
 }
 
 fn start(config: Config) -> anyhow::Result<Relay> {
-    let relay = tollgate_relay::start(config)?;
+    let relay = tollgate_relay::start(config.clone())?;
+    tollgate_app::api_address::record(&config.key, &config.data, relay.api_address());
     let page = relay.api_address().map(|address| format!("http://{address}"));
     tracing::info!(id = %relay.id(), page, "relay started");
     Ok(relay)

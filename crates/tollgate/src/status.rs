@@ -4,11 +4,9 @@ use std::fmt::Write;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
-use anyhow::Context;
 use serde::Deserialize;
-use serde_json::Value;
 use tollgate_app::output::Output;
-use tollgate_app::status::{self, Arguments};
+use tollgate_app::status::{self, Arguments, Found};
 use tollgate_protocol::{
     AccountId, AccountState, ChainAddress, Epoch, Rivals, Role, UpgradeNotice, ValidatorId,
     Version, WitnessId,
@@ -94,16 +92,13 @@ async fn show<Status: for<'de> Deserialize<'de>>(
     struct Settings {
         api: Option<SocketAddr>,
         key: Option<PathBuf>,
+        data: Option<PathBuf>,
     }
-    let Settings { api, key } = tollgate_config::load(Path::new(&format!("{role}.toml")))?;
-    let api =
-        api.with_context(|| format!("this {role} serves no API; set `api` in {role}.toml"))?;
-    let absent = || format!("no {role} answers at {api}; start it with `tollgate {role} run`");
-    let value: Value = status::ask(api, "/v1/status").await.with_context(absent)?;
-    let id = value.get("id").unwrap_or(&value["account"]);
-    let id = AccountId::deserialize(id).with_context(absent)?;
-    status::ensure_own(id.key(), &key.unwrap_or_else(|| format!("{role}.key").into()), api)?;
-    let mut text = describe(Status::deserialize(&value).with_context(absent)?);
+    let Settings { api, key, data } = tollgate_config::load(Path::new(&format!("{role}.toml")))?;
+    let key = key.unwrap_or_else(|| format!("{role}.key").into());
+    let data = data.unwrap_or_else(|| "data".into());
+    let Found { status, json: value, .. } = status::find(role, &key, &data, api).await?;
+    let mut text = describe(status);
     if let Ok(notice) = UpgradeNotice::deserialize(&value["upgrade"]) {
         write!(text, "\n\n{notice}")?;
     }

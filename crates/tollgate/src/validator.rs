@@ -155,6 +155,7 @@ async fn serve(config: Config) -> anyhow::Result<()> {
     let handle = start(&config, is_first_start)?;
     let _following = handle.follow_committee(&config)?;
     tracing::info!(id = %handle.validator().status().id, api = %handle.api(), "validator started");
+    tollgate_app::api_address::record(&config.key, &config.data, Some(handle.api()));
     tokio::select! {
         why = handle.stopped() => return Err(why.into()),
         Err(error) = await_first_block(handle.validator(), &config.key, &note, is_first_start) => return Err(error.into()),

@@ -82,6 +82,7 @@ async fn serve(config: &Config) -> anyhow::Result<Ended> {
     let stop = process::stop_signal()?;
     let witness = tollgate_witness::start(config)?;
     tracing::info!(id = %witness.id(), "witness started");
+    tollgate_app::api_address::record(&config.key, &config.data, witness.api());
     let (network, log) = witness.log();
     let mut ended = Ended::ForGood;
     let until_ended = async { ended = restarts::until_ended(stop, &network, log).await };

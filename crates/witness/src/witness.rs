@@ -40,6 +40,7 @@ pub struct Witness {
     log: NetworkId,
     writer: JoinHandle<Result<(), FileError>>,
     alive: DropGuard,
+    api: Option<std::net::SocketAddr>,
 }
 
 /// Why a witness did not start.
@@ -86,6 +87,7 @@ pub fn start_with(config: &Config, uplink: Uplink) -> Result<Witness, StartError
     let (journal, record) = Journal::open(&config.data, log)?;
     let journal = journal.keeping(config.max_copy_bytes);
     let api = config.api.map(tollgate_web::listen).transpose()?;
+    let api_address = api.as_ref().and_then(|api| api.local_addr().ok());
     let (unsaved, entries) = mpsc::channel(WAITING_REQUESTS);
     let shared = Arc::new(Shared {
         uplink,
@@ -109,13 +111,18 @@ pub fn start_with(config: &Config, uplink: Uplink) -> Result<Witness, StartError
     tokio::spawn(stop.clone().run_until_cancelled_owned(shared.clone().accept_heads()));
     let id = shared.key.id();
     let writer = tokio::spawn(shared.write(journal, entries, stop.clone()));
-    Ok(Witness { id, network, log, writer, alive: stop.drop_guard() })
+    Ok(Witness { id, network, log, writer, alive: stop.drop_guard(), api: api_address })
 }
 
 impl Witness {
     /// The id by which validators appoint it.
     pub fn id(&self) -> WitnessId {
         self.id
+    }
+
+    /// Where it serves its page, if it does.
+    pub fn api(&self) -> Option<std::net::SocketAddr> {
+        self.api
     }
 
     /// Its network, and the log that it cosigns. If the one [leaves](Network::leave) the other, start it again.

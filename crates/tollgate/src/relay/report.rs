@@ -127,9 +127,6 @@ fn score(score: Option<Rate>) -> String {
 }
 
 async fn ask<T: DeserializeOwned>(config: &Config, path: &str) -> anyhow::Result<T> {
-    let api = config.api.context("this relay serves no API; set `api` in its configuration")?;
-    let absent = || format!("no relay answers at {api}; start it with `tollgate relay run`");
-    let Overview { id, .. } = status::ask(api, "/v1/status").await.with_context(absent)?;
-    status::ensure_own(id.key(), &config.key, api)?;
-    status::ask(api, path).await.with_context(absent)
+    let api = status::find::<Overview>("relay", &config.key, &config.data, config.api).await?.api;
+    status::ask(api, path).await.with_context(|| format!("the relay at {api} did not answer"))
 }

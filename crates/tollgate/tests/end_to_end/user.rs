@@ -37,6 +37,11 @@ fn a_newcomer_joins_browses_gives_loses_the_device_and_restores_from_the_phrase(
     let user = User::start(&net, &phone, &["--invite", link, "--hops", "two"]);
     origin.download(&user.node, Proxy::Socks, 3_000_000);
     assert!(origin.try_download(&user.node, Proxy::HttpPlain, 1000).is_ok());
+    // Its ports were given as flags.
+    assert_eq!(
+        crate::upgrade::json(tollgate(&["--json", "status", &phone[0], &phone[1]]))["ready"],
+        true
+    );
     wait("the gift to reach the account", || {
         (wallet(&phone, &["balance"])["where"]["account"].as_u64() > Some(GB)).then_some(())
     });
