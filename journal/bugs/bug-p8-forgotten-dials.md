@@ -1,6 +1,6 @@
 # P8: A two-hop client that lost its `data` exits through relays that saw its address
 
-**Partly fixed.** A two-hop user who restores her phrase on a new device, or her key's folder from a backup, can be given an exit that she once dialled, if the ledger shows no channel of hers there.
+**Fixed for a restored phrase, by a refusal** (see the end). A key or a folder that is copied from a backup cannot tell that it is behind, so it can still be given an exit that it dialled since, if the ledger shows no channel of its there.
 
 - **How it showed.** After its folder was wiped, a client used its earlier first hop as its exit.
 - **Cause.** The dials were only in `data/dialled`, and a missing file was read as none.
@@ -11,9 +11,25 @@
   No copy elsewhere can close it either. The first dial is the only way to reach that place, and in the test it comes before there is a key. So the new device holds exactly what it would have held had that dial never been made, and can be right in both cases only by refusing the relay in both.
   The only relays that it can be sure of are those that joined after the loss. That rule would have to hold for every newcomer too, who would have no path until an exit joins.
 - **Tests.** `a_relay_that_a_lost_folder_only_dialled_is_not_the_exit`, whose user now has a key file; `…_was_only_dialled_since_a_backup_of_the_folder_…`; `…_at_which_a_lost_folder_had_a_channel_…`; `a_lost_folder_does_not_cost_a_user_her_only_exit`; and the outside check `forgotten_dials`.
-  Expected to fail: `a_relay_that_a_lost_device_only_dialled_is_not_the_exit`.
 - **Cost.** One more file, `wallet.dialled`, which outlasts the data folder on a seized device, and one more write before a first dial. `dialled` has a new format.
   A key that is not a file, or is where nothing can be written, has no second copy. With both copies lost, a client needs an exit at which it has no channel. A network of 3 or 4 relays may have none, and she then has no path until one joins or she turns two hops off.
   A channel's [parity](bug-n21-probe-of-a-first-hop.md) could carry its role to a new device, but only if every client chose it at every opening, which often takes an exchange of notes. That was not built.
 - **Tries at breaking it.** A reviewer read the first change, and found nothing more. A tester of the second copy found that it forgot a rendezvous whose TLS key had changed: [N102](bug-n102-rendezvous-with-a-new-key.md), and that a running client missed a command's dials: [N108](bug-n108-dial-beside-a-running-client.md).
   A run of 145 faults had lost, old and garbled copies too, and they held.
+
+## A restored phrase refuses two hops (J110)
+
+We had called this unfixable, since the new device cannot know what was dialled. That holds, but the device does know that it was given a phrase, and can refuse.
+
+The log now says, for each key that has used it, whether it has all of that key's dials. It has not if it first met the key after a restore. A client with `hops = "two"` then does not start until
+the old `wallet.dialled` is copied beside the key, or the user gives `--accept-lost-dials`. Either lasts. One hop and `auto`, which promise nothing of the kind, are not refused.
+
+| Option | Why not |
+| --- | --- |
+| Refuse while there is no log | The restore's own first dial makes one. |
+| Write a marker at the restore, for the user to delete | Copying the old log, as the guide already said to do, would not have lifted it. |
+| One flag in the log | A folder whose first key was set aside would vouch for the phrase that replaced it. |
+
+All three were only reasoned about. The log's format is now 5. One of format 4 counts as complete, so a wallet that an earlier release has restored and run is not asked. A copied log that is out of date passes too.
+
+Tests: `a_relay_that_a_lost_device_only_dialled_is_not_the_exit`, now of the refusal, both `a_restored_phrase_has_two_hops_…`, and `a_log_of_format_4_keeps_its_dials_and_counts_as_complete`.

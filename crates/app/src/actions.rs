@@ -81,6 +81,7 @@ impl Cause {
                 ),
                 _,
             ) => Self::BadInput,
+            (_, Some(StartError::RestoredWithoutDials(_)), _) => Self::Conflict,
             (.., Some(PaymentError::Short(_))) => Self::TooLittleCredit,
             (.., Some(PaymentError::ReusedId | PaymentError::UnconfirmedHistory)) => Self::Conflict,
             _ if error.is::<BadLink>() || error.is::<BadPhrase>() => Self::BadInput,

@@ -53,6 +53,10 @@ pub struct Arguments {
     /// How many relays each connection goes through. Each is paid.
     #[arg(long)]
     hops: Option<HopsFlag>,
+    /// After a restore from the phrase, allow two hops though the exit may have seen your address. It is remembered.
+    // Off by default, as the setting of this name is.
+    #[arg(long)]
+    accept_lost_dials: bool,
     /// Send all of this machine's traffic through Tollgate. It needs Linux, and root.
     #[arg(long)]
     tun: bool,
@@ -100,8 +104,20 @@ async fn serve(
     device: &mut Option<Device>,
     output: Output,
 ) -> anyhow::Result<Ended> {
-    let Arguments { link, home, invite, socks, http, api, hops, tun, bypass, detour, no_browser } =
-        arguments;
+    let Arguments {
+        link,
+        home,
+        invite,
+        socks,
+        http,
+        api,
+        hops,
+        accept_lost_dials,
+        tun,
+        bypass,
+        detour,
+        no_browser,
+    } = arguments;
     let mut stop = std::pin::pin!(process::stop_signal()?);
     let (folder, mut kept) = home.read()?;
     let is_attended = !no_browser && !output.json && home.config.is_none();
@@ -119,6 +135,7 @@ async fn serve(
     config.socks = socks.or(config.socks);
     config.http = http.or(config.http);
     config.api = api.or(config.api);
+    config.accept_lost_dials |= accept_lost_dials;
     config.tun |= tun;
     anyhow::ensure!(config.tun || bypass.is_empty(), "--bypass needs --tun");
     config.bypass.extend(bypass.into_iter().flat_map(|list| list.0));

@@ -149,16 +149,25 @@ impl Client {
         let addresses = Addresses { socks: local(&socks), http: local(&http) };
 
         let account = key.as_ref().map(SecretKey::id);
-        let dial_log = DialLog::load(owner, &config.data)?;
+        let dial_log = DialLog::load(owner, &config.data, account)?;
         let lost = DialLog::lost_copies(owner, &config.data);
         if config.hops == Hops::Two && !lost.is_empty() {
             return Err(StartError::LostDials(lost));
+        }
+        if let Some(account) = account.filter(|account| !dial_log.is_complete(*account)) {
+            if config.accept_lost_dials {
+                dial_log.assume_complete(account);
+                // If this fails, the user is only asked again.
+                dial_log.save().await.ok();
+            } else if config.hops == Hops::Two {
+                return Err(StartError::RestoredWithoutDials(config.key.with_extension("dialled")));
+            }
         }
         dial_log.set_spares_exits(config.hops == Hops::Two);
         let access = Access::find_for(
             Caller::Client,
             account,
-            dial_log,
+            dial_log.clone(),
             &config,
             network,
             hooks.route.clone(),
@@ -189,6 +198,7 @@ impl Client {
                 wallet.discard().await.ok();
                 return Err(error.into());
             }
+            dial_log.assume_complete(key.id());
         }
         let (tasks, running) = Tasks::new();
         let treasury =

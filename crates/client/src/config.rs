@@ -54,6 +54,10 @@ pub struct Config {
     pub relays_at_once: usize,
     /// How many relays a path goes through.
     pub hops: Hops,
+    /// Whether a wallet that was restored from its phrase may use two hops without its old device's record of dials.
+    // Off by default, since its exit may then have seen the user's address. Turn it on if that record is gone for good.
+    // It has no gain to measure. See journal/bugs/bug-p8-forgotten-dials.md.
+    pub accept_lost_dials: bool,
     /// Whether to use UDP beside TCP, with relays at which it passes for HTTP/3.
     pub udp: bool,
     /// Whether to go back to relays that still hold a channel, which saves its opening fee.
@@ -84,6 +88,7 @@ impl Default for Config {
             resolver: [9, 9, 9, 9].into(),
             source: None,
             relays_at_once: 3,
+            accept_lost_dials: false,
             hops: Hops::Auto,
             udp: true,
             keep_relays: true,

@@ -54,6 +54,12 @@ pub enum StartError {
          from an exit. Restore the key's `.dialled` file from a recent backup, or accept that risk; then delete {0:?}"
     )]
     LostDials(Vec<PathBuf>),
+    #[error(
+        "this wallet was restored from its phrase, and does not know which relays saw your address before. With two \
+         hops, one of them could become your exit. Copy the old device's `wallet.dialled` to {0:?}, or accept that risk \
+         by starting once with --accept-lost-dials"
+    )]
+    RestoredWithoutDials(PathBuf),
     #[error(transparent)]
     Listen(#[from] ListenError),
     #[error(transparent)]

@@ -56,6 +56,9 @@ pub struct Options {
     /// Any app on a phone can reach that proxy, and spend the credit, unless it has this.
     #[uniffi(default = None)]
     pub proxy_password: Option<String>,
+    /// Allows two hops after a restore from the phrase, though the exit may have seen the user's address. Ask her first.
+    #[uniffi(default = false)]
+    pub accept_lost_dials: bool,
 }
 
 /// How to carry a TUN's packets.
@@ -108,6 +111,7 @@ impl Tollgate {
         let config = Config {
             invite: options.invitation.as_deref().map(parse).transpose()?,
             hops: if options.two_hops { Hops::Two } else { Hops::Auto },
+            accept_lost_dials: options.accept_lost_dials,
             socks: options.socks.as_deref().map(parse::<SocketAddr>).transpose()?,
             proxy_password: password.map_err(TollgateError::bad_input)?,
             ..Config::default()

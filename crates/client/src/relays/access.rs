@@ -92,7 +92,7 @@ impl Access {
             Err(error) if error.is_missing() => None,
             key => Some(key?.id()),
         };
-        let mut dial_log = DialLog::load(owner, &config.data)?;
+        let mut dial_log = DialLog::load(owner, &config.data, account)?;
         if !Self::has_joined(&config.data) && !owner.is_found_by_key() {
             dial_log.forbid_dials();
         }

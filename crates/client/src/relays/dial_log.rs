@@ -7,9 +7,10 @@
 //!
 //! Nothing else can tell of a dial that led to no channel. So the log is kept twice, in the data folder
 //! and with the key, and whatever either copy has counts. A lost or old folder then forgets nothing.
+//! A key that was restored from its phrase has dials that a new log lacks, so the log says for which keys it is complete.
 //! Only the key's owner dials, so nobody else changes either.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -18,7 +19,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 use tollgate_platform::files::{self, FileError, Problem};
 use tollgate_platform::home::{Ownership, WeakOwnership};
-use tollgate_protocol::{ChannelId, Contact, Digest, RelayId};
+use tollgate_protocol::{AccountId, ChannelId, Contact, Digest, RelayId};
 use tollgate_wallet::{Lane, Wallet};
 
 use crate::session::Secret;
@@ -49,23 +50,30 @@ struct Contents {
     /// ordered, and not seen yet, stands here under its relay's key. One whose secret is not its lane's also has a
     /// [mark](secret_mark).
     exit_channels: Vec<ChannelId>,
+    /// For each key that has used this log, whether the log has all of its dials.
+    is_complete: BTreeMap<AccountId, bool>,
 }
 
 impl DialLog {
     const FILE: &str = "dialled";
-    const FORMAT: u32 = 4;
+    const FORMAT: u32 = 5;
     const DAMAGED: &str = "damaged";
     /// A year at the rate at which a client that is always blocked buys passes, each relay with a rendezvous.
     const MAX_DIALLED: usize = 2 * 8192;
     /// More than a wallet remembers. One that is forgotten too soon can only cost an exit, in a recovery.
     const MAX_EXIT_CHANNELS: usize = 1024;
 
-    pub fn load(owner: &Ownership, folder: &Path) -> Result<Self, FileError> {
+    /// `account` is absent until there is a key.
+    pub fn load(
+        owner: &Ownership,
+        folder: &Path,
+        account: Option<AccountId>,
+    ) -> Result<Self, FileError> {
         let mut current = Contents::default();
         let mut damaged = Vec::new();
         let mut has_whole_copy = false;
         for path in [folder.join(Self::FILE)].into_iter().chain(owner.files(Self::FILE)) {
-            match files::load(&path, Self::FORMAT) {
+            match Contents::load(&path, account) {
                 Err(error) if matches!(error.problem, Problem::Damaged) => {
                     tracing::warn!(
                         "{error}, so it no longer tells which relays have seen this address"
@@ -89,6 +97,9 @@ impl DialLog {
             }
             current.spares_exits = !Self::lost_copies(owner, folder).is_empty();
         }
+        if let Some(account) = account {
+            current.is_complete.entry(account).or_insert_with(|| !Wallet::is_restored(folder));
+        }
         Ok(Self {
             current: Arc::new(Mutex::new(current)),
             saved: Arc::default(),
@@ -105,6 +116,16 @@ impl DialLog {
         let mut copies = owner.files(&name);
         copies.extend(Some(folder.join(name)).filter(|path| path.exists()));
         copies
+    }
+
+    /// Whether it has every dial of this key, as far as can be known.
+    pub fn is_complete(&self, account: AccountId) -> bool {
+        self.current.lock().is_complete.get(&account) != Some(&false)
+    }
+
+    /// For a key that has just been made, or whose user accepts that dials are missing.
+    pub fn assume_complete(&self, account: AccountId) {
+        self.current.lock().is_complete.insert(account, true);
     }
 
     /// For a command whose log the key's client would never read.
@@ -242,10 +263,29 @@ impl DialLog {
 }
 
 impl Contents {
+    /// A log of format 4 names no key, and is taken to be this one's.
+    fn load(path: &Path, account: Option<AccountId>) -> Result<Option<Self>, FileError> {
+        match files::load(path, DialLog::FORMAT) {
+            Err(FileError { problem: Problem::Format { found: 4, .. }, .. }) => {
+                let is_complete = account.into_iter().map(|account| (account, true)).collect();
+                Ok(files::load(path, 4)?.map(|(spares_exits, dialled, exit_channels)| Self {
+                    spares_exits,
+                    dialled,
+                    exit_channels,
+                    is_complete,
+                }))
+            }
+            loaded => loaded,
+        }
+    }
+
     fn merge(&mut self, other: Self) {
         self.spares_exits |= other.spares_exits;
         append_new(&mut self.dialled, other.dialled);
         append_new(&mut self.exit_channels, other.exit_channels);
+        for (account, is_complete) in other.is_complete {
+            *self.is_complete.entry(account).or_default() |= is_complete;
+        }
     }
 }
 
@@ -276,6 +316,8 @@ mod tests {
 
     use super::*;
 
+    const ACCOUNT: AccountId = AccountId([1; 32]);
+
     /// A device's folder, and its owner.
     struct Device(Ownership, tempfile::TempDir);
 
@@ -290,7 +332,7 @@ mod tests {
         }
 
         fn log(&self) -> DialLog {
-            DialLog::load(&self.0, self.path()).unwrap()
+            DialLog::load(&self.0, self.path(), Some(ACCOUNT)).unwrap()
         }
     }
 
@@ -303,6 +345,20 @@ mod tests {
             disguise: Default::default(),
             via: None,
         }
+    }
+
+    #[tokio::test]
+    async fn a_log_of_format_4_keeps_its_dials_and_counts_as_complete() {
+        let device = Device::new();
+        Wallet::restore_later(device.path()).unwrap();
+        assert!(!device.log().is_complete(ACCOUNT));
+        let (relay, channel) = (contact(1).relay, ChannelId([2; 32]));
+        let old = (true, vec![relay], vec![channel]);
+        files::save(&device.path().join("wallet.dialled"), 4, &old).unwrap();
+        device.log().save().await.unwrap();
+        let log = device.log();
+        assert!(log.spares_exits() && log.contains(relay) && log.is_exit_channel(channel));
+        assert!(log.is_complete(ACCOUNT));
     }
 
     #[tokio::test]

@@ -385,7 +385,7 @@ mod tests {
     fn empty_table() -> RelayTable {
         let folder = tempfile::tempdir().unwrap();
         let owner = tollgate_platform::home::Home::within(folder.path()).take().unwrap();
-        let dial_log = DialLog::load(&owner, folder.path()).unwrap();
+        let dial_log = DialLog::load(&owner, folder.path(), None).unwrap();
         RelayTable { known: Known::default(), dial_log }
     }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use tollgate_client::{Access, Client, Config, Hooks, Hops};
+use tollgate_client::{Access, Client, Config, Hooks, Hops, StartError};
 use tollgate_platform::files::{self, FolderLock};
 use tollgate_platform::home::Home;
 use tollgate_protocol::rpc::RpcError;
@@ -14,6 +14,7 @@ use tollgate_protocol::{Contact, Network, RelayId, Rendezvous};
 use tollgate_testkit::{Chain, simulated};
 use tollgate_transport::Target;
 use tollgate_uplink::Route;
+use tollgate_wallet::Wallet;
 
 use crate::world::{World, until};
 
@@ -110,11 +111,52 @@ async fn a_relay_that_was_only_dialled_since_a_backup_of_the_folder_is_not_the_e
     assert_a_dial_is_remembered(&world, "old").await;
 }
 
-/// Open: see `journal/bugs/bug-p8-forgotten-dials.md`.
 #[simulated]
-#[should_panic(expected = "it saw the address")]
 async fn a_relay_that_a_lost_device_only_dialled_is_not_the_exit() {
-    assert_a_dial_is_remembered(&World::new(&[false, true, true]).await, "new").await;
+    let world = World::new(&[false, true, true]).await;
+    let config = restore_after_a_dial(&world).await;
+    for _ in 0..2 {
+        let error = world.try_client(config.clone()).await.err().expect("it saw the address");
+        assert!(matches!(error, StartError::RestoredWithoutDials(_)), "{error}");
+        // One hop is allowed, and the log that it starts must not pass for a complete one.
+        let one_hop = world.try_client(invited_to(&world, &[0], "new", Hops::Auto)).await;
+        one_hop.unwrap().stop().await.unwrap();
+        until("its tasks to end", || FolderLock::take(&config.data).is_ok()).await;
+        std::fs::remove_file(config.data.join("restored")).ok();
+    }
+}
+
+#[simulated]
+async fn a_restored_phrase_has_two_hops_once_the_old_devices_log_is_copied() {
+    let world = World::new(&[false, true, true]).await;
+    let config = restore_after_a_dial(&world).await;
+    assert!(world.try_client(config).await.is_err());
+    let log = world.folder.path().join("lost.dialled");
+    std::fs::copy(log, key_file(&world).with_extension("dialled")).unwrap();
+    assert_eq!(exit_with_two_hops(&world, [0, 2, 1], "new").await, world.relays[2].id());
+}
+
+#[simulated]
+async fn a_restored_phrase_has_two_hops_for_good_once_its_user_accepts_the_risk() {
+    let world = World::new(&[false, true, true]).await;
+    let config = restore_after_a_dial(&world).await;
+    for accept_lost_dials in [true, false] {
+        let client = world.client(Config { accept_lost_dials, ..config.clone() }, 1).await;
+        client.stop().await.unwrap();
+        drop(client);
+        until("its tasks to end", || FolderLock::take(&config.data).is_ok()).await;
+    }
+}
+
+/// The settings of a new device, whose key has dialled relay 1 from another. That one's log is now `lost.dialled`.
+async fn restore_after_a_dial(world: &World) -> Config {
+    files::write_key(&key_file(world), &world.key).unwrap();
+    command(&invited_to(world, &[1], "lost", Hops::Two), None).await;
+    let log = key_file(world).with_extension("dialled");
+    std::fs::rename(&log, log.with_file_name("lost.dialled")).unwrap();
+    let config = invited_to(world, &[0, 2, 1], "new", Hops::Two);
+    Wallet::restore_later(&config.data).unwrap();
+    config
 }
 
 async fn assert_a_dial_is_remembered(world: &World, next_folder: &str) {
