@@ -307,10 +307,27 @@ pub fn create_key(path: &Path, key: &SecretKey) -> Result<(), FileError> {
         file.write_all(key_text(key).as_bytes())?;
         tollgate_runtime::sync(&file)?;
         drop(file);
-        draft.persist_noclobber(path)?;
+        match draft.persist_noclobber(path) {
+            Err(failed) if failed.error.kind() != io::ErrorKind::AlreadyExists => {
+                rename_unless_taken(failed.path, path)?
+            }
+            persisted => persisted?,
+        }
         sync_parent(path)
     };
     in_folder(path, attempt).map_err(FileError::at(path))
+}
+
+/// For a file system with neither hard links nor `RENAME_NOREPLACE`, such as exFAT through FUSE. A lock on the folder
+/// keeps another process from taking the name between the check and the rename.
+fn rename_unless_taken(draft: tempfile::TempPath, path: &Path) -> io::Result<()> {
+    let folder = File::open(parent(path))?;
+    folder.lock()?;
+    match path.symlink_metadata() {
+        Ok(_) => Err(io::ErrorKind::AlreadyExists.into()),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(draft.persist(path)?),
+        Err(error) => Err(error),
+    }
 }
 
 fn key_text(key: &SecretKey) -> String {
@@ -405,6 +422,21 @@ mod tests {
         fs::remove_file(&path).unwrap();
         write_public(&path, hex::encode(key.seed()).as_bytes()).unwrap();
         assert!(matches!(read_or_create_key(&path).unwrap_err().problem, Problem::Exposed));
+    }
+
+    #[test]
+    fn without_hard_links_only_one_of_several_drafts_takes_a_name() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = &folder.path().join("key");
+        let take = || {
+            let draft = tempfile::NamedTempFile::new_in(folder.path()).unwrap();
+            rename_unless_taken(draft.into_temp_path(), path).is_ok()
+        };
+        let taken = std::thread::scope(|scope| {
+            [(); 8].map(|()| scope.spawn(take)).map(|thread| thread.join().unwrap())
+        });
+        assert_eq!(taken.into_iter().filter(|has_name| *has_name).count(), 1);
+        assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 1);
     }
 
     #[test]
