@@ -97,7 +97,7 @@ enum Command {
     /// See which of your links were taken, and take back the rest.
     #[command(subcommand)]
     Gifts(gifts::Command),
-    /// Make an invitation with no credit in it.
+    /// Make an invitation with no credit in it. On a machine with no client, its relays cost a pass.
     Invite,
     /// Take the credit of a gift or an invitation. It is safe to repeat.
     Redeem {
@@ -254,9 +254,7 @@ async fn execute(arguments: Arguments, output: Output) -> anyhow::Result<()> {
         Command::Gift { amount, invite, options } => session.gift(amount, invite, options).await,
         Command::Sponsor(options) => session.sponsor(options).await,
         Command::Gifts(command) => session.gifts(command).await,
-        Command::Invite => {
-            session.invitation().await.and_then(|link| output.show(&json!({ "link": link }), link))
-        }
+        Command::Invite => session.invite().await,
         Command::Redeem { link } => session.redeem(link).await,
         Command::Trade(command) => session.trade(command).await,
         Command::Stake { role } => session.stake(role).await,

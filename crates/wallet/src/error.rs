@@ -35,8 +35,8 @@ pub enum WalletError {
         "the network still runs protocol version 2; its validators must switch to version 3 first"
     )]
     OldNetwork,
-    #[error(transparent)]
-    Ledger(#[from] CallError),
+    #[error("{}", explain(.0))]
+    Ledger(CallError),
     #[error(transparent)]
     File(#[from] Arc<FileError>),
 }
@@ -72,6 +72,12 @@ pub enum PaymentError {
     Forgotten,
 }
 
+impl From<CallError> for WalletError {
+    fn from(error: CallError) -> Self {
+        Self::Ledger(error)
+    }
+}
+
 impl From<WalletError> for PaymentError {
     fn from(error: WalletError) -> Self {
         Self::Unsent(error)
@@ -100,5 +106,26 @@ impl WalletError {
     /// Whether it says that there is nothing to take from a gift.
     pub fn is_empty_gift(&self) -> bool {
         matches!(self, Self::SpentGift | Self::UnconfirmedGift | Self::SmallGift { .. })
+    }
+}
+
+/// A wallet asks only for what the next block would answer, so "not yet" means that no block has come.
+fn explain(error: &CallError) -> String {
+    match error {
+        CallError::Unanswered(RpcError::NotYet) => {
+            "the ledger is confirming nothing, probably because too many validators or witnesses are down; try again later".into()
+        }
+        error => error.to_string(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_halted_ledger_is_named_as_the_cause() {
+        let told = WalletError::Ledger(RpcError::NotYet.into()).to_string();
+        assert!(told.starts_with("the ledger is confirming nothing"), "{told}");
     }
 }

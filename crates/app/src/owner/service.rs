@@ -290,6 +290,9 @@ impl Service {
             Request::CheckHistory => wallet.check_history().map(|()| Reply::Done)?,
             Request::ConfirmHistory => wallet.confirm_history().await.map(|()| Reply::Done)?,
             Request::Invite => Reply::Invitation(relays.invitation()?),
+            Request::BuyInvitation(request) => {
+                Reply::Invitation(wallet.buy_invitation(request).await?)
+            }
             Request::Redeem { link } => redeem(wallet, relays, link.parse()?, reporter).await?,
             Request::Restore { .. } => {
                 wallet.require_restoring();

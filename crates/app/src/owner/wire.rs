@@ -79,6 +79,8 @@ pub enum Request {
     /// Fails if the history must be confirmed before an id is paid.
     CheckHistory,
     ConfirmHistory,
+    /// For a machine that knows no relays.
+    BuyInvitation(RequestId),
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]

@@ -193,6 +193,17 @@ impl Session {
         self.owner.ask_and_show(request, show).await.map(drop)
     }
 
+    pub async fn invite(&self) -> anyhow::Result<()> {
+        let link = if Access::has_joined(&self.files.client.data) {
+            self.invitation().await?
+        } else {
+            let reply = self.ask(WAITING, Request::BuyInvitation(RequestId::random())).await?;
+            let Reply::Invitation(invitation) = reply else { bail!(Reply::WRONG) };
+            invitation
+        };
+        self.output.show(&json!({ "link": link }), link)
+    }
+
     pub async fn invitation(&self) -> anyhow::Result<Invitation> {
         let Reply::Invitation(invitation) = self.client.ask(Request::Invite).await? else {
             bail!(Reply::WRONG)

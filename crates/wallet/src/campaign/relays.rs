@@ -14,7 +14,7 @@ use tollgate_uplink::CallError;
 
 use super::file::{Saved, Step, Tickets};
 use super::{Campaign, CampaignError, Kind, State};
-use crate::{Introduction, Invitation, Wallet, WalletError, retry};
+use crate::{Introduction, Invitation, RequestId, Wallet, WalletError, retry};
 
 /// Fewer than one connection to a relay may have under way.
 const AT_ONCE: usize = 24;
@@ -50,13 +50,28 @@ impl Saved {
 }
 
 impl Wallet {
+    /// Buys one pass from the account, and returns an invitation to its relays, with no gift. A request that is
+    /// repeated in the same epoch uses the same pass.
+    pub async fn buy_invitation(&self, request: RequestId) -> Result<Invitation, CampaignError> {
+        let epoch = retry(|| self.account_uplink().tip()).await?.epoch;
+        self.ensure_relays().await?;
+        let tickets = Tickets {
+            valid_through: epoch.plus(AccountTx::LIFE_EPOCHS),
+            first_nonce: u64::from_le_bytes(request.0.prefix()),
+        };
+        Ok(self.buy_deal(tickets, 0, &self.mirrors().await).await?.1)
+    }
+
+    async fn mirrors(&self) -> Vec<Mirror> {
+        Vec::from_iter(self.account_uplink().mirrors(&BTreeSet::new()).await.unwrap_or_default())
+    }
+
     pub(super) async fn deal_relays(&self, saved: &mut Saved) -> Result<(), CampaignError> {
         if saved.wanted_deals().is_empty() {
             return Ok(());
         }
         self.ensure_relays().await?;
-        let mirrors = self.account_uplink().mirrors(&BTreeSet::new()).await;
-        let mirrors = &Vec::from_iter(mirrors.unwrap_or_default());
+        let mirrors = &self.mirrors().await;
         self.recover_deals(saved, mirrors).await?;
         let wanted = saved.wanted_deals();
         if wanted.is_empty() {

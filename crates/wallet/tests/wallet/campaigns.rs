@@ -477,3 +477,14 @@ async fn a_gift_that_is_reclaimed_while_it_is_being_taken_is_called_spent_and_ja
     taker.settle().await.unwrap();
     assert!(matches!(taker.redeem(gift).await, Err(WalletError::SpentGift)));
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_invitation_with_no_gift_costs_a_machine_that_knows_no_relay_one_pass() {
+    let world = World::new(2).await;
+    let request = RequestId::random();
+    for _ in 0..2 {
+        let invitation = world.wallet().await.buy_invitation(request).await.unwrap();
+        assert_eq!((invitation.relays.len(), invitation.gift), (2, None));
+    }
+    assert_eq!(world.spent(), FEE);
+}
