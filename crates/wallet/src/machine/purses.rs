@@ -333,6 +333,7 @@ impl Machine {
         }
         self.searched.remove(&id);
         let has_fallen = state.balance < purse.balance;
+        let has_risen = state.balance > purse.balance;
         // Another run may have reclaimed its refund.
         let refund = purse.refund.as_mut().filter(|refund| refund.stage != RefundStage::Over);
         if let Some(refund) = refund.filter(|refund| refund.terms.era < self.now.era) {
@@ -342,6 +343,10 @@ impl Machine {
         purse.doubt = None;
         purse.dropped.take_if(|(until, _)| Some(*until) < self.now.certified);
         self.take_purse_memo(id, state.memo);
+        if has_risen && is_expected && self.is_verifying {
+            // What looks like a forgotten channel's change may be a note that another run has put in.
+            self.doubt_notes(NoteDoubt::First);
+        }
         if is_foreign || !is_expected {
             // It may have taken notes, or old channels' change, or have gone to the account.
             self.shared.insert(id);
