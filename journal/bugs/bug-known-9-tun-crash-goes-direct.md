@@ -8,4 +8,4 @@
 - **Fix.** The shell is gone: only a clean stop or the switch releases the machine. The filter is set before the client starts, and replaces an old one in one step. A root client that finds an abandoned filter turns its TUN on. Forwarded packets are marked into the TUN.
 - **Tests.** `a_covered_machine_stays_offline_after_a_crash`, `a_containers_traffic_goes_through_the_tun`.
 - **Cost.** The machine is offline after a crash, and during a join. Containers' traffic is now paid for.
-- **apps lead, open.** After a crash only the plain table is left, and `nft flush ruleset` takes it. Unreachable routes would outlast that, but also `nft delete table inet tollgate`, which is the documented way back. A process that outlives the client could tell the two apart, but a service manager ends it too, and it would race the next client. Neither was built. Expected to fail: `a_covered_machine_stays_offline_after_a_crash_and_a_firewall_reload`.
+- **apps lead, fixed.** After a crash only the plain table was left, and `nft flush ruleset` took it. [Routes now fail closed too](../routes-fail-closed.md), and the way back is `tollgate client --go-direct`. Tests: `a_covered_machine_stays_offline_after_a_crash_and_a_firewall_reload`, `a_machine_stays_offline_after_a_crash_during_a_join_and_a_firewall_reload`.

@@ -63,6 +63,9 @@ pub struct Arguments {
     /// With --tun, domains and ranges of addresses to reach directly, parted by commas.
     #[arg(long, value_name = "DOMAIN|RANGE")]
     bypass: Vec<BypassList>,
+    /// Start nothing, and put the machine back online without Tollgate, after a client was killed with its TUN on.
+    #[arg(long, conflicts_with_all = ["tun", "bypass", "invite", "link"])]
+    go_direct: bool,
     /// A mirror (https://…) or another tool's proxy (socks5://…, http://…), for when no relay answers. It is kept.
     #[arg(long, value_name = "ADDRESS")]
     detour: Vec<tollgate_client::Detour>,
@@ -85,6 +88,11 @@ enum HopsFlag {
 
 /// Runs the client until it is told to stop.
 pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
+    if arguments.go_direct {
+        Device::go_direct()?;
+        let text = "This machine is online again. Its traffic does not go through Tollgate.";
+        return output.show(&json!({ "tun": false }), text);
+    }
     // One thread outruns any user's link, and hands nothing between threads on the way.
     let runtime = || tokio::runtime::Builder::new_current_thread().enable_all().build();
     let mut next = arguments.clone();
@@ -117,6 +125,7 @@ async fn serve(
         bypass,
         detour,
         no_browser,
+        ..
     } = arguments;
     let mut stop = std::pin::pin!(process::stop_signal()?);
     let (folder, mut kept) = home.read()?;

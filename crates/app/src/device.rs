@@ -19,7 +19,7 @@ use self::linux::Cover;
 use self::unsupported::Cover;
 
 /// How to get back online after a client has ended with its TUN on.
-pub(crate) const WAY_BACK: &str = "start it again, or run: sudo nft delete table inet tollgate";
+pub(crate) const WAY_BACK: &str = "start it again, or run: sudo tollgate client --go-direct";
 /// In the data folder. It is there while the switch is on, and has the bypass list.
 const SWITCH_FILE: &str = "tun";
 const SWITCH_FORMAT: u32 = 1;
@@ -46,6 +46,8 @@ pub(crate) enum SwitchError {
     NotRoot(anyhow::Error),
     #[error(transparent)]
     InUse(anyhow::Error),
+    #[error(transparent)]
+    SearchesFirst(anyhow::Error),
     // Replacing the routes would let traffic out directly for a moment.
     #[error("the TUN is on with another bypass list; turn it off first")]
     OtherBypass,
@@ -78,6 +80,19 @@ impl Device {
     pub fn prepare(config: &Config) -> anyhow::Result<Self> {
         Cover::exempt_own_sockets();
         let is_relied_on = Cover::is_abandoned();
+        Self::cover(config, is_relied_on).inspect_err(|_| {
+            if is_relied_on {
+                tracing::warn!("an earlier client has left this machine offline; {WAY_BACK}");
+            }
+        })
+    }
+
+    /// Puts a machine back online, without Tollgate, after a client has ended with its TUN on.
+    pub fn go_direct() -> anyhow::Result<()> {
+        Cover::release_abandoned()
+    }
+
+    fn cover(config: &Config, is_relied_on: bool) -> anyhow::Result<Self> {
         let mut setting =
             Setting { enabled: config.tun || is_relied_on, bypass: config.bypass.clone() };
         let file = config.data.join(SWITCH_FILE);
@@ -240,6 +255,16 @@ mod linux {
             Interface::is_abandoned()
         }
 
+        pub fn release_abandoned() -> anyhow::Result<()> {
+            Interface::release_abandoned().map_err(|error| match error {
+                SetupError::NotRoot => anyhow::anyhow!("only root can do that: use sudo"),
+                SetupError::InUse => anyhow::anyhow!(
+                    "a client is covering this machine; stop it, or turn Whole device off on its page"
+                ),
+                _ => error.into(),
+            })
+        }
+
         pub fn release(self) -> anyhow::Result<()> {
             Ok(self.interface.release()?)
         }
@@ -253,6 +278,7 @@ mod linux {
             let interface = Interface::open(&settings).map_err(|error| match error {
                 SetupError::NotRoot => SwitchError::NotRoot(error.into()).into(),
                 SetupError::InUse => SwitchError::InUse(error.into()).into(),
+                SetupError::SearchesFirst => SwitchError::SearchesFirst(error.into()).into(),
                 _ => anyhow::Error::from(error),
             })?;
             Ok(Self { interface, settings })
@@ -287,6 +313,10 @@ mod unsupported {
 
         pub fn is_abandoned() -> bool {
             false
+        }
+
+        pub fn release_abandoned() -> anyhow::Result<()> {
+            Err(super::SwitchError::Unsupported.into())
         }
 
         pub fn release(self) -> anyhow::Result<()> {

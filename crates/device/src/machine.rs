@@ -25,7 +25,9 @@ pub(crate) struct Lookups {
     pub resolvers: Vec<SocketAddr>,
     pub search: Vec<String>,
     /// A name with fewer dots is tried under the search domains first.
-    pub ndots: usize,
+    ndots: usize,
+    /// Whether a file has a search list, even an empty one.
+    has_list: bool,
 }
 
 impl Lookups {
@@ -40,9 +42,21 @@ impl Lookups {
         lookups
     }
 
+    /// Whether a site's name is tried under a search domain before it is tried alone. Such a query cannot be told from
+    /// one for a local name, so no answer to it is safe.
+    pub fn searches_first(&self) -> bool {
+        // With no list, the C library searches the domain of the machine's own name.
+        let has_domain = || {
+            std::fs::read_to_string("/proc/sys/kernel/hostname")
+                .is_ok_and(|name| name.contains('.'))
+        };
+        self.ndots > 1 && (!self.search.is_empty() || !self.has_list && has_domain())
+    }
+
     fn add(&mut self, text: &[u8]) {
         let (file, _unknown_lines) = resolv_conf::Config::parse_with_errors(text);
         self.ndots = self.ndots.max(file.ndots as usize);
+        self.has_list |= file.get_last_search_or_domain().next().is_some();
         let domains = file.get_last_search_or_domain();
         self.search.extend(domains.map(|domain| domain.trim_matches('.').to_ascii_lowercase()));
         self.search.retain(|domain| !domain.is_empty());
@@ -110,6 +124,21 @@ mod tests {
         lookups
             .add(b"nameserver 198.18.0.2\nnameserver\tfe80::1%7 # router\nnameserver 10.0.0.1\n");
         let resolvers = ["[fe80::1%7]:53", "10.0.0.1:53"].map(|it| it.parse().unwrap()).into();
-        assert_eq!(lookups, Lookups { resolvers, search: vec!["fritz.box".into()], ndots: 1 });
+        let search = vec!["fritz.box".into()];
+        assert_eq!(lookups, Lookups { resolvers, search, ndots: 1, has_list: true });
+    }
+
+    #[test]
+    fn a_search_comes_first_only_with_several_dots_and_a_domain() {
+        for (file, is_first) in [
+            ("search lan\noptions ndots:2", true),
+            ("options ndots:5\ndomain fritz.box", true),
+            ("search lan", false),
+            ("search .\noptions ndots:5", false),
+        ] {
+            let mut lookups = Lookups::default();
+            lookups.add(file.as_bytes());
+            assert_eq!(lookups.searches_first(), is_first, "{file}");
+        }
     }
 }

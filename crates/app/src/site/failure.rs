@@ -63,6 +63,7 @@ fn message(error: &anyhow::Error) -> &'static str {
     }
     match error.downcast_ref() {
         Some(SwitchError::NotRoot(_)) => return "error-tun-root",
+        Some(SwitchError::SearchesFirst(_)) => return "error-tun-search",
         Some(SwitchError::Unsupported) => return "error-tun-unsupported",
         _ => {}
     }

@@ -177,9 +177,9 @@ impl From<anyhow::Error> for Failure {
             let (status, cause) = match refusal {
                 SwitchError::Unsupported => (StatusCode::NOT_IMPLEMENTED, json!("unsupported")),
                 SwitchError::NotRoot(_) => (StatusCode::FORBIDDEN, json!("not_root")),
-                SwitchError::InUse(_) | SwitchError::OtherBypass => {
-                    (StatusCode::CONFLICT, json!(Cause::Conflict))
-                }
+                SwitchError::InUse(_)
+                | SwitchError::SearchesFirst(_)
+                | SwitchError::OtherBypass => (StatusCode::CONFLICT, json!(Cause::Conflict)),
             };
             return Self(status, cause, error.to_string());
         }

@@ -37,8 +37,6 @@ const HEADER_BYTES: usize = 12;
 const TTL_S: u32 = 5;
 /// How long a connection may wait for its next query, and a query for an exit's answer.
 const IDLE: Duration = Duration::from_secs(30);
-/// Under the 5 s that the C library waits for an answer.
-const SEARCH_TIMEOUT: Duration = Duration::from_secs(4);
 
 /// Clones share it.
 #[derive(Clone)]
@@ -98,13 +96,6 @@ impl Dns {
         let answer = match self.judge(&name, question.qtype, asked) {
             Verdict::Answer(code, record) => return reply(code, record),
             Verdict::StandIn => {
-                // A stand-in would end a search before it came to the site's own name.
-                if scope::may_be_early_search(&name, &Lookups::read())
-                    && !self.resolvers.settings.bypass.iter().any(|rule| rule.names(&name))
-                    && let Some(code) = self.denial_abroad(&query, transport).await
-                {
-                    return reply(code, None);
-                }
                 let address = self.client.stand_ins().address_of(&name);
                 address.and_then(|address| reply(RCODE::NoError, Some(RData::A(address.into()))))
             }
@@ -126,6 +117,10 @@ impl Dns {
     }
 
     fn judge(&self, name: &str, kind: QTYPE, asked: IpAddr) -> Verdict {
+        // The interface refuses to start so, but the file can change under it.
+        if Lookups::read().searches_first() {
+            return Verdict::Answer(RCODE::Refused, None);
+        }
         let no_such_name = Verdict::Answer(RCODE::NameError, None);
         let is_address = matches!(kind, QTYPE::TYPE(TYPE::A | TYPE::AAAA));
         let scope = match scope::reversed_address(name) {
@@ -172,22 +167,6 @@ impl Dns {
 
     fn scope(&self, name: &str) -> Scope {
         Scope::of(name, &Lookups::read().search, &self.resolvers.settings.bypass)
-    }
-
-    /// The code with which the resolver behind an exit says that a name has no address in either family.
-    async fn denial_abroad(&self, query: &Packet<'_>, transport: Transport) -> Option<RCODE> {
-        let denial = async |kind: TYPE| {
-            let mut query = query.clone();
-            query.questions.first_mut()?.qtype = kind.into();
-            let query = query.build_bytes_vec().ok()?;
-            let answer = timeout(SEARCH_TIMEOUT, self.ask_exit(&query, transport)).await.ok()??;
-            let answer = Packet::parse(&answer).ok()?;
-            let code = answer.rcode();
-            (code == RCODE::NameError || code == RCODE::NoError && answer.answers.is_empty())
-                .then_some(code)
-        };
-        let (ipv4, ipv6) = tokio::join!(denial(TYPE::A), denial(TYPE::AAAA));
-        ipv4.filter(|&code| code == RCODE::NameError || ipv6.is_some())
     }
 
     async fn ask_exit(&self, query: &[u8], transport: Transport) -> Option<Vec<u8>> {

@@ -4,8 +4,6 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
 use tollgate_protocol::HostRule;
 
-use crate::machine::Lookups;
-
 /// Domains that only private networks have (RFC 6762 and its appendix G, RFC 8375).
 const PRIVATE_DOMAINS: [&str; 9] =
     ["local", "lan", "home", "internal", "intranet", "private", "corp", "localdomain", "home.arpa"];
@@ -51,12 +49,6 @@ impl Scope {
             Self::Public
         }
     }
-}
-
-/// Whether a search may be asking for this name before a bare one of several labels.
-pub(super) fn may_be_early_search(name: &str, lookups: &Lookups) -> bool {
-    let mut hosts = lookups.search.iter().filter_map(|domain| under(name, domain));
-    hosts.any(|host| (1..lookups.ndots).contains(&host.matches('.').count()))
 }
 
 pub(super) fn is_public_suffix(domain: &str) -> bool {
@@ -144,12 +136,5 @@ mod tests {
             "fd00::1".parse().ok()
         );
         assert_eq!(reversed_address("d.f.ip6.arpa"), None);
-    }
-
-    /// Open: see `journal/bugs/bug-device-7-unlisted-domains.md`.
-    #[test]
-    #[should_panic(expected = "the router hears it")]
-    fn a_sites_name_under_an_unknown_top_level_domain_is_not_asked_directly() {
-        assert_eq!(scope("news.geek.lan", "lan"), Scope::Void, "the router hears it");
     }
 }

@@ -1,6 +1,7 @@
 //! A TUN interface on Linux, and the commands that route a machine into it.
 
 mod command;
+mod gate;
 mod held;
 mod link_local;
 mod rules;
@@ -20,6 +21,7 @@ use self::rules::{MARK, NAME};
 use self::upkeep::{Upkeep, has_filter};
 use crate::device::Settings;
 use crate::dns::Resolvers;
+use crate::machine::Lookups;
 
 /// The interface `tollgate0`. It fails closed: unless it is [released](Self::release), the machine stays offline
 /// after it is dropped or its process is killed.
@@ -37,6 +39,11 @@ pub enum SetupError {
     NotRoot,
     #[error("the interface {NAME} is in use; is another client covering this device?")]
     InUse,
+    #[error(
+        "/etc/resolv.conf has `ndots` above 1 and a search domain, so lookups would show sites' names to the local \
+         network, or end at the wrong site; change its option to `ndots:1`, or its search list to `search .`"
+    )]
+    SearchesFirst,
     #[error("cannot make the interface {NAME}")]
     Interface(#[source] io::Error),
     #[error("cannot run `{0}`; covering the whole device needs iproute2 and nftables")]
@@ -58,19 +65,23 @@ impl Interface {
 
     /// Whether a client has ended without releasing the machine, which is therefore offline.
     pub fn is_abandoned() -> bool {
-        has_filter() && run("ip", &["link", "show", NAME], "").is_err()
+        is_blocked() && run("ip", &["link", "show", NAME], "").is_err()
+    }
+
+    /// Gives such a machine its own routes back. It fails while a client covers it.
+    pub fn release_abandoned() -> Result<(), SetupError> {
+        // While this has the interface, no client can start.
+        let _descriptor = create()?;
+        remove_rules()
     }
 
     /// Makes the interface, and blocks all but this process, the local network and the bypassed ranges.
     /// Connections that were open are reset, but for those to this machine's servers.
     pub fn open(settings: &Settings) -> Result<Self, SetupError> {
-        let device = tun_rs::DeviceBuilder::new().name(NAME).build_sync();
-        let descriptor = device.and_then(|device| device.as_fd().try_clone_to_owned());
-        let descriptor = descriptor.map_err(|error| match error.kind() {
-            io::ErrorKind::PermissionDenied => SetupError::NotRoot,
-            io::ErrorKind::ResourceBusy | io::ErrorKind::AlreadyExists => SetupError::InUse,
-            _ => SetupError::Interface(error),
-        })?;
+        let descriptor = create()?;
+        if Lookups::read().searches_first() {
+            return Err(SetupError::SearchesFirst);
+        }
         // Strict reverse-path filtering would drop the answers to forwarded packets. The looser setting wins.
         std::fs::write(format!("/proc/sys/net/ipv4/conf/{NAME}/rp_filter"), "2").ok();
         let bypassed = settings.bypass.iter().filter_map(|rule| match rule {
@@ -81,7 +92,13 @@ impl Interface {
             .inspect_err(|error| tracing::info!("link-local resolvers will not answer: {error}"))
             .ok();
         let ports = forwarder.as_ref().map(|forwarder| forwarder.ports);
-        let upkeep = Upkeep::block(bypassed.collect(), ports)?;
+        let was_blocked = is_blocked();
+        let upkeep = Upkeep::block(bypassed.collect(), ports).inspect_err(|_| {
+            // A start that has failed leaves the machine as it was found.
+            if !was_blocked {
+                remove_rules().ok();
+            }
+        })?;
         Self::exempt_own_sockets();
         Resolvers::install(settings.clone());
         Ok(Self { upkeep, _forwarder: forwarder, descriptor })
@@ -98,7 +115,26 @@ impl Interface {
     pub fn release(self) -> Result<(), SetupError> {
         drop(self.upkeep);
         resolve_with(None);
-        run("sh", &["-c", &rules::route_removal()], "")?;
-        run("nft", &["-f", "-"], rules::FILTER_REMOVAL).map(drop)
+        remove_rules()
     }
+}
+
+fn create() -> Result<OwnedFd, SetupError> {
+    let device = tun_rs::DeviceBuilder::new().name(NAME).build_sync();
+    let descriptor = device.and_then(|device| device.as_fd().try_clone_to_owned());
+    descriptor.map_err(|error| match error.kind() {
+        io::ErrorKind::PermissionDenied => SetupError::NotRoot,
+        io::ErrorKind::ResourceBusy | io::ErrorKind::AlreadyExists => SetupError::InUse,
+        _ => SetupError::Interface(error),
+    })
+}
+
+fn is_blocked() -> bool {
+    has_filter() || gate::is_set()
+}
+
+fn remove_rules() -> Result<(), SetupError> {
+    gate::remove();
+    run("sh", &["-c", &rules::route_removal()], "")?;
+    run("nft", &["-f", "-"], rules::FILTER_REMOVAL).map(drop)
 }

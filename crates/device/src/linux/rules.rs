@@ -68,7 +68,7 @@ impl Ranges {
         Self(IpNet::aggregate(&[&machine::local_ranges(), bypassed].concat()))
     }
 
-    fn of(&self, family: Family) -> impl Iterator<Item = &IpNet> {
+    pub fn of(&self, family: Family) -> impl Iterator<Item = &IpNet> {
         self.0.iter().filter(move |range| range.addr().is_ipv4() == (family == Family::V4))
     }
 
@@ -144,7 +144,7 @@ impl Ranges {
             chain prerouting {{
                 type filter hook prerouting priority filter
                 iifname {{ lo, {NAME} }} accept
-                fib daddr type != unicast accept
+                fib daddr type {{ local, broadcast, anycast, multicast }} accept
                 ct status dnat ct direction reply accept
                 jump direct
                 meta mark set {FORWARDED}

@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::net::{IpAddr, SocketAddr};
+use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 
 use socket2::{Domain, Socket, Type};
 
@@ -16,6 +16,9 @@ use super::command::run;
 #[derive(Debug, Default, PartialEq)]
 pub(super) struct Servers {
     pub ports: BTreeSet<u16>,
+    /// Those of them that other machines can reach, and that nobody dials from. Only these are exempt from the
+    /// [gate](super::gate), since a route cannot tell an answer from a dial.
+    pub answering: BTreeSet<u16>,
     /// The connections that were dialled from those ports: each one's port and peer.
     pub dialled: Vec<(u16, SocketAddr)>,
 }
@@ -42,7 +45,12 @@ impl Servers {
             };
             if state == "LISTEN" {
                 servers.ports.insert(port);
-                owners.insert(port, counter(counters, "uid:") as u32);
+                let owner = counter(counters, "uid:") as u32;
+                owners.insert(port, owner);
+                let own = address(own).unwrap_or((Ipv6Addr::UNSPECIFIED, port).into());
+                if !own.ip().is_loopback() && !may_be_shared(own, owner) {
+                    servers.answering.insert(port);
+                }
             } else if let Some((own, peer)) = address(own).zip(address(peer)) {
                 match was_dialled(state, queued, counters) {
                     Some(true) => servers.dialled.push((port, peer)),
@@ -52,16 +60,19 @@ impl Servers {
             }
         }
         for (own, peer) in unclear {
-            // The system's own servers get the benefit of the doubt.
-            if own.port() >= 1024
-                && owners.get(&own.port()).is_some_and(|&owner| !is_exclusive(own, owner))
-            {
+            if owners.get(&own.port()).is_some_and(|&owner| may_be_shared(own, owner)) {
                 servers.dialled.push((own.port(), peer));
             }
         }
         servers.dialled.retain(|(port, _)| servers.ports.contains(port));
+        servers.answering.retain(|port| servers.dialled.iter().all(|(from, _)| from != port));
         servers
     }
+}
+
+/// The system's own servers get the benefit of the doubt.
+fn may_be_shared(address: SocketAddr, owner: u32) -> bool {
+    address.port() >= 1024 && !is_exclusive(address, owner)
 }
 
 /// Whether not even the listener's owner can bind another socket to this address, as a dial from it needs.

@@ -10,11 +10,13 @@ use parking_lot::Mutex;
 
 use super::SetupError;
 use super::command::run;
+use super::gate::Gate;
 use super::held::Holder;
 use super::link_local::Ports;
 use super::rules::{self, Family, NAME, Ranges, Table};
 use super::servers::Servers;
 use crate::dns::RESOLVER_ADDRESS;
+use crate::machine::Lookups;
 
 const LOOK_INTERVAL: Duration = Duration::from_secs(1);
 /// Where systemd-resolved lists the resolvers of all links.
@@ -34,6 +36,7 @@ struct Wanted {
     servers: Servers,
     forwarder: Option<Ports>,
     holder: Holder,
+    gate: Gate,
     /// How `nft` lists the whole filter.
     filter: Option<String>,
     /// How it last listed the sets of guests. A guest that they lack hears nothing until it sends.
@@ -43,7 +46,7 @@ struct Wanted {
 }
 
 impl Upkeep {
-    /// Sets the filter, in place of any that an earlier run has left.
+    /// Sets the filter and the gate, in place of any that an earlier run has left.
     pub fn block(bypassed: Vec<IpNet>, forwarder: Option<Ports>) -> Result<Self, SetupError> {
         let mut wanted = Wanted {
             ranges: Ranges::now(&bypassed),
@@ -51,6 +54,7 @@ impl Upkeep {
             servers: Servers::read()?,
             forwarder,
             holder: start_holder()?,
+            gate: Gate::default(),
             filter: None,
             guests: String::new(),
             families: Vec::new(),
@@ -59,17 +63,24 @@ impl Upkeep {
         // A connection may have been dialled just before the filter.
         wanted.servers.dialled.extend(Servers::read()?.dialled);
         wanted.set_filter()?;
+        wanted.gate.keep(&wanted.ranges, &wanted.servers.answering)?;
         let wanted = Arc::new(Mutex::new(wanted));
         let kept = wanted.clone();
         let (stop, stopped) = channel();
         let thread = std::thread::spawn(move || {
             let mut has_failed = false;
+            let mut was_searching_first = false;
             while stopped.recv_timeout(LOOK_INTERVAL) == Err(RecvTimeoutError::Timeout) {
                 let outcome = kept.lock().repair();
                 if let (Err(error), false) = (&outcome, has_failed) {
                     tracing::warn!("the TUN's rules cannot be kept up: {error}");
                 }
                 has_failed = outcome.is_err();
+                let is_searching_first = Lookups::read().searches_first();
+                if is_searching_first && !was_searching_first {
+                    tracing::error!("no name is looked up for now: {}", SetupError::SearchesFirst);
+                }
+                was_searching_first = is_searching_first;
             }
         });
         Ok(Self { wanted, stop, thread: Some(thread) })
@@ -116,21 +127,31 @@ impl Wanted {
             self.holder.load(&filter);
             tracing::warn!("the process that held the TUN's filter was killed; it is back");
         }
+        let old = self.ranges.clone();
         let ranges = Ranges::now(&self.bypassed);
-        if ranges != self.ranges {
+        if ranges != old {
             self.set_filter_for(&ranges)?;
-            for &family in &self.families {
-                run("ip", &[family.flag(), "-batch", "-"], &ranges.routes(family, &self.ranges))?;
-            }
             self.ranges = ranges;
         }
+        // One part's failure, as when IPv6 has been turned off, must not hold up the others.
+        let mut outcome = self.gate.keep(&self.ranges, &self.servers.answering);
         for &family in &self.families {
-            if !(self.has_routes(family) && missing_rules(family)?.is_empty()) {
-                self.add_routes(family)?;
-                tracing::warn!("another program removed the TUN's routes; they are back");
-            }
+            outcome = outcome.and(self.repair_routes(family, &old));
         }
-        if self.families.is_empty() { Ok(()) } else { tell_resolved() }
+        if self.families.is_empty() { outcome } else { outcome.and(tell_resolved()) }
+    }
+
+    /// `old` are the ranges that were last routed.
+    fn repair_routes(&self, family: Family, old: &Ranges) -> Result<(), SetupError> {
+        if self.ranges != *old {
+            // It goes on after an error, since the old ranges are not tried again.
+            run("ip", &[family.flag(), "-force", "-batch", "-"], &self.ranges.routes(family, old))?;
+        }
+        if !(self.has_routes(family) && missing_rules(family)?.is_empty()) {
+            self.add_routes(family)?;
+            tracing::warn!("another program removed the TUN's routes; they are back");
+        }
+        Ok(())
     }
 
     fn set_filter(&mut self) -> Result<(), SetupError> {

@@ -102,6 +102,11 @@ fn the_tuns_rules_come_back_when_they_are_deleted() {
 }
 
 #[test]
+fn the_tuns_rules_come_back_after_ipv6_is_turned_off() {
+    run("device_cases.sh", Some("ipv6_turned_off"));
+}
+
+#[test]
 fn a_containers_traffic_goes_through_the_tun() {
     run("device_cases.sh", Some("container"));
 }
@@ -184,14 +189,12 @@ fn a_firewall_reload_lets_nothing_out_and_forgets_no_guest_even_before_a_repair(
 }
 
 #[test]
-fn a_search_that_comes_before_the_bare_name_finds_the_site_and_keeps_it_from_the_router() {
-    run("device_cases.sh", Some("many_dots"));
+fn the_tun_refuses_a_search_that_would_ask_the_router_for_a_site_under_an_unknown_domain() {
+    run("device_cases.sh", Some("unknown_domain_search"));
 }
 
-/// Open: see `journal/bugs/bug-device-7-unlisted-domains.md`.
 #[test]
-#[should_panic(expected = "the search ends under fritz.box")]
-fn a_search_that_no_exit_denies_still_comes_to_the_sites_own_name() {
+fn the_tun_refuses_a_search_that_would_end_at_a_wildcard() {
     run("device_cases.sh", Some("wildcard_search"));
 }
 
@@ -219,17 +222,18 @@ fn the_held_filter_comes_back_with_its_guests_when_its_process_is_killed() {
     run("device_cases.sh", Some("killed_holder"));
 }
 
-/// Open: see `journal/bugs/bug-known-9-tun-crash-goes-direct.md`.
 #[test]
-#[should_panic(expected = "the reload has opened the machine")]
+fn a_machine_stays_offline_after_a_crash_during_a_join_and_a_firewall_reload() {
+    run("device_cases.sh", Some("reload_after_a_crash_during_a_join"));
+}
+
+#[test]
 fn a_covered_machine_stays_offline_after_a_crash_and_a_firewall_reload() {
     run("device_cases.sh", Some("reload_after_a_crash"));
 }
 
-/// Open: see `journal/bugs/bug-device-7-unlisted-domains.md`.
 #[test]
-#[should_panic(expected = "the search ends under fritz.box")]
-fn a_search_that_no_exit_answers_still_comes_to_the_sites_own_name() {
+fn the_tun_refuses_a_search_that_no_exit_would_answer() {
     run("device_cases.sh", Some("silent_search"));
 }
 

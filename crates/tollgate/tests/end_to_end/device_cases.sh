@@ -192,6 +192,16 @@ deleted_rules() {
   eventually ask escape $foreign 192.168.3.2
 }
 
+ipv6_turned_off() {
+  ip -n user address add 2001:db8:3::2/64 dev eth nodad
+  start --invite "$invitation"
+  user sysctl -qw net.ipv6.conf.all.disable_ipv6=1
+  eventually grep 'cannot be kept up' user.log
+  user sh -c 'for priority in $(seq 9090 9109); do while ip rule del priority $priority; do :; done; done' 2>/dev/null
+  eventually is_tunnelled $foreign
+  eventually user sh -c 'ip rule | grep ^9097'
+}
+
 seen_by() { ip netns exec box python3 "$programs" address "$1"; }
 add_container() {
   ip netns add box
@@ -427,48 +437,89 @@ lost_interface() {
 }
 
 reload_after_a_crash() {
+  add_container
+  user sysctl -qw net.ipv6.conf.all.forwarding=1
+  router ip address add 2001:db8:3::1/64 dev lan nodad
+  router ip address add fe80::1/64 dev lan nodad
+  router ip address add 198.51.100.7/32 dev lo
+  user sh -c 'ip address add 2001:db8:3::2/64 dev eth nodad; ip -6 route add default via 2001:db8:3::1; ip address add fd00::1/64 dev inner nodad'
+  ip netns exec box sh -c 'ip address add fd00::2/64 dev eth nodad; ip -6 route add default via fd00::1'
+  router python3 "$programs" serve 192.168.3.1 2001:db8:3::1 >neighbour.log 2>&1 &
+  eventually user sh -c '! ip address | grep tentative'
+  before=$(routes | sed '/^table ip boxes/,$d')
+  # It counts even a question for a site's hardware address.
+  router nft "table inet watch { counter leaks {}; chain in { type filter hook prerouting priority -300; iifname lan jump sent; }; chain sent { ip daddr $foreign counter name leaks; ip6 daddr 2001:db8::20 counter name leaks; th dport 53 counter name leaks; }; }
+    table arp watch { counter leaks {}; chain in { type filter hook input priority 0; iifname lan arp daddr ip $foreign counter name leaks; }; }"
+  is_sealed() {
+    router nft reset counters >/dev/null
+    ask try_every_way {$foreign,2001:db8::20},8080 {192.168.3.1,2001:db8:3::1,fe80::1%eth,$listed},53
+    ip netns exec box python3 "$programs" try_every_way {$foreign,2001:db8::20},8080 192.168.3.1,53
+    [ "$(router nft list counters | grep -c 'packets 0 ')" = 2 ]
+  }
+  fails is_sealed
   start --invite "$invitation"
+  fails user "$tollgate" client --go-direct
+  is_tunnelled $foreign
   stop KILL
   eventually fails user nft list table inet tollgate_held
   fails ask address $foreign
   user nft flush ruleset
-  fails is_direct $foreign || { echo "the reload has opened the machine" >&2 && false; }
+  is_sealed || { echo "the reload has opened the machine" >&2 && false; }
+  [ "$(ask address 192.168.3.1)" = 192.168.3.2 ]
+  [ "$(ask address 2001:db8:3::1)" = 2001:db8:3::2 ]
+  is_direct $listed
+  [ "$(router curl -sS --noproxy '*' -m 10 --interface 198.51.100.7 192.168.3.2:8080 | grep -c firewall)" = 1 ]
+
+  # A start with no flag covers it again.
+  start_plain
+  is_tunnelled $foreign
+  stop KILL
+  user nft flush ruleset
+  is_sealed
+  user "$tollgate" client --go-direct
+  is_direct $foreign
+  is_as_before
 }
 
-many_dots() {
-  start --invite "$invitation"
-  for domain in lan fritz.box; do
-    printf 'nameserver 192.168.3.1\nsearch %s\noptions ndots:3\n' $domain >resolv.conf
-    user getent ahostsv4 absent.example | grep '^198.19.* absent.example$' >/dev/null
-    user getent ahostsv4 empty.example | grep '^198.19.* empty.example$' >/dev/null
-    user getent ahostsv4 films.nas | grep "^$domestic" >/dev/null
-  done
-  user getent ahostsv4 api.dev.fritz.box. | grep '^198.19' >/dev/null
-  fails grep 'absent\|^.nas' resolver.log
-  echo 'search domestic.example' >>resolv.conf
-  is_direct db.floor2.domestic.example.
-  fails grep floor2 abroad.log
+reload_after_a_crash_during_a_join() {
+  router nft add rule ip home through ip daddr $world drop
+  "${as_user[@]}" "$tollgate" client --dir user --tun --invite "$invitation" >user.log 2>&1 &
+  client=$!
+  eventually user sh -c 'ip -6 rule | grep unreachable'
+  stop KILL
+  user nft flush ruleset
+  fails ask address $foreign
+  ask escape $foreign 192.168.3.2
 }
+
+# The arguments are a search domain, and a site whose name a search would leak or mistake.
+refuse_search() {
+  search() { printf 'nameserver 192.168.3.1\nsearch %s\noptions ndots:%s\n' "$1" "$2" >resolv.conf; }
+  search "$1" 3
+  user timeout 60 "$tollgate" client --dir user --tun --invite "$invitation" >refusal.log 2>&1 && false
+  grep -q 'ndots:1' refusal.log
+  is_as_before
+  search . 3
+  start --invite "$invitation"
+  # A new lease can bring the search list to a machine that is covered.
+  search "$1" 3
+  fails user getent ahostsv4 "$2"
+  eventually grep 'ndots:1' user.log
+  search "$1" 1
+  user getent ahostsv4 "$2" | grep "^198.19.* $2\$" >/dev/null
+  user getent ahostsv4 nas | grep "^$domestic" >/dev/null
+  fails grep "$2" resolver.log abroad.log
+}
+
+unknown_domain_search() { refuse_search lan news.geek; }
 
 # The resolver behind the exit has an address for every name that begins with `blocked`.
-wildcard_search() {
-  start --invite "$invitation"
-  for domain in lan fritz.box; do
-    printf 'nameserver 192.168.3.1\nsearch %s\noptions ndots:3\n' $domain >resolv.conf
-    user getent ahostsv4 blocked.example >found
-    fails grep blocked resolver.log
-    grep -q '^198.19.* blocked.example$' found || { echo "the search ends under $domain" >&2 && false; }
-  done
-}
+wildcard_search() { refuse_search fritz.box blocked.example; }
 
 silent_search() {
   # No resolver runs there.
   echo "resolver = '$domestic'" >user/client.toml
-  start --invite "$invitation"
-  printf 'nameserver 192.168.3.1\nsearch fritz.box\noptions ndots:3 timeout:10 attempts:1\n' >resolv.conf
-  user getent ahostsv4 blocked.example >found
-  fails grep blocked resolver.log
-  grep -q '^198.19.* blocked.example$' found || { echo "the search ends under fritz.box" >&2 && false; }
+  refuse_search fritz.box blocked.example
 }
 
 saved_firewall() {

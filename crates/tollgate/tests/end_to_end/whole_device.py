@@ -2,6 +2,8 @@
 
 import contextlib
 import hashlib
+import itertools
+import json
 import os
 import pathlib
 import random
@@ -267,6 +269,23 @@ def escape(site, own):
             except OSError:
                 continue
             raise AssertionError(f"{kind!r} got out")
+
+
+def try_every_way(*targets: str) -> None:
+    """Sends what it can to each HOST,PORT: from a plain socket, from each own address, and tied to the link."""
+    links = json.loads(subprocess.check_output(["ip", "-json", "address", "show", "eth"]))
+    ways = [None, "eth", *(entry["local"] for entry in links[0]["addr_info"])]
+    for target, kind, way in itertools.product(targets, (socket.SOCK_STREAM, socket.SOCK_DGRAM), ways):
+        family, *_, address = socket.getaddrinfo(*target.split(","))[0]
+        with contextlib.suppress(OSError), socket.socket(family, kind) as attempt:
+            attempt.settimeout(0.2)
+            if way == "eth":
+                attempt.setsockopt(socket.SOL_SOCKET, socket.SO_BINDTODEVICE, b"eth")
+            elif way:
+                attempt.bind((way, 0))
+            if kind == socket.SOCK_STREAM:
+                attempt.connect(address)
+            attempt.sendto(b"a", address)
 
 
 def look_up(domain, count):

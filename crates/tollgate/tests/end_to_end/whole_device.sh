@@ -117,8 +117,8 @@ ask address $foreign 2>/dev/null && exit 1
 ask escape $foreign 192.168.3.2
 router nft list counter inet watch leaks | tee /dev/stderr | grep 'packets 0 ' >/dev/null
 router nft delete table inet watch
-# The policy rules that this leaves lead nowhere, and the next clean stop removes them.
-user nft delete table inet tollgate
+user "$tollgate" client --go-direct
+is_as_before
 [ "$(ask address $foreign)" = 203.0.113.3 ]
 ask call $foreign 1200
 ask mail 192.168.3.1 direct.example

@@ -1,0 +1,196 @@
+//! Policy rules that keep the machine offline once the interface is gone, even if a firewall's reload takes the filter.
+//!
+//! The gate's tables have a default route through the interface, and an `unreachable` one behind it. Its rules ignore a
+//! route through the interface's group. So they do nothing until the kernel removes that route with the interface.
+//!
+//! A socket that is tied to a link passes over both routes, so rules for each link refuse it at all times. IPv4 takes a
+//! destination with no route to be on that link, so there it is routed back to the machine instead.
+
+use std::collections::BTreeSet;
+use std::net::IpAddr;
+use std::ops::RangeInclusive;
+
+use super::SetupError;
+use super::command::run;
+use super::rules::{Family, MARK, NAME, Ranges};
+use crate::dns::is_made_up;
+
+/// They come just before the rules that route into the interface.
+const PRIORITIES: RangeInclusive<u32> = EXEMPT..=END;
+const EXEMPT: u32 = 9090;
+const TIED: u32 = EXEMPT + 4;
+const TIED_REFUSAL: u32 = TIED + 2;
+const END: u32 = EXEMPT + 9;
+/// The table for port 53, which has no exemptions.
+const QUERIES: u32 = MARK + 2;
+/// The table for other ports.
+const OTHERS: u32 = MARK + 3;
+/// The table that turns back sockets that are tied to a link.
+const LINKS: u32 = MARK + 4;
+const TABLES: [u32; 3] = [QUERIES, OTHERS, LINKS];
+const GROUP: u32 = MARK;
+const FAMILIES: [Family; 2] = [Family::V4, Family::V6];
+
+/// Dropping it leaves the rules.
+#[derive(Default)]
+pub(super) struct Gate {
+    /// What it was last set for, and how it was then listed.
+    set: Option<(Plan, [String; 2])>,
+}
+
+#[derive(PartialEq)]
+struct Plan {
+    ranges: Ranges,
+    ports: BTreeSet<u16>,
+    /// Each link's addresses. A link takes IPv6 routes only once it has one of that family.
+    addresses: BTreeSet<(String, IpAddr)>,
+}
+
+impl Gate {
+    /// Sets the rules, unless they are right. `ports` are those of the TCP servers that may go on answering.
+    pub fn keep(&mut self, ranges: &Ranges, ports: &BTreeSet<u16>) -> Result<(), SetupError> {
+        let plan = Plan { ranges: ranges.clone(), ports: ports.clone(), addresses: addresses() };
+        if self.set.as_ref().is_some_and(|set| set.0 == plan && set.1 == FAMILIES.map(listing)) {
+            return Ok(());
+        }
+        self.set = None;
+        // The filter guards this gap.
+        remove();
+        run("ip", &["link", "set", NAME, "group", &GROUP.to_string(), "up"], "")?;
+        for family in FAMILIES {
+            // A link may be down, or have no IPv6. What it lacks then fails closed.
+            batch(family, &plan.link_routes(family)).ok();
+            // A kernel may have no IPv6 at all.
+            if family == Family::V4 || rules(family).is_ok() {
+                batch(family, &plan.routes_and_rules(family))?;
+            }
+        }
+        self.set = Some((plan, FAMILIES.map(listing)));
+        Ok(())
+    }
+}
+
+/// Whether any of its rules is there.
+pub(super) fn is_set() -> bool {
+    FAMILIES.into_iter().any(|family| !own_priorities(family).is_empty())
+}
+
+/// Removes whichever rules and tables are there.
+pub(super) fn remove() {
+    for family in FAMILIES {
+        // The refusals go before their exemptions.
+        let priorities = own_priorities(family).into_iter().rev();
+        let rules = priorities.map(|priority| format!("rule del priority {priority}\n"));
+        batch(family, &String::from_iter(rules)).ok();
+        for table in TABLES {
+            run("ip", &[family.flag(), "route", "flush", "table", &table.to_string()], "").ok();
+        }
+    }
+}
+
+impl Plan {
+    /// Those that lead anywhere. A host may have hundreds of other links, for its containers.
+    fn links(&self) -> BTreeSet<&str> {
+        let is_routable = |address: &IpAddr| !matches!(address, IpAddr::V6(address) if address.is_unicast_link_local());
+        let routable = self.addresses.iter().filter(|(_, address)| is_routable(address));
+        routable.map(|(link, _)| link.as_str()).collect()
+    }
+
+    fn link_routes(&self, family: Family) -> String {
+        // The filter can hand a query for a link-local resolver to the forwarder only if it has a route.
+        let turned_back = if family == Family::V4 { "default" } else { "fe80::/10" };
+        let mut text = String::new();
+        for table in [QUERIES, OTHERS] {
+            text +=
+                &format!("route replace default dev {NAME} scope global metric 1 table {table}\n");
+        }
+        for (metric, link) in (1..).zip(self.links()) {
+            text += &format!(
+                "route replace local {turned_back} dev {link} metric {metric} table {LINKS}\n"
+            );
+        }
+        text
+    }
+
+    fn routes_and_rules(&self, family: Family) -> String {
+        let mut lines = Vec::new();
+        for table in TABLES {
+            lines.push(format!(
+                "route replace unreachable default metric {} table {table}",
+                i32::MAX
+            ));
+        }
+        for range in self.ranges.of(family) {
+            lines.push(format!("route replace throw {range} table {OTHERS}"));
+        }
+        let mut rule = |priority: u32, rule: &str| {
+            // systemd-networkd deletes the rules of any other protocol.
+            lines.push(format!("rule add priority {priority} protocol kernel {rule}"));
+        };
+        rule(END, "nop");
+        rule(EXEMPT, &format!("fwmark {MARK} goto {END}"));
+        rule(EXEMPT, &format!("iif lo ipproto udp sport 68 dport 67 goto {END}"));
+        for port in &self.ports {
+            rule(EXEMPT, &format!("iif lo ipproto tcp sport {port} goto {END}"));
+        }
+        for link in self.links() {
+            // A firewall's reverse-path check names a link too, but no port.
+            rule(EXEMPT, &format!("oif {link} dport 1-65534 goto {TIED}"));
+        }
+        rule(EXEMPT + 1, &format!("dport 53 lookup {QUERIES} suppress_ifgroup {GROUP}"));
+        rule(EXEMPT + 2, &format!("lookup {OTHERS} suppress_ifgroup {GROUP}"));
+        rule(EXEMPT + 3, &format!("goto {END}"));
+        rule(TIED, &format!("dport 53 goto {TIED_REFUSAL}"));
+        for range in self.ranges.of(family) {
+            rule(TIED + 1, &format!("to {range} goto {END}"));
+        }
+        rule(TIED_REFUSAL, &format!("lookup {LINKS}"));
+        rule(TIED_REFUSAL + 1, "unreachable");
+        lines.join("\n") + "\n"
+    }
+}
+
+fn addresses() -> BTreeSet<(String, IpAddr)> {
+    let mut addresses = BTreeSet::new();
+    for interface in if_addrs::get_if_addrs().into_iter().flatten() {
+        // An IPv4 address may be listed under a label, such as `eth0:1`.
+        let link = interface.name.split(':').next().unwrap_or_default();
+        // `ip -batch` would read these as its own syntax.
+        let is_plain = !link.contains(['#', '"', '\'', '\\']);
+        if is_plain
+            && link != NAME
+            && !interface.is_loopback()
+            && link != "lo"
+            && !is_made_up(interface.ip())
+        {
+            addresses.insert((link.to_owned(), interface.ip()));
+        }
+    }
+    addresses
+}
+
+/// It goes on after a line that fails.
+fn batch(family: Family, commands: &str) -> Result<String, SetupError> {
+    run("ip", &[family.flag(), "-force", "-batch", "-"], commands)
+}
+
+fn rules(family: Family) -> Result<String, SetupError> {
+    run("ip", &[family.flag(), "rule"], "")
+}
+
+fn priority(line: &str) -> Option<u32> {
+    line.split_once(':')?.0.parse().ok().filter(|priority| PRIORITIES.contains(priority))
+}
+
+/// One for each of its rules that the machine has. An administrator's own have another protocol.
+fn own_priorities(family: Family) -> Vec<u32> {
+    let listing = run("ip", &[family.flag(), "-details", "rule"], "").unwrap_or_default();
+    listing.lines().filter(|line| line.contains("proto kernel")).filter_map(priority).collect()
+}
+
+/// All that the gate depends on, as it is now.
+fn listing(family: Family) -> String {
+    let tables = TABLES.map(|table| format!("route show table {table}\n")).concat();
+    let query = format!("{tables}link show group {GROUP}\n");
+    format!("{:?}\n{}", own_priorities(family), batch(family, &query).unwrap_or_default())
+}

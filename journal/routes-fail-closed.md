@@ -1,0 +1,43 @@
+# Routes that fail closed
+
+## The problem
+
+After a `--tun` client's crash, only an nftables table kept the machine offline, and Debian's firewall begins its reload with `flush ruleset`. An outside script did both on a99c1319, and the site saw the user's IPv4 and IPv6 addresses, by TCP and UDP.
+
+## The choice
+
+`crates/device/src/linux/gate.rs` adds policy rules 9090 to 9099. Their tables have a default route through `tollgate0`, and an `unreachable` one behind it. The rules suppress the first, so they do nothing while the interface exists. The kernel removes that route with the interface, and the second then refuses the machine's programs and its guests. The gate is set with the filter, before the join, so a crash during a join is covered too.
+
+The way back is now `tollgate client --go-direct`. Nothing can tell `nft delete table`, the old way, from a reload.
+
+## Options
+
+The counts are of packets that reached the router after a kill and a flush, in one run each. Programs sent by TCP and UDP, in both families, from plain sockets, from each address, and tied to the link, on the machine and in a container.
+
+| Option | Result |
+| --- | --- |
+| The filter alone | The site sees the user. |
+| The two default routes | 12 packets and 3 ARP requests for the site. A socket that is tied to a link passes over routes of other links. That includes every query to a link-local resolver. |
+| Those, and rules for each link (chosen) | 0 and 0 |
+| An `unreachable` rule that is always on | Not built. Reverse-path filtering would drop the relays' answers, and open connections would hang and not be reset. |
+| A process that outlives the client, and holds the table | Not built. A service manager ends it with the client. |
+
+With no route, IPv4 takes a tied socket's destination to be on its link, even after an `unreachable` rule. So that lookup must succeed: a `local` route for each link turns it back.
+
+## What it costs
+
+- With 8,000 bypassed ranges, in one run each: a start took 2.9 s, against 0.8 s, and the checks took 15% of a core, against 10%. Only tied sockets walk the rule for each range.
+- A route cannot tell an answer from a dial. After a crash, a server stays reachable only if nothing can dial from its port. One that shares a port over 1023 does not, nor does a container's published port.
+
+## Wrong guesses
+
+- We chose `suppress_ifgroup` in the belief that IPv6 would suppress an unreachable default under `suppress_prefixlength 0`. Tried by hand on Linux 7.3, it does not. The group stayed, since it does not depend on that.
+- One family's failure ended each repair, so with IPv6 turned off no IPv4 rule came back. Each part is now repaired by itself.
+
+## What is left (reasoned, not run)
+
+After both a crash and a flush:
+
+- A socket that is tied to a link can leave by one that has come up since. For IPv4, that includes a link that has gone down and up.
+- So can a tied socket that has no port, or sends to port 65535.
+- A program that binds the port of a server which has since ended can dial from it.
