@@ -59,6 +59,32 @@ fn one_form_makes_one_gift_at_a_second_click_after_a_restart_and_beside_a_refuse
 }
 
 #[test]
+fn in_a_browser_a_reload_shows_the_same_invitation_and_going_back_brings_a_form_for_another() {
+    let net = Devnet::without_validators(1);
+    let client = net.client();
+    let key = fs::read_to_string(client.data.join("page.key")).unwrap();
+    let browser = Browser::start();
+    browser.open(&format!("{}/invite?key={}", client.api, key.trim()));
+    let invite = |amount| {
+        browser.fill("[name=amount]", amount);
+        browser.follow("form button");
+        browser.text("#invitation")
+    };
+    let go = |script: &str| {
+        browser.run(&format!("window.isOld = true; {script}"));
+        wait("a new page", || (browser.run("return !window.isOld") == true).then_some(()));
+    };
+    let first = invite("0.5");
+    go("location.reload()");
+    assert_eq!(browser.text("#invitation"), first);
+    go("history.back()");
+    let second = invite("0.5");
+    assert_ne!(second, first);
+    assert_eq!(invite("lots"), second);
+    browser.assert_fits("invite-refused");
+}
+
+#[test]
 fn an_old_limits_form_ends_no_pause_that_the_page_or_an_edit_of_the_file_has_begun() {
     let net = Devnet::without_validators(1);
     let file = net.path(&net.all("relay")[0].name).join("relay.toml");
