@@ -9,6 +9,9 @@
 - **Tests.** `a_relay_that_is_restored_from_its_key_has_the_secret_that_its_users_know`, before and after a rotation; `a_bonded_relay_alone_is_shown_its_newest_descriptor…`; N76's test, unchanged; and the tester's case.
 - **Cost.** Generations are drawn from 2^20, so a rotation repeats a given earlier one once in a million. A larger one that was set by hand is not found again. Validators hold a silent relay's last address until it unbonds, and their saved directory has a new format.
   The answer is as good as the directory. A rotation that no answering validator has heard of is undone by a restore, so `rotate` again after one that closely followed a rotation.
-  The key alone cannot tell the two cases apart, and waiting for every validator would let one block all restores. Expected to fail: `a_rotation_is_not_undone_though_only_a_silent_validator_heard_of_it`.
+  The key alone cannot tell the two cases apart, and waiting for every validator would let one block all restores.
 - **J101, read again; nothing was built.** `init` gets the same answers from three stale validators and a silent one as from three current ones and a dead one, and must succeed in the second case. Telling more validators does not help either: the relay tells all of them at its start, and its heartbeats are passed on, at most 2 minutes apart. So the disk must be lost before the next heartbeat gets through. What is left to try is a `rotate` that reports success only once a quorum has the new secret. It now works offline, so that is a new design.
+- **J101, fixed.** `rotate` now edits the file, signs the relay's last descriptor again with the new secret, and fails unless a quorum takes it. Any quorum that a restore asks then has it.
+  A running relay would outrank that with its next heartbeat, so it looks at its file each second and restarts itself. The other ways were to refuse while it runs, or to wait for the operator's restart; both break `rotate && systemctl restart`.
+  Offline, the file still changes, and the command says what is not safe yet. `a_rotation_is_not_undone_though_only_a_silent_validator_heard_of_it` now tests that refusal, with 0 to 4 validators hearing.
 - **Tries at breaking it.** The directory's test announces an old descriptor again after the relay has lapsed, and the newer is still the one shown. A tester had it take one quick validator's word: [N127](bug-n127-last-secret-from-one-validator.md).

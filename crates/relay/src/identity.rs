@@ -10,7 +10,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 use tollgate_platform::files;
 use tollgate_protocol::{
-    Certified, Disguise, Epoch, IpPrefix, Locate, RoutedPrefix, SecretKey, Sighting, Signed,
+    Certified, Contact, Descriptor, Disguise, Epoch, IpPrefix, Locate, RoutedPrefix, SecretKey,
+    Sighting, Signed,
 };
 use tollgate_transport::tls::{ServerInfo, TlsIdentity};
 use tollgate_uplink::{CallError, Uplink};
@@ -31,15 +32,41 @@ pub async fn last_secret_generation(
     key: &SecretKey,
     uplink: &Uplink,
 ) -> Result<Option<u32>, CallError> {
-    let locate = Locate { epoch: Epoch(0), relays: vec![key.id()] };
-    let found = uplink.locate_by_quorum(Signed::new(uplink.network().id(), key, locate)).await?;
-    let own = found.into_iter().map(|it| it.contact).find(|contact| contact.relay == key.id());
-    Ok(own.and_then(|contact| {
+    let last = last_descriptor(key, uplink).await?;
+    Ok(last.and_then(|Descriptor { contact, .. }| {
         let ip_prefix = IpPrefix::of(contact.address.ip());
         GENERATIONS.into_iter().find(|&generation| {
             TlsIdentity::bridge_secret(key, &(ip_prefix, generation)) == contact.bridge_secret
         })
     }))
+}
+
+/// Has a quorum of validators take the secret that `config` gives, so that no [restore](last_secret_generation) brings
+/// back an older one. There is nothing to do if they know of none.
+pub async fn publish_secret(
+    config: &Config,
+    key: &SecretKey,
+    uplink: &Uplink,
+) -> Result<(), CallError> {
+    let Some(last) = last_descriptor(key, uplink).await? else { return Ok(()) };
+    let Contact { address, via, bridge_secret, .. } = last.contact;
+    let info = RotatingIdentity::new(key, config, IpPrefix::of(address.ip())).info();
+    let descriptor = if info.bridge_secret == bridge_secret {
+        last
+    } else {
+        let contact = Contact { via, ..info.contact(key.id(), address) };
+        Descriptor { contact, serial: last.serial.saturating_add(1), ..last }
+    };
+    uplink.announce_to_quorum(Signed::new(uplink.network().id(), key, descriptor)).await
+}
+
+async fn last_descriptor(
+    key: &SecretKey,
+    uplink: &Uplink,
+) -> Result<Option<Descriptor>, CallError> {
+    let locate = Locate { epoch: Epoch(0), relays: vec![key.id()] };
+    let found = uplink.locate_by_quorum(Signed::new(uplink.network().id(), key, locate)).await?;
+    Ok(found.into_iter().find(|descriptor| descriptor.contact.relay == key.id()))
 }
 
 /// The identity for the address that the relay has now.

@@ -7,11 +7,12 @@ mod init;
 mod invite;
 mod limits;
 pub mod report;
+mod rotate;
 mod settings;
 mod site;
 
 use std::io::IsTerminal;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::Context;
@@ -61,7 +62,7 @@ enum Command {
         /// Credit to include from the relay's earnings, such as 2GB. A newcomer needs some.
         amount: Option<Amount>,
     },
-    /// Change the relay's secret and TLS key from its next start, so that whoever listed it loses it.
+    /// Change the relay's secret and TLS key, so that whoever listed it loses it.
     Rotate,
     /// Show where every byte that it carried has got to.
     Statement {
@@ -116,7 +117,8 @@ pub fn run(Arguments { command, config: path }: Arguments, output: Output) -> an
                     Err(error) => tracing::warn!("the owner's page is not served: {error:#}"),
                 }
             }
-            serve(relay, stop, &mut settings, &mut has_registered).await
+            let rotated = rotate::until_rotated(path.clone(), config.secret_generation);
+            serve(relay, stop, rotated, &mut settings, &mut has_registered).await
         });
     }
     runtime()?.block_on(async {
@@ -128,7 +130,7 @@ pub fn run(Arguments { command, config: path }: Arguments, output: Output) -> an
                 let link = invite::make(&config()?, gift, Origin::Command).await?;
                 output.show(&serde_json::json!({ "link": link, "amount": amount }), link)
             }
-            Command::Rotate => config().and_then(|_| rotate(&path, output)),
+            Command::Rotate => rotate::run(&path, config()?, output).await,
             Command::Status => report::status(&config()?, output).await,
             Command::Statement { csv } => report::statement(&config()?, csv, output).await,
             Command::Explain { epoch } => report::explain(&config()?, epoch, output).await,
@@ -148,15 +150,6 @@ fn trade(config: &Config, uplink: &Uplink) -> anyhow::Result<Arc<Customer>> {
     Ok(customer)
 }
 
-fn rotate(path: &Path, output: Output) -> anyhow::Result<()> {
-    let generation = tollgate_relay::new_secret_generation();
-    limits::edit(path, [("secret_generation", Some(toml_edit::value(i64::from(generation))))])?;
-    output.show(
-        &serde_json::json!({ "secret_generation": generation }),
-        "Restart the relay to use its new secret. Invitations that name it will no longer reach it.",
-    )
-}
-
 fn start(config: Config) -> anyhow::Result<Relay> {
     let relay = tollgate_relay::start(config.clone())?;
     tollgate_app::api_address::record(&config.key, &config.data, relay.api_address());
@@ -168,6 +161,7 @@ fn start(config: Config) -> anyhow::Result<Relay> {
 async fn serve(
     relay: Relay,
     stop: impl Future<Output = ()>,
+    rotated: impl Future<Output = ()>,
     settings: &mut Settings,
     has_registered: &mut bool,
 ) -> anyhow::Result<Ended> {
@@ -179,6 +173,11 @@ async fn serve(
             ended
         }
         () = relay.failed() => Ended::ForGood,
+        () = rotated => {
+            tracing::info!("restarting with a new secret");
+            *has_registered |= relay.overview().listed;
+            Ended::ByRestart
+        }
         () = settings.follow(&relay) => {
             *has_registered |= relay.overview().listed;
             Ended::ByRestart

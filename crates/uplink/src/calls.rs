@@ -325,6 +325,14 @@ impl Uplink {
         responses.map(|_| Announced::Taken)
     }
 
+    /// Like [`Self::announce`], but it fails unless a quorum has this very descriptor.
+    pub async fn announce_to_quorum(
+        &self,
+        descriptor: Signed<Descriptor>,
+    ) -> Result<(), CallError> {
+        self.ask_quorum(&Request::Announce(descriptor.into())).await.map(drop)
+    }
+
     /// The relays that a pass reveals, each checked. `Request::Discover` names the pass. This is one
     /// validator's word, which may leave some out or add others. It is empty only if no route has more to say.
     pub async fn listings(&self, request: &Request) -> Result<Vec<Listing>, CallError> {

@@ -5,9 +5,11 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use tollgate_protocol::rpc::{self, Reply, Response, RpcError};
+use parking_lot::Mutex;
+use tollgate_protocol::rpc::{self, Reply, Request, Response, RpcError};
 use tollgate_protocol::testing::Authority;
 use tollgate_protocol::{Contact, Descriptor, Digest, IpPrefix, Listing, SecretKey, Signed};
+use tollgate_relay::Config;
 use tollgate_transport::tls::TlsIdentity;
 use tollgate_uplink::{CallError, Route, Uplink};
 
@@ -68,11 +70,46 @@ async fn the_last_secret_is_not_guessed_without_a_quorum() {
     assert_eq!(last_generation([empty, empty, empty, SILENT]).await, Ok(None));
 }
 
-/// Open: journal/bugs/bug-n104-restored-relay-loses-its-secret.md.
+/// It keeps the descriptor that it was last told.
+struct Keeper {
+    kept: Mutex<Signed<Descriptor>>,
+    hears_announcements: bool,
+}
+
+#[async_trait]
+impl Route for Keeper {
+    async fn exchange(&self, request: Bytes) -> Result<Bytes, RpcError> {
+        let response = match rpc::decode_request(&request).unwrap() {
+            Request::Announce(_) if !self.hears_announcements => return Err(RpcError::Unreachable),
+            Request::Announce(descriptor) => {
+                *self.kept.lock() = *descriptor;
+                Response::Announced
+            }
+            _ => {
+                let descriptor = self.kept.lock().clone();
+                Response::Listings(vec![Listing { descriptor, payout: None }])
+            }
+        };
+        Ok(rpc::encode(&Reply::Ok(response)).into())
+    }
+}
+
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the retired secret is back")]
 async fn a_rotation_is_not_undone_though_only_a_silent_validator_heard_of_it() {
-    let stale = Validator(0, Some(1));
-    let found = last_generation([stale, stale, stale, Validator(3600, Some(2))]).await;
-    assert_ne!(found, Ok(Some(1)), "the retired secret is back");
+    let uplink = |routes| Uplink::new(Authority::default().network().clone(), routes);
+    let rotated = Config { secret_generation: 2, ..Config::default() };
+    for hearers in 0..=4 {
+        let keeper = |place| {
+            let kept = Mutex::new(listing(1).descriptor);
+            Arc::new(Keeper { kept, hears_announcements: place < hearers }) as Arc<dyn Route>
+        };
+        let mut routes = Vec::from_iter((0..4).map(keeper));
+        let told = tollgate_relay::publish_secret(&rotated, &key(), &uplink(routes.clone())).await;
+        assert_eq!(told.is_ok(), hearers >= 3, "{hearers} of 4 heard of it");
+        if told.is_ok() {
+            routes[0] = Arc::new(SILENT);
+            let found = tollgate_relay::last_secret_generation(&key(), &uplink(routes)).await;
+            assert_eq!(found, Ok(Some(2)), "the retired secret is back");
+        }
+    }
 }

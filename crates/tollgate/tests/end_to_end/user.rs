@@ -633,10 +633,13 @@ fn a_relay_that_is_restored_from_its_key_has_the_secret_that_its_users_know() {
     };
     assert_eq!(restored(), tollgate_relay::Config::load(path).unwrap().secret_generation);
 
+    let rotated = generation_after(&["relay", "rotate"], path);
+    assert_eq!(restored(), rotated, "a running relay's rotation was undone");
+    assert!(fs::read_to_string(&relay.log).unwrap().contains("restarting with a new secret"));
+
     net.stop(&relay, Signal::KILL);
     let rotated = generation_after(&["relay", "rotate"], path);
-    net.restart(&relay);
-    wait("its new secret to be announced", || (restored() == rotated).then_some(()));
+    assert_eq!(restored(), rotated, "a stopped relay's rotation was undone");
 }
 
 #[test]
