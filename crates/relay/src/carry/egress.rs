@@ -52,6 +52,8 @@ pub struct Internet {
     policy: ExitConfig,
     guard: AddressGuard,
     source: Option<IpAddr>,
+    /// See [`Config::hides_own_addresses`].
+    is_source_only: bool,
     sources: SourceAddresses,
     udp_ports: UdpPorts,
     limit: Mutex<Rate>,
@@ -73,6 +75,7 @@ impl Internet {
             policy: config.exit.clone(),
             guard: AddressGuard::new(config),
             source: config.source,
+            is_source_only: config.hides_own_addresses(),
             sources: SourceAddresses::default(),
             udp_ports: UdpPorts::load(config),
             limit: Mutex::new(config.limit()),
@@ -82,6 +85,16 @@ impl Internet {
             checks: CheckLimit::new(),
             relays: Mutex::default(),
         }
+    }
+
+    /// Whether a connection to this address would come from `source`, if there is one.
+    fn is_of_source(&self, address: &SocketAddr) -> bool {
+        self.source.is_none_or(|source| source.is_ipv4() == address.is_ipv4())
+    }
+
+    /// Whether a connection to this address would show another host an address that `source` is there to hide.
+    fn bypasses_source(&self, address: &SocketAddr) -> bool {
+        self.is_source_only && !self.is_of_source(address) && !address.ip().is_loopback()
     }
 
     /// The addresses of a host that the policy allows. There is at least one.
@@ -102,16 +115,17 @@ impl Internet {
         for address in &mut addresses {
             address.set_ip(address.ip().to_canonical());
         }
-        let is_of_source = |address: &SocketAddr| {
-            self.source.is_none_or(|source| source.is_ipv4() == address.is_ipv4())
-        };
+        let is_of_source = |address: &SocketAddr| self.is_of_source(address);
         addresses.sort_by_key(|address| !is_of_source(address));
         let mut allowed = Vec::new();
         for address in addresses {
             if allowed.first().is_some_and(is_of_source) && !is_of_source(&address) {
                 break;
             }
-            if self.policy.may_exit(host, address) && allowed.len() < Budget::FILES_PER_DIAL {
+            if self.policy.may_exit(host, address)
+                && !self.bypasses_source(&address)
+                && allowed.len() < Budget::FILES_PER_DIAL
+            {
                 match self.guard.check(address.ip()).await {
                     Ok(()) => allowed.push(address),
                     Err(Denial::Forbidden) => {}
@@ -163,6 +177,9 @@ impl Internet {
         next: &Contact,
     ) -> Result<Box<dyn Transport>, Denial> {
         let first_stop = next.via.map_or(next.address, |rendezvous| rendezvous.address);
+        if self.bypasses_source(&first_stop) || self.bypasses_source(&next.address) {
+            return Err(Denial::Forbidden);
+        }
         if client.is_prober && next.via.is_none() {
             // Exit rules must not cost the relay its score, so they do not keep a prober from its own host.
             self.guard.check_outside(next.address.ip()).await?;

@@ -343,14 +343,40 @@ async fn on_two_families_a_site_that_an_exits_source_can_reach_sees_no_other_add
     assert_eq!(seen_by(&["both.test", "::ffff:203.0.113.80"]).await, [SOURCE; 4]);
 }
 
-/// Open: see `journal/bugs/bug-datagrams-6-source-bypassed.md`.
 #[tokio::test]
-#[should_panic(expected = r#"it sees ["2001:db8:80::80""#)]
 async fn on_two_families_a_site_with_only_ipv6_sees_no_address_but_an_ipv4_source() {
-    // The other process passes only by failing as expected.
     if ran_on_two_families() {
-        panic!(r#"it sees ["2001:db8:80::80"]"#);
+        return;
     }
-    let seen = seen_by(&["2001:db8:80::80"]).await;
-    assert!(seen == [SOURCE; 2], "it sees {seen:?}");
+    let world = World::new().await;
+    let separate = world.relay_with(0, |config| config.source = SOURCE.parse().ok()).await;
+    let (host, port) = ("2001:db8:80::80", 7080);
+    let _site = TcpListener::bind((host, port)).await.unwrap();
+    let next_hop = tollgate_protocol::Contact {
+        address: (host.parse::<std::net::IpAddr>().unwrap(), port).into(),
+        ..separate.contact()
+    };
+    let targets = [
+        Target::Host { host: host.into(), port },
+        Target::Datagrams { host: host.into(), port },
+        Target::Relay(next_hop),
+    ];
+    let listening_there =
+        |config: &mut tollgate_relay::Config| config.source = Some(config.listen.ip());
+    let denying = world
+        .relay_with(1, |config| {
+            listening_there(config);
+            config.exit.deny_hosts = vec!["::/0".parse().unwrap()];
+        })
+        .await;
+    for relay in [&separate, &denying] {
+        let (tunnel, _) = world.user(relay, 3 * MB).await;
+        for target in &targets {
+            let denial = tunnel.open(target).await.err();
+            assert_eq!(denial, Some(tollgate_transport::Denial::Forbidden.into()), "{target:?}");
+        }
+    }
+    let open = world.relay_with(2, listening_there).await;
+    let (tunnel, _) = world.user(&open, 3 * MB).await;
+    tunnel.open(&targets[0]).await.unwrap();
 }

@@ -80,6 +80,7 @@ relay() {
 key = "$name.key"
 data = "$name"
 api = "$api"
+listen = "$source:0"
 source = "$source"
 claim_mbps = 50
 exit = { enabled = $is_exit, allow_private = true }
