@@ -11,6 +11,7 @@ use tollgate_runtime::net;
 use tollgate_transport::padding::Padding;
 
 use crate::disguise::{Browser, CoverSite};
+use crate::hours::Zone;
 use crate::{ExitConfig, Hours, port};
 
 /// A relay's configuration, `relay.toml`. Only `claim_mbps` has no useful default.
@@ -255,6 +256,10 @@ impl Config {
             (
                 port::stated_ip(self).is_none_or(|ip| !ip.is_unspecified() && !ip.is_multicast()),
                 "public_address is where users reach the relay; an address such as 0.0.0.0 belongs in listen",
+            ),
+            (
+                self.hours.is_none() || !matches!(Zone::of_machine(), Zone::Unknown(_)),
+                "hours are in local time, and TZ or /etc/localtime names no known time zone; set TZ to one such as Asia/Tokyo",
             ),
             (self.max_clients > 0, "max_clients must be at least 1"),
             (self.unpaid_cpu_ms_per_s > 0, "unpaid_cpu_ms_per_s must be at least 1"),

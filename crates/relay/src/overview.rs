@@ -13,6 +13,7 @@ use tollgate_uplink::{Uplink, WentBack};
 
 use crate::blocking::Blocking;
 use crate::carry::{Admission, Pipes};
+use crate::hours::Zone;
 use crate::maintenance::Traffic;
 use crate::registration::Registration;
 use crate::schedule::Scheduler;
@@ -270,6 +271,16 @@ impl Overview {
                 config.claim()
             );
             self.add_notice(false, what, "A larger `monthly_quota_gb` raises the claim.");
+        }
+        if (config.hours.is_some() || config.quota().is_some())
+            && let Some(trouble) = Zone::of_machine().trouble()
+        {
+            let what = format!("{trouble}, so the relay's hours and months are in UTC.");
+            self.add_notice(
+                false,
+                what,
+                "Set TZ to one such as Asia/Tokyo, and restart the relay.",
+            );
         }
         if let Some(what) = config.exit.idle_allowance() {
             self.add_notice(false, what, "Change one of those settings, and restart the relay.");
