@@ -18,6 +18,10 @@ These were reasoned about, and only the last was built.
 The verdict is a request of its own, and not a field of the descriptor, since descriptors are handed to users and saved by validators.
 It steers nothing. If it did, one pass would let a censor or a rival take 4 relays out of the directory.
 
+**The threshold.** At first any count over a quarter of the clients was a verdict. An outside test then had one user's firewall mark a quiet relay as blocked,
+and saw a busier one flip as its clients went from 7 to 9. Nothing was logged. It now takes 3 complaints, since one user's hourly two can overlap.
+Only a complaint begins a verdict, which ends when under half of the needed number remain. The cost is that a relay with one or two users is never listed. Its operator still sees their count.
+
 ## Limits of a detour
 
 - A mirror sees its users' addresses and when they ask. It can drop requests, so a client changes mirrors every 10 s. It cannot read or forge them, and learns of no relay.

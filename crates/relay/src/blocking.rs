@@ -21,6 +21,8 @@ const MINUTE_MS: u64 = 60_000;
 const COUNTED_MINUTES: u64 = 60;
 /// A few users are behind firewalls of their own. So a busy relay needs one complaint for this many clients.
 const CLIENTS_PER_COMPLAINT: usize = 4;
+/// A user complains once an hour, so two may be one user's.
+const LEAST_COMPLAINTS: usize = 3;
 
 pub(crate) struct Blocking {
     uplink: Uplink,
@@ -34,6 +36,8 @@ struct Complaints {
     by_minute: BTreeMap<u64, u32>,
     /// The first after an hour with none.
     first: Timestamp,
+    /// Only a complaint sets it, and it lasts until half as many would do. So clients that come and go change nothing.
+    is_blocked: bool,
 }
 
 impl Blocking {
@@ -42,8 +46,13 @@ impl Blocking {
     }
 
     pub fn handle_complaint(&self) {
-        self.complaints.lock().add(ledger_time(&self.uplink).now);
+        self.complaints.lock().add(ledger_time(&self.uplink).now, self.admission.clients());
         self.has_complaint.notify_one();
+    }
+
+    /// In the last hour.
+    pub fn complaints(&self) -> u32 {
+        self.complaints.lock().count(ledger_time(&self.uplink).now)
     }
 
     pub fn verdict(&self) -> Option<Blocked> {
@@ -75,40 +84,78 @@ impl Blocking {
 }
 
 impl Complaints {
-    fn add(&mut self, now: Timestamp) {
-        self.forget_old(now);
+    fn add(&mut self, now: Timestamp, clients: usize) {
+        self.verdict(now, clients);
         if self.by_minute.is_empty() {
             self.first = now;
+            tracing::info!("a user can reach the relay only through another");
         }
         *self.by_minute.entry(now.0 / MINUTE_MS).or_default() += 1;
+        let complaints = self.count(now);
+        if !self.is_blocked && complaints as usize >= needed(clients) {
+            self.is_blocked = true;
+            tracing::warn!(complaints, clients, "the relay is blocked for some users");
+        }
     }
 
     fn verdict(&mut self, now: Timestamp, clients: usize) -> Option<Blocked> {
-        self.forget_old(now);
-        let complaints: u32 = self.by_minute.values().sum();
-        let is_blocked = complaints as usize > clients / CLIENTS_PER_COMPLAINT;
-        is_blocked.then_some(Blocked { since: self.first, complaints })
+        let complaints = self.count(now);
+        if self.is_blocked && 2 * (complaints as usize) < needed(clients) {
+            self.is_blocked = false;
+            tracing::info!(complaints, clients, "the relay no longer counts as blocked");
+        }
+        self.is_blocked.then_some(Blocked { since: self.first, complaints })
     }
 
-    fn forget_old(&mut self, now: Timestamp) {
+    fn count(&mut self, now: Timestamp) -> u32 {
         self.by_minute.retain(|minute, _| minute + COUNTED_MINUTES >= now.0 / MINUTE_MS);
+        self.by_minute.values().sum()
     }
+}
+
+/// How many complaints in an hour show that a relay is blocked.
+fn needed(clients: usize) -> usize {
+    LEAST_COMPLAINTS.max(clients / CLIENTS_PER_COMPLAINT + 1)
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
+    fn minute(number: u64) -> Timestamp {
+        Timestamp(number * MINUTE_MS)
+    }
+
+    #[test]
+    fn one_user_who_complains_every_hour_marks_no_relay_as_blocked() {
+        let mut complaints = Complaints::default();
+        for hour in 0..3 {
+            complaints.add(minute(60 * hour), 0);
+            assert_eq!(complaints.verdict(minute(60 * hour), 0), None);
+        }
+    }
+
     #[test]
     fn complaints_count_for_an_hour_and_a_busy_relay_needs_more() {
-        let minute = |number| Timestamp(number * MINUTE_MS);
-        let mut complaints = Complaints::default();
-        assert_eq!(complaints.verdict(minute(0), 0), None);
-        [10, 50].into_iter().for_each(|at| complaints.add(minute(at)));
+        let after_three = |clients| {
+            let mut complaints = Complaints::default();
+            [10, 30, 50].into_iter().for_each(|at| complaints.add(minute(at), clients));
+            complaints
+        };
         let blocked = |complaints| Some(Blocked { since: minute(10), complaints });
-        assert_eq!(complaints.verdict(minute(50), 7), blocked(2));
-        assert_eq!(complaints.verdict(minute(50), 8), None);
-        assert_eq!(complaints.verdict(minute(100), 0), blocked(1));
-        assert_eq!(complaints.verdict(minute(111), 0), None);
+        assert_eq!(after_three(12).verdict(minute(50), 12), None);
+        let mut complaints = after_three(11);
+        assert_eq!(complaints.verdict(minute(50), 11), blocked(3));
+        assert_eq!(complaints.verdict(minute(90), 0), blocked(2));
+        assert_eq!(complaints.verdict(minute(91), 0), None);
+    }
+
+    #[test]
+    fn clients_that_come_and_go_do_not_make_the_verdict_flap() {
+        let mut complaints = Complaints::default();
+        (0..3).for_each(|at| complaints.add(minute(at), 11));
+        let is_blocked =
+            [13, 11, 13, 24, 11].map(|clients| complaints.verdict(minute(3), clients).is_some());
+        assert_eq!(is_blocked, [true, true, true, false, false]);
     }
 }

@@ -36,6 +36,9 @@ pub struct Overview {
     pub reachability: Option<Reachability>,
     /// Whether its users say that they cannot.
     pub blocked: Option<Blocked>,
+    /// How many have said so in the last hour, which may be too few for that.
+    #[serde(default)]
+    pub complaints: u32,
     /// Whether it is an exit.
     pub exit: bool,
     /// Why it takes no new users, if it does not.
@@ -133,6 +136,7 @@ impl Overview {
             listed: registration.is_listed,
             reachability: registration.reachability,
             blocked: relay.blocking.verdict(),
+            complaints: relay.blocking.complaints(),
             exit: relay.config.borrow().exit.enabled,
             resting: status.drain_reason,
             notices: Vec::new(),
@@ -204,6 +208,12 @@ impl Overview {
             );
             let advice = "Get a new IP address if you can: restarting a home router often does it.";
             overview.add_notice(false, what, advice);
+        } else if overview.complaints > 0 {
+            let what = format!(
+                "Users who could reach the relay only through another, in the last hour: {}.",
+                overview.complaints
+            );
+            overview.add_notice(false, what, "So few may be behind firewalls of their own.");
         }
         overview.add_score_notice();
         overview.add_settings_notices(relay);

@@ -112,7 +112,7 @@ async fn a_mirror_is_used_only_once_every_relay_is_blocked_and_those_relays_are_
     sleep(Duration::from_secs(90)).await;
     world.ledger_up.send_replace(true);
     assert_eq!(requests.load(Relaxed), 0);
-    assert!(world.relays.iter().all(|member| member.relay.overview().blocked.is_none()));
+    assert!(world.relays.iter().all(|member| member.relay.overview().complaints == 0));
 
     for member in &world.relays {
         member.reachable.send_replace(false);
@@ -125,13 +125,12 @@ async fn a_mirror_is_used_only_once_every_relay_is_blocked_and_those_relays_are_
 
     // Other relays can reach the first again. The second stays dead, which is not blocked.
     world.relays[0].reachable.send_replace(true);
-    until("the complaint", || world.relays[0].relay.overview().blocked.is_some()).await;
+    until("the complaint", || world.relays[0].relay.overview().complaints > 0).await;
     let asked = requests.load(Relaxed);
     sleep(Duration::from_secs(300)).await;
-    let complaints =
-        world.relays.iter().map(|it| it.relay.overview().blocked.map(|it| it.complaints));
-    assert_eq!(Vec::from_iter(complaints), [Some(1), None, None]);
-    assert_eq!(world.relays[0].relay.overview().state(), "blocked");
+    let complaints = world.relays.iter().map(|it| it.relay.overview().complaints);
+    assert_eq!(Vec::from_iter(complaints), [1, 0, 0]);
+    assert_eq!(world.relays[0].relay.overview().state(), "relaying", "one user is too few");
     assert_eq!(requests.load(Relaxed), asked);
 }
 
@@ -255,7 +254,7 @@ async fn a_relay_that_is_down_for_everyone_is_not_called_blocked_whenever_it_ret
         sleep(Duration::from_secs(outage)).await;
         down.reachable.send_replace(true);
         sleep(Duration::from_secs(90)).await;
-        assert_eq!(down.relay.overview().blocked, None, "after an outage of {outage} s");
+        assert_eq!(down.relay.overview().complaints, 0, "after an outage of {outage} s");
     }
 }
 
@@ -269,14 +268,14 @@ async fn a_relay_that_is_blocked_soon_after_an_outage_is_told_within_minutes() {
     sleep(Duration::from_secs(28)).await;
     relay.reachable.send_replace(true);
     sleep(Duration::from_secs(60)).await;
-    assert_eq!(relay.relay.overview().blocked, None);
+    assert_eq!(relay.relay.overview().complaints, 0);
 
     *relay.wire.blackholed.lock() = Some(USER.into());
     relay.reachable.send_replace(false);
     sleep(Duration::from_secs(1)).await;
     relay.reachable.send_replace(true);
     sleep(Duration::from_secs(15 * 60)).await;
-    assert!(relay.relay.overview().blocked.is_some());
+    assert!(relay.relay.overview().complaints > 0);
 }
 
 #[simulated]
@@ -455,7 +454,7 @@ async fn a_user_signs_only_for_her_applications_bytes_though_a_relay_is_blocked(
     *blocked.wire.blackholed.lock() = Some(USER.into());
     let client = world.client(Config { source: Some(USER.into()), ..world.config() }, 1).await;
     let moved = world.fetch(&client, 100_000).await.unwrap();
-    until("the complaint", || blocked.relay.overview().blocked.is_some()).await;
+    until("the complaint", || blocked.relay.overview().complaints > 0).await;
     assert!(client.status().paths.iter().all(|path| path.hops.len() == 1));
     client.stop().await.unwrap();
     let signed = signed(&client, None);
