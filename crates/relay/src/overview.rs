@@ -5,8 +5,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tollgate_protocol::{
-    Amount, Blocked, ByteCount, Epoch, EraNumber, Rate, RelayId, Rivals, Role, UpgradeNotice,
-    Urgency,
+    Amount, Blocked, ByteCount, Epoch, EraNumber, IpPrefix, Rate, RelayId, Rivals, Role,
+    UpgradeNotice, Urgency, is_public,
 };
 use tollgate_runtime::net;
 use tollgate_uplink::{Uplink, WentBack};
@@ -200,6 +200,27 @@ impl Overview {
             && let Some(advice) = reachability.advice()
         {
             overview.add_notice(false, format!("Users reach the relay {reachability}."), advice);
+        }
+        // Any user can ask for names that do not exist, so this is no fault.
+        if relay.pipes.dial.is_resolver_failing() {
+            let what = "The last names that users asked for did not resolve.";
+            overview.add_notice(false, what, "Check this machine's DNS.");
+        }
+        let config = relay.config.borrow().clone();
+        let listening = config.listen.ip();
+        if config.source.is_none()
+            && is_public(listening)
+            && let Some(contact) = &registration.contact
+            && IpPrefix::of(contact.address.ip()) != IpPrefix::of(listening)
+            && registration.reachability != Some(Reachability::Direct)
+        {
+            let what =
+                format!("The relay listens on {listening}, but validators see another address.");
+            overview.add_notice(
+                false,
+                what,
+                format!("Set `source = \"{listening}\"`, and restart the relay."),
+            );
         }
         if let Some(Blocked { since, complaints }) = overview.blocked {
             let what = format!(

@@ -43,6 +43,11 @@ pub trait Dial: Send + Sync + 'static {
         true
     }
 
+    /// Whether the last several names have all failed to resolve.
+    fn is_resolver_failing(&self) -> bool {
+        false
+    }
+
     /// The relay's key is not bonded yet, so no earlier run has had users.
     fn handle_first_run(&self) {}
 }
@@ -233,6 +238,10 @@ impl Dial for Internet {
 
     fn serves_udp(&self) -> bool {
         self.udp_ports.is_ready()
+    }
+
+    fn is_resolver_failing(&self) -> bool {
+        self.resolver.is_failing()
     }
 
     fn handle_first_run(&self) {

@@ -303,6 +303,8 @@ async fn on_two_families_a_udp_flow_ends_when_its_exit_loses_the_address_that_it
         flow
     };
     let mut old = answered_flow(SOURCE).await;
+    // As beside keepalived, where binding an address does not show that it is there.
+    std::fs::write("/proc/sys/net/ipv4/ip_nonlocal_bind", "1").unwrap();
     ip("address add 203.0.113.3/32 dev lan");
     route_from("203.0.113.3");
     ip(&format!("address delete {SOURCE}/32 dev lan"));
