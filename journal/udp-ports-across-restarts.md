@@ -29,6 +29,9 @@ in this machine's memory. But it would have had to wait 2 minutes itself. To sho
 **The refusal** is `Forbidden`. a99c1319's clients try their other exits after it, and blame nobody; after `Busy` or `Refused`
 they would mark the exit down. It is given before the limit on failed dials, which would turn the 301st into `Busy`.
 
+**On the programs.** After a kill and an emptied `data`, all 360 new flows were served within 4 s, and none got another user's datagrams.
+With the list deleted too, an a99c1319 client with a second exit had 400 of 400 flows answered, and avoided neither exit. With both exits refusing, UDP came back when the first one's 2 minutes ended.
+
 **What it costs.** An exit has no UDP for 2 minutes after a reboot, a new container, a move, a stop of over 2 minutes, the upgrade from
 a99c1319, and any restart on a system other than Linux. TCP is not affected. A user with only that exit has no UDP meanwhile.
 

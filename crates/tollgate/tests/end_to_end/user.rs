@@ -613,7 +613,7 @@ fn a_running_client_does_not_show_credit_that_a_command_has_given_away() {
 
 #[test]
 fn a_relay_that_is_restored_from_its_key_has_the_secret_that_its_users_know() {
-    let mut net = Devnet::without_validators(1);
+    let net = Devnet::without_validators(1);
     let relay = net.all("relay").remove(0);
     let path = Path::new(&relay.command[4]);
     let network = net.path("network.toml");
