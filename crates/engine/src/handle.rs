@@ -45,6 +45,8 @@ pub struct Status {
     pub voters: usize,
     /// The next block is said to be gone. Look for a certified snapshot, and [`Log::jump`] to it.
     pub needs_snapshot: bool,
+    /// The log on this disk does not reach the application's snapshot, and no peer has sent its block yet.
+    pub lacks_floor: bool,
     /// The height of the last block that the application acknowledged.
     pub acknowledged: u64,
     /// The highest block known here to be final.

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::net::SocketAddr;
+use std::ops::ControlFlow;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -13,7 +14,7 @@ use tollgate_platform::process;
 use tollgate_platform::volatile::Volatile;
 use tollgate_protocol::{Checkpoint, Digest};
 use tollgate_uplink::find_validators;
-use tollgate_validator::{Config, Handle, Hooks, Validator};
+use tollgate_validator::{Config, Handle, Hooks, Stopped, Validator};
 
 /// Where a founder's note goes if its key's folder is read-only.
 const NOTE_IN_DATA: &str = "first-start";
@@ -77,7 +78,8 @@ pub async fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
                 resume_at,
                 ..file
             };
-            serve(config).await
+            while serve(config.clone()).await?.is_continue() {}
+            Ok(())
         }
         Command::Export { config, out, declare_loss } => {
             export(Config::load(&config)?, out, declare_loss, output).await
@@ -143,7 +145,8 @@ async fn export(
     output.show(&value, text)
 }
 
-async fn serve(config: Config) -> anyhow::Result<()> {
+/// Runs the validator until it is stopped, or must be started again.
+async fn serve(config: Config) -> anyhow::Result<ControlFlow<()>> {
     tollgate_validator::check_release_or_network(&config).await?;
     let high_water = Some(high_water(&config)?);
     let (note, is_first_start) = first_start(&config)?;
@@ -156,13 +159,16 @@ async fn serve(config: Config) -> anyhow::Result<()> {
     let _following = handle.follow_committee(&config)?;
     tracing::info!(id = %handle.validator().status().id, api = %handle.api(), "validator started");
     tollgate_app::api_address::record(&config.key, &config.data, Some(handle.api()));
-    tokio::select! {
-        why = handle.stopped() => return Err(why.into()),
+    let next = tokio::select! {
+        why = handle.stopped() => match why {
+            Stopped::Torn => ControlFlow::Continue(()),
+            why => return Err(why.into()),
+        },
         Err(error) = await_first_block(handle.validator(), &config.key, &note, is_first_start) => return Err(error.into()),
-        () = signal => {}
-    }
+        () = signal => ControlFlow::Break(()),
+    };
     handle.stop().await;
-    Ok(())
+    Ok(next)
 }
 
 /// Starts the validator, which ends its last export: it may now get blocks that the export lacks.

@@ -39,7 +39,7 @@ use crate::storage::batches::BatchStore;
 use crate::storage::disk::Disk;
 use crate::storage::eras;
 use crate::storage::snapshot::{self, Loaded, Manifest, OtherRelease, Position};
-use crate::storage::torn::Inventory;
+use crate::storage::torn::{self, Inventory};
 use crate::sync::epochs::{Archive, History};
 use crate::sync::idle::IdleStore;
 use crate::sync::nullifiers::NullifierStore;
@@ -84,7 +84,7 @@ impl Validator {
     /// `genesis`. `launch` starts the engine, for this application and from that engine state.
     pub fn start<O: Into<InitialState>, E: From<OtherRelease>>(
         setup: Setup,
-        genesis: impl Fn() -> Result<O, E>,
+        genesis: impl FnOnce() -> Result<O, E>,
         launch: impl FnOnce(
             Arc<dyn Application>,
             Option<EngineState>,
@@ -111,19 +111,17 @@ impl Validator {
         let (mut kept, newest) = newest_sound(&network, &*disk, versions.known)?;
         // From an older snapshot, it must not vote or write a block off before it is back here.
         prior.listed = prior.listed.max(kept.last().map_or(0, Manifest::height));
-        let inventory = Inventory {
-            network: &network,
-            disk: &*disk,
-            epochs: &*disk,
-            history,
-            blocks: &stored_blocks,
-        };
-        let snapshots = kept.len();
-        let mut loaded =
-            newest.map(|newest| inventory.best_start(&mut kept, newest)).transpose()?;
-        let initial = || genesis().ok().map(Into::into);
-        if loaded.take_if(|best| inventory.prefers_genesis(best, snapshots, initial)).is_some() {
-            kept.clear();
+        let mut loaded = newest;
+        if disk.exists(torn::MARKER) {
+            let blocks = Some(&stored_blocks);
+            let inventory =
+                Inventory { network: &network, disk: &*disk, epochs: &*disk, history, blocks };
+            let snapshots = kept.len();
+            drop(loaded);
+            loaded = inventory.newest_whole(&mut kept)?;
+            if kept.len() == snapshots {
+                disk.remove(torn::MARKER);
+            }
         }
         let head_state = loaded.as_ref().map(|(position, _)| position.head_state.clone());
         let (resume, InitialState { ledger, carried, is_placeholder }) =
@@ -160,6 +158,7 @@ impl Validator {
             key,
             versions,
             outdated: Watch::default(),
+            lost: Watch::default(),
             network,
             host,
             disk,
@@ -192,6 +191,7 @@ impl Validator {
             write_offs: WriteOffs::open(context.clone(), peers.clone(), store),
             heads: Heads::start(context.clone(), peers.clone(), mempool.clone()),
             ended_log: Default::default(),
+            must_rewind: Watch::default(),
             grace: Grace::start(&context, admission.clone(), mempool.clone()),
             draws: Draws::start(&context, admission.clone()),
             directory: DirectoryService::start(context.clone(), archive.clone(), workers),
@@ -216,6 +216,7 @@ impl Validator {
         adapter.attach(&validator);
         context.spawn(inbox::receive(validator.clone(), inbox));
         context.spawn(inbox::tick(validator.clone()));
+        context.spawn(crate::sync::torn::watch(validator.clone()));
         context.spawn(delete_notices(validator.clone()));
         let executor = Executor {
             context: context.clone(),

@@ -33,7 +33,7 @@ use crate::execution::restart::{Handover, InitialState};
 use crate::head::appointment::WitnessChoice;
 use crate::head::hearing::{Hearing, Prior, REMEMBERED_FILE};
 use crate::signing::validator_list;
-use crate::storage::disk::{Disk, FOUNDING_FILE, Folder};
+use crate::storage::disk::{Disk, FOUNDING_FILE, Folder, INITIAL_STATE_FILE};
 use crate::storage::eras;
 use crate::storage::snapshot::OtherRelease;
 use crate::sync::epochs::History;
@@ -169,6 +169,8 @@ pub enum Stopped {
          founding.bin and handover"
     )]
     Restarted,
+    #[error("the data folder is a torn copy; start the validator again, and it replays the log")]
+    Torn,
 }
 
 impl Config {
@@ -341,9 +343,14 @@ pub fn start(config: &Config, hooks: Hooks) -> Result<Handle, StartError> {
     if !disk.exists(FOUNDING_FILE) {
         disk.write(FOUNDING_FILE, &founding.to_bytes());
     }
+    if let Some(handover) = &config.genesis_snapshot {
+        // It takes no room, and only a torn copy needs it. So it may be left out, as on another file system.
+        files::link(handover, &disk.path(INITIAL_STATE_FILE)).ok();
+    }
     let log = network.log();
     let engine_folder = ReservedFolder::take(&disk.path(ENGINE))?;
-    let rebuild = Rebuild::prepare(&network, &config.data, || config.handover(&network));
+    let rebuild =
+        Rebuild::prepare(&network, &config.data, config.history, || config.handover(&network));
     let rebuild =
         rebuild.inspect_err(|error| tracing::error!("the old log cannot be replayed: {error}"));
     let setup = Setup {
@@ -463,6 +470,7 @@ impl Handle {
     pub async fn stopped(&self) -> Stopped {
         let stop = tokio::select! {
             stop = self.validator.engine().stopped() => stop,
+            () = self.validator.until_torn() => return Stopped::Torn,
             () = self.validator.context.network.leave(self.log) => {
                 self.validator.stop().await;
                 return Stopped::Restarted;

@@ -18,6 +18,7 @@ use crate::head::notices::Notices;
 use crate::metrics::Metrics;
 use crate::standing::{Facts, Standing};
 use crate::storage::disk::Disk;
+use crate::sync::torn::Lost;
 use crate::wire::message::PeerMessage;
 
 pub struct Context {
@@ -27,6 +28,8 @@ pub struct Context {
     pub versions: Versions,
     /// Set when the network has switched to rules that this validator does not know.
     pub outdated: Watch<Option<UnknownVersion>>,
+    /// Set while the ledger needs something that no member has.
+    pub lost: Watch<Option<Lost>>,
     pub host: Arc<dyn Host>,
     pub disk: Arc<dyn Disk>,
     pub engine: Engine,
@@ -139,6 +142,7 @@ impl Context {
             unwitnessed_for: chain.unwitnessed_for(now),
             wants_other_witnesses: *chain.wanted() != chain.tip().witnesses,
             is_contradicted: chain.is_contradicted(),
+            is_incomplete: self.lost.get().is_some(),
         };
         self.hearing.read(|hearing| self.chain.read(|chain| gather(chain, hearing)))
     }

@@ -56,6 +56,8 @@ pub struct Facts {
     pub wants_other_witnesses: bool,
     /// More witnesses than can be faulty have cosigned another log.
     pub is_contradicted: bool,
+    /// The ledger needs something that no member has.
+    pub is_incomplete: bool,
 }
 
 /// Where a validator stands.
@@ -64,6 +66,7 @@ pub struct Facts {
 #[allow(missing_docs, reason = "each variant's message describes it")]
 pub enum Standing {
     Forked,
+    Incomplete,
     CatchingUp,
     RolledBack,
     AwaitingMembers,
@@ -106,6 +109,8 @@ impl Standing {
         let is_unwitnessed = facts.unwitnessed_for > timers::UNWITNESSED_AFTER;
         if facts.is_contradicted {
             Self::Forked
+        } else if facts.is_incomplete {
+            Self::Incomplete
         } else if !facts.is_caught_up {
             match facts.doubt() {
                 Some(doubt) if is_halted => doubt,
@@ -138,6 +143,7 @@ impl Standing {
         !matches!(
             self,
             Self::Forked
+                | Self::Incomplete
                 | Self::CatchingUp
                 | Self::RolledBack
                 | Self::AwaitingMembers
@@ -155,6 +161,7 @@ impl Standing {
             | Self::AwaitingMembers
             | Self::AwaitingWitnesses
             | Self::AwaitingBonded
+            | Self::Incomplete
             | Self::Halted => Service::Directory,
             Self::Unwitnessed | Self::Reappointing | Self::FetchingEpochs | Self::Stalled => {
                 Service::Ledger
@@ -233,6 +240,7 @@ impl fmt::Display for Standing {
             Self::Forked => {
                 "forked: the witnesses have cosigned another log, so stop this validator and move its data aside"
             }
+            Self::Incomplete => "the ledger needs a file that no validator has",
             Self::CatchingUp | Self::Unadmitted | Self::Rejoining | Self::Halted | Self::FetchingEpochs => {
                 "catching up"
             }

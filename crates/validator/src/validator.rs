@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::Serialize;
-use tollgate_engine::{Engine, HandoverStep};
+use tollgate_engine::{Engine, HandoverStep, Watch};
 use tollgate_protocol::{
     Endpoint, Epoch, EraNumber, ProofOfWork, Rivals, Timestamp, UnknownVersion, UpgradeNotice,
     ValidatorId, Version, WitnessId,
@@ -51,6 +51,7 @@ pub struct Validator {
     pub(crate) write_offs: Arc<WriteOffs>,
     pub(crate) heads: Arc<Heads>,
     pub(crate) ended_log: EndedLog,
+    pub(crate) must_rewind: Watch<bool>,
     pub(crate) draws: Arc<Draws>,
     pub(crate) directory: Arc<DirectoryService>,
     pub(crate) blocking: Arc<Blocking>,
@@ -149,7 +150,7 @@ impl Validator {
         Status {
             id: self.context.me,
             standing,
-            problem: standing.problem().or_else(|| self.time_problem(&facts, &engine)),
+            problem: self.problem(standing).or_else(|| self.time_problem(&facts, &engine)),
             caught_up: standing.is_caught_up(),
             known_height: facts.finalized.max(facts.remembered),
             cosigned_height: self.context.chain.read(Chain::cosigned).min(tip.height),
@@ -173,6 +174,16 @@ impl Validator {
             known_version: self.context.versions.known,
             upgrade: self.context.upgrade_notice(),
         }
+    }
+
+    /// The standing's problem, with the file or the block that is lacking, if that is known.
+    fn problem(&self, standing: Standing) -> Option<String> {
+        let detail = match standing {
+            Standing::Incomplete => self.context.lost.get().map(|lost| lost.to_string()),
+            Standing::RolledBack => self.heads.why_stuck(),
+            _ => None,
+        };
+        detail.or_else(|| standing.problem())
     }
 
     /// While a member is away, the log may need the vote of one whose clock is slow, and then keeps that clock's time.

@@ -34,15 +34,6 @@ pub fn read_copies(folder: &Path, log: NetworkId, first: u64) -> Vec<Vec<u8>> {
     copies_from(entries_from(folder, log, first), first)
 }
 
-/// The same with only each block's first copy, since a validator from before protocol 3 stops at a repeat.
-pub fn read_one_copy_each(folder: &Path, log: NetworkId, first: u64) -> Vec<Vec<u8>> {
-    let entries = entries_from(folder, log, first).map(|mut entry| {
-        entry.copies.dedup_by_key(|(height, _)| *height);
-        entry
-    });
-    copies_from(entries, first)
-}
-
 /// Oldest first, from the file that has this height. Each file is read only when it is reached.
 fn entries_from(folder: &Path, log: NetworkId, first: u64) -> impl Iterator<Item = Entry> {
     let entries = |path: PathBuf| read(&path).unwrap_or_default().0;

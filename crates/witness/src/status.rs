@@ -20,6 +20,7 @@ const CHARTED_MINUTES: usize = 60;
 pub struct Status {
     events: Mutex<Events>,
     height: Gauge,
+    oldest_copy: Gauge,
     heads: Counter,
     refused_heads: Counter,
     unanswered_requests: Counter,
@@ -39,8 +40,12 @@ struct Events {
 pub enum Answer {
     Fine,
     NotAppointed,
+    /// It has not reached this witness's head yet, and asks for no copies.
+    Replaying,
     /// Its log ends before this witness's head.
     Behind,
+    /// The same, and this witness has no copy of the block that it asks for.
+    BeforeCopies,
     Refused(BadExtension),
 }
 
@@ -61,6 +66,7 @@ impl Default for Status {
         Self {
             events: Mutex::default(),
             height: Gauge::default(),
+            oldest_copy: Gauge::default(),
             heads: Counter::default(),
             refused_heads: Counter::default(),
             unanswered_requests: Counter::default(),
@@ -73,6 +79,11 @@ impl Status {
     pub fn metrics(&self) -> Registry {
         let mut all = Registry::with_prefix("tollgate_witness");
         all.register("height", "The last block cosigned", self.height.clone());
+        all.register(
+            "oldest_copy",
+            "The first block that it could give back",
+            self.oldest_copy.clone(),
+        );
         all.register("heads", "Heads cosigned", self.heads.clone());
         all.register("refused_heads", "Heads that were refused", self.refused_heads.clone());
         all.register(
@@ -82,6 +93,20 @@ impl Status {
         );
         all.register("sync_seconds", "Writing a head", self.sync_seconds.clone());
         all
+    }
+
+    /// Takes note of what its journal has: so many blocks, up to this height.
+    pub fn keeps(&self, restorable_blocks: u64, height: u64) {
+        self.oldest_copy.set((height + 1).saturating_sub(restorable_blocks).cast_signed());
+    }
+
+    /// What to make of a validator that lacks this witness's head, and asks for the copies from this height on.
+    pub fn behind(&self, wanted: Option<u64>) -> Answer {
+        match wanted {
+            None => Answer::Replaying,
+            Some(first) if first.cast_signed() < self.oldest_copy.get() => Answer::BeforeCopies,
+            Some(_) => Answer::Behind,
+        }
     }
 
     pub fn cosigned(&self, head: &Head, sync: Duration) {
@@ -139,6 +164,10 @@ impl Events {
             "No validator answers."
         } else if most_say(Answer::NotAppointed) {
             "The validators have not appointed this witness."
+        } else if most_say(Answer::Replaying) {
+            "The validators are starting, and have not reached this witness's head yet."
+        } else if most_say(Answer::BeforeCopies) {
+            "The validators' disks have gone back to before this witness's oldest copy: they need a later backup."
         } else if most_say(Answer::Behind) {
             "The validators' log ends before a block that they certified: their disks have gone back."
         } else if most_say(Answer::Refused(BadExtension::Unlinked)) {

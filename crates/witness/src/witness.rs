@@ -1,8 +1,8 @@
 //! A running witness: it keeps a few requests waiting at every validator, and writes what they bring.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use futures::future::{join, join_all};
@@ -89,9 +89,11 @@ pub fn start_with(config: &Config, uplink: Uplink) -> Result<Witness, StartError
     let api = config.api.map(tollgate_web::listen).transpose()?;
     let api_address = api.as_ref().and_then(|api| api.local_addr().ok());
     let (unsaved, entries) = mpsc::channel(WAITING_REQUESTS);
+    let status = Status::default();
+    status.keeps(journal.restorable_blocks(), record.head().map_or(0, Head::height));
     let shared = Arc::new(Shared {
         uplink,
-        status: Status::default(),
+        status,
         key,
         log,
         approved,
@@ -209,7 +211,7 @@ impl Shared {
                 }
                 Ok(Response::Nonce(new)) => nonce = new,
                 Ok(Response::Behind(height)) => {
-                    self.status.answered(validator, Answer::Behind);
+                    self.status.answered(validator, self.status.behind(height));
                     wanted = height.map(|first| (first, *self.saved_height.borrow()));
                 }
                 Ok(_) => self.status.answered(validator, Answer::Fine),
@@ -223,24 +225,15 @@ impl Shared {
     }
 
     /// Gives a validator the copies from this height on. If it takes none in pieces, they are returned for the next
-    /// testimony. One from before protocol 3 cannot decode a piece.
+    /// testimony.
     async fn return_copies(&self, to: (ValidatorId, u128), first: u64) -> Vec<Vec<u8>> {
-        let copies = self.read_copies(journal::read_copies, self.log, first).await;
+        let copies = self.read_copies(self.log, first).await;
         let network = self.uplink.network().id();
-        let is_old = &AtomicBool::new(false);
-        let ask = |request| async move {
-            let answer = self.try_ask(to.0, request).await;
-            let is_unread = matches!(answer, Err(CallError::Unanswered(RpcError::Malformed(_))));
-            is_old.store(is_unread, Relaxed);
-            answer.ok()
-        };
+        let ask = |request| self.ask(to.0, request);
         if copies.is_empty() || give_back(network, &self.key, to, &copies, ask).await {
-            Vec::new()
-        } else if is_old.load(Relaxed) {
-            self.read_copies(journal::read_one_copy_each, self.log, first).await
-        } else {
-            copies
+            return Vec::new();
         }
+        copies
     }
 
     /// Serves a validator whose disk is from before the last restart.
@@ -251,7 +244,7 @@ impl Shared {
         loop {
             let mut pause = REVIEW_EVERY;
             if let Some(Response::Behind(Some(first))) = send(None).await {
-                let copies = self.read_copies(journal::read_copies, ended.log(), first).await;
+                let copies = self.read_copies(ended.log(), first).await;
                 if !copies.is_empty() {
                     let send = |piece| send(Some(piece));
                     send_in_pieces(ended.id(), &self.key, (validator, 0), &copies, send).await;
@@ -262,29 +255,16 @@ impl Shared {
         }
     }
 
-    async fn read_copies(
-        &self,
-        read: fn(&Path, NetworkId, u64) -> Vec<Vec<u8>>,
-        log: NetworkId,
-        first: u64,
-    ) -> Vec<Vec<u8>> {
+    async fn read_copies(&self, log: NetworkId, first: u64) -> Vec<Vec<u8>> {
         let data = self.data.clone();
-        let copies = tokio::task::spawn_blocking(move || read(&data, log, first));
+        let copies = tokio::task::spawn_blocking(move || journal::read_copies(&data, log, first));
         copies.await.expect("it does not panic")
     }
 
     async fn ask(&self, validator: ValidatorId, request: Request) -> Option<Response> {
-        self.try_ask(validator, request).await.ok()
-    }
-
-    async fn try_ask(
-        &self,
-        validator: ValidatorId,
-        request: Request,
-    ) -> Result<Response, CallError> {
         let routes = self.uplink.routes();
-        let route = routes.iter().find(|route| route.validator() == Some(validator));
-        exchange(&**route.ok_or(RpcError::Unreachable)?, rpc::encode(&request).into()).await
+        let route = routes.iter().find(|route| route.validator() == Some(validator))?;
+        exchange(&**route, rpc::encode(&request).into()).await.ok()
     }
 
     async fn accept_heads(self: Arc<Self>) {
@@ -346,6 +326,7 @@ impl Shared {
             entries.drain(..).for_each(|entry| record.add(&entry));
             self.restorable_blocks.store(journal.restorable_blocks(), Relaxed);
             let head = record.head().expect("an entry was just added");
+            self.status.keeps(journal.restorable_blocks(), head.height());
             self.status.cosigned(head, began.elapsed());
             self.saved_height.send_replace(head.height());
         }
@@ -425,8 +406,7 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn only_a_validator_from_before_protocol_3_is_given_just_one_copy_of_each_block() {
-        assert_eq!(testimony_after(RpcError::Malformed(String::new())).await, [[10], [20]]);
+    async fn a_validator_that_takes_no_pieces_is_given_every_copy_in_the_testimony() {
         assert_eq!(testimony_after(RpcError::Busy).await, [[10], [11], [20], [21]]);
     }
 }

@@ -56,36 +56,55 @@ pub(super) async fn open<E: Runtime>(
 ) -> Result<(Marshal, impl Future<Output = ()> + use<E>), Failure> {
     let shared = &run.shared;
     let at = shared.position.get();
-    let finalizations = archive_config(&run.pages, &at, "finalizations", MAX_VALIDATORS);
-    let finalizations = prunable::Archive::init(context.child("finalizations"), finalizations);
-    let finalizations = finalizations.await.map_err(Failure::of_storage)?;
-    let blocks = prunable::Archive::init(
-        context.child("blocks"),
-        archive_config(&run.pages, &at, "blocks", ()),
-    );
-    let blocks = blocks.await.map_err(Failure::of_storage)?;
-    let runs: Vec<(u64, u64)> = blocks.ranges().collect();
+    let init = async |context: E| {
+        let finalizations = archive_config(&run.pages, &at, "finalizations", MAX_VALIDATORS);
+        let finalizations = prunable::Archive::init(context.child("finalizations"), finalizations);
+        let finalizations = finalizations.await.map_err(Failure::of_storage)?;
+        let blocks = prunable::Archive::init(
+            context.child("blocks"),
+            archive_config(&run.pages, &at, "blocks", ()),
+        );
+        let blocks = blocks.await.map_err(Failure::of_storage)?;
+        let runs: Vec<(u64, u64)> = blocks.ranges().collect();
 
-    let genesis = at.genesis_block();
-    let config = marshal::Config {
-        provider: Committees(shared.clone()),
-        epocher: FixedEpocher::new(at.term_blocks()),
-        start: Start::Genesis(Digested::precomputed(genesis.clone(), genesis.digest())),
-        partition_prefix: format!("{FORMAT}-marshal"),
-        mailbox_size: MAILBOX,
-        view_retention: ViewDelta::new(16),
-        prunable_items_per_section: CACHE_SECTION_ITEMS,
-        page_cache: run.pages.clone(),
-        replay_buffer: BUFFER_BYTES,
-        key_write_buffer: BUFFER_BYTES,
-        value_write_buffer: BUFFER_BYTES,
-        block_codec_config: (),
-        max_repair: NZUsize!(32),
-        max_pending_acks: NZUsize!(2 * ACKNOWLEDGE_EVERY),
-        strategy: Sequential,
+        let genesis = at.genesis_block();
+        let config = marshal::Config {
+            provider: Committees(shared.clone()),
+            epocher: FixedEpocher::new(at.term_blocks()),
+            start: Start::Genesis(Digested::precomputed(genesis.clone(), genesis.digest())),
+            partition_prefix: format!("{FORMAT}-marshal"),
+            mailbox_size: MAILBOX,
+            view_retention: ViewDelta::new(16),
+            prunable_items_per_section: CACHE_SECTION_ITEMS,
+            page_cache: run.pages.clone(),
+            replay_buffer: BUFFER_BYTES,
+            key_write_buffer: BUFFER_BYTES,
+            value_write_buffer: BUFFER_BYTES,
+            block_codec_config: (),
+            max_repair: NZUsize!(32),
+            max_pending_acks: NZUsize!(2 * ACKNOWLEDGE_EVERY),
+            strategy: Sequential,
+        };
+        let (actor, marshal, floor) =
+            marshal::core::Actor::init(context.child("marshal"), finalizations, blocks, config)
+                .await;
+
+        let processed = floor.processed().map_or(0, |last| last.height().get());
+        Ok::<_, Failure>((actor, marshal, runs, processed))
     };
-    let (actor, marshal, _) =
-        marshal::core::Actor::init(context.child("marshal"), finalizations, blocks, config).await;
+    let (mut actor, mut marshal, mut runs, processed) = init(context.child("archive")).await?;
+    let next = at.height() + 1;
+    if processed >= next && !runs.iter().any(|run| run.0 <= next && run.1 >= processed) {
+        // The application has gone back to before blocks that are pruned. The marshal takes none again below the
+        // height that it has processed, so it must forget that. The votes and the remaining blocks stay.
+        tracing::warn!(from = next, processed, "the log lacks blocks, and will fetch them again");
+        drop((actor, marshal));
+        for part in ["cache-metadata", "application-metadata"] {
+            let partition = format!("{FORMAT}-marshal-{part}");
+            context.remove(&partition, None).await.map_err(Failure::of_storage)?;
+        }
+        (actor, marshal, runs, _) = init(context.child("rewound")).await?;
+    }
 
     let public_key = signing_key(&shared.identity).public_key();
     let proposals = Link::new(&shared.mux, Topic::Blocks);

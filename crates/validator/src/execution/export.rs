@@ -132,7 +132,7 @@ pub(crate) fn export(
     carried.uncertified.retain(|it| files.read(it.epoch(), it.summary.root()).is_none());
     // Another survivor may have these rows, and may not join the new network.
     let roots = (0..).map(Epoch).zip(ledger.roots());
-    for (epoch, &root) in roots.skip(history.oldest_recent(ledger.roots().len()).0 as usize) {
+    for (epoch, &root) in roots.skip(history.oldest_needed(ledger.roots().len()).0 as usize) {
         if !carried.has(epoch) && !files.is_sound(epoch, root) {
             return Err(ExportError::Damaged(EpochFiles::name(epoch)));
         }

@@ -29,7 +29,9 @@ use crate::execution::restart::{Carried, Handover, InitialState};
 use crate::head::copies::{self, Opened, Pieces};
 use crate::head::returns::{MAX_GUEST_BYTES, Need, Returns};
 use crate::storage::batches::BatchStore;
-use crate::storage::disk::{Disk, FOUNDING_FILE, Folder, NOTES_DIR, SNAPSHOTS_DIR};
+use crate::storage::disk::{
+    Disk, FOUNDING_FILE, Folder, INITIAL_STATE_FILE, NOTES_DIR, SNAPSHOTS_DIR,
+};
 use crate::storage::epoch::Settled;
 use crate::storage::epoch_files::EpochFiles;
 use crate::storage::secrets;
@@ -64,6 +66,7 @@ pub struct Rebuild {
     /// The network as it was before the restart.
     ended: Network,
     handover: Handover,
+    history: History,
     live: Folder,
     /// The ended log's folder, with the workspace for its segments.
     old: Arc<Folder>,
@@ -173,6 +176,7 @@ impl Rebuild {
     pub fn prepare(
         network: &Network,
         data: &Path,
+        history: History,
         handover: impl FnOnce() -> Option<Handover>,
     ) -> Result<Option<Self>, FileError> {
         let Some(ended) = network.before_restart() else { return Ok(None) };
@@ -187,7 +191,7 @@ impl Rebuild {
             fs::remove_dir_all(workspace).ok();
             return Ok(None);
         };
-        let rebuild = Self { ended, handover, live, old, workspace };
+        let rebuild = Self { ended, handover, history, live, old, workspace };
         if !is_begun && !rebuild.is_needed() {
             return Ok(None);
         }
@@ -311,27 +315,23 @@ impl Rebuild {
 
     /// It blocks.
     fn open(&self) -> Result<Box<Progress>, String> {
-        let (mut kept, newest) = newest_sound(&self.ended, &*self.old, Version::NEWEST)
+        let (mut kept, _) = newest_sound(&self.ended, &*self.old, Version::NEWEST)
             .map_err(|why| why.to_string())?;
         let folder = self.old.path(crate::config::ENGINE);
-        let blocks = &tollgate_engine::stored_blocks(&folder);
         let inventory = Inventory {
             network: &self.ended,
             disk: &*self.old,
             epochs: &self.live,
-            history: History::default(),
-            blocks,
+            history: self.history,
+            blocks: None,
         };
-        let best = newest.map(|newest| inventory.best_start(&mut kept, newest));
-        let loaded = best.transpose().map_err(|why| why.to_string())?;
+        let loaded = inventory.newest_whole(&mut kept).map_err(|why| why.to_string())?;
         let head_state = loaded.as_ref().map(|(position, _)| position.head_state.clone());
         let founding = self.old.read(FOUNDING_FILE, 0, usize::MAX);
         let founding = founding.and_then(|bytes| Founding::from_bytes(&bytes).ok());
         let genesis = || {
-            let began_empty = founding.as_ref().is_some_and(|founding| founding.base().is_none())
-                && self.ended.origin().restart.is_none()
-                && self.ended.genesis().snapshot.is_none();
-            began_empty.then(|| Ledger::new(&self.ended)).ok_or("this disk has no snapshot of it")
+            let initial = founding.as_ref().and_then(|founding| self.initial_state(founding));
+            initial.ok_or("this disk has no whole snapshot of it")
         };
         let (resume, InitialState { ledger, carried, .. }) = resume_from(loaded, genesis)?;
         if ledger.version().is_retired() {
@@ -356,6 +356,16 @@ impl Rebuild {
             has_flushed: false,
             lacking_since: Duration::ZERO,
         }))
+    }
+
+    /// What the ended log began from, if this disk has it. It blocks.
+    fn initial_state(&self, founding: &Founding) -> Option<InitialState> {
+        if self.ended.origin().restart.is_some() {
+            let handover = fs::File::open(self.old.path(INITIAL_STATE_FILE)).ok()?;
+            return InitialState::inherit(&self.ended, handover).ok();
+        }
+        let began_empty = founding.base().is_none() && self.ended.genesis().snapshot.is_none();
+        began_empty.then(|| Ledger::new(&self.ended).into())
     }
 
     /// Executes the next block, and writes the segments once all their epochs are over. It blocks.

@@ -20,7 +20,7 @@ use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 use tollgate_engine::{Block, Committee};
-use tollgate_protocol::{Digest, Network, Signed, Statement, ValidatorId, Version, codec};
+use tollgate_protocol::{Digest, Network, Signed, Statement, ValidatorId, codec};
 
 use crate::context::Context;
 use crate::head::hearing::Heard;
@@ -180,8 +180,7 @@ impl WriteOffs {
     }
 
     fn may_have_write_offs(&self) -> bool {
-        self.context.tip().version >= Version::THIRD
-            && self.context.chain.read(|chain| !chain.tip().witnesses.is_empty())
+        self.context.chain.read(|chain| !chain.tip().witnesses.is_empty())
     }
 
     /// The pledges that `f + 1` members have, or those who answer in time. Going on without them is safe: whoever
@@ -244,9 +243,6 @@ impl WriteOffs {
     /// Waits until every member would give up the same batch, or has given up the block.
     async fn until_lost(&self, name: Digest, block: &Block, batches: &[Entry]) {
         let context = &self.context;
-        if context.tip().version < Version::THIRD {
-            return std::future::pending().await;
-        }
         *self.awaited.lock() = Some((name, block.height, batches.to_vec()));
         loop {
             context.host.sleep(ASK_EVERY).await;

@@ -155,6 +155,11 @@ impl Chain {
         self.state.wanted(&self.choice).unwrap_or(&self.tip().witnesses)
     }
 
+    /// Whether any witnesses must cosign the tip.
+    pub fn is_witnessed(&self) -> bool {
+        !self.in_force().is_empty()
+    }
+
     /// Whether it takes this witness's calls.
     pub fn knows(&self, witness: WitnessId) -> bool {
         self.in_force().contains(witness) || self.wanted().contains(witness)

@@ -175,7 +175,6 @@ impl Copies {
         let mut framed = self.context.engine.copy_block(height).await?;
         let is_proved = framed.is_proved();
         let members = self.context.committee().members().len();
-        // Witnesses from before protocol 3 fetch no parts, so a lower limit would cost them blocks.
         let small = (COMMITTEE_BYTES / members).min(Extension::MAX_COPY_BYTES);
         let copy = if block.size <= small
             && let sealed = self.seal(framed.clone(), &block.parts[0], &block.notices).await?

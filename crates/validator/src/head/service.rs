@@ -32,6 +32,10 @@ const PEERS_FIRST: Duration = Duration::from_secs(3);
 const ABSENT_MEMBERS_FIRST: Duration = Duration::from_secs(600);
 /// After this long with no block, witnesses that no known list names are asked for their copies too.
 const NAMED_WITNESSES_FIRST: Duration = Duration::from_secs(10);
+/// A validator that has the next block, and has not executed it for this long, may lack its batches.
+const OWN_LOG_FIRST: Duration = Duration::from_secs(2);
+/// Witnesses that were asked for a block this long ago do not have it.
+const COPIES_OVERDUE: Duration = Duration::from_secs(20);
 
 pub struct Heads {
     context: Arc<Context>,
@@ -41,6 +45,8 @@ pub struct Heads {
     started: Duration,
     offers: Watch<Offers>,
     restoring: tokio::sync::Mutex<()>,
+    /// The block that witnesses were last asked for, and when they were first asked for it.
+    asked: Watch<Option<(u64, Duration)>>,
 }
 
 #[derive(Default)]
@@ -69,6 +75,7 @@ impl Heads {
             started: context.now(),
             offers: Watch::default(),
             restoring: Default::default(),
+            asked: Watch::default(),
             context,
         });
         heads.context.spawn(heads.clone().hear());
@@ -344,7 +351,34 @@ impl Heads {
         let has_everyone =
             status.committee.iter().filter(|it| era.members.contains(it)).all(is_here);
         let wait = if has_everyone { PEERS_FIRST } else { ABSENT_MEMBERS_FIRST };
-        (context.now() >= self.started + wait).then_some(status.acknowledged + 1)
+        // To ask is to tell the witnesses that this disk has gone back, so a replay of its own log does not.
+        let facts = context.facts(true);
+        let is_replaying = facts.finalized >= facts.remembered
+            && facts.since_last_block < OWN_LOG_FIRST
+            && self.asked.get().is_none();
+        if is_replaying || context.now() < self.started + wait {
+            return None;
+        }
+        let lacking = status.acknowledged + 1;
+        self.asked.update(|asked| {
+            asked.take_if(|(height, _)| *height != lacking);
+            asked.get_or_insert((lacking, context.now()));
+        });
+        Some(lacking)
+    }
+
+    /// What to tell the operator, if witnesses have been asked for the next block in vain.
+    pub fn why_stuck(&self) -> Option<String> {
+        let (lacking, since) = self.asked.get()?;
+        let is_stuck =
+            lacking > self.context.tip().height && self.context.now() > since + COPIES_OVERDUE;
+        is_stuck.then(|| {
+            format!(
+                "this disk is old or empty, and neither a peer nor a witness gives back block {lacking}: the \
+                 witnesses' copies may not reach back so far; start every witness, or restore a later backup with \
+                 `tollgate validator restore`"
+            )
+        })
     }
 
     fn need(&self) -> Need {

@@ -28,6 +28,8 @@ const COMMITTEE_DIR: &str = "committee";
 pub const LIST_FILE: &str = "committee/list";
 /// A copy of the founding file, for replaying this log once the configuration names a restart's.
 pub const FOUNDING_FILE: &str = "committee/founding";
+/// A hard link to the handover that this log began from, likewise.
+pub const INITIAL_STATE_FILE: &str = "committee/handover";
 /// Has one empty file, named for the genesis that the log belongs to.
 const GENESIS_DIR: &str = "genesis";
 /// Small syncs along the way keep one huge one from stalling the log's own.

@@ -51,11 +51,20 @@ pub struct History {
     /// Once the files take this much, older epochs keep only their certified summaries. The default is
     /// five weeks of Driftway's, or years of a network of 1,000 relays.
     pub max_bytes: u64,
+    /// The operator's word that epochs before this one may be lost. Otherwise a validator with witnesses halts if no
+    /// member has a recent epoch.
+    // Off by default, since a backup may still have them. Set it once every copy is known to be gone. It has no gain
+    // to measure. See journal/torn-disks.md.
+    pub lost_before: Epoch,
 }
 
 impl Default for History {
     fn default() -> Self {
-        Self { recent_epochs: const { NonZeroU64::new(144).unwrap() }, max_bytes: 50_000_000_000 }
+        Self {
+            recent_epochs: const { NonZeroU64::new(144).unwrap() },
+            max_bytes: 50_000_000_000,
+            lost_before: Epoch(0),
+        }
     }
 }
 
@@ -63,6 +72,11 @@ impl History {
     /// The first recent epoch, when so many are settled.
     pub(crate) fn oldest_recent(&self, settled: usize) -> Epoch {
         Epoch((settled as u64).saturating_sub(self.recent_epochs.get()))
+    }
+
+    /// The first epoch that must not be missing, likewise.
+    pub(crate) fn oldest_needed(&self, settled: usize) -> Epoch {
+        self.oldest_recent(settled).max(self.lost_before)
     }
 }
 
@@ -191,6 +205,19 @@ impl Archive {
 
     pub fn has_recent(&self) -> bool {
         self.index.read(|index| index.first_recent_awaited().is_none())
+    }
+
+    /// The same, but false until it has been told the ledger's epochs.
+    pub fn is_ready(&self) -> bool {
+        self.index.read(|index| index.has_followed) && self.has_recent()
+    }
+
+    /// The first and the last of the needed epochs that no member has.
+    pub fn lost(&self) -> Option<(Epoch, Epoch)> {
+        self.index.read(|index| {
+            let lost = || index.lost.intersection(&index.awaited).copied();
+            lost().min().zip(lost().max())
+        })
     }
 
     /// Waits until this epoch and the recent ones before it are on disk.

@@ -8,3 +8,4 @@ pub mod idle;
 pub mod nullifiers;
 pub mod peers;
 pub mod snapshots;
+pub mod torn;

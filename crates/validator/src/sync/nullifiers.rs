@@ -81,6 +81,8 @@ struct Missing {
     index: OnceCell<Arc<Index>>,
     /// Downloads that failed although this validator had caught up, and the segment is not hot.
     failures: AtomicU32,
+    /// Downloads of a hot segment that failed although a quorum could be asked.
+    hot_failures: AtomicU32,
     /// A read of it has failed, which may have been just before it arrived. That is logged once it is confirmed.
     is_suspect: AtomicBool,
 }
@@ -171,6 +173,19 @@ impl NullifierStore {
     /// Whether every segment is on this disk, as far as is known, and as far as peers have those of past eras.
     pub fn is_whole(&self) -> bool {
         self.missing.read(|missing| missing.values().all(|missing| missing.is_hopeless()))
+    }
+
+    /// Whether every hot segment is on this disk, as far as is known.
+    pub fn has_hot(&self) -> bool {
+        let catalogue = self.current();
+        self.missing.read(|all| !all.values().any(|missing| catalogue.is_hot(&missing.segment)))
+    }
+
+    /// A hot segment that no peer seems to have.
+    pub fn lost(&self) -> Option<Span> {
+        let is_lost =
+            |missing: &&Arc<Missing>| missing.hot_failures.load(Relaxed) >= HOPELESS_AFTER;
+        self.missing.read(|all| all.values().find(is_lost).map(|missing| missing.segment.span))
     }
 
     /// Answers each lookup, however long that takes. It is safe to cancel.
@@ -536,6 +551,11 @@ impl NullifierStore {
                     whole = self.download(&missing, &download) => whole.is_none(),
                 };
                 let is_cold = !self.current().is_hot(&missing.segment);
+                let has_quorum =
+                    self.peers.shuffled().len() + 1 >= self.context.committee().quorum();
+                if has_failed && !is_cold && has_quorum {
+                    missing.hot_failures.fetch_add(1, Relaxed);
+                }
                 if has_failed && is_cold && self.context.engine.status().caught_up {
                     missing.failures.fetch_add(1, Relaxed);
                     next_hopeless = self.context.now() + HOPELESS_RETRY;
@@ -569,6 +589,7 @@ impl Missing {
             segment,
             index: OnceCell::new(),
             failures: AtomicU32::new(0),
+            hot_failures: AtomicU32::new(0),
             is_suspect: AtomicBool::new(false),
         })
     }

@@ -189,7 +189,10 @@ async fn old_rows_are_pruned_and_are_fetched_again_while_any_peer_has_them() {
         let file = rig.data(validator).join("epochs/0");
         eventually("the file", async || file.exists().then_some(())).await;
         rig.stop(validator).await;
-        rig.set_history(validator, History { recent_epochs: NonZeroU64::MIN, max_bytes: 0 });
+        rig.set_history(
+            validator,
+            History { recent_epochs: NonZeroU64::MIN, max_bytes: 0, ..History::default() },
+        );
         rig.start(validator);
         eventually("pruning", async || (!file.exists()).then_some(())).await;
         // Until then it may still have the rows in its cache.

@@ -61,7 +61,8 @@ fn old_batches_and_snapshots_leave_the_disk() {
 async fn archive_with_failed_reads(simulation: &Simulation, failures: usize) -> Cluster {
     let mut cluster = Cluster::new(simulation, 4);
     cluster.add(0, false);
-    cluster.history = History { recent_epochs: NonZeroU64::MIN, max_bytes: 1 };
+    cluster.history =
+        History { recent_epochs: NonZeroU64::MIN, max_bytes: 1, ..History::default() };
     (1..4).for_each(|number| cluster.add(number, false));
     simulation.wait(Duration::from_secs(60)).await;
     for site in &cluster.hosts[1..] {
@@ -112,7 +113,8 @@ fn an_archive_with_a_new_disk_is_backfilling_until_it_has_the_rows_of_one_that_w
     Simulation::run(0, async |simulation| {
         let mut cluster = Cluster::new(&simulation, 7);
         (0..2).for_each(|number| cluster.add(number, false));
-        cluster.history = History { recent_epochs: NonZeroU64::MIN, max_bytes: 1 };
+        cluster.history =
+            History { recent_epochs: NonZeroU64::MIN, max_bytes: 1, ..History::default() };
         (2..7).for_each(|number| cluster.add(number, false));
         let [replaced, holder, others @ ..] = &cluster.hosts[..] else { unreachable!() };
         simulation.wait(Duration::from_secs(30)).await;

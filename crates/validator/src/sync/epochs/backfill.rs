@@ -4,6 +4,8 @@
 //! *awaited*: a recent one keeps the validator from counting as caught up, and any keeps a nominee waiting.
 //! That ends when no member has it, or after a minute when a quorum lacks it. The search goes on all the same,
 //! so a wrong verdict loses nothing, and the epoch counts as missing until every member has had its chance.
+//!
+//! In a network with witnesses the wait for a recent epoch never ends. It is [reported as lost](crate::sync::torn).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -16,7 +18,9 @@ use tollgate_protocol::{Digest, Epoch, Holdings, ValidatorId};
 
 use super::Archive;
 use super::index::{Gap, Index};
+use crate::context::Context;
 use crate::execution::rebuild;
+use crate::head::chain::Chain;
 use crate::storage::epoch::Settled;
 use crate::storage::epoch_file::{self, Unpacker};
 use crate::storage::epoch_files::EpochFiles;
@@ -182,7 +186,16 @@ impl Round<'_> {
         // One that fails in a single round may only have restarted.
         let has_failed = |holder| self.holdings.contains_key(holder) && self.tried.contains(holder);
         let is_gone = holders.iter().flatten().all(has_failed);
+        let Context { chain, network, .. } = &*archive.context;
+        // The upgrade from format 1 has its own way to declare a loss.
+        let is_of_format_1 = archive.is_inherited(epoch) && network.origin().restart.is_none();
+        let may_halt = chain.read(Chain::is_witnessed) && !is_of_format_1 && gap().is_some();
         let ends_wait = archive.update(|index| {
+            index.lost.remove(&epoch);
+            if !is_awaited && may_halt && index.is_needed(epoch) {
+                index.lost.insert(epoch);
+                return false;
+            }
             let ends_wait = !is_awaited && index.awaited.remove(&epoch);
             if is_gone {
                 index.deferred.remove(&epoch);

@@ -27,6 +27,11 @@ pub struct Index {
     pub awaited: BTreeSet<Epoch>,
     /// Epochs that are no longer awaited, though a member that is away may have what is missing.
     pub deferred: BTreeSet<Epoch>,
+    /// Awaited epochs that cannot be done without, and that no member was last seen to have.
+    pub lost: BTreeSet<Epoch>,
+    /// Epochs that were recent and missing when the ledger was loaded. A quick replay must not make them old.
+    overdue: BTreeSet<Epoch>,
+    pub has_followed: bool,
 }
 
 /// What is missing of one epoch.
@@ -91,6 +96,9 @@ impl Index {
         self.files.extend(sizes);
         let gaps = self.gaps(first, self.end());
         self.awaited.extend(gaps.iter().map(|gap| gap.epoch));
+        self.overdue.retain(|epoch| self.awaited.contains(epoch));
+        self.overdue.extend(self.awaited.range(self.oldest_recent()..));
+        self.has_followed = true;
     }
 
     /// The ledger has just settled this epoch, or has inherited it without a certificate.
@@ -126,6 +134,8 @@ impl Index {
             self.pending.remove(&summary.epoch);
             self.awaited.remove(&summary.epoch);
             self.deferred.remove(&summary.epoch);
+            self.lost.remove(&summary.epoch);
+            self.overdue.remove(&summary.epoch);
         }
     }
 
@@ -228,7 +238,14 @@ impl Index {
     }
 
     pub fn first_recent_awaited(&self) -> Option<Epoch> {
-        self.awaited.range(self.oldest_recent()..).next().copied()
+        let overdue = self.overdue.intersection(&self.awaited).next();
+        overdue.into_iter().chain(self.awaited.range(self.oldest_recent()..).next()).min().copied()
+    }
+
+    /// Whether it takes an operator's word to go on without this epoch.
+    pub fn is_needed(&self, epoch: Epoch) -> bool {
+        epoch >= self.history.lost_before
+            && (epoch >= self.oldest_recent() || self.overdue.contains(&epoch))
     }
 
     pub fn oldest_recent(&self) -> Epoch {

@@ -5,8 +5,11 @@ use std::time::Duration;
 use tollgate_engine::simulation::{Image, Simulation};
 use tollgate_ledger::{Block, Ledger};
 use tollgate_protocol::{Epoch, Network, Params, Timestamp};
+use tollgate_validator::Standing;
 
-use super::{assert_nothing_is_lost, customers, four_validators, restore, with_witnesses};
+use super::{
+    assert_nothing_is_lost, assert_wait, customers, four_validators, restore, with_witnesses,
+};
 use crate::clients::Clients;
 use crate::cluster::{Cluster, Site};
 use crate::witnesses::{ids, witnessed, witnesses};
@@ -98,11 +101,55 @@ fn backups_whose_snapshots_were_copied_first_heal() {
     assert_heals(1, |name| name.starts_with("snapshots/"));
 }
 
-/// Open: journal/bugs/bug-runbook-2-4-torn-backups.md.
 #[test]
-#[should_panic(expected = "a settled epoch was lost")]
 fn no_epoch_is_lost_from_backups_that_took_two_snapshots_to_make() {
     assert_heals(2, |name| name.starts_with("epochs/"));
+}
+
+#[test]
+fn backups_whose_notes_were_copied_two_snapshots_early_heal() {
+    assert_heals(2, |name| name.starts_with("notes/"));
+}
+
+#[test]
+fn backups_whose_snapshots_are_older_than_their_oldest_blocks_heal() {
+    assert_heals(8, |name| name.starts_with("snapshots/"));
+}
+
+#[test]
+fn backups_whose_epochs_are_older_than_their_oldest_blocks_heal() {
+    assert_heals(8, |name| name.starts_with("epochs/"));
+}
+
+#[test]
+fn torn_backups_that_witnesses_cannot_mend_halt_and_say_so_until_the_files_are_found() {
+    with_witnesses(async |cluster, clients, all| {
+        assert_nothing_is_lost(cluster, clients, &cluster.hosts).await;
+        // Until the first blocks are pruned, and both snapshots are past epoch 1.
+        while cluster.hosts[0].machine.disk().stored_blocks().contains(&1) {
+            next_snapshot(cluster, &cluster.hosts).await;
+        }
+        cluster.hosts.iter().for_each(|site| site.machine.kill());
+        let found = cluster.hosts[0].machine.disk().read("epochs/1").unwrap();
+        for witness in all {
+            witness.journal.borrow_mut().drain(..10);
+        }
+        for site in &cluster.hosts {
+            site.machine.disk().remove("epochs/1");
+            site.machine.boot();
+        }
+        cluster.simulation.wait(Duration::from_secs(10)).await;
+        assert_wait(cluster, &cluster.hosts, Standing::RolledBack).await;
+        let problem = cluster.hosts[0].status().problem.unwrap();
+        assert!(problem.contains("nor a witness gives back block 1:"), "{problem}");
+
+        let finder = &cluster.hosts[0].machine;
+        finder.kill();
+        finder.disk().write("epochs/1", found);
+        finder.boot();
+        cluster.simulation.wait(Duration::from_secs(60)).await;
+        assert_nothing_is_lost(cluster, clients, &cluster.hosts).await;
+    });
 }
 
 #[test]
