@@ -52,6 +52,27 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "Witness {{ $labels.witness }} has stopped cosigning. A third of them halt the ledger."
+      - alert: BackupMissing
+        expr: max(tollgate_validator_backup_height) == 0
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: "No validator has a backup of this log. Run `tollgate validator backup`, or enable its timer."
+      - alert: BackupStale
+        expr: tollgate_validator_backup_age_seconds > 3600
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The backup of {{ $labels.instance }} is over an hour old. Read the log of its timer."
+      - alert: BackupOlderThanCopies
+        # With no backup, the height is 0, and the copies must reach back to the first block.
+        expr: tollgate_witness_oldest_copy > on () group_left () max(tollgate_validator_backup_height) + 1
+        for: 20m
+        labels: { severity: critical }
+        annotations:
+          summary: >-
+            The copies of witness {{ $labels.instance }} do not reach back to any backup, so losing the validators'
+            disks could lose the ledger. Back up now and more often, or raise its `max_copy_bytes`.
       - alert: UpgradeDue
         expr: tollgate_validator_upgrade_due == 1
         labels: { severity: warning }

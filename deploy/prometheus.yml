@@ -8,3 +8,5 @@ scrape_configs:
   - job_name: tollgate
     static_configs:
       - targets: ["v1.example.org:7001", "v2.example.org:7001", "v3.example.org:7001", "v4.example.org:7001"]
+      # The witnesses, for the alert that compares their copies with the newest backup.
+      - targets: ["192.0.2.1:7002", "192.0.2.2:7002", "192.0.2.3:7002", "192.0.2.4:7002"]

@@ -41,7 +41,7 @@ pub use application::{Application, PeerMessage, Subject};
 pub use block::{Block, MAX_PAYLOAD_BYTES};
 pub use committee::{Committee, MAX_VALIDATORS};
 pub use config::{Config, StartError, Stop, Timing};
-pub use consensus::{BlockCopy, CopiedBlock, MAX_BACKLOG, SILENCE};
+pub use consensus::{BlockCopy, CopiedBlock, MAX_BACKLOG, SILENCE, floor_files, read_floor};
 pub use handle::{Engine, Inbox, Log, Standstill, Status};
 pub use host::{Host, TokioHost};
 pub use keys::{Approver, BadFounding, Ceremony, CeremonyError, Founded, Founding};

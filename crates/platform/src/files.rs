@@ -219,6 +219,11 @@ pub fn remove(path: &Path) -> io::Result<()> {
     in_folder(path, |name| fs::remove_file(name))
 }
 
+/// Deletes a folder and all that is in it. Root follows links as in [`open`].
+pub fn remove_folder(path: &Path) -> io::Result<()> {
+    in_folder(path, |name| fs::remove_dir_all(name))
+}
+
 /// Fails if there is a link under this folder that [`open`] would not follow. It is for a folder in which a library
 /// opens files by name, and cannot stop a link that is planted later.
 pub fn check_links(folder: &Path) -> Result<(), FileError> {

@@ -1,6 +1,8 @@
 //! The `tollgate` program: every kind of node, and the commands that people run beside them.
 
 #[cfg(feature = "validator")]
+mod backup;
+#[cfg(feature = "validator")]
 mod devnet;
 mod exchange;
 #[cfg(feature = "validator")]

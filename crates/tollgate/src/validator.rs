@@ -50,6 +50,8 @@ enum Command {
         #[arg(long, value_name = "HEIGHT")]
         resume_at: Option<u64>,
     },
+    Backup(crate::backup::Backup),
+    Restore(crate::backup::Restore),
     /// Write a stopped validator's last state to a file, to restart a network that has lost its quorum.
     Export {
         /// Its configuration.
@@ -81,6 +83,8 @@ pub async fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
             while serve(config.clone()).await?.is_continue() {}
             Ok(())
         }
+        Command::Backup(backup) => backup.run(output),
+        Command::Restore(restore) => restore.run(output),
         Command::Export { config, out, declare_loss } => {
             export(Config::load(&config)?, out, declare_loss, output).await
         }

@@ -52,7 +52,7 @@ pub struct Config {
     pub network: PathBuf,
     /// What the network's key ceremony wrote. It is public.
     pub founding: PathBuf,
-    /// The validator's long-term key: its only secret, and all that needs a backup.
+    /// The validator's long-term key: its only secret. No [backup](crate::back_up) has it.
     pub key: PathBuf,
     /// The folder for everything else, which can be fetched again from other validators.
     pub data: PathBuf,
@@ -239,7 +239,7 @@ impl Config {
         (handover.digest() == network.origin().restart?.handover).then_some(handover)
     }
 
-    fn open_data(&self, network: &Network) -> Result<Folder, StartError> {
+    pub(crate) fn open_data(&self, network: &Network) -> Result<Folder, StartError> {
         let folder = Folder::open(network, &self.data)?;
         if tollgate_engine::is_of_another_format(&folder.path(ENGINE)) {
             return Err(OtherRelease::Format.into());

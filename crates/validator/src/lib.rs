@@ -6,6 +6,7 @@
 //! | Module | What it does |
 //! | --- | --- |
 //! | `api` | The public port: nodes' RPC, the JSON API and the explorer |
+//! | `backup` | Copies a running validator's certified files, and restores them |
 //! | `execution` | Runs final blocks through the ledger |
 //! | `head` | Has the end of the log cosigned, and hears from those who remember it |
 //! | `admission` | Charges for a transaction, queues it fairly, verifies it and batches it |
@@ -26,6 +27,7 @@ mod admission;
 mod api;
 mod application;
 mod assembly;
+mod backup;
 mod config;
 mod context;
 mod execution;
@@ -44,6 +46,7 @@ pub mod wire;
 
 pub use admission::rate_limits::RateLimits;
 pub use assembly::Setup;
+pub use backup::{BackupError, BackupReport, RestoreOptions, back_up, restore};
 pub use config::{
     Config, Handle, Hooks, StartError, Stopped, Wrapper, export, has_voted, remembered, start,
 };

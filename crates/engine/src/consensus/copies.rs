@@ -19,9 +19,9 @@ use crate::{Block, Engine, EngineState, MAX_VALIDATORS};
 /// A final block, or the votes that made it so, or both.
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct BlockCopy {
-    block: Vec<u8>,
+    pub(super) block: Vec<u8>,
     /// `None` if it became final through a later block.
-    finalization: Option<Vec<u8>>,
+    pub(super) finalization: Option<Vec<u8>>,
 }
 
 /// What tells one block from another.

@@ -6,6 +6,7 @@
 //! - [`archive`] opens the marshal, and hands its blocks to the application;
 //! - [`builder`] makes and judges blocks;
 //! - [`copies`] lends final blocks to the application, and takes them back;
+//! - [`floor`] does the same for a backup;
 //! - [`gossip`] learns how far the peers are, and fetches what is missing;
 //! - [`guard`] decides when a validator that has just started may vote, and [`limits`] for what;
 //! - [`voter`] then runs one simplex for each term, whose votes leave through the [`outbox`], and whose
@@ -14,6 +15,7 @@
 mod archive;
 mod builder;
 pub(crate) mod copies;
+mod floor;
 mod gossip;
 mod guard;
 mod limits;
@@ -44,6 +46,7 @@ use tollgate_protocol::ValidatorId;
 
 pub use self::builder::MAX_BACKLOG;
 pub use self::copies::{BlockCopy, CopiedBlock};
+pub use self::floor::{floor_files, read_floor};
 pub(crate) use self::gossip::Gossip;
 use self::gossip::Heard;
 pub use self::gossip::SILENCE;

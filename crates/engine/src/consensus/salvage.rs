@@ -36,7 +36,7 @@ const HEADER_BYTES: usize = 4096;
 /// What an engine's folder holds of the log, by height. There may be gaps.
 pub(crate) struct Salvage {
     pub blocks: BTreeMap<u64, Framed>,
-    finalizations: BTreeMap<u64, Finalization>,
+    pub(super) finalizations: BTreeMap<u64, Finalization>,
     /// Whether the newest finalization's block is gone, or every block is.
     pub lacks_last_block: bool,
 }
@@ -120,6 +120,22 @@ impl Salvage {
             heights.insert(framed.block.height);
         })?;
         Ok(heights)
+    }
+
+    /// Files with these encoded records, for a start to put back, and their names within an engine's folder.
+    pub fn spare_files<'a>(
+        blocks: impl Iterator<Item = &'a Vec<u8>>,
+        finalizations: impl Iterator<Item = &'a Vec<u8>>,
+    ) -> [(PathBuf, Vec<u8>); 2] {
+        let file = |name, records: Vec<&Vec<u8>>| {
+            let mut content = vec![0; HEADER_BYTES];
+            for record in records {
+                content.extend(record);
+                content.extend(Crc32::checksum(record).to_be_bytes());
+            }
+            (records_folder(Path::new(""), SPARE, name).join("backup"), content)
+        };
+        [file(BLOCKS, blocks.collect()), file(FINALIZATIONS, finalizations.collect())]
     }
 
     /// Where the log keeps its blocks.

@@ -85,6 +85,8 @@ fn each_alert_fires_for_its_own_fault() {
         (&[("tollgate_validator_settled_epochs", "1x10 2x50")], "EpochsNotSettling"),
         (&[("tollgate_validator_healthy", "0x60")], "ValidatorUnhealthy"),
         (&[("tollgate_validator_witness_lag_blocks", "0+60x60")], "WitnessBehind"),
+        (&[("tollgate_validator_backup_height", "0x60")], "BackupMissing"),
+        (&[("tollgate_validator_backup_age_seconds", "1500+60x60")], "BackupStale"),
         (&[("tollgate_validator_upgrade_due", "1x60")], "UpgradeDue"),
         (
             &[(r#"tollgate_validator_replies_total{result="busy"}"#, "0+1x60")],
@@ -104,6 +106,16 @@ fn each_alert_fires_for_its_own_fault() {
         ("tollgate_validator_height", "99x60"),
     ];
     assert_firing(&unwitnessed, &["LedgerHalted", "WitnessBehind"]);
+    let copies_from = |oldest| {
+        [
+            (r#"tollgate_validator_backup_height{instance="a"}"#, "0x60"),
+            (r#"tollgate_validator_backup_height{instance="b"}"#, "500x60"),
+            (r#"tollgate_witness_oldest_copy{instance="c"}"#, "1x60"),
+            (r#"tollgate_witness_oldest_copy{instance="d"}"#, oldest),
+        ]
+    };
+    assert_firing(&copies_from("501x60"), &[]);
+    assert_firing(&copies_from("502x60"), &["BackupOlderThanCopies"]);
     let resting = [("tollgate_relay_healthy", "0x60"), ("tollgate_relay_resting", "1x60")];
     assert_firing(&[low_score, resting].concat(), &[]);
 }
@@ -111,7 +123,7 @@ fn each_alert_fires_for_its_own_fault() {
 #[test]
 fn nodes_export_what_the_alerts_read_and_a_dead_validator_is_noticed_by_the_others() {
     let mut net = Devnet::start(&["--relays", "1", "--probers", "1"]);
-    let mut nodes = ["validator", "relay", "prober"].map(|role| net.all(role)).concat();
+    let mut nodes = ["validator", "witness", "relay", "prober"].map(|role| net.all(role)).concat();
     let exchange = start_exchange_with_no_chain(&mut net);
     let held = scrape(&exchange).into_iter().map(|(series, value)| (series, format!("{value}x60")));
     assert_firing(&Vec::from_iter(held), &["ExchangeHeldUp"]);
@@ -140,6 +152,8 @@ fn nodes_export_what_the_alerts_read_and_a_dead_validator_is_noticed_by_the_othe
         }))
     };
     let validators = net.all("validator");
+    assert_firing(&hour_of(&validators, 0.0), &["BackupMissing"]);
+    crate::backups::back_up(&validators[1]);
     assert_firing(&hour_of(&validators, 0.0), &[]);
     net.signal(&validators[0], Signal::KILL);
     let hour = hour_of(&validators[1..], 1.0);

@@ -9,6 +9,7 @@ mod promises;
 mod stand_in;
 
 mod alerts;
+mod backups;
 mod bad_input;
 mod behind_nat;
 mod committee_change;

@@ -20,7 +20,7 @@ use crate::promises;
 
 const DECLARE_LOSS: &[&str] = &["--declare-loss"];
 
-fn attempt(arguments: &[&str]) -> Result<Value, String> {
+pub fn attempt(arguments: &[&str]) -> Result<Value, String> {
     let output = tollgate(&[&["--json"], arguments].concat());
     if !output.status.success() {
         return Err(String::from_utf8_lossy(&output.stderr).into());
@@ -28,7 +28,7 @@ fn attempt(arguments: &[&str]) -> Result<Value, String> {
     Ok(serde_json::from_slice(&output.stdout).unwrap())
 }
 
-fn succeed(arguments: &[&str]) -> Value {
+pub fn succeed(arguments: &[&str]) -> Value {
     attempt(arguments).unwrap()
 }
 
@@ -37,7 +37,7 @@ fn config_file(validator: &Node) -> &Path {
 }
 
 /// A file beside a validator's configuration.
-fn file(validator: &Node, name: &str) -> String {
+pub fn file(validator: &Node, name: &str) -> String {
     config_file(validator).with_file_name(name).display().to_string()
 }
 

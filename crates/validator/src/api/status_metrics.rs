@@ -9,6 +9,7 @@ use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::gauge::ConstGauge;
 use tollgate_protocol::ValidatorId;
 
+use crate::backup;
 use crate::validator::{Status, Validator};
 
 pub struct StatusMetrics(pub Arc<Validator>);
@@ -22,6 +23,9 @@ impl Collector for StatusMetrics {
         // A member that is heard may be waiting with an old disk.
         let silent = status.committee.len() as i64 - self.0.engine().status().voters as i64;
         let spare = faults - unheard.max(silent);
+        let context = &self.0.context;
+        let backup = backup::Position::load(&*context.disk);
+        let age_ms = backup.map_or(0, |backup| context.host.now().ms_since(backup.time));
         for (name, help, value) in [
             (
                 "healthy",
@@ -35,6 +39,12 @@ impl Collector for StatusMetrics {
                 unheard,
             ),
             ("spare_faults", "How many more may fail before the ledger halts", spare),
+            (
+                "backup_height",
+                "The block of its newest backup, or 0 with none",
+                backup.map_or(0, |backup| backup.height as i64),
+            ),
+            ("backup_age_seconds", "The age of that block", (age_ms / 1000) as i64),
         ] {
             let metric = encoder.encode_descriptor(name, help, None, MetricType::Gauge)?;
             ConstGauge::new(value).encode(metric)?;

@@ -32,7 +32,7 @@ use crate::timers;
 use crate::wire::batch::Entry;
 use crate::wire::message::{CHUNK_BYTES, Fetch};
 
-const FILE: &str = "committee/write-offs";
+pub const FILE: &str = "committee/write-offs";
 /// Far longer than a batch takes to arrive. Asking too soon costs only the messages.
 const ASK_EVERY: Duration = Duration::from_secs(1);
 const CONNECTION_POLL: Duration = Duration::from_millis(20);

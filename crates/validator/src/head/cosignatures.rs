@@ -8,7 +8,7 @@ use tollgate_protocol::{Ancestry, Extension, Signed, codec};
 use crate::context::Context;
 use crate::head::chain::Chain;
 
-const FILE: &str = "committee/cosignatures";
+pub const FILE: &str = "committee/cosignatures";
 /// Between snapshots too, so that they are among the blocks that a validator remembers after its replay.
 pub const SAVE_EVERY_BLOCKS: u64 = Extension::MAX_BLOCKS as u64 / 4;
 

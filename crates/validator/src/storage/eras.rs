@@ -6,7 +6,7 @@ use tollgate_protocol::{Network, SavedEras, codec};
 
 use crate::storage::disk::Disk;
 
-const FILE: &str = "committee/eras";
+pub const FILE: &str = "committee/eras";
 
 /// Has the network follow the eras on this disk, and returns those. It blocks.
 ///

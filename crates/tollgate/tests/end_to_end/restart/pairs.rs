@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use self::Procedure::*;
 use super::*;
+use crate::backups;
 
 const PAYMENT: u64 = 1_000_000;
 
@@ -262,16 +263,100 @@ fn an_empty_validator_calls_no_epoch_pruned_that_its_peers_are_replaying() {
     });
 }
 
-/// Open: journal/bugs/bug-owners-6-backups-before-a-restart.md.
+/// The middle log's copies are sealed under a secret that no such backup has.
 #[test]
-#[should_panic(expected = "answered 410 to /v1/epochs/")]
-fn backups_from_before_two_restarts_lose_none_of_the_epochs_that_witnesses_have() {
+fn backups_from_before_two_restarts_halt_until_a_later_one_is_restored() {
     let mut operators = Operators::new("4");
     operators.back_up();
     lose_no_epoch_in(operators, |operators| {
         operators.carry_out(Restart);
+        let validators = operators.net.all("validator");
+        let later = backups::back_up(&validators[1]);
         operators.reboot("validator", restore);
+        for validator in &validators {
+            let is_halted = |status: &Value| status["standing"] == "incomplete";
+            let status = wait("a halt", || validator.get("/v1/status").filter(is_halted));
+            assert!(status["problem"].as_str().unwrap().contains("from epoch 0 to"), "{status}");
+            assert!(!validator.is_healthy() && status["voting"] == false);
+        }
+        operators.net.stop(&validators[0], Signal::TERM);
+        fs::remove_dir_all(&validators[0].data).unwrap();
+        backups::run("restore", &validators[0], &later, &[]).unwrap();
+        operators.net.restart(&validators[0]);
+        operators.pay();
     });
+}
+
+#[test]
+fn a_restarted_log_that_has_lost_inherited_epochs_goes_on_only_once_they_are_declared_lost() {
+    let mut operators = Operators::new("4");
+    operators.net.settle(1);
+    operators.carry_out(Restart);
+    operators.reboot("validator", |validator| {
+        fs::remove_dir_all(validator.data.join("epochs")).unwrap();
+    });
+    let validator = operators.net.all("validator").remove(0);
+    let line = wait("advice", || {
+        let status = validator.get("/v1/status")?;
+        Some(status["problem"].as_str()?.split_once("`history.")?.1.split('`').next()?.to_owned())
+    });
+    operators.reboot("validator", |validator| set_history(validator, &line));
+    operators.pay();
+}
+
+#[test]
+fn an_online_backup_from_before_a_restart_loses_no_epoch() {
+    let operators = Operators::new("4");
+    let backup = backups::back_up(&operators.net.all("validator")[0]);
+    lose_no_epoch_in(operators, |operators| {
+        operators.reboot("validator", |validator| {
+            fs::remove_dir_all(&validator.data).unwrap();
+            backups::run("restore", validator, &backup, &[]).unwrap();
+        });
+        operators.pay();
+    });
+}
+
+#[test]
+fn backups_that_are_torn_across_a_restarted_logs_first_snapshot_lose_no_epoch_after_another_restart()
+ {
+    let mut operators = Operators::new("4");
+    operators.carry_out(Restart);
+    let validators = operators.net.all("validator");
+    let first = &validators[0];
+    let epoch = operators.net.settle(1);
+    let log_of = |data: &Path| {
+        let mut paths = fs::read_dir(data).unwrap().map(|entry| entry.unwrap().path());
+        paths
+            .find(|path| path.file_name().unwrap().to_string_lossy().starts_with("restart-"))
+            .unwrap()
+    };
+    let settled_at = first.read("/v1/status")["height"].as_u64().unwrap();
+    for validator in &validators {
+        let has_next =
+            || snapshot_heights(&log_of(&validator.data)).iter().any(|&at| at > settled_at);
+        wait("the next epoch's snapshot", || has_next().then_some(()));
+    }
+    operators.back_up();
+
+    // As if that had been the log's first snapshot, and `epochs` had been copied before the epoch settled.
+    for validator in &validators {
+        let backup = PathBuf::from(file(validator, "backup"));
+        let log = log_of(&backup);
+        for height in snapshot_heights(&log).into_iter().filter(|&at| at <= settled_at) {
+            fs::remove_file(log.join(format!("snapshots/{height}.manifest"))).unwrap();
+        }
+        for name in ["summaries".to_owned(), epoch.to_string()] {
+            fs::remove_file(backup.join("epochs").join(name)).unwrap();
+        }
+    }
+    let pages = [format!("/v1/epochs/{epoch}/payouts"), format!("/v1/epochs/{epoch}")];
+    let read = || pages.each_ref().map(|page| first.read(page));
+    let settled = read();
+    operators.carry_out(Restart);
+    operators.reboot("validator", restore);
+    assert_eq!(read(), settled);
+    operators.pay();
 }
 
 #[test]

@@ -1,0 +1,109 @@
+//! `tollgate validator backup` and `tollgate validator restore`.
+
+use std::path::PathBuf;
+
+use tollgate_app::output::Output;
+use tollgate_validator::{BackupReport, Config, RestoreOptions};
+
+/// Make a backup in a folder, or bring it up to date. The validator may be running.
+///
+/// With the witnesses' copies of the later blocks, one backup brings the ledger back after every validator's disk is
+/// lost. It does not have the validator's key. Only new files are copied, and a run that fails or is killed leaves the
+/// former backup.
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  tollgate validator backup /mnt/backup/tollgate")]
+pub struct Backup {
+    /// The backup's folder, on another disk than the validator's.
+    folder: PathBuf,
+    /// The validator's configuration.
+    #[arg(long, default_value = "validator.toml", value_name = "FILE")]
+    config: PathBuf,
+    /// Its data folder, if it runs with another than the configuration's.
+    #[arg(long, value_name = "FOLDER")]
+    data: Option<PathBuf>,
+    /// Also read the files that earlier runs copied, and replace any that are damaged.
+    // Off by default, since it reads up to 50 GB, where a plain run reads only what is new. Give it about once a week.
+    // See journal/backups.md.
+    #[arg(long)]
+    check: bool,
+}
+
+/// Fill a stopped validator's empty data folder from a backup, which may be another validator's.
+///
+/// Every file is checked against the network's certificates first. The configuration, the network file and the founding
+/// file are put back too, if they are gone. The key is not.
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  tollgate validator restore /mnt/backup/tollgate")]
+pub struct Restore {
+    /// The backup's folder.
+    folder: PathBuf,
+    /// The validator's configuration.
+    #[arg(long, default_value = "validator.toml", value_name = "FILE")]
+    config: PathBuf,
+    /// Restore to this data folder instead.
+    #[arg(long, value_name = "FOLDER")]
+    data: Option<PathBuf>,
+    /// Only check the backup. The validator may be running.
+    #[arg(long)]
+    dry_run: bool,
+    /// Go on without any damaged files of epochs or notes, which the validator then asks its peers for.
+    // Off by default, since another backup may be whole. Give it when none is. It has no gain to measure. See
+    // journal/backups.md.
+    #[arg(long)]
+    partial: bool,
+}
+
+impl Backup {
+    pub fn run(self, output: Output) -> anyhow::Result<()> {
+        let file = Config::load(&self.config)?;
+        let config = Config { data: self.data.unwrap_or(file.data), ..file };
+        let report = tollgate_validator::back_up(&self.config, &config, &self.folder, self.check)?;
+        let text = format!(
+            "{} has the ledger as of block {}. Copied {}.",
+            self.folder.display(),
+            report.height,
+            copied(&report)
+        );
+        show(output, &report, text)
+    }
+}
+
+impl Restore {
+    pub fn run(self, output: Output) -> anyhow::Result<()> {
+        let options = RestoreOptions {
+            data: self.data.as_deref(),
+            is_dry_run: self.dry_run,
+            is_partial: self.partial,
+        };
+        let report = tollgate_validator::restore(&self.config, &self.folder, options)?;
+        let BackupReport { network, height, .. } = report;
+        let text = if self.dry_run {
+            format!(
+                "The backup has network {network:.12} as of block {height}, and can be restored."
+            )
+        } else {
+            format!(
+                "Restored network {network:.12} as of block {height}, from {}.\n\
+                 Start the validator. Its peers or the witnesses will give it the later blocks.",
+                copied(&report)
+            )
+        };
+        show(output, &report, text)
+    }
+}
+
+fn copied(report: &BackupReport) -> String {
+    let plural = if report.copied_files == 1 { "" } else { "s" };
+    format!(
+        "{} file{plural} ({})",
+        report.copied_files,
+        tollgate_protocol::ByteCount(report.copied_bytes)
+    )
+}
+
+fn show(output: Output, report: &BackupReport, mut text: String) -> anyhow::Result<()> {
+    if !report.lacking.is_empty() {
+        text += &format!("\nLeft out, as damaged or missing: {}.", report.lacking.join(", "));
+    }
+    output.show(report, text)
+}
