@@ -147,7 +147,7 @@ fn nodes_export_what_the_alerts_read_and_a_dead_validator_is_noticed_by_the_othe
         };
         let samples = validators.iter().flat_map(|node| wait("a steady state", || settled(node)));
         Vec::from_iter(samples.map(|(series, value)| {
-            let rises = series.contains("_height{") || series.contains("_settled_epochs{");
+            let rises = series.contains("validator_height{") || series.contains("_settled_epochs{");
             (series, format!("{value}+{}x60", u8::from(rises)))
         }))
     };
