@@ -1,6 +1,6 @@
 # runbook 2 to 4: A backup that is not of one instant loses an epoch, or never heals
 
-**Partly fixed.** A backup during which one snapshot is written heals. One that spans two, which normally takes over an epoch, may not.
+**Fixed**, by [passing over a snapshot whose files nobody has](../torn-disks.md). The rest of this entry describes the first fix, which healed only a backup that spanned one snapshot.
 
 - **Found by** an outside test. It copied each running validator's `data` folder by folder while a snapshot was written, and later restored all four beside witnesses that had never stopped.
 - **How it showed.** It depended on which folder was copied first.
@@ -19,7 +19,7 @@
   - Giving the engine a floor from the witnesses' first block. That ends the halt of 3, but turns it into the silent loss of 2 when `epochs/` is old too.
   - The same choice in `validator export`. With no witnesses to fill a short log, it would export an earlier state than the disk has. It still names what is missing, and the runbook has the validator run first.
 - **Left.** Two snapshots are kept. If both were written after a folder was copied, neither is whole, and the old results remain, less the last epoch. The manual now says to copy `data` from a file system snapshot, or with the validator stopped.
-- **Tests.** In `restores/torn.rs`: `an_epoch_that_settled_while_the_backups_were_made_is_not_lost`, `backups_whose_logs_end_before_their_newest_snapshot_heal`, `backups_that_lack_their_newest_snapshots_nullifiers_heal`, `backups_whose_snapshots_were_copied_last_heal` and `validators_that_are_killed_again_and_again_as_they_replay_torn_backups_lose_nothing` fail without the fix. Two more guard what worked before. Expected to fail: `no_epoch_is_lost_from_backups_that_took_two_snapshots_to_make`.
+- **Tests.** In `restores/torn.rs`: `an_epoch_that_settled_while_the_backups_were_made_is_not_lost`, `backups_whose_logs_end_before_their_newest_snapshot_heal`, `backups_that_lack_their_newest_snapshots_nullifiers_heal`, `backups_whose_snapshots_were_copied_last_heal` and `validators_that_are_killed_again_and_again_as_they_replay_torn_backups_lose_nothing` fail without the fix. Two more guard what worked before. `no_epoch_is_lost_from_backups_that_took_two_snapshots_to_make` failed until the second fix.
 - **A changed test.** `old_rows_are_pruned_and_are_fetched_again_while_any_peer_has_them` waited until the newest snapshot was past epoch 0, so that only a peer could supply its rows. With the fix, the validator made them again from the older snapshot, and answered 200 where 410 was expected. The test now waits until both are past it. Its assertions are the same.
 
 ## Found afterwards

@@ -1,6 +1,6 @@
 # trails 3: torn backups from before a restart lose an epoch
 
-**Fixed.** But a backup that spans two snapshots [still can](bug-runbook-2-4-torn-backups.md).
+**Fixed.** The choice of snapshot has [since been replaced](../torn-disks.md).
 
 - **Found by** an outside test of the fix for torn backups.
 - **How it showed.** Every validator's `epochs/` was copied one snapshot before the rest. The network was restarted, and then all were restored. The epoch that had settled during the copy was gone, though witnesses had every block.

@@ -1,6 +1,6 @@
 # trails 4: a backup that spans a log's first snapshot does not heal
 
-**Fixed.**
+**Fixed.** The fix below has [since been replaced](../torn-disks.md), and its test still passes.
 
 - **Found by** an outside test of the fix for [torn backups](bug-runbook-2-4-torn-backups.md).
 - **How it showed.** Every validator's `engine/` was copied before the log's first snapshot, and the rest after it. Once restored, all stayed `rolled_back`.

@@ -166,7 +166,7 @@ impl Shared {
             voting: progress.voting,
             voters: progress.other_voters + usize::from(progress.voting),
             needs_snapshot: progress.needs_snapshot,
-            lacks_floor: progress.stored < at.height(),
+            lacks_floor: self.marshal.read(Option::is_some) && progress.stored < at.height(),
             acknowledged: at.height(),
             finalized,
             committee: at.committee().members().to_vec(),

@@ -131,7 +131,7 @@ fn torn_backups_that_witnesses_cannot_mend_halt_and_say_so_until_the_files_are_f
         }
         cluster.hosts.iter().for_each(|site| site.machine.kill());
         let found = cluster.hosts[0].machine.disk().read("epochs/1").unwrap();
-        for witness in all {
+        for witness in &all[..4] {
             witness.journal.borrow_mut().drain(..10);
         }
         for site in &cluster.hosts {

@@ -1,0 +1,42 @@
+# Backups: a certified base for the witnesses' copies
+
+## The problem
+
+The manual said not to back up a validator's `data`. But witnesses keep only 4 GB of blocks, and no snapshot. A review of the open bugs put that at seven epochs of Driftway's load. After that, losing every validator's disk lost the ledger. And a copy of a running validator's folder is [torn](torn-disks.md).
+
+## The options
+
+Only the last was built. The verdicts on the others are reasoned.
+
+| Option | Verdict |
+| --- | --- |
+| Witnesses keep snapshots too | About 4 GB an epoch and 270 GB of notes a year for each, at Driftway's size. They are meant to be small. |
+| Tell operators to use file system snapshots | Not every machine has them, and nothing checks the result. It also restores old votes. |
+| One archive file | Each run would write up to 50 GB of history again. |
+| A folder laid out like `data` | The same name can have other content after a restart, so a killed run could spoil the former backup. |
+| The running validator writes the backup, or serves it | It saves loading the ledger twice. But a slow backup disk would be inside the validator, and a stopped one could not be backed up. |
+| **A command that copies certified files into parts named for their content, and replaces one manifest last** | **Kept** |
+
+The snapshot's certificate decides what a backup must have: its ledger lists each epoch's root, and its catalogue each file of notes. A backup checks each file as it copies it, and a restore checks all again before it writes to `data`. So any validator's backup serves any other. Only the saved secrets are sealed to one key, and a quorum signs those again.
+
+A backup refuses to replace a later one. Otherwise a timer on a restored validator would destroy the only good copy.
+
+## What we had wrong
+
+- **The first design had no engine files.** But the engine goes on from a snapshot only once a peer has given it a finalization at or before that block, and with every disk lost no peer has one. The witnesses' copy of the next block would do, unless that block became final through a later one, or the log ended at the snapshot. So a backup has the last term of blocks, checked by their hash chain and their votes. A restore leaves them where the engine keeps salvaged blocks.
+- **The start's survey of snapshots cannot be reused.** It deletes unfinished ones, and the running validator may be writing one.
+
+## The alerts
+
+A witness cannot know of backups, and a validator cannot know how far copies reach without a new message. So each exports its own height, and Prometheus compares them. An operator who scrapes no witness still gets the alerts for a missing backup, and for one over an hour old.
+
+## Results
+
+`one_backup_and_the_witnesses_bring_back_every_payment_after_every_disk_is_lost_under_load` empties the witnesses one by one, so that their copies begin late. Under payments and downloads it then destroys every validator's disk twice. From a backup that is too old, validators and witnesses halt and ask for a later one. From a later one, on one validator, every payment and epoch comes back.
+
+## Cost, and what is left
+
+- Each run loads the ledger, to read the epochs' roots. That is as much memory as the validator's own. It was not measured at Driftway's size.
+- A plain run trusts the size of files that it copied earlier. `--check` reads them.
+- The systemd units were not run under systemd.
+- A restore with too few keys for a quorum can replay the witnesses' copies and export. But such a disk has not voted, so the restart still needs `--declare-loss`.
