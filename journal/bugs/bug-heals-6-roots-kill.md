@@ -1,6 +1,6 @@
 # heals 6: after root's validator is killed, the folder's owner cannot start it
 
-**Partly fixed.**
+**Fixed.**
 
 - **Found by** an outside test.
 - **How it showed.** The owner's start failed, and blamed the disk.
@@ -9,5 +9,5 @@
 - **Tests.** `what_root_writes_is_its_owners_again_after_a_kill`. As an expected failure it looked only at the folder's owner, right after the kill, when no process is left to change that. It now starts as the owner, and checks the files and their content too.
 - **Cost.** The original stays in `data/engine.root-…` until root deletes it. If root's umask hides its files, the start fails, and says to run `chown`.
 - **Rejected.** Having root become the owner, which cannot enter systemd's `/var/lib/private`. A second process to give the folders back, which a power cut kills too.
-- **What is left (branches 4).** If the folder's group is not the owner's, she cannot read it, and is told to run `chown`. Letting everyone read it was rejected, since the folder above may be open. Expected to fail: `what_root_writes_is_its_owners_again_after_a_kill_though_the_group_is_roots`.
-- **Tried for branches 4.** Holding a folder of root's group in its owner's primary group passed that test, with no ACL. It needs the account database, and came too late to be tested with the rest, so it was left out.
+- **branches 4.** If the folder's group was root's, as `chown USER` leaves it, the owner could not read it. Root now holds such a folder in the owner's primary group, from the account database, and gives the old group back at a clean stop. Letting everyone read it was rejected, since the folder above may be open. Test: `what_root_writes_is_its_owners_again_after_a_kill_though_the_group_is_roots`.
+- **What is left.** An owner with no account, or a folder in some third group that she is not in, is still told to run `chown`.

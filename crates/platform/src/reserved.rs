@@ -8,6 +8,7 @@ use std::io;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt, chown};
 use std::path::Path;
 
+use nix::unistd::User;
 use rustix::fs::{Access, CWD, RenameFlags};
 
 use crate::files::{self, FileError};
@@ -40,8 +41,8 @@ impl ReservedFolder {
                     [fs::metadata(reserved.path())?, fs::metadata(reserved.path().join(".."))?];
                 reserved.owner = owners.iter().map(|it| (it.uid(), it.gid())).find(|it| it.0 != 0);
             }
-            if let Some(owner) = reserved.owner {
-                seize(reserved.path(), owner)?;
+            if let Some((user, group)) = reserved.owner {
+                seize(reserved.path(), (user, readers(user, group)))?;
             }
             io::Result::Ok(reserved)
         };
@@ -60,6 +61,13 @@ impl Drop for ReservedFolder {
             give_back(self.path(), owner).ok();
         }
     }
+}
+
+/// The group through which a folder's owner reads it while it is root's. `chown USER` leaves a folder in root's
+/// group, and she is not in that.
+fn readers(user: u32, group: u32) -> u32 {
+    let primary = || Some(User::from_uid(user.into()).ok()??.gid.as_raw());
+    if group == 0 { primary().unwrap_or(group) } else { group }
 }
 
 fn is_left_by_root(folder: &Path) -> io::Result<bool> {
@@ -141,9 +149,7 @@ mod tests {
         start_after_roots_kill(65534);
     }
 
-    /// Open: journal/bugs/bug-heals-6-roots-kill.md.
     #[test]
-    #[should_panic(expected = "chown -R")]
     fn what_root_writes_is_its_owners_again_after_a_kill_though_the_group_is_roots() {
         start_after_roots_kill(0);
     }
