@@ -1,5 +1,6 @@
 //! Configuration files, which are TOML.
 
+pub mod address;
 pub mod eras;
 pub mod network_file;
 

@@ -254,7 +254,7 @@ impl Config {
                 "public_address must be a name or an address, and a port: \"home.example.org:443\"",
             ),
             (
-                port::stated_ip(self).is_none_or(|ip| !ip.is_unspecified() && !ip.is_multicast()),
+                port::stated_ip(self).is_none_or(tollgate_config::address::is_one_machine),
                 "public_address is where users reach the relay; an address such as 0.0.0.0 belongs in listen",
             ),
             (

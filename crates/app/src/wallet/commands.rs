@@ -247,6 +247,8 @@ impl Session {
                 link: Rate::mbps(link_mbps),
             },
             Stake::Validator { bond, peers, api } => {
+                tollgate_config::address::check_dialable(&peers).context("bad --peers")?;
+                tollgate_config::address::check_dialable(&api).context("bad --api")?;
                 let endpoint = Endpoint { id: self.key.id(), peers, api };
                 if !self.output.json {
                     error_line(format_args!(
