@@ -1,6 +1,6 @@
 # heals 3: with no witnesses and a member down, restarts halt the ledger
 
-**Partly fixed.** No fix is possible for the rest, short of letting the log fork.
+**Fixed** by [requiring witnesses](../witnesses-by-default.md), and deleting the mark and the waits that are described below. A test network now goes on by itself: `with_no_witnesses_a_power_cut_with_one_dead_heals_with_no_relay_and_no_operator`.
 
 - **Found by** an outside test. It is a regression from [known 2's fix](bug-known-2-no-witnesses-fork.md).
 - **How it showed.** One validator of four was down. Two others were upgraded from c20f3a7e together, and stayed `awaiting_members`.

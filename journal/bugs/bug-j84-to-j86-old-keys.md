@@ -9,3 +9,5 @@
 | J86 | A retired quorum can compute the directory's secret and the prefixes' tags | `the_directorys_secret_changes_with_the_keys` | New ones in each era. Every relay's tag would then change, and so would what each pass reveals. |
 
 We weighed J84's fix again, and did not build it. It takes over a third of the founders to lie. With witnesses in the genesis, a plan that names a wrong one could no longer be restarted on its first day without a new file for every node.
+
+Released clients could not read such a genesis either: see [witnesses by default](../witnesses-by-default.md).

@@ -1,6 +1,6 @@
 # known 2: without witnesses, restored validators fork after 60 s
 
-**Fixed,** for as long as any validator, or any node that calls, has a trace of the later blocks.
+**Fixed** by [requiring witnesses](../witnesses-by-default.md). A network that opts out is for tests, and can fork. The guards below, and their tests, are deleted.
 
 - **Found by** an outside test.
 - **How it showed.** Three of four validators were restored while the fourth and the relay were off. Within 75 s a settled epoch had another root, and a confirmed 5 GB was gone.

@@ -1,6 +1,6 @@
 # operator 4: backups from before a restart's first start fork
 
-**Fixed.**
+**Fixed.** The mark below has since been deleted: [witnesses are required](../witnesses-by-default.md), and a test network gives relays 15 s.
 
 - **Found by** an outside test.
 - **How it showed.** With no witnesses, validators that were restored to the moment after a ceremony voted at once, and a settled epoch changed.

@@ -158,7 +158,7 @@ class World:
         make_key = lambda name: json.loads(host.run(f"{self.program} found --json --key {name}.key"))
         addresses = lambda number: (f'peers = "{VALIDATORS}:700{number}"', f'api = "{VALIDATORS}:710{number}"')
         founders = ", ".join(f'{{ id = "{make_key(number)["id"]}", {", ".join(addresses(number))} }}' for number in range(4))
-        (host.folder / "plan.toml").write_text(f"""name = "censored"\nepoch_ms = 30000\nfounders = [{founders}]
+        (host.folder / "plan.toml").write_text(f"""name = "censored"\nepoch_ms = 30000\nwitnesses = []\nfounders = [{founders}]
             accounts = [{{ account = "{make_key("treasury")["id"]}", amount = "1PB" }}]""")
         found = f"{self.program} found --plan plan.toml"
         for ceremony in [host.start(f"{found} --key {number}.key --out {number or '.'}") for number in range(4)]:

@@ -158,7 +158,6 @@ enum Stake {
         claim_mbps: u64,
     },
     /// As a prober, which is drawn in proportion to its stake.
-    #[command(alias = "seat")]
     Prober {
         #[command(flatten)]
         bond: Bond,
@@ -188,7 +187,6 @@ struct Bond {
 #[derive(Clone, Copy, ValueEnum)]
 enum RoleName {
     Relay,
-    #[value(alias = "seat")]
     Prober,
     Validator,
 }

@@ -49,11 +49,6 @@ pub trait Application: Send + Sync + 'static {
         false
     }
 
-    /// Whether a block that moves the time on may get a vote although the time is held. It must not block.
-    fn excuses_time(&self, _block: &Block) -> bool {
-        false
-    }
-
     /// Whether to vote for a block. Every final block passed this on more than a third of the
     /// validators, so waiting here until the data that it names is durable keeps that data alive.
     /// `false` must mean that no honest validator would ever accept it. To abstain, keep waiting.

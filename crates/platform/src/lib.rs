@@ -14,5 +14,3 @@ pub mod process;
 pub mod reserved;
 pub mod testing;
 pub mod text;
-#[cfg(unix)]
-pub mod volatile;

@@ -38,7 +38,7 @@ pub struct Arguments {
     /// How many validators. It takes four to survive the loss of one.
     #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u16).range(1..=64))]
     validators: u16,
-    /// How many witnesses. It takes four to survive the loss of one, and there may be none.
+    /// How many witnesses. It takes four to survive the loss of one. With none, a restore of the validators can undo payments.
     #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u16).range(..=Witnesses::MAX as i64))]
     witnesses: u16,
     /// How many relays.

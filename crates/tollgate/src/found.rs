@@ -2,6 +2,7 @@
 
 pub mod restart;
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -9,14 +10,15 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
 use tollgate_app::output::{Output, error_line};
+use tollgate_config::address::{check_dialable, is_loopback};
 use tollgate_config::network_file::Contents;
 use tollgate_engine::{Ceremony, CeremonyError, Founding};
 use tollgate_platform::files::{self, FileError, Problem};
-use tollgate_platform::volatile::Volatile;
 use tollgate_protocol::testing::Authority;
 use tollgate_protocol::{
     Allocation, Digest, Endpoint, Genesis, Network, NetworkId, Params, ValidatorId, Witnesses,
 };
+use tollgate_validator::had_to_choose_witnesses;
 
 use self::restart::Restart;
 
@@ -24,6 +26,10 @@ const EXPORT_FORMAT: u32 = 1;
 /// The files are public, and a founder opens its shares from them. So one that missed the end has lost nothing.
 const IF_FINISHED: &str = "If another founder has finished, copy its network.toml and founding.bin, \
                            and compare the network's id with the rest.";
+
+const NAME_WITNESSES: &str = "the plan has no `witnesses`, without whom a restore from backups can undo payments; \
+    add `witnesses = [\"ID\", …]` above its tables, with the ids that four or seven people get from `tollgate witness init`; or, \
+    for a test network only, add `witnesses = []`";
 
 /// Each invited user downloads the genesis through a relay, which sends no reply of over 2 MiB. This many take 400 kB.
 const MAX_ACCOUNTS: usize = 10_000;
@@ -64,7 +70,7 @@ A plan:
     { id = "3b6a…", peers = "v1.example.org:7000", api = "v1.example.org:7001" },
     …
   ]
-  witnesses = ["91c4…", …]   # from `tollgate witness init`: 4 or 7 of them
+  witnesses = ["91c4…", …]   # from `tollgate witness init`: 4 or 7 of them, or [] for a test
   accounts = [{ account = "tollgate1ns0…", amount = "1PB" }]
 
 To restart a network that has lost its quorum, in place of epoch_ms and accounts:
@@ -80,9 +86,8 @@ pub struct Plan {
     /// Any of [`Params`]' fields. The rest are as usual for its `epoch_ms`.
     pub params: Option<toml::Table>,
     pub founders: Vec<Endpoint>,
-    /// Who cosigns the log, until the validators appoint others.
-    #[serde(default)]
-    pub witnesses: Witnesses,
+    /// Who cosigns the log, until the validators appoint others. A plan must say, and an empty list is only for tests.
+    pub witnesses: Option<Witnesses>,
     #[serde(default)]
     pub accounts: Vec<Allocation>,
     /// Where nodes look when every validator that they know has left.
@@ -125,6 +130,7 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
     let plan = Plan::load(&plan)?;
     let (draft, restart) = plan.draft()?;
     if let Some(restart) = &restart {
+        ensure!(plan.witnesses.is_some() || restart.has_opted_out(&key)?, NAME_WITNESSES);
         ensure_own_export(&key, restart.handover())?;
     }
     let network_file = out.join("network.toml");
@@ -134,10 +140,16 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
     }
     files::create_folder(&out)?;
 
-    if plan.witnesses.is_empty() {
+    let witnesses = plan.witnesses.clone().unwrap_or_default();
+    if witnesses.is_empty() {
         tracing::warn!(
-            "the plan names no witnesses, so only relays and probers guard against restored disks"
+            "the plan names no witnesses, so a restore from backups can undo payments: use this network only for tests"
         );
+        if !had_to_choose_witnesses(&draft) {
+            error_line(
+                "This network is from an earlier release, so each validator.toml needs `witnesses = []` too.",
+            );
+        }
     }
     for (name, is_empty) in [("seeds", plan.seeds.is_empty()), ("mirrors", plan.mirrors.is_empty())]
     {
@@ -149,7 +161,7 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
     }
     let founders = Vec::from_iter(plan.founders.iter().map(|founder| founder.id));
     let era = restart.as_ref().map(Restart::draft);
-    let label = Digest::of("tollgate/plan/4", &(&draft, &plan.witnesses, era));
+    let label = Digest::of("tollgate/plan/4", &(&draft, &witnesses, era));
     let mut ceremony = Ceremony::new(identity.clone(), &founders, label)?;
     if let Some(restart) = &restart {
         ceremony = restart.join(ceremony, identity, &key)?;
@@ -197,7 +209,7 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
         &Contents {
             seeds: plan.seeds,
             mirrors: plan.mirrors,
-            witnesses: plan.witnesses,
+            witnesses,
             genesis,
             eras,
             endpoints: plan.founders,
@@ -260,11 +272,8 @@ pub fn first_start_note(key: &Path) -> PathBuf {
     key.with_added_extension("first-start")
 }
 
-/// Lets the log of this founding begin. A backup brings the note back, so only the high-water mark says that it has
-/// not begun.
-pub fn note_first_start(key: &Path, founding: Digest) -> Result<(), files::FileError> {
-    let high_water = Volatile::of(key, founding);
-    high_water.set(high_water.get().unwrap_or(0));
+/// Lets the log of this founding begin.
+pub fn note_first_start(key: &Path, founding: Digest) -> Result<(), FileError> {
     files::write(&first_start_note(key), &founding.0)
 }
 
@@ -298,16 +307,11 @@ impl Plan {
     /// The genesis, which has stand-in keys unless it is a restart's. It is checked now, so that no ceremony is held
     /// for a bad one.
     fn draft(&self) -> anyhow::Result<(Genesis, Option<Restart>)> {
-        let addresses = self.founders.iter().flat_map(|founder| [&founder.peers, &founder.api]);
         let most = tollgate_protocol::Mirror::MAX_LISTED;
         ensure!(self.mirrors.len() <= most, "it has over {most} mirrors");
-        for address in addresses.chain(&self.seeds) {
-            ensure!(
-                tollgate_config::split_port(address).is_some(),
-                "`{address}` in the plan has no port, or no valid host; write it like v1.example.org:7000 or [2001:db8::1]:7000"
-            );
-        }
+        self.check_addresses()?;
         let Some(file) = &self.restart_from else {
+            ensure!(self.witnesses.is_some(), NAME_WITNESSES);
             let genesis = self.fresh()?;
             Network::new(genesis.clone())?;
             return Ok((genesis, None));
@@ -316,8 +320,31 @@ impl Plan {
             self.epoch_ms.is_none() && self.params.is_none() && self.accounts.is_empty(),
             "a restart keeps the rules and the money, so leave out epoch_ms, [params] and accounts"
         );
-        let restart = Restart::read(file, self.witnesses.clone())?;
+        let restart = Restart::read(file, self.witnesses.clone().unwrap_or_default())?;
         Ok((restart.genesis().clone(), Some(restart)))
+    }
+
+    /// They go in the network file, for other machines to dial.
+    fn check_addresses(&self) -> anyhow::Result<()> {
+        let of_founders = self.founders.iter().flat_map(|founder| [&founder.peers, &founder.api]);
+        let of_founders = Vec::from_iter(of_founders);
+        for address in of_founders.iter().copied().chain(&self.seeds) {
+            check_dialable(address).context("bad address in the plan")?;
+        }
+        let (local, remote): (Vec<&String>, Vec<_>) =
+            of_founders.iter().partition(|address| is_loopback(address));
+        if let (Some(local), Some(remote)) = (local.first(), remote.first()) {
+            tracing::warn!(
+                "the plan has `{local}` beside `{remote}`, and no other machine can reach the first"
+            );
+        }
+        let mut seen = BTreeSet::new();
+        if let Some(repeated) =
+            of_founders.iter().find(|address| !seen.insert(address.to_lowercase()))
+        {
+            tracing::warn!("the plan has `{repeated}` twice, and only one port can answer there");
+        }
+        Ok(())
     }
 
     fn fresh(&self) -> anyhow::Result<Genesis> {
@@ -376,19 +403,6 @@ mod tests {
         let expected = Params { fee_ppm: 5, probe_ms: 250, ..Params::for_epoch_ms(10_000) };
         assert_eq!(complete(given.parse().unwrap()).unwrap(), expected);
         assert!(complete("epoch_ms = 10000\nfee = 5".parse().unwrap()).is_err());
-    }
-
-    #[test]
-    fn a_second_upgrade_of_the_same_disk_does_not_say_that_its_log_has_not_begun() {
-        let folder = tempfile::tempdir().unwrap();
-        let key = folder.path().join("key");
-        let high_water = Volatile::of(&key, Digest::ZERO);
-        note_first_start(&key, Digest::ZERO).unwrap();
-        assert_eq!(high_water.get(), Some(0));
-        high_water.set(7);
-        note_first_start(&key, Digest::ZERO).unwrap();
-        assert_eq!(high_water.get(), Some(7));
-        high_water.forget();
     }
 
     #[test]

@@ -11,7 +11,6 @@ use serde_json::json;
 use tollgate_app::output::Output;
 use tollgate_platform::files::{self, FileError, FolderLock};
 use tollgate_platform::process;
-use tollgate_platform::volatile::Volatile;
 use tollgate_protocol::{Checkpoint, Digest};
 use tollgate_uplink::find_validators;
 use tollgate_validator::{Config, Handle, Hooks, Stopped, Validator};
@@ -45,10 +44,6 @@ enum Command {
         /// Listen here for everyone else instead.
         #[arg(long, value_name = "ADDRESS")]
         api: Option<SocketAddr>,
-        /// Say that the log ends at this block, so that a network without witnesses resumes though a member, or its
-        /// relays and probers, are away. If any validator was restored from a backup, this can undo payments.
-        #[arg(long, value_name = "HEIGHT")]
-        resume_at: Option<u64>,
     },
     Backup(crate::backup::Backup),
     Restore(crate::backup::Restore),
@@ -71,13 +66,12 @@ enum Command {
 
 pub async fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
     match arguments.command {
-        Command::Run { config, data, peers, api, resume_at } => {
+        Command::Run { config, data, peers, api } => {
             let file = Config::load(&config)?;
             let config = Config {
                 data: data.unwrap_or(file.data),
                 peers: peers.unwrap_or(file.peers),
                 api: api.unwrap_or(file.api),
-                resume_at,
                 ..file
             };
             while serve(config.clone()).await?.is_continue() {}
@@ -108,9 +102,7 @@ async fn export(
     }
     let (shown, remembered) = tollgate_validator::remembered(&config)?;
     let has_voted = tollgate_validator::has_voted(&config)?;
-    // An emptied disk is a copy of another survivor's, and vouches for nothing.
-    let executed = high_water(&config)?.get().filter(|_| has_voted);
-    let remembered = remembered.max(executed.unwrap_or(0));
+    let names_no_witnesses = !config.names_witnesses()?;
     // The file gets its name last, so an export that is killed can simply be run again.
     let draft = out.with_added_extension("draft");
     fs::remove_file(&draft).ok();
@@ -134,7 +126,11 @@ async fn export(
     crate::found::restart::note_declaration(
         &key,
         handover.digest(),
-        crate::found::restart::Declaration { loss: declares_loss.then_some(shown), has_voted },
+        crate::found::restart::Declaration {
+            loss: declares_loss.then_some(shown),
+            has_voted,
+            names_no_witnesses,
+        },
     )?;
     crate::found::note_export(&key, handover.digest())?;
     fs::rename(&draft, &out).map_err(FileError::at(&out))?;
@@ -152,9 +148,8 @@ async fn export(
 /// Runs the validator until it is stopped, or must be started again.
 async fn serve(config: Config) -> anyhow::Result<ControlFlow<()>> {
     tollgate_validator::check_release_or_network(&config).await?;
-    let high_water = Some(high_water(&config)?);
     let (note, is_first_start) = first_start(&config)?;
-    let config = Config { awaits_log: !is_first_start, high_water, ..config };
+    let config = Config { awaits_log: !is_first_start, ..config };
     let signal = process::stop_signal()?;
     // These keep the list of validators beside the network file current, which is how a validator
     // that has lost its data finds its peers.
@@ -222,11 +217,6 @@ fn first_start(config: &Config) -> anyhow::Result<(PathBuf, bool)> {
         )
     })?;
     Ok((note, named.is_empty() || named == founding_of(config)?.0))
-}
-
-/// Where this machine remembers the last block that the validator executed.
-fn high_water(config: &Config) -> Result<Volatile, FileError> {
-    Ok(Volatile::of(&config.key, founding_of(config)?))
 }
 
 fn founding_of(config: &Config) -> Result<Digest, FileError> {

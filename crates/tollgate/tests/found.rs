@@ -21,7 +21,7 @@ fn found(folder: &Path, founder: usize, arguments: &[&str]) -> Child {
 /// Writes a plan, and returns each founder's address.
 fn plan(folder: &Path, founders: usize) -> Vec<String> {
     let addresses: Vec<_> = (0..founders).map(|_| spare_address().to_string()).collect();
-    let mut plan = String::from("name = 'test'\nepoch_ms = 30000\n");
+    let mut plan = String::from("name = 'test'\nepoch_ms = 30000\nwitnesses = []\n");
     for (founder, address) in addresses.iter().enumerate() {
         let id = found(folder, founder, &[]).wait_with_output().expect("it ends").stdout;
         let id = String::from_utf8_lossy(&id);
@@ -73,4 +73,25 @@ fn a_founder_left_alone_says_whom_it_waited_for_and_writes_nothing() {
     assert!(String::from_utf8_lossy(&output.stderr).contains("If another founder has finished"));
     assert_eq!(fs::read_dir(folder.path().join("0")).unwrap().count(), 0);
     assert!(!folder.path().join("0.key.first-start").exists(), "it could begin a second log");
+}
+
+#[test]
+fn a_plan_is_refused_if_it_leaves_out_witnesses_or_has_an_address_that_is_only_for_listening() {
+    let folder = tempfile::tempdir().unwrap();
+    let folder = folder.path();
+    let address = &plan(folder, 1)[0];
+    let sound = fs::read_to_string(folder.join("plan.toml")).unwrap();
+    for (old, new, message) in [
+        ("witnesses = []", "", "the plan has no `witnesses`"),
+        ("localhost:7001", "0.0.0.0:7001", "`0.0.0.0:7001` is not an address that others can dial"),
+        (address, "[::]:7000", "`[::]:7000` is not"),
+        ("witnesses = []", "witnesses = []\nseeds = ['0.0.0.0:80']", "`0.0.0.0:80` is not"),
+    ] {
+        fs::write(folder.join("plan.toml"), sound.replace(old, new)).unwrap();
+        let done = found(folder, 0, &["--plan", "plan.toml", "--listen", address]);
+        let done = done.wait_with_output().unwrap();
+        let said = String::from_utf8_lossy(&done.stderr);
+        assert!(!done.status.success() && said.contains(message), "{said}");
+        assert!(!folder.join("0/network.toml").exists());
+    }
 }

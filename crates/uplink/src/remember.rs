@@ -21,7 +21,7 @@ const FORMAT: u32 = 1;
 const SAVE_EVERY: Duration = Duration::from_secs(2);
 /// A running ledger has a new head every second.
 const NEWS_WITHIN: Duration = Duration::from_secs(2);
-/// A quorum that has started afresh waits for most bonded nodes, so this is part of its recovery.
+/// A quorum that has started afresh listens for only a little longer than this.
 const LONGEST_PAUSE: Duration = Duration::from_secs(4);
 /// A client that has just started has more urgent requests.
 const USERS_FIRST_PAUSE: Duration = Duration::from_secs(10);

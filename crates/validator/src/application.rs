@@ -9,7 +9,7 @@ use tollgate_directory::DirectorySecret;
 use tollgate_engine::{Application, Block, Subject, Watch};
 use tollgate_protocol::{
     Beacon, Checkpoint, Digest, Disowned, EpochSummary, Era, Head, RoutedPrefix, Statement,
-    ValidatorList, Version,
+    ValidatorList,
 };
 
 use crate::execution::era;
@@ -71,13 +71,6 @@ impl Application for EngineAdapter {
     fn holds_time(&self) -> bool {
         let Some(validator) = self.0.read(Weak::upgrade) else { return false };
         validator.context.chain.read(|chain| chain.holds_time(validator.context.now()))
-    }
-
-    /// A leader from before version 3 never holds the time, and a quorum may need it to name other witnesses.
-    fn excuses_time(&self, block: &Block) -> bool {
-        let Some(validator) = self.0.read(Weak::upgrade) else { return false };
-        validator.context.tip().version < Version::THIRD
-            && Payload::decode(&block.payload).is_some_and(|payload| payload.witnesses.is_some())
     }
 
     async fn verify(&self, block: &Block) -> bool {

@@ -75,8 +75,6 @@ pub struct Setup {
     pub mirrors: Vec<tollgate_protocol::Mirror>,
     /// What it knows of the log from outside its disk.
     pub prior: Prior,
-    /// Keeps the next start's [`Prior::high_water`].
-    pub set_high_water: Box<dyn Fn(u64) + Send + Sync>,
 }
 
 impl Validator {
@@ -104,7 +102,6 @@ impl Validator {
             witnesses,
             mirrors,
             mut prior,
-            set_high_water,
         } = setup;
         let id = key.id();
         eras::keep(&network, disk.clone());
@@ -232,7 +229,6 @@ impl Validator {
             write_offs: validator.write_offs.clone(),
             heads: validator.heads.clone(),
             mint: validator.mint.clone(),
-            set_high_water,
             awaits_snapshot: is_placeholder,
         };
         let stop = context.stop.clone();

@@ -18,7 +18,6 @@ use tollgate_engine::{Application, BadFounding, Founding, Replay, Stop, Timing, 
 use tollgate_ledger::{BadSnapshot, Ledger};
 use tollgate_platform::files::{self, FileError, FolderLock};
 use tollgate_platform::reserved::ReservedFolder;
-use tollgate_platform::volatile::Volatile;
 use tollgate_protocol::{Network, NetworkId, Remembered, UnknownVersion, Version, Witnesses};
 use tollgate_uplink::Uplink;
 use tollgate_web::ListenError;
@@ -33,10 +32,12 @@ use crate::execution::restart::{Handover, InitialState};
 use crate::head::appointment::WitnessChoice;
 use crate::head::hearing::{Hearing, Prior, REMEMBERED_FILE};
 use crate::signing::validator_list;
+use crate::standing::Standing;
 use crate::storage::disk::{Disk, FOUNDING_FILE, Folder, INITIAL_STATE_FILE};
 use crate::storage::eras;
 use crate::storage::snapshot::OtherRelease;
 use crate::sync::epochs::History;
+use crate::timers;
 use crate::validator::Validator;
 
 /// The engine's part of the data folder.
@@ -76,6 +77,7 @@ pub struct Config {
     // release. See journal/upgrades.md.
     pub signal_at_most: Option<Version>,
     /// The witnesses to appoint, once a quorum names the same. Unset, it keeps those that are appointed.
+    /// An empty list dismisses them, or, if the network began with none, only lets it run without.
     pub witnesses: Option<Witnesses>,
     /// The pace of the log.
     #[serde(default)]
@@ -83,12 +85,6 @@ pub struct Config {
     /// Whether the log may have begun before. The program sets it, except at a founder's first start.
     #[serde(skip)]
     pub awaits_log: bool,
-    /// Where the machine remembers the last block executed. The program sets it. Unset, the disk counts as current.
-    #[serde(skip)]
-    pub high_water: Option<Volatile>,
-    /// The operator's word that the log ends at this height. It is in no file, which a backup would bring back.
-    #[serde(skip)]
-    pub resume_at: Option<u64>,
 }
 
 /// Places where a program that embeds a validator can watch or shape what it does.
@@ -171,6 +167,8 @@ pub enum Stopped {
     Restarted,
     #[error("the data folder is a torn copy; start the validator again, and it replays the log")]
     Torn,
+    #[error("{}", Standing::NeedsWitnesses)]
+    NoWitnesses,
 }
 
 impl Config {
@@ -191,8 +189,6 @@ impl Config {
             witnesses: None,
             timing: Timing::default(),
             awaits_log: false,
-            high_water: None,
-            resume_at: None,
         }
     }
 
@@ -213,6 +209,19 @@ impl Config {
         let mut file = LocalNetwork::load(&self.network, Some(&fallback))?;
         file.endpoints.append(&mut file.overruled);
         Ok(file)
+    }
+
+    /// Whether this file or its network's plan names any witness.
+    pub fn names_witnesses(&self) -> Result<bool, FileError> {
+        let WitnessChoice { founding, configured } = self.witness_choice(&self.local_network()?);
+        Ok(!founding.is_empty() || configured.is_some_and(|named| !named.is_empty()))
+    }
+
+    fn witness_choice(&self, file: &LocalNetwork) -> WitnessChoice {
+        let origin = file.network.origin();
+        // A file that has followed a restart still names the first plan's.
+        let founding = if origin.restart.is_some() { &origin.witnesses } else { &file.witnesses };
+        WitnessChoice { founding: founding.clone(), configured: self.witnesses.clone() }
     }
 
     fn genesis(&self, network: &Network) -> Result<InitialState, StartError> {
@@ -303,28 +312,33 @@ pub fn has_voted(config: &Config) -> Result<bool, StartError> {
 }
 
 fn prior_of(file: &LocalNetwork) -> Prior {
-    Prior { listed: file.height, is_list_damaged: has_lost_height(file), ..Prior::default() }
+    Prior { listed: file.height, is_list_damaged: has_lost_height(file) }
 }
 
 /// Starts a validator on the caller's Tokio runtime. It blocks while the newest snapshot is loaded.
 pub fn start(config: &Config, hooks: Hooks) -> Result<Handle, StartError> {
     let file = config.local_network()?;
     let prior = prior_of(&file);
-    let LocalNetwork { network, endpoints, unreadable, witnesses, mirrors, .. } = file;
+    let witnesses = config.witness_choice(&file);
+    let LocalNetwork { network, endpoints, unreadable, mirrors, .. } = file;
     for path in unreadable {
         tracing::warn!(path = %path.display(), "the saved list of validators cannot be read, so a halted log may wait for every member; if the data folder is not an old copy, delete the list and start again");
     }
     let is_restart = network.origin().restart.is_some();
-    // A file that has followed a restart still names the first plan's.
-    let witnesses = if is_restart { network.origin().witnesses.clone() } else { witnesses };
-    let mark = config.high_water.clone();
-    let high_water = mark.as_ref().map_or(Some(0), Volatile::get);
-    let may_have_run = config.awaits_log || high_water != Some(0);
     if is_restart
         && !config.awaits_log
-        && config.witnesses.as_ref().is_some_and(|own| *own != witnesses)
+        && config.witnesses.as_ref().is_some_and(|own| *own != witnesses.founding)
     {
         return Err(StartError::OtherWitnesses);
+    }
+    if witnesses.is_opt_out() {
+        tracing::warn!(
+            "`witnesses = []` lets this network run without witnesses, which is only for tests; it dismisses none that are appointed"
+        );
+    } else if config.witnesses.as_ref().is_some_and(Witnesses::is_empty) {
+        tracing::warn!(
+            "`witnesses = []` votes to dismiss every witness, after which a restore from backups can undo payments; delete that line to keep them"
+        );
     }
     let founding = config.founding()?;
     let identity = files::read_key(&config.key)?;
@@ -368,17 +382,8 @@ pub fn start(config: &Config, hooks: Hooks) -> Result<Handle, StartError> {
             ..Versions::default()
         },
         mirrors,
-        witnesses: WitnessChoice { founding: witnesses, configured: config.witnesses.clone() },
-        prior: Prior {
-            awaits_bonded: may_have_run || founding.base().is_some(),
-            listed: prior.listed.max(config.awaits_log.into()),
-            // To run an upgrade is to say that its log has not begun. Unlike a ceremony, it can be repeated.
-            resume_at: config.resume_at.or((!may_have_run).then_some(0)),
-            high_water,
-            trusts_disk: mark.is_none(),
-            ..prior
-        },
-        set_high_water: Box::new(move |height| mark.iter().for_each(|mark| mark.set(height))),
+        witnesses,
+        prior: Prior { listed: prior.listed.max(config.awaits_log.into()), ..prior },
     };
     let launch = |application, resume| {
         let network = network.clone();
@@ -466,7 +471,8 @@ impl Handle {
         Ok(Uplink::following_up_to(file, None, ceiling))
     }
 
-    /// Waits until it has stopped, which it does by itself only on a failure, if it is out of date, or if its log has ended.
+    /// Waits until it has stopped, which it does by itself only on a failure, if it is out of date, if its log has
+    /// ended, or if its network needs witnesses.
     pub async fn stopped(&self) -> Stopped {
         let stop = tokio::select! {
             stop = self.validator.engine().stopped() => stop,
@@ -475,8 +481,18 @@ impl Handle {
                 self.validator.stop().await;
                 return Stopped::Restarted;
             }
+            () = self.until_it_needs_witnesses() => {
+                self.validator.stop().await;
+                return Stopped::NoWitnesses;
+            }
         };
         self.validator.outdated().map_or(Stopped::Engine(stop), Stopped::Outdated)
+    }
+
+    async fn until_it_needs_witnesses(&self) {
+        while self.validator.standing() != Standing::NeedsWitnesses {
+            tokio::time::sleep(timers::TICK).await;
+        }
     }
 
     /// Stops it, and lets go of its ports and its folder.

@@ -12,6 +12,7 @@ use tollgate_protocol::{
     ValidatorId, ValidatorList, Version,
 };
 
+use crate::head::appointment::had_to_choose_witnesses;
 use crate::head::chain::Chain;
 use crate::head::hearing::Hearing;
 use crate::head::notices::Notices;
@@ -120,6 +121,8 @@ impl Context {
         let before = self.network.era_at(EraNumber(era.number.0.saturating_sub(1)));
         let is_newcomer =
             before.into_iter().chain([era]).any(|era| !era.members.contains(&self.me));
+        let is_restarted = self.network.origin().restart.is_some();
+        let is_choice_in_plan = had_to_choose_witnesses(self.network.genesis());
         let gather = |chain: &Chain, hearing: &Hearing| Facts {
             height: engine.acknowledged,
             finalized: engine.finalized,
@@ -135,12 +138,12 @@ impl Context {
             listed: hearing.listed(&self.network),
             is_record_damaged: hearing.is_damaged(),
             remembered: hearing.known_height(&self.network),
-            resume_at: hearing.resume_at(),
-            high_water: hearing.high_water(engine.acknowledged),
+            is_restarted,
+            lacks_witness_choice: !is_choice_in_plan && !chain.has_witness_choice(),
             witnesses: chain.witnesses_heard(self.me, hearing),
-            bonded: hearing.bonded,
             unwitnessed_for: chain.unwitnessed_for(now),
             wants_other_witnesses: *chain.wanted() != chain.tip().witnesses,
+            wants_no_witnesses: chain.wanted().is_empty() && !chain.tip().witnesses.is_empty(),
             is_contradicted: chain.is_contradicted(),
             is_incomplete: self.lost.get().is_some(),
         };

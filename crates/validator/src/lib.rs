@@ -53,7 +53,7 @@ pub use config::{
 pub use context::Versions;
 pub use execution::export::{ExportError, Shortfall};
 pub use execution::restart::{Handover, InitialState};
-pub use head::appointment::WitnessChoice;
+pub use head::appointment::{WitnessChoice, had_to_choose_witnesses};
 pub use head::hearing::Prior;
 pub use standing::Standing;
 pub use storage::disk::{Disk, Folder, MemoryDisk};

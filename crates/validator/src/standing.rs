@@ -12,9 +12,6 @@ use tollgate_engine::Standstill;
 use crate::head::hearing::Heard;
 use crate::timers;
 
-/// The most final blocks that a current validator has yet to execute when it is killed.
-const MAX_UNEXECUTED_BLOCKS: u64 = 16;
-
 /// All that a [`Standing`] follows from.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Facts {
@@ -42,18 +39,19 @@ pub struct Facts {
     pub is_record_damaged: bool,
     /// The greatest height for which it has seen a certificate, even on its public port.
     pub remembered: u64,
-    /// The height at which its operator says that the log ends.
-    pub resume_at: Option<u64>,
-    /// The last block that it had executed before its start, if its machine remembers.
-    pub high_water: Option<u64>,
+    /// The log is a restart's.
+    pub is_restarted: bool,
+    /// The network is from before founders had to choose witnesses, and neither its log nor this validator's files
+    /// name any, or opt out.
+    pub lacks_witness_choice: bool,
     /// Whether the witnesses have testified since its start.
     pub witnesses: Heard,
-    /// Whether the relays or the probers have.
-    pub bonded: Heard,
     /// The age of its oldest block that a quorum of witnesses has not cosigned.
     pub unwitnessed_for: Duration,
     /// Its operator has named other witnesses than the appointed ones.
     pub wants_other_witnesses: bool,
+    /// Witnesses are appointed, and its operator has named none.
+    pub wants_no_witnesses: bool,
     /// More witnesses than can be faulty have cosigned another log.
     pub is_contradicted: bool,
     /// The ledger needs something that no member has.
@@ -71,7 +69,7 @@ pub enum Standing {
     RolledBack,
     AwaitingMembers,
     AwaitingWitnesses,
-    AwaitingBonded,
+    NeedsWitnesses,
     Unadmitted,
     Rejoining,
     Halted,
@@ -117,10 +115,15 @@ impl Standing {
                 // Every peer is stuck at the same block, for want of some file.
                 Some(Self::RolledBack) if is_stuck => Self::RolledBack,
                 Some(_) => Self::CatchingUp,
+                // The blocks that it lacks may appoint some.
+                None if facts.lacks_witness_choice && !is_halted => Self::CatchingUp,
+                None if facts.lacks_witness_choice => Self::NeedsWitnesses,
                 None if is_halted => Self::Halted,
                 None if facts.is_admitted => Self::Rejoining,
                 None => Self::Unadmitted,
             }
+        } else if facts.lacks_witness_choice {
+            Self::NeedsWitnesses
         } else if !facts.is_admitted {
             Self::Retired
         } else if is_unwitnessed && facts.wants_other_witnesses {
@@ -148,19 +151,20 @@ impl Standing {
                 | Self::RolledBack
                 | Self::AwaitingMembers
                 | Self::AwaitingWitnesses
-                | Self::AwaitingBonded
+                | Self::NeedsWitnesses
                 | Self::Unwitnessed
         )
     }
 
     pub(crate) fn serves(self, wanted: Service) -> bool {
         let most = match self {
-            Self::Forked | Self::Unadmitted | Self::Retired => Service::Recovery,
+            Self::Forked | Self::NeedsWitnesses | Self::Unadmitted | Self::Retired => {
+                Service::Recovery
+            }
             Self::CatchingUp | Self::Rejoining => Service::Sightings,
             Self::RolledBack
             | Self::AwaitingMembers
             | Self::AwaitingWitnesses
-            | Self::AwaitingBonded
             | Self::Incomplete
             | Self::Halted => Service::Directory,
             Self::Unwitnessed | Self::Reappointing | Self::FetchingEpochs | Self::Stalled => {
@@ -196,7 +200,7 @@ impl Facts {
         } else if self.height < self.listed || (self.height < self.remembered && !is_warm) {
             return Some(Standing::RolledBack);
         }
-        // What let it vote is not weighed again when that vote brings the next block.
+        // Skip the cold-start checks once this validator is voting.
         let standstill = self.standstill.filter(|_| !self.is_voting)?;
         if self.is_record_damaged && !standstill.has_everyone {
             Some(Standing::AwaitingMembers)
@@ -207,29 +211,32 @@ impl Facts {
         }
     }
 
-    /// Whom a quorum that has started afresh has yet to hear. No wait ends by time alone.
+    /// What a quorum that has started afresh still waits for. The wait for witnesses never ends by time alone.
     fn awaited(&self, standstill: Standstill) -> Option<Standing> {
-        let Standstill { lasted, has_everyone, voters, max_faults, .. } = standstill;
-        let is_witnessed = self.witnesses == Heard::Enough;
-        let is_vouched_for = is_witnessed || self.resume_at == Some(self.height);
-        // A member that votes has heard enough. Relays cannot know a restart's newcomers before its first block.
-        let has_heard_enough = voters > max_faults || (self.height == 0 && is_witnessed);
-        // A mark far below the disk is from before the validator ran somewhere else.
-        let has_followed = |mark: u64| self.height <= mark + MAX_UNEXECUTED_BLOCKS.min(mark);
-        match self.bonded {
-            _ if self.is_newcomer && voters > max_faults => None,
-            _ if self.witnesses == Heard::TooFew => Some(Standing::AwaitingWitnesses),
-            _ if has_heard_enough => None,
-            _ if !is_vouched_for && self.high_water > Some(self.height) => {
-                Some(Standing::RolledBack)
-            }
-            Heard::TooFew if !is_vouched_for || lasted < timers::BONDED_NODES => {
-                Some(Standing::AwaitingBonded)
-            }
-            _ if is_vouched_for || has_everyone => None,
-            // Relays may have seen nothing since a backup, and the absent member may have the rest.
-            Heard::Enough if self.high_water.is_some_and(has_followed) => None,
-            _ => Some(Standing::AwaitingMembers),
+        let skips_witnesses = self.wants_no_witnesses && self.witnesses != Heard::Enough;
+        // One of those voters is honest, and has waited already.
+        let joins_voters = standstill.voters > standstill.max_faults;
+        if self.witnesses == Heard::TooFew && !(self.is_newcomer && joins_voters) {
+            Some(Standing::AwaitingWitnesses)
+        } else if joins_voters {
+            None
+        } else if skips_witnesses && !standstill.has_everyone {
+            Some(Standing::AwaitingMembers)
+        } else if standstill.lasted < self.time_for_objections() {
+            Some(Standing::CatchingUp)
+        } else {
+            None
+        }
+    }
+
+    /// How long a cold start listens for a later certificate, which anyone may show.
+    fn time_for_objections(&self) -> Duration {
+        if self.height > 0 {
+            timers::OBJECTIONS
+        } else if self.is_restarted && self.witnesses == Heard::Nobody {
+            timers::OBJECTIONS_TO_A_RESTART
+        } else {
+            Duration::ZERO
         }
     }
 }
@@ -250,7 +257,11 @@ impl fmt::Display for Standing {
             }
             Self::AwaitingMembers => "waiting for every member, since nothing else can show how far the log has come",
             Self::AwaitingWitnesses => "waiting for a quorum of witnesses to say how far the log has come",
-            Self::AwaitingBonded => "waiting for relays and probers to say how far the log has come",
+            Self::NeedsWitnesses => {
+                "this network has no witnesses, so a restore from backups could undo its payments; set up four or \
+                 seven with `tollgate witness init`, and put their ids at the top of each validator.toml, as \
+                 `witnesses = [\"ID\", …]`; or, for a test network only, put `witnesses = []` there"
+            }
             Self::Retired => "no longer a validator: it has left, or was evicted",
             Self::Unwitnessed => "too few witnesses are cosigning, so the log has stopped",
             Self::Reappointing => {
@@ -288,43 +299,27 @@ mod tests {
     }
 
     #[test]
-    fn the_wait_for_bonded_nodes_ends_and_the_wait_for_witnesses_does_not() {
-        let waiting = Facts { bonded: Heard::TooFew, ..after_a_power_cut() };
-        assert_eq!(Standing::of(&waiting), Standing::AwaitingBonded);
-        let standstill = Some(Standstill { lasted: timers::BONDED_NODES, ..COLD });
-        let later = Facts { standstill, ..waiting };
-        assert!(Standing::of(&later).may_vote());
-        assert!(!Standing::of(&Facts { witnesses: Heard::TooFew, ..later }).may_vote());
-    }
-
-    fn unheard_for_a_year() -> Facts {
-        let lasted = Duration::from_secs(365 * 86_400);
-        Facts {
-            witnesses: Heard::Nobody,
-            bonded: Heard::TooFew,
-            standstill: Some(Standstill { lasted, has_everyone: true, ..COLD }),
-            ..after_a_power_cut()
-        }
-    }
-
-    #[test]
-    fn an_operators_word_holds_at_one_height_and_overrules_no_certificate_or_witness() {
-        let said = |height| Facts { resume_at: Some(height), ..unheard_for_a_year() };
-        assert_eq!(Standing::of(&said(99)), Standing::AwaitingBonded);
-        assert!(Standing::of(&said(100)).may_vote());
-        assert_eq!(Standing::of(&Facts { remembered: 101, ..said(100) }), Standing::RolledBack);
-        assert!(!Standing::of(&Facts { witnesses: Heard::TooFew, ..said(100) }).may_vote());
-    }
-
-    #[test]
-    fn a_validator_that_no_relay_knows_joins_members_that_have_heard_them() {
-        let joins = |height, voters| {
-            let standstill = Some(Standstill { voters, ..COLD });
-            let facts = Facts { height, finalized: height, standstill, ..unheard_for_a_year() };
-            Standing::of(&facts).may_vote()
+    fn a_cold_start_listens_for_a_moment_and_waits_for_its_witnesses_for_ever() {
+        let votes = |witnesses, lasted| {
+            let standstill = Some(Standstill { lasted, ..COLD });
+            Standing::of(&Facts { witnesses, standstill, ..after_a_power_cut() }).may_vote()
         };
-        assert!(!joins(100, 1) && joins(100, 2));
-        assert!(!joins(0, 1) && joins(0, 2));
+        for witnesses in [Heard::Nobody, Heard::Enough] {
+            assert!(!votes(witnesses, Duration::from_secs(4)) && votes(witnesses, COLD.lasted));
+        }
+        assert!(!votes(Heard::TooFew, Duration::from_secs(365 * 86_400)));
+    }
+
+    #[test]
+    fn a_network_that_never_chose_witnesses_gets_no_vote_and_is_refused_at_the_end_of_its_log() {
+        let halted = Facts { lacks_witness_choice: true, ..after_a_power_cut() };
+        let running = Facts { has_rejoined: true, is_caught_up: true, ..halted };
+        for at_the_end in [halted, running] {
+            assert_eq!(Standing::of(&at_the_end), Standing::NeedsWitnesses);
+        }
+        assert!(!Standing::NeedsWitnesses.may_vote());
+        assert_eq!(Standing::of(&Facts { finalized: 101, ..halted }), Standing::CatchingUp);
+        assert_eq!(Standing::of(&Facts { remembered: 101, ..halted }), Standing::RolledBack);
     }
 
     #[test]
@@ -332,21 +327,10 @@ mod tests {
         let joins = |is_newcomer, voters| {
             let standstill = Some(Standstill { voters, ..COLD });
             let facts =
-                Facts { is_newcomer, standstill, witnesses: Heard::TooFew, ..unheard_for_a_year() };
+                Facts { is_newcomer, standstill, witnesses: Heard::TooFew, ..after_a_power_cut() };
             Standing::of(&facts).may_vote()
         };
         assert!(joins(true, 2) && !joins(true, 1) && !joins(false, 2));
-    }
-
-    #[test]
-    fn with_no_witnesses_only_a_disk_that_its_machine_vouches_for_goes_on_without_a_member() {
-        let heard = Facts { witnesses: Heard::Nobody, ..after_a_power_cut() };
-        let standing = |high_water| Standing::of(&Facts { high_water, ..heard });
-        assert!(standing(Some(100)).may_vote());
-        assert_eq!(standing(Some(101)), Standing::RolledBack);
-        for stale in [None, Some(0), Some(50)] {
-            assert_eq!(standing(stale), Standing::AwaitingMembers);
-        }
     }
 
     #[test]
@@ -384,14 +368,5 @@ mod tests {
             ..after_a_power_cut()
         };
         assert!(Standing::of(&restored).may_vote(), "it waits for a block that nobody has");
-    }
-
-    /// Open: journal/bugs/bug-known-2-no-witnesses-fork.md.
-    #[test]
-    #[should_panic(expected = "it waits for the member that is down")]
-    fn with_no_witnesses_and_no_mark_it_goes_on_beside_a_member_that_never_stopped() {
-        let standstill = Some(Standstill { voters: 1, ..COLD });
-        let upgraded = Facts { witnesses: Heard::Nobody, standstill, ..after_a_power_cut() };
-        assert!(Standing::of(&upgraded).may_vote(), "it waits for the member that is down");
     }
 }

@@ -43,9 +43,11 @@ pub const HOPELESS_AFTER: Duration = Duration::from_secs(60);
 pub const UNWITNESSED_AFTER: Duration = STALLED_AFTER;
 /// Validators that cannot agree on new witnesses make an empty block this often, to prune their journals.
 pub const REAPPOINTING_BLOCK: Duration = Duration::from_secs(60);
-/// Twice the longest pause between a relay's calls. Bonded nodes get this long to object, even to
-/// what witnesses or the operator have said.
-pub const BONDED_NODES: Duration = Duration::from_secs(60);
+/// A quorum that has started afresh listens this long for a later certificate. While the log is halted, relays call
+/// every 4 s and witnesses twice a second.
+pub const OBJECTIONS: Duration = Duration::from_secs(6);
+/// The same before a restart's first block, if it has no witnesses. Its ceremony's files may have come from a backup.
+pub const OBJECTIONS_TO_A_RESTART: Duration = Duration::from_secs(15);
 /// A block that is this old when it is executed was stamped by a slow clock. No delay of a working log is so long.
 pub const SLOW_LOG: Duration = Duration::from_secs(30);
 

@@ -130,10 +130,7 @@ impl<E: Runtime> commonware_consensus::Application<E> for Builder {
         {
             shared.host.sleep(Duration::from_millis(early_ms.min(TOLERANCE_MS))).await;
         }
-        while block.time > parent.time
-            && shared.application.holds_time()
-            && !shared.application.excuses_time(block)
-        {
+        while block.time > parent.time && shared.application.holds_time() {
             shared.host.sleep(shared.timing.idle_block / 2).await;
         }
         self.until_fit().await;

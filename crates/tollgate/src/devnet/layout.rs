@@ -47,7 +47,7 @@ impl Layout {
                 epoch_ms: Some(epoch_ms),
                 params: None,
                 founders: Vec::new(),
-                witnesses: Default::default(),
+                witnesses: None,
                 accounts: Vec::new(),
                 seeds: Vec::new(),
                 mirrors: Vec::new(),
@@ -58,7 +58,7 @@ impl Layout {
             layout.validator(ports)?;
         }
         let witnesses = (0..wanted.witnesses).map(|_| layout.witness(ports));
-        layout.plan.witnesses = witnesses.collect::<Result<Vec<_>, _>>()?.try_into()?;
+        layout.plan.witnesses = Some(witnesses.collect::<Result<Vec<_>, _>>()?.try_into()?);
         for _ in 0..wanted.relays {
             layout.relay(wanted, &params, ports)?;
         }

@@ -12,9 +12,9 @@ use tollgate_protocol::{
     self as protocol, Digest, Era, EraProof, Genesis, Loss, MissingApprovals, Network, Remembered,
     SecretKey, Witnesses, codec,
 };
-use tollgate_validator::Handover;
+use tollgate_validator::{Handover, had_to_choose_witnesses};
 
-const DECLARATION_FORMAT: u32 = 2;
+const DECLARATION_FORMAT: u32 = 3;
 
 /// What a survivor says of its export. A newcomer's remark is empty.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -23,6 +23,8 @@ pub struct Declaration {
     pub loss: Option<Remembered>,
     /// A disk that was emptied, and has not voted since, is only a copy of another survivor's.
     pub has_voted: bool,
+    /// Its files name no witnesses. The handover cannot show that, since era 0 does not name the founders' choice.
+    pub names_no_witnesses: bool,
 }
 
 #[derive(Clone)]
@@ -32,6 +34,13 @@ pub struct Restart {
     handover: Digest,
     /// With stand-ins for its keys and members.
     draft: Era,
+}
+
+impl Declaration {
+    /// What an earlier release's note amounts to.
+    fn older(loss: Option<Remembered>, has_voted: bool) -> Self {
+        Self { loss, has_voted, names_no_witnesses: false }
+    }
 }
 
 /// Notes beside a validator's key whether its operator accepts a loss with this export, and what shows that loss.
@@ -52,7 +61,12 @@ fn load_declaration(key: &Path) -> Result<Option<(Digest, Declaration)>, FileErr
     match files::load(&note, DECLARATION_FORMAT) {
         Err(FileError { problem: Problem::Format { found: 1, .. }, .. }) => {
             let older = files::load(&note, 1)?;
-            Ok(older.map(|(handover, loss)| (handover, Declaration { loss, has_voted: true })))
+            Ok(older.map(|(handover, loss)| (handover, Declaration::older(loss, true))))
+        }
+        Err(FileError { problem: Problem::Format { found: 2, .. }, .. }) => {
+            let older = files::load(&note, 2)?;
+            Ok(older
+                .map(|(handover, loss, has_voted)| (handover, Declaration::older(loss, has_voted))))
         }
         loaded => loaded,
     }
@@ -84,6 +98,15 @@ impl Restart {
         self.network.genesis()
     }
 
+    /// Whether the stopped network's founders chose to have no witnesses, and it has none, as far as this founder
+    /// can tell. A ceremony takes every founder, so one survivor that knows better is enough.
+    pub fn has_opted_out(&self, key: &Path) -> Result<bool, FileError> {
+        let own = load_declaration(key)?.filter(|(of, _)| *of == self.handover);
+        Ok(had_to_choose_witnesses(self.genesis())
+            && self.network.newest_era().witnesses.is_empty()
+            && own.is_none_or(|(_, declared)| declared.names_no_witnesses))
+    }
+
     pub fn handover(&self) -> Digest {
         self.handover
     }
@@ -103,8 +126,7 @@ impl Restart {
             return Ok(ceremony);
         }
         let noted = load_declaration(key)?.filter(|(of, _)| *of == self.handover);
-        let declared =
-            noted.map_or(Declaration { loss: None, has_voted: true }, |(_, declared)| declared);
+        let declared = noted.map_or(Declaration::older(None, true), |(_, declared)| declared);
         let remark = codec::encode(&declared);
         let this = self.clone();
         let approve = move |founding: &Founding, remarks: &[Vec<u8>]| {

@@ -53,6 +53,7 @@ id_of() { "$tollgate" found --key "$1.key"; }
 cat >plan.toml <<PLAN
 name = "nat"
 epoch_ms = 15000
+witnesses = []
 founders = [{ id = "$(id_of validator)", peers = "$world:7000", api = "$world:7001" }]
 accounts = [
   { account = "$(id_of rendezvous)", amount = 1_000_000_000 },

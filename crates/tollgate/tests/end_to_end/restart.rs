@@ -416,7 +416,7 @@ fn a_survivor_takes_no_handover_on_trust_and_comes_to_the_same_by_fetching_block
     let ahead = export_undamaged(&survivors[1], "first.bin");
 
     // For all that the first can tell, the second has made its file up.
-    let mut plan = format!("name = 'devnet'\nrestart_from = {}\n", ahead["file"]);
+    let mut plan = format!("name = 'devnet'\nrestart_from = {}\nwitnesses = []\n", ahead["file"]);
     for founder in &validators {
         let Config { peers, api, .. } = Config::load(config_file(founder)).unwrap();
         plan += &format!("[[founders]]\nid = '{}'\npeers = '{peers}'\napi = '{api}'\n", founder.id);
@@ -616,9 +616,7 @@ fn a_lone_survivor_restarts_only_with_a_declared_loss_which_verify_lists() {
 #[test]
 fn a_note_that_a_volumes_snapshot_brings_back_does_not_begin_a_restart_again() {
     let mut net = Devnet::start(&["--relays", "1", "--probers", "0", "--witnesses", "0"]);
-    for role in ["relay", "client"] {
-        net.stop(&net.all(role)[0], Signal::KILL);
-    }
+    net.stop(&net.client(), Signal::KILL);
     let survivors = stop_when_stalled(&net);
     survivors.iter().for_each(|survivor| drop(export(survivor, "handover.bin", &[]).unwrap()));
     refound(&net.all("validator"), &file(&survivors[0], "handover.bin"));
@@ -631,6 +629,15 @@ fn a_note_that_a_volumes_snapshot_brings_back_does_not_begin_a_restart_again() {
     for founder in net.all("validator") {
         wait("the first block", || (!Path::new(&file(&founder, note)).exists()).then_some(()));
     }
+    let relay = net.all("relay").remove(0);
+    wait("the relay to follow", || (relay.get("/v1/status")?["era"] == 1).then_some(()));
+    let head = || fs::read(relay.data.join("head")).ok();
+    // The first may have been the old log's.
+    for _ in 0..2 {
+        let before = head();
+        wait("the relay to save a later head", || (head() != before).then_some(()));
+    }
+    net.stop(&relay, Signal::KILL);
 
     for founder in net.all("validator") {
         net.stop(&founder, Signal::KILL);
@@ -641,16 +648,34 @@ fn a_note_that_a_volumes_snapshot_brings_back_does_not_begin_a_restart_again() {
     }
     notes.iter().for_each(|note| fs::rename(format!("{note}.snapshot"), note).unwrap());
     net.all("validator").iter().for_each(|founder| net.restart(founder));
-    // Longer than relays get to object.
-    std::thread::sleep(std::time::Duration::from_secs(75));
+    std::thread::sleep(std::time::Duration::from_secs(8));
+    net.restart(&relay);
     for founder in net.all("validator") {
+        wait("its halt", || {
+            (founder.get("/v1/status")?["standing"] == "rolled_back").then_some(())
+        });
         assert_eq!(founder.read("/v1/status")["height"], 0, "a second log has begun");
+    }
+}
+
+#[test]
+fn a_restart_plan_may_leave_out_witnesses_only_if_the_network_has_opted_out() {
+    for (witnesses, refusal) in [("4", "the plan has no `witnesses`"), ("0", "gave up waiting")] {
+        let net = Devnet::start(&["--relays", "1", "--probers", "0", "--witnesses", witnesses]);
+        let survivor = stop_when_stalled(&net).remove(0);
+        export(&survivor, "handover.bin", DECLARE_LOSS).unwrap();
+        let error = found_alone_with(&net, &survivor, file(&survivor, "handover.bin").as_ref(), "");
+        assert!(error.contains(refusal), "{error}");
     }
 }
 
 /// Why a founder that is alone at the ceremony gives up.
 fn found_alone(net: &Devnet, founder: &Node, handover: &Path) -> String {
-    let mut plan = format!("name = 'devnet'\nrestart_from = '{}'\n", handover.display());
+    found_alone_with(net, founder, handover, "witnesses = []")
+}
+
+fn found_alone_with(net: &Devnet, founder: &Node, handover: &Path, setting: &str) -> String {
+    let mut plan = format!("name = 'devnet'\nrestart_from = '{}'\n{setting}\n", handover.display());
     for founder in net.all("validator") {
         let Config { peers, api, .. } = Config::load(config_file(&founder)).unwrap();
         plan += &format!("[[founders]]\nid = '{}'\npeers = '{peers}'\napi = '{api}'\n", founder.id);

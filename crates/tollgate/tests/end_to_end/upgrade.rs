@@ -19,6 +19,8 @@ pub const PROGRAM: &str = env!("CARGO_BIN_EXE_tollgate");
 /// The most that a start may spend on a pass and on opening channels.
 const FEES: u64 = 10_000_000;
 const GIFT: u64 = 100_000_000;
+/// Format 1 had no witnesses, and these networks go on without.
+const OPT_OUT: &str = "witnesses = []\n";
 
 /// What the old programs said before they were killed.
 #[derive(Deserialize)]
@@ -144,6 +146,35 @@ fn only_a_validators_own_whole_export_of_version_2_is_converted_and_twice_is_as_
     assert_eq!(json(upgrade(Command::new(PROGRAM), &validator))["digest"], digest);
     assert!(files_in(&validator) == converted);
     assert_refused(&validator, &converted[Path::new("handover.bin")], "needs no upgrade step");
+}
+
+#[test]
+fn an_older_network_without_witnesses_is_refused_until_its_operators_opt_out() {
+    in_own_network(|| {
+        let mut net = Devnet::stopped(unpack("founded"));
+        let mut validators = net.all("validator");
+        // The fourth stopped early, so its export is of no use.
+        validators.remove(3);
+        let refuse = |validator: &Node| {
+            let config = &validator.command[4];
+            let settings = fs::read_to_string(config).unwrap();
+            fs::write(config, settings.replace(OPT_OUT, "")).unwrap();
+            let done = tollgate(&["validator", "run", "--config", config]);
+            fs::write(config, settings).unwrap();
+            let said = String::from_utf8_lossy(&done.stderr);
+            assert!(!done.status.success() && said.contains("has no witnesses"), "{said}");
+        };
+        for validator in &validators {
+            json(upgrade(Command::new(PROGRAM), &net.path(&validator.name)));
+        }
+        std::thread::scope(|scope| {
+            for validator in &validators {
+                scope.spawn(|| refuse(validator));
+            }
+        });
+        validators.iter().for_each(|validator| net.restart(validator));
+        wait("the log to begin", || validators[0].is_healthy().then_some(()));
+    });
 }
 
 #[test]
@@ -277,7 +308,6 @@ fn upgraded_without(epochs: &[u64]) -> (Devnet, Expected, Vec<Node>) {
         command.args(["--accept-lost-epochs", "--totals-since", "3"]);
         json(command.current_dir(net.path(&validator.name)).output().unwrap());
     }
-    // The new log waits a minute for bonded nodes that are away.
     for node in [validators.clone(), net.all("relay"), net.all("prober")].concat() {
         net.restart(&node);
     }
@@ -408,13 +438,16 @@ pub fn unpack(name: &str) -> TempDir {
     let archive = format!("{}/tests/archives/{name}.tar.xz", env!("CARGO_MANIFEST_DIR"));
     let tar = Command::new("tar").args(["xJf", &archive, "-C"]).arg(folder.path()).status();
     assert!(tar.unwrap().success());
+    let is_format_1 = !folder.path().join("witness-1").exists();
     for (file, content) in files_in(folder.path()) {
         if file.extension().is_some_and(|kind| kind == "toml" || kind == "json") {
             let text = String::from_utf8(content).unwrap();
             let moved = text.replace("/tmp/format1/", "/tmp/archives/");
             let moved =
                 moved.replace(&format!("/tmp/archives/{name}"), folder.path().to_str().unwrap());
-            fs::write(folder.path().join(file), moved).unwrap();
+            let opts_out = is_format_1 && file.ends_with("validator.toml");
+            let setting = if opts_out { OPT_OUT } else { "" };
+            fs::write(folder.path().join(file), setting.to_owned() + &moved).unwrap();
         }
     }
     folder

@@ -65,7 +65,6 @@ pub struct Executor {
     pub write_offs: Arc<WriteOffs>,
     pub heads: Arc<Heads>,
     pub mint: Arc<Mint>,
-    pub set_high_water: Box<dyn Fn(u64) + Send + Sync>,
     /// Whether the ledger is a placeholder, which the log does not follow.
     pub awaits_snapshot: bool,
 }
@@ -285,11 +284,6 @@ impl Cursor<'_> {
         let Executed { outcomes, paid, tree, checkpoint, events, found, woken } = executed;
         context.metrics.executed(&ledger, &checkpoint, outcomes.len(), context.now() - began);
 
-        // An old disk that replays its own blocks must not vouch for itself.
-        let status = context.engine.status();
-        if status.voting || status.caught_up {
-            (self.executor.set_high_water)(height);
-        }
         self.extend_chain(digest, proposer, &payload, &ledger);
         let digests = outcomes.iter().map(|outcome| outcome.transaction);
         admission.refund(digests.clone().zip(paid));

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_engine::Committee;
-use tollgate_protocol::{Ancestry, Digest, ValidatorId, Witnesses};
+use tollgate_protocol::{Ancestry, Digest, Genesis, ValidatorId, Version, Witnesses};
 
 /// What heads are made from, besides the ledger. It is a function of the log, and is kept in snapshots.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -23,6 +23,19 @@ pub struct WitnessChoice {
     pub founding: Witnesses,
     /// Its operator's.
     pub configured: Option<Witnesses>,
+}
+
+/// Whether a network's founding plan had to name witnesses, or opt out. An older network may lack them by oversight.
+pub fn had_to_choose_witnesses(genesis: &Genesis) -> bool {
+    genesis.version >= Version::FOURTH
+}
+
+impl WitnessChoice {
+    /// Whether its operator's list is empty only because the network began without witnesses. That line may be left
+    /// in a file, or come back with a backup, so it dismisses none that were appointed later.
+    pub fn is_opt_out(&self) -> bool {
+        self.founding.is_empty() && self.configured.as_ref().is_some_and(Witnesses::is_empty)
+    }
 }
 
 impl Default for HeadState {
@@ -59,7 +72,9 @@ impl HeadState {
     /// Whom a validator with this choice would have, unless it has no opinion and nobody was ever appointed.
     pub fn wanted<'a>(&'a self, choice: &'a WitnessChoice) -> Option<&'a Witnesses> {
         let founding = Some(&choice.founding).filter(|founding| !founding.is_empty());
-        choice.configured.as_ref().or(self.appointed.as_ref()).or(founding)
+        let is_overruled = choice.is_opt_out() && self.appointed.is_some();
+        let configured = choice.configured.as_ref().filter(|_| !is_overruled);
+        configured.or(self.appointed.as_ref()).or(founding)
     }
 
     /// What it should name in its next block. An idle block has no payload, so nothing is said twice.
@@ -77,6 +92,18 @@ mod tests {
 
     fn only(witness: u8) -> Witnesses {
         vec![SecretKey::from_seed([witness; 32]).id()].try_into().unwrap()
+    }
+
+    #[test]
+    fn an_empty_list_dismisses_witnesses_only_where_it_cannot_be_a_leftover_opt_out() {
+        let me = SecretKey::generate().id();
+        let none = Some(Witnesses::default());
+        let opt_out = WitnessChoice { founding: Witnesses::default(), configured: none.clone() };
+        let dismissal = WitnessChoice { founding: only(1), configured: none.clone() };
+        assert_eq!(HeadState::default().to_name(me, &opt_out), none);
+        let witnessed = HeadState { appointed: Some(only(2)), ..HeadState::default() };
+        assert_eq!(witnessed.to_name(me, &opt_out), None);
+        assert_eq!(witnessed.to_name(me, &dismissal), none);
     }
 
     #[test]

@@ -160,6 +160,11 @@ impl Chain {
         !self.in_force().is_empty()
     }
 
+    /// Whether the log or this validator's files name any witnesses, or opt out.
+    pub fn has_witness_choice(&self) -> bool {
+        self.state.wanted(&self.choice).is_some()
+    }
+
     /// Whether it takes this witness's calls.
     pub fn knows(&self, witness: WitnessId) -> bool {
         self.in_force().contains(witness) || self.wanted().contains(witness)

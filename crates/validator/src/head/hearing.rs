@@ -5,10 +5,8 @@
 
 use std::collections::BTreeSet;
 
-use tollgate_ledger::Ledger;
 use tollgate_protocol::{
-    Amount, Boundary, Certified, Network, PublicKey, Remembered, Role, ValidatorList, Witnesses,
-    codec,
+    Boundary, Certified, Network, PublicKey, Remembered, ValidatorList, Witnesses, codec,
 };
 
 use crate::storage::disk::{Disk, LIST_FILE};
@@ -19,18 +17,10 @@ pub const REMEMBERED_FILE: &str = "committee/remembered";
 /// What a validator knows of the log from outside its data folder.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Prior {
-    /// Whether relays and probers may have been served before. Only at a founding have they not.
-    pub awaits_bonded: bool,
     /// A height that the log has reached.
     pub listed: u64,
     /// Whether the record of that height is damaged.
     pub is_list_damaged: bool,
-    /// The height at which its operator says that the log ends.
-    pub resume_at: Option<u64>,
-    /// The last block that it executed, if its machine has not been rebooted since. No backup brings this back.
-    pub high_water: Option<u64>,
-    /// Whoever embeds it keeps no such mark, and answers for its disk.
-    pub trusts_disk: bool,
 }
 
 /// Whether enough of some group have testified.
@@ -52,10 +42,8 @@ pub struct Hearing {
     pub remembered: Remembered,
     /// [`REMEMBERED_FILE`] is there, and cannot be read or checked.
     pub has_forgotten: bool,
-    /// The witnesses and bonded nodes that have testified.
+    /// The witnesses that have testified.
     pub heard: BTreeSet<PublicKey>,
-    /// Most relays are enough, and so is most of the probers' stake.
-    pub bonded: Heard,
 }
 
 /// The end of the last era, if that was on the present log. The log has come so far.
@@ -84,7 +72,6 @@ impl Hearing {
             has_forgotten: remembered.is_none() && disk.exists(REMEMBERED_FILE),
             remembered: remembered.unwrap_or_default(),
             heard: BTreeSet::new(),
-            bonded: if prior.awaits_bonded { Heard::TooFew } else { Heard::Enough },
         }
     }
 
@@ -101,14 +88,6 @@ impl Hearing {
     /// Whether it once knew of a height that it cannot read back.
     pub fn is_damaged(&self) -> bool {
         self.prior.is_list_damaged || self.has_forgotten
-    }
-
-    pub fn resume_at(&self) -> Option<u64> {
-        self.prior.resume_at
-    }
-
-    pub fn high_water(&self, height: u64) -> Option<u64> {
-        if self.prior.trusts_disk { Some(height) } else { self.prior.high_water }
     }
 
     pub fn see_height(&mut self, certified: u64) {
@@ -135,29 +114,5 @@ impl Hearing {
         } else {
             Heard::Enough
         }
-    }
-
-    /// Brings [`Self::bonded`] up to date.
-    pub fn weigh(&mut self, ledger: &Ledger) {
-        let weigh = |role, weight: fn(Amount) -> u64| {
-            let mut heard = 0;
-            let mut all = 0;
-            for (key, stake) in ledger.bonded(role) {
-                all += weight(stake);
-                if self.heard.contains(&key) {
-                    heard += weight(stake);
-                }
-            }
-            (heard, all)
-        };
-        let shares = [weigh(Role::Relay, |_| 1), weigh(Role::Prober, |stake| stake.0)];
-        let has_most = shares.iter().any(|&(heard, all)| heard > all / 2);
-        self.bonded = if has_most || !self.prior.awaits_bonded {
-            Heard::Enough
-        } else if shares == [(0, 0); 2] {
-            Heard::Nobody
-        } else {
-            Heard::TooFew
-        };
     }
 }

@@ -195,7 +195,7 @@ impl Heads {
         if !has_rejoined && !self.is_too_late(key.into(), &testimony.remembered) {
             // An old disk does not know who has bonded or been appointed since.
             self.note(&testimony.remembered)?;
-            if is_known || self.may_restore(key.into()) {
+            if self.may_restore(key.into()) {
                 context.hearing.update(|hearing| hearing.heard.insert(key));
             }
             let is_ahead = context.tip().height < testimony.remembered.height();
@@ -479,17 +479,12 @@ impl Heads {
         }
     }
 
-    /// Weighs and saves the testimony, until the log is seen to run.
+    /// Saves the testimony, until the log is seen to run.
     async fn hear(self: Arc<Self>) {
-        let Context { hearing, host, disk, engine, ledger, .. } = &*self.context;
+        let Context { hearing, host, disk, engine, .. } = &*self.context;
         let mut saved = hearing.read(|hearing| hearing.remembered.height());
         while !engine.status().has_rejoined {
-            let ledger = ledger.read().await;
-            let remembered = hearing.update(|hearing| {
-                hearing.weigh(&ledger);
-                hearing.remembered.clone()
-            });
-            drop(ledger);
+            let remembered = hearing.read(|hearing| hearing.remembered.clone());
             if remembered.height() > saved.max(self.context.tip().height) {
                 saved = remembered.height();
                 let disk = disk.clone();

@@ -12,7 +12,7 @@ use serde::Serialize;
 use tokio::sync::Notify;
 use tollgate_protocol::rpc::RpcError;
 use tollgate_protocol::{
-    Blocked, BlockingReport, Mirror, MirrorList, RelayId, Role, Signed, ValidatorId, Version, codec,
+    Blocked, BlockingReport, Mirror, MirrorList, RelayId, Role, Signed, ValidatorId, codec,
 };
 
 use crate::context::Context;
@@ -99,7 +99,7 @@ impl Blocking {
     pub async fn catch_up(&self) {
         let called = self.context.now();
         let mut asked_at = self.asked_at.lock().await;
-        if *asked_at > called || self.context.tip().version < Version::THIRD {
+        if *asked_at > called {
             return;
         }
         let began = self.context.now();

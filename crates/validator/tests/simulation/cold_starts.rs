@@ -7,13 +7,13 @@ use tollgate_protocol::Witnesses;
 use tollgate_protocol::rpc::Request;
 use tollgate_validator::Standing;
 
+use crate::IN_CALM;
 use crate::cluster::{Cluster, RELAY, Site, key};
 use crate::restores::{
-    assert_nothing_is_lost, assert_wait, back_up, call_after_a_start, customers, four_validators,
-    newest_head, restore, resume_without_the_absent, testify, with_witnesses, without_witnesses,
+    assert_nothing_is_lost, assert_wait, back_up, customers, four_validators, newest_head, restore,
+    testify, with_witnesses, without_witnesses,
 };
 use crate::witnesses::{ids, witnessed, witnesses};
-use crate::{IN_CALM, soon};
 
 /// These operators name the witnesses, one at a time.
 pub async fn appoint(cluster: &Cluster, sites: &[Site], witnesses: &Witnesses) {
@@ -50,58 +50,64 @@ fn witnesses_that_were_appointed_after_the_backup_keep_old_disks_from_forking() 
 }
 
 #[test]
-fn with_no_witnesses_old_disks_wait_for_the_relay_however_long_it_is_away() {
+fn with_no_witnesses_a_clients_head_stops_a_restore_of_every_disk() {
     without_witnesses(async |cluster, clients| {
+        let old_head = newest_head(&cluster.hosts[3]).await;
         let images = back_up(cluster, clients).await;
         let head = newest_head(&cluster.hosts[3]).await;
-        cluster.hosts[3].machine.kill();
-        restore(cluster, images.into_iter().take(3));
-        assert_wait(cluster, &cluster.hosts[..3], Standing::AwaitingBonded).await;
-        cluster.hosts[3].machine.boot();
+        restore(cluster, images);
         cluster.simulation.wait(Duration::from_secs(2)).await;
-        for site in &cluster.hosts[2..] {
+        for site in &cluster.hosts {
+            site.ask(Request::Head(Some(head.clone().into()))).await.unwrap();
+            testify(cluster, site, &key(RELAY), &old_head).await.unwrap();
+        }
+        assert_wait(cluster, &cluster.hosts, Standing::RolledBack).await;
+    });
+}
+
+#[test]
+fn a_relays_head_stops_validators_that_are_restored_together_with_all_their_witnesses() {
+    with_witnesses(async |cluster, clients, all| {
+        let records = all.each_ref().map(|witness| witness.record.borrow().clone());
+        let images = back_up(cluster, clients).await;
+        let head = newest_head(&cluster.hosts[3]).await;
+        for (witness, record) in all.iter().zip(records) {
+            witness.record.replace(record);
+            witness.journal.borrow_mut().clear();
+        }
+        restore(cluster, images);
+        // The longest pause between a relay's calls.
+        cluster.simulation.wait(Duration::from_secs(4)).await;
+        for site in &cluster.hosts {
             testify(cluster, site, &key(RELAY), &head).await.unwrap();
         }
+        assert_wait(cluster, &cluster.hosts, Standing::RolledBack).await;
+    });
+}
+
+#[test]
+fn with_no_witnesses_a_power_cut_with_one_dead_heals_with_no_relay_and_no_operator() {
+    without_witnesses(async |cluster, clients| {
         assert_nothing_is_lost(cluster, clients, &cluster.hosts).await;
+        let survivors = &cluster.hosts[..3];
+        cluster.hosts.iter().for_each(|site| site.machine.cut_power());
+        survivors.iter().for_each(|site| site.machine.boot());
+        assert_nothing_is_lost(cluster, clients, survivors).await;
     });
 }
 
 #[test]
-fn with_no_witnesses_old_disks_wait_though_the_relay_has_seen_nothing_since_the_backup() {
+fn an_opt_out_that_comes_back_with_old_files_dismisses_no_witness() {
     without_witnesses(async |cluster, clients| {
-        let head = newest_head(&cluster.hosts[3]).await;
-        let images = back_up(cluster, clients).await;
-        cluster.hosts[3].machine.kill();
-        restore(cluster, images.into_iter().take(3));
-        cluster.simulation.wait(Duration::from_secs(2)).await;
-        for site in &cluster.hosts[..3] {
-            testify(cluster, site, &key(RELAY), &head).await.unwrap();
-        }
-        assert_wait(cluster, &cluster.hosts[..3], Standing::AwaitingMembers).await;
+        let all = witnesses([0, 1, 2, 3]);
+        let story = async {
+            appoint(cluster, &cluster.hosts, &ids(&all)).await;
+            cluster.hosts.iter().for_each(|site| site.name_witnesses(Witnesses::default()));
+            assert_nothing_is_lost(cluster, clients, &cluster.hosts).await;
+            assert_eq!(cluster.hosts[0].status().witnesses.len(), 4);
+        };
+        witnessed(cluster, &all, story).await;
     });
-}
-
-#[test]
-fn with_no_witnesses_a_clients_head_or_the_machines_memory_stops_a_restore_of_every_disk() {
-    for is_rebooted in [true, false] {
-        without_witnesses(async |cluster, clients| {
-            let old_head = newest_head(&cluster.hosts[3]).await;
-            let images = back_up(cluster, clients).await;
-            let head = newest_head(&cluster.hosts[3]).await;
-            restore(cluster, images);
-            if !is_rebooted {
-                cluster.hosts.iter().for_each(Site::restart_process);
-            }
-            cluster.simulation.wait(Duration::from_secs(2)).await;
-            for site in &cluster.hosts {
-                if is_rebooted {
-                    site.ask(Request::Head(Some(head.clone().into()))).await.unwrap();
-                }
-                testify(cluster, site, &key(RELAY), &old_head).await.unwrap();
-            }
-            assert_wait(cluster, &cluster.hosts, Standing::RolledBack).await;
-        });
-    }
 }
 
 #[test]
@@ -114,41 +120,6 @@ fn with_no_witnesses_and_a_member_down_the_others_reboot_or_upgrade_one_at_a_tim
             site.machine.boot();
             assert_nothing_is_lost(cluster, clients, survivors).await;
         }
-    });
-}
-
-/// To all three this looks like two reboots beside a member that is down.
-#[test]
-fn with_no_witnesses_two_old_disks_wait_beside_a_member_that_never_stopped_but_was_cut_off() {
-    without_witnesses(async |cluster, clients| {
-        let simulation = &cluster.simulation;
-        let machines = simulation.machines();
-        let head = newest_head(&cluster.hosts[2]).await;
-        simulation.partition(&machines[2..3], &[0, 1, 3].map(|place| machines[place].clone()));
-        let images = [0, 1].map(|place| machines[place].image());
-        soon(simulation, "a payment", clients.pay()).await;
-        machines[3].kill();
-        restore(cluster, images);
-        simulation.heal();
-        call_after_a_start(cluster, &cluster.hosts[..2], &head).await;
-        assert_wait(cluster, &cluster.hosts[..2], Standing::AwaitingMembers).await;
-    });
-}
-
-#[test]
-fn with_nobody_outside_to_ask_old_disks_wait_for_every_member() {
-    Simulation::run(0, async |simulation| {
-        let cluster = &four_validators(&simulation, Witnesses::default());
-        simulation.wait(Duration::from_secs(12)).await;
-        let images = Vec::from_iter(cluster.hosts[..3].iter().map(|site| site.machine.image()));
-        simulation.wait(Duration::from_secs(12)).await;
-        let last = cluster.hosts[3].status().height;
-        cluster.hosts[3].machine.kill();
-        restore(cluster, images);
-        assert_wait(cluster, &cluster.hosts[..3], Standing::AwaitingMembers).await;
-        cluster.hosts[3].machine.boot();
-        let goes_on = || cluster.hosts.iter().all(|site| site.status().height > last + 10);
-        simulation.expect("the log to go on", IN_CALM, goes_on).await;
     });
 }
 
@@ -192,9 +163,6 @@ fn a_file_that_names_former_witnesses_does_not_hold_up_the_return_from_a_power_c
                 site.machine.boot();
                 cluster.simulation.wait(Duration::from_secs(2)).await;
                 testify(cluster, site, &key(RELAY), &head).await.unwrap();
-            }
-            if successors.is_empty() {
-                resume_without_the_absent(cluster, awake, &head).await;
             }
             assert_nothing_is_lost(cluster, clients, awake).await;
         });

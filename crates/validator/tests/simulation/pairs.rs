@@ -139,7 +139,6 @@ fn lose_nothing_after(first: Procedure) {
             let all = witnesses([0, 1, 2, 3, 4, 5, 6, 7]);
             let mut cluster = Cluster::new(&simulation, NEWCOMER);
             cluster.witnesses = ids(&all[..4]);
-            cluster.awaits_bonded = true;
             (0..=NEWCOMER).for_each(|number| cluster.add(number, false));
             cluster.hosts[NEWCOMER].machine.kill();
             let story = async {

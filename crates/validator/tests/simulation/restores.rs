@@ -26,7 +26,6 @@ pub fn four_validators(simulation: &Simulation, founding: Witnesses) -> Cluster 
     let _ = tracing_subscriber::fmt::try_init();
     let mut cluster = Cluster::new(simulation, 4);
     cluster.witnesses = founding;
-    cluster.awaits_bonded = true;
     (0..4).for_each(|number| cluster.add(number, false));
     cluster
 }
@@ -171,7 +170,6 @@ fn a_certificate_that_only_a_switched_off_wallet_saw_outlives_a_restore_of_every
         let images = back_up(cluster, clients).await;
         soon(&cluster.simulation, "a second channel", clients.open_channel()).await;
         restore(cluster, images);
-        // The relay never testifies either, so the log waits its minute for that.
         cluster.simulation.wait(Duration::from_secs(60)).await;
         assert_nothing_is_lost(cluster, clients, &cluster.hosts).await;
     });
@@ -241,7 +239,6 @@ fn witnesses_are_asked_at_once_though_a_member_was_evicted_after_the_backup() {
         let all = witnesses([0, 1, 2, 3]);
         let mut cluster = Cluster::new(&simulation, 5);
         cluster.witnesses = ids(&all);
-        cluster.awaits_bonded = true;
         (0..5).for_each(|number| cluster.add(number, false));
         let (members, [evicted]) = cluster.hosts.split_at(4) else { unreachable!() };
         let story = async {
@@ -370,28 +367,16 @@ fn a_lying_witness_stops_neither_the_log_nor_its_return_from_a_power_cut_with_on
     });
 }
 
-/// The fourth stays dead. With witnesses, the others must be voting within 10 s.
+/// The fourth stays dead. The others must be voting within 10 s.
 async fn cut_power_and_testify(cluster: &Cluster, head: &Certified<Head>) {
     let survivors = &cluster.hosts[..3];
     cluster.hosts.iter().for_each(|site| site.machine.cut_power());
     survivors.iter().for_each(|site| site.machine.boot());
     call_after_a_start(cluster, survivors, head).await;
-    if head.unverified().witnesses.is_empty() {
-        resume_without_the_absent(cluster, survivors, head).await;
-    }
     expect_votes(cluster, survivors).await;
 }
 
-/// With no witnesses, a power cut that a member does not survive looks just like a restore. So these wait, until two
-/// of their operators say that it was none.
-pub async fn resume_without_the_absent(cluster: &Cluster, sites: &[Site], head: &Certified<Head>) {
-    assert_wait(cluster, sites, Standing::AwaitingMembers).await;
-    sites[..2].iter().for_each(Site::resume);
-    call_after_a_start(cluster, sites, head).await;
-    expect_votes(cluster, sites).await;
-}
-
-pub async fn call_after_a_start(cluster: &Cluster, sites: &[Site], head: &Certified<Head>) {
+async fn call_after_a_start(cluster: &Cluster, sites: &[Site], head: &Certified<Head>) {
     cluster.simulation.wait(Duration::from_secs(2)).await;
     for site in sites {
         testify(cluster, site, &key(RELAY), head).await.unwrap();
@@ -548,9 +533,9 @@ fn with_no_witnesses_a_relays_head_keeps_old_disks_waiting_for_the_true_one() {
         let head = newest_head(&cluster.hosts[0]).await;
         let true_disk = cluster.hosts[0].machine.image();
         restore(cluster, images);
-        cluster.simulation.wait(Duration::from_secs(40)).await;
+        // The longest pause between a relay's calls.
+        cluster.simulation.wait(Duration::from_secs(4)).await;
         for site in &cluster.hosts {
-            assert_eq!(site.status().standing, Standing::AwaitingBonded);
             testify(cluster, site, &key(RELAY), &head).await.unwrap();
         }
         assert_wait(cluster, &cluster.hosts, Standing::RolledBack).await;
@@ -563,45 +548,6 @@ fn with_no_witnesses_a_relays_head_keeps_old_disks_waiting_for_the_true_one() {
             testify(cluster, site, &key(RELAY), &head).await.unwrap();
         }
         assert_nothing_is_lost(cluster, clients, &cluster.hosts).await;
-    });
-}
-
-#[test]
-fn with_no_witnesses_a_kill_of_all_with_one_dead_heals_once_the_relay_has_called() {
-    without_witnesses(async |cluster, clients| {
-        assert_nothing_is_lost(cluster, clients, &cluster.hosts).await;
-        let head = newest_head(&cluster.hosts[3]).await;
-        let survivors = &cluster.hosts[..3];
-        cluster.hosts[3].machine.kill();
-        survivors.iter().for_each(Site::restart_process);
-        call_after_a_start(cluster, survivors, &head).await;
-        expect_votes(cluster, survivors).await;
-        assert_nothing_is_lost(cluster, clients, survivors).await;
-    });
-}
-
-/// Open: journal/bugs/bug-heals-3-lost-mark.md.
-#[test]
-#[should_panic(expected = "the survivors to vote")]
-fn with_no_witnesses_a_power_cut_with_one_dead_heals_once_the_relay_has_called() {
-    without_witnesses(async |cluster, clients| {
-        assert_nothing_is_lost(cluster, clients, &cluster.hosts).await;
-        let head = newest_head(&cluster.hosts[3]).await;
-        let survivors = &cluster.hosts[..3];
-        cluster.hosts.iter().for_each(|site| site.machine.cut_power());
-        survivors.iter().for_each(|site| site.machine.boot());
-        call_after_a_start(cluster, survivors, &head).await;
-        expect_votes(cluster, survivors).await;
-        assert_nothing_is_lost(cluster, clients, survivors).await;
-    });
-}
-
-#[test]
-fn with_no_witnesses_a_power_cut_with_one_dead_heals_on_its_operators_word() {
-    without_witnesses(async |cluster, clients| {
-        assert_nothing_is_lost(cluster, clients, &cluster.hosts).await;
-        cut_power_and_testify(cluster, &newest_head(&cluster.hosts[3]).await).await;
-        assert_nothing_is_lost(cluster, clients, &cluster.hosts[..3]).await;
     });
 }
 
@@ -633,13 +579,11 @@ fn a_head_forged_with_retired_keys_halts_no_running_log_even_one_that_needs_a_re
 }
 
 #[test]
-fn a_fork_that_operators_asked_for_disowns_the_lost_head_though_it_has_outrun_it() {
+fn a_fork_of_a_network_without_witnesses_disowns_the_lost_head_though_it_has_outrun_it() {
     without_witnesses(async |cluster, clients| {
         let images = back_up(cluster, clients).await;
         let lost = newest_head(&cluster.hosts[0]).await;
         restore(cluster, images);
-        assert_wait(cluster, &cluster.hosts, Standing::AwaitingBonded).await;
-        cluster.hosts.iter().for_each(Site::resume);
         let site = &cluster.hosts[0];
         let has_outrun = || site.status().height > lost.unverified().height() + 10;
         cluster.simulation.expect("a fork", 2 * IN_CALM, has_outrun).await;

@@ -175,18 +175,6 @@ fn a_restart_from_the_true_disk_ends_a_fork_that_the_relay_has_followed() {
         fs::remove_file(file(validator, "network.validators.toml")).unwrap();
         net.restart(validator);
     }
-    let height = wait("the old disks to agree", || {
-        let mut heights = Vec::new();
-        for status in forked.iter().map(|validator| validator.read("/v1/status")) {
-            heights.push(status["height"].as_u64().filter(|_| status["stalled"] == true)?);
-        }
-        heights.iter().all(|height| *height == heights[0]).then_some(heights[0])
-    });
-    for mut validator in forked.clone() {
-        net.stop(&validator, Signal::KILL);
-        validator.command.extend(["--resume-at".into(), height.to_string()]);
-        net.restart(&validator);
-    }
     wait("the fork", || forked[0].is_healthy().then_some(()));
     let before = head();
     net.restart(&relay);

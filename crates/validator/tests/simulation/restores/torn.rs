@@ -231,7 +231,6 @@ fn an_epoch_that_settled_before_a_logs_first_snapshot_is_not_lost() {
         // Shorter epochs do not each have a snapshot.
         let mut cluster = Cluster::with(&simulation, 4, Params::for_epoch_ms(10_000), 24);
         cluster.witnesses = ids(&all);
-        cluster.awaits_bonded = true;
         cluster.genesis = ledger_late_in_its_epoch;
         (0..4).for_each(|number| cluster.add(number, false));
         let story = async {
