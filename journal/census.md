@@ -48,7 +48,7 @@ Considered and not built:
 
 ## What the built rule gives
 
-`cargo test --release -p tollgate-ledger census::model -- --nocapture` runs the real draw and estimator with 400 probers, 4 links and 200 censuses.
+`cargo test --release -p tollgate-scoring census::model -- --nocapture` runs the real draw and estimator with 400 probers, 4 links and 200 censuses.
 
 | Ring's stake | Prefixes | Mean | 95th percentile | Worst | Honest 1st and 5th percentiles, over the score |
 | ---: | ---: | ---: | ---: | ---: | --- |

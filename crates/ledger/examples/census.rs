@@ -41,7 +41,9 @@ fn main() {
                     if has_census {
                         return println!(
                             "{}",
-                            settlement.measurements[0].census.explanation(Some(SPEED))
+                            settlement.measurements[0]
+                                .census
+                                .explanation(Some(SPEED), settlement.payouts[0].dealt_bps)
                         );
                     }
                 }

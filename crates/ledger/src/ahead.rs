@@ -10,6 +10,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tollgate_protocol::merkle::Tree;
 use tollgate_protocol::{Beacon, Certified, Measurement, Params, Timestamp};
+use tollgate_scoring::dealt_bps;
 
 use crate::census::Census;
 use crate::earnings::Score;
@@ -113,16 +114,16 @@ impl Findings {
         move || {
             let draw = scorer.committees().map(Arc::clone);
             let mut scored = scorer.settle(&params, version);
-            let is_patchy = scored.is_patchy(version);
+            let is_patchy = scored.is_patchy();
             let rows = &mut scored.measurements;
             let shares = round.map(|round| round.shares(&params, rows)).unwrap_or_default();
             if let Some((restarted, draw)) = restarted.zip(draw.as_ref()) {
-                census.follow_restart(version, restarted, draw.roster());
+                census.follow_restart(restarted, draw.roster());
             }
             census.end_epoch(&params, version, draw.as_ref().map(|draw| draw.roster()), rows);
             let score = |row: &Measurement| {
                 let &(bps, measured) = scored.scores.get(&row.relay)?;
-                Some(Score { relay: row.relay, bps, measured, dealt_bps: row.dealt_bps() })
+                Some(Score { relay: row.relay, bps, measured, dealt_bps: dealt_bps(version, row) })
             };
             let scores = rows.iter().filter_map(score).collect();
             let tree = Tree::new_parallel(rows);

@@ -68,13 +68,13 @@ mod validators;
 
 pub use ahead::Chore;
 pub use block::{Block, Event, Executed, Settlement};
-pub use census::{CensusCount, CensusStandings};
+pub use census::CensusCount;
 pub use clock::Closing;
 pub use idle::{FlushedRun, IDLE_EPOCHS, IdleAnswers, IdleChannel, IdleLookups, LedgerView, Slot};
 pub use keysets::Keysets;
 pub use lazy::Lazy;
 pub use ledger::{Ledger, RecordCounts};
-pub use measurement::{Discrepancy, Scored, Scorer, replay_scores};
+pub use measurement::{Scored, Scorer};
 pub use nullifiers::{Fingerprint, FlushedNullifiers, Lookup, LookupResults, Nullifier};
 pub use preload::Preload;
 pub use snapshot::{BadSnapshot, Snapshot};

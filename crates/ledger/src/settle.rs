@@ -13,9 +13,8 @@ use std::mem::replace;
 use std::sync::Arc;
 
 use tollgate_protocol::merkle::Tree;
-use tollgate_protocol::{
-    Digest, Epoch, EpochSummary, Payout, Reports, Role, Roster, Version, parallel,
-};
+use tollgate_protocol::{Digest, Epoch, EpochSummary, Payout, Reports, Role, Roster, parallel};
+use tollgate_scoring::are_tags_renamed;
 
 use crate::ahead::Findings;
 use crate::clock::Span;
@@ -132,7 +131,7 @@ impl BlockRun<'_> {
         }
         self.state.probes.bar(&mut roster);
         let version = self.state.upgrades.version();
-        let is_recent = |restarted| are_tags_renamed(version, restarted, &roster);
+        let is_recent = |restarted| are_tags_renamed(restarted, &roster);
         if self.state.channels.restarted().is_some_and(is_recent) {
             self.state.scorer.rename_prefixes(&roster);
         }
@@ -161,10 +160,4 @@ impl BlockRun<'_> {
         self.state.burned += self.state.accounts.expire(settled, AT_ONCE);
         self.state.purses.expire(settled, AT_ONCE);
     }
-}
-
-/// Whether a new tag on this roster is no move. A restart changes every prefix's tag, and relays have the two epochs
-/// after it to register the new ones.
-pub(crate) fn are_tags_renamed(version: Version, restarted: Epoch, roster: &Roster) -> bool {
-    version >= Version::THIRD && roster.epoch <= restarted.plus(2)
 }

@@ -37,6 +37,10 @@ const LIAR: u8 = 100;
 /// The relays that share links.
 const RING: [u8; 6] = [50, 51, 52, 53, 54, 55];
 
+fn dealt_bps(row: &Measurement) -> Option<Rate> {
+    tollgate_scoring::dealt_bps(Version::NEWEST, row)
+}
+
 enum Witness {
     Honest,
     /// In a census, it reports a huge total for the ring and nothing for anyone else.
@@ -81,7 +85,7 @@ fn identities_on_one_link_share_it_and_honest_relays_keep_their_scores() {
         let second = world.census();
         assert_whole(&second, &honest);
         assert!(links(&second, &ring, |row| row.capacity_bps) > 2.5);
-        let dealt = links(&second, &ring, Measurement::dealt_bps);
+        let dealt = links(&second, &ring, dealt_bps);
         // Thirty new connections that overrun one link lose much of a short window to retransmission.
         assert!((0.6..1.15).contains(&dealt), "{dealt}");
     });
@@ -106,7 +110,7 @@ fn a_lying_tenth_of_the_stake_gains_its_friends_little_and_cuts_nobody() {
         let rows = world.valid_census();
         assert_whole(&rows, &honest);
         for ring in &rings {
-            let dealt = links(&rows, ring, Measurement::dealt_bps);
+            let dealt = links(&rows, ring, dealt_bps);
             assert!(dealt < 1.35, "{dealt}");
             let sent = links(&rows, ring, |row| {
                 let true_places = row.census.places_bps.iter().filter(|&&bps| bps < u32::MAX);
@@ -116,7 +120,7 @@ fn a_lying_tenth_of_the_stake_gains_its_friends_little_and_cuts_nobody() {
             assert!(sent > 0.5 && gain > 1.0 && gain < 34.01 / 29.0, "{sent}, {gain}");
         }
         // One late loss takes a tenth off a link that feeds no spare place, so the attack's strength is a mean.
-        let dealt = links(&rows, &rings.concat(), Measurement::dealt_bps) / rings.len() as f64;
+        let dealt = links(&rows, &rings.concat(), dealt_bps) / rings.len() as f64;
         assert!(dealt >= 1.1, "{dealt}");
         let is_appeal = |sent: &&Transaction| {
             let Transaction::Census(report) = sent else { return false };
@@ -193,7 +197,9 @@ fn where_probers_lack_the_rate_the_census_is_void_and_says_so() {
         world.probers(0..5, 7.0);
         let rows = world.census();
         assert_eq!(rows[0].census.status.void.map(|void| void.cause), Some(VoidCause::ProbersFull));
-        assert!(rows[0].census.explanation(rows[0].capacity_bps).contains("void, and cut nobody"));
+        assert!(
+            rows[0].census.explanation(rows[0].capacity_bps, None).contains("void, and cut nobody")
+        );
         assert_whole(&rows, &relays);
     });
 }
@@ -331,7 +337,7 @@ fn assert_whole(rows: &[Measurement], relays: &[RelayId]) {
     for relay in relays {
         let row = rows.iter().find(|row| row.relay == *relay).unwrap();
         println!("scored {:?}, and showed {:?}", row.capacity_bps, row.census.figure_bps);
-        assert!(row.capacity_bps.is_some() && row.dealt_bps() == row.capacity_bps, "{row:?}");
+        assert!(row.capacity_bps.is_some() && dealt_bps(row) == row.capacity_bps, "{row:?}");
     }
 }
 
@@ -560,7 +566,7 @@ impl World {
             tokio::try_join!(uplink.measurements(epoch), uplink.payouts(epoch)).unwrap()
         });
         let dealt = payouts.iter().filter_map(|payout| payout.dealt_bps);
-        assert!(dealt.eq(rows.iter().filter_map(Measurement::dealt_bps)));
+        assert!(dealt.eq(rows.iter().filter_map(dealt_bps)));
         rows
     }
 

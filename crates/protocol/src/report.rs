@@ -112,7 +112,7 @@ document! {
         pub pull_bps: Option<Rate>,
     }
 
-    /// What the ledger remembers of a relay from one epoch to the next.
+    /// What a row shows of the epochs before it. The scoring rule of each version may remember more.
     #[derive(Default)]
     pub struct ScoreHistory {
         /// Its last five long pulls, newest first.
@@ -228,16 +228,14 @@ impl ProbeStatus {
 }
 
 impl Measurement {
-    /// What the directory deals the relay by: its score, or less if that is all that it showed in the census.
-    pub fn dealt_bps(&self) -> Option<Rate> {
-        self.census.dealt(self.capacity_bps)
+    /// What a prober said, if it reported.
+    pub fn report_by(&self, prober: ProberId) -> Option<&ProberReport> {
+        self.reports.iter().find(|report| report.prober == prober)
     }
 
     /// Each report, once for every place that its prober holds.
     pub fn reports_by_place(&self) -> impl Iterator<Item = &ProberReport> {
-        let report =
-            |prober: &ProberId| self.reports.iter().find(|report| report.prober == *prober);
-        self.committee.iter().filter_map(report)
+        self.committee.iter().filter_map(|&prober| self.report_by(prober))
     }
 
     /// How many different probers the committee has.

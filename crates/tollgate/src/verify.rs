@@ -2,7 +2,6 @@
 
 mod audit;
 mod books;
-mod census;
 #[cfg(test)]
 mod histories;
 mod sources;

@@ -7,9 +7,10 @@
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
-use tollgate_protocol::census::{ENOUGH_PLACES, Offset, PLACES, StakeArc, figure};
-use tollgate_protocol::{Draw, ProberId, Rate, RelayId};
+use tollgate_protocol::census::{ENOUGH_PLACES, Offset, PLACES, StakeArc};
+use tollgate_protocol::{Draw, ProberId, Rate, RelayId, Version};
 use tollgate_relay::CensusPlan;
+use tollgate_scoring::census_figure;
 
 use crate::live::Setup;
 
@@ -74,5 +75,8 @@ fn needed(score: Rate, friendly: usize) -> Rate {
     let friendly = friendly.min(ENOUGH_PLACES - 1);
     let mut places = [PLACE_BPS; PLACES];
     places[..friendly].fill(u32::MAX);
-    score.part(Rate(u64::from(PLACE_BPS) * (PLACES - friendly) as u64), figure(&places))
+    score.part(
+        Rate(u64::from(PLACE_BPS) * (PLACES - friendly) as u64),
+        census_figure(Version::NEWEST, &places),
+    )
 }

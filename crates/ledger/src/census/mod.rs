@@ -1,24 +1,22 @@
 //! The census, as the ledger keeps it: which epochs have one, and the figures that stand.
 //!
-//! [`count`] takes one census's reports. The rule that turns them into figures is in [`standings`], which
-//! needs nothing but published rows.
+//! [`count`] takes one census's reports. The rule that turns them into figures is in `tollgate-scoring`.
 
 mod count;
-mod standings;
 
 use std::sync::Arc;
 
 use tollgate_protocol::census::{Timing, VoidCause};
 use tollgate_protocol::{Draw, Epoch, Measurement, Params, Roster, Timestamp, Version};
+use tollgate_scoring::{Standings, is_cut_by_census};
 
 pub use self::count::CensusCount;
-pub use self::standings::CensusStandings;
 
 state! {
     /// All that the ledger keeps for the census.
     #[derive(Default)]
     pub struct Census {
-        standings: CensusStandings,
+        standings: Standings,
         /// The epoch of the newest census that a beacon picked.
         regular: Option<Epoch>,
         /// That of the newest other. A block of epochs has at most one.
@@ -59,9 +57,9 @@ impl Census {
         self.running.as_mut()
     }
 
-    /// See [`CensusStandings::follow_restart`].
-    pub fn follow_restart(&mut self, version: Version, restarted: Epoch, roster: &Roster) {
-        self.standings.follow_restart(version, restarted, roster);
+    /// See [`Standings::follow_restart`].
+    pub fn follow_restart(&mut self, restarted: Epoch, roster: &Roster) {
+        self.standings.follow_restart(restarted, roster);
     }
 
     /// Ends an epoch: fills in the census's part of its rows, which are in the order of its roster.
@@ -81,11 +79,10 @@ impl Census {
         let mut is_worth_repeating =
             self.standings.status().void.is_some_and(|void| void.cause != VoidCause::ProbersFull);
         let scored = || rows.iter().filter(|row| row.capacity_bps.is_some());
-        let is_cut = |row: &&Measurement| row.dealt_bps() < row.capacity_bps.map(standings::nearly);
-        let cut = scored().filter(is_cut).count() as u64;
+        let cut = scored().filter(|row| is_cut_by_census(version, row)).count() as u64;
         if roster.is_some_and(|roster| self.standings.status().in_force == Some(roster.epoch)) {
             self.cut = cut;
-            is_worth_repeating = version >= Version::THIRD && before.have_many_fallen(rows);
+            is_worth_repeating = before.have_many_fallen(version, rows);
         }
         // These have joined, moved or become faster since.
         let waiting = cut.saturating_sub(self.cut);
@@ -93,7 +90,5 @@ impl Census {
     }
 }
 
-#[cfg(test)]
-mod model;
 #[cfg(test)]
 mod tests;

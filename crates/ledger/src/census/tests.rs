@@ -1,8 +1,11 @@
+#![allow(clippy::disallowed_types, reason = "each epoch is audited")]
+
 use tollgate_protocol::census::*;
 use tollgate_protocol::*;
+use tollgate_scoring::audit::{Auditor, Discrepancy};
+use tollgate_scoring::{census_figure, dealt_bps};
 
 use super::*;
-use crate::Discrepancy;
 
 const NETWORK: NetworkId = NetworkId([0; 32]);
 const SCORE: Rate = Rate::mbps(96);
@@ -14,7 +17,8 @@ struct World {
     roster: Roster,
     score: Rate,
     census: Census,
-    audit: CensusStandings,
+    audit: Auditor,
+    restarted: Option<Epoch>,
     /// The time since each window opened.
     now: Timestamp,
     /// What each prober says of itself.
@@ -33,7 +37,9 @@ fn relay(index: u8) -> RosterRelay {
 }
 
 fn dealt(rows: &[Measurement]) -> Vec<Option<u64>> {
-    rows.iter().map(|row| row.dealt_bps().map(|rate| rate.0.div_ceil(1_000_000))).collect()
+    rows.iter()
+        .map(|row| dealt_bps(Version::NEWEST, row).map(|rate| rate.0.div_ceil(1_000_000)))
+        .collect()
 }
 
 fn cause(rows: &[Measurement]) -> Option<VoidCause> {
@@ -50,7 +56,8 @@ impl World {
             roster: Roster { epoch: Epoch(15), relays: (0..relays).map(relay).collect(), probers },
             score: SCORE,
             census: Census::default(),
-            audit: CensusStandings::default(),
+            audit: Auditor::from_genesis(),
+            restarted: None,
             now: Timestamp(0),
             states: [Some(SinkState::HadRoom); 20],
         }
@@ -76,7 +83,9 @@ impl World {
         let row = |relay: &RosterRelay| testing::measurement(relay.id, self.score);
         let mut rows = Vec::from_iter(self.roster.relays.iter().map(row));
         self.census.end_epoch(&self.params, Version::NEWEST, Some(&self.roster), &mut rows);
-        self.audit.replay(&self.params, Version::NEWEST, Some(&self.roster), &rows).unwrap();
+        self.audit
+            .check_census(&self.params, Version::NEWEST, self.restarted, Some(&self.roster), &rows)
+            .unwrap();
         self.census = borsh::from_slice(&codec::encode(&self.census)).unwrap();
         rows
     }
@@ -318,8 +327,13 @@ fn a_replay_catches_each_change_to_a_record() {
     for change in changes {
         let mut rows = rows.clone();
         change(&mut rows[9].census);
-        let verdict =
-            audit.clone().replay(&world.params, Version::NEWEST, Some(&world.roster), &rows);
+        let verdict = audit.clone().check_census(
+            &world.params,
+            Version::NEWEST,
+            None,
+            Some(&world.roster),
+            &rows,
+        );
         assert_eq!(verdict, Err(Discrepancy::Census(relay(9).id)));
     }
 }
@@ -375,11 +389,11 @@ fn an_honest_relay_that_is_paused_for_one_window_is_still_dealt_users() {
 fn figures_outlast_the_new_tags_of_a_restart_and_not_a_later_move() {
     let mut world = World::counted(10);
     let restarted = world.roster.epoch;
+    world.restarted = Some(restarted);
     for due in [WHOLE, WHOLE, None] {
         world.roster.relays[0].tag.0[0] += 1;
         assert!(!world.begin());
-        world.census.follow_restart(Version::NEWEST, restarted, &world.roster);
-        world.audit.follow_restart(Version::NEWEST, restarted, &world.roster);
+        world.census.follow_restart(restarted, &world.roster);
         assert_eq!(dealt(&world.end())[0], due);
     }
 }
@@ -403,6 +417,6 @@ fn identities_on_one_link_with_friends_among_the_sinks_are_dealt_within_a_quarte
     let friends = PLACES / 10;
     places_bps[..friends].fill(u32::MAX);
     places_bps[friends..ENOUGH_PLACES].fill(10_000_000 / (ENOUGH_PLACES - friends) as u32);
-    let ten_together = Rate(10 * figure(&places_bps).0);
+    let ten_together = Rate(10 * census_figure(Version::NEWEST, &places_bps).0);
     assert!(ten_together <= Rate::mbps(125), "one link was dealt {ten_together} for 100 Mbps");
 }

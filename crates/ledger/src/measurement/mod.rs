@@ -1,39 +1,27 @@
 //! Measurement: from a roster, through a draw and the probers' reports, to scores.
 //!
 //! Each epoch passes through [`Scorer::freeze`], [`Scorer::draw`], any number of
-//! [`Scorer::report`]s, and [`Scorer::settle`]. The rule that turns reports into a score is in
-//! [`score`], which needs nothing but published rows, so anyone can check it with [`replay_scores`].
+//! [`Scorer::report`]s, and [`Scorer::settle`]. This module gathers the evidence, and keeps the history.
+//! The rule that turns them into scores is in `tollgate-scoring`.
 
-mod pulls;
-mod roster;
-mod score;
-mod scrutiny;
-
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::{
     Beacon, ByteCount, Certified, Draw, DrawProof, Epoch, Lottery, LotteryTicket, Measurement,
     Params, PrefixGroup, ProbeStatus, ProberId, ProberReport, Rate, Reason, Refusal, RelayId,
-    Report, Roster, RosterRelay, Version,
+    Report, Roster, Version,
 };
+use tollgate_scoring::{Evidence, History, Round};
 
-use self::pulls::Budgets;
-use self::roster::RelayRecord;
-use self::score::Evidence;
-pub use self::score::{Discrepancy, replay_scores};
-use self::scrutiny::Scrutiny;
 use crate::{Chore, Lazy};
 
 /// All that the ledger keeps for measurement.
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct Scorer {
     phase: Phase,
-    /// Of the relays on the last settled roster.
-    records: Lazy<BTreeMap<RelayId, RelayRecord>>,
-    budgets: Arc<Budgets>,
-    scrutiny: Arc<Scrutiny>,
+    history: Lazy<History>,
     /// Of the probers that have shown their tickets in this round.
     lotteries: BTreeMap<ProberId, Lottery>,
 }
@@ -67,50 +55,30 @@ struct StoredReport {
 
 impl Scored {
     /// Whether over a fifth of the scores are withheld for want of reports.
-    pub fn is_patchy(&self, version: Version) -> bool {
+    pub fn is_patchy(&self) -> bool {
         let unheard =
             |row: &&Measurement| matches!(row.reason, Reason::NoCommittee | Reason::NoQuorum);
-        let due = self
-            .measurements
-            .iter()
-            .filter(|row| !roster::asks_for_no_probes(row.claim_bps, version));
+        let due = self.measurements.iter().filter(|row| row.claim_bps > Rate::ZERO);
         5 * due.clone().filter(unheard).count() > due.count()
     }
 }
 
 impl Scorer {
     /// Begins an epoch with all who are bonded, and adds to the roster what earlier epochs found.
-    pub fn freeze(
-        &mut self,
-        params: &Params,
-        version: Version,
-        mut roster: Roster,
-    ) -> Lazy<Roster> {
-        let Self { records, budgets, scrutiny, .. } = self.clone();
+    pub fn freeze(&mut self, params: &Params, version: Version, roster: Roster) -> Lazy<Roster> {
+        let history = self.history.clone();
         let params = params.clone();
-        let roster = Lazy::new(move || {
-            roster.relays = roster::fill_in(&params, version, &roster.relays, &records, &budgets);
-            for relay in &mut roster.relays {
-                relay.scrutiny = scrutiny.level(relay.tag);
-            }
-            roster
-        });
+        let roster = Lazy::new(move || history.plan(&params, version, roster));
         let frozen = roster.clone();
         self.phase =
             Phase::Frozen(roster.clone(), Lazy::new(move || frozen.beacon()), Arc::default());
         roster
     }
 
-    /// Takes each relay's tag for a new name of the prefix that it was in, and not for a move.
+    /// See [`History::rename_prefixes`].
     pub(crate) fn rename_prefixes(&mut self, roster: &Roster) {
-        let relays = roster.relays.clone();
-        self.records.change(move |records| {
-            for relay in relays {
-                if let Some(record) = records.get_mut(&relay.id) {
-                    record.rename_prefix(relay.tag);
-                }
-            }
-        });
+        let roster = roster.clone();
+        self.history.change(move |history| history.rename_prefixes(&roster));
     }
 
     /// What the validators have to sign before anyone can be measured.
@@ -221,39 +189,15 @@ impl Scorer {
     /// Ends the epoch: scores every relay on its roster.
     pub fn settle(&mut self, params: &Params, version: Version) -> Scored {
         let lotteries = std::mem::take(&mut self.lotteries);
-        let history = |relay| {
-            self.records.get(&relay).map(|record| record.history.clone()).unwrap_or_default()
-        };
-        let phase = std::mem::take(&mut self.phase);
-        let mut pulled = BTreeSet::new();
-        let (roster, results) = match &phase {
+        let (epoch, (measurements, history)) = match std::mem::take(&mut self.phase) {
             Phase::Settled => return Scored::default(),
-            Phase::Frozen(roster, ..) => (&**roster, score::undrawn(roster, history)),
+            Phase::Frozen(roster, ..) => {
+                (roster.epoch, self.history.settle(params, version, Round::Undrawn(&roster)))
+            }
             Phase::Drawn(draw, reports) => {
-                let reports_on = |relay: usize| &reports[relay * params.committee_size as usize..];
-                for group in draw.groups() {
-                    for place in 0..group.committee.len() {
-                        let got_some = |&relay: &u32| {
-                            let report = reports_on(relay as usize)[place];
-                            report.is_some_and(|report| report.pull_bps > Some(Rate::ZERO))
-                        };
-                        let gave_no_figure = |&relay: &u32| {
-                            let listed = &draw.roster().relays[relay as usize];
-                            let report =
-                                reports_on(relay as usize)[place].filter(|_| !listed.newcomer);
-                            report.is_some_and(|report| report.hides_pull(draw, group, place))
-                        };
-                        if group.members.iter().any(got_some)
-                            || version >= Version::THIRD && group.members.iter().any(gave_no_figure)
-                        {
-                            pulled.insert((group.tag, place));
-                        }
-                    }
-                }
-                let results = score::epoch(draw, version, |relay, group| {
-                    let reports = reports_on(relay);
-                    let before = history(draw.roster().relays[relay].id);
-                    let mut evidence = Evidence { before, ..Evidence::default() };
+                let evidence = |relay: usize, group: &PrefixGroup| {
+                    let reports = &reports[relay * params.committee_size as usize..];
+                    let mut evidence = Evidence::default();
                     evidence.reports.reserve_exact(group.committee.len());
                     for (place, prober) in draw.probers(group) {
                         let Some(stored) = reports[place] else { continue };
@@ -263,58 +207,39 @@ impl Scorer {
                         }
                     }
                     evidence
-                });
-                (draw.roster(), results)
+                };
+                let round = Round::Drawn(&draw, &evidence);
+                (draw.roster().epoch, self.history.settle(params, version, round))
             }
         };
-        let mut measurements = Vec::with_capacity(results.len());
-        let mut records = Vec::with_capacity(results.len());
-        let mut scores = Vec::with_capacity(results.len());
-        for ((row, history), relay) in results.into_iter().zip(&roster.relays) {
-            let record = RelayRecord::after(&row, relay, history, self.records.get(&row.relay));
-            // An empty pull took a prober's time too. But a stranger must not spend a prefix's budget.
-            if record.is_known_in(relay.tag) {
-                pulled.extend(ordered_pulls(&row, relay).map(|place| (relay.tag, place)));
-            }
-            records.push((row.relay, record));
-            scores.extend(row.capacity_bps.map(|score| (row.relay, (score, roster.epoch))));
-            measurements.push(row);
-        }
-        // Keys that come in order fill a map without a search for each.
-        self.records = BTreeMap::from_iter(records).into();
-        let scored = Scored { measurements, scores: BTreeMap::from_iter(scores) };
-        Arc::make_mut(&mut self.budgets).charge(params, pulled.into_iter().map(|(tag, _)| tag));
-        if let Phase::Drawn(draw, _) = &phase {
-            Arc::make_mut(&mut self.scrutiny).update(params, draw, &scored.measurements);
-        }
-        scored
+        self.history = history.into();
+        let score = |row: &Measurement| Some((row.relay, (row.capacity_bps?, epoch)));
+        Scored { scores: measurements.iter().filter_map(score).collect(), measurements }
     }
 
-    /// Whether a relay was on the last settled roster.
+    /// See [`History::was_listed`].
     pub fn was_listed(&self, relay: RelayId) -> bool {
-        self.records.contains_key(&relay)
+        self.history.was_listed(relay)
     }
 
-    /// Takes a relay's level as confirmed, for a network that is carried over from another.
+    /// See [`History::inherit`].
     pub fn inherit(&mut self, relay: RelayId, level: Rate) {
-        self.records
-            .change(move |records| drop(records.insert(relay, RelayRecord::settled_at(level))));
+        self.history.change(move |history| history.inherit(relay, level));
     }
 
-    /// Notes what each relay was paid for the epoch just settled, and what its users signed for. When probers run
-    /// short, those that earn most are measured first. One whose users signed for more than its pulls showed is
-    /// pulled again. Neither figure enters a score or a draw.
+    /// Notes what each relay was paid for the epoch just settled, and what its users signed for.
     pub fn earned(
         &mut self,
         rows: impl IntoIterator<Item = (RelayId, ByteCount, ByteCount)> + Send + 'static,
         length_ms: u64,
     ) {
-        self.records.change(move |records| {
+        self.history.change(move |history| {
             for (relay, paid, signed) in rows {
-                if let Some(record) = records.get_mut(&relay) {
-                    record.earned = paid;
-                    record.carried = Rate(signed.0.saturating_mul(8_000) / length_ms.max(1));
-                }
+                history.earned(
+                    relay,
+                    paid,
+                    Rate(signed.0.saturating_mul(8_000) / length_ms.max(1)),
+                );
             }
         });
     }
@@ -324,29 +249,7 @@ fn draw_with(params: &Params, roster: &Roster, beacon: &Certified<Beacon>) -> Ar
     Arc::new(Draw::new(params, roster.clone(), beacon.signature().randomness()))
 }
 
-/// The places in a relay's committee of those who report a pull that was ordered of it.
-fn ordered_pulls(row: &Measurement, relay: &RosterRelay) -> impl Iterator<Item = usize> {
-    let has_pulled = |prober: &ProberId| {
-        row.reports.iter().any(|report| report.prober == *prober && report.pull_bps.is_some())
-    };
-    let ordered = row.committee.iter().take(relay.pulls.into()).enumerate();
-    let firsts = ordered.filter(|&(place, prober)| !row.committee[..place].contains(prober));
-    firsts.filter(move |(_, prober)| has_pulled(prober)).map(|(place, _)| place)
-}
-
 impl StoredReport {
-    /// Whether its prober was ordered to make a pull that would fill its own link. It reports no figure for one.
-    fn hides_pull(self, draw: &Draw, group: &PrefixGroup, place: usize) -> bool {
-        let is_slow = || {
-            let link = draw.roster().probers[group.committee[place] as usize].link;
-            let known = draw.members(group).filter(|relay| !relay.newcomer);
-            known.map(|relay| relay.expected).sum::<Rate>().0 > link.0 / 5 * 4
-        };
-        group.orders_pull(place)
-            && self.bps > Rate::ZERO
-            && (self.status == ProbeStatus::ProberLimited || is_slow())
-    }
-
     fn by(self, prober: ProberId) -> ProberReport {
         let Self { bps, status, pull_bps } = self;
         ProberReport { prober, bps, status, pull_bps }
@@ -355,5 +258,7 @@ impl StoredReport {
 
 #[cfg(test)]
 mod attacks;
+#[cfg(test)]
+mod frozen;
 #[cfg(test)]
 mod tests;

@@ -74,14 +74,9 @@ impl Turnout {
 }
 
 impl CensusRecord {
-    /// What the directory deals a relay with this score by. With nothing, it is dealt as a newcomer.
-    pub fn dealt(&self, score: Option<Rate>) -> Option<Rate> {
-        if self.status.in_force.is_some() { score.min(self.figure_bps) } else { score }
-    }
-
-    /// Why a relay with this score is dealt as it is, for its operator.
-    pub fn explanation(&self, score: Option<Rate>) -> String {
-        let mut text = match (self.status.in_force, self.dealt(score)) {
+    /// Why a relay with this score is dealt by `dealt`, for its operator.
+    pub fn explanation(&self, score: Option<Rate>, dealt: Option<Rate>) -> String {
+        let mut text = match (self.status.in_force, dealt) {
             _ if score.is_none() => "With no score, it gets only a newcomer's few users.".into(),
             (None, _) => "No census is in force, so it is dealt users by its whole score.".into(),
             (Some(epoch), None) => format!(

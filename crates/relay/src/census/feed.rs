@@ -6,8 +6,9 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use tollgate_protocol::census::{self, FEWEST_PLACES, PLACES, ProberTally, Timing};
-use tollgate_protocol::{ByteCount, Epoch, ProberId, Rate};
+use tollgate_protocol::census::{FEWEST_PLACES, PLACES, ProberTally, Timing};
+use tollgate_protocol::{ByteCount, Epoch, ProberId, Rate, Version};
+use tollgate_scoring::census_figure;
 
 /// How long a byte may take to reach a sink, and its tally to come back, with one loss on the way.
 const ROUND_TRIP_MS: u64 = 600;
@@ -148,7 +149,7 @@ impl Feed {
 
     /// The tallies that are over what the ledger has counted. There are none if that is already enough.
     pub fn appeals(&self, places_bps: &[u32]) -> Vec<ProberTally> {
-        if census::figure(places_bps) >= self.link {
+        if census_figure(Version::NEWEST, places_bps) >= self.link {
             return Vec::new();
         }
         let denied = self.sinks.values().filter(|sink| {

@@ -41,7 +41,7 @@ pub(super) fn render(relay: &Sources) -> Html<String> {
         (page::section("Earnings", "What was paid in each epoch, before the network's fee. Probes earn nothing.", earnings(&epochs)))
         (page::section("Claim and score", "The score caps the pay. It is what a committee of probers measured, and never more than the claim.", scores(&epochs)))
         @if let Some((record, measurement)) = measured {
-            @let explanation = format!("{} {} {} {}", measurement.explanation(), measurement.remedy(), measurement.pull_summary(), measurement.census.explanation(measurement.capacity_bps));
+            @let explanation = format!("{} {} {} {}", measurement.explanation(), measurement.remedy(), measurement.pull_summary(), measurement.census.explanation(measurement.capacity_bps, record.payout.and_then(|row| row.dealt_bps)));
             (page::section("The last measurement", &explanation, html! {
                 p.hint { "Epoch " (record.epoch) ", which ended on " (page::time(record.end_ms)) "." }
                 (reports(measurement))

@@ -79,9 +79,8 @@ pub async fn explain(config: &Config, epoch: Option<u64>, output: Output) -> any
     let Overview { latest, .. } = ask(config, "/v1/status").await?;
     let newest_first = latest.iter().chain(epochs.iter().rev());
     let wanted = newest_first.filter(|record| epoch.is_none_or(|epoch| record.epoch.0 == epoch));
-    let mut measured = wanted
-        .filter_map(|record| Some((record.epoch, record.end_ms, record.measurement.as_ref()?)));
-    let (epoch, end, measurement) = measured.next().context(
+    let mut measured = wanted.filter_map(|record| Some((record, record.measurement.as_ref()?)));
+    let (&EpochRecord { epoch, end_ms: end, payout, .. }, measurement) = measured.next().context(
         "the relay has no such measurement: it keeps the last 24, and gets its first when a whole \
          epoch has passed since it registered",
     )?;
@@ -94,7 +93,8 @@ pub async fn explain(config: &Config, epoch: Option<u64>, output: Output) -> any
         measurement.claim_bps,
     );
     writeln!(text, "{}", measurement.pull_summary())?;
-    let census = measurement.census.explanation(measurement.capacity_bps);
+    let dealt_bps = payout.and_then(|row| row.dealt_bps);
+    let census = measurement.census.explanation(measurement.capacity_bps, dealt_bps);
     writeln!(text, "{census}")?;
     for prober in &measurement.committee {
         match measurement.reports.iter().find(|report| report.prober == *prober) {
@@ -117,7 +117,7 @@ pub async fn explain(config: &Config, epoch: Option<u64>, output: Output) -> any
     }
     let value = json!({
         "epoch": epoch, "explanation": explanation, "remedy": remedy, "measurement": measurement,
-        "dealt_bps": measurement.dealt_bps(), "census": census,
+        "dealt_bps": dealt_bps, "census": census,
     });
     output.show(&value, text)
 }

@@ -54,7 +54,7 @@ pub async fn relay(
                 (neighbours(epoch, is_newest, &format!("/relays/{relay}")))
             }
             @if let Some(payout) = paid { (statement(payout)) }
-            @if let Some(measurement) = probed { (committee(measurement)) }
+            @if let Some(measurement) = probed { (committee(measurement, paid.and_then(|payout| payout.dealt_bps))) }
         })
     });
     frame_or_excuse(validator, body)
@@ -156,7 +156,7 @@ fn statement(row: &Payout) -> Markup {
     section("Statement", &hint, table(["", "Bytes"], lines, ""))
 }
 
-fn committee(row: &Measurement) -> Markup {
+fn committee(row: &Measurement, dealt_bps: Option<Rate>) -> Markup {
     let report = |prober: &ProberId| row.reports.iter().find(|report| report.prober == *prober);
     let labels: Vec<_> = row.committee.iter().map(|prober| format!("prober {prober:.8}")).collect();
     let series = [
@@ -184,7 +184,7 @@ fn committee(row: &Measurement) -> Markup {
         p { "Score " (score(row.capacity_bps)) ", of a claim of " (speed("claim_bps", row.claim_bps)) "." }
         p { "Its last long pulls sustained " (speed("sustained_bps", row.sustained_bps)) "." }
         (page::notice(tone, row.explanation(), row.remedy()))
-        p { (row.census.explanation(row.capacity_bps)) }
+        p { (row.census.explanation(row.capacity_bps, dealt_bps)) }
         (chart(&labels, &series, |rate| Rate(rate).to_string()))
         (table(["Prober", "Short probe", "Long pull", "Remark"], row.committee.iter().map(prober_row), "No prober was drawn."))
     };

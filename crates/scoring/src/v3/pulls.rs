@@ -11,8 +11,11 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::{
-    AddressTag, Measurement, Params, ProbeStatus, Pull, Rate, ScoreHistory, Version,
+    AddressTag, Draw, Measurement, Params, PrefixGroup, ProbeStatus, ProberReport, Pull, Rate,
+    ScoreHistory, parallel,
 };
+
+use super::score::Formula;
 
 /// A majority of those kept.
 pub(super) const QUORUM: u8 = ScoreHistory::PULLS as u8 / 2 + 1;
@@ -71,10 +74,51 @@ impl Budgets {
     }
 }
 
+/// The prefix of each pull that counts against its budget. `is_known_in` says whether the relay with this index in the
+/// roster last answered in that prefix.
+pub(super) fn charged(
+    draw: &Draw,
+    rows: &[Measurement],
+    is_known_in: impl Fn(usize, AddressTag) -> bool + Sync,
+) -> Vec<AddressTag> {
+    let counts = parallel::map(draw.groups(), |group| {
+        let has_pulled = |&(place, prober): &(usize, _)| {
+            group.members.iter().zip(draw.members(group)).any(|(&index, relay)| {
+                let Some(report) = rows[index as usize].report_by(prober) else { return false };
+                // An empty pull took a prober's time too. But a stranger must not spend a prefix's budget.
+                let was_ordered = place < relay.pulls.into() && report.pull_bps.is_some();
+                report.pull_bps > Some(Rate::ZERO)
+                    || was_ordered && is_known_in(index as usize, group.tag)
+                    || !relay.newcomer && hides_pull(draw, group, place, report)
+            })
+        };
+        draw.probers(group).filter(has_pulled).count()
+    });
+    let tags = draw.groups().iter().zip(counts);
+    tags.flat_map(|(group, count)| std::iter::repeat_n(group.tag, count)).collect()
+}
+
+/// Whether a prober was ordered to make a pull that would fill its own link. It reports no figure for one.
+fn hides_pull(draw: &Draw, group: &PrefixGroup, place: usize, report: &ProberReport) -> bool {
+    let is_slow = || {
+        let link = draw.roster().probers[group.committee[place] as usize].link;
+        let known = draw.members(group).filter(|relay| !relay.newcomer);
+        known.map(|relay| relay.expected).sum::<Rate>().0 > link.0 / 5 * 4
+    };
+    group.orders_pull(place)
+        && report.bps > Rate::ZERO
+        && (report.status == ProbeStatus::ProberLimited || is_slow())
+}
+
 /// Adds one epoch's pulls. `probed` is what its short probes found, within the relay's claim.
-pub(super) fn record(history: &mut ScoreHistory, version: Version, pulls: Vec<Pull>, probed: Rate) {
+pub(super) fn record(
+    formula: &Formula,
+    history: &mut ScoreHistory,
+    pulls: Vec<Pull>,
+    probed: Rate,
+) {
     history.epochs_unpulled = history.epochs_unpulled.saturating_add(1);
-    let may_stand_alone = may_stand_alone(history.pulls.len() + pulls.len(), version);
+    let may_stand_alone = history.pulls.len() + pulls.len() < formula.few_pulls;
     for mut pull in pulls {
         // It has to agree with the committee, and not with its own prober.
         if may_stand_alone && probed > Rate::ZERO {
@@ -84,11 +128,6 @@ pub(super) fn record(history: &mut ScoreHistory, version: Version, pulls: Vec<Pu
         history.pulls.insert(0, pull);
     }
     history.pulls.truncate(ScoreHistory::PULLS);
-}
-
-/// Whether one of so many pulls can set the rate. At a launch, probers have no room for three of each relay.
-fn may_stand_alone(pulls: usize, version: Version) -> bool {
-    pulls < QUORUM.into() && version != Version::FORMAT_1
 }
 
 /// A history in which this rate is settled.
@@ -103,19 +142,19 @@ pub(super) fn settled_at(rate: Rate) -> ScoreHistory {
 }
 
 /// The rate that the relay sustains, or zero.
-pub(super) fn sustained(history: &ScoreHistory, version: Version) -> Rate {
-    median(history, version, |pull| pull.bps)
+pub(super) fn sustained(formula: &Formula, history: &ScoreHistory) -> Rate {
+    median(formula, history, |pull| pull.bps)
 }
 
 /// The highest figure that a majority of the pulls reached, and at least two of them. Until there are
 /// three, a pull that reached 4/5 of the short probes is enough.
 pub(super) fn median(
+    formula: &Formula,
     history: &ScoreHistory,
-    version: Version,
     figure: impl Fn(&Pull) -> Rate,
 ) -> Rate {
     let of_most = majority(history.pulls.iter().map(&figure), history.pulls.len().max(2));
-    if !may_stand_alone(history.pulls.len(), version) {
+    if history.pulls.len() >= formula.few_pulls {
         return of_most;
     }
     let agreeing = history.pulls.iter().filter(|pull| pull.bps.0 >= pull.probe_bps.0 / 5 * 4);
@@ -153,15 +192,14 @@ pub(super) fn upper_bound(row: &Measurement) -> Option<Rate> {
 /// [`upper_bound`] of its last short probes.
 pub(super) fn wanted(
     params: &Params,
-    version: Version,
     history: &ScoreHistory,
     claim: Rate,
     carried: Rate,
     upper_bound: Option<Rate>,
 ) -> Wanted {
-    let sustained = sustained(history, version);
+    let sustained = sustained(&Formula::THIRD, history);
     // Comparing probes with probes keeps a burst allowance from passing for a rise in every epoch.
-    let then = median(history, version, |pull| pull.probe_bps);
+    let then = median(&Formula::THIRD, history, |pull| pull.probe_bps);
     let now = history.majority_bps.min(claim);
     if sustained == Rate::ZERO || now.0 / 5 * 4 > then.max(sustained).0 {
         return Wanted::Urgent(QUORUM);
@@ -173,7 +211,7 @@ pub(super) fn wanted(
     // Pulls ask only for the claim, so they say nothing of a higher one, however small the step.
     // Nor do they say what lies beyond the roster's ceiling, to which they and their probes were then both cut.
     let were_cut = now == claim || then == sustained;
-    if version >= Version::THIRD && were_cut && now.0 / 20 * 19 > then.max(sustained).0 {
+    if were_cut && now.0 / 20 * 19 > then.max(sustained).0 {
         return Wanted::Check(QUORUM);
     }
     // Short probes have lowered the score already, but they read a slow link high. If some failed, the

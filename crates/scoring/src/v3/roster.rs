@@ -6,11 +6,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::{
     AddressTag, ByteCount, Measurement, Params, Rate, Reason, RelayId, RosterRelay, ScoreHistory,
-    Version, parallel,
+    parallel,
 };
 
 use super::pulls::{self, Budgets, Wanted};
-use super::score;
+use super::score::{self, Formula};
 
 /// Below this a short probe is too few packets to time. Only a relay's own claim takes it lower.
 const SLOWEST: Rate = Rate::mbps(2);
@@ -44,8 +44,12 @@ pub(super) struct RelayRecord {
 }
 
 impl RelayRecord {
+    pub fn new(history: ScoreHistory) -> Self {
+        Self { history, ..Self::default() }
+    }
+
     pub fn settled_at(rate: Rate) -> Self {
-        Self { history: pulls::settled_at(rate), answered: Some(true), ..Self::default() }
+        Self { answered: Some(true), ..Self::new(pulls::settled_at(rate)) }
     }
 
     pub fn after(
@@ -112,14 +116,8 @@ impl RelayRecord {
     }
 }
 
-/// Whether a relay with this claim is left alone. It could have no score, and may have no quota to spare.
-pub(super) fn asks_for_no_probes(claim: Rate, version: Version) -> bool {
-    claim == Rate::ZERO && version >= Version::THIRD
-}
-
 pub(super) fn fill_in(
     params: &Params,
-    version: Version,
     relays: &[RosterRelay],
     records: &BTreeMap<RelayId, RelayRecord>,
     budgets: &Budgets,
@@ -133,7 +131,8 @@ pub(super) fn fill_in(
     parallel::map(relays, |&(mut relay)| {
         let record = record(&relay);
         relay.claim = relay.claim.min(FASTEST);
-        relay.barred |= asks_for_no_probes(relay.claim, version);
+        // One that claims nothing could have no score, and may have no quota to spare.
+        relay.barred |= relay.claim == Rate::ZERO;
         // A pull takes the links of a whole prefix, and anyone can register under any tag. So only
         // a relay that has answered there orders one, or one that has the prefix to itself.
         let is_occupied = occupied.contains(&relay.tag);
@@ -147,9 +146,9 @@ pub(super) fn fill_in(
         let wanted = if has_moved {
             Wanted::Urgent(pulls::QUORUM)
         } else {
-            pulls::wanted(params, version, history, relay.claim, record.carried, record.upper_bound)
+            pulls::wanted(params, history, relay.claim, record.carried, record.upper_bound)
         };
-        let mut found = pulls::sustained(history, Version::FIRST);
+        let mut found = pulls::sustained(&Formula::THIRD, history);
         // One that still lacks a second pull has earned nothing, and would wait behind everyone who has.
         relay.newcomer = found == Rate::ZERO || has_moved;
         // Otherwise it could answer in one prefix, and then order empty pulls in another for nothing.

@@ -14,108 +14,59 @@
 //! `journal/sustained-scores.md` has the reasons.
 
 use tollgate_protocol::{
-    Draw, Lottery, LotteryTicket, Measurement, Params, PrefixGroup, ProbeStatus, ProberId,
-    ProberReport, Pull, Rate, Reason, RelayId, Roster, RosterRelay, ScoreHistory, Version,
-    parallel,
+    Draw, Measurement, PrefixGroup, ProbeStatus, ProberId, ProberReport, Pull, Rate, Reason,
+    RelayId, Roster, RosterRelay, ScoreHistory, parallel,
 };
 
 use super::pulls::{self, majority};
-use super::roster::asks_for_no_probes;
+use crate::Evidence;
 
 /// A tenth of the probers may lie, which is 2.7 of the 27 probes in three epochs.
 const FORGIVEN_FAILURES: u64 = 2;
 
-/// What is known about one relay.
-#[derive(Default)]
-pub(super) struct Evidence {
-    /// In the committee's order, with no pulls but those that the draw or the lottery chose.
-    pub reports: Vec<ProberReport>,
-    pub tickets: Vec<(ProberId, LotteryTicket)>,
-    pub before: ScoreHistory,
+/// The steps in which earlier versions differed. Only the audit has other values than [`Self::THIRD`].
+pub(crate) struct Formula {
+    /// While a relay has fewer pulls than this, one can set its rate. At a launch, probers have no room for three of each.
+    pub few_pulls: usize,
+    /// The most that is remembered of the short probe before a pull, given the relay's claim.
+    pub probe_limit: fn(Rate) -> Rate,
+    /// The reason to give, if a relay is barred or has no committee.
+    pub why_unprobed: fn(&RosterRelay) -> Reason,
 }
 
-/// Published rows are not what the rules give.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[allow(missing_docs, reason = "each variant's message describes it")]
-pub enum Discrepancy {
-    #[error("the relays measured are not those on the roster")]
-    Roster,
-    #[error("relay {0}'s committee is not the one that was drawn")]
-    Committee(RelayId),
-    #[error("relay {0} has a long pull that neither the draw nor the lottery chose")]
-    Pull(RelayId),
-    #[error("relay {0}'s score does not follow from its reports")]
-    Score(RelayId),
-    #[error("relay {0}'s standing in the census does not follow from what probers counted")]
-    Census(RelayId),
-}
-
-/// Works an epoch's scores out again from its draw and the reports in its rows. It returns each
-/// relay's history, which is what its row in the next epoch must start from. `version` is the epoch's.
-pub fn replay_scores(
-    params: &Params,
-    version: Version,
-    draw: &Draw,
-    rows: &[Measurement],
-) -> Result<Vec<ScoreHistory>, Discrepancy> {
-    if !rows.iter().map(|row| row.relay).eq(draw.roster().relays.iter().map(|relay| relay.id)) {
-        return Err(Discrepancy::Roster);
-    }
-    let results = epoch(draw, version, |place, group| {
-        let Measurement { reports, tickets, before, .. } = &rows[place];
-        let report =
-            |prober: ProberId| reports.iter().find(|report| report.prober == prober).copied();
-        let reports = draw.probers(group).filter_map(|(_, prober)| report(prober)).collect();
-        Evidence { reports, tickets: tickets.clone(), before: before.clone() }
-    });
-    let mut histories = Vec::with_capacity(rows.len());
-    for ((due, history), row) in results.into_iter().zip(rows) {
-        if due.committee != row.committee {
-            return Err(Discrepancy::Committee(row.relay));
-        }
-        // The census and the open channels are no part of the score.
-        let due = Measurement { census: row.census.clone(), ..due };
-        if (Measurement { open_probe_channels: row.open_probe_channels.clone(), ..due }) != *row {
-            return Err(Discrepancy::Score(row.relay));
-        }
-        let mut pullers = row.reports.iter().filter(|report| report.pull_bps.is_some());
-        if !pullers.all(|report| was_chosen(params, draw, row, report.prober)) {
-            return Err(Discrepancy::Pull(row.relay));
-        }
-        histories.push(history);
-    }
-    Ok(histories)
-}
-
-fn was_chosen(params: &Params, draw: &Draw, row: &Measurement, prober: ProberId) -> bool {
-    let Some((group, place)) = draw.group_of(row.relay).zip(draw.place(prober, row.relay)) else {
-        return false;
+impl Formula {
+    pub const THIRD: Self = Self {
+        few_pulls: pulls::QUORUM as usize,
+        // The pull asked for no more than the claim, so a higher claim must look like a rise too.
+        probe_limit: |claim| claim,
+        why_unprobed: |relay| {
+            if relay.claim == Rate::ZERO { Reason::NoQuorum } else { why_unprobed(relay) }
+        },
     };
-    let ticket = row.tickets.iter().find(|(owner, _)| *owner == prober);
-    let lottery =
-        ticket.and_then(|&(_, ticket)| Lottery::verify(prober, draw.randomness(), ticket));
-    group.orders_pull(place) || lottery.is_some_and(|lottery| lottery.picks(params, group))
 }
 
 /// Every relay's row and new history, in the roster's order. `evidence` is given a relay's place in
 /// the roster, and its group.
 pub(super) fn epoch(
+    formula: &Formula,
     draw: &Draw,
-    version: Version,
     evidence: impl Fn(usize, &PrefixGroup) -> Evidence + Sync,
+    before: impl Fn(RelayId) -> ScoreHistory + Sync,
 ) -> Vec<(Measurement, ScoreHistory)> {
     let by_group = parallel::map(draw.groups(), |group| {
         let committee: Vec<_> = draw.committee(group).collect();
         let mut rows = Vec::with_capacity(group.members.len());
         for (&place, relay) in group.members.iter().zip(draw.members(group)) {
-            rows.push(unscored(relay, version, committee.clone(), evidence(place as usize, group)));
+            let Evidence { reports, tickets, .. } = evidence(place as usize, group);
+            let row = unscored(formula, relay, (formula.why_unprobed)(relay), before(relay.id));
+            rows.push(Measurement { committee: committee.clone(), reports, tickets, ..row });
         }
         let prefix_pulls = prefix_pulls(draw.probers(group).map(|(_, prober)| prober), &rows);
         let mut results = Vec::with_capacity(rows.len());
         for (row, relay) in rows.into_iter().zip(draw.members(group)) {
-            results.push(score(row, relay, version, &prefix_pulls));
+            results.push(score(formula, row, relay, &prefix_pulls));
         }
-        share_link(&mut results, version);
+        share_link(formula, &mut results);
         results
     });
     let mut by_place = vec![None; draw.roster().relays.len()];
@@ -129,38 +80,36 @@ pub(super) fn epoch(
 
 /// The rows of an epoch that ended before its beacon came.
 pub(super) fn undrawn(
+    formula: &Formula,
     roster: &Roster,
-    history: impl Fn(RelayId) -> ScoreHistory,
+    before: impl Fn(RelayId) -> ScoreHistory,
 ) -> Vec<(Measurement, ScoreHistory)> {
     let verdict = |relay: &RosterRelay| {
-        let evidence = Evidence { before: history(relay.id), ..Evidence::default() };
-        (unscored(relay, Version::FIRST, Vec::new(), evidence), history(relay.id))
+        (unscored(formula, relay, why_unprobed(relay), before(relay.id)), before(relay.id))
     };
     roster.relays.iter().map(verdict).collect()
 }
 
+pub(crate) fn why_unprobed(relay: &RosterRelay) -> Reason {
+    if relay.barred { Reason::OpenProbeChannels } else { Reason::NoCommittee }
+}
+
 fn unscored(
+    formula: &Formula,
     relay: &RosterRelay,
-    version: Version,
-    committee: Vec<ProberId>,
-    evidence: Evidence,
+    reason: Reason,
+    before: ScoreHistory,
 ) -> Measurement {
     Measurement {
         relay: relay.id,
-        committee,
-        reports: evidence.reports,
-        tickets: evidence.tickets,
-        sustained_bps: pulls::sustained(&evidence.before, version),
+        committee: Vec::new(),
+        reports: Vec::new(),
+        tickets: Vec::new(),
+        sustained_bps: pulls::sustained(formula, &before),
         capacity_bps: None,
-        reason: if asks_for_no_probes(relay.claim, version) {
-            Reason::NoQuorum
-        } else if relay.barred {
-            Reason::OpenProbeChannels
-        } else {
-            Reason::NoCommittee
-        },
+        reason,
         claim_bps: relay.claim,
-        before: evidence.before,
+        before,
         open_probe_channels: Vec::new(),
         census: Default::default(),
     }
@@ -181,9 +130,9 @@ fn prefix_pulls(
 
 /// Steps 1 to 3.
 fn score(
+    formula: &Formula,
     mut row: Measurement,
     relay: &RosterRelay,
-    version: Version,
     prefix_pulls: &[(ProberId, Rate)],
 ) -> (Measurement, ScoreHistory) {
     let mut history = row.before.clone();
@@ -195,7 +144,7 @@ fn score(
     // No honest prober reports a higher figure.
     let ceiling = relay.ceiling();
     let new_pulls = prefix_pulls.iter().filter_map(|&(prober, prefix_bps)| {
-        let report = row.reports.iter().find(|report| report.prober == prober)?;
+        let report = row.report_by(prober)?;
         let bps = report.pull_bps?.min(ceiling);
         let mut probe_bps = report.bps.min(ceiling);
         // A rise that this pull refutes must not be tried again, even if its own probe read less. But
@@ -203,17 +152,17 @@ fn score(
         if bps.0 >= row.sustained_bps.0 / 5 * 4 {
             probe_bps = probe_bps.max(row.before.majority_bps);
         }
-        // The pull asked for no more than the claim, so a higher claim must look like a rise too.
-        if version >= Version::THIRD {
-            probe_bps = probe_bps.min(row.claim_bps);
-        }
-        Some(Pull { bps, prefix_bps, probe_bps })
+        Some(Pull {
+            bps,
+            prefix_bps,
+            probe_bps: probe_bps.min((formula.probe_limit)(row.claim_bps)),
+        })
     });
     history.majority_bps =
         majority(row.reports_by_place().map(|report| report.bps), places).min(ceiling);
     let probed = history.majority_bps.min(row.claim_bps);
-    pulls::record(&mut history, version, new_pulls.collect(), probed);
-    row.sustained_bps = pulls::sustained(&history, version);
+    pulls::record(formula, &mut history, new_pulls.collect(), probed);
+    row.sustained_bps = pulls::sustained(formula, &history);
 
     let figure = row.sustained_bps.min(probed);
     // What a relay sustained in another prefix says nothing of its link here.
@@ -310,10 +259,10 @@ fn why_withheld(row: &Measurement, history: &ScoreHistory) -> Reason {
 /// The link goes first to what each relay gave in the worst of the prefix's last five pulls, then in its second
 /// worst, and so on. The worst figures of the same pulls always fit. So the excess is taken from those that were
 /// fast or present in turns, and not from a steady neighbour.
-fn share_link(group: &mut [(Measurement, ScoreHistory)], version: Version) {
+fn share_link(formula: &Formula, group: &mut [(Measurement, ScoreHistory)]) {
     let scored = group.iter().filter(|(row, _)| row.capacity_bps.is_some());
     let link =
-        scored.map(|(_, history)| pulls::median(history, version, |pull| pull.prefix_bps)).max();
+        scored.map(|(_, history)| pulls::median(formula, history, |pull| pull.prefix_bps)).max();
     let mut left = u128::from(link.unwrap_or_default().0);
     let mut shares = vec![0; group.len()];
     for rank in 0..=ScoreHistory::PULLS {

@@ -65,8 +65,7 @@ impl Scrutiny {
 fn routine_pull(draw: &Draw, group: &PrefixGroup, rows: &[&Measurement]) -> Option<Rate> {
     let mut totals = Vec::new();
     for (_, prober) in draw.probers(group).filter(|&(place, _)| !group.orders_pull(place)) {
-        let pulled =
-            |row: &Measurement| row.reports.iter().find(|report| report.prober == prober)?.pull_bps;
+        let pulled = |row: &Measurement| row.report_by(prober)?.pull_bps;
         if rows.iter().any(|row| pulled(row).is_some()) {
             let figures = rows.iter().filter_map(|row| pulled(row).or(row.capacity_bps));
             totals.push(figures.fold(Rate::ZERO, Rate::saturating_add));

@@ -3,8 +3,10 @@
 //! The ring's probers sign anything for friends, and take honest relays' bytes without signing. Its relays
 //! see the draw, stall their users, lose nothing to TCP, and give each link to its luckiest identities.
 
-use tollgate_protocol::census::{FEWEST_PLACES, Offset, PLACES, StakeArc, figure};
+use tollgate_protocol::census::{FEWEST_PLACES, Offset, PLACES, StakeArc};
 use tollgate_protocol::{Amount, Digest, ProberId, Rate, RelayId, RosterProber};
+
+use super::figure;
 
 const PROBERS: usize = 400;
 const CENSUSES: u64 = 200;
