@@ -8,7 +8,7 @@ Two outside scripts showed the gaps on a99c1319. Reloading an invitation form wh
 
 ## The choice
 
-`tollgate_web::form` draws, receives and answers all 11 forms. A form has a random id, and a hash of the settings that it could undo. A submission is named by a hash of its id and its fields. The last 256 results are in `data/forms`. Payments take that name as their id, so losing the file pays nothing twice. Every answer is a redirect.
+`tollgate_web::form` draws, receives and answers all 12 forms. A form has a random id, and a hash of the settings that it could undo. A submission is named by a hash of its id and its fields. The last 256 results are in `data/forms`. Payments take that name as their id, so losing the file pays nothing twice. Every answer is a redirect.
 
 A new form cannot go round it. `Form::settings` has no default, the server hides a form's body from every other handler, and a test fails if any other file draws a `method="post"`.
 
