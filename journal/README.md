@@ -25,6 +25,7 @@ With an hour to spare, read [sustained scores](sustained-scores.md), [paths](pat
 | [prober-pay](prober-pay.md) | What is a prober paid for, and why can it not buy the draw with its pay? |
 | [witnesses](witnesses.md) | Could users measure a relay that favours probes? **Built, and removed.** |
 | [covert-audits](covert-audits.md) | Could audits pass for users' sessions? **Built, and removed.** |
+| [address-blocks](address-blocks.md) | How much may one IPv4 /16 or IPv6 /29 weigh, and what does that cost crowded homes? |
 
 ## Money and the ledger
 
@@ -51,6 +52,8 @@ With an hour to spare, read [sustained scores](sustained-scores.md), [paths](pat
 | [purses](purses.md) | How does a channel cost a tenth, and what does that reveal? ([The model](linkage_model.py)) |
 | [crowds](crowds.md) | Where do a newcomer's five seconds go, and why did a crowd multiply its own requests? |
 | [years-of-notes](years-of-notes.md) | Why is a validator's disk not under 300 GB, and how does a wiped one come back? |
+| [held-pay](held-pay.md) | What becomes of a leaver's pay, if it is never burned? |
+| [old-payments](old-payments.md) | One confirmation in the history, in place of guesses from nonces |
 
 ## Validators
 
@@ -84,6 +87,10 @@ With an hour to spare, read [sustained scores](sustained-scores.md), [paths](pat
 | [rounds-and-backups](rounds-and-backups.md) | How do 31 validators check, write and log each receipt about once? |
 | [old-network-files](old-network-files.md) | Finding validators when all those in a network file have left |
 | [first-version](first-version.md) | The version at which a network begins |
+| [backups](backups.md) | A certified snapshot and its files, whole or absent, as the base for the witnesses' copies. |
+| [retiring-version-2](retiring-version-2.md) | Export, convert and restart; migrations go from bytes to bytes |
+| [torn-disks](torn-disks.md) | A validator passes over a snapshot whose files no member has, or halts. |
+| [witnesses-by-default](witnesses-by-default.md) | Why a plan must name witnesses, how an older network is refused, and what replaced the guards |
 
 ## Relays and clients
 
@@ -139,6 +146,10 @@ With an hour to spare, read [sustained scores](sustained-scores.md), [paths](pat
 | [udp](udp.md) | How are datagrams carried and paid for, without making an exit a weapon? |
 | [prepaid-paths](prepaid-paths.md) | Why two-hop clients were stuck without a quorum. **Superseded** by [paths](paths.md). |
 | [tun-tcp](tun-tcp.md) | The TUN's own TCP |
+| [forms](forms.md) | Repeats, outdated settings, and zero for unknown |
+| [receipt-log](receipt-log.md) | A relay's log of receipts, and the cost of syncing it |
+| [routes-fail-closed](routes-fail-closed.md) | Staying offline after a crash and a firewall's reload |
+| [udp-ports-across-restarts](udp-ports-across-restarts.md) | How a restarted exit knows which UDP ports are safe, and when it waits |
 
 ## How we test it
 
@@ -539,7 +550,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [J6](bugs/bug-j6-first-snapshot-of-an-era.md) | A quorum that loses its disks in an era's first moments halts the log | Fixed |
 | [J20 to J24](bugs/bug-j20-to-j24-halts-and-clocks.md) | Five limits that the journal had recorded | Partly fixed |
 | [J33](bugs/bug-j33-paused-in-a-census.md) | A relay that is paused for a census is dealt no users until the next | Partly fixed |
-| [J36](bugs/bug-j36-pay-beyond-the-caps.md) | An overloaded or unmeasured relay loses the pay that its caps never cover | Open |
+| [J36](bugs/bug-j36-pay-beyond-the-caps.md) | An overloaded or unmeasured relay loses the pay that its caps never cover | Fixed |
 | [J58](bugs/bug-j58-chain-halts-after-claim.md) | A halt of the token's chain gives a dishonest buyer both halves | No fix possible |
 | [J59](bugs/bug-j59-orders-only-in-memory.md) | Other exchanges forget a buyer's order when they restart, or in a flood | Fixed |
 | [J60](bugs/bug-j60-declined-sale-and-history.md) | A declined sale waits for 30 hours, and the history lacks swaps and passed-on earnings | Fixed |
@@ -547,7 +558,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [J113](bugs/bug-j113-killed-client-shows-too-much.md) | A killed client's saved balance is too high | Partly fixed |
 | [known 1](bugs/bug-known-1-large-blocks-not-copied.md) | With four witnesses, a restore after a bulk gift loses confirmed transfers | Fixed |
 | [known 2](bugs/bug-known-2-no-witnesses-fork.md) | Without witnesses, restored validators fork after 60 s | Fixed |
-| [known 3](bugs/bug-known-3-restored-wallet-pays-twice.md) | A restored wallet pays twice | Partly fixed |
+| [known 3](bugs/bug-known-3-restored-wallet-pays-twice.md) | A restored wallet pays twice | Fixed |
 | [known 4](bugs/bug-known-4-lone-survivor.md) | A restart from one survivor silently loses a confirmed transfer | Fixed |
 | [known 5](bugs/bug-known-5-lost-notes-file.md) | One lost file of notes makes a restart impossible | Fixed |
 | [known 8](bugs/bug-known-8-short-outage-resets.md) | An outage of 4 s resets a young download | Fixed |
@@ -572,7 +583,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [pay 7](bugs/bug-pay-7-endless-pulls.md) | A relay that is faster than its probers is pulled in every epoch | Fixed |
 | [pay 9](bugs/bug-pay-9-deny-hosts.md) | `exit.deny_hosts` can take a relay's whole score | Fixed |
 | [pay 10](bugs/bug-pay-10-raised-claim.md) | Lifting a quota does not raise the score | Fixed |
-| [pay 11](bugs/bug-pay-11-small-quota.md) | Probes use far more than a tenth of a small quota | Partly fixed |
+| [pay 11](bugs/bug-pay-11-small-quota.md) | Probes use far more than a tenth of a small quota | Fixed |
 | [pay 12](bugs/bug-pay-12-census-outlives.md) | A census stays in force beyond its 48 epochs | Fixed |
 | [pay 13](bugs/bug-pay-13-listen-port-zero.md) | `listen = "ADDRESS:0"` ignores `public_address` | Fixed |
 | [pay 14](bugs/bug-pay-14-earned-overstated.md) | `relay status` counts pay that was taken back as earned | Fixed |
@@ -651,7 +662,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [apps 8](bugs/bug-apps-8-forwarders-port.md) | A kept socket to a link-local resolver is deaf after a crash | Fixed |
 | [apps 9](bugs/bug-apps-9-range-by-name.md) | A site in a bypassed range goes by the exit when it is visited by name | Not a bug |
 | [apps 10](bugs/bug-apps-10-named-sale-made-twice.md) | `sell --id` sells again from a second copy of the key | Fixed |
-| [device 10](bugs/bug-device-10-restart-forgets-ports.md) | A restarted exit forgets which UDP ports are in quarantine | Partly fixed |
+| [device 10](bugs/bug-device-10-restart-forgets-ports.md) | A restarted exit forgets which UDP ports are in quarantine | Fixed |
 | [device 12](bugs/bug-device-12-killed-holder.md) | The held filter goes unnoticed when its process is killed | Fixed |
 | [ports 8](bugs/bug-ports-8-answer-blocks-an-upload.md) | A replaced TUN's upload is cut if its site answers at length while it reads | Partly fixed |
 | [draws 4](bugs/bug-draws-4-lagging-stripe.md) | A first hop is paid for 2 MB that a lagging stripe keeps from being read | Fixed |
@@ -669,7 +680,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [J44 and manual 1.19](bugs/bug-j44-cheap-exhaustion.md) | A stranger, or a few fees, can use up a relay's quota or its places | Open |
 | [J45](bugs/bug-j45-two-beacons.md) | An era's last leader chooses between two beacons | Open |
 | [J50, J51 and J118](bugs/bug-j50-purses-link.md) | What validators can link through a purse | Open |
-| [J53](bugs/bug-j53-vanished-relays-stake.md) | A sponsor cannot call back a vanished relay's stake | Partly fixed |
+| [J53](bugs/bug-j53-vanished-relays-stake.md) | A sponsor cannot call back a vanished relay's stake | Fixed |
 | [J57](bugs/bug-j57-random-histories.md) | The wallet's random histories had run too few seeds | Fixed |
 | [J67](bugs/bug-j67-cuts-wear-a-window.md) | Repeated cuts wear out a funded channel's window | No fix possible for random cuts |
 | [J69](bugs/bug-j69-first-hops-lead-nowhere.md) | First hops that lead nowhere stall a user for a minute | Fixed |
@@ -713,13 +724,13 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [J96 to J98](bugs/bug-j96-to-j98-format-1.md) | What the upgrade from format 1 leaves | Partly fixed |
 | [J102](bugs/bug-j102-large-genesis.md) | A large genesis shuts invited users out | Partly fixed |
 | [lanes 2, 3, 4](bugs/bug-lanes-2-fewer-hops-after-two.md) | A start with fewer hops after two | Partly fixed |
-| [owners 6](bugs/bug-owners-6-backups-before-a-restart.md) | Backups from before a restart do not heal | Partly fixed |
+| [owners 6](bugs/bug-owners-6-backups-before-a-restart.md) | Backups from before a restart do not heal | Fixed |
 | [owners 8](bugs/bug-owners-8-old-backup-unpaid-channels.md) | After a long declared loss, relays are not paid for channels that survive | Partly fixed |
 | [owners leads 1, 2, 5 and 6](bugs/bug-owners-leads.md) | What commands say after a loss | Fixed |
 | [audit 1](bugs/bug-audit-1-replaced-witnesses.md) | Restored validators refuse the blocks of the one witness that was not replaced | Fixed |
 | [audit 2](bugs/bug-audit-2-stale-backups.md) | A backup that is too old blocks a heal that an empty disk allows | Fixed |
 | [heals 1](bugs/bug-heals-1-export-undoes-an-epoch.md) | An export without a file of idle channels undoes a settled epoch | Fixed |
-| [heals 3](bugs/bug-heals-3-lost-mark.md) | With no witnesses and a member down, restarts halt the ledger | Partly fixed |
+| [heals 3](bugs/bug-heals-3-lost-mark.md) | With no witnesses and a member down, restarts halt the ledger | Fixed |
 | [J52](bugs/bug-j52-extra-passes.md) | A client buys more passes than it needs | Partly fixed |
 | [J56](bugs/bug-j56-overtaken-answers.md) | A recovery never ends if an era lasts only two questions | Fixed |
 | [keepers 2](bugs/bug-keepers-2-id-through-an-old-client.md) | A payment through an earlier release's running client has no name | Fixed |
@@ -737,7 +748,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [stops 2](bugs/bug-stops-2-slow-upload-looks-stuck.md) | A stop cuts an upload whose site reads 250 bytes a second | Fixed |
 | [stops 3](bugs/bug-stops-3-stopping-exit-beside-a-full-one.md) | New connections go to an exit that is stopping, if the other is full | Fixed |
 | [upgrade lead 3](bugs/bug-upgrade-leads.md) | Root cannot read a key from a pipe | Fixed |
-| [heals 6](bugs/bug-heals-6-roots-kill.md) | After root's validator is killed, the folder's owner cannot start it | Partly fixed |
+| [heals 6](bugs/bug-heals-6-roots-kill.md) | After root's validator is killed, the folder's owner cannot start it | Fixed |
 | [keepers 1](bugs/bug-keepers-1-backfilling-too-early.md) | `backfilling` is false while a member that is away has the missing rows | Fixed |
 | [handover 1](bugs/bug-handover-1-old-validators-do-not-heal.md) | Upgraded witnesses stop c20f3a7e's validators from healing | Fixed |
 | [handover 4](bugs/bug-handover-4-mixed-committee-keeps-lost-witnesses.md) | With two of four validators upgraded, lost witnesses cannot be replaced | Fixed |
@@ -759,7 +770,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [trades 1](bugs/bug-trades-1-exchange-with-a-full-disk.md) | An exchange with a full disk takes payments, and neither delivers nor refunds | Fixed |
 | [trades 2](bugs/bug-trades-2-corrected-address.md) | A corrected address still pays the wrong one, on a relay's page and with `sell --every` | Fixed |
 | [trades 3](bugs/bug-trades-3-relays-page-gives-twice.md) | A relay's page pays twice for one invitation | Fixed |
-| [trades 4](bugs/bug-trades-4-new-command-old-relay.md) | The new `wallet swaps` stops the swaps of a running c20f3a7e relay | Partly fixed |
+| [trades 4](bugs/bug-trades-4-new-command-old-relay.md) | The new `wallet swaps` stops the swaps of a running c20f3a7e relay | Fixed |
 | [trades 5](bugs/bug-trades-5-absent-seller-blames-exchange.md) | A seller's own absence is held against the best exchange | Fixed |
 | [trades 6](bugs/bug-trades-6-stuck-node.md) | A seller's stuck node gives no warning | Fixed |
 | [trades 7](bugs/bug-trades-7-refund-details-close.md) | The page's refund transaction closes itself | Fixed |
@@ -767,7 +778,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [absences 1 to 3](bugs/bug-absences-1-to-3.md) | Three mistakes in the fixes of trades 2, 3 and 5 | Fixed |
 | [trades leads 1 and 4](bugs/bug-trades-leads.md) | A standing order locks lot after lot, and a buyer's page hides what holds her up | Fixed |
 | [absences leads 1 to 3, turns lead 1](bugs/bug-last-leads-on-pay.md) | A lost ticket, a stale disclosure, an old form and a lingering socket | Fixed |
-| [copies 1 and 4](bugs/bug-copies-1-and-4-old-forms.md) | An old form calls off a corrected sale, or brings back a replaced node | Partly fixed |
+| [copies 1 and 4](bugs/bug-copies-1-and-4-old-forms.md) | An old form calls off a corrected sale, or brings back a replaced node | Fixed |
 | [links leads](bugs/bug-links-leads.md) | Detours during a join, paths and sizes in settings, and passes after a restart | Partly fixed |
 | [relays lead 5](bugs/bug-relays-lead-5-drain-cut-short.md) | A pause cuts a download before `drain_seconds` are over | Fixed |
 | [replays 2 and 3](bugs/bug-replays-2-3-dead-branch-again.md) | One witness's dead branch gets in before the others are heard | Fixed |
@@ -782,10 +793,10 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [runbook 1](bugs/bug-runbook-1-saved-witnesses.md) | A network file keeps the witnesses that a restart has dropped | Fixed |
 | [runbook 5](bugs/bug-runbook-5-deleted-witness-keys.md) | Deleting replaced witnesses' keys leaves earlier backups with no way to heal | Fixed |
 | [rebuild](bugs/bug-rebuild-dead-branch.md) | One witness's dropped blocks end the replay of the log before a restart | Fixed |
-| [stakes 3](bugs/bug-stakes-3-restored-before-the-upgrade.md) | A client that was restored before the upgrade pays an id again | Partly fixed |
+| [stakes 3](bugs/bug-stakes-3-restored-before-the-upgrade.md) | A client that was restored before the upgrade pays an id again | Fixed |
 | [swaps leads 1, 3 and 6](bugs/bug-swaps-leads.md) | A late consent, a lost claim or an old claim is missed | Fixed |
 | [runbook leads](bugs/bug-runbook-leads.md) | Few open files, and a relay that is started after it has unstaked | Open |
-| [runbook 2 to 4](bugs/bug-runbook-2-4-torn-backups.md) | A backup that is not of one instant loses an epoch, or never heals | Partly fixed |
+| [runbook 2 to 4](bugs/bug-runbook-2-4-torn-backups.md) | A backup that is not of one instant loses an epoch, or never heals | Fixed |
 | [turns 2](bugs/bug-turns-2-restart-without-a-detour.md) | With no detour, a restart resets the backoff on passes | Open |
 | [turns 4](bugs/bug-turns-4-repeated-orders.md) | Beside a second device, all connections are reset | Fixed |
 | [checks 3, a halt](bugs/bug-checks-3-channel-given-back-in-a-halt.md) | A client gives back a channel during a halt | Fixed |
@@ -794,14 +805,14 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [checks 1](bugs/bug-checks-1-restored-probers-balance.md) | A prober's restored wallet does not know its balance | Fixed |
 | [checks 2](bugs/bug-checks-2-slow-uploads.md) | Two uploads outlast their application's timeout | Open |
 | [checks 3](bugs/bug-checks-3-credit-unaccounted-for.md) | One note is missing from the books after a restore | Not a bug |
-| [handover 2](bugs/bug-handover-2-restart-hides-a-restore.md) | After a restart of the network, a restored wallet pays a version 2 id again | Partly fixed |
-| [handover 3](bugs/bug-handover-3-old-device-pays-an-id.md) | An id that a device on c20f3a7e has paid is paid again | Partly fixed |
+| [handover 2](bugs/bug-handover-2-restart-hides-a-restore.md) | After a restart of the network, a restored wallet pays a version 2 id again | Fixed |
+| [handover 3](bugs/bug-handover-3-old-device-pays-an-id.md) | An id that a device on c20f3a7e has paid is paid again | Fixed |
 | [copies 3](bugs/bug-copies-3-restart-hides-an-old-device.md) | After a restart of the network, an id that a device on c20f3a7e paid is paid again | Fixed |
 | [record5 1](bugs/bug-record5-1-reclaimed-gift-jams-its-taker.md) | A gift that is reclaimed while it is being redeemed jams its taker's commands | Fixed |
 | [checks 3](bugs/bug-last-finds.md) | Five seeds of five break a promise | Partly fixed |
 | [busy 1](bugs/bug-busy-1-forwarder-starts-late.md) | A test asks its resolver before that has started | Fixed |
 | [busy 2](bugs/bug-busy-2-any-panic-passes.md) | An expected failure in its own process passes on any panic | Fixed |
-| [record5 2](bugs/bug-record5-2-stalled-disk.md) | A disk that hangs freezes the whole relay or client | Open |
+| [record5 2](bugs/bug-record5-2-stalled-disk.md) | A disk that hangs freezes the whole relay or client | Partly fixed |
 | [datagrams 9](bugs/bug-datagrams-9-rows-taken-for-comments.md) | `send-list` skips wrong rows in silence | Fixed |
 | [datagrams 10](bugs/bug-datagrams-10-title-makes-a-second-phrase.md) | A sound phrase is refused under a title | Fixed |
 | [trails 1](bugs/bug-trails-1-unlisted-witnesses-and-a-restart.md) | Witnesses that no list names cannot give back the log before a restart | Fixed |
@@ -811,7 +822,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [mends 1](bugs/bug-mends-1-epoch-before-the-first-snapshot.md) | A backup that spans a restarted log's first snapshot loses an epoch, or halts | Fixed |
 | [mends 2](bugs/bug-mends-2-restore-before-the-first-cosignature.md) | A restore before a restarted log's first cosignature stays `rolled_back` | Open |
 | [mends 3](bugs/bug-mends-3-late-witnesses-and-certificates.md) | With late witnesses, a healed epoch gets another certificate | Fixed |
-| [finals 3](bugs/bug-finals-3-torn-backup-and-a-second-restart.md) | Such a backup loses an epoch after one more restart | Open |
+| [finals 3](bugs/bug-finals-3-torn-backup-and-a-second-restart.md) | Such a backup loses an epoch after one more restart | Fixed |
 | [record5 lead](bugs/bug-record5-lead-retired-survivor.md) | Seven restored validators heal, vote, and stay halted | Open |
 | [datagrams 1](bugs/bug-datagrams-1-helpers-of-another-family.md) | An IPv6 relay makes IPv4 relays unreachable | Fixed |
 | [datagrams 2](bugs/bug-datagrams-2-flow-outlives-its-address.md) | A UDP flow stays dead, and paid for, after its exit's address changes | Fixed |
@@ -820,6 +831,13 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [datagrams 11](bugs/bug-datagrams-11-nat66.md) | Behind NAT66, a relay announces the first address of its /56 | Fixed |
 | [families 1 to 3](bugs/bug-families-1-3-new-ipv6-addresses.md) | A new IPv6 address costs a relay its invitations or its users | Partly fixed |
 | [branches 1](bugs/bug-branches-1-kept-witness-down.md) | A restore waits for one witness of four | Fixed |
+| [hours in utc](bugs/bug-hours-in-utc.md) | A relay keeps its hours in UTC when its time zone cannot be loaded | Fixed |
+| [note taken for change](bugs/bug-note-taken-for-change.md) | A note that another device spent was counted twice | Fixed |
+| [outside chain answers](bugs/bug-outside-chain-answers.md) | A chain's node was assumed to answer as geth does | Fixed |
+| [record redeem twice](bugs/bug-record-redeem-twice.md) | `wallet redeem`, run again, called the wallet's own gift spent | Fixed |
+| [relay misreads its machine](bugs/bug-relay-misreads-its-machine.md) | A relay misses a lost address, a dead resolver, and a second address | Fixed |
+| [users 2 status loses a node](bugs/bug-users-2-status-loses-a-node.md) | `status` lost a node whose port was given as a flag | Fixed |
+| [users small wallet faults](bugs/bug-users-small-wallet-faults.md) | Three small faults of the wallet's commands | Fixed |
 
 ## Old words
 

@@ -45,7 +45,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | pay 8 | Small datagrams take an exit over its speed limit | Fixed: [entry](bug-pay-8-small-datagrams.md) |
 | pay 9 | `exit.deny_hosts` can take a relay's score | Fixed: [entry](bug-pay-9-deny-hosts.md) |
 | pay 10 | Lifting a quota does not raise the score | Fixed: [entry](bug-pay-10-raised-claim.md) |
-| pay 11 | Probes use over a tenth of a small quota | Partly fixed: [entry](bug-pay-11-small-quota.md). Left: version 2. Expected to fail: `at_version_2_probes_take_a_tenth_of_a_quota_of_5_gb` |
+| pay 11 | Probes use over a tenth of a small quota | Fixed: [entry](bug-pay-11-small-quota.md) |
 | pay 12 | A census outlives its 48 epochs | Fixed: [entry](bug-pay-12-census-outlives.md) |
 | pay 13 | Listening on port 0 ignores `public_address` | Fixed: [entry](bug-pay-13-listen-port-zero.md) |
 | pay 14 | `relay status` counts pay that was taken back | Fixed: [entry](bug-pay-14-earned-overstated.md) |
@@ -97,7 +97,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | trades 1 | An exchange with a full disk takes payments, and neither delivers nor refunds | Fixed: [entry](bug-trades-1-exchange-with-a-full-disk.md) |
 | trades 2 | A corrected address still pays the wrong one, on a relay's page and with `sell --every` | Fixed: [entry](bug-trades-2-corrected-address.md) |
 | trades 3 | A relay's page pays twice for one invitation | Fixed: [entry](bug-trades-3-relays-page-gives-twice.md) |
-| trades 4 | The new `wallet swaps` stops the swaps of a running c20f3a7e relay | Partly fixed: [entry](bug-trades-4-new-command-old-relay.md). Left: after a corrected address. Expected to fail: `a_relay_that_was_started_before_an_upgrade_reads_its_folder_after_a_correction` |
+| trades 4 | The new `wallet swaps` stops the swaps of a running c20f3a7e relay | Gone with version 2: [entry](bug-trades-4-new-command-old-relay.md) |
 | trades 5 | A seller's own absence is held against the best exchange | Fixed: [entry](bug-trades-5-absent-seller-blames-exchange.md) |
 | trades 6 | A seller's stuck node gives no warning | Fixed: [entry](bug-trades-6-stuck-node.md) |
 | trades 7 | The page's refund transaction closes itself | Fixed: [entry](bug-trades-7-refund-details-close.md) |
@@ -110,12 +110,12 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | absences lead 2 | A validator takes an absent prober's disclosure for a replay | Fixed: [entry](bug-last-leads-on-pay.md) |
 | absences lead 3 | An old form restores a standing order's wrong address | Fixed: [entry](bug-last-leads-on-pay.md) |
 | copies 1 | An old form that failed calls off a corrected sale | Fixed: [entry](bug-copies-1-and-4-old-forms.md) |
-| copies 4 | An old form brings back a replaced node | Partly fixed: [entry](bug-copies-1-and-4-old-forms.md). Left, with no test: the newest form, after a command has changed only the node |
+| copies 4 | An old form brings back a replaced node, or ends a pause | Fixed: [entry](bug-copies-1-and-4-old-forms.md) |
 | turns lead 1 | A lingering socket to another relay prolongs a first hop's stop | Not a bug: only a site's socket lingers ([entry](bug-last-leads-on-pay.md)) |
 | traffic 1 | Under the TUN, an upload silently loses its end | Fixed: [entry](bug-traffic-1-tun-upload-loses-its-end.md) |
 | traffic 2 | The TUN's switch loops the tunnel through itself | Fixed: [entry](bug-traffic-2-tun-switch-loops.md) |
 | traffic 3 | Under the TUN, a closed UDP socket is paid for | Fixed: [entry](bug-traffic-3-tun-pays-for-a-closed-socket.md) |
-| traffic 4 | Under the TUN, sites' names reach the local resolver | Partly fixed: [entry](bug-traffic-4-tun-leaks-names.md). Left: device 7 |
+| traffic 4 | Under the TUN, sites' names reach the local resolver | Fixed: [entry](bug-traffic-4-tun-leaks-names.md) |
 | traffic 5 | Under the TUN, a paused download hangs | Fixed: [entry](bug-traffic-5-tun-download-hangs.md) |
 | traffic 6 | With one hop, a change of network resets connections | Fixed: [entry](bug-traffic-6-change-of-network.md) |
 | traffic 7 | Small datagrams make an exit end an honest session | Fixed: [entry](bug-traffic-7-small-datagrams.md) |
@@ -129,8 +129,8 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | traffic 15 | After a fast upload, the session stalls unsigned | Fixed: [entry](bug-traffic-15-stall-after-a-fast-upload.md) |
 | traffic 16 | The HTTP proxy cuts a site's refusal of an upload | Fixed: [entry](bug-traffic-16-http-refusal-is-cut.md) |
 | known 1 | Witnesses cannot give back a large block | Fixed: [entry](bug-known-1-large-blocks-not-copied.md) |
-| known 2 | With no witnesses, restored validators fork | Fixed: [entry](bug-known-2-no-witnesses-fork.md). No fix is possible where no validator and no caller has a trace of the later blocks, or for images of memory |
-| known 3 | A restored wallet pays twice | Partly fixed: [entry](bug-known-3-restored-wallet-pays-twice.md). Left: under protocol version 2, keys with a stake or swaps, and emptied accounts. Expected to fail: `a_restored_relay_asks_before_it_pays_an_id_on_a_ledger_without_names` |
+| known 2 | Without witnesses, restored validators fork | Fixed: witnesses are required ([entry](../witnesses-by-default.md)). A test network that opts out promises nothing. |
+| known 3 | A restored wallet pays twice | Fixed: [entry](bug-known-3-restored-wallet-pays-twice.md). It refuses until its owner confirms. |
 | known 4 | A restart from one survivor silently loses a transfer | Fixed: [entry](bug-known-4-lone-survivor.md) |
 | known 5 | One lost file of notes prevents a restart | Fixed: [entry](bug-known-5-lost-notes-file.md) |
 | known 6 | Root writes through a planted link | Fixed: [entry](bug-known-6-root-writes-through-a-link.md) |
@@ -199,7 +199,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | device 4 | One user's short UDP flows shut others out of a destination | Fixed: [entry](bug-device-4-quarantine-shuts-users-out.md) |
 | device 5 | The switch cuts an upload to a bypassed domain | Fixed: [entry](bug-device-5-switch-cuts-a-trickle.md) |
 | device 6 | The TUN's routes and address are not put back | Fixed: [entry](bug-device-6-upkeep-misses.md) |
-| device 7 | A few names still reach the router by the search list | Partly fixed: [entry](bug-device-7-unlisted-domains.md). Left: an unlisted top-level domain with `ndots` above 1. Expected to fail: `a_sites_name_under_an_unknown_top_level_domain_is_not_asked_directly` |
+| device 7 | A few names still reach the router by the search list | Fixed by a refusal: [entry](bug-device-7-unlisted-domains.md). Left: a container's or a program's own `ndots` |
 | device 8 | Through SOCKS5, datagrams to a closed socket are paid for | Fixed: [entry](bug-device-2-stream-outlives-its-socket.md) |
 | upgrade 1 | `verify` accuses validators after an epoch with no committee | Fixed: [entry](bug-upgrade-1-verify-lacks-a-draw.md) |
 | upgrade 2 | A node exits if it may not enter a folder above its own | Fixed: [entry](bug-upgrade-2-closed-parent.md) |
@@ -251,7 +251,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | J1 | Five times the target load overloads the ledger, with no recovery | Open, not reproduced on one machine ([entry](bug-j1-overload-and-memory.md)). Passes: `overload_ends_with_its_cause_though_callers_give_up_and_ask_again_throughout` |
 | J2 | Witnesses keep only small blocks | Same as known 1 |
 | J3 | Old disks begin a second log | Same as known 2 |
-| J4 | With no witnesses, the real log is not revived once relays follow a fork | No fix possible: both logs then have certified payments, so operators must give one up. That remedy is now tested ([entry](bug-n148-fork-adopted.md)) |
+| J4 | With no witnesses, the real log is not revived once relays follow a fork | Fixed: [witnesses are required](../witnesses-by-default.md). A test network that opts out promises nothing. |
 | J5 | A lost file of notes | Same as known 5 |
 | J6 | Disks lost in an era's first moments halt the log | Fixed: [entry](bug-j6-first-snapshot-of-an-era.md) |
 | J7 | A validator's memory was never seen to level off | Partly fixed: [entry](bug-j7-j9-memory.md). Left: J9, and no long run at Driftway's size. Expected to fail: `old_summaries_leave_the_memory` |
@@ -281,9 +281,9 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | J31 | A client leaves with its credit window unpaid | Open ([entry](bug-n45-credit-window-discount.md)). Expected to fail: `a_client_that_widens_its_window_and_runs_has_paid_for_all_that_it_took` |
 | J32 | Neighbours that take turns cut a score | Open ([entry](bug-l7-neighbours-take-turns.md)). Expected to fail: `one_false_pull_lets_neighbours_that_take_turns_take_nothing_from_a_steady_relay` |
 | J33 | A short pause in a census costs a relay its users | Partly fixed: [entry](bug-j33-paused-in-a-census.md). Left: one epoch, or a block with no repeat to spare. Expected to fail: `an_honest_relay_that_is_paused_for_one_window_is_still_dealt_users` |
-| J34 | A relay's crash or lost disk loses unclaimed receipts | Partly fixed: [entry](bug-j34-j35-unclaimed-receipts.md). Left: a power cut or a lost disk. Expected to fail: `a_relay_that_loses_power_is_paid_for_its_last_second_though_its_user_never_returns` |
+| J34 | A relay's crash or lost disk loses unclaimed receipts | Fixed for all that the statement has shown: [entry](bug-j34-j35-unclaimed-receipts.md). Left: the last 50 ms at a kill, 500 ms at a power cut, and a lost disk |
 | J35 | A relay cut off beyond the claim window loses receipts | No fix possible: [entry](bug-j34-j35-unclaimed-receipts.md) |
-| J36 | An overloaded or unmeasured relay's held pay is burned | Open ([entry](bug-j36-pay-beyond-the-caps.md)). Expected to fail: `a_relay_that_probers_missed_in_an_outage_is_paid_for_those_hours_though_it_soon_leaves`, `a_relay_that_is_missed_in_an_outage_beside_a_full_one_is_paid_for_it_by_its_next_score` |
+| J36 | An overloaded or unmeasured relay's held pay is burned | Fixed in version 4: [entry](bug-j36-pay-beyond-the-caps.md) |
 | J37 | A relay with a tiny quota is never paid in full | Partly fixed: [entry](bug-j37-tiny-quota.md). Expected to fail: `users_with_no_other_relay_get_the_full_speed_for_nine_tenths_of_a_quota` |
 | J38 | Honest relays score too low | Open ([entry](bug-j38-honest-scores-read-low.md)). Expected to fail: `an_honest_relay_on_a_lossy_path_scores_nine_tenths_of_its_link` |
 | J39 | Neighbours lower or delay a newcomer's score | Open ([entry](bug-j39-neighbours-delay-a-newcomer.md)). Expected to fail: `a_newcomer_is_scored_within_three_epochs_though_a_neighbour_has_spent_the_budget` |
@@ -301,7 +301,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | J51 | Timing links an account to its purses | Open ([entry](bug-j50-purses-link.md)). Expected to fail: `a_first_look_at_the_balance_does_not_ask_about_the_account_and_a_purse_together` |
 | J52 | Two hops exceed the allowance of fees | Partly fixed: [entry](bug-j52-extra-passes.md). Left: a two-hop user needs a pass for each purse, and so buys more than twice as many passes as there are relays; and a liar who is the only route wastes a pass every 3 epochs. Expected to fail: `a_heavy_two_hop_user_buys_at_most_two_passes_for_each_of_two_relays`, `a_liar_who_denies_passes_for_hours_costs_the_wallet_nothing`, `restarts_buy_no_passes_for_a_user_who_knows_every_relay_and_reaches_no_exit` |
 | seed 20145 | The backoff on passes locks out a user whose exit has moved | Fixed: [entry](bug-j52-extra-passes.md) |
-| J53 | A sponsor cannot call back a vanished relay's stake | Partly fixed: [entry](bug-j53-vanished-relays-stake.md). Left: a running relay of c20f3a7e lapses after 4 weeks with no score or user, and its held pay waits until it bonds again. Expected to fail: `a_sponsored_relay_that_never_registers_again_is_paid_however_long_its_score_is_withheld` |
+| J53 | A sponsor cannot call back a vanished relay's stake | Fixed: [entry](bug-j53-vanished-relays-stake.md) |
 | branches 3 | A sponsored relay that rests through a restart is unbonded | Fixed: [entry](bug-stakes-1-2-running-relay-lapses.md) |
 | stakes 1, 2 | A sponsored relay that is still running is unbonded | Fixed: [entry](bug-stakes-1-2-running-relay-lapses.md) |
 | J54 | Campaigns misread titles, miscount and buy passes again | Partly fixed: [entry](bug-wallet-7-no-relay-costs-credit.md). Left: a campaign that is resumed after 3 days, or 6 epochs under version 2, still buys passes again. No fix possible for a title among labels. Expected to fail: `invitations_that_are_resumed_after_four_days_pay_for_each_pass_once` |
@@ -311,7 +311,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | J58 | A halt of the token's chain gives a buyer both halves | No fix possible unless the chain or the ledger reads the other: a deadline in blocks only moved the loss ([entry](bug-j58-chain-halts-after-claim.md)). Expected to fail: `a_halt_of_the_chain_from_the_claim_until_the_deadline_does_not_give_the_buyer_both_halves` |
 | J59 | Exchanges forget the orders that they watch | Fixed: [entry](bug-j59-orders-only-in-memory.md) |
 | joins 2 | An invitation is saved in a file that others can read | Fixed: [entry](bug-joins-2-invitation-left-readable.md) |
-| stakes 3 | Under version 2, a client that was restored before the upgrade pays an id again | Partly fixed: [entry](bug-stakes-3-restored-before-the-upgrade.md). Left: a backup. Expected to fail: `a_backup_that_an_earlier_release_has_run_on_asks_before_it_pays_an_id` |
+| stakes 3 | Under version 2, a client that was restored before the upgrade pays an id again | Fixed: [entry](bug-stakes-3-restored-before-the-upgrade.md) |
 | swaps lead 1 | An exchange with no credit left misses a consent | Fixed from version 3: [entry](bug-swaps-leads.md) |
 | swaps lead 3 | A seller whose disk fails does not send a lost claim again | Fixed: [entry](bug-swaps-leads.md) |
 | swaps lead 6 | An exchange that starts after a long halt misses a claim | Fixed: [entry](bug-swaps-leads.md) |
@@ -336,7 +336,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | J75 | Unexplained pauses of about 5 s | Open: not reproduced on simulated links ([entry](bug-n120-crawling-exit.md)) |
 | J76 | Unexplained crawls after a link was mended | Open: not reproduced on simulated links ([entry](bug-n120-crawling-exit.md)) |
 | J77 | With one relay, connections beyond 240 fail | Partly fixed: [entry](bug-n125-full-paths-ask-for-no-other.md). Left: one relay carries 752. Expected to fail: `one_relay_carries_a_thousand_connections_at_once` |
-| J78 | A clean stop or a drain gives up a slow upload | Partly fixed: [entry](bug-n202-a-stop-cuts-an-answered-upload.md). Left: a pause of 5 minutes, and at a relay's drain, an upload that takes 5 minutes more or has not all reached it. Expected to fail: `a_stop_delivers_an_upload_whose_site_pauses_for_ten_minutes`, `a_stopping_relay_delivers_an_upload_whose_site_pauses_for_ten_minutes` |
+| J78 | A clean stop or a drain gives up a slow upload | Fixed for a client's stop: [entry](bug-n202-a-stop-cuts-an-answered-upload.md). Left, as limits: a site that pauses for an hour, and at a relay's drain, an upload that takes 5 minutes more or has not all reached it. Expected to fail: `a_stopping_relay_delivers_an_upload_whose_site_pauses_for_ten_minutes` |
 | J79 | A client stays with an exit that drops uploads or sends some junk | Open ([entry](bug-n44-junk-and-dropped-uploads.md)). Expected to fail: `an_exit_that_spoils_all_that_it_brings_from_eight_sites_is_wasteful` |
 | J80 | A site that leaves TLS after a padded alert is reset | Fixed: [entry](bug-n89-leaving-tls.md) |
 | J81 | A vanished device's UDP flows are paid for 150 s more | Partly fixed: [entry](bug-n222-a-vanished-device.md). Left: the first 31 s are paid for. Expected to fail: `a_stream_to_a_device_that_has_just_vanished_is_not_paid_for` |
@@ -359,7 +359,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | J98 | After that upgrade, a relay's statement can count too little | Partly fixed: [entry](bug-j96-to-j98-format-1.md). Left: a relay whose later rows are pruned too. Expected to fail: `nothing_is_left_out_when_the_shared_rows_are_gone_and_the_ledger_has_gone_on` |
 | J99 | A relay needs more memory than its guide said; a benchmark fails | Fixed: [entry](bug-j99-memory-benchmark.md) |
 | J100 | A relay does not notice that a firewall closed its port | Fixed: [entry](bug-j100-closed-port.md) |
-| J101 | A restored relay can bring back a retired secret | Open ([entry](bug-n104-restored-relay-loses-its-secret.md)). Expected to fail: `a_rotation_is_not_undone_though_only_a_silent_validator_heard_of_it` |
+| J101 | A restored relay can bring back a retired secret | Fixed: [entry](bug-n104-restored-relay-loses-its-secret.md) |
 | J102 | A large genesis uses up the validators' allowance | Partly fixed: [entry](bug-j102-large-genesis.md). Left: networks founded with over 52,000 accounts. Expected to fail: `newcomers_get_a_longer_genesis_that_an_earlier_release_founded` |
 | J103 | The default rate limits are untried with 40,000 relays | Open for the limit on a port's time ([entry](bug-j10-j25-j103-not-reproduced.md)). Passes: `forty_thousand_relays_bond_within_five_minutes_on_four_validators_default_allowances` |
 | J104 | New limits restart a relay, and cut long streams | Fixed: [entry](bug-j104-new-limits-cut-streams.md) |
@@ -368,7 +368,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | J107 | The record of spent notes grows for ever | Open ([entry](bug-n168-notes-are-kept-for-ever.md)). Expected to fail: `a_spent_note_is_forgotten_in_the_end` |
 | J108 | A past quorum misleads a node that hears only it | No fix possible: both histories pass the same checks, so only newer outside knowledge tells them apart ([entry](bug-k13-past-keys.md)) |
 | J109 | A token bucket scores over its lasting rate | No fix possible: for the length of a pull it sends what a faster link would, and longer pulls only move the limit |
-| J110 | After a restore, an exit may have seen the user's address | No fix possible: the new device holds the same bytes whether or not the dial was made ([entry](bug-p8-forgotten-dials.md)). Expected to fail: `a_relay_that_a_lost_device_only_dialled_is_not_the_exit` |
+| J110 | After a restore, an exit may have seen the user's address | Fixed for a restored phrase, which refuses two hops: [entry](bug-p8-forgotten-dials.md). A copied key or an old backup cannot tell. |
 | J111 | Former validators read a returning user's passes | Open ([entry](bug-k16-old-keys-and-lists.md)). Expected to fail: `half_of_a_past_committee_that_replays_an_old_checkpoint_reads_no_pass`, `a_former_validator_reads_no_request_of_a_client_whose_clock_is_behind` |
 | J112 | One relay and one validator confine a newcomer | No fix possible: all that she hears comes from the two, and they need only keep silent ([entry](bug-k15-one-validator-deals.md)). Expected to fail: `a_newcomer_whose_only_relay_forwards_to_a_lying_validator_learns_of_others` |
 | J113 | A balance is too high after a kill, or beside a second device | Partly fixed: [entry](bug-j113-killed-client-shows-too-much.md). Left: a second device. Expected to fail: `a_running_wallet_does_not_show_what_a_copy_has_spent_on_their_channel`, `a_running_wallet_does_not_show_what_a_copy_has_bought_from_their_purse` |
@@ -461,7 +461,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | ports 8 | A replaced TUN's upload is cut if its site answers at length while it reads | Partly fixed: [entry](bug-ports-8-answer-blocks-an-upload.md). That covers an upload of 32 KiB or more, whose answer is up to 64 times as long, and 128 MiB. Expected to fail: `a_detached_socket_takes_an_answer_a_hundred_times_its_upload` |
 | joins 1 | With `ndots` above 1, bypassed names are asked through an exit | Fixed: [entry](bug-device-7-unlisted-domains.md) |
 | joins 3 | With `ndots` above 1, a search domain's empty answers end every search | Fixed: [entry](bug-device-7-unlisted-domains.md) |
-| device 11 | With `ndots` above 1, a wildcard search domain or a silent exit ends a search at the wrong name | Open ([entry](bug-device-7-unlisted-domains.md)). Expected to fail: `a_search_that_no_exit_denies_still_comes_to_the_sites_own_name`, `a_search_that_no_exit_answers_still_comes_to_the_sites_own_name` |
+| device 11 | With `ndots` above 1, a wildcard search domain or a silent exit ends a search at the wrong name | Fixed by a refusal: [entry](bug-device-7-unlisted-domains.md). Left: as for device 7 |
 | device 12 | The held filter goes unnoticed when its process is killed | Fixed: [entry](bug-device-12-killed-holder.md) |
 | device 9 | A leak test fails now and then with no leak | Fixed: [entry](bug-device-9-grep-breaks-its-pipe.md) |
 | draws 3 | A client looks for a moved exit only after its session has timed out | Fixed: [entry](bug-draws-3-moved-exit-sought-late.md) |
@@ -469,7 +469,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | apps 5 | Bypassed domains fail if the machine is its own resolver | Fixed: [entry](bug-apps-5-own-resolver.md) |
 | owners 1 | An export without a file of notes drops whole blocks | Fixed: [entry](bug-owners-1-lost-file-drops-blocks.md) |
 | owners 5 | The runbook discards blocks that witnesses hold | Fixed: [entry](bug-owners-5-runbook-discards-copies.md) |
-| owners 6 | Backups from before a restart are `catching_up` for good | Partly fixed: [entry](bug-owners-6-backups-before-a-restart.md). Left: backups from before two restarts. Expected to fail: `backups_from_before_two_restarts_lose_none_of_the_epochs_that_witnesses_have` |
+| owners 6 | Backups from before a restart are `catching_up` for good | Fixed: [entry](bug-owners-6-backups-before-a-restart.md). Backups from before two restarts halt, and say why |
 | ledger 1 | A witness that missed a change of the list never cosigns again | Fixed: [entry](bug-ledger-1-absent-witness.md) |
 | ledger 2 | A restart during a heal changes certificates | Fixed: [entry](bug-ledger-2-killed-heal.md) |
 | ledger 3 | A witness gives back a dead branch | Fixed: [entry](bug-ledger-3-dead-branch.md) |
@@ -477,19 +477,19 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | ledger 5 | Short of open files, a validator deletes its log | Fixed: [entry](bug-ledger-5-few-files.md) |
 | owners 9 | A disk that turns up after a write-off is `forked` | Fixed: [entry](bug-owners-9-disk-found-after-a-write-off.md) |
 | apps 6 | Half of a vanished guest's connections keep their streams | Fixed: [entry](bug-apps-6-timeout-wakes-nobody.md) |
-| apps lead | After a crash, a firewall's reload opens the machine | Open ([entry](bug-known-9-tun-crash-goes-direct.md)). Expected to fail: `a_covered_machine_stays_offline_after_a_crash_and_a_firewall_reload` |
+| apps lead | After a crash, a firewall's reload opens the machine | Fixed: [entry](bug-known-9-tun-crash-goes-direct.md) |
 | apps 7 | A firewall reload deafens a guest's quiet connections | Fixed: [entry](bug-apps-7-reload-forgets-guests.md) |
 | apps 8 | A kept socket to a link-local resolver is deaf after a crash | Fixed: [entry](bug-apps-8-forwarders-port.md) |
 | apps 9 | A site in a bypassed range goes by the exit when it is visited by name | Not a bug: only an exit or the censor could say where a name leads ([entry](bug-apps-9-range-by-name.md)) |
-| device 10 | A restarted exit can give a user the UDP port that another just had | Partly fixed: [entry](bug-device-10-restart-forgets-ports.md). Left: after a lost disk or a power cut, flows from the last run's first 2 minutes; also at the upgrade, very busy destinations and exits off Linux. Expected to fail: `an_exit_that_has_lost_its_disk_gives_nobody_a_port_that_another_user_just_had` |
+| device 10 | A restarted exit can give a user the UDP port that another just had | Fixed: [entry](bug-device-10-restart-forgets-ports.md). Left: exits with different keys at one address |
 | heals 1 | An export without a file of idle channels can undo a settled epoch | Fixed: [entry](bug-heals-1-export-undoes-an-epoch.md) |
 | heals 2 | A dead branch returns once the list of witnesses has shrunk | Fixed: [entry](bug-ledger-3-dead-branch.md) |
-| heals 3 | With no witnesses and a member down, upgrading two at once needs `--resume-at` | Partly fixed: [entry](bug-heals-3-lost-mark.md). No fix possible for two reboots or upgrades at once. Expected to fail: `with_no_witnesses_and_no_mark_it_goes_on_beside_a_member_that_never_stopped`, `with_no_witnesses_a_power_cut_with_one_dead_heals_once_the_relay_has_called` |
+| heals 3 | With no witnesses and a member down, upgrading two at once needs `--resume-at` | Fixed: [entry](bug-heals-3-lost-mark.md) |
 | heals 4 | A stale high-water mark vouches for an old disk | Fixed: [entry](bug-known-2-no-witnesses-fork.md) |
 | heals 5 | A heal from one witness is four times slower | Fixed: [entry](bug-ledger-3-dead-branch.md) |
 | heals 6 | After root's validator is killed, the folder's owner cannot start it | Fixed: [entry](bug-heals-6-roots-kill.md) |
 | branches 1 | With a kept witness down, the runbook declares a needless loss | Fixed: [entry](bug-branches-1-kept-witness-down.md) |
-| branches 4 | After root's kill, an owner outside the folder's group needs `chown` | Open ([entry](bug-heals-6-roots-kill.md)). Expected to fail: `what_root_writes_is_its_owners_again_after_a_kill_though_the_group_is_roots` |
+| branches 4 | After root's kill, an owner outside the folder's group needs `chown` | Fixed for root's group: [entry](bug-heals-6-roots-kill.md) |
 | late witness | A witness that is ahead returns just as restored validators first vote | Fixed: [entry](bug-late-witness-at-first-vote.md). A validator that is cut off meanwhile must still be emptied |
 | handover 1 | Upgraded witnesses stop c20f3a7e's validators from healing | Fixed: [entry](bug-handover-1-old-validators-do-not-heal.md) |
 | handover 4 | With two of four validators upgraded, lost witnesses cannot be replaced | Fixed: [entry](bug-handover-4-mixed-committee-keeps-lost-witnesses.md) |
@@ -534,7 +534,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | links 7 | A join silently ignores a second link | Fixed: [entry](bug-links-7-join-ignores-second-link.md) |
 | links 8 | `--invite` and `--network` rewrite a hand-kept `client.toml` | Fixed: [entry](bug-links-8-invite-rewrites-settings.md) |
 | links leads | A detour during a join; `~` and sizes in settings; rare checks for blocking; passes after a restart | Partly fixed: [entry](bug-links-leads.md). Left: turns 2 |
-| runbook 2 | A backup that is not of one instant loses a settled epoch | Partly fixed: [entry](bug-runbook-2-4-torn-backups.md). Left: a backup that spans two snapshots. Expected to fail: `no_epoch_is_lost_from_backups_that_took_two_snapshots_to_make` |
+| runbook 2 | A backup that is not of one instant loses a settled epoch | Fixed: [entry](bug-runbook-2-4-torn-backups.md) |
 | runbook 3 | Such a backup stays `rolled_back` | Same as runbook 2 |
 | runbook 4 | Such a backup heals, and then halts | Same as runbook 2 |
 | trails 1 | Witnesses that no list names cannot give back the log before a restart | Fixed: [entry](bug-trails-1-unlisted-witnesses-and-a-restart.md) |
@@ -555,15 +555,15 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | mends 1 | A backup that spans a restarted log's first snapshot loses an epoch, or halts | Fixed: [entry](bug-mends-1-epoch-before-the-first-snapshot.md) |
 | mends 2 | A restore before a restarted log's first cosignature stays `rolled_back` | Open: [entry](bug-mends-2-restore-before-the-first-cosignature.md). Expected to fail: `founders_begin_again_if_every_member_is_empty_and_the_witnesses_have_cosigned_nothing` |
 | mends 3 | With late witnesses, a healed epoch gets another certificate | Fixed: [entry](bug-mends-3-late-witnesses-and-certificates.md) |
-| finals 3 | A backup as in mends 1 loses an epoch if the network is restarted again before the restore | Open ([entry](bug-finals-3-torn-backup-and-a-second-restart.md)). It has no test |
+| finals 3 | A backup as in mends 1 loses an epoch if the network is restarted again before the restore | Fixed: [entry](bug-finals-3-torn-backup-and-a-second-restart.md) |
 | record5 lead | Seven restored validators heal, vote, and stay halted | Open, as what is left of record 6: [entry](bug-record5-lead-retired-survivor.md). Expected to fail: `the_log_goes_on_past_a_final_block_of_which_only_the_votes_are_left` |
 | upgrade lead 6 | A stopped prober's balance is not known | Same as checks 1 |
 | busy 1 | A test asks its resolver before that has started | Fixed: [entry](bug-busy-1-forwarder-starts-late.md) |
 | busy 2 | An expected failure in its own process passes on any panic | Fixed: [entry](bug-busy-2-any-panic-passes.md) |
 | checks 3 | One note is missing from the books after a restore | Not a bug: the check killed a client during a withdrawal, and the phrase finds the note ([entry](bug-checks-3-credit-unaccounted-for.md)) |
 | checks 3 | The same five seeds break other promises | Same as J113 (`STALE`), J52 (`FEES`) and checks 2 (an upload) |
-| handover 2 | After a restart of the network, a restored wallet pays a version 2 id again | Partly fixed: [entry](bug-handover-2-restart-hides-a-restore.md). Left: a repeat over a week after the restart. Expected to fail: `a_restart_of_over_a_week_ago_does_not_hide_that_a_restored_wallet_is_behind` |
-| handover 3 | An id that a device on c20f3a7e has paid is paid again | Partly fixed: [entry](bug-handover-3-old-device-pays-an-id.md). Left: over a week after the first named payment. Expected to fail: `a_nonce_that_an_old_device_has_used_raises_a_question_after_a_week_too` |
+| handover 2 | After a restart of the network, a restored wallet pays a version 2 id again | Fixed: [entry](bug-handover-2-restart-hides-a-restore.md) |
+| handover 3 | An id that a device on c20f3a7e has paid is paid again | Fixed: [entry](bug-handover-3-old-device-pays-an-id.md), unless the owner confirms and then goes on paying with c20f3a7e |
 | copies 3 | After a restart of the network, an id that a device on c20f3a7e paid is paid again | Fixed: [entry](bug-copies-3-restart-hides-an-old-device.md) |
 | record5 1 | A gift that is reclaimed while it is being redeemed jams its taker's commands | Fixed: [entry](bug-record5-1-reclaimed-gift-jams-its-taker.md) |
 | datagrams 9 | `send-list` skips wrong rows in silence | Fixed: [entry](bug-datagrams-9-rows-taken-for-comments.md) |
@@ -573,11 +573,11 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | blames 5 | More error rows are skipped, and an empty comment is a label | Fixed: [entry](bug-datagrams-9-rows-taken-for-comments.md) |
 | copies 7 | An older batch whose labels had an invisible line cannot be repeated | Not a bug: it is the cost of [datagrams 9](bug-datagrams-9-rows-taken-for-comments.md), and the changelog gives the step |
 | datagrams 10 | A sound phrase is refused under a title | Fixed: [entry](bug-datagrams-10-title-makes-a-second-phrase.md) |
-| record5 2 | A disk that hangs freezes the whole relay or client | Open ([entry](bug-record5-2-stalled-disk.md)). Expected to fail: `a_disk_that_hangs_holds_up_no_session` |
+| record5 2 | A disk that hangs freezes the whole relay or client | Partly fixed: [entry](bug-record5-2-stalled-disk.md). Left: the client, and the relay's rare saves of its address |
 | datagrams 1 | An IPv6 relay makes IPv4 relays unreachable | Fixed: [entry](bug-datagrams-1-helpers-of-another-family.md) |
 | datagrams 2 | A UDP flow stays dead, and paid for, after its exit's address changes | Fixed: [entry](bug-datagrams-2-flow-outlives-its-address.md) |
 | datagrams 4 | An IPv6 relay announces an address that it has lost | Fixed: [entry](bug-datagrams-4-renumbered-within-a-prefix.md) |
-| datagrams 6 | An exit's `source` is bypassed | Partly fixed ([entry](bug-datagrams-6-source-bypassed.md)). Expected to fail: `on_two_families_a_site_with_only_ipv6_sees_no_address_but_an_ipv4_source` |
+| datagrams 6 | An exit's `source` is bypassed | Fixed: [entry](bug-datagrams-6-source-bypassed.md). Left: a `source` that is also the address in `listen` |
 | datagrams 11 | Behind NAT66, a relay announces the first address of its /56 | Fixed: [entry](bug-datagrams-11-nat66.md) |
 | families 1a | A new IPv6 address costs a relay the rendezvous that its invitations name | Fixed: [entry](bug-families-1-3-new-ipv6-addresses.md) |
 | families 1b | Between two firewalls, an invitation fails after the relay's next IPv6 address | Open ([entry](bug-families-1-3-new-ipv6-addresses.md)) |
@@ -586,3 +586,17 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | finals 1 | A relay that joins a second LAN announces that LAN's address | Fixed: [entry](bug-families-1-3-new-ipv6-addresses.md) |
 | finals 2 | A reloaded form that had failed is told "Saved" | Fixed: [entry](bug-copies-1-and-4-old-forms.md) |
 | families 4 | A UDP flow changes its port after a short loss of the exit's address | Not a bug: a cost of [datagrams 2](bug-datagrams-2-flow-outlives-its-address.md) |
+| plan address | A plan takes `0.0.0.0` as a founder's address | Fixed: `a_plan_is_refused_if_it_leaves_out_witnesses_or_has_an_address_that_is_only_for_listening` |
+| one block | One IPv6 /29 takes 45% of all bytes | Fixed: [entry](../address-blocks.md) |
+| tun upkeep | Once IPv6 is turned off, no IPv4 rule comes back | Fixed: [entry](../routes-fail-closed.md) |
+| invite reload | Reloading an invitation form whose answer was lost pays twice | Fixed: [entry](../forms.md) |
+| pages 15 | "Spent lately 0 B" in a halt, and a refused amount hides the last invitation | Fixed: [entry](../forms.md) |
+| outside: hours | A relay keeps its hours in UTC when its zone cannot be loaded | Fixed: [entry](bug-hours-in-utc.md) |
+| outside: machine | A relay misses a lost address, a dead resolver and a second address | Fixed: [entry](bug-relay-misreads-its-machine.md). Left: IPv6's `ip_nonlocal_bind` |
+| users 3 | One user marks a quiet relay as blocked | Fixed: [entry](../blocking.md) |
+| false rollback | After a clean restart, witnesses say that the disks have gone back | Fixed: [entry](../torn-disks.md#a-replay-is-not-a-rollback) |
+| outside chain | A gateway's 403 passes for a sent transaction, and a pending one is called refused | Fixed: [entry](bug-outside-chain-answers.md) |
+| record redeem | `wallet redeem`, run again, calls the wallet's own gift spent | Fixed: [entry](bug-record-redeem-twice.md) |
+| users 2 | `status` loses a node whose port was a flag | Fixed: [entry](bug-users-2-status-loses-a-node.md) |
+| users 1, 6; outside exFAT | A halt's error means nothing; `wallet invite` needs a client; no key on exFAT | Fixed: [entry](bug-users-small-wallet-faults.md) |
+| notes 1 | A note that another device spent is counted twice | Fixed: [entry](bug-note-taken-for-change.md) |
