@@ -1,8 +1,13 @@
 //! A wallet's key as twenty-four words (BIP-39), which is all that a backup needs.
 //!
 //! The words encode the key itself, with a checksum. Every note and channel key is derived from it.
+//!
+//! The checksum has 8 bits, so 1 wrong reading in 256 passes it. It must therefore never choose between readings: the
+//! [layout](sheet) alone says which words are the phrase, and text that leaves a doubt is refused.
 
-use bip39::{Language, Mnemonic};
+mod sheet;
+
+use bip39::Mnemonic;
 use tollgate_protocol::SecretKey;
 
 /// The words for a key.
@@ -11,73 +16,15 @@ pub fn phrase_of(key: &SecretKey) -> String {
 }
 
 /// The key for some words, however they are spaced, capitalised, punctuated or numbered. A title or advice may be
-/// on other lines, or before a colon.
+/// before a colon, beyond an empty line, or on a line that is not shaped like the phrase's.
 pub fn key_of(text: &str) -> Result<SecretKey, BadPhrase> {
     let text = text.to_lowercase();
-    let lines = text.split(['\n', '\r', ':']).map(words_in).filter(|words| !words.is_empty());
-    let lines: Vec<_> = lines.collect();
-    let mut found = Err(BadPhrase::Length(lines.iter().map(Vec::len).sum()));
-    let mut fewest_unknown = WORDS / 2;
-    let (mut found_end, mut found_layout) = (0, Layout::Ragged);
-    for first in 0..lines.len() {
-        let (mut words, mut end) = (Vec::new(), first);
-        while words.len() < WORDS && end < lines.len() {
-            words.extend(&lines[end]);
-            end += 1;
-        }
-        if words.len() != WORDS {
-            continue;
-        }
-        let is_even = lines[first..end].iter().all(|line| line.len() == lines[first].len());
-        let mut layout = if is_even { Layout::Even } else { Layout::Ragged };
-        // A sheet that has them in columns is read across.
-        let mut by_number = words.clone();
-        by_number.sort();
-        if by_number.iter().zip(1..).all(|(&(number, _), place)| number == Some(place)) {
-            (words, layout) = (by_number, Layout::Numbered);
-        }
-        let words: Vec<_> = words.into_iter().map(|(_, word)| word).collect();
-        let unknown = words.iter().filter(|it| Language::English.find_word(it).is_none()).count();
-        match (&found, decode(&words.join(" "))) {
-            (Ok(seed), Ok(other)) if *seed != other => {
-                // Words of a title can add up with most of a phrase by chance.
-                if first >= found_end || layout == found_layout {
-                    return Err(BadPhrase::Several);
-                }
-                if layout > found_layout {
-                    (found, found_end, found_layout) = (Ok(other), end, layout);
-                }
-            }
-            (Err(_), decoded) if unknown <= fewest_unknown || lines.len() == 1 => {
-                fewest_unknown = unknown;
-                (found, found_end, found_layout) = (decoded, end, layout);
-            }
-            _ => {}
-        }
+    let sheet::Reading { words, down_columns } = sheet::read(&text)?;
+    let seed = decode(&words.join(" "));
+    if down_columns.is_some_and(|other| other != words && decode(&other.join(" ")).is_ok()) {
+        return Err(BadPhrase::Columns);
     }
-    found.map(SecretKey::from_seed)
-}
-
-/// How some words stand on their lines. A later kind is likelier to have been written as one phrase.
-#[derive(Clone, Copy, PartialEq, PartialOrd)]
-enum Layout {
-    Ragged,
-    Even,
-    Numbered,
-}
-
-/// Each word of a line, with the number that stands before it.
-fn words_in(line: &str) -> Vec<(Option<usize>, &str)> {
-    let mut words = Vec::new();
-    let mut number = None;
-    for token in line.split(|character: char| !character.is_alphanumeric()) {
-        let word = token.trim_start_matches(char::is_numeric);
-        number = token[..token.len() - word.len()].parse().ok().or(number);
-        if !word.is_empty() {
-            words.push((number.take(), word));
-        }
-    }
-    words
+    seed.map(SecretKey::from_seed)
 }
 
 fn decode(phrase: &str) -> Result<[u8; 32], BadPhrase> {
@@ -92,7 +39,7 @@ fn decode(phrase: &str) -> Result<[u8; 32], BadPhrase> {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[allow(missing_docs, reason = "each variant's message describes it")]
 pub enum BadPhrase {
-    #[error("a seed phrase has {WORDS} words, and this has {0}")]
+    #[error("a seed phrase has {WORDS} words, and this has {0}; remove any title or other text")]
     Length(usize),
     #[error("word {0} of the seed phrase is not in the BIP-39 list; check its spelling")]
     UnknownWord(usize),
@@ -100,6 +47,18 @@ pub enum BadPhrase {
     Checksum,
     #[error("that has more than one seed phrase; give one at a time")]
     Several,
+    #[error(
+        "the words' numbers do not run from 1 to {WORDS}, once each; correct them, or give the words alone, in order"
+    )]
+    Numbers,
+    #[error(
+        "those words could be read across or down; give them in order on one line, or number each"
+    )]
+    Columns,
+    #[error(
+        "it is not clear which of those words are the seed phrase; give only its {WORDS}, in order on one line"
+    )]
+    Unclear,
 }
 
 const WORDS: usize = 24;
@@ -157,10 +116,75 @@ mod tests {
             // The last 20 words and the advice look as much like a wrapped phrase as the true one does.
             let wrapped = [&words[..4], &words[4..14], &words[14..]].map(|line| line.join(" "));
             let read = key_of(&format!("{}\nKeep this phrase secret.", wrapped.join("\n")));
-            assert!([Ok(seed), Err(BadPhrase::Several)].contains(&read.map(|it| it.seed())));
+            assert_eq!(read.unwrap_err(), BadPhrase::Length(28));
             let other = phrase_of(&SecretKey::from_seed([7; 32]));
             assert_eq!(key_of(&format!("{numbered}{other}")).unwrap_err(), BadPhrase::Several);
         }
+    }
+
+    /// 1024 keys, of which about 4 pass the checksum under any one wrong reading.
+    fn keys() -> impl Iterator<Item = ([u8; 32], Vec<String>)> {
+        (0..1024_u16).map(|number| {
+            let seed = tollgate_protocol::Digest::of("test", &number).0;
+            (seed, phrase_of(&SecretKey::from_seed(seed)).split(' ').map(String::from).collect())
+        })
+    }
+
+    #[test]
+    fn a_sheet_in_columns_is_read_by_its_numbers_or_refused() {
+        let in_script = |number: usize, zero: u32| {
+            let digit = |digit: char| char::from_u32(zero + digit.to_digit(10).unwrap()).unwrap();
+            String::from_iter(number.to_string().chars().map(digit))
+        };
+        for (seed, words) in keys() {
+            let read = |label: &dyn Fn(usize) -> String| {
+                let cell = |place: usize| label(place + 1) + &words[place];
+                let rows = (0..12).map(|row| format!("{}\t{}\n", cell(row), cell(row + 12)));
+                key_of(&format!("My 24 words\n{}", String::from_iter(rows))).map(|key| key.seed())
+            };
+            assert_eq!(read(&|number| format!("{number}: ")), Ok(seed));
+            assert_eq!(read(&|number| format!("{number:02}\n")), Ok(seed));
+            for zero in [0x660, 0x6f0, 0xff10] {
+                assert_eq!(read(&|number| in_script(number, zero) + ". "), Ok(seed));
+            }
+            read(&|_| String::new()).unwrap_err();
+            read(&|number| format!("{} ", char::from_u32(0x245f + number as u32).unwrap()))
+                .unwrap_err();
+            read(&|number| format!("{}. ", number - 1)).unwrap_err();
+            read(&|number| if number <= 12 { format!("{number}. ") } else { String::new() })
+                .unwrap_err();
+        }
+    }
+
+    #[test]
+    fn a_title_never_stands_in_for_a_word_that_is_misspelt_or_missing() {
+        for (_, words) in keys() {
+            for place in [0, 23] {
+                let mut misspelt = words.clone();
+                misspelt[place] += "xx";
+                for kept in [&misspelt[..], &words[..22], &words[4..]] {
+                    let numbered =
+                        (1..).zip(kept).map(|(number, word)| format!("{number}. {word}\n"));
+                    for list in [String::from_iter(numbered), kept.join("\n") + "\n"] {
+                        key_of(&format!("Seed phrase\n{list}")).unwrap_err();
+                        key_of(&format!("{list}Keep this phrase secret")).unwrap_err();
+                    }
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn a_wrapped_phrase_is_read_across_unless_it_adds_up_downwards_too() {
+        let mut refused = 0;
+        for (seed, words) in keys() {
+            let lines = Vec::from_iter(words.chunks(7).map(|line| line.join(" ")));
+            let sheet = format!("Tollgate:\n{}\n\nWrite these words on paper.", lines.join("\n"));
+            let read = key_of(&sheet).map(|key| key.seed());
+            assert!([Ok(seed), Err(BadPhrase::Columns)].contains(&read), "{sheet}");
+            refused += usize::from(read.is_err());
+        }
+        assert!((1..16).contains(&refused), "{refused}");
     }
 
     #[test]
