@@ -41,4 +41,4 @@ pub use self::exchange::Exchange;
 pub use self::machine::{Stage, Swap};
 pub use self::order::{Message, Order, Side};
 pub use self::price::{BadDecimal, Decimal};
-pub use self::report::{Quote, Refund, Report};
+pub use self::report::{Correction, Quote, Refund, Report};

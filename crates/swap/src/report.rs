@@ -4,6 +4,7 @@ use serde::Serialize;
 use tollgate_protocol::{AccountId, Amount, ChainAddress, ListedOffer, LockId, Timestamp};
 
 use crate::chain::Call;
+use crate::machine::Source;
 use crate::{Decimal, Side, Stage, Swap};
 
 /// An exchange's offer. Only its account and its credit are certified.
@@ -49,6 +50,18 @@ pub struct Report {
     pub address: ChainAddress,
     /// For a purchase that has been made or called off.
     pub refund: Option<Refund>,
+    /// What would call this sale off, if anything still can.
+    #[serde(skip)]
+    pub correction: Option<Correction>,
+}
+
+/// What calls a sale off.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Correction {
+    /// A sale of the same amount to another address.
+    SellAgain,
+    /// Another address in the standing order.
+    ChangeStandingOrder,
 }
 
 /// A transaction that returns a vault's tokens to the buyer. Any wallet can send it after the deadline.
@@ -94,7 +107,15 @@ impl From<ListedOffer> for Quote {
 }
 
 impl Report {
-    pub(crate) fn new(&Swap { order, stage, .. }: &Swap, label: Label) -> Self {
+    pub(crate) fn new(swap: &Swap, label: Label) -> Self {
+        let &Swap { order, stage, notes, .. } = swap;
+        let is_open =
+            order.side() == Side::Sell && !stage.is_decided() && swap.called_off().is_some();
+        let correction = match notes.source {
+            Source::Named => None,
+            Source::Unnamed => Some(Correction::SellAgain),
+            Source::Standing => Some(Correction::ChangeStandingOrder),
+        };
         let terms = order.terms();
         let (to, data) = Call::Refund(terms).encode();
         let has_refund = order.side() == Side::Buy && stage.is_decided();
@@ -114,6 +135,7 @@ impl Report {
             reveal_by_ms: order.reveal_by(),
             address: order.customers_address,
             refund: has_refund.then(|| Refund { to, data: format!("0x{}", hex::encode(data)) }),
+            correction: correction.filter(|_| is_open),
         }
     }
 }

@@ -11,7 +11,8 @@ use tollgate_platform::process;
 use tollgate_protocol::{AccountId, Amount, ChainAddress, Preimage, SecretKey};
 use tollgate_swap::chain::ChainKey;
 use tollgate_swap::{
-    Choice, Customer, Decimal, Destination, Quote, Report, Sale, Side, Stage, StandingOrder,
+    Choice, Correction, Customer, Decimal, Destination, Quote, Report, Sale, Side, Stage,
+    StandingOrder,
 };
 use tollgate_uplink::Uplink;
 
@@ -267,8 +268,24 @@ async fn sell_once(customer: &Customer, amount: Amount, sale: Sale) -> anyhow::R
 pub fn describe_other_sale(report: &Report) -> String {
     let Report { credit, address, stage, deadline_ms, .. } = report;
     if !matches!(stage, Stage::Returning | Stage::Cancelled) {
+        let how = match report.correction {
+            Some(Correction::SellAgain) => format!(
+                "sell exactly {} GB to the right one, with “Sell now” or `tollgate wallet sell`",
+                credit.0 as f64 / 1e9
+            ),
+            Some(Correction::ChangeStandingOrder) => {
+                "change the standing order's, with “Sell whenever there is this \
+                much” or `tollgate wallet sell --every`"
+                    .into()
+            }
+            None => {
+                return format!(
+                    "The earlier sale of {credit} cannot be called off, and still pays {address}."
+                );
+            }
+        };
         return format!(
-            "The earlier sale of {credit} cannot be called off, and still pays {address}."
+            "The earlier sale of {credit} still pays {address}. If that address is wrong, call it off at once: {how}."
         );
     }
     format!(

@@ -110,7 +110,7 @@ impl Customer {
         let Some(StandingOrder { to: Destination::Sale(sale), .. }) = self.standing_order()? else {
             return Ok(Vec::new());
         };
-        self.correct(swaps, Source::Standing, sale.to).await
+        self.correct(swaps, |swap| swap.notes.source == Source::Standing, sale.to).await
     }
 
     /// Ends it, and fails if the relay may have one in a folder that this process does not know.

@@ -79,24 +79,24 @@ impl Customer {
         self.sell_on(self.settings()?.chain, (None, Source::Unnamed), credit, sale).await
     }
 
-    /// Returns the sales of this amount that were under way to other addresses. Those of [`Self::sell_once`] or of a form
-    /// are now called off, unless it was too late.
+    /// Returns the sales that were under way to other addresses. Those of this amount that [`Self::sell_once`] or a form
+    /// began are now called off, unless it was too late.
     pub async fn correct_address(
         &self,
         credit: Amount,
         sale: Sale,
     ) -> Result<Vec<Report>, SwapError> {
         check_address(sale.to, sale.token)?;
-        let mut swaps = self.unfinished()?.swaps;
-        swaps.retain(|swap| swap.order.credit == credit);
-        self.correct(swaps, Source::Unnamed, sale.to).await
+        let is_meant =
+            |swap: &Swap| swap.notes.source == Source::Unnamed && swap.order.credit == credit;
+        self.correct(self.unfinished()?.swaps, is_meant, sale.to).await
     }
 
-    /// Returns those of these swaps that were selling to another address, after calling off all that it can of this source's.
+    /// Returns those of these swaps that were selling to another address, after calling off all that it can of those meant.
     pub(super) async fn correct(
         &self,
         mut swaps: Vec<Swap>,
-        source: Source,
+        is_meant: impl Fn(&Swap) -> bool,
         to: ChainAddress,
     ) -> Result<Vec<Report>, SwapError> {
         swaps.retain(|swap| {
@@ -105,7 +105,7 @@ impl Customer {
                 && swap.order.customers_address != to
         });
         for swap in &mut swaps {
-            while swap.notes.source == source
+            while is_meant(swap)
                 && !swap.stage.is_decided()
                 && let Some(next) = swap.called_off()
             {

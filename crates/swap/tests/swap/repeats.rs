@@ -4,7 +4,7 @@ use tollgate_platform::files::FolderLock;
 use tollgate_platform::home::Home;
 use tollgate_protocol::*;
 use tollgate_swap::{
-    Customer, Destination, Exchange, Report, Sale, Stage, StandingOrder, SwapError,
+    Correction, Customer, Destination, Exchange, Report, Sale, Stage, StandingOrder, SwapError,
 };
 
 use crate::rig::*;
@@ -178,4 +178,26 @@ async fn on_anvil_a_correction_calls_off_every_equal_sale_to_the_first_address()
     volunteer.correct_address(LOT, rig.sale()).await.unwrap();
     let stages = Vec::from_iter(volunteer.swaps().unwrap().iter().map(|sale| sale.stage));
     assert_eq!(stages, [Stage::Returning; 2]);
+}
+
+#[tokio::test]
+async fn on_anvil_a_sale_that_a_new_address_does_not_call_off_is_reported_with_what_would() {
+    let (rig, _exchange) = market().await;
+    let volunteer = rig.customer("volunteer");
+    let others = |reports: Vec<Report>| {
+        Vec::from_iter(reports.iter().map(|it| (it.stage.is_decided(), it.correction)))
+    };
+    let order =
+        |to| Some(StandingOrder { every: LOT, to: Destination::Sale(Sale { to, ..rig.sale() }) });
+    sell(&rig, MISTYPED).await.unwrap();
+    let running = [(false, Some(Correction::SellAgain))];
+    assert_eq!(others(volunteer.set_standing_order(order(SAVINGS)).await.unwrap()), running);
+    assert_eq!(others(volunteer.correct_address(Amount(GB), rig.sale()).await.unwrap()), running);
+    assert_eq!(others(volunteer.correct_address(LOT, rig.sale()).await.unwrap()), [(true, None)]);
+
+    rig.skip(2000);
+    begin_standing_sale(&rig, MISTYPED).await;
+    let running = [(false, Some(Correction::ChangeStandingOrder))];
+    assert_eq!(others(volunteer.correct_address(LOT, rig.sale()).await.unwrap()), running);
+    assert_eq!(others(volunteer.set_standing_order(order(SAVINGS)).await.unwrap()), [(true, None)]);
 }

@@ -210,8 +210,11 @@ async fn sell_now(
         others = customer.correct_address(amount, sale).await?;
     }
     let told = Vec::from_iter(others.iter().map(describe_other_sale)).join(" ");
-    if !others.is_empty() && others.iter().all(|other| other.stage != Stage::Returning) {
-        anyhow::bail!("{told} To sell as much again, wait until it is done.");
+    let equal = Vec::from_iter(others.iter().filter(|other| other.credit == amount));
+    if !equal.is_empty() && equal.iter().all(|other| other.stage != Stage::Returning) {
+        anyhow::bail!(
+            "No new sale has begun. {told} To sell as much again, wait until it has ended."
+        );
     }
     let begun = customer.sell_by_form(id, amount, sale).await.map(|report| {
         match report.stage.is_decided() {
