@@ -40,6 +40,17 @@ Refusing them would stop a device that still runs c20f3a7e from paying an id aft
 
 So the confirmation also covers "every device is upgraded", and its message says so. An owner who confirms, and then pays an id with c20f3a7e, can still pay it twice.
 
+## On the real programs
+
+c20f3a7e founded a devnet and paid an id, and the network was then upgraded to version 4. This was run once.
+
+| Command | Result |
+| --- | --- |
+| That id again, with its history | Reported as paid |
+| That id from a copy of the key, and a new id | Both refused |
+| The new id after `confirm-history` | Paid |
+| The new id again, by c20f3a7e with the copy | **Paid again**, with a warning that the program is too old. We had hoped that it would refuse to run two versions behind. |
+
 ## Wrong guesses
 
 - Earlier entries held that refusing every upgraded key once would break too many scripts, and that emptied accounts had no fix. The wallet cannot know, but it can refuse, and one refusal costs less than the guard did: after a restart of the network, that asked about every id for a week.
