@@ -81,7 +81,7 @@ struct Size {
     /// How many validators there are.
     #[arg(long, default_value_t = 4)]
     validators: usize,
-    /// How many witnesses cosign their log. They are as far away as another validator.
+    /// How many witnesses cosign their log.
     #[arg(long, default_value_t = 0)]
     witnesses: usize,
     /// Validators' `all_work_us_per_s`, beyond which requests need a proof of work.
@@ -93,6 +93,9 @@ struct Size {
     /// The round trip between validators.
     #[arg(long, default_value_t = 140)]
     validator_rtt_ms: u64,
+    /// The round trip between a witness and a validator. The default is that between validators.
+    #[arg(long)]
+    witness_rtt_ms: Option<u64>,
 }
 
 /// What this host's users share.
@@ -235,8 +238,8 @@ impl Load {
     ) -> anyhow::Result<Arc<Self>> {
         let connections = Connections::unrecorded(rig);
         if cluster.is_first() {
-            let reach: RoundTrip =
-                Arc::new(move |_| Some(Duration::from_millis(size.validator_rtt_ms)));
+            let rtt_ms = size.witness_rtt_ms.unwrap_or(size.validator_rtt_ms);
+            let reach: RoundTrip = Arc::new(move |_| Some(Duration::from_millis(rtt_ms)));
             let witnesses = keys.witnesses(size.witnesses);
             let uplink = |_| connections.own_uplink(&reach);
             spawner.run_witnesses(|| witnesses.start(&rig.network_file(), uplink))?;

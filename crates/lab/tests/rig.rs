@@ -107,3 +107,10 @@ fn every_newcomer_of_a_small_crowd_on_two_hosts_gets_channels_and_relays() {
         assert_eq!(report.measures.get(share), Some(1.0), "{share}");
     }
 }
+
+#[test]
+fn no_receipt_of_a_flood_is_acknowledged_before_distant_witnesses_can_have_answered() {
+    let size = "--channels 200 --relays 4 --epoch-s 8 --witnesses 4 --witness-rtt-ms 1000";
+    let report = lab(&Vec::from_iter(["flood"].into_iter().chain(size.split(' '))));
+    assert!(report.measures.get("backlog_s").unwrap() >= 1.0);
+}

@@ -53,6 +53,9 @@ pub struct Flood {
     /// A round trip to add between validators.
     #[arg(long, default_value_t = 0)]
     validator_rtt_ms: u64,
+    /// A round trip to add between a witness and a validator. The default is that between validators.
+    #[arg(long)]
+    witness_rtt_ms: Option<u64>,
     /// Where the report and the logs go.
     #[arg(long, value_name = "DIR")]
     out: PathBuf,
@@ -77,6 +80,7 @@ impl Flood {
         let epoch_ms = self.epoch_s * 1000;
         // The epoch is short so that it ends soon, but has the grace of a real one.
         let Params { grace_ms, max_grace_ms, .. } = Params::for_epoch_ms(600_000);
+        let max_grace_ms = max_grace_ms.min(epoch_ms.saturating_sub(1));
         let params = Params { grace_ms, max_grace_ms, ..Params::for_epoch_ms(epoch_ms) };
         let workload = Workload::new(&keys, self.channels, self.relays, self.receipts);
         let genesis_spec =
@@ -93,6 +97,7 @@ impl Flood {
             rig.start(place, &paths)?;
             return rig.attend();
         }
+        let witness_rtt_ms = self.witness_rtt_ms.unwrap_or(self.validator_rtt_ms);
         let mut report = Report::default();
         report.measures.set("verify_us_per_receipt", verify_us(rig.network.id()));
         tokio::runtime::Runtime::new()?.block_on(flood(
@@ -100,6 +105,7 @@ impl Flood {
             &paths,
             &workload,
             &witnesses,
+            Duration::from_millis(witness_rtt_ms),
             &mut report,
         ))?;
         report.conclude(&Targets::default(), &self.out)
@@ -111,13 +117,14 @@ async fn flood(
     paths: &Paths,
     workload: &Workload,
     witnesses: &WitnessKeys,
+    witness_rtt: Duration,
     report: &mut Report,
 ) -> anyhow::Result<()> {
     let recorder = Recorder::in_memory();
     let claims = workload.sign(rig.network.id(), &recorder);
     (0..rig.endpoints.len()).try_for_each(|place| rig.start(place, paths))?;
     let unrecorded = Connections::unrecorded(rig);
-    let reach: RoundTrip = Arc::new(|_| Some(Duration::ZERO));
+    let reach: RoundTrip = Arc::new(move |_| Some(witness_rtt));
     let _witnesses = witnesses.start(&rig.network_file(), |_| unrecorded.own_uplink(&reach))?;
     rig.ready().await?;
     let connections = Connections::to(rig, &recorder);

@@ -19,6 +19,7 @@ use crate::api;
 use crate::libc_shim::true_time;
 use crate::population::Member;
 use crate::reading::{Settled, audit, fetch, recorded_uplink, retry};
+use crate::rig::{RoundTrip, distant_uplink};
 use crate::scenario::Target;
 
 /// A reader on the lab's internet. The origins share its threads.
@@ -48,10 +49,20 @@ impl Observer {
         Ok(Self { runtime, uplink, endpoints, recorder, reader, settled: Arc::default() })
     }
 
-    /// Runs the witnesses on its threads, until they are dropped.
+    /// Runs the witnesses on its threads, until they are dropped. They are dealt among the regions as members are.
     pub fn start_witnesses(&self, setup: &Setup) -> anyhow::Result<Vec<Witness>> {
         let _runtime = self.runtime.enter();
-        let uplink = |_| Uplink::direct(setup.network.clone(), &self.endpoints, None);
+        let network = &setup.scenario.network;
+        let uplink = |witness: usize| {
+            let region = witness % network.regions.len().max(1);
+            let round_trip = |place| {
+                let other = setup.all.traits(Member::Validator(place)).region;
+                Duration::from_secs_f64(network.rtt_ms(region, other).max(0.0) / 1e3)
+            };
+            let round_trips = Vec::from_iter((0..self.endpoints.len()).map(round_trip));
+            let reach: RoundTrip = Arc::new(move |place| Some(round_trips[place]));
+            distant_uplink(&setup.network, &self.endpoints, &reach)
+        };
         setup.witnesses().start(&setup.out.join(Setup::NETWORK), uplink)
     }
 

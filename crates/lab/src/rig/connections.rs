@@ -71,26 +71,30 @@ impl Connections {
 
     /// The routes of a node that is some way off.
     pub fn routes(&self, node: usize, reach: &RoundTrip) -> Vec<Arc<dyn Route>> {
-        self.delayed(self.routes[node % self.routes.len()].iter().cloned(), reach)
+        delayed(self.routes[node % self.routes.len()].iter().cloned(), reach, self.does_work)
     }
 
     /// The uplink of such a node over connections of its own, which are not recorded.
     pub fn own_uplink(&self, reach: &RoundTrip) -> Uplink {
-        let dial = |endpoint| Arc::new(Direct::new(self.network.id(), endpoint, None)) as _;
-        Uplink::new(self.network.clone(), self.delayed(self.endpoints.iter().map(dial), reach))
+        distant_uplink(&self.network, &self.endpoints, reach)
     }
+}
 
-    fn delayed(
-        &self,
-        routes: impl Iterator<Item = Arc<dyn Route>>,
-        reach: &RoundTrip,
-    ) -> Vec<Arc<dyn Route>> {
-        let does_work = self.does_work;
-        let far = |(place, route)| {
-            Arc::new(DelayedRoute { route, place, reach: reach.clone(), does_work }) as _
-        };
-        routes.enumerate().map(far).collect()
-    }
+/// An uplink that dials these validators itself, from some way off.
+pub fn distant_uplink(network: &Network, endpoints: &[Endpoint], reach: &RoundTrip) -> Uplink {
+    let dial = |endpoint| Arc::new(Direct::new(network.id(), endpoint, None)) as _;
+    Uplink::new(network.clone(), delayed(endpoints.iter().map(dial), reach, false))
+}
+
+fn delayed(
+    routes: impl Iterator<Item = Arc<dyn Route>>,
+    reach: &RoundTrip,
+    does_work: bool,
+) -> Vec<Arc<dyn Route>> {
+    let far = |(place, route)| {
+        Arc::new(DelayedRoute { route, place, reach: reach.clone(), does_work }) as _
+    };
+    routes.enumerate().map(far).collect()
 }
 
 /// Calls until the ledger has answered, one way or the other.

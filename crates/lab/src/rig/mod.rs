@@ -31,7 +31,7 @@ use tollgate_protocol::{
 };
 use tollgate_validator::RateLimits;
 
-pub use self::connections::{Connections, RoundTrip, retry};
+pub use self::connections::{Connections, RoundTrip, distant_uplink, retry};
 pub use self::liar::Lies;
 pub use self::meter::{Meter, Reading};
 use self::node::Update;
