@@ -25,6 +25,8 @@ pub struct Status {
     /// Whether it still lacks old history.
     #[serde(default)]
     pub backfilling: bool,
+    /// The newest epoch that it can show.
+    pub settled_epoch: Option<Epoch>,
     /// The epoch in which traffic now falls.
     pub epoch: Epoch,
     /// When that is due to end.
@@ -144,6 +146,7 @@ mod tests {
         let status = Status {
             caught_up: true,
             backfilling: false,
+            settled_epoch: None,
             epoch: Epoch(0),
             epoch_ends_ms: Timestamp(61_000),
             leader: Some(committee[28]),

@@ -3,19 +3,23 @@
 use std::io::{IsTerminal, Write};
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, bail};
 use clap::Parser;
 use tollgate_lab::attack::Censor;
 use tollgate_lab::coordinator::Hosts;
 use tollgate_lab::crowd::Crowd;
 use tollgate_lab::flood::Flood;
+use tollgate_lab::pace::Pace;
 use tollgate_lab::rejoin::Rejoin;
 use tollgate_lab::rig::{self, Placement};
 use tollgate_lab::scenario::{Changes, Form, Scenario};
 use tollgate_lab::soak::Soak;
+use tollgate_lab::solo::{self, Solo};
 use tollgate_lab::swarm::{Batch, Swarm};
 use tollgate_lab::{full, live};
+use tollgate_protocol::Epoch;
 use tracing_subscriber::EnvFilter;
 
 // The same as the `tollgate` program's, since the nodes that are measured run in this one.
@@ -38,6 +42,10 @@ enum Command {
     Rejoin(Rejoin),
     /// Runs days of load through the ledger alone, on virtual time, and prints its memory in each epoch.
     Soak(Soak),
+    /// Feeds a ledger of full size a multiplied trace, on virtual time, and says whether it keeps up.
+    Pace(Pace),
+    /// Replays the end of a large network's epoch to one real validator and witness, beside a stand-in for the rest.
+    Solo(Solo),
     /// Measures what a censor learns of the relays in a day, with funded clients or with one prober.
     Censor(Censor),
     /// Writes a live run's reports again, from what it left in its folder.
@@ -51,6 +59,9 @@ enum Command {
     /// Plays one validator of a flood or of the full form.
     #[command(hide = true)]
     RigValidator { folder: PathBuf, place: usize },
+    /// Plays the witness of `solo`.
+    #[command(hide = true)]
+    SoloWitness { network: PathBuf, validator_key: PathBuf, count: usize, rtt_ms: u64 },
 }
 
 #[derive(clap::Args)]
@@ -63,6 +74,9 @@ struct Run {
     /// Where the report, the record and the logs go.
     #[arg(long, value_name = "DIR")]
     out: PathBuf,
+    /// In the full form, write this epoch's work to `trace.csv`, for `pace` and `solo` to multiply.
+    #[arg(long, value_name = "EPOCH")]
+    trace: Option<u64>,
     #[command(flatten)]
     changes: Changes,
     #[command(flatten)]
@@ -86,6 +100,13 @@ fn main() -> ExitCode {
         Command::Crowd(crowd) => crowd.run(),
         Command::Rejoin(rejoin) => rejoin.run(),
         Command::Soak(soak) => soak.run(),
+        Command::Pace(pace) => pace.run(),
+        Command::Solo(solo) => solo.run(),
+        Command::SoloWitness { network, validator_key, count, rtt_ms } => {
+            let round_trip = Duration::from_millis(rtt_ms);
+            solo::serve_witness(&network, &validator_key, count, round_trip)
+                .map(|()| ExitCode::SUCCESS)
+        }
         Command::Censor(censor) => censor.run(),
         Command::RigValidator { folder, place } => {
             rig::serve(&folder, place, true).map(|()| ExitCode::SUCCESS)
@@ -105,6 +126,7 @@ impl Run {
         let text = std::fs::read_to_string(&self.scenario).with_context(unreadable)?;
         let scenario = Scenario::parse(&text, self.form, &self.changes).with_context(unreadable)?;
         match self.form {
+            Form::Live if self.trace.is_some() => bail!("only the full form records a trace"),
             Form::Live => live::run(text, self.changes, &self.live, &self.hosts, &self.out),
             Form::Full => {
                 let options = full::Options {
@@ -113,6 +135,7 @@ impl Run {
                     control: !self.live.no_control,
                     hosts: &self.hosts,
                     placement: &self.placement,
+                    traced_epoch: self.trace.map(Epoch),
                 };
                 full::run(&scenario, &options, &self.out)
             }

@@ -5,7 +5,6 @@
 //! keys the run knows, and the returning validator must say that those are spent and that others are not.
 
 use std::fs::{self, File};
-use std::io::BufReader;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::Duration;
@@ -20,7 +19,6 @@ use tollgate_protocol::{
     TxResult,
 };
 use tollgate_uplink::Uplink;
-use tollgate_validator::{Folder, Handover};
 
 use crate::api;
 use crate::report::Report;
@@ -68,13 +66,9 @@ impl Rejoin {
         let nullifiers = self.nullifiers(&rig.network);
         let began = Instant::now();
         let first = rig.data(0);
-        let (handover, snapshot) =
-            Handover::preloaded(&rig.network, &Folder::new(&first), &ledger, past, nullifiers)?;
+        rig.go_on_from(ledger, past, nullifiers, None)?;
         let mut report = Report::default();
         report.measures.set("write_s", began.elapsed().as_secs_f64());
-        handover.write(&snapshot, File::create(rig.genesis_path())?)?;
-        let mut file = BufReader::new(File::open(rig.genesis_path())?);
-        rig.restart_with(Handover::read(&mut file)?.successor(&rig.network, file)?)?;
         let mut bytes = 0;
         for file in fs::read_dir(first.join("notes"))? {
             let file = file?;

@@ -1,7 +1,7 @@
 //! A soak test of the ledger's memory: days of load at full size, on virtual time.
 //!
 //! Memory levels off only after two days, when abandoned channels begin to expire, and no run of real
-//! validators lasts that long. So this drives the real [`Ledger`] alone, with the usual lifetimes, one
+//! validators lasts that long. So this drives the real ledger alone, with the usual lifetimes, one
 //! block for each second. It snapshots and flushes in each epoch as a validator does, with idle
 //! channels in real files in a temporary folder. Nothing is
 //! signed, and there are no receipts, since they leave no records.
@@ -9,24 +9,23 @@
 use std::collections::BTreeSet;
 use std::io::{self, Write};
 use std::process::ExitCode;
-use std::sync::{Arc, mpsc};
+use std::sync::mpsc;
 use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
-use borsh::{BorshDeserialize, BorshSerialize};
 use curve25519_dalek::edwards::CompressedEdwardsY;
 use rayon::prelude::*;
-use tollgate_ledger::{Block, Ledger, Lookup, Preload};
-use tollgate_protocol::testing::Authority;
+use tollgate_ledger::Block;
 use tollgate_protocol::{
     AccountTx, Action, AddressTag, Allocation, Amount, BlindedMessage, ByteCount, Checked, Claims,
-    Denomination, Digest, Epoch, Genesis, Network, Note, NoteRequest, Params, Pay, PublicKey,
-    Purchase, Rate, RelayId, Signature, Signed, ThresholdSignature, Timestamp, Transaction,
-    TxResult, Verified, Withdrawal, codec,
+    Denomination, Digest, Epoch, Network, Note, NoteRequest, Params, Pay, PublicKey, Purchase,
+    Rate, RelayId, Signature, ThresholdSignature, Timestamp, Transaction, TxResult, Verified,
+    Withdrawal,
 };
-use tollgate_validator::{Folder, IdleArchive};
 
+use crate::stored_ledger::StoredLedger;
+use crate::traffic::unsigned;
 use crate::usage::{GIB, Usage};
 
 const EPOCH_S: u64 = 600;
@@ -62,7 +61,15 @@ pub struct Soak {
 impl Soak {
     /// Runs it, and prints a line of CSV for each epoch.
     pub fn run(self) -> anyhow::Result<ExitCode> {
-        let (network, mut ledger) = self.found()?;
+        let folder = tempfile::tempdir()?;
+        let bank = Allocation { account: BANK.into(), amount: Amount(1 << 60) };
+        let params = Params::for_epoch_ms(EPOCH_S * 1000);
+        let (network, mut stored) =
+            StoredLedger::found(params, vec![bank], folder.path(), |preload| {
+                for relay in 0..self.relays {
+                    preload.relay(self.relay(relay), Rate::mbps(100), AddressTag([0; 16]));
+                }
+            })?;
         let (sender, blocks) = mpsc::sync_channel(16);
         thread::spawn(move || {
             let mut withdrawals = 0;
@@ -74,52 +81,29 @@ impl Soak {
             out,
             "epoch,channels,accounts,nullifiers,resident_gib,peak_gib,idle,files_gib,snapshot_gib,longest_block_ms"
         )?;
-        let folder = tempfile::tempdir()?;
-        let disk = Arc::new(Folder::new(folder.path()));
-        let mut archive = IdleArchive::default();
         let mut longest_block = Duration::ZERO;
-        let mut snapshot_writer = None;
         for (second, transactions) in (0..).zip(blocks) {
             let epoch = Epoch(second / EPOCH_S);
-            // Every note is new, so the disk would say that it has none of them.
-            let lookups = Lookup::all(ledger.era(), &transactions);
-            let results = lookups.into_iter().map(|lookup| (lookup, None)).collect();
             let began = Instant::now();
-            let idle = archive.answer(&*disk, &ledger.idle_lookups(&transactions));
-            ledger.provide(idle.context("a file of idle channels is damaged")?);
+            let results = stored.look_up(&transactions)?;
             let block = Block {
                 height: second + 1,
                 time: Timestamp(second * 1000),
                 drained: true,
                 transactions: &transactions,
             };
-            for outcome in ledger.execute_with(&block, results).outcomes {
+            for outcome in stored.ledger.execute_with(&block, results).outcomes {
                 if let TxResult::Refused(refusal) = outcome.result {
                     bail!("in second {second} a transaction was refused: {refusal}");
                 }
             }
             longest_block = longest_block.max(began.elapsed());
             if second % EPOCH_S == EPOCH_S / 2 {
-                let archive = archive.clone();
-                let disk = disk.clone();
-                let mut snapshot = ledger.snapshot();
-                snapshot_writer = Some(thread::spawn(move || {
-                    let flushed = snapshot.flush_nullifiers();
-                    let archive = archive.flush(&*disk, &flushed.runs)?;
-                    let mut written = Counter(0);
-                    snapshot.write(&mut written).ok()?;
-                    Some((flushed.before, archive, written.0))
-                }));
+                stored.begin_snapshot();
             }
-            if second % EPOCH_S == EPOCH_S - 1
-                && let Some(writer) = snapshot_writer.take()
-            {
-                let (flushed, later, written) =
-                    writer.join().ok().flatten().context("a snapshot failed")?;
-                archive = later;
-                ledger.drop_nullifiers(flushed);
-                ledger.drop_idle_channels(flushed);
-                let counts = ledger.record_counts();
+            if second % EPOCH_S == EPOCH_S - 1 {
+                let written = stored.end_snapshot()?;
+                let counts = stored.ledger.record_counts();
                 let usage = Usage::of(std::process::id()).context("cannot read the memory used")?;
                 let resident = usage.bytes as f64 / GIB;
                 let peak = usage.peak_bytes as f64 / GIB;
@@ -129,26 +113,13 @@ impl Soak {
                     "{},{resident:.3},{peak:.3},{},",
                     counts.nullifiers, counts.idle_channels
                 )?;
-                let [files, snapshot] = [archive.bytes(), written].map(|bytes| bytes as f64 / GIB);
+                let [files, snapshot] =
+                    [stored.file_bytes(), written].map(|bytes| bytes as f64 / GIB);
                 let longest_ms = std::mem::take(&mut longest_block).as_millis();
                 writeln!(out, "{files:.3},{snapshot:.3},{longest_ms}")?;
             }
         }
         Ok(ExitCode::SUCCESS)
-    }
-
-    fn found(self) -> anyhow::Result<(Network, Ledger)> {
-        let bank = Allocation { account: BANK.into(), amount: Amount(1 << 60) };
-        let authority = Authority::new(Params::for_epoch_ms(EPOCH_S * 1000), vec![bank]);
-        let mut preload = Preload::new(authority.network());
-        for relay in 0..self.relays {
-            preload.relay(self.relay(relay), Rate::mbps(100), AddressTag([0; 16]));
-        }
-        let mut bytes = Vec::new();
-        let snapshot = Some(preload.finish().write(&mut bytes)?);
-        let network = Network::new(Genesis { snapshot, ..authority.network().genesis().clone() })?;
-        let ledger = Ledger::inherit(&network, &*bytes)?;
-        Ok((network, ledger))
     }
 
     /// Opens this second's channels, and closes those whose session ends.
@@ -223,29 +194,10 @@ impl Soak {
     }
 }
 
-/// Counts the bytes that are written to it.
-struct Counter(u64);
-
-impl Write for Counter {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.0 += bytes.len() as u64;
-        Ok(bytes.len())
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        Ok(())
-    }
-}
-
 /// The key of one of a second's purses.
 fn key(second: u64, which: (u64, u64)) -> PublicKey {
     let mut candidates =
         (0u8..).map(|attempt| PublicKey(Digest::of("purse", &(second, which, attempt)).0));
     let is_point = |key: &PublicKey| CompressedEdwardsY(key.0).decompress().is_some();
     candidates.find(is_point).expect("half of all keys are points")
-}
-
-fn unsigned<T: BorshSerialize + BorshDeserialize>(signer: PublicKey, statement: T) -> Signed<T> {
-    borsh::from_slice(&codec::encode(&(signer, statement, Signature([0; 64]))))
-        .expect("a signed statement is these three")
 }

@@ -1,6 +1,6 @@
 //! A run's witnesses. They are the real ones, in the first host's own process, and no event hits them.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use tollgate_protocol::{SecretKey, Witnesses};
 use tollgate_uplink::Uplink;
@@ -24,6 +24,17 @@ impl WitnessKeys {
         Ok(Some(Vec::from_iter(self.0.iter().map(SecretKey::id)).try_into()?))
     }
 
+    /// The first alone, and the others' keys.
+    pub fn split_first(mut self) -> (Self, Vec<SecretKey>) {
+        let others = self.0.split_off(self.0.len().min(1));
+        (self, others)
+    }
+
+    /// The data folder of one that is started beside this network file.
+    pub fn data(network: &Path, place: usize) -> PathBuf {
+        network.with_file_name(format!("witness-{place}"))
+    }
+
     /// Starts them on the caller's runtime, with their files beside this network file.
     pub fn start(
         &self,
@@ -34,7 +45,7 @@ impl WitnessKeys {
             let config = Config {
                 network: network.into(),
                 key: network.with_file_name(format!("witness-{place}.key")),
-                data: network.with_file_name(format!("witness-{place}")),
+                data: Self::data(network, place),
                 api: None,
                 ..Default::default()
             };

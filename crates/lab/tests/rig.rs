@@ -1,4 +1,4 @@
-//! The flood, the swarm, the crowd and the full form from end to end, through the command line, at a small size.
+//! The commands that need no root from end to end, through the command line, at a small size.
 
 #![cfg(test)]
 
@@ -113,4 +113,36 @@ fn no_receipt_of_a_flood_is_acknowledged_before_distant_witnesses_can_have_answe
     let size = "--channels 200 --relays 4 --epoch-s 8 --witnesses 4 --witness-rtt-ms 1000";
     let report = lab(&Vec::from_iter(["flood"].into_iter().chain(size.split(' '))));
     assert!(report.measures.get("backlog_s").unwrap() >= 1.0);
+}
+
+#[test]
+fn a_ledger_with_channels_on_disk_counts_each_claim_of_a_multiplied_trace_once() {
+    let report = lab(&["pace", "--multiple", "0.002", "--epochs", "2"]);
+    for counted in ["idle_files_gib", "receipts_per_s_peak", "paid_share", "settle_wait_max_s"] {
+        assert!(report.measures.get(counted).unwrap() > 0.0, "{counted}");
+    }
+}
+
+#[test]
+fn one_validator_beside_a_stand_in_credits_each_claim_of_an_epochs_end_once() {
+    let size = "--multiple 0.005 --seconds 3 --after-s 3 --validators 7 --witnesses 4 --validator-rtt-ms 40";
+    let report = lab(&Vec::from_iter(["solo"].into_iter().chain(size.split(' '))));
+    for counted in
+        ["idle_files_gib", "receipts", "paid_share", "payout_wait_max_s", "claim_wait_p99_s"]
+    {
+        assert!(report.measures.get(counted).unwrap() > 0.0, "{counted}");
+    }
+}
+
+#[test]
+fn a_trace_that_a_real_run_has_recorded_can_be_multiplied() {
+    let scenario = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios/small-full.toml");
+    let out = tempfile::tempdir().unwrap();
+    let size = "--form full --epochs 2 --scale 0.3 --trace 1 --no-control".split(' ');
+    let mut record = Command::new(env!("CARGO_BIN_EXE_tollgate-lab"));
+    record.args(["run", scenario, "--out"]).arg(out.path()).args(size);
+    assert!(record.status().unwrap().success());
+    let trace = out.path().join("trace.csv");
+    let report = lab(&["pace", "--multiple", "0.002", "--trace", trace.to_str().unwrap()]);
+    assert!(report.measures.get("receipts_per_s_mean").unwrap() > 0.0);
 }

@@ -235,6 +235,8 @@ impl Signer {
         };
         if audience == Audience::Nobody {
             ask_the_rest();
+        } else {
+            self.mux.show_request(ring.holders.members(), ask);
         }
         if let Some(reply) = self.part(lane, job, ring).await {
             match audience {

@@ -40,8 +40,8 @@ use std::path::Path;
 use std::process::ExitCode;
 use std::sync::Arc;
 
-use anyhow::Context;
-use tollgate_protocol::{Allocation, Params};
+use anyhow::{Context, ensure};
+use tollgate_protocol::{Allocation, Epoch, Params};
 
 use self::goodput::Goodput;
 use self::setup::Setup;
@@ -66,11 +66,13 @@ pub struct Options<'a> {
     pub hosts: &'a Hosts,
     /// Where the validators are, if there are no such hosts.
     pub placement: &'a Placement,
+    /// The epoch of which to write a trace.
+    pub traced_epoch: Option<Epoch>,
 }
 
 /// Acts out this host's share of a scenario. The first host writes the report.
 pub fn run(scenario: &Scenario, options: &Options, out: &Path) -> anyhow::Result<ExitCode> {
-    let &Options { tuning, control, hosts, placement, .. } = options;
+    let &Options { tuning, control, hosts, placement, traced_epoch, .. } = options;
     let mut rules =
         toml::Table::try_from(Params::for_epoch_ms((scenario.size.epoch_s * 1e3) as u64))?;
     for change in tuning {
@@ -89,7 +91,7 @@ pub fn run(scenario: &Scenario, options: &Options, out: &Path) -> anyhow::Result
             return Ok(None);
         }
         let out = out.join(format!("control-{name}"));
-        let seen = act(&world, moved, params, &cluster.beside(beside), &out, &mut report)?;
+        let seen = act(&world, moved, params, &cluster.beside(beside), None, &out, &mut report)?;
         anyhow::Ok(seen.map(|seen| (seen, report)))
     };
     let calm = || {
@@ -105,7 +107,7 @@ pub fn run(scenario: &Scenario, options: &Options, out: &Path) -> anyhow::Result
             &moved_truthfully,
         )
     };
-    let mut stormy = || act(scenario, &moved, params, &cluster, out, &mut report);
+    let mut stormy = || act(scenario, &moved, params, &cluster, traced_epoch, out, &mut report);
     // Validators that were placed by hand cannot tell when one run is over, so they serve all at once.
     let (seen, calm, truthful) = if cluster.includes_validators() {
         (stormy()?, calm()?, truthful()?)
@@ -150,6 +152,7 @@ fn act(
     goodput: &Arc<Goodput>,
     params: &Params,
     cluster: &Cluster,
+    traced_epoch: Option<Epoch>,
     out: &Path,
     report: &mut Report,
 ) -> anyhow::Result<Option<Histories>> {
@@ -165,6 +168,10 @@ fn act(
         }
     };
     let mut rig = Rig::found(out, &cluster.placement, &setup.keys, setup.genesis_spec(), fill)?;
+    if let Some(epoch) = traced_epoch {
+        ensure!(epoch.0 < scenario.epochs, "the run ends before the epoch to be traced");
+        rig.record_trace(epoch, scenario.size.relays)?;
+    }
     let runtime = tokio::runtime::Runtime::new()?;
     let seen = if cluster.placement.serve.is_some() {
         drop(users);
@@ -180,5 +187,8 @@ fn act(
         runtime.block_on(orchestrator::orchestrate(setup, users, goodput.clone(), &mut rig, report))
     };
     runtime.shutdown_background();
+    if traced_epoch.is_some() {
+        rig.save_trace(out)?;
+    }
     seen
 }

@@ -8,11 +8,12 @@ mod connections;
 mod liar;
 mod meter;
 mod node;
+mod tap;
 mod wan;
 mod work;
 
 use std::fs::{self, File};
-use std::io::Write;
+use std::io::{BufReader, Write};
 use std::net::TcpListener;
 use std::num::NonZeroU32;
 use std::path::{Path, PathBuf};
@@ -25,11 +26,11 @@ use nix::unistd::Pid;
 use serde::Serialize;
 use tollgate_config::network_file::Contents;
 use tollgate_engine::Founding;
-use tollgate_ledger::Preload;
+use tollgate_ledger::{Ledger, Nullifier, Preload, Settlement};
 use tollgate_protocol::{
-    Allocation, Digest, Endpoint, Era, EraProof, Genesis, Network, NetworkFile, Params, SecretKey,
+    Allocation, Digest, Endpoint, Epoch, EraProof, Genesis, Network, NetworkFile, Params, SecretKey,
 };
-use tollgate_validator::RateLimits;
+use tollgate_validator::{Folder, Handover, RateLimits};
 
 pub use self::connections::{Connections, RoundTrip, distant_uplink, retry};
 pub use self::liar::Lies;
@@ -37,11 +38,13 @@ pub use self::meter::{Meter, Reading};
 use self::node::Update;
 pub use self::node::{Machines, serve};
 pub use self::wan::Paths;
+pub(crate) use self::wan::Wan;
 pub use self::work::wait_out;
 use crate::api::{self, Status};
 use crate::attack::AttackEvent;
 use crate::disk::{self, Disk};
 use crate::libc_shim::{self, Condition};
+use crate::traffic::{Source, Trace};
 use crate::usage::Usage;
 use crate::witnesses::WitnessKeys;
 
@@ -142,6 +145,8 @@ impl Rig {
     const GENESIS: &str = "genesis";
     const ALLOWANCE: &str = "allowance.json";
     const WITNESSES: &str = "witnesses.json";
+    const TRACED_EPOCH: &str = "traced-epoch.json";
+    const TRACE: &str = "trace.csv";
     const MACHINES: &str = "machines.json";
 
     /// Founds a network in the folder `rig` under `out`, replacing any that was there.
@@ -235,6 +240,24 @@ impl Rig {
         fs::write(self.folder.join(Self::MACHINES), json(&machines))
     }
 
+    /// Has validators that are started from now on record the work that comes to them in an epoch.
+    pub(crate) fn record_trace(&self, epoch: Epoch, relays: usize) -> anyhow::Result<()> {
+        ensure!(
+            self.local && self.endpoints.len() > 2,
+            "a trace needs 3 or more validators, all on this host"
+        );
+        let header = Source { relays, epoch_ms: self.network.params().epoch_ms }.to_header();
+        Trace::parse(&header).context("this network cannot be traced")?;
+        fs::write(self.folder.join(Self::TRACE), header)?;
+        Ok(fs::write(self.folder.join(Self::TRACED_EPOCH), json(&epoch))?)
+    }
+
+    /// Writes what they have recorded to `trace.csv` in a folder.
+    pub(crate) fn save_trace(&self, out: &Path) -> anyhow::Result<()> {
+        let trace = Trace::parse(&fs::read_to_string(self.folder.join(Self::TRACE))?)?;
+        Ok(fs::write(out.join(Self::TRACE), trace.to_csv())?)
+    }
+
     /// Has validators that are started from now on appoint these witnesses.
     pub(crate) fn appoint(&self, witnesses: &WitnessKeys) -> anyhow::Result<()> {
         Ok(fs::write(self.folder.join(Self::WITNESSES), json(&witnesses.appointment()?))?)
@@ -255,8 +278,25 @@ impl Rig {
         Ok(given.unwrap_or(RateLimits::default().connections).get() as usize)
     }
 
-    /// Has the validators begin with a restart's era, before any has started.
-    pub fn restart_with(&mut self, era: Era) -> anyhow::Result<()> {
+    /// Has the validators begin from a ledger that has settled these epochs, as after a restart, before any has
+    /// started. Its idle channels and these nullifiers are written to the first validator's disk.
+    pub(crate) fn go_on_from(
+        &mut self,
+        ledger: Ledger,
+        past: Vec<Settlement>,
+        nullifiers: Vec<Nullifier>,
+        witnesses: Option<&WitnessKeys>,
+    ) -> anyhow::Result<()> {
+        let disk = Folder::new(&self.data(0));
+        let (handover, snapshot) =
+            Handover::preloaded(&self.network, &disk, &ledger, past, nullifiers)?;
+        handover.write(&snapshot, File::create(self.genesis_path())?)?;
+        drop((ledger, snapshot));
+        let mut file = BufReader::new(File::open(self.genesis_path())?);
+        let mut era = Handover::read(&mut file)?.successor(&self.network, file)?;
+        if let Some(witnesses) = witnesses {
+            era.witnesses = witnesses.appointment()?.unwrap_or_default();
+        }
         let path = self.folder.join(Self::NETWORK);
         let eras = vec![EraProof { era, certificate: None, approvals: Vec::new() }];
         let file = Contents { eras, ..tollgate_config::load(&path)? };
@@ -268,6 +308,16 @@ impl Rig {
     /// The file of the state that the genesis names.
     pub fn genesis_path(&self) -> PathBuf {
         self.folder.join(Self::GENESIS)
+    }
+
+    /// What the key ceremony has left.
+    pub(crate) fn founding(&self) -> anyhow::Result<Founding> {
+        Ok(Founding::from_bytes(&fs::read(self.folder.join(Self::FOUNDING))?)?)
+    }
+
+    /// The file of a validator's key.
+    pub(crate) fn key_file(&self, place: usize) -> PathBuf {
+        node::identity(&self.folder, place)
     }
 
     /// A validator's data folder.

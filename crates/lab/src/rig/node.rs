@@ -8,13 +8,13 @@ use std::sync::Arc;
 use anyhow::{Context, bail};
 use axum::routing::get;
 use axum::{Json, Router};
-use nix::sched::{CpuSet, sched_getaffinity, sched_setaffinity};
-use nix::unistd::Pid;
 use tollgate_platform::files;
 use tollgate_validator::{Config, Hooks, RateLimits};
 
+use super::tap::Tap;
 use super::wan::Wan;
 use super::{Lies, Paths, Rig};
+use crate::cores::Cores;
 use crate::disk::Disk;
 use crate::libc_shim::{self, Condition};
 use crate::usage::Usage;
@@ -107,7 +107,14 @@ pub fn serve(folder: &Path, place: usize, attended: bool) -> anyhow::Result<()> 
     let usage = get(async || Json(Usage::of(std::process::id())));
     let api = Box::new(|routes: Router| routes.route(USAGE, usage));
     runtime.block_on(async {
-        let mut hooks = Hooks { interceptor: Some(wan), api: Some(api), ..Hooks::default() };
+        let mut hooks =
+            Hooks { interceptor: Some(wan.clone()), api: Some(api), ..Hooks::default() };
+        let mut tracing = None;
+        if let Ok(epoch) = std::fs::read(folder.join(Rig::TRACED_EPOCH)) {
+            let (tap, copies) = Tap::around(wan);
+            hooks.interceptor = Some(tap);
+            tracing = Some((copies, serde_json::from_slice(&epoch)?, network.params().clone()));
+        }
         let mut lying = None;
         if let Ok(lies) = std::fs::read(lies(folder, place)) {
             let lies: Lies = serde_json::from_slice(&lies)?;
@@ -118,20 +125,21 @@ pub fn serve(folder: &Path, place: usize, attended: bool) -> anyhow::Result<()> 
         if let Some((liar, lies)) = lying {
             tokio::spawn(lies.begin(liar, validator.validator().clone()));
         }
-        bail!("the validator stopped: {}", validator.stopped().await)
+        let traced = validator.validator().clone();
+        let trace = async {
+            let Some((copies, epoch, params)) = tracing else { return Ok(()) };
+            copies.record(&traced, &params, epoch, &folder.join(Rig::TRACE)).await
+        };
+        tokio::select! {
+            why = validator.stopped() => bail!("the validator stopped: {why}"),
+            Err(error) = trace => bail!("cannot record the trace: {error}"),
+        }
     })
 }
 
 /// Keeps this thread, and those that it starts, to one validator's cores.
 fn pin(place: usize, cores: usize) -> anyhow::Result<()> {
-    const THIS_THREAD: Pid = Pid::from_raw(0);
-    let allowed = sched_getaffinity(THIS_THREAD)?;
-    let last_first = (0..CpuSet::count()).rev().filter(|&core| allowed.is_set(core) == Ok(true));
-    let mut own = CpuSet::new();
-    for core in last_first.skip(place * cores).take(cores) {
-        own.set(core)?;
-    }
-    sched_setaffinity(THIS_THREAD, &own).context("there are too few cores")
+    Cores(Cores::allowed()?.0.into_iter().rev().skip(place * cores).take(cores).collect()).enter()
 }
 
 pub(super) fn identity(folder: &Path, place: usize) -> PathBuf {
