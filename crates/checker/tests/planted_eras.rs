@@ -24,7 +24,7 @@ fn tip(height: u64, epoch: u64) -> Checkpoint {
         epoch_ends: Timestamp(height + 1),
         settled: None,
         outcomes: Digest::ZERO,
-        version: Version::FIRST,
+        version: Version::SECOND,
         upgrade_at: None,
     }
 }
@@ -43,7 +43,7 @@ fn breaches(bug: Bug) -> Vec<Breach> {
         payouts: Digest::ZERO,
         probes: Digest::ZERO,
         supply: Supply { staked: network.genesis().issued(), ..Supply::default() },
-        version: Version::FIRST,
+        version: Version::SECOND,
     };
     hear(Response::Epoch(validators.certify(summary.clone())));
     let root = if bug == Bug::RewritesEpoch { Digest::ZERO } else { summary.root() };

@@ -24,7 +24,7 @@ fn is_caught(readings: [Option<BatchState>; 2]) -> bool {
             epoch_ends: Timestamp(60_000),
             settled: None,
             outcomes: Digest::ZERO,
-            version: Version::FIRST,
+            version: Version::SECOND,
             upgrade_at: None,
         };
         let query = Transaction::query(Query::Gifts(vec![Digest::ZERO]));

@@ -44,7 +44,7 @@ impl World {
             epoch_ends: Timestamp(60_000),
             settled: None,
             outcomes: Digest::ZERO,
-            version: Version::FIRST,
+            version: Version::SECOND,
             upgrade_at: None,
         };
         let digest = transaction.digest();

@@ -112,7 +112,7 @@ impl Run {
             epoch_ends: Timestamp(60_000),
             settled: None,
             outcomes: Digest::ZERO,
-            version: Version::FIRST,
+            version: Version::SECOND,
             upgrade_at: None,
         };
         let outcome = Outcome { transaction: query.digest(), result };

@@ -50,8 +50,8 @@ pub fn epochs() -> Vec<Vec<u8>> {
     let settled = sample.settled.expect("it settles");
     let whole = Settled {
         summary: AUTHORITY.certify(settled.summary),
-        payouts: Table::new(settled.payouts, Version::FIRST),
-        probes: Table::new(settled.measurements, Version::FIRST),
+        payouts: Table::new(settled.payouts, Version::SECOND),
+        probes: Table::new(settled.measurements, Version::SECOND),
         draw: sample.draw.map(Arc::new),
     };
     vec![whole.to_file().split_off(blake3::OUT_LEN)]

@@ -59,7 +59,7 @@ pub fn checkpoint() -> Checkpoint {
         epoch_ends: Timestamp(16_000),
         settled: Some(Epoch(0)),
         outcomes: Digest::ZERO,
-        version: Version::FIRST,
+        version: Version::SECOND,
         upgrade_at: None,
     }
 }

@@ -131,7 +131,7 @@ mod tests {
                 payouts: Digest::ZERO,
                 probes: Digest::ZERO,
                 supply: Supply::default(),
-                version: Version::FIRST,
+                version: Version::SECOND,
             };
             totals.add(
                 &params,

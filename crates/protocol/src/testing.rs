@@ -292,6 +292,6 @@ pub fn measurements(relays: usize, probers: u64) -> Vec<Measurement> {
 
 /// The only piece of a small table.
 pub fn piece<R: crate::Row>(rows: &[R]) -> crate::Piece<R> {
-    let tree = R::tree(rows, crate::Version::FIRST);
+    let tree = R::tree(rows, crate::Version::SECOND);
     crate::Piece::of(rows, &tree, 0).expect("every table has a first piece")
 }

@@ -60,8 +60,8 @@ pub struct UnknownVersion {
 impl Version {
     /// That of epochs which were settled in storage format 1. This program audits them, and settles none.
     pub const FORMAT_1: Self = Self(1);
-    /// The oldest that a log can begin with.
-    pub const FIRST: Self = Self(2);
+    /// That of a genesis which names none. Its logs are audited, and no longer executed.
+    pub const SECOND: Self = Self(2);
     /// `docs/spec/ledger.md` lists what it changes.
     pub const THIRD: Self = Self(3);
     /// `docs/spec/ledger.md` lists what it changes.
@@ -78,7 +78,7 @@ impl Version {
 
     /// Whether this program reads the files of that version, and lacks its rules.
     pub fn is_retired(self) -> bool {
-        self == Self::FIRST
+        self == Self::SECOND
     }
 
     /// Checks that a program whose newest version is `known` has this one's rules.
@@ -89,7 +89,7 @@ impl Version {
 
 impl Default for Version {
     fn default() -> Self {
-        Self::FIRST
+        Self::SECOND
     }
 }
 
@@ -106,16 +106,16 @@ impl Transaction {
         // No arm is a wildcard, so a new variant does not compile until it is given a version.
         match self {
             Self::Claims(_) | Self::Reports(_) | Self::Beacon(_) | Self::Census(_) => {
-                Version::FIRST
+                Version::SECOND
             }
-            Self::Reclaim(_) | Self::Gifts(_) => Version::FIRST,
+            Self::Reclaim(_) | Self::Gifts(_) => Version::SECOND,
             Self::Pay(pay) => match pay.unverified().purchase {
                 Purchase::Channel { .. } | Purchase::Pass | Purchase::Renewal { .. } => {
-                    Version::FIRST
+                    Version::SECOND
                 }
                 Purchase::DatedPass => Version::THIRD,
             },
-            Self::Swap(SwapTx::Unlock(..) | SwapTx::Post(..)) => Version::FIRST,
+            Self::Swap(SwapTx::Unlock(..) | SwapTx::Post(..)) => Version::SECOND,
             Self::Account(order) => match order.unverified().action {
                 Action::Transfer { .. }
                 | Action::Withdraw(_)
@@ -130,19 +130,19 @@ impl Transaction {
                 )
                 | Action::Approve(_)
                 | Action::Evict(_)
-                | Action::Collect => Version::FIRST,
+                | Action::Collect => Version::SECOND,
                 Action::NamedTransfer { .. }
                 | Action::AliasedTransfer { .. }
                 | Action::Swap(SwapAction::NamedLock(..)) => Version::THIRD,
             },
             Self::Query { query, .. } => match query {
-                Query::Relay(_) | Query::Roots(_) | Query::Generations => Version::FIRST,
-                Query::Accounts(_) | Query::Channels(_) | Query::Purses(_) => Version::FIRST,
-                Query::Sink(..) | Query::Counted(..) | Query::Gifts(_) => Version::FIRST,
-                Query::Notes(_) | Query::Committee(..) | Query::Issued(_) => Version::FIRST,
+                Query::Relay(_) | Query::Roots(_) | Query::Generations => Version::SECOND,
+                Query::Accounts(_) | Query::Channels(_) | Query::Purses(_) => Version::SECOND,
+                Query::Sink(..) | Query::Counted(..) | Query::Gifts(_) => Version::SECOND,
+                Query::Notes(_) | Query::Committee(..) | Query::Issued(_) => Version::SECOND,
                 Query::Executed(_) => Version::THIRD,
                 Query::Swap(SwapQuery::Locks(_) | SwapQuery::Offers | SwapQuery::Letters(..)) => {
-                    Version::FIRST
+                    Version::SECOND
                 }
             },
         }

@@ -128,7 +128,7 @@ async fn client(
         epoch_ends,
         settled: None,
         outcomes,
-        version: Version::FIRST,
+        version: Version::SECOND,
         upgrade_at: None,
     };
     let proof = authority.prove(Outcome { transaction: Digest::ZERO, result }, checkpoint);

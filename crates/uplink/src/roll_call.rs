@@ -219,7 +219,7 @@ mod tests {
                 epoch_ends: Timestamp(60_000),
                 settled: None,
                 outcomes: Digest::ZERO,
-                version: Version::FIRST,
+                version: Version::SECOND,
                 upgrade_at: None,
             });
             uplink.synchronise().await;

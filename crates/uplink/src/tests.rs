@@ -399,7 +399,7 @@ fn checkpoint(height: u64, time_ms: u64) -> Checkpoint {
         epoch_ends: Timestamp(60_000),
         settled: None,
         outcomes: Digest::ZERO,
-        version: Version::FIRST,
+        version: Version::SECOND,
         upgrade_at: None,
     }
 }
@@ -691,10 +691,10 @@ impl Route for Tabled {
         if (1..4).contains(&self.asked.fetch_add(1, Relaxed)) {
             return Err(RpcError::Busy);
         }
-        let tree = Row::tree(&self.rows, Version::FIRST);
+        let tree = Row::tree(&self.rows, Version::SECOND);
         let blank: EpochSummary = borsh::BorshDeserialize::deserialize(&mut &[0; 256][..]).unwrap();
         let summary =
-            EpochSummary { epoch, payouts: tree.root(), version: Version::FIRST, ..blank };
+            EpochSummary { epoch, payouts: tree.root(), version: Version::SECOND, ..blank };
         let mut piece = Piece::of(&self.rows, &tree, number).unwrap();
         piece.rows[0].amount.0 += u64::from(self.false_piece == Some(number));
         let response = Response::Payouts(Authority::default().certify(summary), piece);

@@ -232,7 +232,7 @@ layout! {
 pub fn convert(params: &Params, snapshot: &[u8]) -> Result<Vec<u8>, BadSnapshot> {
     let old: State = borsh::from_slice(snapshot.strip_prefix(&HEADER).ok_or(BadSnapshot::Format)?)?;
     let checkpoint = old.checkpoint.map(|last| Checkpoint { height: 0, ..last });
-    let upgrades: Upgrades = (Version::FIRST, None, None, Vec::new());
+    let upgrades: Upgrades = (Version::SECOND, None, None, Vec::new());
 
     let Clock { now, running, grace, outages } = old.clock;
     let epoch = running.epoch;

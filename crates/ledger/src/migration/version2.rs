@@ -18,7 +18,7 @@ pub type Upgrades = (Version, Option<Epoch>, Option<Epoch>, Vec<(ValidatorId, Ve
 pub fn convert(snapshot: &[u8]) -> Result<Vec<u8>, BadSnapshot> {
     let mut rest = snapshot.strip_prefix(&HEADER).ok_or(BadSnapshot::Format)?;
     let (checkpoint, (version, ..)) = <(Option<Checkpoint>, Upgrades)>::deserialize(&mut rest)?;
-    if version != Version::FIRST {
+    if version != Version::SECOND {
         return Err(io::Error::other(format!("it is of protocol version {version}")).into());
     }
     let version = Version::THIRD;

@@ -110,7 +110,7 @@ mod tests {
         let row = testing::payout(RelayId([1; 32]), Some(Rate(8)), ByteCount(5));
         let certified = Tree::new(&[PayoutV1::from(row)]).root();
         assert_eq!(Payout::tree(&[row], Version::FORMAT_1).root(), certified);
-        assert_ne!(Payout::tree(&[row], Version::FIRST).root(), certified);
+        assert_ne!(Payout::tree(&[row], Version::SECOND).root(), certified);
         let altered = Payout { dealt_bps: Some(Rate(9)), ..row };
         assert_ne!(Payout::tree(&[altered], Version::FORMAT_1).root(), certified);
     }

@@ -149,7 +149,7 @@ mod tests {
     #[test]
     fn pieces_make_up_exactly_their_table_in_either_format() {
         let sizes = [0, 1, PIECE_ROWS, PIECE_ROWS + 1, 2 * PIECE_ROWS + 5];
-        for (size, version) in sizes.into_iter().zip([Version::FORMAT_1, Version::FIRST].repeat(3))
+        for (size, version) in sizes.into_iter().zip([Version::FORMAT_1, Version::SECOND].repeat(3))
         {
             let row =
                 |number: usize| payout(RelayId(Digest::of("", &number).0), None, ByteCount(7));
@@ -177,7 +177,7 @@ mod tests {
     #[test]
     fn a_piece_of_measurements_reads_back_from_under_51_percent_of_the_bytes_of_its_rows() {
         let rows = measurements(PIECE_ROWS, 2_000);
-        let (tree, summary) = summary(&rows, Version::FIRST);
+        let (tree, summary) = summary(&rows, Version::SECOND);
         let piece = Piece::of(&rows, &tree, 0).unwrap();
         let bytes = codec::encode(&piece);
         assert!(100 * bytes.len() < 51 * codec::encode(&rows).len(), "{}", bytes.len());

@@ -170,7 +170,7 @@ mod tests {
     fn every_relay_gets_a_proof_that_answers_for_it_alone() {
         let authority = Authority::default();
         for (size, version) in
-            (0..7).flat_map(|size| [(size, Version::FORMAT_1), (size, Version::FIRST)])
+            (0..7).flat_map(|size| [(size, Version::FORMAT_1), (size, Version::SECOND)])
         {
             let (rows, tree, summary) = table(&authority, size, version);
             let relays = || (0..=2 * size).map(|byte| RelayId([byte; 32]));
@@ -187,7 +187,7 @@ mod tests {
     #[test]
     fn no_choice_of_neighbours_hides_a_row() {
         let authority = Authority::default();
-        let (rows, tree, summary) = table(&authority, 5, Version::FIRST);
+        let (rows, tree, summary) = table(&authority, 5, Version::SECOND);
         let mut choices = vec![None];
         for (place, &row) in rows.iter().enumerate() {
             let renamed = [0, 255].map(|byte| Payout { relay: RelayId([byte; 32]), ..row });

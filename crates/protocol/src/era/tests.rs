@@ -23,7 +23,7 @@ fn summary(epoch: u64, payouts: Digest) -> EpochSummary {
         payouts,
         probes: Digest::ZERO,
         supply: Supply::default(),
-        version: Version::FIRST,
+        version: Version::SECOND,
     }
 }
 
@@ -35,7 +35,7 @@ fn checkpoint(height: u64, time: u64, epoch: u64) -> Checkpoint {
         epoch_ends: Timestamp(time + 1),
         settled: None,
         outcomes: Digest::ZERO,
-        version: Version::FIRST,
+        version: Version::SECOND,
         upgrade_at: None,
     }
 }

@@ -92,7 +92,7 @@ fn acknowledge(request: &[u8], settled: Option<Epoch>) -> Bytes {
         epoch_ends: Timestamp(2 * EPOCH_MS),
         settled,
         outcomes: Digest::ZERO,
-        version: Version::FIRST,
+        version: Version::SECOND,
         upgrade_at: None,
     };
     let outcome = Outcome { transaction: claims.digest(), result };

@@ -24,7 +24,7 @@ pub(super) fn settle(
 ) -> Option<(Vec<Measurement>, History)> {
     let formula = match version {
         Version::FORMAT_1 => FIRST,
-        Version::FIRST => SECOND,
+        Version::SECOND => SECOND,
         _ => return None,
     };
     let Form::Third(history) = &history.0 else { return None };
@@ -104,7 +104,7 @@ mod tests {
             auditor.check_scores(&params(), version, Some(&next_draw), &next)
         };
         let due = [Ok(()), Err(Discrepancy::History(RELAY))];
-        assert_eq!([SPEED, claim].map(|probe| verdict(Version::FIRST, probe)), due);
+        assert_eq!([SPEED, claim].map(|probe| verdict(Version::SECOND, probe)), due);
         assert_eq!([claim, SPEED].map(|probe| verdict(Version::THIRD, probe)), due);
     }
 
@@ -114,7 +114,7 @@ mod tests {
         let (draw, rows) = settle(&mut History::default(), barred);
         let passes = |reason| {
             let rows = [Measurement { reason, ..rows[0].clone() }];
-            [Version::FIRST, Version::THIRD].map(|version| {
+            [Version::SECOND, Version::THIRD].map(|version| {
                 Auditor::from_genesis().check_scores(&params(), version, Some(&draw), &rows).is_ok()
             })
         };
@@ -129,7 +129,7 @@ mod tests {
         let rows =
             [Measurement { census, ..settle(&mut History::default(), relay(SPEED)).1.remove(0) }];
         let keeps_figure = |later: Roster| {
-            [Version::FIRST, Version::THIRD].map(|version| {
+            [Version::SECOND, Version::THIRD].map(|version| {
                 let mut auditor = Auditor::after_gap();
                 [roster(1, relay(SPEED)), later.clone()].iter().all(|roster| {
                     auditor

@@ -24,7 +24,7 @@ const CHECKPOINT: Checkpoint = Checkpoint {
     epoch_ends: Timestamp(60_000),
     settled: None,
     outcomes: Digest([0; 32]),
-    version: Version::FIRST,
+    version: Version::SECOND,
     upgrade_at: None,
 };
 const TIME: LedgerTime =

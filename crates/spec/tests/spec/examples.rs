@@ -136,7 +136,7 @@ impl Examples {
             epoch_ends: Timestamp(1_800_000_600_000),
             settled: EPOCH.previous(),
             outcomes: tree.root(),
-            version: Version::FIRST,
+            version: Version::SECOND,
             upgrade_at: Some(EPOCH.plus(144)),
         };
         Proof::new(outcome, tree.path(5).unwrap(), self.authority.certify(checkpoint))
@@ -314,7 +314,7 @@ impl Examples {
             payouts: Tree::new(&[self.payout()]).root(),
             probes: Tree::new(&[self.measurement()]).root(),
             supply: Supply { accounts, notes, escrow, held, staked, fees, burned },
-            version: Version::FIRST,
+            version: Version::SECOND,
         })
     }
 

@@ -209,7 +209,7 @@ fn encodings(examples: &Examples) -> Vec<Value> {
             sponsorship,
             vector("Padding", &Padding::default()),
             vector("Join", &join),
-            vector("StreamAnswer", &wire::Answer::Ok(Version::FIRST)),
+            vector("StreamAnswer", &wire::Answer::Ok(Version::SECOND)),
             vector(
                 "UdpOffer",
                 &Offer {

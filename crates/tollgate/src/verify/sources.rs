@@ -201,7 +201,7 @@ mod tests {
     struct Validator(Arc<Authority>, Conduct);
 
     fn summary(epoch: Epoch, conduct: Conduct) -> EpochSummary {
-        let empty = Payout::tree(&[], Version::FIRST).root();
+        let empty = Payout::tree(&[], Version::SECOND).root();
         EpochSummary {
             epoch,
             start_ms: Timestamp(0),
@@ -210,7 +210,7 @@ mod tests {
             payouts: empty,
             probes: empty,
             supply: Supply::default(),
-            version: Version::FIRST,
+            version: Version::SECOND,
         }
     }
 

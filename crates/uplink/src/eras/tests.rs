@@ -21,7 +21,7 @@ impl Route for Validator {
             epoch_ends: Timestamp(u64::MAX),
             settled: None,
             outcomes: Digest::ZERO,
-            version: Version::FIRST,
+            version: Version::SECOND,
             upgrade_at: None,
         };
         let answer = async |request: Request| match request.transaction() {

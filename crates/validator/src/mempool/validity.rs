@@ -56,7 +56,7 @@ pub fn weight(batch: &Batch) -> usize {
 
 /// The version that must be in force before these transactions may enter the log.
 pub fn version_needed(transactions: &[Verified<Checked>]) -> Version {
-    transactions.iter().map(|checked| checked.version).max().unwrap_or(Version::FIRST)
+    transactions.iter().map(|checked| checked.version).max().unwrap_or(Version::SECOND)
 }
 
 /// Roughly the microseconds that a transaction costs each validator. It bounds a batch, so all

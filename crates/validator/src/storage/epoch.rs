@@ -156,7 +156,7 @@ mod tests {
         let row: Payout = BorshDeserialize::deserialize(&mut &[0; 256][..]).unwrap();
         let table = Table::new(
             (0..=255).map(|byte| Payout { relay: RelayId([byte; 32]), ..row }).collect(),
-            Version::FIRST,
+            Version::SECOND,
         );
         let found = ["", "a", " AB ", "aba", "abb", "xyz", &"0".repeat(65)]
             .map(|prefix| table.search(prefix).len());

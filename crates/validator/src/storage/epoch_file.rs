@@ -323,16 +323,16 @@ mod tests {
         let payout = |row: &Measurement| {
             testing::payout(row.relay, row.capacity_bps, ByteCount(row.sustained_bps.0 * 20))
         };
-        let payouts = Table::new(probes.iter().map(payout).collect(), Version::FIRST);
+        let payouts = Table::new(probes.iter().map(payout).collect(), Version::SECOND);
         let listed = |row: &Measurement| RosterRelay::new(row.relay, Rate(1), AddressTag([0; 16]));
         let roster =
             Roster { epoch: EPOCH, relays: probes.iter().map(listed).collect(), probers: vec![] };
-        let probes = Table::new(probes, Version::FIRST);
+        let probes = Table::new(probes, Version::SECOND);
         let summary = authority.certify(EpochSummary {
             epoch: EPOCH,
             payouts: payouts.root(),
             probes: probes.root(),
-            version: Version::FIRST,
+            version: Version::SECOND,
             ..EpochSummary::deserialize(&mut &[0; 256][..]).unwrap()
         });
         let draw = DrawProof { beacon: authority.certify(roster.beacon()), roster };
@@ -355,7 +355,7 @@ mod tests {
         assert_eq!(read(EPOCH, &file).unwrap().payouts.rows(), honest.payouts.rows());
         assert!(read(EPOCH.next(), &file).is_none());
         assert!(read(EPOCH, &[&file[..], &[0]].concat()).is_none());
-        let doubled = Table::new(honest.payouts.rows().repeat(2), Version::FIRST);
+        let doubled = Table::new(honest.payouts.rows().repeat(2), Version::SECOND);
         assert!(read(EPOCH, &Settled { payouts: doubled, ..honest }.to_file()).is_none());
         for place in 0..file.len() {
             let mut garbled = file.clone();
@@ -399,7 +399,7 @@ mod tests {
         let honest = settled(&authority, 3 * PIECE_ROWS);
         let mut rows = honest.payouts.rows().to_vec();
         rows[0].amount.0 += 1;
-        let file = Settled { payouts: Table::new(rows, Version::FIRST), ..honest }.to_file();
+        let file = Settled { payouts: Table::new(rows, Version::SECOND), ..honest }.to_file();
         assert!(Unpacker::start(authority.network(), EPOCH, &file[..file.len() / 4]).is_none());
     }
 
