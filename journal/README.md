@@ -838,6 +838,8 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [relay misreads its machine](bugs/bug-relay-misreads-its-machine.md) | A relay misses a lost address, a dead resolver, and a second address | Fixed |
 | [users 2 status loses a node](bugs/bug-users-2-status-loses-a-node.md) | `status` lost a node whose port was given as a flag | Fixed |
 | [users small wallet faults](bugs/bug-users-small-wallet-faults.md) | Three small faults of the wallet's commands | Fixed |
+| [outside phrase restores another wallet](bugs/bug-outside-phrase-restores-another-wallet.md) | A sheet with a seed phrase restored another wallet | Fixed |
+| [outside sale said to be beyond recall](bugs/bug-outside-sale-said-to-be-beyond-recall.md) | A sale was said to be beyond recall while it could be called off | Fixed |
 
 ## Old words
 

@@ -600,3 +600,5 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | users 2 | `status` loses a node whose port was a flag | Fixed: [entry](bug-users-2-status-loses-a-node.md) |
 | users 1, 6; outside exFAT | A halt's error means nothing; `wallet invite` needs a client; no key on exFAT | Fixed: [entry](bug-users-small-wallet-faults.md) |
 | notes 1 | A note that another device spent is counted twice | Fixed: [entry](bug-note-taken-for-change.md) |
+| outside phrase | A sheet with a seed phrase restores another wallet | Fixed: [entry](bug-outside-phrase-restores-another-wallet.md) |
+| outside sale | A sale is said to be beyond recall while it can be called off | Fixed: [entry](bug-outside-sale-said-to-be-beyond-recall.md) |

@@ -1,7 +1,7 @@
 //! Whether one validator and one witness keep up with a large network, at the cost of one machine.
 //!
-//! Both are real, each in a process of its own. A [stand-in](peers) holds the other validators' keys, and replays the
-//! signed end of an epoch on schedule. The validator gets its share of that as [requests]. The network is over an
+//! Both are real, each in a process of its own. A stand-in holds the other validators' keys, and replays the
+//! signed end of an epoch on schedule. The validator gets its share of that as requests. The network is over an
 //! hour old, so its idle channels are on disk. Afterwards each relay must have been credited exactly what its
 //! channels signed for. `docs/spec/scenarios.md` lists what is left out.
 
