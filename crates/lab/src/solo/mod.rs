@@ -145,8 +145,11 @@ impl Solo {
         let mut past = Vec::new();
         traffic::age(&mut ledger, began, |settlement| past.push(settlement));
 
-        // The new log's time runs from its first block, while the validator still stores and certifies the past.
-        let lead_ms = 6_000 + past.last().map_or(0, |last| last.payouts.len() as u64 / 10);
+        // The new log's time runs from its first block. Each leader must then have a turn, to name the witnesses, and
+        // the validator must store and certify the past.
+        let turns_ms = 3 * self.validator_rtt_ms * u64::from(self.validators);
+        let rows = past.last().map_or(0, |last| last.payouts.len() as u64);
+        let lead_ms = 6_000 + turns_ms + rows / 10;
         let replay_ms = epoch_ms - self.seconds * 1_000;
         let tip = ledger.checkpoint().context("it has run")?;
         let spans = (tip.time.ms_since(zero)..replay_ms).step_by(BLOCK_MS as usize);
