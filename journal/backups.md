@@ -26,6 +26,10 @@ A backup refuses to replace a later one. Otherwise a timer on a restored validat
 - **The first design had no engine files.** But the engine goes on from a snapshot only once a peer has given it a finalization at or before that block, and with every disk lost no peer has one. The witnesses' copy of the next block would do, unless that block became final through a later one, or the log ended at the snapshot. So a backup has the last term of blocks, checked by their hash chain and their votes. A restore leaves them where the engine keeps salvaged blocks.
 - **The start's survey of snapshots cannot be reused.** It deletes unfinished ones, and the running validator may be writing one.
 
+## When keys are lost too
+
+A restart needs the exports of over a third of the members, and counted only disks that had voted. A restored one has not, so a restart from backups had to declare a loss that had not happened. A disk now also counts once it has heard a quorum of witnesses, and has reached their height. It then has every block that was confirmed before their testimony, and any later one was voted for by a quorum of other disks.
+
 ## The alerts
 
 A witness cannot know of backups, and a validator cannot know how far copies reach without a new message. So each exports its own height, and Prometheus compares them. An operator who scrapes no witness still gets the alerts for a missing backup, and for one over an hour old.
@@ -39,4 +43,4 @@ A witness cannot know of backups, and a validator cannot know how far copies rea
 - Each run loads the ledger, to read the epochs' roots. That is as much memory as the validator's own. It was not measured at Driftway's size.
 - A plain run trusts the size of files that it copied earlier. `--check` reads them.
 - The systemd units were not run under systemd.
-- A restore with too few keys for a quorum can replay the witnesses' copies and export. But such a disk has not voted, so the restart still needs `--declare-loss`.
+- With too few keys left for a quorum, restored validators must run for 10 minutes before witnesses give their blocks back, and can export only then. An export straight from a backup and the witnesses' files is not built.

@@ -26,6 +26,7 @@ use crate::head::chain::Chain;
 use crate::head::hearing::{Hearing, Prior};
 use crate::head::notices::{self, Notices};
 use crate::head::service::Heads;
+use crate::head::witnessed;
 use crate::inbox;
 use crate::mempool::dissemination::Mempool;
 use crate::metrics::Metrics;
@@ -40,6 +41,7 @@ use crate::storage::disk::Disk;
 use crate::storage::eras;
 use crate::storage::snapshot::{self, Loaded, Manifest, OtherRelease, Position};
 use crate::storage::torn::{self, Inventory};
+use crate::sync;
 use crate::sync::epochs::{Archive, History};
 use crate::sync::idle::IdleStore;
 use crate::sync::nullifiers::NullifierStore;
@@ -213,7 +215,8 @@ impl Validator {
         adapter.attach(&validator);
         context.spawn(inbox::receive(validator.clone(), inbox));
         context.spawn(inbox::tick(validator.clone()));
-        context.spawn(crate::sync::torn::watch(validator.clone()));
+        context.spawn(sync::torn::watch(validator.clone()));
+        context.spawn(witnessed::note(context.clone()));
         context.spawn(delete_notices(validator.clone()));
         let executor = Executor {
             context: context.clone(),

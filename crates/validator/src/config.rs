@@ -31,6 +31,7 @@ use crate::execution::rebuild::Rebuild;
 use crate::execution::restart::{Handover, InitialState};
 use crate::head::appointment::WitnessChoice;
 use crate::head::hearing::{Hearing, Prior, REMEMBERED_FILE};
+use crate::head::witnessed;
 use crate::signing::validator_list;
 use crate::standing::Standing;
 use crate::storage::disk::{Disk, FOUNDING_FILE, Folder, INITIAL_STATE_FILE};
@@ -305,10 +306,11 @@ pub fn remembered(config: &Config) -> Result<(Remembered, u64), StartError> {
     Ok((hearing.remembered, height))
 }
 
-/// Whether a stopped validator has voted with this disk. If not, it cannot vouch that its export is the log's end.
+/// Whether a stopped validator has voted with this disk, or has brought it level with a quorum of witnesses. If
+/// neither, it cannot vouch that its export is the log's end.
 pub fn has_voted(config: &Config) -> Result<bool, StartError> {
     let folder = Folder::of(&config.local_network()?.network, &config.data);
-    Ok(tollgate_engine::has_voted(&folder.path(ENGINE)))
+    Ok(tollgate_engine::has_voted(&folder.path(ENGINE)) || folder.exists(witnessed::FILE))
 }
 
 fn prior_of(file: &LocalNetwork) -> Prior {

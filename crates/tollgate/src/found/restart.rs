@@ -21,7 +21,7 @@ const DECLARATION_FORMAT: u32 = 3;
 pub struct Declaration {
     /// Set if it accepts a loss, to any certificates that show one.
     pub loss: Option<Remembered>,
-    /// A disk that was emptied, and has not voted since, is only a copy of another survivor's.
+    /// A disk that was emptied, and has neither voted nor heard the witnesses since, is only a copy of another survivor's.
     pub has_voted: bool,
     /// Its files name no witnesses. The handover cannot show that, since era 0 does not name the founders' choice.
     pub names_no_witnesses: bool,

@@ -9,3 +9,4 @@ pub mod notices;
 pub mod returns;
 pub mod service;
 mod trail;
+pub mod witnessed;

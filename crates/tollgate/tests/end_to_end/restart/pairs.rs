@@ -293,6 +293,34 @@ fn a_restarted_log_that_has_lost_inherited_epochs_goes_on_only_once_they_are_dec
 }
 
 #[test]
+fn a_restored_disk_that_is_level_with_the_witnesses_counts_as_a_survivor() {
+    let mut operators = Operators::new("4");
+    let backup = backups::back_up(&operators.net.all("validator")[0]);
+    operators.pay();
+    let survivors = stop_when_stalled(&operators.net);
+    let restored = &survivors[1];
+    fs::remove_dir_all(&restored.data).unwrap();
+    backups::run("restore", restored, &backup, &[]).unwrap();
+    survivors.iter().for_each(|survivor| operators.net.restart(survivor));
+    let position = |node: &Node| {
+        let status = node.get("/v1/status").filter(|status| status["standing"] == "halted")?;
+        Some((status["height"].as_u64(), status["settled_epoch"].as_u64()))
+    };
+    wait("equal heights", || (position(&survivors[0])? == position(restored)?).then_some(()));
+    for survivor in &survivors {
+        operators.net.stop(survivor, Signal::TERM);
+        export(survivor, "handover.bin", &[]).unwrap();
+    }
+    for lost in &operators.net.all("validator")[2..] {
+        fs::remove_dir_all(&lost.data).unwrap();
+    }
+    operators.restart_from(&file(restored, "handover.bin"));
+    operators.pay();
+    let network = operators.net.path("network.toml").display().to_string();
+    assert_eq!(list(succeed(&["verify", "--network", &network])["declared_losses"].take()), [0; 0]);
+}
+
+#[test]
 fn an_online_backup_from_before_a_restart_loses_no_epoch() {
     let operators = Operators::new("4");
     let backup = backups::back_up(&operators.net.all("validator")[0]);
