@@ -38,6 +38,17 @@ A witness cannot know of backups, and a validator cannot know how far copies rea
 
 `one_backup_and_the_witnesses_bring_back_every_payment_after_every_disk_is_lost_under_load` empties the witnesses one by one, so that their copies begin late. Under payments and downloads it then destroys every validator's disk twice. From a backup that is too old, validators and witnesses halt and ask for a later one. From a later one, on one validator, every payment and epoch comes back.
 
+One run on the real programs let the copies roll over by themselves. It had 5 s epochs, `max_copy_bytes = 0`, about 9 payments a second and a stream of downloads, on a busy machine and an unoptimised build.
+
+| | |
+| --- | --- |
+| When every validator was killed and wiped | Block 29,566; 9,587 payments; 209 epochs |
+| The witnesses' oldest copies | Blocks 14,530 to 14,606 |
+| The backup, restored on one validator | Block 29,095; 213 files, 1.4 MB |
+| A backup, every 30 s | 7 or 8 new files in about 0.1 to 0.2 s |
+| The restore | 1.2 s, and all four voted after 20 s |
+| Lost | No payment and no epoch. `verify` passed. |
+
 ## Cost, and what is left
 
 - Each run loads the ledger, to read the epochs' roots. That is as much memory as the validator's own. It was not measured at Driftway's size.

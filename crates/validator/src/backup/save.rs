@@ -12,7 +12,7 @@ use super::{
 };
 use crate::config::{Config, ENGINE};
 use crate::storage::disk::{Disk, Folder, SNAPSHOTS_DIR};
-use crate::storage::epoch_files::{EpochFiles, Summary};
+use crate::storage::epoch_files::{self, EpochFiles, Summary};
 use crate::storage::eras;
 use crate::storage::snapshot::{self, Loaded, Manifest};
 
@@ -161,13 +161,29 @@ impl Attempt<'_> {
         }
     }
 
+    /// The former backup, if what it has checked still counts. A restart voids some of the old log's certificates.
+    fn checked(&self) -> Option<&Contents> {
+        self.former.filter(|former| former.log == self.network.log() && !self.rechecks)
+    }
+
     /// One for each epoch. The former backup may have some that the validator has lost.
     fn summaries(&self, loaded: &Loaded) -> Vec<Summary> {
-        let mut all = self.former.map(|former| former.summaries.clone()).unwrap_or_default();
-        all.extend(EpochFiles { network: self.network, disk: self.data }.summaries());
-        all.retain(|summary| is_own(summary, loaded));
-        let by_epoch = all.into_iter().map(|summary| (summary.unverified().epoch, summary));
-        BTreeMap::from_iter(by_epoch).into_values().collect()
+        let epoch_of = |summary: &Summary| summary.unverified().epoch;
+        let checked = self.checked().into_iter().flat_map(|former| former.summaries.clone());
+        let mut kept = BTreeMap::from_iter(checked.map(|summary| (epoch_of(&summary), summary)));
+        kept.retain(|_, summary| is_own(summary, loaded));
+        let own = EpochFiles { network: self.network, disk: self.data }.summaries();
+        let former = self.former.into_iter().flat_map(|former| former.summaries.clone());
+        // Of two for one epoch, a validator shows the later.
+        for summary in own.into_iter().rev().chain(former) {
+            if !kept.contains_key(&epoch_of(&summary))
+                && is_own(&summary, loaded)
+                && epoch_files::is_signed(self.network, &summary)
+            {
+                kept.insert(epoch_of(&summary), summary);
+            }
+        }
+        kept.into_values().collect()
     }
 
     /// Copies a part unless the backup has it, and returns its size. `None` if neither has a sound copy.
@@ -175,8 +191,8 @@ impl Attempt<'_> {
         let folder = part.folder(self.backup);
         let kept = Folder::new(&folder);
         let mut size = kept.size(&part.file());
-        let listed = self.former.and_then(|former| former.parts.get(&part.name()).copied());
-        let is_trusted = size.is_some() && size == listed && !self.rechecks;
+        let listed = self.checked().and_then(|former| former.parts.get(&part.name()).copied());
+        let is_trusted = size.is_some() && size == listed;
         if !is_trusted && !part.is_sound(self.network, &kept) {
             let draft = self.backup.join(PARTS_DIR).join(DRAFT);
             delete_folder(&draft)?;
