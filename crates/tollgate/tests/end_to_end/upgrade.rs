@@ -11,6 +11,7 @@ use serde::Deserialize;
 use serde_json::Value;
 use tempfile::TempDir;
 
+use crate::backups;
 use crate::devnet::{Devnet, Node, tollgate, total, wait};
 use crate::origin::{Origin, Proxy};
 use crate::promises;
@@ -410,6 +411,10 @@ fn loses_nothing(archive: &str, step: impl FnOnce(&Devnet)) {
     };
     net.add(invited.clone());
     wait("the invitation to work", || origin.try_download(&invited, Proxy::Socks, 1_000).ok());
+    let backup = backups::back_up(&validators[0]);
+    let data = net.path("from-backup");
+    backups::run("restore", &validators[0], &backup, &["--data", data.to_str().unwrap()]).unwrap();
+    assert!(data.join("epochs/0").exists(), "a backup lacks the earlier release's epochs");
     for node in [validators, net.all("relay"), net.all("prober"), vec![net.client()]].concat() {
         assert!(!fs::read_to_string(&node.log).unwrap().contains("damaged"), "{}", node.name);
     }
