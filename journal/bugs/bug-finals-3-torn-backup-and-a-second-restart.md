@@ -5,7 +5,7 @@
 - **Found by** an outside test of the fix of [mends 1](bug-mends-1-epoch-before-the-first-snapshot.md). It is older than that fix.
 - **How it showed.** Every validator was copied while it ran, `epochs/` before a restarted log's first snapshot and the rest after it. The network was restarted again, and all were restored. One epoch answered 503 and 410, and `verify` called it lost. With `notes/` copied early too, all stayed `catching_up`. A backup of one instant heals.
 - **Cause.** By reading, `Rebuild::open` steps back to an older snapshot, but not to the log's initial state, which it does not have for a log that a restart began.
-- **Fix.** Each log's folder keeps a hard link to the handover that it began from. The replay of an ended log starts from [the newest snapshot that is whole](../torn-disks.md), or else from that. If the link is missing, as in an earlier release's folder, the validators halt as `incomplete`, and name the epoch.
+- **Fix.** Each log's folder keeps a hard link to the handover that it began from. The replay of an ended log starts from [the newest snapshot that is whole](../torn-disks.md), or else from that. If the link is missing, as in an earlier release's folder, the validators halt as `incomplete` (run once, with the link deleted).
 - **Test.** `backups_that_are_torn_across_a_restarted_logs_first_snapshot_lose_no_epoch_after_another_restart`.
 
 ## Leads from the same tests, none of which repeated
