@@ -30,6 +30,8 @@ A backup refuses to replace a later one. Otherwise a timer on a restored validat
 
 A restart needs the exports of over a third of the members, and counted only disks that had voted. A restored one has not, so a restart from backups had to declare a loss that had not happened. A disk now also counts once it has heard a quorum of witnesses, and has reached their height. It then has every block that was confirmed before their testimony, and any later one was voted for by a quorum of other disks.
 
+In one run, all four disks were destroyed and only two validators were restored. After 10 minutes both stood at the witnesses' block, 229, and the first exported it. The second refused, since it knew of block 230. By reading, that was the mark in `/dev/shm` of a block that it had executed and no witness had cosigned. The ceremony was not held in that run. `a_restored_disk_that_is_level_with_the_witnesses_counts_as_a_survivor` holds it, with one restored disk and one that survived.
+
 ## The alerts
 
 A witness cannot know of backups, and a validator cannot know how far copies reach without a new message. So each exports its own height, and Prometheus compares them. An operator who scrapes no witness still gets the alerts for a missing backup, and for one over an hour old.
@@ -53,5 +55,5 @@ One run on the real programs let the copies roll over by themselves. It had 5 s 
 
 - Each run loads the ledger, to read the epochs' roots. That is as much memory as the validator's own. It was not measured at Driftway's size.
 - A plain run trusts the size of files that it copied earlier. `--check` reads them.
-- The systemd units were not run under systemd.
+- The systemd units were only parsed by `systemd-analyze verify`, and never run.
 - With too few keys left for a quorum, restored validators must run for 10 minutes before witnesses give their blocks back, and can export only then. An export straight from a backup and the witnesses' files is not built.
