@@ -57,8 +57,11 @@ fn check_rows(history: &History, fee_ppm: u64, violations: &mut Violations) {
                 violations.add(Breach::DoubleCount, detail);
             }
         }
+        let roster = history.epochs[&epoch].measurements.as_deref().unwrap_or_default();
         for (relay, bytes) in before.into_iter().filter(|(_, bytes)| bytes.0 > 0) {
-            let has_left = history.unbonded.contains(&(relay.account(), Role::Relay));
+            // One that is on the roster has bonded again.
+            let has_left = history.unbonded.contains(&(relay.account(), Role::Relay))
+                && roster.binary_search_by_key(&relay, |row| row.relay).is_err();
             if has_left && summary.version >= Version::FOURTH {
                 held.insert(relay, bytes);
             } else {
