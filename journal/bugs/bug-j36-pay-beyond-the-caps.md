@@ -10,7 +10,7 @@
 - **Not built.** Paying by receipts, or never burning and paying on leaving, lets a relay sign its own pay past any cap. A cap from the last score pays a relay that has gone dark.
 - **Left to try.** The first rule, with the handed hours published in the row and the promise reworded to count them.
 - **Tests.** `a_scored_relay_that_claims_late_keeps_an_outages_cap_though_an_unscored_one_is_owed_pay` guards against the second try.
-  Expected to fail: `a_relay_that_probers_missed_in_an_outage_is_paid_for_those_hours_though_it_soon_leaves`. It failed under both tries too. By reading, its relay is never scored at all.
+  `a_relay_that_probers_missed_in_an_outage_and_that_soon_leaves_is_paid_when_it_returns` failed under both tries too. By reading, its relay is never scored before it leaves, so it is paid only once it bonds again.
 - **A third try, undone.** The time that an outage added to an epoch went to a withheld relay's next score, once, within `cap_epochs`. Our own checker and model were given the new term, so they passed.
   An outside check of the promises was not, and failed on both of its seeds: a relay's pay passed the sum of its rows' scores times their epochs' lengths. Anyone can audit that sum, and released programs do, so it stays the limit.
-  Expected to fail: `a_relay_that_is_missed_in_an_outage_beside_a_full_one_is_paid_for_it_by_its_next_score`.
+  Its test asked for the whole backlog at the next score. It is now `a_relay_that_is_missed_in_an_outage_beside_a_full_one_is_paid_for_it_under_its_next_caps`, which takes four.

@@ -176,7 +176,7 @@ fn a_new_tag_is_no_move_just_after_a_restart_and_is_one_later() {
 }
 
 #[test]
-fn a_relay_that_probers_missed_in_an_outage_is_paid_for_those_hours_though_it_soon_leaves() {
+fn a_relay_that_probers_missed_in_an_outage_and_that_soon_leaves_is_paid_when_it_returns() {
     let mut world = after_an_outage();
     world.measure_at(Rate::ZERO);
     world.settle();
@@ -184,6 +184,11 @@ fn a_relay_that_probers_missed_in_an_outage_is_paid_for_those_hours_though_it_so
     world.row(true);
     world.skip(params().unbond_epochs + params().hold_epochs + 2);
     assert_eq!(world.ledger.supply().burned, Amount::ZERO, "its pay was burned");
+
+    world.act(&relay(0), world.relay_entry(0));
+    world.skip(1);
+    let paid: ByteCount = (0..4).map(|_| world.row(true).unwrap().paid_bytes).sum();
+    assert_eq!(paid, ByteCount(4 * CAP));
 }
 
 #[test]

@@ -496,7 +496,10 @@ reload_after_a_crash_during_a_join() {
 refuse_search() {
   search() { printf 'nameserver 192.168.3.1\nsearch %s\noptions ndots:%s\n' "$1" "$2" >resolv.conf; }
   search "$1" 3
-  user timeout 60 "$tollgate" client --dir user --tun --invite "$invitation" >refusal.log 2>&1 && false
+  # A client that ran until the timeout would log the same words, and end with 124.
+  local status=0
+  user timeout 60 "$tollgate" client --dir user --tun --invite "$invitation" >refusal.log 2>&1 || status=$?
+  [ $status = 1 ]
   grep -q 'ndots:1' refusal.log
   is_as_before
   search . 3
