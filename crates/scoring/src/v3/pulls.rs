@@ -82,6 +82,10 @@ pub(super) fn charged(
     is_known_in: impl Fn(usize, AddressTag) -> bool + Sync,
 ) -> Vec<AddressTag> {
     let counts = parallel::map(draw.groups(), |group| {
+        let mut reports = group.members.iter().flat_map(|&index| &rows[index as usize].reports);
+        if group.pulls == 0 && reports.all(|report| report.pull_bps.is_none()) {
+            return 0;
+        }
         let has_pulled = |&(place, prober): &(usize, _)| {
             group.members.iter().zip(draw.members(group)).any(|(&index, relay)| {
                 let Some(report) = rows[index as usize].report_by(prober) else { return false };
