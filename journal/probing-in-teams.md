@@ -1,0 +1,144 @@
+# Probers that are slower than their relays
+
+Everything here is from [a model](teams_model.py), or is marked as reasoning. None of it is built.
+
+## The problem
+
+Each prober measures alone, so no relay scores above the median prober's link. In a live run of `fast-relays.toml`, four probers in five had 20 Mbps. Relays of 32 and 48 Mbps scored 19, and the 5th percentile was 0.40 of the link.
+
+With a tenth of the stake lying, a remedy must keep to three limits:
+
+- False counts lift a cheat to at most 1.05 times its link.
+- They take at most 5% from an honest relay.
+- Tip-offs lift a cheat to at most 1.25.
+
+## The options
+
+- **Pass over more of the slow stake** in the draw. Today it is at most 1/3.
+- **Teams.** A prober that is too slow *leads* drawn *partners*, who fetch at its moment. It adds up their counts, and makes one report. The majority of nine reports still decides. Unless a row says so, nobody is passed over.
+- **A spare** is one more partner than the rate needs, so that a bad one costs nothing.
+- **Two shifts** cut a pull in two, with different partners. The lower half counts.
+
+## The model
+
+It takes one relay through version 3's rule: five pulls, ordered pulls and their budget, scrutiny, nine short probes, and failures. A fast prober reads 0.92 of an honest link, and 0.955 of a cheat's. Liars declare huge links.
+For today's rule it gives the live run's 0.40.
+
+| Column | Is |
+| --- | --- |
+| 5th percentile, of all capacity | Honest scores over links, with no liars |
+| Link-seconds, connections | What probes cost a relay in an epoch |
+| Smeared | What liars take from an honest relay's mean score, for the worst of four links. Leads report 0, and partners take bytes without signing. |
+| False counts | A cheat's mean score over its link, for the best of four links and three claims. Leads report the claim, and partners sign for bytes that they never took. |
+| Tip-offs | The same, if a partner's word at once gives the cheat a link as fast as its claim |
+| With a bucket | The same, if a token bucket passes every short probe, so that only pulls protect the score |
+
+Until it is lifted, a cheat signs receipts to itself, so that pulls are ordered as often as the budget allows.
+In the first and the third table, many relays are faster than most probers. The third has Driftway's relays, and probers with lognormal links whose median is 100 Mbps.
+
+| fast-relays | 5th percentile | Of all capacity | Link-seconds | Connections | Smeared | False counts | with a bucket | Tip-offs | with a bucket |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| Today: pass over 1/3 | 0.40 | 0.61 | 5.1 | 9.0 | 5.3% | 0.96 | 1.00 | 0.96 | 0.97 |
+| Pass over 1/2 | 0.40 | 0.61 | 5.0 | 9.0 | 6.9% | 0.96 | 1.12 | 0.96 | 1.10 |
+| Pass over 2/3 | 0.88 | 0.90 | 5.4 | 9.0 | 49.0% | 1.08 | 1.41 | 1.05 | 1.40 |
+| Pass over all the slow | 0.90 | 0.91 | 5.3 | 9.0 | 44.1% | 4.09 | 5.48 | 4.16 | 4.94 |
+| Teams of 3, and pass over 1/3 | 0.90 | 0.91 | 5.4 | 12.8 | 9.8% | 0.97 | 1.06 | 0.97 | 1.15 |
+| **Teams of 3** | 0.90 | 0.91 | 5.4 | 13.3 | 4.7% | 0.96 | 1.03 | 0.97 | 1.10 |
+| Teams of 4 | 0.90 | 0.91 | 5.4 | 13.3 | 4.7% | 0.98 | 1.01 | 0.99 | 1.28 |
+| Teams of 4, a spare | 0.90 | 0.91 | 5.5 | 16.2 | 4.7% | 1.00 | 1.07 | 1.03 | 1.47 |
+| Teams of 4, two shifts | 0.89 | 0.91 | 5.4 | 13.3 | 4.2% | 0.96 | 0.98 | 0.98 | 1.20 |
+| Teams of 6 | 0.90 | 0.91 | 5.4 | 13.3 | 4.7% | 0.97 | 1.07 | 1.02 | 1.57 |
+| Teams of 16 | 0.90 | 0.91 | 5.4 | 13.3 | 4.7% | 0.97 | 1.10 | 2.09 | 5.15 |
+
+| Driftway | 5th percentile | Of all capacity | Link-seconds | Connections | Smeared | False counts | with a bucket | Tip-offs | with a bucket |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| Today: pass over 1/3 | 0.90 | 0.91 | 5.7 | 9.0 | 14.1% | 0.98 | 1.02 | 0.97 | 1.00 |
+| Pass over 1/2 | 0.90 | 0.91 | 5.7 | 9.0 | 13.4% | 1.05 | 1.03 | 1.00 | 1.03 |
+| Pass over 2/3 | 0.90 | 0.91 | 5.7 | 9.0 | 13.4% | 1.44 | 1.34 | 1.32 | 1.35 |
+| Pass over all the slow | 0.90 | 0.91 | 5.7 | 9.0 | 13.4% | 4.43 | 3.90 | 4.36 | 5.32 |
+| Teams of 3, and pass over 1/3 | 0.90 | 0.91 | 5.5 | 9.1 | 10.0% | 0.97 | 1.10 | 0.99 | 1.31 |
+| **Teams of 3** | 0.90 | 0.91 | 5.6 | 9.3 | 4.5% | 0.96 | 1.02 | 0.96 | 1.08 |
+| Teams of 4 | 0.90 | 0.91 | 5.6 | 9.3 | 4.4% | 0.97 | 1.02 | 0.98 | 1.16 |
+| Teams of 4, a spare | 0.90 | 0.91 | 5.6 | 9.5 | 4.4% | 0.99 | 1.07 | 1.00 | 1.34 |
+| Teams of 4, two shifts | 0.90 | 0.91 | 5.7 | 9.3 | 4.6% | 0.96 | 0.99 | 0.97 | 1.20 |
+| Teams of 6 | 0.90 | 0.91 | 5.6 | 9.3 | 4.4% | 0.98 | 1.08 | 1.03 | 1.42 |
+| Teams of 16 | 0.90 | 0.91 | 5.6 | 9.3 | 4.4% | 0.98 | 1.09 | 1.84 | 4.36 |
+
+| Driftway, slow probers | 5th percentile | Of all capacity | Link-seconds | Connections | Smeared | False counts | with a bucket | Tip-offs | with a bucket |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| Today: pass over 1/3 | 0.46 | 0.71 | 5.5 | 9.0 | 19.2% | 0.96 | 1.01 | 0.96 | 1.04 |
+| Pass over 1/2 | 0.57 | 0.76 | 5.6 | 9.0 | 24.6% | 0.96 | 1.09 | 0.96 | 1.07 |
+| Pass over 2/3 | 0.73 | 0.81 | 5.9 | 9.0 | 39.3% | 1.14 | 1.33 | 1.20 | 1.33 |
+| Pass over all the slow | 0.89 | 0.90 | 6.1 | 9.0 | 61.8% | 4.23 | 5.49 | 4.69 | 6.14 |
+| Teams of 3, and pass over 1/3 | 0.89 | 0.87 | 6.1 | 12.9 | 11.8% | 0.97 | 1.06 | 0.98 | 1.20 |
+| **Teams of 3** | 0.82 | 0.83 | 5.9 | 16.9 | 18.6% | 0.96 | 1.03 | 0.96 | 1.10 |
+| Teams of 4 | 0.88 | 0.86 | 6.1 | 18.1 | 11.9% | 0.96 | 1.02 | 0.97 | 1.09 |
+| Teams of 4, a spare | 0.87 | 0.86 | 6.3 | 22.4 | 12.0% | 0.97 | 1.06 | 0.98 | 1.19 |
+| Teams of 4, two shifts | 0.87 | 0.85 | 6.0 | 18.1 | 15.2% | 0.96 | 1.00 | 0.96 | 1.10 |
+| Teams of 6 | 0.89 | 0.89 | 6.1 | 19.1 | 7.5% | 0.97 | 1.08 | 1.00 | 1.26 |
+| Teams of 16 | 0.89 | 0.90 | 5.8 | 19.5 | 6.3% | 1.01 | 1.10 | 2.04 | 4.45 |
+
+Those are seed 1. Without teams, false counts and tip-offs are the same attack, so their difference shows the noise: about 0.03 near 1. With seeds 2 and 3, teams of 3 had these worst figures:
+
+| World | Smeared | False counts, with a bucket | Tip-offs, with a bucket |
+| --- | ---: | ---: | ---: |
+| fast-relays | 4.8% | 1.02 | 1.14 |
+| Driftway | 4.6% | 1.01 | 1.09 |
+| Driftway, slow probers | 20.9% | 1.02 | 1.08 |
+
+## What it shows
+
+- **Passing over more fails.** It helps only from 2/3 on, where the ring has 30% of the places. Smears then take half of a score, and a cheat gets 1.4.
+- **Large teams fail on tip-offs.** A team of `k` holds a liar with probability `1 − 0.9^k`: 27% for 3, and 47% for 6. A false score also brings larger teams, which keep it false. So the size needs a fixed limit.
+- **Teams should replace passing over.** With both, the ring has 15% of the leads, and smears take 10%. With teams alone it has 10%, and they take under 5%.
+- **Teams cost few bytes:** 5.4 link-seconds against 5.1, and only because scores are higher.
+- **At Driftway's own proportions, honest scores need no teams.** Half of its probers have 1 Gbps. Teams help there against smears: 4.5% against 14%.
+- **No option meets the 5% with slow probers.** A relay near the limit of most teams loses its majority to a few liars. Teams of 3 lose 19% there, as today's rule does, from a higher score.
+
+## The recommendation: teams of at most 3, and nobody passed over
+
+It meets all three limits in the first two worlds, and takes `fast-relays` from 0.40 to 0.90. A score can then reach about three times the median prober's link.
+If that is too little, teams of 4 in two shifts also meet the limits, but tip-offs reach 1.20.
+
+```text
+weight[i] = min(partner i's declared link, the lead's link)
+size      = the lead's link + the weights;  partners are added until 0.955 × size ≥ min(9/8 × expected, 0.955 × claim)
+figure    = the highest R ≤ 0.955 × size with  R ≤ the lead's count + Σ min(count[i], R × weight[i] / size)
+```
+
+So a lying partner in a team of 3 gains its friend a factor of 3/2, in that one report. The rest of this section is reasoning.
+
+**The draw.** Partners are drawn from all the stake, by a hash of the beacon, the prefix's tag, the lead's place and a counter. That is public, so a partner and the ledger can check it. Only the moment is secret.
+Each short probe's try has its own partners, and so has the pull. A partner that declines in advance is replaced by the next. One that fails at the relay is not, or a cheat would refuse honest ones until a friend came.
+
+| Message | From, to | Says |
+| --- | --- | --- |
+| `Invite` | Lead, partner | Signed: the epoch, the tag, the place, the counter, the relays' addresses, a key for the lead's origin, and when to connect. It goes out only as long before the probe as connecting takes. |
+| `Ready`, or `Decline` | Partner, lead | It has a channel, a stream and room on its link, or has not. |
+| `Start` | Lead, partner | Fetch now, and at most so many bytes |
+| `Count` | Partner, lead | The bytes so far, twice a second, and the arrival curve at the end |
+| `PriorityClaim` | Partner, relay | A new form with the `Invite`, so that the team has the lead's one turn |
+| `Reports` | Lead, ledger | As today: one figure |
+| `Reports.channels` | Partner, ledger | A new form that names the lead's place and the counter. The refund comes out of that place's allowance. |
+
+The lead's origin feeds the members in proportion to their weights. It stops feeding one whose counts are 1.1 s behind, as a relay does in the census.
+
+**The ledger needs no partner's count.** A lying lead can already report anything, so checking its sum would protect nothing. Rows, and the formula, stay as they are.
+
+**Promise 4** then holds as written, if a lead's team counts as its measuring. The trust behind it is weaker: 27% of a fast relay's reports involve a liar, against 15% today.
+
+**Still to design:** how probers find each other, pay for partners, and the draw. Probers and relays of the last release replay the draw themselves. A roster that gave all probers the same link would make their code pass over stake only at random.
+
+## What the model leaves out
+
+- TCP. It assumes that three flows add up, even in a short probe of 0.2 to 0.8 s from three continents. [The whole committee at once](probing.md) read only 0.54, though that was among users and with a trim of 2/9. **Try this on real links first.**
+- Whether a partner has room at the lead's moment. Every probe here finds room.
+- Prefixes with several relays, uneven stakes, pulls that stand alone, and pulls ordered for a fall.
+- The ring's places fall independently. Pivotal sampling spreads them more evenly, so the smears are probably too high, today's most of all.
+- A cheat that recognises probes, or has a fast link for ordered pulls. It needs no tip-off, and [already scores 2.2](score-attacks.md#a-fast-link-on-call-scrutiny).
+
+## What we guessed wrong
+
+- We expected a spare to protect honest relays. It gains them nothing, probably since a short probe's second try has new partners. It only gives the cheat another chance of a friend.
+- We expected to keep passing over 1/3. That alone doubles what smears take.
+- Our first cheat waited for routine pulls, and teams of 4 and 6 passed, with tip-offs at 1.02 and 1.18. Once it had pulls ordered for itself, they reached 1.28 and 1.57. A cheat that also takes new keys was not tried.
