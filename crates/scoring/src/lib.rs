@@ -26,7 +26,6 @@ macro_rules! census_rule {
     };
 }
 
-#[allow(clippy::disallowed_types, reason = "it defines the auditor")]
 pub mod audit;
 mod evidence;
 mod history;

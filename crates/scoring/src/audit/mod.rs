@@ -1,6 +1,6 @@
 //! Checks published rows of any version, by running its rule on the evidence that they show.
 //!
-//! This module alone has the rules of versions 1 and 2. `clippy.toml` keeps the ledger from using it.
+//! This module alone has the rules of versions 1 and 2. The ledger's `clippy.toml` keeps it out of the ledger.
 
 mod retired;
 

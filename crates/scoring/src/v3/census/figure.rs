@@ -37,7 +37,11 @@ pub(crate) fn figure(places_bps: &[u32]) -> Rate {
 }
 
 #[cfg(test)]
-#[allow(clippy::float_arithmetic, reason = "gains are compared with exact fractions")]
+#[allow(
+    clippy::float_arithmetic,
+    clippy::disallowed_types,
+    reason = "gains are compared with exact fractions"
+)]
 mod tests {
     use super::*;
 
