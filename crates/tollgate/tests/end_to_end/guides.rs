@@ -203,7 +203,7 @@ fn every_snippet_in_the_guides_runs() {
     assert!(reader.run("relay", "wallet balance").contains("staked as a relay"));
     assert_eq!(reader.run("relay", "wallet history").matches("made into a gift").count(), 3);
     assert!(reader.run("relay", "status").contains("as an exit"));
-    assert!(reader.run("v1", "status").contains("protocol   version 3"));
+    assert!(reader.run("v1", "status").contains("protocol   version 4"));
 
     let origin = origin_address();
     let host = address();
