@@ -70,7 +70,7 @@ pub struct Solo {
     /// The round trip between a witness and a validator. The default is that between validators.
     #[arg(long)]
     witness_rtt_ms: Option<u64>,
-    /// The validator's cores, as in `0-7`. The stand-in keeps off them. By default all three share the lab's.
+    /// The validator's cores, as in `0-7`. A node that is given none shares the rest with the stand-in.
     #[arg(long, value_name = "LIST")]
     validator_cpus: Option<Cores>,
     /// The same for the witness.
@@ -103,12 +103,12 @@ impl Solo {
         let schedule = Schedule::sign(&self, &rig.network, &mut traffic, end);
         let mut books = traffic.into_books();
 
+        left_over.enter()?;
         let mut paths = Paths::uniform(&rig.endpoints, self.round_trip(), None);
         paths.asks_at_once = true;
         cores::with(self.validator_cpus.as_ref(), || rig.start(REAL, &paths))??;
         let mut witness =
             cores::with(self.witness_cpus.as_ref(), || WitnessProcess::start(&self, &rig))??;
-        left_over.enter()?;
         let runtime = tokio::runtime::Runtime::new()?;
         let mut report = Report::default();
         let outcome = runtime.block_on(async {
