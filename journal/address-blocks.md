@@ -43,6 +43,8 @@ The window stops at 16,384, so the last way returns when one block has over abou
 
 ## Wrong guesses
 
+- Our first median ignored the block's cap, and so did the floor of 16 medians for unscored relays. An outside test put 200 honest relays in 25 blocks, and 64 unscored identities got 25% of the deals; in 4 blocks, 66%. The median is now of capped weights.
+- Our first window ignored the exits' own weights. In the same test, one block's 5,000 exits got 11% of the deals beside 60 honest exits. The window now also holds the equal of 16 exits.
 - We first crowded the homes of the model's small world too. There 200 relays stand for themselves, and would hardly share a block. It made a shared link's traffic 1.77 times its share, against a bound of 1.3, which shows what crowding costs. Each world now says how many blocks its homes have.
 - We considered exempting private addresses, so that test networks would deal as before. One rule is simpler. In a network that lies in one block, the knee rises to the whole traffic, and relays are dealt by their scores.
 

@@ -21,6 +21,8 @@ use tollgate_protocol::{Digest, Discover, PublicKey, RelayId};
 const WINDOW: usize = 256;
 /// The window doubles until it holds, on average, the equal of this many relays of even weight.
 const LEAST_EFFECTIVE_RELAYS: f64 = 64.0;
+/// The same for exits, which are fewer, and have half of the places.
+const LEAST_EFFECTIVE_EXITS: f64 = 16.0;
 /// A deal then takes milliseconds. It is enough until weightless identities outnumber the rest 250 to 1.
 const MAX_WINDOW: usize = 64 * WINDOW;
 /// Every path ends in an exit, and one might be blocked.
@@ -74,12 +76,18 @@ impl HashRing {
         for (relay, candidate) in self.relays.values_mut() {
             *candidate = weigh(*relay);
         }
-        let weights = self.relays.values().map(|(_, candidate)| candidate.weight.max(1.0));
+        let for_all = self.window_for(LEAST_EFFECTIVE_RELAYS, |candidate| Some(candidate.weight));
+        let for_exits = self.window_for(LEAST_EFFECTIVE_EXITS, |candidate| candidate.exit_weight);
+        self.window = for_all.max(for_exits).clamp(WINDOW, MAX_WINDOW).next_power_of_two();
+    }
+
+    /// How many places hold the equal of so many even relays, by Kish's effective sample size.
+    fn window_for(&self, effective: f64, weight_of: fn(&Candidate) -> Option<f64>) -> usize {
+        let weights = self.relays.values().filter_map(|(_, candidate)| weight_of(candidate));
+        let weights = weights.map(|weight| weight.max(1.0));
         let sum: f64 = weights.clone().sum();
-        // Kish's effective sample size.
-        let effective = sum * sum / weights.map(|weight| weight * weight).sum::<f64>();
-        let needed = LEAST_EFFECTIVE_RELAYS * self.relays.len() as f64 / effective;
-        self.window = (needed as usize).clamp(WINDOW, MAX_WINDOW).next_power_of_two();
+        let squares: f64 = weights.map(|weight| weight * weight).sum();
+        (effective * self.relays.len() as f64 * squares / (sum * sum).max(1.0)) as usize
     }
 
     /// A stale relay is picked only when there are no others, as just after a partition.

@@ -187,7 +187,8 @@ impl Prefixes {
         for block in self.blocks() {
             let weights = block.iter().map(|(_, prefix)| prefix.capacity.min(knee));
             let count = weights.clone().filter(|weight| *weight > 0.0).count();
-            means.extend((count > 0).then(|| weights.sum::<f64>() / count as f64));
+            let sum = weights.sum::<f64>().min(BLOCK_KNEES * knee);
+            means.extend((count > 0).then(|| sum / count as f64));
         }
         means.sort_by(f64::total_cmp);
         means.get(means.len() / 2).copied()

@@ -335,3 +335,40 @@ fn fresh_identities_get_under_a_fifth_of_the_deals_in_a_full_network() {
     let share = network.share(1_000..2_000);
     assert!(share < 20, "fresh identities got {share}%");
 }
+
+fn empty() -> Network {
+    Network { dealer: Dealer::new(Digest::ZERO), rows: Vec::new() }
+}
+
+#[test]
+fn unscored_identities_get_their_sixteenth_when_honest_relays_share_blocks() {
+    fn crowded<const BLOCKS: u32>(n: u32) -> RoutedPrefix {
+        RoutedPrefix::of(Ipv4Addr::new(200, (n % BLOCKS) as u8, (n / BLOCKS) as u8, 1).into())
+    }
+    let homes: [fn(u32) -> RoutedPrefix; 5] =
+        [crowded::<200>, crowded::<75>, crowded::<25>, crowded::<10>, crowded::<4>];
+    let shares = homes.map(|home| {
+        let mut network = empty();
+        network.add(0..200, home, Some(100), 10);
+        network.add(1_000..1_064, own_prefix, None, 0);
+        network.share(1_000..1_064)
+    });
+    assert!(shares.iter().all(|share| *share <= 9), "in 200, 75, 25, 10 and 4 blocks: {shares:?}");
+}
+
+#[test]
+fn one_block_of_exits_is_dealt_as_two_exits() {
+    let shares = [400, 200, 100, 60].map(|exits| {
+        let mut network = empty();
+        network.add(0..2_000, own_prefix, Some(100), 10);
+        network.add(10_000..15_000, in_one_ipv6_block, None, 0);
+        (0..exits).for_each(|n| network.dealer.insert(id(n), own_prefix(n), true));
+        (10_000..15_000).for_each(|n| network.dealer.insert(id(n), in_one_ipv6_block(n), true));
+        network.dealer.settle(&network.rows, EPOCH_MS, |_| true);
+        network.share(10_000..15_000)
+    });
+    assert!(
+        shares.iter().all(|share| *share <= 2),
+        "beside 400, 200, 100 and 60 exits: {shares:?}"
+    );
+}
