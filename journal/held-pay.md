@@ -22,6 +22,7 @@ The chosen rule changes no encoding. It also ends the rows that version 3 kept f
 ## What else had to change
 
 - **Debts to probers.** A debt waits while it may be among held pay. Each debt counted *all* of the held pay as its cover, which was harmless while burning settled the account. Our first version kept that, and a test caught it: a leaver with 60,000 bytes held deferred 120,000 of debts, and kept 60,000 that it had been paid for probes. A leaver's debts now wait only as far as the pay covers their sum.
+  An outside test then broke that twice. Each debt's cover began at the front of the held pay, so on the relay's return one payout released them all: it repaid 120,000 bytes when it had been paid 60,000, and `verify` rejected the ledger. Their covers now follow one another. And a debt that was disclosed after the relay had left gave it no row, so the sum was never checked. A new debt now always has one.
 - **The audit.** `verify` compared the supply's `held` with the rows' sum. It now uses its own books, which outlast a gap in a relay's rows. After pruned epochs it cannot know every leaver, so it checks each epoch's change of that figure.
 - **`unstake`.** A leaver's pay is safe, but out of reach without a new stake, and a sponsored volunteer has none. So the command waits while each payout lowers the held pay, and otherwise says why it cannot. `--now` skips that.
 

@@ -177,6 +177,12 @@ impl BlockRun<'_> {
                 // Its account is empty, so the rest is given up.
                 debts.values_mut().for_each(|debt| debt.bytes = debt.held);
                 debts.retain(|_, debt| debt.bytes > ByteCount::ZERO);
+                // If it returns, its pay releases them one after another.
+                let mut ahead = ByteCount::ZERO;
+                for debt in debts.values_mut() {
+                    ahead += debt.bytes;
+                    debt.held = ahead;
+                }
             }
             (is_bonded || row.held_bytes.0 > 0) && !debts.is_empty()
         });

@@ -243,10 +243,12 @@ impl Probes {
         owed.chain(undisclosed).fold(ByteCount::ZERO, ByteCount::saturating_add)
     }
 
-    /// The relays that have something to give back, and have been paid for it.
-    pub fn debtors(&self) -> BTreeSet<RelayId> {
-        let can_pay = |debt: &Debt| debt.bytes > debt.held;
-        let due = self.debts.iter().filter(|(_, debts)| debts.values().any(can_pay));
+    /// The relays whose debts need a row in this epoch: those that are new, or that no held pay covers.
+    pub fn debtors(&self, settling: Epoch) -> BTreeSet<RelayId> {
+        let is_due = |(&(disclosed, _), debt): (&(Epoch, ProberId), &Debt)| {
+            disclosed == settling || debt.bytes > debt.held
+        };
+        let due = self.debts.iter().filter(|(_, debts)| debts.iter().any(is_due));
         due.map(|(&relay, _)| relay).collect()
     }
 

@@ -58,11 +58,17 @@ impl BlockRun<'_> {
             }
         }
         let length_ms = span.length_ms();
-        let (mut payouts, gone) =
-            earnings.settle(self.params, version, length_ms, &scores, &probes.debtors(), |id| {
+        let (mut payouts, gone) = earnings.settle(
+            self.params,
+            version,
+            length_ms,
+            &scores,
+            &probes.debtors(span.epoch),
+            |id| {
                 stakes.bond(Role::Relay, id.account()).is_some()
                     || absences.has_lapsed(self.params, id)
-            });
+            },
+        );
         self.unbond_vanished(&scores, &payouts);
         // A validator's unbonding delay starts only when its vote is no longer needed.
         let returns = self.unbonding_ends();

@@ -105,6 +105,18 @@ impl World {
         world
     }
 
+    /// Every validator asks for this version, until the epoch settles.
+    #[allow(dead_code, reason = "the audit's tests use it")]
+    pub fn signal(&mut self, version: Version) {
+        let members = self.authority.network().genesis().validators.clone();
+        for ledger in [&mut self.ledger, &mut self.flusher] {
+            ledger.follow_committee(&members, &[]);
+            for member in &members {
+                ledger.signal(*member, version);
+            }
+        }
+    }
+
     pub fn id(&self) -> NetworkId {
         self.authority.network().id()
     }
