@@ -26,6 +26,8 @@ With an hour to spare, read [sustained scores](sustained-scores.md), [paths](pat
 | [witnesses](witnesses.md) | Could users measure a relay that favours probes? **Built, and removed.** |
 | [covert-audits](covert-audits.md) | Could audits pass for users' sessions? **Built, and removed.** |
 | [address-blocks](address-blocks.md) | How much may one IPv4 /16 or IPv6 /29 weigh, and what does that cost crowded homes? |
+| [probing-in-teams](probing-in-teams.md) | How can probers measure a relay that is faster than they are? ([The model](teams_model.py)) |
+| [scoring-crate](scoring-crate.md) | Where does the scoring rule live, and how can it change without changing a public format? |
 
 ## Money and the ledger
 
