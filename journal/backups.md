@@ -17,13 +17,14 @@ Only the last was built. The verdicts on the others are reasoned.
 | The running validator writes the backup, or serves it | It saves loading the ledger twice. But a slow backup disk would be inside the validator, and a stopped one could not be backed up. |
 | **A command that copies certified files into parts named for their content, and replaces one manifest last** | **Kept** |
 
-The snapshot's certificate decides what a backup must have: its ledger lists each epoch's root, and its catalogue each file of notes. A backup checks each file as it copies it, and a restore checks all again before it writes to `data`. So any validator's backup serves any other. Only the saved secrets are sealed to one key, and a quorum signs those again.
+The snapshot's certificate decides what a backup must have: its ledger lists each epoch's root, and its catalogue each file of notes. A backup checks each file as it copies it, and a restore checks all again before it writes to `data`. So any validator's backup serves any other. Only the saved secrets are sealed to one key, and a quorum of that time's members signs those again.
 
 A backup refuses to replace a later one. Otherwise a timer on a restored validator would destroy the only good copy.
 
 ## What we had wrong
 
 - **The first design had no engine files.** But the engine goes on from a snapshot only once a peer has given it a finalization at or before that block, and with every disk lost no peer has one. The witnesses' copy of the next block would do, unless that block became final through a later one, or the log ended at the snapshot. So a backup has the last term of blocks, checked by their hash chain and their votes. A restore leaves them where the engine keeps salvaged blocks.
+- **A backup does not always serve another validator.** The key to the witnesses' copies follows from one of those secrets. An outside test replaced two of four members after a backup, destroyed every disk, and restored it on a member that had not made it. All stayed `rolled_back`, and said that the copies might not reach back, which sends an operator on to declare a loss. Restored on its maker, a backup healed even after three of four were replaced. `/health` now names this cause. An ended log has no quorum, so a backup from before a restart also heals only on its maker: on another member, all halted as `incomplete`. If the maker's key is gone too, the backup's later blocks cannot be read. Sealing the secret to every member would narrow that, and is not built.
 - **The start's survey of snapshots cannot be reused.** It deletes unfinished ones, and the running validator may be writing one.
 
 ## When keys are lost too

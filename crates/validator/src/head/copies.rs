@@ -92,6 +92,10 @@ impl Copies {
         self.key.until(Option::is_some).await;
     }
 
+    pub fn has_key(&self) -> bool {
+        self.key.get().is_some()
+    }
+
     /// Takes note of a block that has been executed.
     pub fn add(&self, height: u64, payload: &Payload) {
         let mut parts = vec![Vec::new()];

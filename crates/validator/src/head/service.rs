@@ -373,6 +373,11 @@ impl Heads {
         let is_stuck =
             lacking > self.context.tip().height && self.context.now() > since + COPIES_OVERDUE;
         is_stuck.then(|| {
+            if !self.copies.has_key() {
+                return "this validator cannot decrypt the witnesses' copies; start a quorum of those that were \
+                        members at the time of the backup, or restore a backup on the validator that made it"
+                    .to_owned();
+            }
             format!(
                 "this disk is old or empty, and neither a peer nor a witness gives back block {lacking}: the \
                  witnesses' copies may not reach back so far; start every witness, or restore a later backup with \

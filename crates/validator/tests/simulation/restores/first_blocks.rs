@@ -52,7 +52,12 @@ fn witnesses_give_back_the_blocks_that_came_before_the_key_to_their_copies() {
             filter.is_on.store(false, Relaxed);
             let clients = customers(&cluster).await;
             assert_nothing_is_lost(&cluster, &clients, &cluster.hosts).await;
+            filter.is_on.store(true, Relaxed);
             restore(&cluster, empty);
+            simulation.wait(Duration::from_secs(60)).await;
+            let problem = cluster.hosts[0].status().problem.unwrap();
+            assert!(problem.contains("cannot decrypt the witnesses' copies"), "{problem}");
+            filter.is_on.store(false, Relaxed);
             simulation.wait(Duration::from_secs(60)).await;
             assert_nothing_is_lost(&cluster, &clients, &cluster.hosts).await;
         };
