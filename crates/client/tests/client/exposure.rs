@@ -126,6 +126,15 @@ async fn a_relay_that_a_lost_device_only_dialled_is_not_the_exit() {
     }
 }
 
+/// Open: see `journal/bugs/bug-p8-forgotten-dials.md`.
+#[simulated]
+#[should_panic(expected = "it saw the address")]
+async fn a_relay_that_a_lost_device_only_dialled_is_not_the_exit_of_a_copied_key() {
+    let world = World::new(&[false, true, true]).await;
+    dial_from_a_lost_device(&world).await;
+    assert_the_dialled_relay_is_not_the_exit(&world, "new").await;
+}
+
 #[simulated]
 async fn a_restored_phrase_has_two_hops_once_the_old_devices_log_is_copied() {
     let world = World::new(&[false, true, true]).await;
@@ -148,12 +157,17 @@ async fn a_restored_phrase_has_two_hops_for_good_once_its_user_accepts_the_risk(
     }
 }
 
-/// The settings of a new device, whose key has dialled relay 1 from another. That one's log is now `lost.dialled`.
-async fn restore_after_a_dial(world: &World) -> Config {
+/// Dials relay 1, and leaves only the key. The device's log is now `lost.dialled`.
+async fn dial_from_a_lost_device(world: &World) {
     files::write_key(&key_file(world), &world.key).unwrap();
     command(&invited_to(world, &[1], "lost", Hops::Two), None).await;
     let log = key_file(world).with_extension("dialled");
     std::fs::rename(&log, log.with_file_name("lost.dialled")).unwrap();
+}
+
+/// The settings of a new device, which was given the phrase of a lost one.
+async fn restore_after_a_dial(world: &World) -> Config {
+    dial_from_a_lost_device(world).await;
     let config = invited_to(world, &[0, 2, 1], "new", Hops::Two);
     Wallet::restore_later(&config.data).unwrap();
     config
@@ -161,7 +175,11 @@ async fn restore_after_a_dial(world: &World) -> Config {
 
 async fn assert_a_dial_is_remembered(world: &World, next_folder: &str) {
     command(&invited_to(world, &[1], "lost", Hops::Two), None).await;
-    let exit = exit_with_two_hops(world, [0, 2, 1], next_folder).await;
+    assert_the_dialled_relay_is_not_the_exit(world, next_folder).await;
+}
+
+async fn assert_the_dialled_relay_is_not_the_exit(world: &World, folder: &str) {
+    let exit = exit_with_two_hops(world, [0, 2, 1], folder).await;
     assert_eq!(exit, world.relays[2].id(), "it saw the address");
 }
 

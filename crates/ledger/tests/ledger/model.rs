@@ -84,7 +84,8 @@ impl Model {
     }
 
     /// Promises 1, 2 and 4 for an epoch's rows, and that it follows the one before.
-    pub fn settle(&mut self, params: &Params, settlement: &Settlement) {
+    pub fn settle(&mut self, version: Version, params: &Params, settlement: &Settlement) {
+        let burns = version < Version::FOURTH;
         let Settlement { summary, payouts, measurements, .. } = settlement;
         assert_eq!(summary.epoch, self.epoch());
         if let Some(last) = &self.last {
@@ -95,8 +96,8 @@ impl Model {
             let relay = self.relays.entry(row.relay).or_default();
             assert_eq!(row.signed_bytes.0, std::mem::take(&mut relay.saved), "lost or doubled");
             assert!(row.probe_bytes <= row.signed_bytes);
-            assert_eq!(row.burned_bytes, ByteCount::ZERO);
-            let gone = row.probe_bytes + row.paid_bytes;
+            assert!(burns || row.burned_bytes == ByteCount::ZERO, "pay was burned: {row:?}");
+            let gone = row.probe_bytes + row.paid_bytes + row.burned_bytes;
             relay.held = relay.held + row.signed_bytes.0 - gone.0;
             assert_eq!(row.held_bytes.0, relay.held);
             assert_eq!(row.amount + row.fee, row.paid_bytes.price());
@@ -105,7 +106,7 @@ impl Model {
             let cap = u128::from(row.capacity_bps.unwrap_or_default().0) * length_ms;
             let room = (relay.room + cap).checked_sub(8_000 * u128::from(row.paid_bytes.0));
             relay.room = room.expect("paid over the cap");
-            let held_back = row.held_bytes > ByteCount::ZERO;
+            let held_back = row.held_bytes + row.burned_bytes > ByteCount::ZERO;
             assert!(
                 !held_back || u128::from(row.paid_bytes.0) >= cap / 8_000,
                 "held under the cap"
@@ -119,7 +120,7 @@ impl Model {
         for (id, relay) in &self.relays {
             let has_row = payouts.iter().any(|row| row.relay == *id);
             let is_on_roster = measurements.iter().any(|row| row.relay == *id);
-            let is_owed = relay.saved > 0 || is_on_roster && relay.held > 0;
+            let is_owed = relay.saved > 0 || (burns || is_on_roster) && relay.held > 0;
             assert!(has_row || !is_owed, "{id} has no row");
         }
         let held: u64 = self.relays.values().map(|relay| relay.held).sum();

@@ -93,6 +93,7 @@ fn step() -> impl Strategy<Value = Step> {
 }
 
 struct Trial {
+    version: Version,
     world: World,
     model: Model,
     channels: Vec<(SecretKey, ByteCount)>,
@@ -106,11 +107,12 @@ struct Trial {
 }
 
 impl Trial {
-    fn new() -> Self {
+    fn new(version: Version) -> Self {
         let params = Params { channel_epochs: 3, hold_epochs: 2, ..params() };
 
         let mut trial = Self {
-            world: World::with(params),
+            version,
+            world: World::founded_at(version, params),
             model: Default::default(),
             channels: Default::default(),
             notes: Default::default(),
@@ -297,7 +299,7 @@ impl Trial {
 
     fn catch_up(&mut self) {
         for settlement in &self.world.settled[self.model.epoch().0 as usize..] {
-            self.model.settle(self.world.params(), settlement);
+            self.model.settle(self.version, self.world.params(), settlement);
         }
     }
 }
@@ -306,16 +308,29 @@ fn restored(world: &World) -> Ledger {
     Ledger::restore(world.authority.network(), &bytes_of(&world.ledger)[..]).unwrap().0
 }
 
+fn history() -> impl Strategy<Value = Vec<Step>> {
+    prop::collection::vec(step(), 1..200)
+}
+
+fn assert_the_promises_hold(version: Version, steps: Vec<Step>) {
+    let mut trial = Trial::new(version);
+    trial.take(Step::Restore);
+    steps.into_iter().for_each(|step| trial.take(step));
+    // Promise 3: the same log gives the same state, wherever a validator took it up.
+    let World { ledger, twin, .. } = trial.world;
+    assert!(bytes_of(&ledger) == bytes_of(&twin.unwrap()));
+}
+
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(64))]
 
     #[test]
-    fn the_promises_hold_after_every_step(steps in prop::collection::vec(step(), 1..200)) {
-        let mut trial = Trial::new();
-        trial.take(Step::Restore);
-        steps.into_iter().for_each(|step| trial.take(step));
-        // Promise 3: the same log gives the same state, wherever a validator took it up.
-        let World { ledger, twin, .. } = trial.world;
-        prop_assert!(bytes_of(&ledger) == bytes_of(&twin.unwrap()));
+    fn the_promises_hold_after_every_step(steps in history()) {
+        assert_the_promises_hold(Version::NEWEST, steps);
+    }
+
+    #[test]
+    fn the_promises_hold_after_every_step_at_version_3(steps in history()) {
+        assert_the_promises_hold(Version::THIRD, steps);
     }
 }

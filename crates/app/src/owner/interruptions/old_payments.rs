@@ -151,6 +151,20 @@ async fn a_nonce_that_an_old_device_has_used_raises_a_question_after_a_week_too(
     world.assert_rent_is_refused_until_confirmed().await;
 }
 
+/// Open: see `journal/bugs/bug-handover-3-old-device-pays-an-id.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it was paid again, unasked")]
+async fn an_id_that_an_old_device_pays_after_the_confirmation_is_not_paid_again() {
+    let world = World::upgraded(0);
+    world.send(Fate::Answered, OTHER, AMOUNT).await.unwrap();
+    world.command(Fate::Answered, Request::ConfirmHistory).await.unwrap();
+    world.pay_rent_and_lose_the_record();
+    assert_eq!(world.times_paid(FRIEND), 1, "the old device has not paid");
+    // A refusal would do, and so would a report that it is paid.
+    world.command(Fate::Answered, rent(AMOUNT)).await.ok();
+    assert_eq!(world.times_paid(FRIEND), 1, "it was paid again, unasked");
+}
+
 #[tokio::test(start_paused = true)]
 async fn an_id_that_the_history_has_is_reported_as_paid_before_and_after_the_confirmation() {
     let world = World::upgraded(0);
