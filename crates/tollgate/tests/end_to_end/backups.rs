@@ -173,6 +173,20 @@ fn a_backup_survives_kills_copies_only_new_files_and_is_refused_if_any_file_is_d
     net.stop(validator, Signal::TERM);
     run("backup", validator, &backup, &[]).unwrap();
     assert_eq!(run("backup", validator, &backup, &[]).unwrap()["copied_files"], 0);
+    let config = PathBuf::from(&validator.command[4]);
+    let settings = fs::read_to_string(&config).unwrap();
+    fs::write(&config, format!("witnesses = [\"{}\"]\n{settings}", net.all("witness")[0].id))
+        .unwrap();
+    run("backup", validator, &backup, &[]).unwrap();
+    fs::remove_file(&config).unwrap();
+    fs::remove_dir_all(&validator.data).unwrap();
+    run("restore", validator, &backup, &[]).unwrap();
+    assert_eq!(
+        fs::read_to_string(&config).unwrap(),
+        settings,
+        "an old list would be appointed again"
+    );
+
     let mut files = files_under(backup.as_ref());
     files.retain(|path| !path.ends_with("lock"));
     assert!(files.len() >= 4, "a snapshot, an epoch, notes and the manifest: {files:?}");

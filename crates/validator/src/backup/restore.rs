@@ -43,7 +43,14 @@ pub fn restore(
         path.parent().map_or(Ok(()), files::create_folder)?;
         files::write(path, content)
     };
-    put_back(config_file, &contents.config_file)?;
+    if !options.is_dry_run && !config_file.exists() {
+        // Its list of witnesses may be out of date, and would appoint them again. The ledger has the true list.
+        let draft = config_file.with_added_extension("restoring");
+        put_back(&draft, &contents.config_file)?;
+        let text = tollgate_config::edited(&draft, [("witnesses", None::<&str>)]);
+        std::fs::remove_file(&draft).ok();
+        put_back(config_file, text?.as_bytes())?;
+    }
     let mut config = Config::load(config_file)?;
     config.data = options.data.map_or(config.data, Path::to_owned);
     put_back(&config.network, &contents.network_file)?;
