@@ -174,6 +174,7 @@ With an hour to spare, read [sustained scores](sustained-scores.md), [paths](pat
 | [first-reading](first-reading.md) | Can a newcomer answer ten questions and make a change from the documents alone? |
 | [crooked-links](crooked-links.md) | Attackers who change their link and not their code, and the truthful control |
 | [ledger-attacks](ledger-attacks.md) | What did a fresh attack on admission, fees, encryption and probers' pay find? |
+| [settlement-on-one-machine](settlement-on-one-machine.md) | How can one machine show whether settlement keeps up? |
 
 ## What the runs showed
 
@@ -808,7 +809,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [checks 2](bugs/bug-checks-2-slow-uploads.md) | Two uploads outlast their application's timeout | Open |
 | [checks 3](bugs/bug-checks-3-credit-unaccounted-for.md) | One note is missing from the books after a restore | Not a bug |
 | [handover 2](bugs/bug-handover-2-restart-hides-a-restore.md) | After a restart of the network, a restored wallet pays a version 2 id again | Fixed |
-| [handover 3](bugs/bug-handover-3-old-device-pays-an-id.md) | An id that a device on c20f3a7e has paid is paid again | Fixed |
+| [handover 3](bugs/bug-handover-3-old-device-pays-an-id.md) | An id that a device on c20f3a7e has paid is paid again | Partly fixed |
 | [copies 3](bugs/bug-copies-3-restart-hides-an-old-device.md) | After a restart of the network, an id that a device on c20f3a7e paid is paid again | Fixed |
 | [record5 1](bugs/bug-record5-1-reclaimed-gift-jams-its-taker.md) | A gift that is reclaimed while it is being redeemed jams its taker's commands | Fixed |
 | [checks 3](bugs/bug-last-finds.md) | Five seeds of five break a promise | Partly fixed |

@@ -1,6 +1,6 @@
 # handover 3: Under version 3, an id that a device on c20f3a7e has paid is paid again
 
-**Fixed** by [one confirmation](../old-payments.md): the wallet refuses until its owner gives it. An owner who confirms, and then pays with c20f3a7e, is not protected. What follows describes the earlier, partial fix, which is gone.
+**Partly fixed** by [one confirmation](../old-payments.md): the wallet refuses until its owner gives it. An owner who confirms, and then pays with c20f3a7e, is not protected (expected to fail: `an_id_that_an_old_device_pays_after_the_confirmation_is_not_paid_again`). What follows describes the earlier, partial fix, which is gone.
 
 - **Found by** an outside test.
 - **How it showed.** One key was on two devices. The upgraded one made any payment, and the other then paid an `--id`. The upgraded one paid that id again, with no question.

@@ -1,6 +1,6 @@
 # P8: A two-hop client that lost its `data` exits through relays that saw its address
 
-**Fixed for a restored phrase, by a refusal** (see the end). A key or a folder that is copied from a backup cannot tell that it is behind, so it can still be given an exit that it dialled since, if the ledger shows no channel of its there.
+**Fixed for a restored phrase, by a refusal** (see the end). A key or a folder that is copied from a backup cannot tell that it is behind, so it can still be given an exit that it dialled since, if the ledger shows no channel of its there. Expected to fail: `a_relay_that_a_lost_device_only_dialled_is_not_the_exit_of_a_copied_key`.
 
 - **How it showed.** After its folder was wiped, a client used its earlier first hop as its exit.
 - **Cause.** The dials were only in `data/dialled`, and a missing file was read as none.

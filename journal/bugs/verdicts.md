@@ -368,7 +368,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | J107 | The record of spent notes grows for ever | Open ([entry](bug-n168-notes-are-kept-for-ever.md)). Expected to fail: `a_spent_note_is_forgotten_in_the_end` |
 | J108 | A past quorum misleads a node that hears only it | No fix possible: both histories pass the same checks, so only newer outside knowledge tells them apart ([entry](bug-k13-past-keys.md)) |
 | J109 | A token bucket scores over its lasting rate | No fix possible: for the length of a pull it sends what a faster link would, and longer pulls only move the limit |
-| J110 | After a restore, an exit may have seen the user's address | Fixed for a restored phrase, which refuses two hops: [entry](bug-p8-forgotten-dials.md). A copied key or an old backup cannot tell. |
+| J110 | After a restore, an exit may have seen the user's address | Partly fixed: a restored phrase refuses two hops, but a copied key or an old backup cannot tell ([entry](bug-p8-forgotten-dials.md)). Expected to fail: `a_relay_that_a_lost_device_only_dialled_is_not_the_exit_of_a_copied_key` |
 | J111 | Former validators read a returning user's passes | Open ([entry](bug-k16-old-keys-and-lists.md)). Expected to fail: `half_of_a_past_committee_that_replays_an_old_checkpoint_reads_no_pass`, `a_former_validator_reads_no_request_of_a_client_whose_clock_is_behind` |
 | J112 | One relay and one validator confine a newcomer | No fix possible: all that she hears comes from the two, and they need only keep silent ([entry](bug-k15-one-validator-deals.md)). Expected to fail: `a_newcomer_whose_only_relay_forwards_to_a_lying_validator_learns_of_others` |
 | J113 | A balance is too high after a kill, or beside a second device | Partly fixed: [entry](bug-j113-killed-client-shows-too-much.md). Left: a second device. Expected to fail: `a_running_wallet_does_not_show_what_a_copy_has_spent_on_their_channel`, `a_running_wallet_does_not_show_what_a_copy_has_bought_from_their_purse` |
@@ -563,7 +563,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | checks 3 | One note is missing from the books after a restore | Not a bug: the check killed a client during a withdrawal, and the phrase finds the note ([entry](bug-checks-3-credit-unaccounted-for.md)) |
 | checks 3 | The same five seeds break other promises | Same as J113 (`STALE`), J52 (`FEES`) and checks 2 (an upload) |
 | handover 2 | After a restart of the network, a restored wallet pays a version 2 id again | Fixed: [entry](bug-handover-2-restart-hides-a-restore.md) |
-| handover 3 | An id that a device on c20f3a7e has paid is paid again | Fixed: [entry](bug-handover-3-old-device-pays-an-id.md), unless the owner confirms and then goes on paying with c20f3a7e |
+| handover 3 | An id that a device on c20f3a7e has paid is paid again | Partly fixed: the wallet refuses until its owner confirms, but an id that c20f3a7e pays after that is paid again ([entry](bug-handover-3-old-device-pays-an-id.md)). Expected to fail: `an_id_that_an_old_device_pays_after_the_confirmation_is_not_paid_again` |
 | copies 3 | After a restart of the network, an id that a device on c20f3a7e paid is paid again | Fixed: [entry](bug-copies-3-restart-hides-an-old-device.md) |
 | record5 1 | A gift that is reclaimed while it is being redeemed jams its taker's commands | Fixed: [entry](bug-record5-1-reclaimed-gift-jams-its-taker.md) |
 | datagrams 9 | `send-list` skips wrong rows in silence | Fixed: [entry](bug-datagrams-9-rows-taken-for-comments.md) |
@@ -602,3 +602,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | notes 1 | A note that another device spent is counted twice | Fixed: [entry](bug-note-taken-for-change.md) |
 | outside phrase | A sheet with a seed phrase restores another wallet | Fixed: [entry](bug-outside-phrase-restores-another-wallet.md) |
 | outside sale | A sale is said to be beyond recall while it can be called off | Fixed: [entry](bug-outside-sale-said-to-be-beyond-recall.md) |
+| backups 1 | A backup from before a restart, or before most members left, heals only on the validator that made it | Open, with no test: [entry](../backups.md). `/health` names the cause only in the second case |
+| backups 2 | A backup lacks `handover.bin`, so after a restart each validator must be restored from one | Open, with no test: [entry](../backups.md) |
+| backups 3 | A restored `validator.toml` appoints replaced witnesses again | Fixed: [entry](../backups.md) |
+| no beacon | With no beacon, a relay that claims 0 is shown the wrong reason | Open, with no test: [entry](../scoring-crate.md). No score or pay is affected |
