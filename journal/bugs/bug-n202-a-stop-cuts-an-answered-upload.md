@@ -43,5 +43,7 @@
   A second signal, a lost exit or 5 minutes without credit ends the wait, and the program then fails with the number of uploads that were cut.
   Tests: `a_stop_delivers_an_upload_whose_site_pauses_for_ten_minutes`, `a_stop_delivers_a_paused_upload_whose_close_is_queued_behind_it`, `a_stop_counts_the_uploads_that_a_second_signal_or_a_lost_exit_has_cut`.
   Costs: a hung site can hold a stop for an hour, and one of an exit's streams as long. A stop can take 16 MiB of memory for each blocked upload.
-  Still limits: a relay's own stop; an upload that its exit gives up, which is not counted; and an application that writes its last byte after sending 16 MiB during the stop, just before its reset.
+  An outside test paused an exit while a connection was opening. The application wrote 3 MB and closed, and the stop succeeded: only open connections were counted. A stop now reads ahead during a dial too (`a_stop_counts_a_closed_upload_whose_connection_never_opens`).
+  The count errs upwards: it includes a short request that has had its answer, if the exit falls silent before it acknowledges that.
+  Still limits: a relay's own stop; an upload that its site resets or its exit gives up, which is not counted; and an application that writes its last byte after sending 16 MiB during the stop, just before its reset.
 - **No fix is possible for J115.** Once the application has read the site's end and sent its own, the kernel has acknowledged everything and TCP has no error left to give. Holding the site's end back would hang every application that waits for it before it sends.

@@ -52,8 +52,8 @@ impl<R: AsyncRead + Unpin> EarlyData<R> {
         Self { application, said: Vec::new(), done: false, is_datagram: false }
     }
 
-    pub fn into_parts(self) -> (R, Vec<u8>) {
-        (self.application, self.said)
+    pub fn into_said(self) -> Vec<u8> {
+        self.said
     }
 
     /// Whether saying it twice could do no harm. A request could; a TLS hello cannot.

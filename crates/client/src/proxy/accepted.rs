@@ -3,11 +3,12 @@
 use std::io;
 use std::sync::Arc;
 
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::task::yield_now;
 use tollgate_runtime::net::TcpStream;
 use tollgate_transport::Target;
 
+use super::read_ahead::Waiting;
 use super::upload::Opening;
 use super::{deadlock, pipe};
 use crate::connection::Connection;
@@ -86,7 +87,8 @@ impl Accepted {
         reply: &[u8],
     ) -> io::Result<()> {
         let (reader, mut writer) = tokio::io::split(&mut application);
-        let mut early_data = EarlyData::new(early.chain(reader));
+        let waiting = Waiting::new(early, reader);
+        let mut early_data = EarlyData::new(&waiting);
         let dialled = async {
             match self.stage {
                 Stage::Connected(connection) => Ok(*connection),
@@ -98,13 +100,13 @@ impl Accepted {
             yield_now().await;
             writer.write_all(reply).await
         };
-        let (connection, replied) = tokio::join!(dialled, replied);
+        let (connection, replied) = tokio::join!(waiting.during(&self.tasks, dialled), replied);
         let mut connection = replied.and(connection.map_err(io::Error::other))?;
-        let (reader, already_sent) = early_data.into_parts();
-        let (unsent, _) = reader.into_inner();
+        let already_sent = early_data.into_said();
+        let unsent = waiting.into_unread()?;
         let upload = connection.linger(&self.tasks);
         upload.handle_write(already_sent.len());
         drop(self.opening);
-        pipe::carry(application, taken, Some(upload), connection, &already_sent, unsent).await
+        pipe::carry(application, taken, Some(upload), connection, &already_sent, &unsent).await
     }
 }

@@ -1195,6 +1195,30 @@ async fn a_stop_counts_the_uploads_that_a_second_signal_or_a_lost_exit_has_cut()
 }
 
 #[simulated]
+async fn a_stop_counts_a_closed_upload_whose_connection_never_opens() {
+    for is_cut_short in [false, true] {
+        let world = World::new(&[true]).await;
+        let client = world.client(world.config(), 1).await;
+        world.relays[0].reachable.send_replace(false);
+        let port = world.origin.port();
+        let (_, mut closed) = socks(&client, port, &content(40_000)).await;
+        closed.shutdown().await.unwrap();
+        let (_, mut empty) = socks(&client, port, b"").await;
+        empty.shutdown().await.unwrap();
+        let _open = socks(&client, port, &content(40_000)).await;
+        let mut plain = connect(client.addresses().http.unwrap()).await.unwrap();
+        let put = format!("PUT http://localhost:{port}/ HTTP/1.1\r\nContent-Length: 2\r\n\r\nhi");
+        plain.write_all(put.as_bytes()).await.unwrap();
+        plain.shutdown().await.unwrap();
+        if is_cut_short {
+            timeout(Duration::from_secs(1), client.finish_uploads()).await.unwrap_err();
+        }
+        client.stop().await.unwrap();
+        assert_eq!(client.check_uploads().unwrap_err().0, 2, "cut short: {is_cut_short}");
+    }
+}
+
+#[simulated]
 async fn a_proxy_that_other_devices_can_reach_needs_a_password() {
     let world = World::new(&[true]).await;
     let shared = Some(([0, 0, 0, 0], 0).into());

@@ -19,6 +19,7 @@ use tollgate_transport::{Denial, Target, TunnelError};
 use self::head::{Asked, HeadBuffer, Request};
 use self::plain::Exchange;
 use super::password::ProxyPassword;
+use super::read_ahead::Waiting;
 use super::upload::Opening;
 use super::{Accepted, deadlock, pipe};
 use crate::dial::{Dialer, EarlyData};
@@ -88,6 +89,7 @@ async fn forward(
     dialer: &Dialer,
 ) -> io::Result<Result<(), Refusal>> {
     application.reset_unless_shut_down()?;
+    let waiting = Waiting::new(&early, &mut *application);
     let connected = async {
         let _opening = Opening::new(&dialer.tasks)?;
         let mut nothing = EarlyData::new(tokio::io::empty());
@@ -95,10 +97,11 @@ async fn forward(
         let upload = connection.linger(&dialer.tasks);
         Ok::<_, ConnectError>((connection, upload))
     };
-    let (connection, upload) = match connected.await {
+    let (connection, upload) = match waiting.during(&dialer.tasks, connected).await {
         Ok(connected) => connected,
         Err(error) => return Ok(Err(error.into())),
     };
+    let early = waiting.into_unread()?;
     let mut exchange = Exchange::new(application, request, early);
     let taken = |exchange: &&mut Exchange<'_>| deadlock::taken_by(exchange.application());
     match pipe::carry(&mut exchange, taken, Some(upload), connection, &[], &[]).await {
