@@ -86,6 +86,11 @@ mod tests {
             format!("Seed phrase: \u{200e}“{phrase}”"),
             format!("seed phrase\r\n{}", numbered.join("\r\n")),
             columns.collect(),
+            format!("Wallet 1: {phrase}"),
+            format!("Backup 2027-01-10: {phrase}"),
+            format!("24 words:\n{}", numbered.join("\n")),
+            format!("10 Jan 2027\n{}\n11 January 2027", numbered.join("\n")),
+            format!("Wallet 2: {}", numbered.join(" ").replace('.', ":")),
             phrase.replace(' ', ", "),
             format!(r#"{{"phrase":"{phrase}"}}"#),
         ] {

@@ -24,6 +24,12 @@ struct Word<'a> {
     text: &'a str,
 }
 
+impl Word<'_> {
+    fn is_known(&self) -> bool {
+        Language::English.find_word(self.text).is_some()
+    }
+}
+
 /// An empty one ends a paragraph.
 type Line<'a> = Vec<Word<'a>>;
 
@@ -35,7 +41,7 @@ pub fn read(text: &str) -> Result<Reading<'_>, BadPhrase> {
     let runs = paragraphs.iter().flat_map(|it| it.chunk_by(|one, next| one.len() == next.len()));
     let blocks = lines.chunks(1).chain(runs).chain(paragraphs.iter().copied()).chain([&lines[..]]);
     for block in blocks.filter(|block| count_words(block) == WORDS) {
-        let known = block.iter().flatten().filter_map(|it| Language::English.find_word(it.text));
+        let known = block.iter().flatten().filter(|word| word.is_known());
         // Advice may have 24 words too.
         if count == WORDS || known.count() > WORDS * 3 / 4 {
             found.push(read_block(block)?);
@@ -53,6 +59,15 @@ fn take_numbered_list<'a>(lines: &mut [Line<'a>]) -> Result<Option<Reading<'a>>,
     }
     let mut list =
         Vec::from_iter(lines.iter_mut().filter(|line| is_numbered(line)).flat_map(std::mem::take));
+    // A title or a date may begin with a number too.
+    let first = list.iter().position(|word| word.number == Some(1));
+    let last = list.iter().rposition(|word| word.number == Some(WORDS));
+    if let Some((first, last)) = first.zip(last).filter(|(first, last)| first < last)
+        && !list[..first].iter().chain(&list[last + 1..]).any(Word::is_known)
+        && last - first + 1 == WORDS
+    {
+        list = list[first..=last].to_vec();
+    }
     list.sort_by_key(|word| word.number);
     if !list.iter().map(|word| word.number).eq((1..=WORDS).map(Some)) {
         return Err(BadPhrase::Numbers);
@@ -87,17 +102,23 @@ fn lines_of(text: &str) -> Vec<Line<'_>> {
     let mut number = None;
     for text in text.split("\r\n").flat_map(|text| text.split(['\n', '\r'])) {
         let mut line = Line::new();
+        let mut words_left =
+            text.split(is_gap).filter(|it| !it.chars().all(char::is_numeric)).count();
         for part in text.split_inclusive(':') {
-            for token in part.split(|letter: char| !letter.is_alphanumeric()) {
+            for token in part.split(is_gap) {
                 let word = token.trim_start_matches(char::is_numeric);
                 if word.len() < token.len() {
                     number = Some(number_of(&token[..token.len() - word.len()]).unwrap_or(0));
                 }
                 if !word.is_empty() {
                     line.push(Word { number: number.take(), text: word });
+                    words_left -= 1;
                 }
             }
-            if part.ends_with(':') && number.is_none() {
+            // A label may end in a number, if a whole phrase follows it.
+            if part.ends_with(':') && (number.is_none() || !line.is_empty() && words_left == WORDS)
+            {
+                number = None;
                 lines.extend([Line::new(), std::mem::take(&mut line), Line::new()]);
             }
         }
@@ -111,6 +132,10 @@ fn lines_of(text: &str) -> Vec<Line<'_>> {
         }
     }
     lines
+}
+
+fn is_gap(letter: char) -> bool {
+    !letter.is_alphanumeric()
 }
 
 fn number_of(digits: &str) -> Option<usize> {
