@@ -10,7 +10,8 @@ use tollgate_client::{Access, Config};
 use tollgate_platform::home::Home;
 use tollgate_platform::{files, text};
 use tollgate_protocol::{
-    AccountId, AccountState, Action, Amount, Endpoint, Rate, Role, SecretKey, ValidatorId, codec,
+    AccountId, AccountState, Action, Amount, Bond, Endpoint, Rate, Role, SecretKey, ValidatorId,
+    codec,
 };
 use tollgate_swap::Customer;
 use tollgate_uplink::Uplink;
@@ -297,7 +298,9 @@ impl Session {
             RoleName::Prober => Role::Prober,
             RoleName::Validator => Role::Validator,
         };
-        if role == Role::Relay && !at_once {
+        // One that has left gets no score, so there is nothing to wait for.
+        let is_in_force = |bond: &Bond| bond.role == role && bond.returns.is_none();
+        if role == Role::Relay && !at_once && self.account().await?.bonds.iter().any(is_in_force) {
             leaving::drain(&self.uplink, self.key.id()).await?;
         }
         self.show_bonds(&self.act(Action::Unbond(role)).await?).await

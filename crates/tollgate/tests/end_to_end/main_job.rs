@@ -78,6 +78,24 @@ fn without_a_majority_of_probers_the_score_is_withheld_and_the_pay_waits() {
 }
 
 #[test]
+fn a_relay_that_has_left_its_held_pay_is_not_told_that_it_has_stayed() {
+    let net = Devnet::start(&["--validators", "1", "--relays", "1", "--probers", "0"]);
+    Origin::start().download(&net.client(), Proxy::Socks, 3_000_000);
+    let validator = net.all("validator").remove(0);
+    wait("held pay", || {
+        let rows = list(validator.get(&format!("/v1/epochs/{}/payouts", validator.settled()?))?);
+        (total(&rows, "held_bytes") > 0).then_some(())
+    });
+    let key = net.all("relay")[0].data.with_file_name("relay.key");
+    let network = net.path("network.toml");
+    let files = ["--key", key.to_str().unwrap(), "--network", network.to_str().unwrap()];
+    for flags in [&["--now"][..], &[]] {
+        let left = tollgate(&[&["wallet", "unstake", "relay"], flags, &files[..]].concat());
+        assert!(left.status.success(), "{}", String::from_utf8_lossy(&left.stderr));
+    }
+}
+
+#[test]
 fn a_relay_that_is_told_to_leave_is_first_paid_what_its_cap_has_held() {
     let mut net = Devnet::start(&["--relays", "1", "--relay-mbps", "10"]);
     let probers = net.all("prober");
