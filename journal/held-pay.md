@@ -28,4 +28,4 @@ The chosen rule changes no encoding. It also ends the rows that version 3 kept f
 
 ## What is left
 
-A relay that never bonds again never gets its held pay, since no score covers it. That follows from promise 4 and the caps. The command does not stop users from adding to the pay while it waits: it notices that, and says so.
+A relay that never bonds again never gets its held pay, since no score covers it. That follows from promise 4 and the caps. The command sees only what the ledger has saved: in an outside test it left at once, and 8 MB that the relay claimed afterwards stayed held. It also does not stop users from adding to the pay while it waits: it notices that, and says so.

@@ -46,4 +46,5 @@
   An outside test paused an exit while a connection was opening. The application wrote 3 MB and closed, and the stop succeeded: only open connections were counted. A stop now reads ahead during a dial too (`a_stop_counts_a_closed_upload_whose_connection_never_opens`).
   The count errs upwards: it includes a short request that has had its answer, if the exit falls silent before it acknowledges that.
   Still limits: a relay's own stop; an upload that its site resets or its exit gives up, which is not counted; and an application that writes its last byte after sending 16 MiB during the stop, just before its reset.
+  An outside test showed two faults in the count. A stop succeeded though the site had reset the upload (stops 4): once its handle is gone, a stream that was reset cannot be told from one that was delivered. And it counted an answered GET when the exit fell silent before acknowledging it (stops 5).
 - **No fix is possible for J115.** Once the application has read the site's end and sent its own, the kernel has acknowledged everything and TCP has no error left to give. Holding the site's end back would hang every application that waits for it before it sends.
