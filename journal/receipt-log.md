@@ -35,3 +35,5 @@ The old test emptied a file by name, and would have passed once that name was ou
 
 **Found on the way.** The test ledger went on serving epochs that a restart had undone. So
 `a_statement_follows_the_ledger_after_a_restart_that_undid_its_epochs` failed with 4 seeds of 6 before this change, though not with its usual one.
+
+**On the real programs.** `scripts/relay-cpu --users 100 --turns 1` ran six times for each release, in turns, beside other tests. The relay's CPU over shadowsocks-rust's was 2.78, 2.93, 3.15, 3.36, 3.90 and 3.53 at a99c1319, and 2.96, 4.17, 3.28, 4.25, 3.09 and 3.05 at 970905a7. The medians are 3.26 and 3.19. The runs vary too much to show a difference of under about a fifth.
