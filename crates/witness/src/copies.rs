@@ -11,8 +11,8 @@ use tollgate_protocol::{
 
 use crate::record::Entry;
 
-/// About 4 MiB in flight.
-const CONCURRENT_PARTS: usize = 12;
+/// About 32 MiB in flight: two full blocks.
+const CONCURRENT_PARTS: usize = 96;
 /// A part that has not come is asked of one more validator this often.
 const HEDGE_AFTER: Duration = Duration::from_secs(1);
 /// A validator takes at most two terms at once, which is about this much on a quiet network.
