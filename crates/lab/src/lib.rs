@@ -31,6 +31,7 @@ pub mod soak;
 pub mod solo;
 mod stored_ledger;
 pub mod swarm;
+mod timeline;
 mod tool;
 mod traffic;
 pub mod usage;

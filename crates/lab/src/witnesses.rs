@@ -1,4 +1,4 @@
-//! A run's witnesses. They are the real ones, in the first host's own process, and no event hits them.
+//! A run's witnesses. They are the real ones, in the processes that make the load, and no event hits them.
 
 use std::path::{Path, PathBuf};
 
@@ -6,14 +6,14 @@ use tollgate_protocol::{SecretKey, Witnesses};
 use tollgate_uplink::Uplink;
 use tollgate_witness::{Config, Witness};
 
-/// Their keys.
-pub struct WitnessKeys(Vec<SecretKey>);
+/// Their keys, each with its place among all.
+pub struct WitnessKeys(Vec<(usize, SecretKey)>);
 
 impl WitnessKeys {
     /// They follow from the first validator's key, which every host can work out.
     pub fn new(first_validator: &SecretKey, count: usize) -> Self {
         let key = |place: u64| SecretKey::from_seed(first_validator.derive("lab/witness", &place));
-        Self((0..count as u64).map(key).collect())
+        Self((0..count as u64).map(key).enumerate().collect())
     }
 
     /// What validators are to name in their configuration.
@@ -21,13 +21,19 @@ impl WitnessKeys {
         if self.0.is_empty() {
             return Ok(None);
         }
-        Ok(Some(Vec::from_iter(self.0.iter().map(SecretKey::id)).try_into()?))
+        Ok(Some(Vec::from_iter(self.0.iter().map(|(_, key)| key.id())).try_into()?))
     }
 
     /// The first alone, and the others' keys.
     pub fn split_first(mut self) -> (Self, Vec<SecretKey>) {
         let others = self.0.split_off(self.0.len().min(1));
-        (self, others)
+        (self, others.into_iter().map(|(_, key)| key).collect())
+    }
+
+    /// Those at some places.
+    pub fn only(mut self, is_kept: impl Fn(usize) -> bool) -> Self {
+        self.0.retain(|&(place, _)| is_kept(place));
+        self
     }
 
     /// The data folder of one that is started beside this network file.
@@ -41,7 +47,7 @@ impl WitnessKeys {
         network: &Path,
         uplink: impl Fn(usize) -> Uplink,
     ) -> anyhow::Result<Vec<Witness>> {
-        let start = |(place, key)| {
+        let start = |&(place, ref key): &(usize, SecretKey)| {
             let config = Config {
                 network: network.into(),
                 key: network.with_file_name(format!("witness-{place}.key")),
@@ -55,6 +61,6 @@ impl WitnessKeys {
             tollgate_platform::files::write_key(&config.key, key)?;
             Ok(tollgate_witness::start_with(&config, uplink(place))?)
         };
-        self.0.iter().enumerate().map(start).collect()
+        self.0.iter().map(start).collect()
     }
 }

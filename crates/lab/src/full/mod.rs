@@ -53,6 +53,7 @@ use crate::population::{Member, Population};
 use crate::report::Report;
 use crate::rig::{Placement, Rig};
 use crate::scenario::Scenario;
+use crate::timeline::follow_machine;
 
 /// How to act a scenario out.
 pub struct Options<'a> {
@@ -172,6 +173,7 @@ fn act(
         ensure!(epoch.0 < scenario.epochs, "the run ends before the epoch to be traced");
         rig.record_trace(epoch, scenario.size.relays)?;
     }
+    let _machine = follow_machine(&rig.network_file().with_file_name("machine.csv"))?;
     let runtime = tokio::runtime::Runtime::new()?;
     let seen = if cluster.placement.serve.is_some() {
         drop(users);

@@ -33,6 +33,7 @@ use crate::reading;
 use crate::report::Report;
 use crate::rig::{Connections, Rig, RoundTrip, retry};
 use crate::scenario::EventKind;
+use crate::timeline::Timeline;
 
 /// Runs this host's share of the world to its end. The first host reports all but the measures that follow from
 /// the histories, and returns those.
@@ -131,10 +132,10 @@ async fn create(
         });
         connections.own_uplink(&reach)
     };
-    if setup.cluster.is_first() {
-        let witnesses = setup.keys.witnesses(size.witnesses);
-        spawner.run_witnesses(|| witnesses.start(&rig.network_file(), witness_uplink))?;
-    }
+    // Each takes in the whole log, so one host could not carry them all.
+    let witnesses = setup.keys.witnesses(size.witnesses);
+    let witnesses = witnesses.only(|place| setup.cluster.host_of(place) == setup.cluster.here);
+    spawner.run_witnesses(|| witnesses.start(&rig.network_file(), witness_uplink))?;
     let first = faults::begin(&setup, rig).await?;
     let member_faults = Arc::new(MemberFaults::new(&setup, first, &mut report.not_run));
     timed_faults.get_or_init(|| member_faults.clone());
@@ -148,6 +149,10 @@ async fn create(
     }
     let world = Arc::new(World {
         announcer: Announcer::default(),
+        waits: Timeline::open(
+            &rig.network_file().with_file_name("waits.csv"),
+            "what,region,wait_ms",
+        )?,
         kept_connections: rig.sockets()? / 2,
         relays: (0..all.relays.len())
             .map(|index| ModelRelay::new(index, setup.first_score_bps(index)))

@@ -262,6 +262,7 @@ impl User<'_> {
             let waited = world.epochs(world.now() - user.traits.arrives).as_secs_f64();
             let first_byte_s = waited + latency::first_byte_s(world, self.index, index);
             world.counters.first_byte_s.lock().push(first_byte_s);
+            world.waited("first_byte", user.traits.region, (first_byte_s * 1e3) as u64);
         }
     }
 

@@ -29,6 +29,7 @@ use crate::generator::{Announcer, Spawner, Strain};
 use crate::libc_shim;
 use crate::population::Member;
 use crate::rig::{Connections, RoundTrip};
+use crate::timeline::Timeline;
 
 /// One generator host's view of a run under way.
 pub struct World {
@@ -44,6 +45,8 @@ pub struct World {
     pub attacker_connections: Connections,
     pub member_faults: Arc<MemberFaults>,
     pub announcer: Announcer,
+    /// How long members waited. See [`Self::waited`].
+    pub waits: Timeline,
     /// How many relays a validator keeps connected between their announcements. The rest dial anew each time.
     pub kept_connections: usize,
     pub spawner: Spawner,
@@ -116,6 +119,11 @@ impl World {
     /// When users stop.
     pub fn closing_time(&self) -> f64 {
         self.setup.scenario.epochs as f64
+    }
+
+    /// Records that a member in this region has got something that it waited for.
+    pub fn waited(&self, what: &str, region: usize, wait_ms: u64) {
+        self.waits.add(format_args!("{what},{region},{wait_ms}"));
     }
 
     pub fn epochs(&self, count: f64) -> Duration {

@@ -17,6 +17,7 @@ use super::{Lies, Paths, Rig};
 use crate::cores::Cores;
 use crate::disk::Disk;
 use crate::libc_shim::{self, Condition};
+use crate::timeline::follow_stages;
 use crate::usage::Usage;
 
 /// Where a validator on another host says what it has used.
@@ -122,6 +123,7 @@ pub fn serve(folder: &Path, place: usize, attended: bool) -> anyhow::Result<()> 
         }
         let validator = tollgate_validator::start(&config, hooks)?;
         validator.validator().excuse_work(super::work::is_waited_out);
+        follow_stages(validator.validator().clone(), &folder.join(format!("stages-{place}.csv")))?;
         if let Some((liar, lies)) = lying {
             tokio::spawn(lies.begin(liar, validator.validator().clone()));
         }
