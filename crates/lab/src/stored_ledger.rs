@@ -44,7 +44,9 @@ impl StoredLedger {
     /// Gives the ledger the idle channels that the next block needs, and returns the answers about its notes.
     /// Every note must be new, since no nullifier is kept once it is flushed.
     pub fn look_up(&mut self, transactions: &[Verified<Checked>]) -> anyhow::Result<LookupResults> {
-        let idle = self.archive.answer(&*self.disk, &self.ledger.idle_lookups(transactions));
+        let (hints, lookups) = self.ledger.locate(transactions);
+        self.ledger.hint(hints);
+        let idle = self.archive.answer(&*self.disk, &lookups);
         self.ledger.provide(idle.context("a file of idle channels is damaged")?);
         let lookups = Lookup::all(self.ledger.era(), transactions);
         Ok(lookups.into_iter().map(|lookup| (lookup, None)).collect())

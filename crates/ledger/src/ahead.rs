@@ -17,7 +17,7 @@ use crate::earnings::Score;
 use crate::ledger::State;
 use crate::measurement::Scorer;
 use crate::prober_pay::Shares;
-use crate::{Lazy, Ledger};
+use crate::{Hints, Lazy, Ledger};
 
 /// Reports are taken to have stopped after so long.
 const QUIET_MS: u64 = 500;
@@ -35,6 +35,8 @@ pub(crate) struct Ahead {
     findings: Option<Lazy<Mutex<Option<Findings>>>>,
     /// What the last settling block put off.
     pub chores: Vec<Chore>,
+    /// For the next block.
+    pub hints: Option<Hints>,
 }
 
 /// All that follows from an epoch's reports.

@@ -2,8 +2,8 @@
 
 use tollgate_protocol::merkle::Tree;
 use tollgate_protocol::{
-    Amount, Checked, Checkpoint, DrawProof, EpochSummary, Measurement, Outcome, Payout, Roster,
-    Timestamp, Verified,
+    Amount, Checked, Checkpoint, DrawProof, EpochSummary, Measurement, Outcome, Payout, PublicKey,
+    Role, Roster, Timestamp, Verified,
 };
 
 use crate::{IdleChannel, Lazy, Nullifier, Slot};
@@ -38,6 +38,8 @@ pub struct Executed {
     pub found: Vec<Nullifier>,
     /// The idle channels that it moved back to the active table, as they were before.
     pub woken: Vec<(Slot, IdleChannel)>,
+    /// Each key and role whose [stake](crate::Ledger::stake) may have changed, and what that is now.
+    pub bonds: Vec<(PublicKey, Role, Option<Amount>)>,
 }
 
 /// Something that the validators must act on.

@@ -13,6 +13,7 @@ use tollgate_protocol::{
 
 use crate::earnings::{Earnings, RelayIndex};
 use crate::idle::{Idle, IdleAnswers};
+use crate::prefetch::Hint;
 use crate::purses::Payer;
 use crate::table::{Deadline, Position, Record, Table};
 
@@ -226,16 +227,22 @@ impl Channels {
         Ok(Some(Rise { payer, bytes: rise, is_last: receipt.total == deposit }))
     }
 
-    /// Where a channel probably is. A [claim](Self::claim) is faster if that is right, and the same if it is not.
-    pub fn guess(&self, id: &ChannelId) -> Option<Position> {
-        self.table.guess(id)
+    /// Where each of these channels is, if it is in the table. A [claim](Self::claim) is faster while that holds, and
+    /// the same once it does not.
+    pub fn locate(&self, ids: &[&ChannelId]) -> Vec<Option<Hint>> {
+        let hint = |(position, channel): (_, &Channel)| Hint {
+            position,
+            relay: channel.relay,
+            payer: channel.payer,
+        };
+        self.table.find_all(ids).into_iter().map(|found| found.map(hint)).collect()
     }
 
-    /// Brings the channel that is there into the cache, and returns what else a claim on it changes.
-    pub fn prefetch(&self, guess: Position) -> Option<(RelayIndex, Payer)> {
-        let channel = self.table.peek(guess)?;
-        std::hint::black_box((channel.id.0[0], channel.saved));
-        Some((channel.relay, channel.payer))
+    /// Brings the channels that are at these positions into the cache.
+    pub fn prefetch(&self, positions: impl Iterator<Item = Position>) {
+        for channel in Vec::from_iter(positions.filter_map(|position| self.table.peek(position))) {
+            std::hint::black_box((channel.id.0[0], channel.saved, channel.closed));
+        }
     }
 
     /// Closes a channel, if it is open and `relay` is the one that it pays.

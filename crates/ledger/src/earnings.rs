@@ -77,6 +77,14 @@ impl Earnings {
             .map_or(ByteCount::ZERO, |index| self.relays[index.0 as usize].signed)
     }
 
+    /// The same, and sooner if the guess is that relay's index.
+    pub fn signed_from(&self, guess: Option<RelayIndex>, relay: RelayId) -> ByteCount {
+        // A vacant entry still names its last relay, but has no channels.
+        let guessed = guess.and_then(|index| self.relays.get(index.0 as usize));
+        let entry = guessed.filter(|entry| entry.relay == relay && entry.channels > 0);
+        entry.map_or_else(|| self.signed(relay), |entry| entry.signed)
+    }
+
     /// A relay's pay that settled epochs have held.
     pub fn held(&self, relay: RelayId) -> ByteCount {
         self.indexes
@@ -101,7 +109,7 @@ impl Earnings {
 
     /// Brings what a claim changes of a relay's entry into the cache.
     pub fn prefetch(&self, index: RelayIndex) {
-        std::hint::black_box(self.relays[index.0 as usize].signed);
+        std::hint::black_box(self.relays.get(index.0 as usize).map(|entry| entry.signed));
     }
 
     /// Keeps a relay's entry, at the index returned, until [`Self::remove_channel`].

@@ -15,9 +15,8 @@ use tollgate_protocol::{
 use crate::accounts::Now;
 use crate::ahead::Ahead;
 use crate::ledger::State;
-use crate::prefetch::Prefetcher;
 use crate::table::Position;
-use crate::{Block, Event, Executed, Ledger, Lookup, LookupResults};
+use crate::{Block, Event, Executed, Hints, Ledger, Lookup, LookupResults};
 
 /// Most probes' channels are closed by then, and the settling block is spared looking them up.
 const TIDY_BEFORE_END_MS: u64 = 2_000;
@@ -35,6 +34,7 @@ impl Ledger {
     ///
     /// If its height is not above the last, an answer is missing, or money has appeared or vanished.
     pub fn execute_with(&mut self, block: &Block, results: LookupResults) -> Executed {
+        let hints = self.ahead.hints.take().unwrap_or_else(|| self.locate(block.transactions).0);
         let params = self.network.params();
         let state = &mut self.state;
         let last = state.checkpoint;
@@ -51,7 +51,7 @@ impl Ledger {
             params,
             now,
             time,
-            prefetcher: Prefetcher::new(state, block.transactions),
+            hints,
             state,
             ahead: &mut self.ahead,
             events: Vec::new(),
@@ -103,7 +103,8 @@ impl Ledger {
             version: state.upgrades.version(),
             upgrade_at: state.upgrades.upgrade_at(),
         });
-        Executed { outcomes, paid, tree, checkpoint, events, found, woken }
+        let bonds = state.stakes.take_changes();
+        Executed { outcomes, paid, tree, checkpoint, events, found, woken, bonds }
     }
 }
 
@@ -115,7 +116,7 @@ pub(crate) struct BlockRun<'a> {
     pub state: &'a mut State,
     pub ahead: &'a mut Ahead,
     pub events: Vec<Event>,
-    prefetcher: Prefetcher,
+    hints: Hints,
     /// What the running transaction has [paid](Executed::paid).
     pub paid: Amount,
 }
@@ -148,10 +149,12 @@ impl BlockRun<'_> {
     ) -> TxResult {
         let epoch = self.state.clock.claiming();
         let escrow = self.state.channels.escrow();
+        let mut relay = None;
         let refused = refusals(receipts, |receipt| match receipt {
             Some(receipt) => {
-                let guess = self.prefetcher.next(self.state);
-                self.save(receipt, guess)
+                let hint = self.hints.next(self.state);
+                relay = relay.or(hint.map(|hint| hint.relay));
+                self.save(receipt, hint.map(|hint| hint.position))
             }
             None => Err(Refusal::BadSignature),
         });
@@ -164,7 +167,7 @@ impl BlockRun<'_> {
                 self.refund(change);
             }
         }
-        TxResult::Saved { epoch, refused, total: self.state.earnings.signed(sender) }
+        TxResult::Saved { epoch, refused, total: self.state.earnings.signed_from(relay, sender) }
     }
 
     pub fn save(&mut self, receipt: &Receipt, guess: Option<Position>) -> Result<(), Refusal> {

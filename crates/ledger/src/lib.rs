@@ -76,6 +76,7 @@ pub use lazy::Lazy;
 pub use ledger::{Ledger, RecordCounts};
 pub use measurement::{Scored, Scorer};
 pub use nullifiers::{Fingerprint, FlushedNullifiers, Lookup, LookupResults, Nullifier};
+pub use prefetch::Hints;
 pub use preload::Preload;
 pub use snapshot::{BadSnapshot, Snapshot};
 pub use validators::{Candidate, Membership};

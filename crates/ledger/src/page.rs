@@ -74,8 +74,10 @@ impl<R: Clone> Page<R> {
 
     fn unshare(&mut self) -> &mut Vec<R> {
         let records = Arc::make_mut(&mut self.records);
-        for (offset, record) in std::mem::take(&mut self.changes) {
-            records[offset] = record;
+        if !self.changes.is_empty() {
+            for (offset, record) in std::mem::take(&mut self.changes) {
+                records[offset] = record;
+            }
         }
         records
     }

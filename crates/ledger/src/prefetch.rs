@@ -1,46 +1,103 @@
 //! Gets a block's receipts their records ahead of time. No outcome depends on it.
 //!
 //! Saving a receipt is five cache misses, each waiting for the last, on the one thread that every payout waits for.
-//! So other threads take the two in the index, and the rest are taken in short loops, where the processor overlaps
-//! the misses of many receipts.
+//! So several threads first *locate* the block's channels, which also shows which of them may be on disk. The ledger's
+//! thread then takes the remaining misses in short loops, where the processor overlaps those of many receipts.
 
-use tollgate_protocol::{Body, Checked, Verified, parallel};
+use tollgate_protocol::{Body, ChannelId, Checked, Purchase, Query, Verified, parallel};
 
+use crate::earnings::RelayIndex;
 use crate::ledger::State;
+use crate::purses::Payer;
 use crate::table::Position;
+use crate::{IdleLookups, Ledger};
 
 /// Their records and pages still fit in the nearest cache and in the TLB.
 const AT_ONCE: usize = 128;
 
+/// Where a channel was before its block, and what else a claim on it changes. It may be stale.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Hint {
+    pub position: Position,
+    pub relay: RelayIndex,
+    pub payer: Payer,
+}
+
 /// Where the channel of each genuine receipt of a block's claims probably is.
-pub(crate) struct Prefetcher {
-    guesses: Vec<Option<Position>>,
+#[derive(Debug, Default)]
+pub struct Hints {
+    receipts: Vec<Option<Hint>>,
     taken: usize,
 }
 
-impl Prefetcher {
-    pub fn new(State { channels, .. }: &State, transactions: &[Verified<Checked>]) -> Self {
+impl Ledger {
+    /// Looks once for each channel that the next block names, if it has these transactions. It returns what to
+    /// [hint](Self::hint), and what that block needs from disk.
+    pub fn locate<'a>(
+        &self,
+        transactions: impl IntoIterator<Item = &'a Verified<Checked>>,
+    ) -> (Hints, IdleLookups) {
         let mut ids = Vec::new();
-        for transaction in transactions {
-            if let Ok(Body::Claims { receipts, .. }) = &transaction.body {
+        let mut others = Vec::new();
+        for body in transactions.into_iter().flat_map(|checked| &checked.body) {
+            if let Body::Claims { receipts, .. } = body {
                 ids.extend(receipts.iter().flatten().map(|receipt| &receipt.channel));
             }
+            add_other_channels(body, &mut others);
         }
-        Self { guesses: parallel::map(&ids, |id| channels.guess(id)), taken: 0 }
+        let receipts = ids.len();
+        ids.extend(&others);
+        let channels = &self.state.channels;
+        let mut found = parallel::flat_map_chunks(&ids, AT_ONCE, |ids| channels.locate(ids));
+        let inactive = ids.iter().zip(&found).filter(|(_, hint)| hint.is_none());
+        let lookups = self.block_lookups(inactive.map(|(id, _)| **id));
+        found.truncate(receipts);
+        (Hints { receipts: found, taken: 0 }, lookups)
     }
 
-    /// The guess for the next receipt.
-    pub fn next(&mut self, State { channels, earnings, purses, .. }: &State) -> Option<Position> {
-        let coming = self.guesses.get(self.taken..)?;
+    /// Spares the next block the search that gave these hints.
+    pub fn hint(&mut self, hints: Hints) {
+        self.ahead.hints = Some(hints);
+    }
+}
+
+impl Hints {
+    /// The hint for the next receipt.
+    pub(crate) fn next(&mut self, state: &State) -> Option<Hint> {
+        let State { channels, earnings, purses, .. } = state;
+        let coming = self.receipts.get(self.taken..)?;
         if self.taken.is_multiple_of(AT_ONCE) {
-            let guesses = coming.iter().take(AT_ONCE).flatten();
-            let owners = Vec::from_iter(guesses.filter_map(|&guess| channels.prefetch(guess)));
-            for (relay, payer) in owners {
-                earnings.prefetch(relay);
-                std::hint::black_box(purses.get(payer).map(|purse| purse.escrow));
+            let hints = || coming.iter().take(AT_ONCE).flatten();
+            channels.prefetch(hints().map(|hint| hint.position));
+            hints().for_each(|hint| earnings.prefetch(hint.relay));
+            for purse in Vec::from_iter(hints().filter_map(|hint| purses.get(hint.payer))) {
+                std::hint::black_box(purse.escrow);
             }
         }
         self.taken += 1;
         *coming.first()?
+    }
+}
+
+/// Adds every channel that a transaction may read or change, but for those of a claim's receipts.
+fn add_other_channels(body: &Body, ids: &mut Vec<ChannelId>) {
+    match body {
+        Body::Claims { close, .. } => ids.extend(close),
+        Body::Reports { reports, .. } => {
+            ids.extend(reports.channels.iter().map(|channel| channel.receipt.channel));
+        }
+        Body::Pay { pay, key, .. } => match pay.purchase {
+            Purchase::Channel { .. } => ids.push((*key).into()),
+            Purchase::Renewal { channel, .. } => ids.push(channel),
+            Purchase::Pass | Purchase::DatedPass => {}
+        },
+        Body::Query(Query::Channels(asked)) => ids.extend(asked),
+        Body::Reclaim(_)
+        | Body::Gifts { .. }
+        | Body::Query(_)
+        | Body::Account { .. }
+        | Body::Census { .. }
+        | Body::Swap(_)
+        | Body::Beacon(_) => {}
     }
 }

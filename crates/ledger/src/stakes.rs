@@ -6,8 +6,8 @@
 use std::collections::BTreeMap;
 
 use tollgate_protocol::{
-    AccountId, AddressTag, Amount, Bond, Endpoint, Epoch, Params, Rate, Refusal, RelayId, Role,
-    Roster, RosterProber, RosterRelay, ValidatorId,
+    AccountId, AddressTag, Amount, Bond, Endpoint, Epoch, Params, PublicKey, Rate, Refusal,
+    RelayId, Role, Roster, RosterProber, RosterRelay, ValidatorId,
 };
 
 state! {
@@ -18,6 +18,9 @@ state! {
         total: Amount,
         /// Each sponsored relay's sponsor, and what it has lent.
         loans: BTreeMap<(Role, AccountId), (AccountId, Amount)>,
+        /// Whose [active](Stakes::active) stake may have changed in the running block. Whatever changes one adds to this.
+        #[borsh(skip)]
+        changed: Vec<(Role, AccountId)>,
     }
 
 
@@ -60,7 +63,8 @@ impl Stakes {
 
     /// An account's stake in a role that it is not leaving.
     pub fn active(&self, role: Role, id: AccountId) -> Option<Amount> {
-        self.bond(role, id).filter(|bond| bond.returns.is_none()).map(|bond| bond.stake)
+        let member = self.members.get(&(role, id))?;
+        member.returns.is_none().then_some(member.stake)
     }
 
     /// Everyone who has a role and is not leaving it, with the stake.
@@ -100,6 +104,7 @@ impl Stakes {
         let earned = self.bond(role, id).map_or(Amount::ZERO, |bond| bond.earned);
         self.members.insert((role, id), Member { entry, stake, earned, returns: None });
         self.total += added;
+        self.changed.push((role, id));
     }
 
     /// Says that so much of a relay's stake is its sponsor's.
@@ -144,7 +149,14 @@ impl Stakes {
     pub fn leave(&mut self, role: Role, id: AccountId, returns: Epoch) -> Result<(), Refusal> {
         let member = self.members.get_mut(&(role, id)).ok_or(Refusal::NotBonded)?;
         member.returns.get_or_insert(returns);
+        self.changed.push((role, id));
         Ok(())
+    }
+
+    /// The active stakes that may have changed since the last call, as they are now.
+    pub fn take_changes(&mut self) -> Vec<(PublicKey, Role, Option<Amount>)> {
+        let changed = std::mem::take(&mut self.changed);
+        changed.into_iter().map(|(role, id)| (id.key(), role, self.active(role, id))).collect()
     }
 
     /// Keeps the stake of a member that is leaving until the epoch `returns` at least.

@@ -85,8 +85,23 @@ impl<R: Record> Table<R> {
     /// Where the record with this key probably is, without reading any record.
     pub fn guess(&self, key: &R::Key) -> Option<Position> {
         let index = self.index();
-        let hash = index.hash(key);
-        index.shards[shard(hash)].iter_hash(hash).next().copied()
+        index.guess(index.hash(key))
+    }
+
+    /// What [`Self::find`] gives for each key, with the record. Each step is a short loop, in which the processor
+    /// overlaps the cache misses of many keys.
+    pub fn find_all(&self, keys: &[&R::Key]) -> Vec<Option<(Position, &R)>> {
+        let index = self.index();
+        let hashes = Vec::from_iter(keys.iter().map(|key| index.hash(key)));
+        let guesses = Vec::from_iter(hashes.into_iter().map(|hash| index.guess(hash)));
+        let with_record = |position| (position, self.at(position));
+        let mut found = Vec::from_iter(guesses.into_iter().map(|guess| guess.map(with_record)));
+        for (found, key) in found.iter_mut().zip(keys) {
+            if found.is_some_and(|(_, record)| record.key() != *key) {
+                *found = self.find(key).map(with_record);
+            }
+        }
+        found
     }
 
     /// What [`Self::find`] gives, and sooner if the guess is right. It may be wrong or stale.
@@ -305,6 +320,11 @@ impl Index {
         self.secret.hash_one(key)
     }
 
+    /// The first position that may be that of a key with this hash. If there is none, there is no such key.
+    fn guess(&self, hash: u64) -> Option<Position> {
+        self.shards[shard(hash)].iter_hash(hash).next().copied()
+    }
+
     fn insert<R: Record>(&mut self, buckets: &Buckets<R>, position: Position) {
         let hash_at = |position: &Position| self.secret.hash_one(buckets.at(*position).key());
         let hash = hash_at(&position);
@@ -386,6 +406,11 @@ mod tests {
             let decoded = borsh::from_slice(&borsh::to_vec(&table).unwrap()).unwrap();
             for (table, model) in [frozen.unwrap(), (decoded, model.clone()), (table, model)] {
                 prop_assert_eq!(table.len(), model.len());
+                let keys = Vec::from_iter(0..6000);
+                let found = table.find_all(&Vec::from_iter(&keys));
+                for (key, found) in keys.iter().zip(found) {
+                    prop_assert_eq!(found, table.find(key).zip(table.get(key)));
+                }
                 for (key, (_, value)) in model {
                     prop_assert_eq!(table.get(&key), Some(&(key, value)));
                 }

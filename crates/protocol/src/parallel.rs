@@ -1,6 +1,7 @@
 //! Spreads work on every relay over several threads, for the moments when everyone waits for it.
 //!
-//! Each caller gets threads of its own. In a shared pool, a block would wait behind work that runs beside the log.
+//! A caller that is in a Rayon pool, as a validator's ledger is, uses that. Any other gets threads of its own. In a
+//! shared pool, a block would wait behind work that runs beside the log.
 
 use rayon::prelude::*;
 
@@ -22,6 +23,20 @@ pub fn map_mut<T: Send, U: Send>(items: &mut [T], each: impl Fn(&mut T) -> U + S
         return items.iter_mut().map(each).collect();
     }
     with_threads(items.len(), || items.par_iter_mut().with_max_len(LEAST_EACH).map(&each).collect())
+}
+
+/// What `each` gives for every run of `length` items, joined in order.
+pub fn flat_map_chunks<T: Sync, U: Send>(
+    items: &[T],
+    length: usize,
+    each: impl Fn(&[T]) -> Vec<U> + Sync,
+) -> Vec<U> {
+    if items.len() <= LEAST_EACH {
+        return items.chunks(length).flat_map(each).collect();
+    }
+    let chunks: Vec<_> =
+        with_threads(items.len(), || items.par_chunks(length).map(&each).collect());
+    chunks.into_iter().flatten().collect()
 }
 
 /// The results of two pieces of work on so many items, which run side by side if those are many.
@@ -54,6 +69,7 @@ mod tests {
         for count in [0, LEAST_EACH, LEAST_EACH + 1, THREADS * LEAST_EACH + 5] {
             let mut items = Vec::from_iter(0..count);
             assert!(map(&items, |item| item + 1).into_iter().eq(1..=count));
+            assert_eq!(flat_map_chunks(&items, 100, <[_]>::to_vec), items);
             assert!(map_mut(&mut items, std::mem::take).into_iter().eq(0..count));
         }
     }

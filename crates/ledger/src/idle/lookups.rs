@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Deref, Range};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tollgate_protocol::{Body, ChannelId, ChannelState, Checked, Epoch, Purchase, Query, Verified};
+use tollgate_protocol::{ChannelId, ChannelState, Checked, Epoch, Verified};
 
 use crate::Ledger;
 use crate::channels::Channel;
@@ -124,10 +124,13 @@ impl Ledger {
         &self,
         transactions: impl IntoIterator<Item = &'a Verified<Checked>>,
     ) -> IdleLookups {
-        let idle = self.state.channels.idle();
-        let bodies = transactions.into_iter().flat_map(|checked| &checked.body);
-        let mut lookups = self.lookups_of(bodies.flat_map(channels_named), usize::MAX);
-        lookups.due = idle.due(self.state.clock.claiming());
+        self.locate(transactions).1
+    }
+
+    /// The same, given those of its channels that are not in the active table.
+    pub(crate) fn block_lookups(&self, inactive: impl Iterator<Item = ChannelId>) -> IdleLookups {
+        let mut lookups = self.lookups_of(inactive, usize::MAX);
+        lookups.due = self.state.channels.idle().due(self.state.clock.claiming());
         lookups.due.retain(|(run, _)| lookups.runs.contains(run));
         lookups
     }
@@ -196,31 +199,5 @@ impl Deref for LedgerView<'_> {
 
     fn deref(&self) -> &Ledger {
         self.ledger
-    }
-}
-
-/// Every channel that a transaction may read or change.
-fn channels_named(body: &Body) -> Vec<ChannelId> {
-    match body {
-        Body::Claims { receipts, close, .. } => {
-            let claimed = receipts.iter().flatten().map(|receipt| receipt.channel);
-            claimed.chain(close.iter().copied()).collect()
-        }
-        Body::Reports { reports, .. } => {
-            reports.channels.iter().map(|channel| channel.receipt.channel).collect()
-        }
-        Body::Pay { pay, key, .. } => match pay.purchase {
-            Purchase::Channel { .. } => vec![(*key).into()],
-            Purchase::Renewal { channel, .. } => vec![channel],
-            Purchase::Pass | Purchase::DatedPass => Vec::new(),
-        },
-        Body::Query(Query::Channels(ids)) => ids.clone(),
-        Body::Reclaim(_)
-        | Body::Gifts { .. }
-        | Body::Query(_)
-        | Body::Account { .. }
-        | Body::Census { .. }
-        | Body::Swap(_)
-        | Body::Beacon(_) => Vec::new(),
     }
 }
