@@ -14,6 +14,8 @@ use tokio::runtime::Handle;
 use tokio::sync::{RwLock, oneshot};
 use tollgate_protocol::Timestamp;
 
+use crate::pools::{self, Pools, Priority};
+
 /// A machine, real or simulated.
 pub trait Host: Send + Sync + 'static {
     /// The wall clock, which may be wrong and may jump.
@@ -34,6 +36,11 @@ pub trait Host: Send + Sync + 'static {
     /// Runs work that computes or blocks, where it holds up no task.
     fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>);
 
+    /// The same for work that only computes, on one of a bounded number of threads of that priority.
+    fn spawn_at(&self, _priority: Priority, work: Box<dyn FnOnce() + Send>) {
+        self.spawn_blocking(work);
+    }
+
     /// How many threads can compute at once. A simulated machine has as many as a validator should.
     fn cores(&self) -> usize {
         8
@@ -43,16 +50,16 @@ pub trait Host: Send + Sync + 'static {
 impl dyn Host {
     /// The result of work that computes or blocks. If the work panics, so does the caller.
     pub async fn compute<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
-        let (done, result) = oneshot::channel();
-        self.spawn_blocking(Box::new(move || {
-            let _ = done.send(std::panic::catch_unwind(std::panic::AssertUnwindSafe(work)));
-        }));
-        match result.await {
-            Ok(Ok(value)) => value,
-            Ok(Err(panic)) => std::panic::resume_unwind(panic),
-            // The work was dropped unstarted: the machine is stopping, and the caller with it.
-            Err(_) => std::future::pending().await,
-        }
+        result_of(work, |work| self.spawn_blocking(work)).await
+    }
+
+    /// The same for work that only computes, at a priority.
+    pub async fn compute_at<T: Send + 'static>(
+        &self,
+        priority: Priority,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        result_of(work, |work| self.spawn_at(priority, work)).await
     }
 
     /// The future's result, unless it takes longer than `limit`.
@@ -65,6 +72,22 @@ impl dyn Host {
     }
 }
 
+async fn result_of<T: Send + 'static>(
+    work: impl FnOnce() -> T + Send + 'static,
+    spawn: impl FnOnce(Box<dyn FnOnce() + Send>),
+) -> T {
+    let (done, result) = oneshot::channel();
+    spawn(Box::new(move || {
+        let _ = done.send(std::panic::catch_unwind(std::panic::AssertUnwindSafe(work)));
+    }));
+    match result.await {
+        Ok(Ok(value)) => value,
+        Ok(Err(panic)) => std::panic::resume_unwind(panic),
+        // The work was dropped unstarted: the machine is stopping, and the caller with it.
+        Err(_) => std::future::pending().await,
+    }
+}
+
 /// This machine, through a Tokio runtime.
 #[derive(Debug)]
 pub struct TokioHost {
@@ -72,6 +95,7 @@ pub struct TokioHost {
     started: Instant,
     /// Blocking work holds this for reading.
     blocking: Arc<RwLock<()>>,
+    pools: Pools,
 }
 
 impl TokioHost {
@@ -84,6 +108,7 @@ impl TokioHost {
             runtime: Handle::current(),
             started: Instant::now(),
             blocking: Arc::default(),
+            pools: Pools::default(),
         })
     }
 
@@ -126,8 +151,16 @@ impl Host for TokioHost {
         });
     }
 
+    fn spawn_at(&self, priority: Priority, work: Box<dyn FnOnce() + Send>) {
+        let Ok(running) = self.blocking.clone().try_read_owned() else { return };
+        self.pools.spawn(priority, move || {
+            work();
+            drop(running);
+        });
+    }
+
     fn cores(&self) -> usize {
-        std::thread::available_parallelism().map_or(1, usize::from)
+        pools::cores()
     }
 }
 

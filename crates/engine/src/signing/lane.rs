@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use tokio::sync::Semaphore;
 
-use crate::Host;
+use crate::{Host, Priority};
 
 /// A step takes up to 2 ms, so these are through well before anyone asks again.
 const WAITING_PER_THREAD: usize = 32;
@@ -25,6 +25,7 @@ pub(super) enum Kind {
 
 pub(super) struct Lane {
     host: Arc<dyn Host>,
+    kind: Kind,
     threads: usize,
     idle: Arc<Semaphore>,
     waiting: AtomicUsize,
@@ -40,16 +41,21 @@ impl Kind {
 impl Lane {
     pub fn new(host: Arc<dyn Host>, kind: Kind) -> Self {
         let threads = match kind {
-            Kind::Log => Semaphore::MAX_PERMITS,
             Kind::OnRequest => host.cores().div_ceil(2),
-            Kind::Notes => host.cores().min(8),
+            Kind::Log | Kind::Notes => host.cores().min(8),
         };
-        Self { host, threads, idle: Semaphore::new(threads).into(), waiting: AtomicUsize::new(0) }
+        Self {
+            host,
+            kind,
+            threads,
+            idle: Semaphore::new(threads).into(),
+            waiting: AtomicUsize::new(0),
+        }
     }
 
-    /// Whether a new job would wait so long that it had better not be begun.
+    /// Whether a new job would wait so long that it had better not be begun. The log's always are.
     pub fn is_congested(&self) -> bool {
-        self.waiting.load(Relaxed) / WAITING_PER_THREAD >= self.threads
+        self.kind != Kind::Log && self.waiting.load(Relaxed) / WAITING_PER_THREAD >= self.threads
     }
 
     pub async fn compute<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
@@ -62,7 +68,10 @@ impl Lane {
             let _thread = thread;
             work()
         };
-        self.host.compute(work).await
+        match self.kind {
+            Kind::Log => self.host.compute(work).await,
+            Kind::OnRequest | Kind::Notes => self.host.compute_at(Priority::Background, work).await,
+        }
     }
 }
 
@@ -84,7 +93,13 @@ mod tests {
     #[tokio::test]
     async fn work_whose_caller_has_gone_is_dropped_unless_begun_and_then_keeps_its_thread() {
         let idle = Semaphore::new(1).into();
-        let lane = Lane { host: TokioHost::current(), threads: 1, idle, waiting: 0.into() };
+        let lane = Lane {
+            host: TokioHost::current(),
+            kind: Kind::Notes,
+            threads: 1,
+            idle,
+            waiting: 0.into(),
+        };
         let (release, released) = std::sync::mpsc::channel::<()>();
         assert!(lane.compute(move || released.recv()).now_or_never().is_none());
         let has_run = Arc::new(AtomicBool::new(false));
