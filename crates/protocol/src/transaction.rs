@@ -180,7 +180,7 @@ message! {
 
 document! {
     /// A job that takes stake.
-    #[derive(Copy, PartialOrd, Ord)]
+    #[derive(Copy, PartialOrd, Ord, Hash)]
     #[serde(rename_all = "snake_case")]
     #[allow(missing_docs, reason = "the names say it all")]
     pub enum Role {

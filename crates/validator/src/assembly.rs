@@ -18,6 +18,7 @@ use crate::admission::service::Admission;
 use crate::application::EngineAdapter;
 use crate::context::{Context, Progress, Versions};
 use crate::execution::beacon::Draws;
+use crate::execution::bonds::Bonds;
 use crate::execution::executor::{self, Executor};
 use crate::execution::restart::{Carried, InitialState};
 use crate::execution::write_off::WriteOffs;
@@ -149,6 +150,7 @@ impl Validator {
             hearing: Watch::new(Hearing::open(prior, &network, &*disk)),
             notices: Notices::load(&*disk).into(),
             progress: Watch::new(progress),
+            bonds: Arc::new(Bonds::of(&ledger)),
             ledger: Arc::new(RwLock::new(ledger)),
             workers: Semaphore::new(workers.max(1)),
             metrics: Metrics::default(),

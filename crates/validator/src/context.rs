@@ -12,6 +12,7 @@ use tollgate_protocol::{
     ValidatorId, ValidatorList, Version,
 };
 
+use crate::execution::bonds::Bonds;
 use crate::head::appointment::had_to_choose_witnesses;
 use crate::head::chain::Chain;
 use crate::head::hearing::Hearing;
@@ -36,6 +37,7 @@ pub struct Context {
     pub engine: Engine,
     /// Only the executor writes. Readers wait as tasks, so a long block stalls no thread.
     pub ledger: Arc<RwLock<Ledger>>,
+    pub bonds: Arc<Bonds>,
     pub progress: Watch<Progress>,
     /// It is a moment ahead of `progress`.
     pub chain: Watch<Chain>,

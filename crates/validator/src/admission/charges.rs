@@ -14,16 +14,16 @@
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tollgate_ledger::{Executed, Ledger};
 use tollgate_limit::rate::{Bucket, Limit};
 use tollgate_protocol::rpc::RpcError;
 use tollgate_protocol::{
     Action, Amount, Body, Challenge, Checked, IpPrefix, Params, ProofOfWork, PublicKey, Role,
-    RoutedPrefix, Timestamp, Transaction, Verified, parallel,
+    RoutedPrefix, Timestamp, Transaction, Verified,
 };
 
 use crate::admission::proof_of_work::Challenges;
 use crate::admission::rate_limits::RateLimits;
+use crate::execution::bonds::Bonds;
 
 /// The credit that pays for a microsecond: about 1 GB for a second of one core. At the usual fees, an
 /// opening fee pays for a payment with three notes, and a receipt for itself if it raises a total by 360 kB.
@@ -202,16 +202,16 @@ impl Charges {
     }
 
     /// Charges bonded senders for what a block's fees left unpaid. A surplus pays off their debts.
-    pub fn settle(
+    pub fn settle<'a>(
         &self,
         params: &Params,
-        ledger: &Ledger,
-        block: &[Verified<Checked>],
-        executed: &Executed,
+        bonds: &Bonds,
+        block: impl Iterator<Item = (&'a Verified<Checked>, Amount)>,
+        ledger_time: Timestamp,
     ) {
-        let now = Duration::from_millis(executed.checkpoint.time.0);
+        let now = Duration::from_millis(ledger_time.0);
         let relay_stake = u128::from(params.relay_stake.0.max(1));
-        let debts = parallel::map(block, |checked| {
+        let debt = |checked: &Checked| {
             let body = checked.body.as_ref().ok()?;
             let (sender, role) = match body {
                 Body::Claims { sender, .. } => (sender.key(), Role::Relay),
@@ -219,10 +219,10 @@ impl Charges {
                 Body::Census { signer, report } => (*signer, report.role()),
                 _ => return None,
             };
-            Some((sender, ledger.stake(sender, role)?, body.bonded_cost_us()?))
-        });
-        for (debt, paid) in debts.into_iter().zip(&executed.paid) {
-            let Some((sender, stake, cost_us)) = debt else { continue };
+            Some((sender, bonds.stake(sender, role)?, body.bonded_cost_us()?))
+        };
+        for (checked, paid) in block {
+            let Some((sender, stake, cost_us)) = debt(checked) else { continue };
             let paid_us = paid.0 / CREDIT_PER_US;
             let balance_us = u128::from(cost_us.abs_diff(paid_us));
             let units = (balance_us * relay_stake).div_ceil(u128::from(stake.0.max(1))) as usize;

@@ -82,7 +82,7 @@ impl Validator {
     /// Whether a relay is bonded. A ledger that may be old cannot say that it is not, nor that it still is once
     /// it could have left with its stake.
     async fn check_bond(&self, relay: RelayId) -> Result<bool, RpcError> {
-        let is_bonded = self.directory.is_bonded(relay).await;
+        let is_bonded = self.directory.is_bonded(relay);
         let params = self.context.network.params();
         let age_ms = self.context.host.now().ms_since(self.context.tip().time);
         let is_locked = age_ms <= params.unbond_epochs.saturating_mul(params.epoch_ms);

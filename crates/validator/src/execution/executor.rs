@@ -1,5 +1,9 @@
 //! Runs final blocks through the ledger, one at a time, and hands out what follows from each.
 //!
+//! A block goes through three stages. It is [prepared](Prepared) while others may still read the ledger. It is applied
+//! under the ledger's lock, on the [ledger's own threads](Priority::Ledger). Its senders are then charged and its
+//! memory is freed on another thread, beside the next block.
+//!
 //! Nothing here waits for a signature or a file of its own making. The log is durable, so whatever
 //! a crash interrupts is done again when the blocks since the last snapshot are replayed.
 
@@ -8,13 +12,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::sync::Semaphore;
-use tollgate_engine::{Block, EngineState, Log, Stop};
-use tollgate_ledger::{
-    Event, Executed, IdleAnswers, Ledger, LedgerView, Lookup, LookupResults, Membership,
-};
+use tollgate_engine::{Block, EngineState, Log, Priority, Stop};
+use tollgate_ledger::{Event, Executed, Ledger, LedgerView, LookupResults, Membership};
 use tollgate_protocol::{
-    Body, Checked, Checkpoint, Digest, Epoch, Params, RelayId, Role, Timestamp, ValidatorId,
-    ValidatorList, Verified, parallel,
+    Amount, Body, Checked, Checkpoint, Digest, Epoch, Params, RelayId, Role, Timestamp,
+    ValidatorId, ValidatorList, Verified, parallel,
 };
 
 use crate::admission::bonded;
@@ -22,7 +24,9 @@ use crate::admission::grace::Grace;
 use crate::admission::service::Admission;
 use crate::context::{Context, Progress};
 use crate::execution::beacon::Draws;
+use crate::execution::bonds::Bonds;
 use crate::execution::era;
+use crate::execution::prepared::Prepared;
 use crate::execution::uncertified::Uncertified;
 use crate::execution::write_off::{self, WriteOffs};
 use crate::head::appointment::HeadState;
@@ -78,6 +82,8 @@ struct Cursor<'a> {
     /// Held by the one chore that runs beside the log.
     beside: Arc<Semaphore>,
     unsaved_reads: Arc<Semaphore>,
+    /// Held while a block's senders are being charged.
+    charging: Arc<Semaphore>,
 }
 
 /// Where a ledger is, even before its first block.
@@ -157,7 +163,8 @@ impl Executor {
     pub async fn run(self, log: Log, uncertified: Vec<Uncertified>) -> Stop {
         let beside = Arc::new(Semaphore::new(1));
         let unsaved_reads = Arc::new(Semaphore::new(MAX_UNSAVED_READS));
-        Cursor { executor: &self, log, beside, unsaved_reads, unsaved_bytes: 0 }
+        let charging = Arc::new(Semaphore::new(1));
+        Cursor { executor: &self, log, beside, unsaved_reads, charging, unsaved_bytes: 0 }
             .run(uncertified)
             .await
     }
@@ -181,19 +188,18 @@ impl Cursor<'_> {
             let next = async {
                 let block = self.log.next().await?;
                 let (digest, payload, batches) = gather(executor, &block, self.log.digest()).await;
-                let lookup_results =
-                    futures::join!(look_up(executor, &batches), executor.idle.for_block(&batches));
-                Ok((block, digest, payload, batches, lookup_results))
+                let prepared = Prepared::of(executor, &batches).await;
+                Ok((block, digest, payload, batches, prepared))
             };
             tokio::select! {
                 biased;
                 next = next => match next {
-                    Ok((block, digest, payload, batches, lookup_results)) => {
+                    Ok((block, digest, payload, batches, prepared)) => {
                         // The log has got there first, and will write that snapshot itself.
                         if executor.snapshots.fetching().is_some_and(|height| height <= block.height) {
                             rescuing = Box::pin(rescue(executor));
                         }
-                        self.execute(block, digest, payload, batches, lookup_results).await;
+                        self.execute(block, digest, payload, batches, prepared).await;
                     }
                     Err(stop) => return stop,
                 },
@@ -231,62 +237,50 @@ impl Cursor<'_> {
         digest: Digest,
         payload: Payload,
         batches: Vec<Transactions>,
-        (lookup_results, idle_channels): (LookupResults, IdleAnswers),
+        Prepared { transactions, hints, nullifiers, idle_channels }: Prepared,
     ) {
         let Executor { context, mempool, admission, certifier, snapshots, .. } = self.executor;
         let before = context.tip();
-        let mut ledger = context.ledger.clone().write_owned().await;
-        let began = context.now();
         let height = block.height;
         let proposer = block.proposer;
         let engine_state = self.log.engine_state();
-        let arrivals = payload.batches.iter().map(|entry| mempool.arrived(entry.digest));
-        // After a stall, the block that begins a grace may hold nearly all of its claims.
-        let claimants = if ledger.in_grace() || block.time >= before.epoch_ends {
-            bonded_claimants(ledger.view(&idle_channels), batches.iter().zip(arrivals))
-        } else {
-            Vec::new()
-        };
+        let arrivals =
+            Vec::from_iter(payload.batches.iter().map(|entry| mempool.arrived(entry.digest)));
         let flushed = self.executor.nullifiers.flushed();
         let indexed = self.executor.idle.flushed();
-        ledger.provide(idle_channels);
-        if let Some(epoch) = before.closing() {
-            let ended = Timestamp(before.epoch_ends.0 - context.network.params().epoch_ms);
-            tracing::debug!(
-                %epoch,
-                proposed_ms = block.time.ms_since(ended),
-                executed_ms = context.host.now().ms_since(ended),
-                proposer = format_args!("{:.4}", block.proposer),
-                bytes = payload.size(),
-                claimants = claimants.len(),
-                signatures = payload.drained.len(),
-                "a block of the grace"
-            );
-        }
-        let network = context.network.clone();
-        let charges = admission.charges.clone();
-        context.metrics.count_receipts(batches.iter().flat_map(|batch| batch.iter()));
-        self.executor.mint.expect(height, batches.iter().flat_map(|batch| batch.iter()));
+        log_grace(context, &before, &block, &payload);
+        context.metrics.count_receipts(transactions.iter());
+        self.executor.mint.expect(height, transactions.iter());
         let idle = self.beside.clone().try_acquire_owned().ok();
         let is_idle = idle.is_some();
+        let bonds = context.bonds.clone();
+        let mut ledger = context.ledger.clone().write_owned().await;
+        let began = context.now();
         let execute = move || {
-            let transactions: Vec<_> =
-                batches.iter().flat_map(|batch| batch.iter()).cloned().collect();
+            // After a stall, the block that begins a grace may hold nearly all of its claims.
+            let claimants = if ledger.in_grace() || block.time >= before.epoch_ends {
+                bonded_claimants(ledger.view(&idle_channels), &bonds, batches.iter().zip(arrivals))
+            } else {
+                Vec::new()
+            };
+            ledger.provide(idle_channels);
+            ledger.hint(hints);
             let executed =
-                apply(&mut ledger, &engine_state, &block, &payload, &transactions, lookup_results);
-            charges.settle(network.params(), &ledger, &transactions, &executed);
+                apply(&mut ledger, &engine_state, &block, &payload, &transactions, nullifiers);
+            bonds.update(&executed.bonds);
             ledger.drop_nullifiers(flushed);
             ledger.drop_idle_channels(indexed);
             let chore = is_idle.then(|| ledger.next_chore()).flatten();
-            (executed, ledger.downgrade(), payload, chore)
+            (executed, ledger.downgrade(), (payload, batches, transactions), claimants, chore)
         };
-        let (executed, ledger, payload, chore) = context.host.compute(execute).await;
-        let Executed { outcomes, paid, tree, checkpoint, events, found, woken } = executed;
+        let (executed, ledger, (payload, batches, transactions), claimants, chore) =
+            context.host.compute_at(Priority::Ledger, execute).await;
+        let Executed { outcomes, paid, tree, checkpoint, events, found, woken, .. } = executed;
         context.metrics.executed(&ledger, &checkpoint, outcomes.len(), context.now() - began);
 
         self.extend_chain(digest, proposer, &payload, &ledger);
         let digests = outcomes.iter().map(|outcome| outcome.transaction);
-        admission.refund(digests.clone().zip(paid));
+        admission.refund(digests.clone().zip(paid.iter().copied()));
         let replies = admission.claim(digests);
         certifier.certify(&before, checkpoint, outcomes, tree, replies);
         let lost = mempool.executed(height, proposer, &payload.batches);
@@ -305,14 +299,18 @@ impl Cursor<'_> {
         }
         self.publish(&ledger, Some(proposer));
         if let Some(chore) = chore {
-            context.host.spawn_blocking(Box::new(move || {
-                chore.run();
-                drop(idle);
-            }));
+            context.host.spawn_at(
+                Priority::Checks,
+                Box::new(move || {
+                    chore.run();
+                    drop(idle);
+                }),
+            );
         }
         log_upgrade(context, &before, &checkpoint);
         admission.backlog(|backlog| backlog.served(&claimants, context.now()));
         self.save_reads(height, digest, BlockReads { nullifiers: found, channels: woken }).await;
+        self.charge(transactions, paid, checkpoint.time, batches).await;
 
         self.unsaved_bytes += payload.size() as u64;
         // A retired key is not enough for a peer to take a snapshot.
@@ -334,6 +332,28 @@ impl Cursor<'_> {
                 checkpoint.settled,
             );
         }
+    }
+
+    /// Charges a block's senders, after those of the block before. Freeing its batches takes about as long.
+    async fn charge(
+        &self,
+        transactions: Vec<Verified<Checked>>,
+        paid: Vec<Amount>,
+        time: Timestamp,
+        batches: Vec<Transactions>,
+    ) {
+        if transactions.is_empty() {
+            return;
+        }
+        let turn = self.charging.clone().acquire_owned().await;
+        let context = &self.executor.context;
+        let charges = self.executor.admission.charges.clone();
+        let network = context.network.clone();
+        let bonds = context.bonds.clone();
+        context.host.spawn_blocking(Box::new(move || {
+            charges.settle(network.params(), &bonds, transactions.iter().zip(paid), time);
+            drop((turn, transactions, batches));
+        }));
     }
 
     async fn save_reads(&self, height: u64, block: Digest, reads: BlockReads) {
@@ -393,6 +413,7 @@ impl Cursor<'_> {
         snapshots.adopt(manifest, catalogue).await;
         context.chain.update(|chain| chain.jump(head_state, head_of(&ledger), context.now()));
         draws.set(draw, ledger.coming_beacon());
+        context.bonds.replace(Bonds::of(&ledger));
         *context.ledger.write().await = ledger;
         assert!(
             self.log.jump(engine_state),
@@ -450,6 +471,20 @@ impl Cursor<'_> {
     }
 }
 
+fn log_grace(context: &Context, before: &Checkpoint, block: &Block, payload: &Payload) {
+    let Some(epoch) = before.closing() else { return };
+    let ended = Timestamp(before.epoch_ends.0 - context.network.params().epoch_ms);
+    tracing::debug!(
+        %epoch,
+        proposed_ms = block.time.ms_since(ended),
+        executed_ms = context.host.now().ms_since(ended),
+        proposer = format_args!("{:.4}", block.proposer),
+        bytes = payload.size(),
+        signatures = payload.drained.len(),
+        "a block of the grace"
+    );
+}
+
 fn log_upgrade(context: &Context, before: &Checkpoint, after: &Checkpoint) {
     if before.settled == after.settled {
         return;
@@ -480,24 +515,17 @@ async fn gather(
     }
 }
 
-/// The flushed nullifiers that the next block may need.
-async fn look_up(executor: &Executor, batches: &[Transactions]) -> LookupResults {
-    let era = executor.context.ledger.read().await.era();
-    let lookups: Vec<_> = batches.iter().flat_map(|batch| Lookup::all(era, batch)).collect();
-    let found = executor.nullifiers.look_up(&lookups).await;
-    lookups.into_iter().zip(found).collect()
-}
-
 /// Each bonded relay with new claims in these batches, and when that batch arrived. A lying validator
 /// could time replays so as to make any crowd that it liked.
 fn bonded_claimants<'a>(
     ledger: LedgerView,
+    bonds: &Bonds,
     batches: impl Iterator<Item = (&'a Transactions, Duration)>,
 ) -> Vec<(RelayId, Duration)> {
     let dated = batches.flat_map(|(batch, arrived)| batch.iter().map(move |it| (it, arrived)));
     let claimant = |&(checked, arrived): &(&Verified<Checked>, Duration)| {
         let Ok(Body::Claims { sender, receipts, close }) = &checked.body else { return None };
-        ledger.stake(sender.key(), Role::Relay)?;
+        bonds.stake(sender.key(), Role::Relay)?;
         let receipts = receipts.iter().flatten().map(Deref::deref);
         bonded::are_new(ledger, *sender, receipts, close).then_some((*sender, arrived))
     };

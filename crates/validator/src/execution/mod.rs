@@ -1,9 +1,11 @@
 //! Runs final blocks through the ledger, and acts on what they cause.
 
 pub mod beacon;
+pub mod bonds;
 pub mod era;
 pub mod executor;
 pub mod export;
+pub mod prepared;
 pub mod rebuild;
 pub mod replay;
 pub mod restart;

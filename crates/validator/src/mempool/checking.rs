@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
+use tollgate_engine::Priority;
 use tollgate_protocol::{Checked, Digest, Transaction, ValidatorId, Verified};
 
 use crate::context::Context;
@@ -179,7 +180,7 @@ impl Checker {
             let weight = validity::weight(&batch);
             Some(Valid { transactions: Arc::new(checked), weight, can_vouch: false })
         };
-        self.context.host.compute(check).await
+        self.context.host.compute_at(Priority::Checks, check).await
     }
 
     fn is_vouched(&self, digest: Digest) -> bool {
@@ -257,7 +258,8 @@ impl Checker {
             };
             Vec::from_iter(group.into_iter().zip(vouched).zip(verdicts).map(judge))
         };
-        for (job, is_vouched, valid) in self.context.host.compute(check).await {
+        for (job, is_vouched, valid) in self.context.host.compute_at(Priority::Checks, check).await
+        {
             match &valid {
                 None => self.ban(job.batch.origin),
                 Some(_) if is_vouched => _ = self.context.metrics.vouched_batches.inc(),

@@ -11,6 +11,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, RwLock, Semaphore};
 use tollgate_directory::{Directory, DirectorySecret, News};
+use tollgate_engine::Priority;
 use tollgate_limit::rate::Limit;
 use tollgate_protocol::rpc::RpcError;
 use tollgate_protocol::{
@@ -106,8 +107,8 @@ impl DirectoryService {
         self.prefixes.lock().get(prefix).is_some()
     }
 
-    pub async fn is_bonded(&self, relay: RelayId) -> bool {
-        self.context.ledger.read().await.stake(relay.key(), Role::Relay).is_some()
+    pub fn is_bonded(&self, relay: RelayId) -> bool {
+        self.context.bonds.stake(relay.key(), Role::Relay).is_some()
     }
 
     /// This validator's own word for where a request came from.
@@ -120,9 +121,7 @@ impl DirectoryService {
         descriptor: Signed<Descriptor>,
         from: IpPrefix,
     ) -> Result<(), RpcError> {
-        if !descriptor.unverified().may_come_from(from)
-            || !self.is_bonded(descriptor.signer()).await
-        {
+        if !descriptor.unverified().may_come_from(from) || !self.is_bonded(descriptor.signer()) {
             return Err(RpcError::Forbidden);
         }
         let is_firsthand =
@@ -152,9 +151,7 @@ impl DirectoryService {
         batch.retain(|descriptor| descriptor.unverified().prefix.is_some());
         let this = self.clone();
         self.context.spawn(async move {
-            let ledger = this.context.ledger.read().await;
-            batch.retain(|descriptor| ledger.stake(descriptor.signer(), Role::Relay).is_some());
-            drop(ledger);
+            batch.retain(|descriptor| this.is_bonded(descriptor.signer()));
             let directory = this.directory.read().await;
             let news = batch.into_iter().filter_map(|it| directory.news(it).ok().flatten());
             let news = news.collect();
@@ -183,7 +180,7 @@ impl DirectoryService {
             let verify = move || -> Result<_, _> {
                 news.into_iter().map(|news| news.verify(&network)).collect()
             };
-            self.context.host.compute(verify).await?
+            self.context.host.compute_at(Priority::Background, verify).await?
         };
         let now = self.context.tip().time;
         let is_caught_up = self.context.engine.status().caught_up;
@@ -244,7 +241,7 @@ impl DirectoryService {
     }
 
     pub async fn meet(&self, request: Signed<FindRendezvous>) -> Result<Vec<Listing>, RpcError> {
-        let bonded = self.is_bonded(request.signer()).await;
+        let bonded = self.is_bonded(request.signer());
         let now = self.context.tip().time;
         self.list(move |directory| directory.meet(&request, |_| bonded, now)).await
     }
@@ -326,13 +323,10 @@ impl DirectoryService {
             next = settled.epoch().next();
             *self.standings.lock() = Some(settled.clone());
             let mut directory = self.directory.clone().write_owned().await;
-            let ledger = self.context.ledger.clone().read_owned().await;
             let this = self.clone();
             let settle = move || {
-                // Blocks wait while the ledger is read, and the rest takes a second with 200,000 relays.
-                let bonded = BTreeSet::from_iter(ledger.bonded(Role::Relay).map(|(key, _)| key));
-                drop(ledger);
-                let is_bonded = |relay: RelayId| bonded.contains(&relay.key());
+                let bonded = this.context.bonds.keys(Role::Relay);
+                let is_bonded = |relay: RelayId| bonded.binary_search(&relay.key()).is_ok();
                 let summary = settled.summary.unverified();
                 let length_ms = summary.end_ms.ms_since(summary.start_ms);
                 let roster = settled.draw.as_ref().map(|draw| &draw.roster);
@@ -347,7 +341,7 @@ impl DirectoryService {
                 this.prefixes.lock().set_listed(directory.prefixes());
                 directory.known()
             };
-            let known = self.context.host.compute(settle).await;
+            let known = self.context.host.compute_at(Priority::Background, settle).await;
             self.context.metrics.known_relays.set(known as i64);
         }
     }

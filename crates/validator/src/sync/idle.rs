@@ -13,7 +13,6 @@ use tollgate_ledger::{IdleAnswers, IdleChannel, IdleLookups, Slot};
 use tollgate_protocol::{ChannelId, Epoch, Transaction};
 
 use crate::context::Context;
-use crate::mempool::checking::Transactions;
 use crate::storage::idle::{self, IdleFiles, PageId};
 use crate::storage::segment::Damaged;
 use crate::sync::nullifiers::NullifierStore;
@@ -45,18 +44,7 @@ impl IdleStore {
         self.indexed.read(|(flushed, _)| *flushed)
     }
 
-    /// What the next block needs, however long that takes. It is safe to cancel.
-    pub async fn for_block(&self, batches: &[Transactions]) -> IdleAnswers {
-        let ledger = self.context.ledger.clone().read_owned().await;
-        if !ledger.has_flushed_channels() {
-            return IdleAnswers::default();
-        }
-        let batches = batches.to_vec();
-        let list = move || ledger.idle_lookups(batches.iter().flat_map(|batch| batch.iter()));
-        self.answer(self.context.host.compute(list).await).await
-    }
-
-    /// What the ledger needs just now to know of one channel, likewise.
+    /// What the ledger needs just now to know of one channel.
     pub async fn for_channel(&self, id: ChannelId) -> IdleAnswers {
         let lookups = self.context.ledger.read().await.lookups_of([id], 1);
         self.answer(lookups).await
@@ -82,7 +70,8 @@ impl IdleStore {
         found.map(|found| lookups.answer(found)).unwrap_or_default()
     }
 
-    async fn answer(&self, lookups: IdleLookups) -> IdleAnswers {
+    /// It takes as long as it must, and is safe to cancel.
+    pub async fn answer(&self, lookups: IdleLookups) -> IdleAnswers {
         if lookups.is_empty() {
             return IdleAnswers::default();
         }
