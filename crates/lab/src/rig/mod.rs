@@ -93,6 +93,8 @@ pub struct Rig {
     pub local: bool,
     /// Reads what they use.
     pub meter: Meter,
+    /// Another build of the lab, to run the validators instead of this one.
+    pub program: Option<PathBuf>,
     /// The one that runs here, if not all do.
     served: Option<usize>,
     folder: PathBuf,
@@ -189,25 +191,33 @@ impl Rig {
         let endpoint =
             |(key, [peers, api]): (&SecretKey, [String; 2])| Endpoint { id: key.id(), peers, api };
         let endpoints: Vec<_> = founders.iter().zip(addresses).map(endpoint).collect();
-        let file = NetworkFile { genesis, endpoints: endpoints.clone() };
+        let file = NetworkFile { genesis, endpoints };
         tollgate_config::save(&folder.join(Self::NETWORK), &file)?;
         for (place, key) in founders.iter().enumerate() {
             tollgate_platform::files::write_key(&node::identity(&folder, place), key)?;
         }
+        Self::open(folder, placement)
+    }
+
+    /// Takes up the network that has been founded in this folder. No validator is running yet.
+    pub(crate) fn open(folder: PathBuf, placement: &Placement) -> anyhow::Result<Self> {
+        let Contents { genesis, endpoints, eras, .. } =
+            tollgate_config::load(&folder.join(Self::NETWORK))?;
+        let network = Network::with_eras(genesis, &eras)?;
         let local = placement.validators_at.is_empty();
-        let processes = founders.iter().map(|_| None).collect();
-        let disks = (0..founders.len()).map(|place| Disk::new(node::home(&folder, place), None));
+        let disks = (0..endpoints.len()).map(|place| Disk::new(node::home(&folder, place), None));
         Ok(Self {
             meter: Meter::new(&endpoints, local),
             host_behind_ns: libc_shim::host_behind_ns(),
             disks: disks.collect::<Result<_, _>>()?,
-            conditions: vec![Condition::default(); founders.len()],
-            network: Network::new(file.genesis)?,
+            conditions: vec![Condition::default(); endpoints.len()],
+            processes: endpoints.iter().map(|_| None).collect(),
+            program: None,
+            network,
             endpoints,
             local,
             served: placement.serve,
             folder,
-            processes,
         })
     }
 
@@ -329,7 +339,8 @@ impl Rig {
     pub fn start(&mut self, place: usize, paths: &Paths) -> anyhow::Result<()> {
         if self.is_here(place) && !self.is_running(place) {
             let log = File::options().create(true).append(true).open(self.log(place))?;
-            let mut command = crate::child::node();
+            let mut command =
+                self.program.as_deref().map_or_else(crate::child::node, crate::child::node_of);
             command.arg("rig-validator").arg(&self.folder).arg(place.to_string());
             let process = command.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(log).spawn();
             let process = process.context("cannot start a validator")?;

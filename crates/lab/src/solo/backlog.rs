@@ -109,15 +109,20 @@ impl Backlog {
         self.advance(payload.batches.iter().map(|entry| entry.digest), Stage::Final(height));
     }
 
-    /// Forgets the batches of the blocks up to this height.
-    pub fn executed(&mut self, height: u64) {
+    /// Forgets the batches of the blocks up to this height, and returns those that may have withdrawals.
+    pub fn executed(&mut self, height: u64) -> Vec<Batch> {
+        let mut others = Vec::new();
         let is_done = |stage| matches!(stage, Stage::Final(own) if own <= height);
         for (_, done) in self.batches.extract_if(.., |_, sealed| is_done(sealed.stage)) {
             self.serials.remove(&done.batch.digest);
             if done.since.is_some() {
                 self.waiting -= done.batch.count();
             }
+            if !done.has_claims {
+                others.push(done.batch);
+            }
         }
+        others
     }
 
     /// The batches for a block whose ancestors have named these, oldest first.

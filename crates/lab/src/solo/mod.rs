@@ -9,9 +9,9 @@ mod backlog;
 mod peers;
 mod requests;
 mod schedule;
+mod stage;
 mod witness;
 
-use std::fs::File;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::Arc;
@@ -19,27 +19,25 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use tokio::time::{Instant, sleep};
-use tollgate_ledger::{Block, Fingerprint, Ledger, Nullifier};
-use tollgate_protocol::{Denomination, Timestamp};
+use tollgate_protocol::Timestamp;
 
 use self::peers::Peers;
 use self::requests::Requests;
 use self::schedule::Schedule;
+use self::stage::Stage;
 use self::witness::WitnessProcess;
 pub use self::witness::serve_witness;
 use crate::cores::{self, Cores};
 use crate::libc_shim::{self, true_time};
 use crate::measures::ratio;
 use crate::report::Report;
-use crate::rig::{GenesisSpec, Keys, Paths, Placement, Rig};
+use crate::rig::{Keys, Paths, Rig};
 use crate::scenario::Targets;
-use crate::traffic::{self, BLOCK_MS, FIRST_EPOCH, PEAK_MS, Scale, Traffic};
+use crate::traffic::{self, PEAK_MS, Scale};
 use crate::usage::{GIB, Usage};
 
 /// The real validator's place.
 const REAL: usize = 0;
-/// The ledger's past is dated this far ahead. Clocks are put on once all is ready, however long that has taken.
-const DATED_AHEAD_MS: u64 = 24 * 3_600_000;
 /// How long the validator may go without executing anything of what waits.
 const STALL: Duration = Duration::from_secs(120);
 
@@ -58,6 +56,15 @@ pub struct Solo {
     /// `recovery_s` says how long its backlog then lasted.
     #[arg(long, default_value_t = 1.0)]
     surge: f64,
+    /// Keeps the network's past and the signed replay here, or takes them from here for up to a day.
+    #[arg(long, value_name = "DIR")]
+    keep: Option<PathBuf>,
+    /// Other surges to sign for when those are made, as in `1.5,2`.
+    #[arg(long, value_name = "LIST", value_delimiter = ',', requires = "keep")]
+    later_surges: Vec<f64>,
+    /// Another build of `tollgate-lab`, whose validator is tested instead of this one's.
+    #[arg(long, value_name = "FILE")]
+    program: Option<PathBuf>,
     /// How many validators there are, the real one included.
     #[arg(long, default_value_t = 31, value_parser = clap::value_parser!(u16).range(4..=64))]
     validators: u16,
@@ -84,24 +91,13 @@ pub struct Solo {
 impl Solo {
     /// Runs it, and writes the report.
     pub fn run(self) -> anyhow::Result<ExitCode> {
-        ensure!((0.01..=100.0).contains(&self.surge), "the surge must be from 0.01 to 100");
+        for surge in [&self.surge].into_iter().chain(&self.later_surges) {
+            ensure!((0.01..=100.0).contains(surge), "a surge must be from 0.01 to 100");
+        }
         let left_over =
             Cores::allowed()?.without(self.validator_cpus.iter().chain(&self.witness_cpus))?;
-        let placement = Placement::default();
-        let keys = placement.keys();
-        let mut traffic = Traffic::new(&self.scale, Some(&keys))?;
-        let params = traffic.params();
-        ensure!(
-            self.seconds.max(self.after_s) * 2_000 <= params.epoch_ms,
-            "at most half an epoch can be replayed on each side of its end"
-        );
-        let spec = GenesisSpec { params, validators: self.validators.into(), accounts: Vec::new() };
-        let mut rig =
-            Rig::found(&self.out, &placement, &keys, spec, |preload| traffic.fill(preload))?;
-        let end = self.make_past(&mut rig, &keys, &mut traffic)?;
-        eprintln!("signing");
-        let schedule = Schedule::sign(&self, &rig.network, &mut traffic, end);
-        let mut books = traffic.into_books();
+        let Stage { mut rig, keys, schedule, mut books } = self.stage()?;
+        rig.program.clone_from(&self.program);
 
         left_over.enter()?;
         let mut paths = Paths::uniform(&rig.endpoints, self.round_trip(), None);
@@ -127,42 +123,6 @@ impl Solo {
 
     fn round_trip(&self) -> Duration {
         Duration::from_millis(self.validator_rtt_ms)
-    }
-
-    /// Gives the network an idle hour, and then an epoch's traffic up to where the replay begins. Returns that
-    /// epoch's end.
-    fn make_past(
-        &self,
-        rig: &mut Rig,
-        keys: &Keys,
-        traffic: &mut Traffic,
-    ) -> anyhow::Result<Timestamp> {
-        eprintln!("running the network's past");
-        let epoch_ms = rig.network.params().epoch_ms;
-        let began = true_time().plus_ms(DATED_AHEAD_MS);
-        let zero = began.plus_ms(FIRST_EPOCH.0 * epoch_ms);
-        let mut ledger = Ledger::inherit(&rig.network, File::open(rig.genesis_path())?)?;
-        let mut past = Vec::new();
-        traffic::age(&mut ledger, began, |settlement| past.push(settlement));
-
-        // The new log's time runs from its first block. Each leader must then have a turn, to name the witnesses, and
-        // the validator must store and certify the past.
-        let turns_ms = 3 * self.validator_rtt_ms * u64::from(self.validators);
-        let rows = past.last().map_or(0, |last| last.payouts.len() as u64);
-        let lead_ms = 6_000 + turns_ms + rows / 10;
-        let replay_ms = epoch_ms - self.seconds * 1_000;
-        let tip = ledger.checkpoint().context("it has run")?;
-        let spans = (tip.time.ms_since(zero)..replay_ms).step_by(BLOCK_MS as usize);
-        for (ms, height) in spans.zip(tip.height + 1..) {
-            let transactions = traffic.block(&rig.network, &ledger, ms..ms + BLOCK_MS);
-            let time = zero.plus_ms(ms.min(replay_ms.saturating_sub(lead_ms)));
-            ledger.execute(&Block { height, time, drained: false, transactions: &transactions });
-        }
-        let made_up =
-            Nullifier { fingerprint: Fingerprint([0; _]), denomination: Denomination::SMALLEST };
-        let witnesses = keys.witnesses(self.witnesses.into());
-        rig.go_on_from(ledger, past, vec![made_up], Some(&witnesses))?;
-        Ok(zero.plus_ms(epoch_ms))
     }
 
     /// Replays the schedule, and waits until all of it is executed and paid for.

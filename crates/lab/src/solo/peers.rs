@@ -15,11 +15,12 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::watch;
-use tokio::time::{MissedTickBehavior, interval, sleep};
+use tokio::time::{MissedTickBehavior, interval, sleep, timeout};
 use tollgate_engine::wire::{Interceptor, Topic, Transport};
 use tollgate_engine::{Application, Block, Engine, Inbox, Log, Subject, Timing, TokioHost};
 use tollgate_protocol::{
-    Digest, Endpoint, Era, Network, SecretKey, Signed, Timestamp, ValidatorId,
+    Action, Digest, Endpoint, Era, Network, SecretKey, Signed, Timestamp, Transaction, ValidatorId,
+    codec,
 };
 use tollgate_validator::wire::{Batch, Drained, Payload, PeerMessage, Word};
 
@@ -41,6 +42,10 @@ const HURRY_BEFORE_END_MS: u64 = 2_000;
 const OFFER_AFTER_MS: u64 = 1_000;
 /// A validator that keeps up executes a transaction within this long of its coming to another.
 const BACKLOG_S: f64 = 2.0;
+/// At five times Driftway, a validator gathers about so many between its rounds.
+const NOTES_TO_A_ROUND: usize = 12;
+/// A round is given up before the engine would ask again.
+const ROUND: Duration = Duration::from_millis(450);
 /// If the stand-in seals later than this, it is what limits the run.
 const MAX_LATENESS_S: f64 = 0.5;
 
@@ -193,9 +198,9 @@ impl Peers {
             if status.settled_epoch >= Some(FIRST_EPOCH) {
                 *self.grace.lock() = Grace::default();
             }
-            let mut backlog = self.backlog.lock();
-            backlog.executed(status.height);
-            let age_s = backlog.oldest().map_or(0.0, seconds_since);
+            let executed = self.backlog.lock().executed(status.height);
+            self.mint(&executed, status.height);
+            let age_s = self.backlog.lock().oldest().map_or(0.0, seconds_since);
             if age_s > 0.0 {
                 let mut worst = self.worst.lock();
                 worst.raise("backlog_max_s", Some(age_s));
@@ -205,6 +210,26 @@ impl Peers {
                     Some(if age_s > BACKLOG_S { seconds_since(self.end) } else { 0.0 }),
                 );
             }
+        }
+    }
+
+    /// Asks the real validator for its part of each note that these batches have paid for. The other peers give none,
+    /// so no round ends.
+    fn mint(&self, batches: &[Batch], height: u64) {
+        let mut notes = Vec::new();
+        for transaction in batches.iter().flat_map(Batch::transactions) {
+            if let Transaction::Account(order) = transaction
+                && let Action::Withdraw(withdrawal) = &order.unverified().action
+            {
+                notes.extend_from_slice(&withdrawal.notes);
+            }
+        }
+        for round in notes.chunks(NOTES_TO_A_ROUND) {
+            let engine = self.engines()[rand::random_range(0..self.keys.len())].clone();
+            let era = self.network.era();
+            let round = round.to_vec();
+            let ask = async move { engine.mint(era, round, codec::encode(&height)).await };
+            tokio::spawn(timeout(ROUND, ask));
         }
     }
 
@@ -316,8 +341,8 @@ impl Application for Peers {
         self.backlog.lock().proposed(&Payload::decode(&block.payload).unwrap_or_default());
     }
 
-    async fn endorse(&self, _subject: &Subject, _evidence: &[u8]) -> bool {
-        true
+    async fn endorse(&self, subject: &Subject, _evidence: &[u8]) -> bool {
+        !matches!(subject, Subject::Notes(..))
     }
 
     async fn complete_era(&self, draft: Era) -> Era {

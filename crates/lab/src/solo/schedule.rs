@@ -2,11 +2,13 @@
 
 use std::collections::VecDeque;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::{Network, Timestamp, Transaction, codec};
 
 use super::{REAL, Solo};
-use crate::traffic::{Counts, PEAK_MS, Trace, Traffic, Work};
+use crate::traffic::{Books, Counts, PEAK_MS, Trace, Traffic, Work};
 
+#[derive(BorshSerialize, BorshDeserialize)]
 pub struct Schedule {
     pub start: Timestamp,
     /// Of the epoch. Traffic goes on after it.
@@ -21,14 +23,21 @@ pub struct Schedule {
 }
 
 /// One validator's transactions, encoded, in order of time. A validator batches claims and reports apart.
-#[derive(Default)]
+#[derive(Default, BorshSerialize, BorshDeserialize)]
 pub struct Queues {
     pub claims: VecDeque<(Timestamp, Vec<u8>)>,
     pub others: VecDeque<(Timestamp, Vec<u8>)>,
 }
 
 impl Schedule {
-    pub fn sign(solo: &Solo, network: &Network, traffic: &mut Traffic, end: Timestamp) -> Self {
+    /// It comes with the books that hold once all of it is executed.
+    pub fn sign(
+        solo: &Solo,
+        network: &Network,
+        mut traffic: Traffic,
+        end: Timestamp,
+        surge: f64,
+    ) -> (Self, Books) {
         let epoch_ms = network.params().epoch_ms;
         let time = |ms| Timestamp(end.0 - epoch_ms + ms);
         let span = epoch_ms - solo.seconds * 1_000..epoch_ms + solo.after_s * 1_000;
@@ -41,7 +50,7 @@ impl Schedule {
             peak_receipts: 0.0,
         };
         for ms in span.step_by(Trace::SLOT_MS as usize) {
-            let surge = if ms < epoch_ms { solo.surge } else { 1.0 };
+            let surge = if ms < epoch_ms { surge } else { 1.0 };
             let signed = traffic.signed(network, ms..ms + Trace::SLOT_MS, surge);
             for (sender, transaction) in signed {
                 let receipts = Counts::of(std::slice::from_ref(&transaction))[Work::Receipts];
@@ -52,7 +61,7 @@ impl Schedule {
                 schedule.add(time(ms), sender % usize::from(solo.validators), transaction);
             }
         }
-        schedule
+        (schedule, traffic.into_books())
     }
 
     fn add(&mut self, due: Timestamp, place: usize, transaction: Transaction) {

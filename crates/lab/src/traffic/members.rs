@@ -4,8 +4,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use rayon::prelude::*;
 use tollgate_ledger::Preload;
 use tollgate_protocol::{
-    AddressTag, Amount, ChannelId, Claims, Digest, Epoch, NetworkId, Params, Pay, ProberId,
-    PublicKey, Rate, Receipt, RelayId, SecretKey, Signature, Signed, Transaction, codec,
+    Action, AddressTag, Amount, BlindedNote, ChannelId, Claims, Digest, Epoch, NetworkId, Params,
+    Pay, ProberId, PublicKey, Rate, Receipt, RelayId, SecretKey, Signature, Signed, Transaction,
+    codec,
 };
 
 use super::Draft;
@@ -17,6 +18,7 @@ const RELAYS_TO_A_PROBER: usize = 100;
 /// Purses that pay need real keys, so each stands for several users.
 const USERS_TO_A_BUYER: usize = 10;
 
+#[derive(Clone)]
 pub struct Members {
     keys: Keys,
     /// Whether the genesis's channels have keys.
@@ -107,6 +109,16 @@ impl Members {
             }
             Transaction::Pay(pay) => {
                 Transaction::Pay(Signed::new(network, &key(), pay.unverified().clone()))
+            }
+            Transaction::Account(order) => {
+                let mut order = order.unverified().clone();
+                if let Action::Withdraw(withdrawal) = &mut order.action {
+                    for note in &mut withdrawal.notes {
+                        let key = SecretKey::from_seed(Digest::of("note", &note.blinded).0);
+                        note.blinded = BlindedNote::new(&key, withdrawal.era).blind(network);
+                    }
+                }
+                Transaction::Account(Signed::new(network, &key(), order))
             }
             Transaction::Reports(reports) => {
                 Transaction::Reports(Signed::new(network, &key(), reports.unverified().clone()))

@@ -47,6 +47,7 @@ pub struct Scale {
 }
 
 /// Makes the transactions. Times are in milliseconds since the start of [`FIRST_EPOCH`].
+#[derive(Clone)]
 pub struct Traffic {
     trace: Trace,
     /// How many times the trace's work comes.
@@ -157,7 +158,7 @@ impl Traffic {
     }
 
     /// One slot's transactions at `surge` times the trace's rate, signed, each with its sender's number. They and
-    /// all later ones are valid in any order. They have no notes, which only the mint could sign, and disclose no probes.
+    /// all later ones are valid in any order. They spend no notes, which only the mint could sign, and disclose no probes.
     pub fn signed(
         &mut self,
         network: &Network,

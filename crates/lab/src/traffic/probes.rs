@@ -14,7 +14,7 @@ use super::{Books, Counts, Draft, Work, share};
 pub const PROBE_BYTES: ByteCount = ByteCount(4 << 20);
 const MAX_REPORTS_AT_ONCE: usize = 256;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Probes {
     epoch: Option<Epoch>,
     /// In order of prober.
@@ -25,6 +25,7 @@ pub struct Probes {
     is_discreet: bool,
 }
 
+#[derive(Clone)]
 struct Duty {
     prober: usize,
     relay: RelayId,

@@ -28,6 +28,7 @@ const CLAIMS_TO_AN_IDLE_RECEIPT: u32 = 100;
 /// Of the genesis's idle channels, one in so many may be claimed. That lasts for 6 hours.
 const IDLE_TO_A_CLAIMED: u32 = 16;
 
+#[derive(Clone)]
 pub struct Users {
     pub prng: Prng,
     /// Picks a relay, in proportion to its share of the users.
@@ -38,6 +39,8 @@ pub struct Users {
     idle_claimed: u32,
     /// Each buyer's next nonce for a withdrawal.
     nonces: Vec<u32>,
+    /// While signing, buyers withdraw in turn, so that no withdrawal waits for another's nonce.
+    last_withdrawer: usize,
     /// Makes each payment, note and read unlike any other.
     serial: u64,
     /// Probes' channels are among a trace's closes, and here they close by themselves.
@@ -46,6 +49,7 @@ pub struct Users {
 }
 
 /// The channels that one relay is serving.
+#[derive(Clone)]
 struct InUse {
     /// Oldest first. When it is full, a new one makes the oldest be abandoned.
     channels: VecDeque<Channel>,
@@ -96,6 +100,7 @@ impl Users {
             idle: users as u32,
             idle_claimed: 0,
             nonces: vec![0; members.buyers.len()],
+            last_withdrawer: 0,
             serial: 0,
             spared_closes: 0,
             is_signing: false,
@@ -144,7 +149,7 @@ impl Users {
             as u64
     }
 
-    /// From now on no receipt can be overtaken by its channel's close, and nothing needs a note.
+    /// From now on no receipt can be overtaken by its channel's close, and no payment has a note.
     pub fn begin_signing(&mut self) {
         if !std::mem::replace(&mut self.is_signing, true) {
             for in_use in &mut self.relays {
@@ -300,7 +305,12 @@ impl Users {
             if notes.is_empty() {
                 continue;
             }
-            let buyer = self.prng.random_range(0..members.buyers.len());
+            let buyer = if self.is_signing {
+                self.last_withdrawer = (self.last_withdrawer + 1) % members.buyers.len();
+                self.last_withdrawer
+            } else {
+                self.prng.random_range(0..members.buyers.len())
+            };
             let action = Action::Withdraw(Withdrawal::new(era, notes));
             let order = AccountTx {
                 nonce: self.nonces[buyer].into(),
@@ -337,7 +347,8 @@ impl Users {
         left: usize,
     ) -> impl Iterator<Item = [u8; 32]> {
         const MAX_NOTES: usize = 8;
-        let count = if self.is_signing { 0 } else { share(due, work, left).min(MAX_NOTES) };
+        let is_left_out = self.is_signing && matches!(work, Work::NotesSpent);
+        let count = if is_left_out { 0 } else { share(due, work, left).min(MAX_NOTES) };
         due[work] -= count as f64;
         (0..count).map(|_| Digest::of("note", &self.next_serial()).0)
     }
