@@ -28,4 +28,4 @@ The chosen rule changes no encoding. It also ends the rows that version 3 kept f
 
 ## What is left
 
-A relay that never bonds again never gets its held pay, since no score covers it. That follows from promise 4 and the caps. The command sees only what the ledger has saved: in an outside test it left at once, and 8 MB that the relay claimed afterwards stayed held. It also does not stop users from adding to the pay while it waits: it notices that, and says so.
+A relay that never bonds again never gets its held pay, since no score covers it. That follows from promise 4 and the caps. The command sees only what the ledger has saved: in an outside test it left at once, and 8 MB that the relay claimed afterwards stayed held. So it now always waits for one payout, by which a running relay has claimed all that it has. Asking the relay instead would be quicker, but the wallet may be on another machine. It also does not stop users from adding to the pay while it waits: it notices that, and says so.

@@ -37,3 +37,15 @@ The old test emptied a file by name, and would have passed once that name was ou
 `a_statement_follows_the_ledger_after_a_restart_that_undid_its_epochs` failed with 4 seeds of 6 before this change, though not with its usual one.
 
 **On the real programs.** `scripts/relay-cpu --users 100 --turns 1` ran six times for each release, in turns, beside other tests. The relay's CPU over shadowsocks-rust's was 2.78, 2.93, 3.15, 3.36, 3.90 and 3.53 at a99c1319, and 2.96, 4.17, 3.28, 4.25, 3.09 and 3.05 at 970905a7. The medians are 3.26 and 3.19. The runs vary too much to show a difference of under about a fifth.
+
+## The count of what was carried
+
+An outside test killed a relay during a halt, 3 s after it had carried 21 MB. Its receipts were safe, but its statement was all zeros, and it said "0 B this month". The count was written once a minute, and receipts from before a restart show only as far as the count covers them, since the ledger may have them already.
+
+| Option | Verdict |
+| --- | --- |
+| Write the accounts with each sync | Two more files replaced twice a second, which the log was made to avoid |
+| Raise the count to the recovered receipts | A relay on an old disk would count receipts twice that the ledger's rows have too |
+| **Put both counts in each record of the log** | 19 bytes more in each, and no write more |
+
+Until the ledger answers, the statement then shows those bytes as carried, and as "Unknown whether saved".

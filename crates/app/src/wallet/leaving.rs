@@ -11,6 +11,8 @@ const WAY_OUT: &str = "To leave without it, add --now. The pay then waits until 
                        relay again, which takes a new stake.";
 
 /// Waits for as long as each settlement lowers the pay that leaving would strand, and fails if one does not.
+///
+/// It always waits for one, since a relay may keep its receipts until an epoch ends, and the ledger cannot see those.
 pub async fn drain(uplink: &Uplink, relay: RelayId) -> anyhow::Result<()> {
     let mut held_before = None;
     loop {
@@ -20,11 +22,14 @@ pub async fn drain(uplink: &Uplink, relay: RelayId) -> anyhow::Result<()> {
             None => None,
         };
         let stranded = stranded(&record, row.as_ref());
-        if stranded == ByteCount::ZERO {
+        if stranded == ByteCount::ZERO && held_before.is_some() {
             return Ok(());
         }
         let held = held(&record);
-        if held > ByteCount::ZERO && row.is_none_or(|row| row.paid_bytes == ByteCount::ZERO) {
+        if stranded > ByteCount::ZERO
+            && held > ByteCount::ZERO
+            && row.is_none_or(|row| row.paid_bytes == ByteCount::ZERO)
+        {
             bail!(
                 "{held} of this relay's pay is held, and it has no score to release it, so it has not \
                  left. Run the relay until it is scored; `tollgate relay explain` says why it is not. \
@@ -40,9 +45,14 @@ pub async fn drain(uplink: &Uplink, relay: RelayId) -> anyhow::Result<()> {
                  it, so it has not left. Lower its speed limit, and try again. {WAY_OUT}"
             );
         }
+        let awaited = match stranded {
+            ByteCount::ZERO => {
+                "Receipts that this relay has yet to claim await the next payout".into()
+            }
+            _ => format!("{stranded} of pay awaits this relay's next score"),
+        };
         error_line(format_args!(
-            "{stranded} of pay awaits this relay's next score, so keep it running. It leaves once that is \
-             paid, or at once with --now."
+            "{awaited}, so keep it running. It leaves once that is paid, or at once with --now."
         ));
         let _progress = spinner("Waiting for the next payout");
         uplink.follow_payout(record.unsettled, relay, |_| {}).await;

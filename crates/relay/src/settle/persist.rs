@@ -20,7 +20,7 @@ const WRITE_PAUSE: Duration = Duration::from_millis(50);
 const SYNC_PAUSE: Duration = Duration::from_millis(500);
 /// Between looks at whether the archive is due, and between tries after a failure.
 const ARCHIVE_PAUSE: Duration = Duration::from_secs(1);
-/// The count of bytes carried, which the quota rests on, is never older than this on disk. Nor is the log's snapshot.
+/// The accounts on disk are never older than this. Nor is the log's snapshot.
 const ARCHIVE_EVERY: Duration = Duration::from_secs(60);
 
 /// Writes what has changed, until `stop`. It ends early only if the disk fails.
@@ -80,7 +80,9 @@ pub(crate) async fn persist(
         });
         let Some(write) = write else { continue };
         let is_synced = !matches!(write, Write::Append { sync: false, .. });
-        has_failed = match store.save(write).await {
+        earnings.count_carried();
+        let carried = earnings.accounts.lock().carried();
+        has_failed = match store.save(write, carried).await {
             Err(error) if error.is_out_of_files() && !is_last => {
                 tracing::warn!("{error}; trying again");
                 true

@@ -12,12 +12,13 @@ use tollgate_platform::files::{self, FileError, Problem};
 use tollgate_protocol::{Digest, codec};
 
 use super::Unsaved;
+use super::accounts::Carried;
 use super::store::Owner;
 
 /// Earlier releases kept a snapshot alone under the same name, which began with the format's number, 8.
 const FORMAT: u32 = 9;
-/// A serial, and an [`Unsaved`] that has a receipt. The header is shorter.
-const CONTENT_BYTES: usize = 8 + 154;
+/// A serial, [`Carried`], and an [`Unsaved`] that has a receipt. The header is shorter.
+const CONTENT_BYTES: usize = 8 + 19 + 154;
 const CHECKSUM_BYTES: usize = 8;
 const RECORD_BYTES: usize = CONTENT_BYTES + CHECKSUM_BYTES;
 
@@ -36,6 +37,8 @@ pub(super) struct Content {
     pub serial: u64,
     /// Oldest first, each with the serial of its write.
     pub records: Vec<(u64, Unsaved)>,
+    /// As the newest record has it.
+    pub carried: Carried,
     /// Whether no record of the snapshot is lost.
     pub is_whole: bool,
 }
@@ -75,10 +78,13 @@ impl ReceiptLog {
             let problem = Problem::Format { found: header.format, expected: FORMAT };
             return Err(FileError::at(path)(problem));
         }
-        let records: Vec<(u64, Unsaved)> = records.iter().filter_map(decode).collect();
+        let records: Vec<(u64, Carried, Unsaved)> = records.iter().filter_map(decode).collect();
+        let carried = records.last().map(|(_, carried, _)| *carried).unwrap_or_default();
+        let records: Vec<_> =
+            records.into_iter().map(|(serial, _, claim)| (serial, claim)).collect();
         let in_snapshot = records.iter().filter(|(serial, _)| *serial == header.serial).count();
         let is_whole = in_snapshot as u64 == header.snapshot_records;
-        Ok(Some(Content { owner: header.owner, serial: header.serial, records, is_whole }))
+        Ok(Some(Content { owner: header.owner, serial: header.serial, records, carried, is_whole }))
     }
 
     pub fn can_append(&self) -> bool {
@@ -90,6 +96,7 @@ impl ReceiptLog {
         &mut self,
         owner: Owner,
         serial: u64,
+        carried: Carried,
         unsaved: &[Unsaved],
     ) -> Result<(), FileError> {
         if self.state == State::Empty && unsaved.is_empty() {
@@ -99,13 +106,21 @@ impl ReceiptLog {
         self.unsynced = None;
         let header =
             Header { format: FORMAT, owner, serial, snapshot_records: unsaved.len() as u64 };
-        files::write(&self.path, &[encode(&header), encode_all(serial, unsaved)].concat())?;
+        files::write(
+            &self.path,
+            &[encode(&header), encode_all(serial, carried, unsaved)].concat(),
+        )?;
         self.state = if unsaved.is_empty() { State::Empty } else { State::HasRecords };
         Ok(())
     }
 
     /// Adds records. They survive a kill when this returns, and a power cut after the next [sync](Self::sync).
-    pub fn append(&mut self, serial: u64, changed: &[Unsaved]) -> Result<(), FileError> {
+    pub fn append(
+        &mut self,
+        serial: u64,
+        carried: Carried,
+        changed: &[Unsaved],
+    ) -> Result<(), FileError> {
         if changed.is_empty() {
             return Ok(());
         }
@@ -113,7 +128,7 @@ impl ReceiptLog {
         let open = || files::open(&self.path, File::options().append(true));
         let file = self.unsynced.take().map_or_else(open, Ok);
         let mut file = file.map_err(FileError::at(&self.path))?;
-        file.write_all(&encode_all(serial, changed)).map_err(FileError::at(&self.path))?;
+        file.write_all(&encode_all(serial, carried, changed)).map_err(FileError::at(&self.path))?;
         self.unsynced = Some(file);
         self.state = State::HasRecords;
         Ok(())
@@ -126,8 +141,8 @@ impl ReceiptLog {
     }
 }
 
-fn encode_all(serial: u64, claims: &[Unsaved]) -> Vec<u8> {
-    claims.iter().flat_map(|claim| encode(&(serial, claim))).collect()
+fn encode_all(serial: u64, carried: Carried, claims: &[Unsaved]) -> Vec<u8> {
+    claims.iter().flat_map(|claim| encode(&(serial, carried, claim))).collect()
 }
 
 fn encode(value: &impl BorshSerialize) -> Vec<u8> {

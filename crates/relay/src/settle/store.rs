@@ -17,6 +17,7 @@ use tollgate_platform::files::{self, FileError, FolderLock, Problem};
 use tollgate_protocol::{ByteCount, Checkpoint, Epoch, NetworkId, Receipt, RelayId};
 use tollgate_session::relay::StoredChannel;
 
+use super::accounts::Carried;
 use super::claimed::{Claimed, highest};
 use super::format1::OldAccounts;
 use super::receipt_log::{Content, ReceiptLog};
@@ -109,8 +110,9 @@ impl Store {
         let (checkpoint, channels, (copy_serial, copy)): (_, _, Receipts) =
             store.load("channels")?.unwrap_or_default();
         let accounts = store.load_accounts()?.unwrap_or_default();
-        let archive = Archive { checkpoint, channels, accounts, ..Archive::default() };
+        let mut archive = Archive { checkpoint, channels, accounts, ..Archive::default() };
         let log = store.load_log()?;
+        archive.accounts.recover_carried(log.as_ref().map(|log| log.carried).unwrap_or_default());
         let mut unsaved = match &log {
             Some(log) if log.serial <= copy_serial => copy,
             Some(log) if log.is_whole => Vec::new(),
@@ -132,20 +134,20 @@ impl Store {
         self.log.lock().can_append()
     }
 
-    pub async fn save(&mut self, write: Write) -> Result<(), FileError> {
+    pub async fn save(&mut self, write: Write, carried: Carried) -> Result<(), FileError> {
         self.serial += 1;
         let store = self.clone();
-        let written = tollgate_runtime::spawn_blocking(move || store.write(write)).await;
+        let written = tollgate_runtime::spawn_blocking(move || store.write(write, carried)).await;
         written.map_err(|error| FileError::at(&self.folder)(std::io::Error::from(error)))?
     }
 
-    fn write(&self, write: Write) -> Result<(), FileError> {
+    fn write(&self, write: Write, carried: Carried) -> Result<(), FileError> {
         let Self { owner, serial, .. } = *self;
         let path = |name| self.folder.join(name);
         let mut log = self.log.lock();
         match write {
             Write::Append { changed, sync } => {
-                log.append(serial, &changed)?;
+                log.append(serial, carried, &changed)?;
                 if sync {
                     log.sync()?;
                 }
@@ -158,7 +160,7 @@ impl Store {
                     files::save(&path("channels"), FORMAT, &channels)?;
                     files::save(&path("accounts"), ACCOUNTS_FORMAT, &(owner, accounts))?;
                 }
-                log.compact(owner, serial, &unsaved)?;
+                log.compact(owner, serial, carried, &unsaved)?;
                 for name in RECENT_FILES {
                     files::remove(&path(name)).ok();
                 }
@@ -175,7 +177,13 @@ impl Store {
         let snapshot = self.load::<Receipts>("receipts")?;
         Ok(snapshot.map(|(serial, unsaved)| {
             let records = unsaved.into_iter().map(|claim| (serial, claim)).collect();
-            Content { owner: self.owner, serial, records, is_whole: true }
+            Content {
+                owner: self.owner,
+                serial,
+                records,
+                carried: Carried::default(),
+                is_whole: true,
+            }
         }))
     }
 
@@ -273,10 +281,10 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let path = folder.path().join("receipts");
         let (mut store, _) = open(folder.path());
-        store.save(archive(&[claim(1, 10)])).await.unwrap();
+        store.save(archive(&[claim(1, 10)]), Carried::default()).await.unwrap();
         let mut ends = Vec::new();
         for claim in [claim(2, 20), claim(1, 30), claim(3, 40)] {
-            store.save(append(claim)).await.unwrap();
+            store.save(append(claim), Carried::default()).await.unwrap();
             ends.push(fs::read(&path).unwrap().len());
         }
         drop(store);
@@ -298,27 +306,55 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let path = folder.path().join("receipts");
         let (mut store, _) = open(folder.path());
-        store.save(archive(&[claim(1, 10)])).await.unwrap();
-        store.save(archive(&[])).await.unwrap();
+        store.save(archive(&[claim(1, 10)]), Carried::default()).await.unwrap();
+        store.save(archive(&[]), Carried::default()).await.unwrap();
         let empty = fs::read(&path).unwrap();
-        store.save(archive(&[])).await.unwrap();
+        store.save(archive(&[]), Carried::default()).await.unwrap();
         assert_eq!(fs::read(&path).unwrap(), empty);
-        store.save(append(claim(2, 20))).await.unwrap();
+        store.save(append(claim(2, 20)), Carried::default()).await.unwrap();
         drop(store);
         assert_eq!(open(folder.path()).1, [20]);
+    }
+
+    #[tokio::test]
+    async fn a_kill_leaves_the_count_of_what_was_carried_no_older_than_the_receipts() {
+        let folder = tempfile::tempdir().unwrap();
+        let carried = |all, in_month| Carried {
+            all: ByteCount(all),
+            month: ((2027, 1), ByteCount(in_month)),
+        };
+        let reopen = || {
+            let claimed = Claimed::new(folder.path(), &Params::for_epoch_ms(600_000));
+            let (store, _, archive) = Store::open(folder.path(), OWNER, claimed).unwrap();
+            (store, archive.accounts.carried())
+        };
+        let (mut store, _) = reopen();
+        store.save(archive(&[]), Carried::default()).await.unwrap();
+        store.save(append(claim(1, 10)), carried(12, 2)).await.unwrap();
+        store.save(append(claim(1, 20)), carried(22, 12)).await.unwrap();
+        drop(store);
+        let (mut store, found) = reopen();
+        assert_eq!(found, carried(22, 12));
+        // The log is compacted before the accounts are next written.
+        store
+            .save(Write::Whole { unsaved: vec![claim(1, 20)], archive: None }, found)
+            .await
+            .unwrap();
+        drop(store);
+        assert_eq!(reopen().1, found);
     }
 
     #[tokio::test]
     async fn an_append_that_fails_loses_no_earlier_one() {
         let folder = tempfile::tempdir().unwrap();
         let (mut store, _) = open(folder.path());
-        store.save(archive(&[])).await.unwrap();
-        store.save(append(claim(1, 10))).await.unwrap();
+        store.save(archive(&[]), Carried::default()).await.unwrap();
+        store.save(append(claim(1, 10)), Carried::default()).await.unwrap();
         let path = folder.path().join("receipts");
         let aside = folder.path().join("aside");
         fs::rename(&path, &aside).unwrap();
         fs::create_dir(&path).unwrap();
-        assert!(store.save(append(claim(1, 20))).await.is_err());
+        assert!(store.save(append(claim(1, 20)), Carried::default()).await.is_err());
         assert!(!store.can_append());
         fs::remove_dir(&path).unwrap();
         fs::rename(&aside, &path).unwrap();
@@ -337,7 +373,7 @@ mod tests {
         fs::write(folder.path().join("recent"), codec::encode(&(other, [0u8; 30]))).unwrap();
         let (mut store, totals) = open(folder.path());
         assert_eq!(totals, [20, 30, 40]);
-        store.save(archive(&[claim(3, 40)])).await.unwrap();
+        store.save(archive(&[claim(3, 40)]), Carried::default()).await.unwrap();
         drop(store);
         assert_eq!(open(folder.path()).1, [40]);
     }

@@ -78,6 +78,20 @@ fn without_a_majority_of_probers_the_score_is_withheld_and_the_pay_waits() {
 }
 
 #[test]
+fn a_relay_does_not_leave_receipts_behind_that_it_has_yet_to_claim() {
+    let net = Devnet::start(&["--validators", "1", "--relays", "1", "--probers", "0"]);
+    let origin = Origin::start();
+    net.settle(1);
+    origin.download(&net.client(), Proxy::Socks, 3_000_000);
+    let key = net.all("relay")[0].data.with_file_name("relay.key");
+    let network = net.path("network.toml");
+    let files = ["--key", key.to_str().unwrap(), "--network", network.to_str().unwrap()];
+    let refused = tollgate(&[&["wallet", "unstake", "relay"], &files[..]].concat());
+    let why = String::from_utf8_lossy(&refused.stderr);
+    assert!(!refused.status.success() && why.contains("has no score to release it"), "{why}");
+}
+
+#[test]
 fn a_relay_that_has_left_its_held_pay_is_not_told_that_it_has_stayed() {
     let net = Devnet::start(&["--validators", "1", "--relays", "1", "--probers", "0"]);
     Origin::start().download(&net.client(), Proxy::Socks, 3_000_000);
