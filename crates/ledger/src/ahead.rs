@@ -2,14 +2,15 @@
 //!
 //! Scores, the census and probers' shares follow from the reports alone, and probers send their last some seconds
 //! before the end. So once reports have stopped, a validator may work all that out from a copy. The settling block
-//! uses the result if no report has come since, and otherwise does the same work itself.
+//! uses the result if no report has counted since, and otherwise does the same work itself. From version 4 reports
+//! [close](State::are_reports_closed) before the end, so that nobody can make it do so.
 
 use std::fmt;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tollgate_protocol::merkle::Tree;
-use tollgate_protocol::{Beacon, Certified, Measurement, Params, Timestamp};
+use tollgate_protocol::{Beacon, Certified, Measurement, Params, Timestamp, Version};
 use tollgate_scoring::dealt_bps;
 
 use crate::census::Census;
@@ -30,7 +31,7 @@ pub struct Chore(Box<dyn FnOnce() + Send + Sync>);
 /// What has been begun ahead of the settling block. It is no part of the replicated state.
 #[derive(Debug, Default)]
 pub(crate) struct Ahead {
-    /// The time of the last block with a report or a draw.
+    /// The time of the last block in which a report counted, or the draw was made.
     changed: Timestamp,
     findings: Option<Lazy<Mutex<Option<Findings>>>>,
     /// What the last settling block put off.
@@ -75,7 +76,8 @@ impl Ledger {
         let tip = self.state.checkpoint?;
         let is_near =
             self.in_grace() || tip.epoch_ends.ms_since(tip.time) <= params.epoch_ms / LAST_PART;
-        let is_quiet = tip.time.ms_since(self.ahead.changed) >= QUIET_MS;
+        let is_quiet = tip.time.ms_since(self.ahead.changed) >= QUIET_MS
+            || self.state.are_reports_closed(params);
         if !is_near || !is_quiet || self.ahead.findings.is_some() {
             return None;
         }
@@ -87,6 +89,13 @@ impl Ledger {
     /// Draws the committees with the awaited beacon, whose certificate has been checked, before it is in the log.
     pub fn draw_ahead(&self, beacon: &Certified<Beacon>) -> Option<Chore> {
         self.state.scorer.draw_ahead(self.network.params(), beacon)
+    }
+}
+
+impl State {
+    /// Whether nothing that probers or relays send can change the findings of the epoch that is taking claims.
+    pub(crate) fn are_reports_closed(&self, params: &Params) -> bool {
+        self.upgrades.version() >= Version::FOURTH && self.clock.is_past_reports(params)
     }
 }
 

@@ -24,9 +24,11 @@ impl BlockRun<'_> {
         // If the relay closed it early, what the relay did save is a probe's all the same.
         self.save(receipt, None).ok();
         let channel = self.state.channel(receipt.channel).expect("saving forgets no channel");
+        // A delivery proves a probe, and so counts towards probers' shares, which close with the reports.
         let delivered = match delivery {
             Some(signed)
-                if signed.signer::<RelayId>() == channel.terms.relay
+                if !self.state.are_reports_closed(self.params)
+                    && signed.signer::<RelayId>() == channel.terms.relay
                     && signed.unverified().channel == channel.terms.id =>
             {
                 signed.unverified().bytes

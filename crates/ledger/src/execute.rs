@@ -62,11 +62,6 @@ impl Ledger {
         let mut paid = Vec::with_capacity(block.transactions.len());
         for transaction in block.transactions {
             outcomes.push(run.transaction(transaction));
-            if let Ok(Body::Reports { .. } | Body::Census { .. } | Body::Beacon(_)) =
-                transaction.body
-            {
-                run.ahead.discard(time);
-            }
             paid.push(std::mem::take(&mut run.paid));
         }
         if may_settle && let Some(span) = run.state.clock.conclude(params) {
@@ -203,15 +198,17 @@ impl BlockRun<'_> {
             awaited.begin_epoch(draw);
             census.begin_epoch(self.params, draw, clock.running().end);
             self.events.push(Event::Drawn(proof));
+            self.ahead.discard(self.time);
         }
         Ok(TxResult::Drawn(beacon.unverified().epoch))
     }
 
-    /// Once their epoch has settled, the reports are refused and the channels are still disclosed.
+    /// Once their epoch's reports have closed, they are refused and the channels are still disclosed.
     fn reports(&mut self, prober: ProberId, said: &Reports) -> Result<TxResult, Refusal> {
         let Reports { epoch, ticket, ref reports, ref channels } = *said;
         let claiming = self.state.clock.claiming();
-        if epoch == claiming {
+        let is_open = !self.state.are_reports_closed(self.params);
+        if epoch == claiming && is_open {
             self.state.scorer.admit(prober, epoch, ticket)?;
         } else if channels.is_empty() {
             return Err(Refusal::WrongEpoch);
@@ -219,7 +216,12 @@ impl BlockRun<'_> {
         self.state.probes.admit(prober, epoch, ticket)?;
         self.hear_prober(prober);
         let scorer = &mut self.state.scorer;
-        let refused = refusals(reports, |report| scorer.report(self.params, prober, epoch, report));
+        let refused = if is_open {
+            self.ahead.discard(self.time);
+            refusals(reports, |report| scorer.report(self.params, prober, epoch, report))
+        } else {
+            refusals(reports, |_| Err(Refusal::WrongEpoch))
+        };
         for channel in channels {
             self.disclose(prober, channel);
         }
@@ -231,8 +233,12 @@ impl BlockRun<'_> {
         signer: PublicKey,
         report: &CensusReport,
     ) -> Result<TxResult, Refusal> {
+        if self.state.are_reports_closed(self.params) {
+            return Err(Refusal::WrongEpoch);
+        }
         let count = self.state.census.running_mut().ok_or(Refusal::WrongEpoch)?;
         count.report(signer, report, self.time)?;
+        self.ahead.discard(self.time);
         Ok(TxResult::Saved { epoch: report.epoch, refused: Vec::new(), total: ByteCount::ZERO })
     }
 

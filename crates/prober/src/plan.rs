@@ -77,9 +77,9 @@ impl Plan {
     }
 
     /// When the last reports of a timely plan are sent: 8 s before the end of 10 minutes. Validators then have the
-    /// scores ready when the grace ends. A later report still counts, but everyone's pay waits for it to be scored.
+    /// scores ready when the grace ends. Reports [close](Params::reports_close_lead_ms) soon after.
     pub fn last_reports_ms(params: &Params) -> u64 {
-        params.epoch_ms - params.epoch_ms / 75
+        params.epoch_ms - params.last_reports_lead_ms()
     }
 
     /// Plans a prober's probes from `now_ms` on, to those of its relays that are `wanted`.

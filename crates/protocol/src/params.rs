@@ -126,6 +126,19 @@ impl Params {
         u64::from(self.committee_size) * self.probe_ms * 5 / 2 + self.pull_ms / self.pull_epochs
     }
 
+    /// How long before an epoch's end a timely prober sends its last reports: 8 s.
+    pub fn last_reports_lead_ms(&self) -> u64 {
+        self.epoch_ms / 75
+    }
+
+    /// How long before the end the ledger stops counting reports, from version 4: 5 s. Epochs of up to 225 s have
+    /// no such time to spare, and count them until they settle.
+    pub fn reports_close_lead_ms(&self) -> Option<u64> {
+        /// For the last reports to be logged, past a few failed leaders.
+        const LOGGING_MS: u64 = 3_000;
+        self.last_reports_lead_ms().checked_sub(LOGGING_MS).filter(|lead_ms| *lead_ms > 0)
+    }
+
     /// The first epoch in which a relay no longer serves a channel that is opened in this one.
     pub fn expiry(&self, opened: Epoch) -> Epoch {
         opened.plus(self.channel_epochs)

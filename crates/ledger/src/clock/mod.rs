@@ -99,6 +99,13 @@ impl Clock {
         Some(Closing { epoch: of.epoch, end: of.end, is_overdue: *ran_ms >= params.max_grace_ms })
     }
 
+    /// Whether the oldest epoch is too near its end for reports. One that an outage has postponed needs all its time.
+    pub fn is_past_reports(&self, params: &Params) -> bool {
+        let is_past = |(now, lead_ms): (Timestamp, u64)| now.plus_ms(lead_ms) >= self.oldest().end;
+        self.outages.postponements == 0
+            && self.now.zip(params.reports_close_lead_ms()).is_some_and(is_past)
+    }
+
     /// Takes note of the last block's digest, if that was in a grace.
     pub fn note_block(&mut self, digest: Digest) {
         let Some(Grace { blocks, .. }) = &mut self.grace else { return };
