@@ -308,6 +308,12 @@ impl Transaction {
             .map_or(EraNumber::GENESIS, |it: Self| it.era())
     }
 
+    /// Whether an encoding is of claims, reports, a beacon or a census report, without decoding it.
+    pub fn is_staked_encoded(encoded: &[u8]) -> bool {
+        // Their places among the variants.
+        matches!(encoded.first(), Some(0 | 3 | 4 | 6))
+    }
+
     /// Checks the sizes of its lists, which costs next to nothing.
     pub fn check_shape(&self) -> Result<(), Refusal> {
         let longest = match self {

@@ -57,6 +57,8 @@ metrics! {
     vouched_batches: Counter = "Batches whose signatures were not checked here, since a quorum had",
     queued: Gauge = "Transactions that wait to be checked",
     pooled_bytes: Gauge = "Batches that wait to be ordered",
+    lag_milliseconds: Gauge = "How far a busy log is behind, which decides what is shed",
+    shed_requests: Counter = "Requests that were turned away so that claims could go first",
     forgeries: Counter = "Transactions that came with a forged signature",
     paid_requests: Counter = "Requests that were paid for with work",
     paid_connections: Counter = "Connections that were paid for with work",

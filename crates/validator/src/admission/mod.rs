@@ -15,3 +15,4 @@ pub mod quota;
 pub mod rate_limits;
 pub mod read_barrier;
 pub mod service;
+pub mod shedding;

@@ -134,6 +134,18 @@ impl Mempool {
         oldest.map_or(Duration::ZERO, |sealed| self.context.now().saturating_sub(sealed))
     }
 
+    /// How much longer this validator's batches wait than they would in a log that keeps up.
+    pub fn lag(&self) -> Duration {
+        /// Three trips across the world, with a round of checks and a sync.
+        const USUALLY_HELD_WITHIN: Duration = Duration::from_millis(750);
+        /// Four trips more, and a turn to be proposed.
+        const USUALLY_EXECUTED_WITHIN: Duration = Duration::from_millis(1_500);
+        let now = self.context.now();
+        let waited = now.saturating_sub(self.pool.lock().oldest_own().unwrap_or(now));
+        let unheld = self.unavailable_for().saturating_sub(USUALLY_HELD_WITHIN);
+        unheld.max(waited.saturating_sub(USUALLY_EXECUTED_WITHIN))
+    }
+
     /// Waits until this validator may seal another batch.
     pub async fn room(&self) {
         loop {

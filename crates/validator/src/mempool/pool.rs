@@ -37,6 +37,8 @@ const SHARE_CUT: usize = 8;
 const SHARE_GROWTH_BYTES: usize = Batch::TARGET_BYTES / 2;
 /// A block has only so many entries, so each takes at least its part of the room from its origin's turn and share.
 const ENTRY_BYTES: usize = Payload::MAX_BYTES / Payload::MAX_BATCHES;
+/// The part of a full block that claims leave to other batches, so that no flood of claims can starve those.
+const OTHERS_BYTES: usize = Payload::MAX_BYTES / 8;
 /// An honest origin's batch is executed within so many blocks of its origin's next turn to lead.
 const PIPELINE_BLOCKS: u64 = 8;
 
@@ -81,6 +83,7 @@ struct Pending<T> {
     transactions: usize,
     expires: u64,
     eager: bool,
+    is_of_claims: bool,
     durable: bool,
     /// Known once it is checked.
     weight: Option<usize>,
@@ -92,6 +95,15 @@ struct Pending<T> {
     offered: Duration,
     contents: Vec<Digest>,
     companion: T,
+}
+
+/// A batch that a block could name.
+struct Turn {
+    /// How much of a block its origin takes, up to and with it.
+    served: usize,
+    weight: usize,
+    is_of_claims: bool,
+    entry: Entry,
 }
 
 struct Proposed {
@@ -185,6 +197,7 @@ impl<T> Pool<T> {
             transactions,
             expires,
             eager,
+            is_of_claims: batch.is_of_claims(),
             durable,
             weight: None,
             holders,
@@ -287,8 +300,8 @@ impl<T> Pool<T> {
     }
 
     /// What a block at this height should name, given what its ancestors do, and the last of them that
-    /// this validator led. If not everything fits, origins take turns, so no validator's batches can
-    /// crowd out another's.
+    /// this validator led. If not everything fits, claims go first. Among those, and among the rest, origins
+    /// take turns, so no validator's batches can crowd out another's.
     pub fn select(
         &mut self,
         height: u64,
@@ -310,7 +323,7 @@ impl<T> Pool<T> {
             .filter(|(_, pending)| Batch::is_live(pending.expires, height))
             .filter(|(_, pending)| pending.eager || self.is_available(pending, committee))
             .collect();
-        ready.sort_unstable_by_key(|(_, pending)| pending.arrival);
+        ready.sort_unstable_by_key(|(_, pending)| (!pending.is_of_claims, pending.arrival));
         let mut served = BTreeMap::<ValidatorId, usize>::new();
         let mut turns = Vec::new();
         let mut is_harmless = true;
@@ -320,19 +333,17 @@ impl<T> Pool<T> {
             *served += weight.max(ENTRY_BYTES);
             if pending.origin == self.me || *served <= self.share {
                 is_harmless &= pending.origin == self.me;
-                turns.push((*served, weight, Entry { digest: *digest, size: pending.size }));
+                let entry = Entry { digest: *digest, size: pending.size };
+                turns.push(Turn {
+                    served: *served,
+                    weight,
+                    is_of_claims: pending.is_of_claims,
+                    entry,
+                });
             }
         }
-        turns.sort_by_key(|(turn, ..)| *turn);
-        let mut room = Payload::MAX_BYTES;
-        let mut entries = Vec::new();
-        for (_, weight, entry) in turns.into_iter().take(Payload::MAX_BATCHES) {
-            let Some(left) = room.checked_sub(weight) else { break };
-            room = left;
-            entries.push(entry);
-        }
         self.proposed = Some(Proposed { height, is_harmless });
-        entries
+        fill_block(turns)
     }
 
     /// This validator's batches that have waited so long that a message may have been lost.
@@ -406,12 +417,17 @@ impl<T> Pool<T> {
         self.unavailable(committee).map(|pending| pending.arrived).min()
     }
 
+    /// When the oldest of this validator's waiting batches was sealed.
+    pub fn oldest_own(&self) -> Option<Duration> {
+        self.sealed.values().next().and_then(|oldest| self.arrived(*oldest))
+    }
+
     pub fn bytes(&self) -> usize {
         self.loads.values().map(|load| load.bytes).sum()
     }
 
     fn own_wait(&self, now: Duration) -> Duration {
-        let oldest = self.sealed.values().next().and_then(|oldest| self.arrived(*oldest));
+        let oldest = self.oldest_own();
         now.saturating_sub(oldest.unwrap_or(now)).max(self.delayed_until.saturating_sub(now))
     }
 
@@ -441,6 +457,24 @@ impl<T> Pending<T> {
     }
 }
 
+/// Claims up to their part of a block, then the others, and then more claims, for as long as they fit.
+fn fill_block(mut turns: Vec<Turn>) -> Vec<Entry> {
+    turns.sort_by_key(|turn| turn.served);
+    let (claims, others): (Vec<_>, Vec<_>) = turns.iter().partition(|turn| turn.is_of_claims);
+    let mut taken = 0;
+    let is_in_part = |turn: &&&Turn| {
+        taken += turn.weight.max(ENTRY_BYTES);
+        taken <= Payload::MAX_BYTES - OTHERS_BYTES
+    };
+    let (first, last) = claims.split_at(claims.iter().take_while(is_in_part).count());
+    let mut room = Payload::MAX_BYTES;
+    let fit = |turn: &&Turn| {
+        room = room.checked_sub(turn.weight)?;
+        Some(turn.entry)
+    };
+    first.iter().chain(&others).chain(last).take(Payload::MAX_BATCHES).map_while(fit).collect()
+}
+
 #[cfg(test)]
 mod tests {
     use tollgate_protocol::SecretKey;
@@ -460,8 +494,20 @@ mod tests {
         }
 
         fn add(&mut self, origin: usize, size: usize, eager: bool, holders: &[usize]) -> Digest {
-            let serial = self.pool.arrivals.to_le_bytes().to_vec();
-            let batch = Batch::new(self.ids[origin], 0, &[serial, vec![0; size]]);
+            self.add_of(0, origin, size, eager, holders)
+        }
+
+        /// A transaction's first byte is its kind, and 0 is for claims.
+        fn add_of(
+            &mut self,
+            kind: u8,
+            origin: usize,
+            size: usize,
+            eager: bool,
+            holders: &[usize],
+        ) -> Digest {
+            let serial = [&[kind][..], &self.pool.arrivals.to_le_bytes()].concat();
+            let batch = Batch::new(self.ids[origin], 0, &[serial, vec![kind; size]]);
             for peer in holders {
                 self.pool.mark_held(self.ids[*peer], batch.digest);
             }
@@ -499,6 +545,18 @@ mod tests {
         assert!(table.pool.accepts(table.ids[1]));
         let honest = table.add(1, 500_000, false, &[1, 2]);
         assert_eq!(table.select(1, &[])[1], honest);
+    }
+
+    #[test]
+    fn a_full_block_takes_later_claims_before_earlier_openings_and_leaves_those_an_eighth() {
+        let mut table = Table::new();
+        let mut add = |kind| {
+            Vec::from_iter((0..90).map(|nth| table.add_of(kind, nth % 3, 250_000, false, &[1, 2])))
+        };
+        let (openings, claims) = (add(1), add(0));
+        let named = table.select(1, &[]);
+        let count = |batches: &[Digest]| batches.iter().filter(|it| named.contains(it)).count();
+        assert_eq!((count(&claims), count(&openings)), (58, 9));
     }
 
     #[test]

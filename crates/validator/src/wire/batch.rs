@@ -106,6 +106,12 @@ impl Batch {
         self.encoded().count()
     }
 
+    /// Whether at least half of it is claims and reports, for which payouts wait.
+    pub fn is_of_claims(&self) -> bool {
+        2 * self.encoded().filter(|encoded| Transaction::is_staked_encoded(encoded)).count()
+            >= self.count()
+    }
+
     /// The newest era that a validator must know to check it. Until it does, the batch is neither valid nor invalid.
     pub fn era(&self) -> EraNumber {
         self.encoded().map(Transaction::era_of_encoded).max().unwrap_or_default()

@@ -12,14 +12,14 @@ use tollgate_engine::simulation::{NetworkFaults, Simulation};
 use tollgate_engine::wire::{Interceptor, Topic, Transport};
 use tollgate_protocol::rpc::{Request, RpcError};
 use tollgate_protocol::{
-    AccountTx, Action, Amount, Epoch, Params, Query, Signed, Transaction, TxResult, ValidatorId,
-    codec,
+    AccountTx, Action, Amount, Claims, Epoch, Params, Query, Signed, Transaction, TxResult,
+    ValidatorId, codec,
 };
 use tollgate_validator::wire::{Batch, PeerMessage};
 
 use crate::IN_CALM;
 use crate::clients::Clients;
-use crate::cluster::{Cluster, RELAY, USER, key};
+use crate::cluster::{Cluster, RELAY, Site, USER, key};
 
 async fn four_validators(simulation: &Simulation) -> Cluster {
     let mut cluster = Cluster::new(simulation, 4);
@@ -116,6 +116,51 @@ impl Interceptor for Withheld {
     }
 }
 
+/// Only the laggard gets these batches, so they stay in its mempool.
+fn make_busy(peer: &Site, laggard: &Site) {
+    for epoch in 0..40 {
+        let query = Query::Roots(Epoch(epoch));
+        let costly = codec::encode(&Transaction::Query { nonce: epoch.into(), query });
+        let bytes = Batch::new(peer.status().id, laggard.status().height, &[costly]).bytes.into();
+        peer.send(&[laggard.status().id], &PeerMessage::Batch { eager: false, bytes });
+    }
+}
+
+#[test]
+fn a_validator_that_lags_by_one_block_sheds_all_but_claims_and_a_trickle_unless_it_is_halted() {
+    Simulation::run(1, async |simulation| {
+        let mut cluster = Cluster::with(&simulation, 4, Params::for_epoch_ms(600_000), 1024);
+        let withheld = Arc::new(Withheld { from: key(3).id(), is_on: false.into() });
+        cluster.interceptor = Some(withheld.clone());
+        (0..4).for_each(|number| cluster.add(number, false));
+        let [peer, .., laggard] = &cluster.hosts[..] else { unreachable!() };
+        let well = || cluster.hosts.iter().all(|site| site.machine.is_well());
+        simulation.expect("a start", IN_CALM, well).await;
+        // None of these needs the log, so each is answered at once unless it is shed.
+        let claims = Claims { receipts: Vec::new(), close: Vec::new() };
+        let claims = Transaction::Claims(Signed::new(cluster.network.id(), &key(RELAY), claims));
+        let query = Query::Accounts(vec![key(USER).id(); Transaction::MAX_ITEMS + 1]);
+        let read = Request::Submit(Transaction::Query { nonce: 0, query });
+        let kinds = [Request::Submit(claims), read, Request::Mint(cluster.network.era(), vec![])];
+        let shed = async || {
+            let requests = kinds.iter().flat_map(|request| vec![request.clone(); 20]).collect();
+            let replies = laggard.ask_together(requests).await.unwrap();
+            let is_shed = |reply: &&_| matches!(reply, Err(RpcError::Busy | RpcError::MintBehind));
+            Vec::from_iter(replies.chunks(20).map(|kind| kind.iter().filter(is_shed).count()))
+        };
+
+        make_busy(peer, laggard);
+        simulation.wait(Duration::from_secs(2)).await;
+        assert_eq!(shed().await, [0, 0, 0], "it is busy, and keeps up");
+        withheld.is_on.store(true, Relaxed);
+        assert!(peer.freshen().await);
+        simulation.wait(Duration::from_secs(1)).await;
+        assert_eq!(shed().await, [0, 13, 13]);
+        simulation.wait(Duration::from_secs(5)).await;
+        assert_eq!(shed().await, [0, 0, 0], "shedding would not help it");
+    });
+}
+
 #[test]
 fn a_validator_that_a_busy_log_has_outrun_sends_its_callers_elsewhere_until_it_has_caught_up() {
     Simulation::run(1, async |simulation| {
@@ -138,14 +183,7 @@ fn a_validator_that_a_busy_log_has_outrun_sends_its_callers_elsewhere_until_it_h
         }
         assert_eq!(refusal(Request::Clock).await, None, "the log is not busy yet");
 
-        // Only the laggard gets these, so they stay in its mempool.
-        let status = peer.status();
-        for epoch in 0..40 {
-            let query = Query::Roots(Epoch(epoch));
-            let costly = codec::encode(&Transaction::Query { nonce: epoch.into(), query });
-            let bytes = Batch::new(status.id, laggard.status().height, &[costly]).bytes.into();
-            peer.send(&[withheld.from], &PeerMessage::Batch { eager: false, bytes });
-        }
+        make_busy(peer, laggard);
         simulation.wait(Duration::from_millis(500)).await;
         assert_eq!(refusal(Request::Clock).await, Some(RpcError::CatchingUp));
         assert_eq!(refusal(Request::Network).await, None);
