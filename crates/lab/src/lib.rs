@@ -30,6 +30,7 @@ pub mod scenario;
 pub mod soak;
 pub mod solo;
 mod stored_ledger;
+pub mod surge;
 pub mod swarm;
 mod timeline;
 mod tool;

@@ -17,6 +17,7 @@ use tollgate_lab::rig::{self, Placement};
 use tollgate_lab::scenario::{Changes, Form, Scenario};
 use tollgate_lab::soak::Soak;
 use tollgate_lab::solo::{self, Solo};
+use tollgate_lab::surge::Surge;
 use tollgate_lab::swarm::{Batch, Swarm};
 use tollgate_lab::{full, live};
 use tollgate_protocol::Epoch;
@@ -34,6 +35,8 @@ enum Command {
     Run(Run),
     /// Releases a receipt for every channel at the instant an epoch ends, and times the validators.
     Flood(Flood),
+    /// Offers the validators more than they can carry for a while, and times their recovery.
+    Surge(Surge),
     /// Runs many idle relays against the validators, each with its own address and connections.
     Swarm(Swarm),
     /// Brings a crowd of newcomers to the mint, and times their first bytes.
@@ -95,6 +98,7 @@ fn main() -> ExitCode {
     let outcome = match Command::parse() {
         Command::Run(run) => run.act(),
         Command::Flood(flood) => flood.run(),
+        Command::Surge(surge) => surge.run(),
         Command::Swarm(swarm) => swarm.run(),
         Command::SwarmRelays { batch } => Batch::run(&batch).map(|()| ExitCode::SUCCESS),
         Command::Crowd(crowd) => crowd.run(),
