@@ -7,7 +7,7 @@ use tollgate_protocol::{
     Digest, Era, EraNumber, NetworkId, NoteRequest, Statement, ValidatorId, codec,
 };
 
-use crate::Block;
+use crate::{Block, BlockCopy};
 
 /// Fills blocks, judges other validators' blocks, and decides what this validator signs.
 ///
@@ -57,6 +57,10 @@ pub trait Application: Send + Sync + 'static {
     /// Shows a block that has been proposed, with its digest and its parent's. It may be invalid, may never become
     /// final, and may be shown twice. It must not block.
     fn see(&self, _block: &Block, _digest: Digest, _parent: Digest) {}
+
+    /// Shows a proposed block that has passed [`Self::verify`], with the copy that it will have if it becomes final.
+    /// It must not block.
+    fn see_valid(&self, _block: &Block, _copy: BlockCopy) {}
 
     /// Whether to help another validator sign something that this one has not been asked to sign,
     /// or has forgotten. `evidence` is the asker's own, and as untrusted as the subject.

@@ -150,6 +150,8 @@ message! {
         Mirrors(Signed<MirrorList>),
         CopyPart(Vec<u8>),
         HasRelays(bool),
+        /// Answers a witness, from version 4: the parts of proposed blocks, which it may fetch before their heads come.
+        ComingParts(Vec<Digest>),
     }
 
     /// Why one validator, or the relay in between, gave no answer. Nothing certifies it.
@@ -235,6 +237,7 @@ impl Response {
             | Self::Mirrors(_)
             | Self::HasRelays(_)
             | Self::CopyPart(_)
+            | Self::ComingParts(_)
             | Self::Eras(_) => EraNumber::GENESIS,
         }
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use tollgate_directory::DirectorySecret;
-use tollgate_engine::{Application, Block, Subject, Watch};
+use tollgate_engine::{Application, Block, BlockCopy, Subject, Watch};
 use tollgate_protocol::{
     Beacon, Checkpoint, Digest, Disowned, EpochSummary, Era, Head, RoutedPrefix, Statement,
     ValidatorList,
@@ -84,6 +84,12 @@ impl Application for EngineAdapter {
     fn see(&self, block: &Block, digest: Digest, parent: Digest) {
         if let Some(validator) = self.0.read(Weak::upgrade) {
             validator.grace.see(block, digest, parent);
+        }
+    }
+
+    fn see_valid(&self, block: &Block, copy: BlockCopy) {
+        if let Some(validator) = self.0.read(Weak::upgrade) {
+            validator.heads.proposed(block, copy);
         }
     }
 

@@ -9,10 +9,11 @@ use tollgate_protocol::{
     Digest, NetworkId, OfferedCopy, ReturnedCopies, SecretKey, Signed, ValidatorId, codec,
 };
 
+use crate::prefetch::Prefetcher;
 use crate::record::Entry;
 
 /// About 32 MiB in flight: two full blocks.
-const CONCURRENT_PARTS: usize = 96;
+pub(crate) const CONCURRENT_PARTS: usize = 96;
 /// A part that has not come is asked of one more validator this often.
 const HEDGE_AFTER: Duration = Duration::from_secs(1);
 /// A validator takes at most two terms at once, which is about this much on a quiet network.
@@ -37,9 +38,18 @@ impl Backed {
     /// The whole entry, unless some part is to be had from nobody. `ask` sends a request after a delay.
     pub async fn fetch<Reply: Future<Output = Option<Response>>>(
         mut self,
+        prefetcher: &Prefetcher,
         ask: impl Fn(Duration, ValidatorId, Request) -> Reply,
     ) -> Option<Entry> {
-        let fetches = Vec::from_iter(self.parts.into_iter().map(|part| part.fetch(&ask)));
+        let ask = &ask;
+        let fetch = |Part { height, digest, holders }| async move {
+            let part = match prefetcher.take(digest).await {
+                None => fetch_part(digest, holders, ask).await,
+                prefetched => prefetched,
+            };
+            part.map(|part| (height, part)).ok_or(())
+        };
+        let fetches = Vec::from_iter(self.parts.into_iter().map(fetch));
         let parts = stream::iter(fetches).buffer_unordered(CONCURRENT_PARTS);
         self.entry.copies.extend(parts.try_collect::<Vec<_>>().await.ok()?);
         self.entry.copies.sort_by_key(|(height, _)| *height);
@@ -47,28 +57,26 @@ impl Backed {
     }
 }
 
-impl Part {
-    async fn fetch<Reply: Future<Output = Option<Response>>>(
-        self,
-        ask: &impl Fn(Duration, ValidatorId, Request) -> Reply,
-    ) -> Result<(u64, Vec<u8>), ()> {
-        let Self { height, digest, mut holders } = self;
-        let first = usize::from(digest.0[0]) % holders.len();
-        holders.rotate_left(first);
-        let mut attempts = Vec::new();
-        for (turn, holder) in (0..).zip(holders) {
-            let reply = ask(turn * HEDGE_AFTER, holder, Request::CopyPart(digest));
-            attempts.push(Box::pin(async move {
-                match reply.await {
-                    Some(Response::CopyPart(part)) if OfferedCopy::digest_of(&part) == digest => {
-                        Ok(part)
-                    }
-                    _ => Err(()),
+pub(crate) async fn fetch_part<Reply: Future<Output = Option<Response>>>(
+    digest: Digest,
+    mut holders: Vec<ValidatorId>,
+    ask: &impl Fn(Duration, ValidatorId, Request) -> Reply,
+) -> Option<Vec<u8>> {
+    let first = usize::from(digest.0[0]) % holders.len();
+    holders.rotate_left(first);
+    let mut attempts = Vec::new();
+    for (turn, holder) in (0..).zip(holders) {
+        let reply = ask(turn * HEDGE_AFTER, holder, Request::CopyPart(digest));
+        attempts.push(Box::pin(async move {
+            match reply.await {
+                Some(Response::CopyPart(part)) if OfferedCopy::digest_of(&part) == digest => {
+                    Ok(part)
                 }
-            }));
-        }
-        Ok((height, select_ok(attempts).await?.0))
+                _ => Err(()),
+            }
+        }));
     }
+    Some(select_ok(attempts).await.ok()?.0)
 }
 
 /// The copies to give back at once, from this height on. The entries are oldest first.

@@ -11,6 +11,7 @@ mod config;
 mod copies;
 mod journal;
 mod page;
+mod prefetch;
 mod record;
 mod restart;
 mod status;
@@ -18,5 +19,6 @@ mod witness;
 
 pub use config::Config;
 pub use copies::{Backed, copies_from, give_back};
+pub use prefetch::Prefetcher;
 pub use record::{Entry, Record};
 pub use witness::{StartError, WAITING_REQUESTS, Witness, start, start_with};

@@ -68,6 +68,14 @@ impl Record {
         Ok(())
     }
 
+    /// The parts that a validator's last offer names, of the blocks that are still to be accepted.
+    pub fn parts_offered_by(&self, validator: ValidatorId) -> Vec<Digest> {
+        let first = self.accepted.as_ref().map_or(0, Head::height) + 1;
+        let copies =
+            self.offers.get(&validator).into_iter().flat_map(|it| it.copies.range(first..));
+        copies.flat_map(|(_, copy)| copy.parts.iter().copied()).collect()
+    }
+
     /// The head to cosign next. The caller [fetches](Backed::fetch) its parts, and then [accepts](Self::accept) it,
     /// one head at a time.
     ///

@@ -21,11 +21,13 @@ use tollgate_web::ListenError;
 
 use crate::copies::{give_back, send_in_pieces};
 use crate::journal::{self, Journal};
+use crate::prefetch::Prefetcher;
 use crate::record::{Entry, Record};
 use crate::status::{Answer, Status, View};
 use crate::{Config, page, restart};
 
-/// How many requests a witness keeps waiting at each validator. So many heads can be on their way within one round trip.
+/// How many requests a witness keeps waiting at each validator. So many heads, and lists of coming parts, can be on their
+/// way within one round trip.
 pub const WAITING_REQUESTS: usize = 4;
 /// Before the next request, unless the answer was a head.
 const PAUSE: Duration = Duration::from_millis(500);
@@ -67,6 +69,7 @@ pub(crate) struct Shared {
     data: PathBuf,
     record: Mutex<Record>,
     offered: Notify,
+    prefetcher: Prefetcher,
     restorable_blocks: AtomicU64,
     /// The writer takes all at once.
     unsaved: mpsc::Sender<Entry>,
@@ -101,6 +104,7 @@ pub fn start_with(config: &Config, uplink: Uplink) -> Result<Witness, StartError
         data: config.data.clone(),
         record: Mutex::new(record),
         offered: Notify::new(),
+        prefetcher: Prefetcher::default(),
         restorable_blocks: journal.restorable_blocks().into(),
         unsaved,
     });
@@ -209,6 +213,10 @@ impl Shared {
                         continue;
                     }
                 }
+                Ok(Response::ComingParts(parts)) => {
+                    self.prefetcher.hear(validator, parts, self.uplink.max_liars());
+                    continue;
+                }
                 Ok(Response::Nonce(new)) => nonce = new,
                 Ok(Response::Behind(height)) => {
                     self.status.answered(validator, self.status.behind(height));
@@ -267,23 +275,34 @@ impl Shared {
         exchange(&**route, rpc::encode(&request).into()).await.ok()
     }
 
-    async fn accept_heads(self: Arc<Self>) {
-        loop {
-            self.offered.notified().await;
-            self.accept_backed().await;
+    async fn ask_after(
+        &self,
+        delay: Duration,
+        validator: ValidatorId,
+        request: Request,
+    ) -> Option<Response> {
+        if !delay.is_zero() {
+            sleep(delay).await;
         }
+        self.ask(validator, request).await
+    }
+
+    async fn accept_heads(self: Arc<Self>) {
+        let accept = async {
+            loop {
+                self.offered.notified().await;
+                self.accept_backed().await;
+            }
+        };
+        let ask = |delay, validator, request| self.ask_after(delay, validator, request);
+        join(accept, self.prefetcher.run(ask)).await;
     }
 
     /// Has the highest backed head written, once the copies of all its blocks are here.
     async fn accept_backed(&self) -> Option<()> {
         let backed = self.record.lock().backed(self.uplink.max_liars())?;
-        let ask = |delay: Duration, validator, request| async move {
-            if !delay.is_zero() {
-                sleep(delay).await;
-            }
-            self.ask(validator, request).await
-        };
-        let entry = backed.fetch(ask).await?;
+        let ask = |delay, validator, request| self.ask_after(delay, validator, request);
+        let entry = backed.fetch(&self.prefetcher, ask).await?;
         let writer = self.unsaved.reserve().await.ok()?;
         self.record.lock().accept(&entry);
         writer.send(entry);
@@ -302,6 +321,9 @@ impl Shared {
         if let Err(refusal) = offered {
             return Answer::Refused(refusal);
         }
+        // Their fetching need not wait for that of the head before.
+        let parts = self.record.lock().parts_offered_by(from);
+        self.prefetcher.hear(from, parts, self.uplink.max_liars());
         self.offered.notify_one();
         let mut saved = self.saved_height.subscribe();
         timeout(BACKED_WITHIN, saved.wait_for(|saved| *saved >= height)).await.ok();

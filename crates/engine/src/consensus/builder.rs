@@ -23,7 +23,7 @@ use futures::StreamExt;
 use tollgate_protocol::{Certified, Era, Timestamp, codec};
 
 use super::limits::VotingLimits;
-use super::{Run, Runtime, Scheme};
+use super::{BlockCopy, Run, Runtime, Scheme};
 use crate::block::Framed;
 use crate::clock::TOLERANCE_MS;
 use crate::committee::{MAX_PEERS, validator_id};
@@ -134,7 +134,11 @@ impl<E: Runtime> commonware_consensus::Application<E> for Builder {
             shared.host.sleep(shared.timing.idle_block / 2).await;
         }
         self.until_fit().await;
-        shared.application.verify(block).await
+        let is_valid = shared.application.verify(block).await;
+        if is_valid {
+            shared.application.see_valid(block, BlockCopy::without_votes(framed.inner()));
+        }
+        is_valid
     }
 }
 

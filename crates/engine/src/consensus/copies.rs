@@ -17,7 +17,7 @@ use crate::block::Framed;
 use crate::{Block, Engine, EngineState, MAX_VALIDATORS};
 
 /// A final block, or the votes that made it so, or both.
-#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct BlockCopy {
     pub(super) block: Vec<u8>,
     /// `None` if it became final through a later block.
@@ -43,6 +43,10 @@ impl CopiedBlock {
 }
 
 impl BlockCopy {
+    pub(super) fn without_votes(framed: &Framed) -> Self {
+        Self { block: framed.encode().into(), finalization: None }
+    }
+
     /// Which block it has, if any.
     pub fn identify(&self) -> Option<CopiedBlock> {
         let framed = Framed::decode(self.block.clone()).ok()?;

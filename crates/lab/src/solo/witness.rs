@@ -139,7 +139,8 @@ impl Route for RealRoute {
             tokio::spawn(async move { route.exchange(request.into()).await });
         }
         let reply = self.route.exchange(request).await?;
-        if let Ok(Ok(Response::Extension(_))) = rpc::decode_reply(&reply) {
+        if let Ok(Ok(Response::Extension(_) | Response::ComingParts(_))) = rpc::decode_reply(&reply)
+        {
             for mirror in &self.mirrors {
                 mirror.try_send(reply.clone()).ok();
             }

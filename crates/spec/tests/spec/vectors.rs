@@ -485,6 +485,7 @@ fn responses(examples: &Examples) -> Vec<Response> {
         Response::Mirrors(examples.mirror_list()),
         Response::HasRelays(true),
         Response::CopyPart(vec![17; 4]),
+        Response::ComingParts(vec![Digest([17; 32])]),
     ]
 }
 

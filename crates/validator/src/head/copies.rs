@@ -2,8 +2,9 @@
 //!
 //! Every validator sends a small block with its head. Of a large one it sends only the votes, and the digests of its
 //! parts, each of which a witness fetches from one validator. Sealing is deterministic, so those digests agree.
+//! From version 4 the parts are named as soon as the block is proposed, so a witness has them by the time of its head.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use futures::future::join_all;
@@ -31,6 +32,8 @@ const PART_BYTES: usize = 256 << 10;
 const COSIGNED_BYTES: usize = 2 * Payload::MAX_BYTES;
 /// So many times as much is kept, since the log goes on while such a witness fetches the oldest parts.
 const KEPT_PER_OFFERED: usize = 4;
+/// A block may wait this long between its proposal and its execution.
+const PROPOSALS_KEPT: usize = tollgate_engine::MAX_BACKLOG as usize + 8;
 
 /// A block, and a list of its batches and of [notices](super::notices).
 type Content = (BlockCopy, Vec<Vec<u8>>);
@@ -42,6 +45,8 @@ pub struct Copies {
     /// It follows from the directory's secret, which every committee has.
     key: Watch<Option<[u8; 32]>>,
     recent: Mutex<BTreeMap<u64, Arc<Recent>>>,
+    /// The parts of the last large blocks that were proposed, oldest first.
+    proposed: Mutex<VecDeque<Arc<Parts>>>,
     pub pieces: Pieces,
     pub returns: Mutex<Returns>,
 }
@@ -51,7 +56,7 @@ pub struct Copies {
 pub struct Pieces(Mutex<BTreeMap<WitnessId, Vec<u8>>>);
 
 struct Recent {
-    /// The batches of each part. The first has the block too.
+    /// The batches of each part.
     parts: Vec<Vec<Digest>>,
     /// Of all its batches.
     size: usize,
@@ -63,6 +68,16 @@ struct Recent {
 struct Sealed {
     copy: OfferedCopy,
     is_proved: bool,
+    parts: Option<Arc<Parts>>,
+}
+
+/// What a large block's parts are sealed from.
+struct Parts {
+    /// It goes in the first, and has no votes.
+    block: BlockCopy,
+    batches: Vec<Vec<Digest>>,
+    /// The digest of each, once sealed.
+    names: OnceCell<Vec<Digest>>,
 }
 
 impl Copies {
@@ -72,6 +87,7 @@ impl Copies {
             mempool,
             key: Watch::default(),
             recent: Mutex::default(),
+            proposed: Mutex::default(),
             pieces: Pieces::default(),
             returns: Mutex::default(),
         });
@@ -96,18 +112,27 @@ impl Copies {
         self.key.get().is_some()
     }
 
+    /// Whether a block's copy surely has parts.
+    pub fn is_large(&self, payload: &Payload) -> bool {
+        payload.size() > self.small_bytes()
+    }
+
+    /// Names the parts of a large block that has been proposed, and serves them from now on.
+    pub async fn prepare(&self, block: BlockCopy, payload: &Payload) -> Option<Vec<Digest>> {
+        let parts = self.parts_of(block, divide(payload));
+        {
+            let mut proposed = self.proposed.lock();
+            if proposed.len() == PROPOSALS_KEPT {
+                proposed.pop_front();
+            }
+            proposed.push_back(parts.clone());
+        }
+        self.name(&parts).await
+    }
+
     /// Takes note of a block that has been executed.
     pub fn add(&self, height: u64, payload: &Payload) {
-        let mut parts = vec![Vec::new()];
-        let mut filled = 0;
-        for entry in &payload.batches {
-            if filled >= PART_BYTES {
-                parts.push(Vec::new());
-                filled = 0;
-            }
-            parts.last_mut().expect("there is one").push(entry.digest);
-            filled += entry.size as usize;
-        }
+        let parts = divide(payload);
         let cosigned = self.context.chain.read(Chain::cosigned);
         let notices = self.context.notices.lock().for_copy();
         let mut recent = self.recent.lock();
@@ -141,13 +166,15 @@ impl Copies {
 
     /// Answers [`Request::CopyPart`](tollgate_protocol::rpc::Request::CopyPart).
     pub async fn part(&self, digest: Digest) -> Option<Vec<u8>> {
-        let (height, block, place) =
-            self.recent.lock().iter().rev().find_map(|(&height, block)| {
-                let place =
-                    block.sealed.get()?.copy.parts.iter().position(|part| *part == digest)?;
-                Some((height, block.clone(), place))
-            })?;
-        self.seal_part(height, &block, place).await
+        let find = |parts: &Arc<Parts>| {
+            Some((parts.clone(), parts.names.get()?.iter().position(|name| *name == digest)?))
+        };
+        let of_proposal = self.proposed.lock().iter().rev().find_map(find);
+        let (parts, place) = of_proposal.or_else(|| {
+            let recent = self.recent.lock();
+            recent.values().rev().find_map(|block| find(block.sealed.get()?.parts.as_ref()?))
+        })?;
+        self.seal_part(&parts, place).await
     }
 
     /// Puts back what leads on from the log, and returns the last height of that.
@@ -178,34 +205,51 @@ impl Copies {
     async fn seal_block(&self, height: u64, block: &Recent) -> Option<Sealed> {
         let mut framed = self.context.engine.copy_block(height).await?;
         let is_proved = framed.is_proved();
-        let members = self.context.committee().members().len();
-        let small = (COMMITTEE_BYTES / members).min(Extension::MAX_COPY_BYTES);
-        let copy = if block.size <= small
+        let small = self.small_bytes();
+        if block.size <= small
             && let sealed = self.seal(framed.clone(), &block.parts[0], &block.notices).await?
             && sealed.len() <= small
         {
-            OfferedCopy { parts: Vec::new(), sealed }
-        } else {
-            let name = async |place| {
-                Some(OfferedCopy::digest_of(&self.seal_part(height, block, place).await?))
-            };
-            let parts = join_all((0..block.parts.len()).map(name)).await;
-            let parts = parts.into_iter().collect::<Option<_>>()?;
-            OfferedCopy {
-                parts,
-                sealed: self.seal(framed.take_votes(), &[], &block.notices).await?,
-            }
-        };
-        Some(Sealed { copy, is_proved })
+            return Some(Sealed {
+                copy: OfferedCopy { parts: Vec::new(), sealed },
+                is_proved,
+                parts: None,
+            });
+        }
+        let sealed = self.seal(framed.take_votes(), &[], &block.notices).await?;
+        let parts = self.parts_of(framed, block.parts.clone());
+        let copy = OfferedCopy { parts: self.name(&parts).await?, sealed };
+        Some(Sealed { copy, is_proved, parts: Some(parts) })
     }
 
-    async fn seal_part(&self, height: u64, block: &Recent, place: usize) -> Option<Vec<u8>> {
-        let mut framed = BlockCopy::default();
-        if place == 0 {
-            framed = self.context.engine.copy_block(height).await?;
-            framed.take_votes();
-        }
-        self.seal(framed, &block.parts[place], &[]).await
+    fn small_bytes(&self) -> usize {
+        (COMMITTEE_BYTES / self.context.committee().members().len()).min(Extension::MAX_COPY_BYTES)
+    }
+
+    /// Those of its proposal, if that was seen, so that they are named only once.
+    fn parts_of(&self, block: BlockCopy, batches: Vec<Vec<Digest>>) -> Arc<Parts> {
+        let proposed = self.proposed.lock();
+        let known = proposed.iter().find(|parts| parts.block == block && parts.batches == batches);
+        known.cloned().unwrap_or_else(|| Arc::new(Parts { block, batches, names: OnceCell::new() }))
+    }
+
+    async fn name(&self, parts: &Parts) -> Option<Vec<Digest>> {
+        let name = async |place| {
+            let part = self.seal_part(parts, place).await.ok_or(())?;
+            Ok(self.context.host.compute(move || OfferedCopy::digest_of(&part)).await)
+        };
+        let name_all = async || {
+            join_all((0..parts.batches.len()).map(name))
+                .await
+                .into_iter()
+                .collect::<Result<_, ()>>()
+        };
+        parts.names.get_or_try_init(name_all).await.ok().cloned()
+    }
+
+    async fn seal_part(&self, parts: &Parts, place: usize) -> Option<Vec<u8>> {
+        let framed = if place == 0 { parts.block.clone() } else { BlockCopy::default() };
+        self.seal(framed, &parts.batches[place], &[]).await
     }
 
     async fn seal(
@@ -217,12 +261,13 @@ impl Copies {
         let key = self.key.get()?;
         // The digests fix the batches, so a nonce is only ever used for one content.
         let nonce = Digest::of("tollgate/copy-nonce/1", &(key, &framed, digests, notices));
-        let mut batches = notices.to_vec();
-        for mut read in join_all(digests.iter().map(|&digest| self.mempool.read(digest, 0))).await {
-            batches.push(read.pop()?.bytes.into());
-        }
-        let content: Content = (framed, batches);
-        Some(self.context.host.compute(move || secrets::seal(key, nonce.0, &content)).await)
+        let batches = self.mempool.read_all(digests).await?;
+        let mut content: Content = (framed, notices.to_vec());
+        let seal = move || {
+            content.1.extend(batches.into_iter().map(Vec::from));
+            secrets::seal(key, nonce.0, &content)
+        };
+        Some(self.context.host.compute(seal).await)
     }
 }
 
@@ -242,6 +287,21 @@ impl Pieces {
         returned.insert(witness, bytes);
         None
     }
+}
+
+/// The batches of each of a block's parts.
+fn divide(payload: &Payload) -> Vec<Vec<Digest>> {
+    let mut parts = vec![Vec::new()];
+    let mut filled = 0;
+    for entry in &payload.batches {
+        if filled >= PART_BYTES {
+            parts.push(Vec::new());
+            filled = 0;
+        }
+        parts.last_mut().expect("there is one").push(entry.digest);
+        filled += entry.size as usize;
+    }
+    parts
 }
 
 pub fn key_of(secret: &Certified<DirectorySecret>) -> [u8; 32] {

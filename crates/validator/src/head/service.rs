@@ -1,14 +1,14 @@
 //! Certifies heads, shows them to nodes and witnesses, and takes their testimony.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tollgate_engine::Watch;
+use tollgate_engine::{Block, BlockCopy, Watch};
 use tollgate_protocol::rpc::{self, Reply, Response, RpcError};
 use tollgate_protocol::{
     Ancestry, Certified, Digest, Disowned, Extension, Head, PublicKey, Remembered, ReturnedCopies,
-    Role, Signed, Testimony, WitnessId, Witnesses, codec,
+    Role, Signed, Testimony, Version, WitnessId, Witnesses, codec,
 };
 
 use crate::context::Context;
@@ -36,6 +36,8 @@ const NAMED_WITNESSES_FIRST: Duration = Duration::from_secs(10);
 const OWN_LOG_FIRST: Duration = Duration::from_secs(2);
 /// Witnesses that were asked for a block this long ago do not have it.
 const COPIES_OVERDUE: Duration = Duration::from_secs(20);
+/// More than can be proposed within a witness's round trip.
+const ANNOUNCED_PROPOSALS: usize = 16;
 
 pub struct Heads {
     context: Arc<Context>,
@@ -56,6 +58,22 @@ struct Offers {
     witnesses: BTreeMap<WitnessId, Offered>,
     /// The height of an era's last head, if that is offered to witnesses that it does not name.
     for_successors: Option<u64>,
+    /// The last large blocks that were proposed, oldest first.
+    coming: VecDeque<Coming>,
+}
+
+struct Coming {
+    /// Counted from 1.
+    serial: u64,
+    height: u64,
+    parts: Vec<Digest>,
+}
+
+/// What a witness's request has waited for.
+enum News {
+    /// With what the witness last said that it has.
+    Head(Option<Ancestry>, Box<Certified<Head>>),
+    Parts(Vec<Digest>),
 }
 
 /// A witness has several requests waiting, so that a head need not wait for the answer to the last.
@@ -65,6 +83,8 @@ struct Offered {
     own: Option<Ancestry>,
     /// The height of the last head that one of its requests was given.
     height: u64,
+    /// The serial of the last proposal whose parts one was given.
+    serial: u64,
 }
 
 impl Heads {
@@ -89,6 +109,23 @@ impl Heads {
             }
         });
         heads
+    }
+
+    /// Tells witnesses of a valid proposal's parts, so that they fetch those while it becomes final and is executed.
+    pub fn proposed(self: &Arc<Self>, block: &Block, copy: BlockCopy) {
+        let is_wanted = self.context.tip().version >= Version::FOURTH
+            && self.context.chain.read(Chain::is_witnessed);
+        let payload = Payload::decode(&block.payload);
+        let Some(payload) = payload.filter(|it| is_wanted && self.copies.is_large(it)) else {
+            return;
+        };
+        let height = block.height;
+        let this = self.clone();
+        self.context.spawn(async move {
+            if let Some(parts) = this.copies.prepare(copy, &payload).await {
+                this.offers.update(|offers| offers.announce(height, parts));
+            }
+        });
     }
 
     /// Has the head after a block certified: each one if there are witnesses, and else one a second.
@@ -406,7 +443,7 @@ impl Heads {
         }
     }
 
-    /// Waits for a head that the witness has not been given, or gives it the newest again.
+    /// Waits for a head or for parts that the witness has not been told of, or gives it the newest head again.
     async fn offer(&self, witness: WitnessId, own: Option<Ancestry>) -> Response {
         let context = &self.context;
         self.offers.update(|offers| {
@@ -419,7 +456,7 @@ impl Heads {
         }
         let news = async {
             loop {
-                self.offers.until(|offers| offers.next_for(witness, false).is_some()).await;
+                self.offers.until(|offers| offers.has_news_for(witness)).await;
                 if let Some(taken) = self.offers.update(|offers| offers.take(witness, false)) {
                     return taken;
                 }
@@ -427,7 +464,11 @@ impl Heads {
         };
         let taken = context.host.within(HOLD, news).await;
         let taken = taken.or_else(|| self.offers.update(|offers| offers.take(witness, true)));
-        let Some((own, head)) = taken else { return Response::Shown };
+        let (own, head) = match taken {
+            Some(News::Head(own, head)) => (own, *head),
+            Some(News::Parts(parts)) => return Response::ComingParts(parts),
+            None => return Response::Shown,
+        };
         let height = head.unverified().height();
         let mut extension = context.chain.read(|chain| chain.extension(own, head));
         extension.copies = self.copies.between(extension.from.height, height).await;
@@ -505,15 +546,35 @@ impl Heads {
 }
 
 impl Offers {
-    fn take(
-        &mut self,
-        witness: WitnessId,
-        may_repeat: bool,
-    ) -> Option<(Option<Ancestry>, Certified<Head>)> {
-        let head = self.next_for(witness, may_repeat)?.clone();
-        let offered = self.witnesses.get_mut(&witness)?;
-        offered.height = head.unverified().height();
-        Some((offered.own, head))
+    fn announce(&mut self, height: u64, parts: Vec<Digest>) {
+        let serial = self.coming.back().map_or(0, |last| last.serial) + 1;
+        if self.coming.len() == ANNOUNCED_PROPOSALS {
+            self.coming.pop_front();
+        }
+        self.coming.push_back(Coming { serial, height, parts });
+    }
+
+    fn has_news_for(&self, witness: WitnessId) -> bool {
+        self.next_for(witness, false).is_some() || self.coming_for(witness).next().is_some()
+    }
+
+    fn take(&mut self, witness: WitnessId, may_repeat: bool) -> Option<News> {
+        if let Some(head) = self.next_for(witness, may_repeat).cloned() {
+            let offered = self.witnesses.get_mut(&witness)?;
+            offered.height = head.unverified().height();
+            return Some(News::Head(offered.own, head.into()));
+        }
+        let serial = self.coming_for(witness).last()?.serial;
+        let parts = self.coming_for(witness).flat_map(|coming| &coming.parts).copied().collect();
+        self.witnesses.get_mut(&witness)?.serial = serial;
+        Some(News::Parts(parts))
+    }
+
+    fn coming_for(&self, witness: WitnessId) -> impl Iterator<Item = &Coming> {
+        let offered = self.witnesses.get(&witness);
+        self.coming.iter().filter(move |coming| {
+            offered.is_some_and(|it| coming.serial > it.serial && coming.height > it.height)
+        })
     }
 
     fn next_for(&self, witness: WitnessId, may_repeat: bool) -> Option<&Certified<Head>> {

@@ -448,6 +448,14 @@ impl Mempool {
         self.context.host.compute(move || store.read(digest, limit)).await
     }
 
+    /// The bytes of these batches, if all are here.
+    pub async fn read_all(&self, digests: &[Digest]) -> Option<Vec<Bytes>> {
+        let store = self.store.clone();
+        let read = move |digest| Some(store.read(digest, 0).pop()?.bytes);
+        let digests = digests.to_vec();
+        self.context.host.compute(move || digests.into_iter().map(read).collect()).await
+    }
+
     /// One task writes, so that all that arrives during a sync, or the pause after it, shares the next.
     async fn write(self: Arc<Self>) {
         loop {

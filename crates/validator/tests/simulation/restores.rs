@@ -526,6 +526,34 @@ fn witnesses_add_under_five_one_way_trips_to_an_answer_and_to_a_payout() {
     assert!(with.iter().zip(without).all(|(with, without)| *with < without + 5 * ONE_WAY));
 }
 
+/// Its parts are fetched while it becomes final. Fetching them afterwards would take two trips more.
+#[test]
+fn witnesses_add_under_four_one_way_trips_to_a_large_block() {
+    const ONE_WAY: Duration = Duration::from_millis(100);
+    let mean_wait = |appointed| {
+        let story = async |simulation: Simulation| {
+            simulation.set_network_faults(NetworkFaults { delay: ONE_WAY, ..Default::default() });
+            let all = witnesses([0, 1, 2, 3]);
+            all.iter().for_each(|witness| witness.delay.set(ONE_WAY));
+            let cluster = four_validators(&simulation, ids(&all[..appointed]));
+            let measure = async {
+                let clients = customers(&cluster).await;
+                let began = simulation.host().uptime();
+                for number in 0..20 {
+                    log_large_claims(&cluster, &clients, number).await;
+                    simulation.wait(Duration::from_millis(37 * number as u64)).await;
+                }
+                (simulation.host().uptime() - began) / 20
+            };
+            witnessed(&cluster, &all, measure).await
+        };
+        Simulation::run(0, story).0
+    };
+    let added = mean_wait(4).saturating_sub(mean_wait(0));
+    println!("witnesses add {added:?} to a large block");
+    assert!(added < 4 * ONE_WAY, "{added:?}");
+}
+
 #[test]
 fn with_no_witnesses_a_relays_head_keeps_old_disks_waiting_for_the_true_one() {
     without_witnesses(async |cluster, clients| {

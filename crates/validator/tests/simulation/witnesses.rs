@@ -10,7 +10,7 @@ use tollgate_protocol::{
     Ancestry, Certified, Digest, Extension, Head, Remembered, SecretKey, Signed, Testimony,
     Witnesses,
 };
-use tollgate_witness::{Entry, Record, WAITING_REQUESTS, copies_from, give_back};
+use tollgate_witness::{Entry, Prefetcher, Record, WAITING_REQUESTS, copies_from, give_back};
 
 use crate::cluster::{Cluster, Site, key};
 
@@ -21,6 +21,7 @@ pub struct Witness {
     pub record: RefCell<Record>,
     pub journal: RefCell<Vec<Entry>>,
     offered: Watch<bool>,
+    prefetcher: Prefetcher,
     /// One way, to every validator.
     pub delay: Cell<Duration>,
     saved: Watch<()>,
@@ -38,6 +39,7 @@ pub fn witnesses<const N: usize>(numbers: [usize; N]) -> [Witness; N] {
         record: RefCell::default(),
         journal: RefCell::default(),
         offered: Watch::default(),
+        prefetcher: Prefetcher::default(),
         delay: Cell::default(),
         saved: Watch::default(),
         is_down: Cell::default(),
@@ -48,6 +50,10 @@ pub fn witnesses<const N: usize>(numbers: [usize; N]) -> [Witness; N] {
 
 pub fn ids(witnesses: &[Witness]) -> Witnesses {
     Vec::from_iter(witnesses.iter().map(|witness| witness.key.id())).try_into().unwrap()
+}
+
+fn max_liars(cluster: &Cluster) -> usize {
+    (cluster.network.genesis().validators.len() - 1) / 3
 }
 
 /// Tells a story while these witnesses attend every machine.
@@ -96,6 +102,10 @@ impl Witness {
                         continue;
                     }
                 }
+                Some(Response::ComingParts(parts)) => {
+                    self.prefetcher.hear(site.machine.id(), parts, max_liars(cluster));
+                    continue;
+                }
                 Some(Response::Nonce(new)) => nonce = new,
                 Some(Response::Behind(height)) => wanted = height,
                 _ => {}
@@ -112,20 +122,24 @@ impl Witness {
     }
 
     async fn accept_heads(&self, cluster: &Cluster) {
-        let max_liars = (cluster.network.genesis().validators.len() - 1) / 3;
         let ask = |delay, validator, request| async move {
             cluster.simulation.wait(delay).await;
             let site = cluster.hosts.iter().find(|site| site.machine.id() == validator)?;
             self.ask(cluster, site, request).await.filter(|_| !self.fetches_no_parts.get())
         };
-        loop {
-            self.offered.until(|offered| *offered).await;
-            self.offered.set(false);
-            let Some(backed) = self.record.borrow().backed(max_liars) else { continue };
-            let Some(entry) = backed.fetch(ask).await else { continue };
-            self.saved.update(|()| self.record.borrow_mut().add(&entry));
-            self.journal.borrow_mut().push(entry);
-        }
+        let accept = async {
+            loop {
+                self.offered.until(|offered| *offered).await;
+                self.offered.set(false);
+                let Some(backed) = self.record.borrow().backed(max_liars(cluster)) else {
+                    continue;
+                };
+                let Some(entry) = backed.fetch(&self.prefetcher, ask).await else { continue };
+                self.saved.update(|()| self.record.borrow_mut().add(&entry));
+                self.journal.borrow_mut().push(entry);
+            }
+        };
+        futures::future::join(accept, self.prefetcher.run(ask)).await;
     }
 
     async fn cosign(&self, cluster: &Cluster, site: &Site, extension: Extension) -> bool {
@@ -135,6 +149,7 @@ impl Witness {
         {
             return false;
         }
+        self.prefetcher.hear(from, self.record.borrow().parts_offered_by(from), max_liars(cluster));
         self.offered.set(true);
         let saved = self.saved.until(|()| self.height() >= height);
         cluster.simulation.host().within(4 * PAUSE, saved).await;
