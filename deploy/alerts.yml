@@ -72,7 +72,7 @@ groups:
         annotations:
           summary: >-
             The copies of witness {{ $labels.instance }} do not reach back to any backup, so losing the validators'
-            disks could lose the ledger. Back up now and more often, or raise its `max_copy_bytes`.
+            disks could lose the ledger. Back up now and more often, or give it more `copy_hours` and disk.
       - alert: UpgradeDue
         expr: tollgate_validator_upgrade_due == 1
         labels: { severity: warning }

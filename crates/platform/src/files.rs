@@ -73,6 +73,11 @@ pub fn is_out_of_files(error: &io::Error) -> bool {
     error.raw_os_error().is_some_and(|code| os::OUT_OF_FILES.contains(&code))
 }
 
+/// How much more this user may write to the disk that has this path, where the system says.
+pub fn free_bytes(path: &Path) -> Option<u64> {
+    os::free_bytes(path)
+}
+
 /// Opens a private file to change it. One that root makes goes to the folder's owner, and root follows a user's
 /// link only to what that user owns.
 pub fn open(path: &Path, options: &mut OpenOptions) -> io::Result<File> {

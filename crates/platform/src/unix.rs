@@ -15,6 +15,11 @@ pub const HOW_TO_HIDE: &str = "run `chmod 600` on it";
 /// `ENFILE` and `EMFILE`, which have these numbers on every Unix.
 pub const OUT_OF_FILES: &[i32] = &[23, 24];
 
+pub fn free_bytes(path: &Path) -> Option<u64> {
+    let disk = rustix::fs::statvfs(path).ok()?;
+    Some(disk.f_bavail.saturating_mul(disk.f_frsize))
+}
+
 pub fn open_private(path: &Path, options: &mut OpenOptions) -> io::Result<File> {
     options.mode(0o600).open(path)
 }

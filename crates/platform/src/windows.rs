@@ -91,6 +91,10 @@ pub fn is_private(path: &Path) -> io::Result<bool> {
 }
 
 /// A new file already has its folder's list.
+pub fn free_bytes(_: &Path) -> Option<u64> {
+    None
+}
+
 pub fn make_public(_: &File) -> io::Result<()> {
     Ok(())
 }

@@ -2,9 +2,12 @@
 
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tollgate_platform::files::FileError;
+
+use crate::archive::Retention;
 
 /// A witness's configuration.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -18,8 +21,11 @@ pub struct Config {
     pub data: PathBuf,
     /// Where to serve its page, status and metrics.
     pub api: Option<SocketAddr>,
-    /// How much of the log it keeps, beyond the last 16 MiB. Validators' backups from before that are of no use alone.
-    pub max_copy_bytes: u64,
+    /// How many hours of the log it keeps, as far as its disk has room, and at least 4 GB. Validators' backups from
+    /// before that are of no use alone.
+    pub copy_hours: u32,
+    /// The most that it keeps, beyond the last 16 MiB.
+    pub max_copy_bytes: Option<u64>,
 }
 
 impl Default for Config {
@@ -29,7 +35,8 @@ impl Default for Config {
             key: "witness.key".into(),
             data: "data".into(),
             api: None,
-            max_copy_bytes: 4_000_000_000,
+            copy_hours: 6,
+            max_copy_bytes: None,
         }
     }
 }
@@ -40,5 +47,10 @@ impl Config {
         let mut config: Self = tollgate_config::load(path)?;
         tollgate_config::anchor(path, [&mut config.network, &mut config.key, &mut config.data]);
         Ok(config)
+    }
+
+    pub(crate) fn retention(&self) -> Retention {
+        let time = Duration::from_secs(3600 * u64::from(self.copy_hours));
+        Retention { time, max_bytes: self.max_copy_bytes.unwrap_or(u64::MAX) }
     }
 }

@@ -5,11 +5,12 @@
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use tollgate_platform::files::{self, FileError, FolderLock};
 use tollgate_protocol::{Digest, NetworkId, codec};
 
-use crate::archive::{self, Span};
+use crate::archive::{self, Archive, Retention, Span};
 use crate::copies::copies_from;
 use crate::record::{Entry, Record};
 
@@ -21,11 +22,12 @@ pub struct Journal {
     log: NetworkId,
     /// The first is the one that is being written.
     paths: [PathBuf; 2],
-    /// Those two files', and then the archive's, newest first.
-    spans: Vec<Span>,
+    /// Those two files'.
+    spans: [Span; 2],
     file: File,
     length: usize,
-    archive_bytes: u64,
+    archive: Archive,
+    retention: Retention,
     _lock: FolderLock,
 }
 
@@ -57,10 +59,7 @@ impl Journal {
         let [((older, _), idle), ((newer, length), active)] = halves;
         let mut record = Record::default();
         older.iter().chain(&newer).for_each(|entry| record.add(entry));
-        let mut spans =
-            Vec::from([newer, older].map(|half| half.iter().fold(Span::default(), Span::with)));
-        let archived = archive::list(folder, log).map_err(FileError::at(folder))?;
-        spans.extend(archived.iter().rev().map(|file| file.span));
+        let spans = [newer, older].map(|half| half.iter().fold(Span::default(), Span::with));
         let journal = Self {
             folder: folder.to_owned(),
             log,
@@ -68,34 +67,37 @@ impl Journal {
             paths: [active, idle],
             spans,
             length,
-            archive_bytes: u64::MAX,
+            archive: Archive::open(folder, log).map_err(FileError::at(folder))?,
+            retention: Retention { time: Duration::MAX, max_bytes: u64::MAX },
             _lock: lock,
         };
         Ok((journal, record))
     }
 
     /// Limits the archive's size.
-    pub fn keeping(self, archive_bytes: u64) -> Self {
-        Self { archive_bytes, ..self }
+    pub fn keeping(self, retention: Retention) -> Self {
+        Self { retention, ..self }
     }
 
     /// How many blocks it could give back, counted from its head.
     pub fn restorable_blocks(&self) -> u64 {
         let head = self.spans[0].last;
-        let join = |after, span: &Span| if span.last == after { span.after } else { after };
-        head.saturating_sub(self.spans.iter().fold(head, join))
+        let join = |after, span: Span| if span.last == after { span.after } else { after };
+        head.saturating_sub(self.spans.into_iter().chain(self.archive.spans()).fold(head, join))
     }
 
     /// Archives the older file, and begins a new one in its place.
     fn turn(&mut self) -> Result<(), FileError> {
-        let Self { folder, log, paths, spans, .. } = self;
+        let Self { folder, log, paths, spans, archive, retention, .. } = self;
         paths.reverse();
         if paths[0].exists() {
-            fs::rename(&paths[0], spans[1].file(folder, *log)).map_err(FileError::at(&paths[0]))?;
+            let archived = spans[1].file(folder, *log);
+            fs::rename(&paths[0], &archived).map_err(FileError::at(&paths[0]))?;
+            archive.add(spans[1], archived).map_err(FileError::at(folder))?;
         }
-        let kept =
-            archive::prune(folder, *log, self.archive_bytes).map_err(FileError::at(folder))?;
-        *spans = [vec![Span::default(), spans[0]], kept].concat();
+        let free_bytes = files::free_bytes(folder).unwrap_or(u64::MAX);
+        archive.prune(*retention, free_bytes).map_err(FileError::at(folder))?;
+        *spans = [Span::default(), spans[0]];
         self.file = open_at(&paths[0], 0)?;
         self.length = 0;
         Ok(())
@@ -211,7 +213,8 @@ mod tests {
         for height in 1..=21 {
             let (journal, record) = Journal::open(folder.path(), GENESIS).unwrap();
             assert_eq!(record.head().map_or(0, Head::height), height - 1);
-            let mut journal = journal.keeping(FILE_BYTES as u64 * 3 / 2);
+            let mut journal = journal
+                .keeping(Retention { time: Duration::MAX, max_bytes: FILE_BYTES as u64 * 3 / 2 });
             journal.append(&[entry(height, COPY)]).unwrap();
             assert!(journal.length < FILE_BYTES + 2 * COPY);
             let kept = height.min(9 + (height - 1) % 4);

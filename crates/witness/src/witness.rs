@@ -88,7 +88,7 @@ pub fn start_with(config: &Config, uplink: Uplink) -> Result<Witness, StartError
     let log = network.log();
     let approved = restart::approve(&config.data, &network, &key)?;
     let (journal, record) = Journal::open(&config.data, log)?;
-    let journal = journal.keeping(config.max_copy_bytes);
+    let journal = journal.keeping(config.retention());
     let api = config.api.map(tollgate_web::listen).transpose()?;
     let api_address = api.as_ref().and_then(|api| api.local_addr().ok());
     let (unsaved, entries) = mpsc::channel(WAITING_REQUESTS);
