@@ -119,6 +119,11 @@ impl Engine {
         Some(self.sign(statement).await)
     }
 
+    /// Agrees to such a statement without collecting its signature, and so helps any other validator that does.
+    pub fn agree<T: Statement>(&self, statement: &T) {
+        self.0.signer.declines(&Subject::of(self.0.network.id(), statement));
+    }
+
     /// Has the mint sign notes that this validator knows to be paid for. The others sign if their
     /// [`endorse`](crate::Application::endorse) agrees with the evidence and `era` is in force, so put a time limit on it.
     /// The signatures are checked, and in the order of the requests.

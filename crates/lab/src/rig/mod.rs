@@ -146,6 +146,7 @@ impl Rig {
     const FOUNDING: &str = "founding";
     const GENESIS: &str = "genesis";
     const ALLOWANCE: &str = "allowance.json";
+    const DEFAULT_LIMITS: &str = "default-limits";
     const WITNESSES: &str = "witnesses.json";
     const TRACED_EPOCH: &str = "traced-epoch.json";
     const TRACE: &str = "trace.csv";
@@ -243,6 +244,11 @@ impl Rig {
     /// Sets how many microseconds of requests a second are free, at validators that are started from now on.
     pub fn set_allowance(&self, us_per_s: NonZeroU32) -> std::io::Result<()> {
         fs::write(self.folder.join(Self::ALLOWANCE), json(&us_per_s))
+    }
+
+    /// Has validators that are started from now on limit each address too, for callers that all have their own.
+    pub fn keep_default_limits(&self) -> std::io::Result<()> {
+        fs::write(self.folder.join(Self::DEFAULT_LIMITS), [])
     }
 
     /// Gives validators that are started from now on less than the whole host.

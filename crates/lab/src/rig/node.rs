@@ -72,6 +72,9 @@ pub fn serve(folder: &Path, place: usize, attended: bool) -> anyhow::Result<()> 
         },
         ..Config::new(folder, listen(&endpoint.peers)?, listen(&endpoint.api)?)
     };
+    if folder.join(Rig::DEFAULT_LIMITS).exists() {
+        config.rate_limits = RateLimits::default();
+    }
     if let Ok(allowance) = std::fs::read(folder.join(Rig::ALLOWANCE)) {
         config.rate_limits.all_work_us_per_s = serde_json::from_slice(&allowance)?;
         config.rate_limits.work_us_per_s = config.rate_limits.all_work_us_per_s;

@@ -92,6 +92,7 @@ impl Swarm {
                 preload.channel(relays::channel(&keys, index));
             }
         })?;
+        rig.keep_default_limits()?;
         rig.confine(Machines { cores: self.validator_cores, sockets: self.validator_sockets })?;
         for place in 0..self.validators {
             rig.start(place, &Paths::default())?;

@@ -21,6 +21,7 @@ use tollgate_protocol::{
 
 use crate::context::Context;
 use crate::signing::heartbeats::{self, Heartbeats};
+use crate::signing::joins::Joins;
 use crate::signing::prefixes::Prefixes;
 use crate::storage::epoch::Settled;
 use crate::storage::secrets;
@@ -48,6 +49,7 @@ pub struct DirectoryService {
     prefixes: Mutex<Prefixes>,
     heartbeats: Arc<Heartbeats>,
     signings: Limit<IpPrefix>,
+    joins: Mutex<Joins>,
     /// Claims wait for the same workers, and must not do so behind a crowd of pairings.
     listers: Semaphore,
 }
@@ -69,6 +71,7 @@ impl DirectoryService {
             heard_anew: Mutex::default(),
             standings: Mutex::default(),
             signings: Limit::new(10, 500),
+            joins: Mutex::default(),
             listers: Semaphore::new(workers.div_ceil(2)),
             context,
         });
@@ -94,6 +97,13 @@ impl DirectoryService {
             return Ok(known);
         }
         if !self.signings.allows(line, 1, self.context.now()) {
+            return Err(RpcError::Busy);
+        }
+        let committee = self.context.committee();
+        let seat = (self.context.me, committee.members());
+        let log_time = self.context.tip().time;
+        if !self.joins.lock().admit(prefix, seat, log_time, self.context.now()) {
+            self.context.engine.agree(&prefix);
             return Err(RpcError::Busy);
         }
         let certified = self.context.engine.sign_unless_busy(prefix).await.ok_or(RpcError::Busy)?;

@@ -6,6 +6,7 @@ pub mod deals;
 pub mod directory;
 pub mod gateway;
 pub mod heartbeats;
+mod joins;
 pub mod mint;
 mod mint_queue;
 mod mint_window;
