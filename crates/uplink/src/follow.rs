@@ -33,6 +33,8 @@ const DOUBT_PAUSE: Duration = Duration::from_secs(10);
 const SAMPLE: usize = 3;
 /// Then everyone is asked again, in case one has moved without telling the ledger.
 const SAMPLES_PER_POLL: u32 = 24;
+/// Nodes that hear of a new era ask who sits within this part of an epoch: 10 s.
+const ERA_SPREAD_PART: u64 = 60;
 const FALLBACK_LIST: &str = "validators.toml";
 
 /// Makes a route that only the endpoint's validator can answer.
@@ -141,7 +143,9 @@ impl Uplink {
                 if follower.update(&file, source).await {
                     follower.steer(&steered);
                 }
-                timeout(follower.pause(), file.network.reach(next_era)).await.ok();
+                if timeout(follower.pause(), file.network.reach(next_era)).await.is_ok() {
+                    tokio::time::sleep(follower.pause_after_era()).await;
+                }
             }
         });
         uplink
@@ -203,6 +207,16 @@ impl Follower {
         if is_in_doubt { pause.min(DOUBT_PAUSE) } else { pause }
     }
 
+    /// Every relay hears of a new era from its next certificate, and so all may hear within a second.
+    fn pause_after_era(&self) -> Duration {
+        let longest = Duration::from_millis(self.network.params().epoch_ms / ERA_SPREAD_PART);
+        if self.is_wary {
+            Duration::ZERO
+        } else {
+            longest.mul_f32(tollgate_runtime::random_range(0.0..1.0))
+        }
+    }
+
     async fn sitting(mut self) -> (Vec<Endpoint>, usize) {
         self.poll(async { Vec::new() }).await;
         (self.endpoints(), self.seats.saturating_sub(1) / 3)
@@ -229,7 +243,7 @@ impl Follower {
         after != before
     }
 
-    /// Asks a few validators, and says whether they show a recent list that changes nothing.
+    /// Asks a few validators, and says whether they show a recent list that leaves nothing to ask the others.
     async fn sample(&mut self) -> bool {
         if self.is_wary || self.samples_left == 0 || self.known.len() <= 2 * SAMPLE {
             return false;
@@ -241,6 +255,9 @@ impl Follower {
         let lists = self.ask(some).await.into_iter().map(|answer| answer.list);
         let Some(list) = lists.max_by_key(|list| (list.epoch, list.height)) else { return false };
         let stale = if list.epoch > self.epoch { 0 } else { self.polls_without_news + 1 };
+        if (list.epoch, list.height) >= (self.epoch, self.height) {
+            self.follow_era(&list);
+        }
         let is_same = list.members.iter().eq(self.known.keys().map(|known| &known.id))
             && list.endpoints.iter().all(|listed| self.known.contains_key(listed));
         let is_enough = is_same && list.epoch >= self.epoch && stale < POLLS_PER_LIST;
@@ -250,6 +267,24 @@ impl Follower {
             self.polls_without_news = stale;
         }
         is_enough
+    }
+
+    /// Takes up a new committee from one answer, if the newest era bears that out and every address is known.
+    fn follow_era(&mut self, list: &ValidatorList) {
+        let known = Vec::from_iter(self.known.keys().map(|known| known.id));
+        let locate = |&member| {
+            let endpoint =
+                list.endpoints.iter().chain(self.known.keys()).find(|it| it.id == member)?;
+            Some((endpoint.clone(), self.route(endpoint)))
+        };
+        if list.members != known
+            && BTreeSet::from_iter(&list.members)
+                == BTreeSet::from_iter(&self.network.newest_era().members)
+            && let Some(located) = list.members.iter().map(locate).collect()
+        {
+            self.known = located;
+            self.seats = list.members.len();
+        }
     }
 
     /// Takes up the newest list. It asks `elsewhere` too if the known validators are silent, or keep

@@ -16,6 +16,9 @@ use tollgate_protocol::{
 
 use crate::{Route, Uplink};
 
+/// After a small change of the committee, a relay tells everyone within so many heartbeats, which is about an epoch.
+const SPREAD_TURNS: u8 = 5;
+
 /// What one relay has told the directory, and whose turn it is to hear from it.
 #[derive(Debug, Default)]
 pub struct Homes {
@@ -31,6 +34,22 @@ struct Told {
     descriptor: Descriptor,
     address: IpPrefix,
     validators: Vec<ValidatorId>,
+    /// How many heartbeats have been due since those changed.
+    turns_outdated: u8,
+}
+
+impl Told {
+    /// Whether a heartbeat will do among these validators. They pass it on to any newcomer, and most have signed for
+    /// where the relay is. So while few have changed, relays need not all tell everyone at once.
+    fn will_do(&mut self, relay: RelayId, validators: &[ValidatorId]) -> bool {
+        if self.validators == validators {
+            return true;
+        }
+        self.turns_outdated = self.turns_outdated.saturating_add(1);
+        let kept = validators.iter().filter(|id| self.validators.contains(id)).count();
+        let changed = self.validators.len().max(validators.len()) - kept;
+        3 * changed < kept && self.turns_outdated <= relay.0[0] % SPREAD_TURNS
+    }
 }
 
 impl Homes {
@@ -39,7 +58,8 @@ impl Homes {
         if self.told.as_ref().is_some_and(|told| told.address != address) {
             self.doubted.clear();
         }
-        self.told = Some(Told { descriptor, address, validators: uplink.validators() });
+        self.told =
+            Some(Told { descriptor, address, validators: uplink.validators(), turns_outdated: 0 });
     }
 
     /// Sends a descriptor to this turn's homes, or to the next in line for each that fails. Returns their sightings
@@ -49,12 +69,12 @@ impl Homes {
         uplink: &Uplink,
         descriptor: Signed<Descriptor>,
     ) -> Option<Vec<(Signed<Sighting>, Timestamp)>> {
-        let told = self.told.as_ref()?;
+        let told = self.told.as_mut()?;
         let new = descriptor.unverified();
         // An address with no certificate is taken only from that address, and so cannot be passed on.
         if new.prefix.is_none()
             || *new != (Descriptor { serial: new.serial, ..told.descriptor.clone() })
-            || told.validators != uplink.validators()
+            || !told.will_do(descriptor.signer(), &uplink.validators())
         {
             return None;
         }

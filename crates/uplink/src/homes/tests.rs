@@ -161,3 +161,20 @@ async fn each_liar_can_raise_one_false_alarm_and_a_real_move_is_still_noticed() 
         assert!(unnoticed <= 5);
     }
 }
+
+#[test]
+fn relays_tell_a_committee_with_one_new_member_over_five_heartbeats_and_a_mostly_new_one_at_once() {
+    let committee = |first: u8| Vec::from_iter((first..first + 31).map(|id| ValidatorId([id; 32])));
+    let descriptor = Relay::among(Conduct::Honest).descriptor;
+    let heartbeats_after = |changed, relay| {
+        let mut told = Told {
+            descriptor: descriptor.clone(),
+            address: prefix(HERE),
+            validators: committee(0),
+            turns_outdated: 0,
+        };
+        (0..99).take_while(|_| told.will_do(RelayId([relay; 32]), &committee(changed))).count()
+    };
+    assert_eq!([0, 1, 2, 3, 4].map(|relay| heartbeats_after(1, relay)), [0, 1, 2, 3, 4]);
+    assert_eq!([heartbeats_after(0, 4), heartbeats_after(10, 4)], [99, 0]);
+}
