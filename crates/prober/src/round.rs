@@ -9,8 +9,8 @@ use parking_lot::Mutex;
 use tokio::sync::{Barrier, OnceCell};
 use tokio::time::{Instant, timeout, timeout_at};
 use tollgate_protocol::{
-    Contact, Descriptor, Draw, Epoch, Locate, Lottery, LotteryTicket, Network, Params, RelayId,
-    RosterRelay, Signed, Transaction,
+    Contact, Descriptor, Draw, Epoch, Lottery, LotteryTicket, Network, Params, RelayId,
+    RosterRelay, Transaction,
 };
 use tollgate_transport::Funding;
 use tollgate_uplink::{Backoff, CallError};
@@ -165,9 +165,7 @@ impl ProberState {
     ) -> Result<BTreeMap<RelayId, Descriptor>, CallError> {
         let mut found = BTreeMap::new();
         for relays in relays.chunks(Transaction::MAX_ITEMS) {
-            let locate = Locate { epoch, relays: relays.to_vec() };
-            let locate = Signed::new(self.uplink.network().id(), &self.key, locate);
-            let descriptors = self.uplink.locate(locate).await?;
+            let descriptors = self.uplink.locate_many(&self.key, epoch, relays).await?;
             for descriptor in descriptors {
                 found.insert(descriptor.contact.relay, descriptor);
             }

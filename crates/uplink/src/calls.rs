@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use tollgate_protocol::census::{CensusReport, SinkTicket};
@@ -369,7 +370,37 @@ impl Uplink {
         Ok(self.newest_descriptors(self.ask_all(&Request::Locate(locate)).await?))
     }
 
-    /// The same, for when an old descriptor or none would do harm. It fails unless a quorum answers.
+    /// The same for many relays. Two validators are asked, and all the others only about the relays of which those have no
+    /// recent descriptor. So liars can at worst give one that was good two heartbeats ago.
+    pub async fn locate_many(
+        &self,
+        key: &SecretKey,
+        epoch: Epoch,
+        relays: &[RelayId],
+    ) -> Result<Vec<Descriptor>, CallError> {
+        /// For fewer, a second round would cost more than it saves.
+        const MANY: usize = 32;
+        const ASKED_FIRST: usize = 2;
+        let sign = |relays| Signed::new(self.network().id(), key, Locate { epoch, relays });
+        let mut found = Vec::new();
+        if let Some(now) = self.now().filter(|_| relays.len() >= MANY) {
+            let request = Request::Locate(sign(relays.to_vec()));
+            let first =
+                tokio::time::timeout(2 * self.hedge_delay, self.ask_some(ASKED_FIRST, &request));
+            found =
+                self.newest_descriptors(first.await.ok().and_then(Result::ok).unwrap_or_default());
+            let recent_ms = (self.network().params().epoch_ms / 2).min(240_000);
+            found.retain(|descriptor| now.ms_since(Timestamp(descriptor.serial)) <= recent_ms);
+        }
+        let known = BTreeSet::from_iter(found.iter().map(|descriptor| descriptor.contact.relay));
+        let missing = Vec::from_iter(relays.iter().copied().filter(|relay| !known.contains(relay)));
+        if !missing.is_empty() {
+            found.extend(self.locate(sign(missing)).await?);
+        }
+        Ok(found)
+    }
+
+    /// Like [`Self::locate`], for when an old descriptor or none would do harm. It fails unless a quorum answers.
     pub async fn locate_by_quorum(
         &self,
         locate: Signed<Locate>,

@@ -10,7 +10,7 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout_at};
 use tollgate_checker::Entry;
 use tollgate_prober::{Disclosures, Plan, PlannedProbe, UndisclosedChannels};
-use tollgate_protocol::rpc::Request;
+use tollgate_protocol::rpc::{Request, Response};
 use tollgate_protocol::{
     Action, Amount, ByteCount, Delivery, Draw, Epoch, Locate, Lottery, LotteryTicket, ProbeStatus,
     ProberId, Rate, RelayId, Report, Reports, RosterRelay, SecretKey, Signed, Transaction,
@@ -155,15 +155,26 @@ impl ModelProber {
         }
     }
 
-    /// Asks every validator where its relays are, at the time of its first probe. The model needs no
+    /// Asks where its relays are as [`Uplink::locate_many`] does, at the time of its first probe. The model needs no
     /// address, so the answers are not checked.
     async fn locate(self: Arc<Self>, round: Arc<EpochDraw>, at_ms: u64, relays: Vec<RelayId>) {
         tokio::time::sleep_until(round.at(at_ms)).await;
         for relays in relays.chunks(Transaction::MAX_ITEMS) {
-            let locate = Locate { epoch: round.epoch(), relays: relays.to_vec() };
-            let request =
-                Request::Locate(Signed::new(self.uplink.network().id(), &self.key, locate));
-            self.uplink.ask_all(&request).await.ok();
+            let request = |relays: &BTreeSet<RelayId>| {
+                let locate =
+                    Locate { epoch: round.epoch(), relays: relays.iter().copied().collect() };
+                Request::Locate(Signed::new(self.uplink.network().id(), &self.key, locate))
+            };
+            let mut missing = BTreeSet::from_iter(relays.iter().copied());
+            for response in self.uplink.ask_some(2, &request(&missing)).await.unwrap_or_default() {
+                let Response::Listings(listings) = response else { continue };
+                for listing in listings {
+                    missing.remove(&listing.descriptor.signer());
+                }
+            }
+            if !missing.is_empty() {
+                self.uplink.ask_all(&request(&missing)).await.ok();
+            }
         }
     }
 
