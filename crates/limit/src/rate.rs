@@ -63,6 +63,7 @@ impl Bucket {
 pub struct Limit<Source> {
     /// The bucket of a source that is not in the table.
     unused: Bucket,
+    max_sources: usize,
     buckets: Mutex<Buckets<Source>>,
 }
 
@@ -92,7 +93,12 @@ impl<Source: Ord + Copy> Limit<Source> {
             Bucket::full(per_s.into(), f64::from(per_s) * burst.as_secs_f64(), Duration::ZERO)
         };
         let buckets = Buckets { each: BTreeMap::new(), all: full(all_per_s) };
-        Self { unused: full(each_per_s), buckets: Mutex::new(buckets) }
+        Self { unused: full(each_per_s), max_sources: MAX_SOURCES, buckets: Mutex::new(buckets) }
+    }
+
+    /// The same limit, with room for the debts of so many sources. That suits sources that are costly to have.
+    pub fn for_sources(self, max_sources: usize) -> Self {
+        Self { max_sources, ..self }
     }
 
     /// Charges a source for so many units, unless it is over its limit.
@@ -144,7 +150,7 @@ impl<Source: Ord + Copy> Limit<Source> {
         } else {
             price *= SATURATED_PRICE;
         }
-        if buckets.each.len() >= MAX_SOURCES {
+        if buckets.each.len() >= self.max_sources {
             buckets.forget_smallest_debts(now);
         }
         let bucket = buckets.each.entry(source).or_insert(self.unused);
@@ -202,6 +208,13 @@ mod tests {
         }
         assert!(!limit.is_open(0, SECOND));
         assert!(limit.buckets.lock().each.len() <= MAX_SOURCES);
+    }
+
+    #[test]
+    fn a_limit_for_more_sources_forgets_none_of_200_000_debts() {
+        let limit = Limit::new(10, u32::MAX).for_sources(1 << 18);
+        (0..200_000).for_each(|source| limit.charge(source, 100, SECOND));
+        assert!((0..200_000).all(|source| !limit.is_open(source, SECOND)));
     }
 
     #[test]

@@ -31,6 +31,8 @@ const CREDIT_PER_US: u64 = 1024;
 /// What a relay's least stake may leave unpaid in an epoch: 8,500 receipts, where Driftway's average
 /// relay claims 750. Twice that can be saved up.
 const BONDED_US_PER_EPOCH: u64 = 60_000;
+/// Twice the relays of 5 times Driftway, so that no debt is forgotten. Each takes about 100 bytes.
+const MAX_BONDED: usize = 400_000;
 /// The reserve, as a part of one pool's total.
 const RESERVE_SHARE: f64 = 0.01;
 /// It is there for bursts: a quarter of a second's work is 16 of a wallet's largest withdrawals.
@@ -147,7 +149,8 @@ impl Charges {
             categories: [BURST, BURST, BURST, RESTORE_BURST]
                 .map(|burst| Allowances::new(allowance.work_us_per_s.get(), total, burst)),
             reserve: Mutex::new(reserve),
-            bonded: Limit::with_burst(bonded_us_per_s, u32::MAX, two_epochs),
+            bonded: Limit::with_burst(bonded_us_per_s, u32::MAX, two_epochs)
+                .for_sources(MAX_BONDED),
         }
     }
 

@@ -112,6 +112,13 @@ pub async fn serve(
     let most = u64::from(rate_limits.connections.get());
     let files = rlimit::increase_nofile_limit(most + RESERVED_FILES).unwrap_or(1024);
     let connections = files.saturating_sub(RESERVED_FILES).max(256).min(most);
+    if connections < most / 8 {
+        tracing::warn!(
+            connections,
+            files,
+            "few callers fit; raise the hard limit on open files (`ulimit -Hn`)"
+        );
+    }
     // The last quarter is for connections that are being opened or closed. Past that, callers are refused.
     let kept = ConnectionCap::new(connections as usize * 3 / 4);
     let connections = Quota::new(connections as usize);
