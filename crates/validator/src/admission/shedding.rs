@@ -22,6 +22,8 @@ use crate::mempool::dissemination::Mempool;
 /// How long a request, or a queue's next batch, waits for the lag to pass. Callers hedge after 1.5 s.
 const HOLD: Duration = Duration::from_secs(1);
 const MEASURE_EVERY: Duration = Duration::from_millis(50);
+/// With fewer in the mempool, load is not what makes a log slow.
+const QUIET_TRANSACTIONS: usize = 500;
 /// A log with no block for this long is halted, which no shedding would cure.
 const HALTED_AFTER: Duration = Duration::from_secs(5);
 /// Requests of each kind that the whole committee lets in however far it lags.
@@ -123,19 +125,26 @@ impl Shedder {
     pub async fn follow(&self, mempool: &Mempool, queued: impl Fn() -> Duration) {
         let context = &self.context;
         let mut final_blocks = FinalBlocks::default();
+        // This task's own wait for a thread is that of every request that is not read yet.
+        let mut overslept = Duration::ZERO;
         loop {
             let now = context.now();
             let (tip, executed_at) = context.progress.read(|at| (at.tip, at.executed_at));
-            if !mempool.is_busy() || now > executed_at + HALTED_AFTER {
+            let is_busy = mempool.is_busy();
+            let is_quiet = !is_busy && mempool.transactions() < QUIET_TRANSACTIONS;
+            if is_quiet || now > executed_at + HALTED_AFTER {
                 final_blocks = FinalBlocks::default();
+                overslept = Duration::ZERO;
                 self.publish(Duration::ZERO, false);
                 context.reach(tip.height + 1).await;
                 continue;
             }
             let executing = final_blocks.wait(context.engine.status().finalized, tip.height, now);
-            let lag = executing.max(mempool.lag()).max(queued());
-            self.publish(lag, is_payout_near(context.network.params(), &tip, context.host.now()));
+            let lag = executing.max(mempool.lag()).max(queued()).max(overslept);
+            let params = context.network.params();
+            self.publish(lag, is_busy && is_payout_near(params, &tip, context.host.now()));
             context.host.sleep(MEASURE_EVERY).await;
+            overslept = (context.now() - now).saturating_sub(MEASURE_EVERY);
         }
     }
 

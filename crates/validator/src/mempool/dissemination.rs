@@ -127,6 +127,11 @@ impl Mempool {
         self.pool.lock().is_busy()
     }
 
+    /// How many transactions wait in its batches.
+    pub fn transactions(&self) -> usize {
+        self.pool.lock().transactions()
+    }
+
     /// How long the oldest of this validator's batches has been waiting for a quorum to hold it.
     pub fn unavailable_for(&self) -> Duration {
         let committee = self.context.committee();
