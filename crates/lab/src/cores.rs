@@ -34,6 +34,14 @@ impl Cores {
         self.0.iter().try_for_each(|&core| set.set(core))?;
         sched_setaffinity(THIS_THREAD, &set).context("there are too few cores")
     }
+
+    /// A runtime with a thread on each. On a busy machine the kernel may leave two on one core for minutes.
+    pub fn runtime(&self) -> std::io::Result<tokio::runtime::Runtime> {
+        let turns = parking_lot::Mutex::new(Vec::from_iter(self.0.clone()).into_iter().cycle());
+        let pin = move || _ = Self(turns.lock().next().into_iter().collect()).enter();
+        let mut builder = tokio::runtime::Builder::new_multi_thread();
+        builder.worker_threads(self.0.len()).on_thread_start(pin).enable_all().build()
+    }
 }
 
 impl FromStr for Cores {

@@ -111,13 +111,17 @@ impl Surge {
             cores::with(self.validator_cpus.as_ref(), || rig.start(place, &paths))??;
         }
         left_over.enter()?;
-        let runtime = tokio::runtime::Runtime::new()?;
+        // The load must not hold them up.
+        let witnesses_runtime = tokio::runtime::Runtime::new()?;
+        let runtime = left_over.runtime()?;
         let mut report = Report::default();
         let outcome = runtime.block_on(async {
             let connections = Connections::unrecorded(&rig);
             let reach: RoundTrip = Arc::new(move |_| Some(round_trip));
+            let entered = witnesses_runtime.enter();
             let _witnesses =
                 witnesses.start(&rig.network_file(), |_| connections.own_uplink(&reach))?;
+            drop(entered);
             rig.ready().await?;
             relays.connect(&rig.network, &connections, &reach);
             self.offer(&mut rig, &relays, &users, &mut report).await?;
@@ -128,6 +132,7 @@ impl Surge {
             rig.check()
         });
         runtime.shutdown_background();
+        witnesses_runtime.shutdown_background();
         outcome?;
         report.conclude(&Targets::default(), &self.out)
     }
@@ -147,13 +152,18 @@ impl Surge {
         let mut ticks = interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Burst);
         let mut due = 0.0;
-        let mut lateness = Duration::ZERO;
+        let lateness = Arc::new(Mutex::new(Duration::ZERO));
         loop {
             let now = ticks.tick().await;
             if now >= ends {
                 break;
             }
-            lateness = lateness.max(now.elapsed());
+            // It queues behind the requests that are due.
+            let worst = lateness.clone();
+            tasks.spawn(async move {
+                let mut worst = worst.lock();
+                *worst = now.elapsed().max(*worst);
+            });
             due +=
                 TICK.as_secs_f64() * if surge.contains(&now) { self.rate } else { self.usual_rate };
             while due >= 1.0 {
@@ -175,6 +185,8 @@ impl Surge {
             sleep(10 * TICK).await;
             while tasks.try_join_next().is_some() {}
         }
+        let lateness = *lateness.lock();
+        report.measures.set("lab_late_max_s", lateness.as_secs_f64());
         if lateness > MAX_LATENESS {
             report.void(format!("the lab fell {lateness:.1?} behind its schedule"));
         }
