@@ -15,11 +15,11 @@
 
 use tollgate_protocol::{
     AccountId, AccountState, AccountTx, Action, Amount, Denomination, Digest, Epoch, EraNumber,
-    Memo, Params, Refusal, parallel,
+    Memo, Params, Refusal,
 };
 
 use crate::purses::Payer;
-use crate::table::{Deadline, Position, Record, Table};
+use crate::table::{AT_ONCE, Deadline, Position, Record, Table};
 
 state! {
     /// Every account that is worth remembering.
@@ -130,8 +130,7 @@ impl Accounts {
         items: &[T],
         due: impl Fn(&T) -> (AccountId, Amount) + Sync,
     ) {
-        const AT_ONCE: usize = 128;
-        let guesses = parallel::map(items, |item| self.accounts.guess(&due(item).0));
+        let guesses = self.accounts.find_each(items, |item| due(item).0, |found| Some(found?.0));
         for (items, guesses) in items.chunks(AT_ONCE).zip(guesses.chunks(AT_ONCE)) {
             for account in guesses.iter().flatten().filter_map(|&it| self.accounts.peek(it)) {
                 std::hint::black_box((account.id.0[0], account.balance));

@@ -14,6 +14,7 @@ use tollgate_protocol::{
 use crate::earnings::{Earnings, RelayIndex};
 use crate::idle::{Idle, IdleAnswers};
 use crate::prefetch::Hint;
+use crate::probes::OpenChannel;
 use crate::purses::Payer;
 use crate::table::{Deadline, Position, Record, Table};
 
@@ -122,9 +123,17 @@ impl Channels {
         Some(channel.map(|channel| channel.state(earnings)))
     }
 
-    /// Whether a channel that a prober has disclosed is still open. Such a channel is never idle.
-    pub fn is_open_probe(&self, id: ChannelId) -> bool {
-        self.table.get(&id).is_some_and(|channel| !channel.closed)
+    /// Whether each of these disclosed channels passes a test. Such a channel is never idle, and one that is forgotten fails.
+    pub(crate) fn test_probes(
+        &self,
+        probes: &[OpenChannel],
+        test: impl Fn(&Channel) -> bool + Sync,
+    ) -> Vec<bool> {
+        self.table.find_each(
+            probes,
+            |probe| probe.id,
+            |found| found.is_some_and(|(_, it)| test(it)),
+        )
     }
 
     /// Before a block's transactions: takes back some idle channels, in time for them to expire.
@@ -230,12 +239,17 @@ impl Channels {
     /// Where each of these channels is, if it is in the table. A [claim](Self::claim) is faster while that holds, and
     /// the same once it does not.
     pub fn locate(&self, ids: &[&ChannelId]) -> Vec<Option<Hint>> {
-        let hint = |(position, channel): (_, &Channel)| Hint {
-            position,
-            relay: channel.relay,
-            payer: channel.payer,
-        };
-        self.table.find_all(ids).into_iter().map(|found| found.map(hint)).collect()
+        self.table.find_each(
+            ids,
+            |id| **id,
+            |found| {
+                found.map(|(position, &Channel { relay, payer, .. })| Hint {
+                    position,
+                    relay,
+                    payer,
+                })
+            },
+        )
     }
 
     /// Brings the channels that are at these positions into the cache.
@@ -263,11 +277,6 @@ impl Channels {
         self.escrow -= change.amount;
         self.mark_closed(params, epoch, position);
         Some(change)
-    }
-
-    /// Whether anything was saved on a channel in this epoch that has not been taken for a probe's.
-    pub fn has_risen(&self, epoch: Epoch, id: ChannelId) -> bool {
-        self.table.find(&id).is_some_and(|position| self.table.at(position).fresh_in(epoch) > 0)
     }
 
     /// Whether a prober has disclosed a channel.
@@ -359,6 +368,15 @@ impl Channel {
     pub fn is_idle(&self, epoch: Epoch, epochs: u64) -> bool {
         let age = (epoch.0 as u16).wrapping_sub(self.touched).cast_signed();
         !self.closed && !self.named && u64::try_from(age).is_ok_and(|age| age >= epochs)
+    }
+
+    pub fn is_open(&self) -> bool {
+        !self.closed
+    }
+
+    /// Whether anything was saved on it in this epoch that has not been taken for a probe's.
+    pub fn has_risen(&self, epoch: Epoch) -> bool {
+        self.fresh_in(epoch) > 0
     }
 
     /// What of its deposit is still in escrow.

@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 
 use tollgate_protocol::{
     Amount, ByteCount, ChannelId, ChannelState, ChannelTerms, Denomination, Epoch, Measurement,
-    Payout, ProbeChannel, ProberId, RelayId, Role, Version, parallel,
+    Payout, ProbeChannel, ProberId, RelayId, Role, Version,
 };
 
+use crate::channels::Channel;
 use crate::execute::BlockRun;
 use crate::ledger::State;
 use crate::probes::{AllowanceId, Debt, OpenChannel, Probes};
@@ -64,9 +65,9 @@ impl BlockRun<'_> {
     /// Takes back what has been saved in this epoch on channels since they were disclosed.
     pub fn take_back_the_rest(&mut self, epoch: Epoch) {
         let State { probes, channels, .. } = &*self.state;
-        let risen =
-            parallel::map(&probes.open, |&open| channels.has_risen(epoch, open.id).then_some(open));
-        for OpenChannel { id, allowance, .. } in risen.into_iter().flatten() {
+        let has_risen = channels.test_probes(&probes.open, |channel| channel.has_risen(epoch));
+        let risen = probes.open.iter().zip(has_risen).filter(|(_, has_risen)| *has_risen);
+        for OpenChannel { id, allowance, .. } in Vec::from_iter(risen.map(|(open, _)| *open)) {
             self.take_back(epoch, id, allowance);
         }
     }
@@ -74,9 +75,9 @@ impl BlockRun<'_> {
     /// Stops following the disclosed channels that are closed, and have nothing left to take back.
     pub fn drop_closed_probe_channels(&mut self) {
         let State { probes, channels, clock, .. } = self.state;
-        let are_kept = parallel::map(&probes.open, |&OpenChannel { id, .. }| {
-            channels.has_risen(clock.claiming(), id) || channels.is_open_probe(id)
-        });
+        let epoch = clock.claiming();
+        let are_kept = channels
+            .test_probes(&probes.open, |channel| channel.has_risen(epoch) || channel.is_open());
         let mut are_kept = are_kept.into_iter();
         probes.open.retain(|_| are_kept.next() == Some(true));
     }
@@ -199,11 +200,10 @@ impl BlockRun<'_> {
         rows: &mut [Measurement],
     ) -> Vec<usize> {
         let State { probes, channels, .. } = self.state;
-        let are_kept = parallel::map(&probes.open, |&OpenChannel { id, disclosed, .. }| {
-            disclosed == epoch || channels.is_open_probe(id)
-        });
-        let mut are_kept = are_kept.into_iter();
-        probes.open.retain(|_| are_kept.next() == Some(true));
+        let is_earlier = |open: &OpenChannel| open.disclosed != epoch;
+        let earlier = Vec::from_iter(probes.open.iter().copied().filter(is_earlier));
+        let mut are_open = channels.test_probes(&earlier, Channel::is_open).into_iter();
+        probes.open.retain(|open| !is_earlier(open) || are_open.next() == Some(true));
         let mut changed = Vec::new();
         for &OpenChannel { id, disclosed, allowance } in &probes.open {
             if disclosed != epoch

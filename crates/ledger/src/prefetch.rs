@@ -4,16 +4,13 @@
 //! So several threads first *locate* the block's channels, which also shows which of them may be on disk. The ledger's
 //! thread then takes the remaining misses in short loops, where the processor overlaps those of many receipts.
 
-use tollgate_protocol::{Body, ChannelId, Checked, Purchase, Query, Verified, parallel};
+use tollgate_protocol::{Body, ChannelId, Checked, Purchase, Query, Verified};
 
 use crate::earnings::RelayIndex;
 use crate::ledger::State;
 use crate::purses::Payer;
-use crate::table::Position;
+use crate::table::{AT_ONCE, Position};
 use crate::{IdleLookups, Ledger};
-
-/// Their records and pages still fit in the nearest cache and in the TLB.
-const AT_ONCE: usize = 128;
 
 /// Where a channel was before its block, and what else a claim on it changes. It may be stale.
 #[derive(Clone, Copy, Debug)]
@@ -47,8 +44,7 @@ impl Ledger {
         }
         let receipts = ids.len();
         ids.extend(&others);
-        let channels = &self.state.channels;
-        let mut found = parallel::flat_map_chunks(&ids, AT_ONCE, |ids| channels.locate(ids));
+        let mut found = self.state.channels.locate(&ids);
         let inactive = ids.iter().zip(&found).filter(|(_, hint)| hint.is_none());
         let lookups = self.block_lookups(inactive.map(|(id, _)| **id));
         found.truncate(receipts);

@@ -17,9 +17,12 @@ use std::sync::OnceLock;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use hashbrown::HashTable;
-use tollgate_protocol::Epoch;
+use tollgate_protocol::{Epoch, parallel};
 
 use crate::page::{PAGE, Page};
+
+/// So many records and their pages still fit in the nearest cache and in the TLB.
+pub const AT_ONCE: usize = 128;
 
 /// Something that a [`Table`] can hold.
 pub trait Record: Clone {
@@ -82,26 +85,34 @@ impl<R: Record> Table<R> {
         index.shards[shard(hash)].find(hash, |&position| self.at(position).key() == key).copied()
     }
 
-    /// Where the record with this key probably is, without reading any record.
-    pub fn guess(&self, key: &R::Key) -> Option<Position> {
+    /// What `each` makes of the record with each item's key, if there is one. Several threads search, if the items are
+    /// many, and each in short loops, where the processor overlaps the cache misses of many keys.
+    pub fn find_each<T: Sync, U: Send>(
+        &self,
+        items: &[T],
+        key: impl Fn(&T) -> R::Key + Sync,
+        each: impl Fn(Option<(Position, &R)>) -> U + Sync,
+    ) -> Vec<U>
+    where
+        R: Send + Sync,
+    {
         let index = self.index();
-        index.guess(index.hash(key))
-    }
-
-    /// What [`Self::find`] gives for each key, with the record. Each step is a short loop, in which the processor
-    /// overlaps the cache misses of many keys.
-    pub fn find_all(&self, keys: &[&R::Key]) -> Vec<Option<(Position, &R)>> {
-        let index = self.index();
-        let hashes = Vec::from_iter(keys.iter().map(|key| index.hash(key)));
-        let guesses = Vec::from_iter(hashes.into_iter().map(|hash| index.guess(hash)));
         let with_record = |position| (position, self.at(position));
-        let mut found = Vec::from_iter(guesses.into_iter().map(|guess| guess.map(with_record)));
-        for (found, key) in found.iter_mut().zip(keys) {
-            if found.is_some_and(|(_, record)| record.key() != *key) {
-                *found = self.find(key).map(with_record);
-            }
-        }
-        found
+        parallel::flat_map_chunks(items, AT_ONCE, |items| {
+            let keys = Vec::from_iter(items.iter().map(&key));
+            let hashes = keys.iter().map(|key| index.hash(key));
+            let shards = Vec::from_iter(hashes.map(|hash| (&index.shards[shard(hash)], hash)));
+            // If no position may be a key's, there is no such key. Otherwise the first nearly always is.
+            let first =
+                |(shard, hash): (&'_ HashTable<_>, _)| shard.iter_hash(hash).next().copied();
+            let guesses = Vec::from_iter(shards.into_iter().map(first));
+            let guessed = Vec::from_iter(guesses.into_iter().map(|guess| guess.map(with_record)));
+            let confirm = |(guessed, key): (Option<(_, &R)>, _)| match guessed {
+                Some((_, record)) if record.key() != key => each(self.find(key).map(with_record)),
+                guessed => each(guessed),
+            };
+            guessed.into_iter().zip(&keys).map(confirm).collect()
+        })
     }
 
     /// What [`Self::find`] gives, and sooner if the guess is right. It may be wrong or stale.
@@ -320,11 +331,6 @@ impl Index {
         self.secret.hash_one(key)
     }
 
-    /// The first position that may be that of a key with this hash. If there is none, there is no such key.
-    fn guess(&self, hash: u64) -> Option<Position> {
-        self.shards[shard(hash)].iter_hash(hash).next().copied()
-    }
-
     fn insert<R: Record>(&mut self, buckets: &Buckets<R>, position: Position) {
         let hash_at = |position: &Position| self.secret.hash_one(buckets.at(*position).key());
         let hash = hash_at(&position);
@@ -407,9 +413,9 @@ mod tests {
             for (table, model) in [frozen.unwrap(), (decoded, model.clone()), (table, model)] {
                 prop_assert_eq!(table.len(), model.len());
                 let keys = Vec::from_iter(0..6000);
-                let found = table.find_all(&Vec::from_iter(&keys));
+                let found = table.find_each(&keys, |key| *key, |found| found.map(|(at, record)| (at, *record)));
                 for (key, found) in keys.iter().zip(found) {
-                    prop_assert_eq!(found, table.find(key).zip(table.get(key)));
+                    prop_assert_eq!(found, table.find(key).zip(table.get(key).copied()));
                 }
                 for (key, (_, value)) in model {
                     prop_assert_eq!(table.get(&key), Some(&(key, value)));
