@@ -13,7 +13,8 @@ const WINDOW_BATCHES: usize = 512;
 const UNAVAILABLE_BYTES: usize = 4 << 20;
 /// These keep any batch within the work that a valid one may be.
 const BATCH_BYTES: usize = Batch::TARGET_BYTES / 2;
-const BATCH_TRANSACTIONS: usize = 400;
+const BATCH_CLAIMS: usize = 400;
+const BATCH_OTHERS: usize = 64;
 /// A block's room goes by work where that is more than the length. This is the most that a transaction adds.
 const CLAIMS_WEIGHT: usize = 100;
 const OTHER_WEIGHT: usize = 400;
@@ -81,7 +82,8 @@ impl Backlog {
                 let Queues { claims, others } = &mut self.origins[origin].queues;
                 let queue = if has_claims { claims } else { others };
                 let Some(&(since, _)) = queue.front().filter(|(due, _)| *due <= now) else { break };
-                let transactions = take_batch(queue, now);
+                let most = if has_claims { BATCH_CLAIMS } else { BATCH_OTHERS };
+                let transactions = take_batch(queue, now, most);
                 let batch = Batch::new(id, height, &transactions);
                 self.insert(batch.clone(), Some(since), has_claims, Stage::Sent);
                 new.push(batch);
@@ -201,11 +203,15 @@ impl Backlog {
     }
 }
 
-fn take_batch(queue: &mut VecDeque<(Timestamp, Vec<u8>)>, now: Timestamp) -> Vec<Vec<u8>> {
+fn take_batch(
+    queue: &mut VecDeque<(Timestamp, Vec<u8>)>,
+    now: Timestamp,
+    most: usize,
+) -> Vec<Vec<u8>> {
     let mut transactions = Vec::new();
     let mut bytes = 0;
     while bytes < BATCH_BYTES
-        && transactions.len() < BATCH_TRANSACTIONS
+        && transactions.len() < most
         && let Some((_, encoded)) = queue.pop_front_if(|(due, _)| *due <= now)
     {
         bytes += encoded.len();
