@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 
 use tollgate_protocol::{Digest, Timestamp, ValidatorId};
-use tollgate_validator::wire::{Batch, Entry, Payload};
+use tollgate_validator::wire::{Batch, Entry, Payload, weight};
 
 use super::schedule::Queues;
 
@@ -15,9 +15,6 @@ const UNAVAILABLE_BYTES: usize = 4 << 20;
 const BATCH_BYTES: usize = Batch::TARGET_BYTES / 2;
 const BATCH_CLAIMS: usize = 400;
 const BATCH_OTHERS: usize = 64;
-/// A block's room goes by work where that is more than the length. This is the most that a transaction adds.
-const CLAIMS_WEIGHT: usize = 100;
-const OTHER_WEIGHT: usize = 400;
 
 pub struct Backlog {
     origins: Vec<Origin>,
@@ -188,8 +185,7 @@ impl Backlog {
     }
 
     fn insert(&mut self, batch: Batch, since: Option<Timestamp>, has_claims: bool, stage: Stage) {
-        let weight = batch.bytes.len()
-            + batch.count() * if has_claims { CLAIMS_WEIGHT } else { OTHER_WEIGHT };
+        let weight = weight(&batch);
         self.serials.insert(batch.digest, self.next_serial);
         self.batches.insert(self.next_serial, Sealed { batch, since, has_claims, weight, stage });
         self.next_serial += 1;

@@ -8,9 +8,9 @@ use rand::distr::weighted::WeightedIndex;
 use rayon::prelude::*;
 use tollgate_ledger::Preload;
 use tollgate_protocol::{
-    AccountId, AccountTx, Action, BlindedMessage, ByteCount, ChannelId, ChannelTerms, Claims,
-    Denomination, Digest, Epoch, EraNumber, Note, NoteRequest, Params, Pay, PublicKey, Purchase,
-    Query, Receipt, ThresholdSignature, Transaction, Withdrawal,
+    AccountId, AccountState, AccountTx, Action, BlindedMessage, ByteCount, ChannelId, ChannelTerms,
+    Claims, Denomination, Digest, Epoch, EraNumber, Note, NoteRequest, Params, Pay, PublicKey,
+    Purchase, Query, Receipt, ThresholdSignature, Transaction, Withdrawal,
 };
 
 use super::members::{ChannelKey, Members, NO_SIGNATURE, Role, USERS_TO_A_RELAY, unsigned};
@@ -149,9 +149,10 @@ impl Users {
             as u64
     }
 
-    /// From now on no receipt can be overtaken by its channel's close, and no payment has a note.
+    /// The log has been restarted. From now on no receipt can be overtaken by its channel's close, and no payment has a note.
     pub fn begin_signing(&mut self) {
         if !std::mem::replace(&mut self.is_signing, true) {
+            self.nonces.fill(0);
             for in_use in &mut self.relays {
                 in_use.set_aside = in_use.channels.len() / 4;
             }
@@ -313,11 +314,10 @@ impl Users {
             };
             let action = Action::Withdraw(Withdrawal::new(era, notes));
             let order = AccountTx {
-                nonce: self.nonces[buyer].into(),
+                nonce: self.next_nonce(buyer, era),
                 valid_through: epoch.plus(3),
                 action,
             };
-            self.nonces[buyer] += 1;
             let order = Transaction::Account(unsigned(members.buyers[buyer], order));
             drafts.push(Draft::new(order, (Role::Buyer, buyer)));
         }
@@ -369,6 +369,12 @@ impl Users {
     fn idle_channel(&self, members: &Members, number: u32) -> (ChannelId, usize) {
         let id = members.channel(number, number < self.idle / IDLE_TO_A_CLAIMED);
         (id, number as usize % self.relays.len())
+    }
+
+    /// A later era is that of a restart, whose log has nonces of its own.
+    fn next_nonce(&mut self, buyer: usize, era: EraNumber) -> u64 {
+        self.nonces[buyer] += 1;
+        era.0 * AccountState::NONCES_PER_LOG + u64::from(self.nonces[buyer] - 1)
     }
 
     fn next_serial(&mut self) -> u64 {
