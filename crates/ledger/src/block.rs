@@ -28,6 +28,8 @@ pub struct Executed {
     pub outcomes: Vec<Outcome>,
     /// For each transaction, the fees that it paid or earned the network, and the stake that it locked.
     pub paid: Vec<Amount>,
+    /// For each transaction, whether it is claims that raised a channel's total or closed one, and so no replay.
+    pub new_claims: Vec<bool>,
     /// The tree over `outcomes`, for their proofs.
     pub tree: Tree,
     /// What to certify once the block is durable.

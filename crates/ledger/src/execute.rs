@@ -60,8 +60,13 @@ impl Ledger {
         run.recount_votes();
         let mut outcomes = Vec::with_capacity(block.transactions.len());
         let mut paid = Vec::with_capacity(block.transactions.len());
+        let mut new_claims = Vec::with_capacity(block.transactions.len());
         for transaction in block.transactions {
+            let escrow = run.state.channels.escrow();
             outcomes.push(run.transaction(transaction));
+            // Each rise and each close takes something out of escrow.
+            let is_claims = matches!(transaction.body, Ok(Body::Claims { .. }));
+            new_claims.push(is_claims && run.state.channels.escrow() < escrow);
             paid.push(std::mem::take(&mut run.paid));
         }
         if may_settle && let Some(span) = run.state.clock.conclude(params) {
@@ -99,7 +104,7 @@ impl Ledger {
             upgrade_at: state.upgrades.upgrade_at(),
         });
         let bonds = state.stakes.take_changes();
-        Executed { outcomes, paid, tree, checkpoint, events, found, woken, bonds }
+        Executed { outcomes, paid, new_claims, tree, checkpoint, events, found, woken, bonds }
     }
 }
 

@@ -32,6 +32,17 @@ fn only_the_highest_receipt_counts_and_each_bad_one_is_named_without_sinking_the
 }
 
 #[test]
+fn claims_are_new_only_if_they_raise_a_total_or_close_a_channel() {
+    let mut world = World::new();
+    let (key, ChannelTerms { id, .. }) = world.open();
+    let raise = world.claims(&relay(0), vec![world.receipt(&key, 1)], &[]);
+    let close = world.claims(&relay(0), Vec::new(), &[id]);
+    let strangers_close = world.claims(&relay(1), Vec::new(), &[id]);
+    let block = vec![raise.clone(), raise, strangers_close, close.clone(), close];
+    assert_eq!(world.block(block).new_claims, [true, false, false, true, false]);
+}
+
+#[test]
 fn only_its_relay_closes_a_channel_and_the_change_goes_to_its_purse_once() {
     let mut world = World::new();
     let (key, ChannelTerms { id, deposit, .. }) = world.open();

@@ -49,12 +49,7 @@ pub fn submission(ledger: LedgerView, transaction: &Transaction) -> Option<Submi
 }
 
 /// Whether a relay's claims would raise any channel's total or close one, if they are genuine.
-pub fn are_new<'a>(
-    ledger: LedgerView,
-    relay: RelayId,
-    receipts: impl IntoIterator<Item = &'a Receipt>,
-    close: &[ChannelId],
-) -> bool {
+fn are_new(ledger: LedgerView, relay: RelayId, receipts: &[Receipt], close: &[ChannelId]) -> bool {
     let open = |id| ledger.channel(id).filter(|channel| !channel.closed);
     let raises = |receipt: &Receipt| {
         open(receipt.channel).is_some_and(|channel| {
@@ -62,7 +57,7 @@ pub fn are_new<'a>(
         })
     };
     let closes = |id: &ChannelId| open(*id).is_some_and(|channel| channel.terms.relay == relay);
-    receipts.into_iter().any(raises) || close.iter().any(closes)
+    receipts.iter().any(raises) || close.iter().any(closes)
 }
 
 #[cfg(test)]

@@ -7,19 +7,17 @@
 //! Nothing here waits for a signature or a file of its own making. The log is durable, so whatever
 //! a crash interrupts is done again when the blocks since the last snapshot are replayed.
 
-use std::ops::Deref;
 use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::sync::Semaphore;
 use tollgate_engine::{Block, EngineState, Log, Priority, Stop};
-use tollgate_ledger::{Event, Executed, Ledger, LedgerView, LookupResults, Membership};
+use tollgate_ledger::{Event, Executed, Ledger, LookupResults, Membership};
 use tollgate_protocol::{
     Amount, Body, Checked, Checkpoint, Digest, Epoch, Params, RelayId, Role, Timestamp,
-    ValidatorId, ValidatorList, Verified, parallel,
+    ValidatorId, ValidatorList, Verified,
 };
 
-use crate::admission::bonded;
 use crate::admission::grace::Grace;
 use crate::admission::service::Admission;
 use crate::context::{Context, Progress};
@@ -244,8 +242,6 @@ impl Cursor<'_> {
         let height = block.height;
         let proposer = block.proposer;
         let engine_state = self.log.engine_state();
-        let arrivals =
-            Vec::from_iter(payload.batches.iter().map(|entry| mempool.arrived(entry.digest)));
         let flushed = self.executor.nullifiers.flushed();
         let indexed = self.executor.idle.flushed();
         log_grace(context, &before, &block, &payload);
@@ -256,13 +252,9 @@ impl Cursor<'_> {
         let bonds = context.bonds.clone();
         let mut ledger = context.ledger.clone().write_owned().await;
         let began = context.now();
+        // After a stall, the block that begins a grace may hold nearly all of its claims.
+        let is_in_grace = ledger.in_grace() || block.time >= before.epoch_ends;
         let execute = move || {
-            // After a stall, the block that begins a grace may hold nearly all of its claims.
-            let claimants = if ledger.in_grace() || block.time >= before.epoch_ends {
-                bonded_claimants(ledger.view(&idle_channels), &bonds, batches.iter().zip(arrivals))
-            } else {
-                Vec::new()
-            };
             ledger.provide(idle_channels);
             ledger.hint(hints);
             let executed =
@@ -271,11 +263,12 @@ impl Cursor<'_> {
             ledger.drop_nullifiers(flushed);
             ledger.drop_idle_channels(indexed);
             let chore = is_idle.then(|| ledger.next_chore()).flatten();
-            (executed, ledger.downgrade(), (payload, batches, transactions), claimants, chore)
+            (executed, ledger.downgrade(), payload, transactions, chore)
         };
-        let (executed, ledger, (payload, batches, transactions), claimants, chore) =
+        let (executed, ledger, payload, transactions, chore) =
             context.host.compute_at(Priority::Ledger, execute).await;
-        let Executed { outcomes, paid, tree, checkpoint, events, found, woken, .. } = executed;
+        let Executed { outcomes, paid, tree, checkpoint, events, found, woken, new_claims, .. } =
+            executed;
         context.metrics.executed(&ledger, &checkpoint, outcomes.len(), context.now() - began);
 
         self.extend_chain(digest, proposer, &payload, &ledger);
@@ -283,6 +276,12 @@ impl Cursor<'_> {
         admission.refund(digests.clone().zip(paid.iter().copied()));
         let replies = admission.claim(digests);
         certifier.certify(&before, checkpoint, outcomes, tree, replies);
+        let claimants = if is_in_grace {
+            let arrivals = payload.batches.iter().map(|entry| mempool.arrived(entry.digest));
+            bonded_claimants(&context.bonds, batches.iter().zip(arrivals), new_claims)
+        } else {
+            Vec::new()
+        };
         let lost = mempool.executed(height, proposer, &payload.batches);
         drop(admission.claim(lost.into_iter()));
         for event in events {
@@ -518,18 +517,16 @@ async fn gather(
 /// Each bonded relay with new claims in these batches, and when that batch arrived. A lying validator
 /// could time replays so as to make any crowd that it liked.
 fn bonded_claimants<'a>(
-    ledger: LedgerView,
     bonds: &Bonds,
     batches: impl Iterator<Item = (&'a Transactions, Duration)>,
+    new_claims: Vec<bool>,
 ) -> Vec<(RelayId, Duration)> {
     let dated = batches.flat_map(|(batch, arrived)| batch.iter().map(move |it| (it, arrived)));
-    let claimant = |&(checked, arrived): &(&Verified<Checked>, Duration)| {
-        let Ok(Body::Claims { sender, receipts, close }) = &checked.body else { return None };
-        bonds.stake(sender.key(), Role::Relay)?;
-        let receipts = receipts.iter().flatten().map(Deref::deref);
-        bonded::are_new(ledger, *sender, receipts, close).then_some((*sender, arrived))
+    let claimant = |((checked, arrived), is_new): ((&Verified<Checked>, Duration), bool)| {
+        let Ok(Body::Claims { sender, .. }) = checked.body else { return None };
+        (is_new && bonds.stake(sender.key(), Role::Relay).is_some()).then_some((sender, arrived))
     };
-    parallel::map(&Vec::from_iter(dated), claimant).into_iter().flatten().collect()
+    dated.zip(new_claims).filter_map(claimant).collect()
 }
 
 /// Ends with a peer's snapshot, if the log alone cannot take this validator further.
