@@ -47,4 +47,9 @@
   The count errs upwards: it includes a short request that has had its answer, if the exit falls silent before it acknowledges that.
   Still limits: a relay's own stop; an upload that its site resets or its exit gives up, which is not counted; and an application that writes its last byte after sending 16 MiB during the stop, just before its reset.
   An outside test showed two faults in the count. A stop succeeded though the site had reset the upload (stops 4): once its handle is gone, a stream that was reset cannot be told from one that was delivered. And it counted an answered GET when the exit fell silent before acknowledging it (stops 5).
+- **One rule for the count** fixed both: an upload whose application has closed is cut if the exit has not confirmed its end, and some of it may not have left the exit. How the wait ended no longer matters.
+  For stops 4, the multiplexer remembers how a watched stream ended. Keeping the stream itself was rejected, since closing streams count towards a session's limit.
+  For stops 5, the cause was that an exit reported what it had passed on only when it was pinged. It now puts `Taken` in front of an answer, which costs about 5 bytes for each request. Taking any answer as proof was rejected: a site may speak first.
+  A last record that may be TLS's `close_notify` is no upload. Other last words, such as HTTP/2's `GOAWAY`, are still counted if they did not arrive, and so is an answered request at an exit of version 3.
+  Tests: `a_stop_counts_an_upload_that_its_site_resets_during_the_wait`, `a_stop_counts_only_the_unanswered_requests_at_an_exit_that_has_just_fallen_silent`.
 - **No fix is possible for J115.** Once the application has read the site's end and sent its own, the kernel has acknowledged everything and TCP has no error left to give. Holding the site's end back would hang every application that waits for it before it sends.

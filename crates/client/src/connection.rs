@@ -84,7 +84,7 @@ impl Connection {
 
     /// Has a stop wait for what is uploaded from now on.
     pub(crate) fn linger(&mut self, tasks: &Tasks) -> Upload {
-        let upload = Upload::new(self.slot.tunnel.clone(), self.stream.id(), tasks.clone());
+        let upload = Upload::new(self.slot.tunnel.clone(), self.stream.watch(), tasks.clone());
         self.upload.insert(upload).clone()
     }
 

@@ -77,6 +77,10 @@ struct Stream {
 }
 
 impl Stream {
+    fn has_unreported_bytes(&self) -> bool {
+        self.recv.taken > self.reported_taken && !self.recv.is_over()
+    }
+
     fn is_over(&self) -> bool {
         let is_sent = matches!(self.send.state, SendState::Delivered | SendState::Reset(_));
         self.is_released && is_sent && self.recv.is_over() && self.unacked_notes.is_empty()
@@ -91,6 +95,8 @@ pub struct Streams {
     opened: Ranges,
     incoming: VecDeque<StreamId>,
     woken: BTreeSet<StreamId>,
+    /// The [watched](Self::watch) streams, each with its last state once it is gone.
+    watched: BTreeMap<StreamId, Option<Outgoing>>,
     /// Streams whose writers wait for room.
     full: BTreeSet<StreamId>,
     notes: BTreeSet<(StreamId, Note)>,
@@ -125,6 +131,7 @@ impl Streams {
             opened,
             incoming: VecDeque::new(),
             woken: BTreeSet::new(),
+            watched: BTreeMap::new(),
             full: BTreeSet::new(),
             notes: BTreeSet::new(),
             thin: BTreeSet::new(),
@@ -244,6 +251,14 @@ impl Streams {
             if id == CONTROL {
                 self.urgent_control_end = stream.send.written + bytes.len() as u64;
             }
+            // An answer says how much of its request was passed on, in case nothing more gets through.
+            let is_answer = self.side == Side::Relay
+                && id != CONTROL
+                && !stream.send.is_unordered
+                && stream.send.outstanding() <= THIN_BYTES;
+            if is_answer && stream.has_unreported_bytes() {
+                self.note(id, Note::Taken);
+            }
             self.change_send(id, |send| send.write(bytes));
             self.schedule(id);
         }
@@ -296,7 +311,22 @@ impl Streams {
         self.all.get(&id).map(|stream| stream.send.progress())
     }
 
-    /// The same for every stream but [`CONTROL`].
+    /// Remembers how a stream's outgoing direction ends, until [`Self::unwatch`].
+    pub fn watch(&mut self, id: StreamId) {
+        self.watched.insert(id, None);
+    }
+
+    /// Like [`Self::outgoing`], but a watched stream may be gone.
+    pub fn watched(&self, id: StreamId) -> Option<Outgoing> {
+        self.outgoing(id).or_else(|| *self.watched.get(&id)?)
+    }
+
+    /// Forgets how a stream has ended.
+    pub fn unwatch(&mut self, id: StreamId) {
+        self.watched.remove(&id);
+    }
+
+    /// The outgoing direction of every stream but [`CONTROL`].
     pub fn all_outgoing(&self) -> impl Iterator<Item = Outgoing> {
         self.all.range(CONTROL + 1..).map(|(_, stream)| stream.send.progress())
     }
@@ -331,7 +361,7 @@ impl Streams {
     /// Tells the writers all that has been taken, which also acknowledges it.
     pub fn report_taken(&mut self) {
         for (&id, stream) in &mut self.all {
-            if stream.recv.taken > stream.reported_taken && !stream.recv.is_over() {
+            if stream.has_unreported_bytes() {
                 stream.unacked_notes.insert(Note::Taken);
                 self.notes.insert((id, Note::Taken));
             }
@@ -400,7 +430,8 @@ impl Streams {
 
     fn remove_if_over(&mut self, id: StreamId) {
         if self.all.get(&id).is_some_and(Stream::is_over) {
-            self.all.remove(&id);
+            let last = self.all.remove(&id).map(|stream| stream.send.progress());
+            self.watched.entry(id).and_modify(|watched| *watched = last);
         }
     }
 

@@ -13,7 +13,7 @@ use tollgate_protocol::ByteCount;
 use tollgate_session::{ClientSession, Target};
 
 use crate::error::TunnelError;
-use crate::link::{LinkError, RawStream};
+use crate::link::{LinkError, RawStream, SendWatch};
 use crate::tunnel::Tunnel;
 
 /// A metered byte stream through a relay. It keeps its tunnel open.
@@ -77,6 +77,11 @@ impl Stream {
     /// the rest of the download.
     pub fn gone(&self) -> CancellationToken {
         self.raw.gone()
+    }
+
+    /// See [`RawStream::watch`].
+    pub fn watch(&self) -> SendWatch {
+        self.raw.watch()
     }
 
     /// Makes sure that nothing unconsumed is ever paid for, as it may be when a stream is just dropped.

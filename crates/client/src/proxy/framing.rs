@@ -39,8 +39,8 @@ struct Records {
     left: usize,
     /// The type of the latest record.
     kind: u8,
-    /// That record may be a `close_notify`.
-    may_have_closed: bool,
+    /// The size of that record, if it may be a `close_notify`.
+    goodbye: Option<usize>,
 }
 
 const HEADER: usize = 5;
@@ -77,9 +77,15 @@ impl Framing {
     /// looks like any data. So after data both ways, text is let through, which 99% of stray ciphertext is not.
     fn may_have_left_tls(&self) -> bool {
         let is_text = |byte: &u8| byte.is_ascii_graphic() || byte.is_ascii_whitespace();
-        self.received.may_have_closed
+        self.received.goodbye.is_some()
             || [&self.sent, &self.received].iter().all(|records| records.kind == APPLICATION_DATA)
                 && self.received.header.iter().all(is_text)
+    }
+
+    /// The size of the application's last record, if that is whole and may be a `close_notify`.
+    pub(crate) fn sent_goodbye(&self) -> Option<usize> {
+        let Records { have, left, goodbye, .. } = self.sent;
+        goodbye.filter(|_| self.state == State::Tls && have + left == 0)
     }
 
     /// Whether the record headers are out of step.
@@ -103,8 +109,9 @@ impl Records {
                 self.left = length;
                 self.kind = self.header[0];
                 // TLS 1.3 sends an alert as data: 2 bytes, their true type, and a tag of 8 or 16.
-                self.may_have_closed =
+                let may_close =
                     matches!((self.header[0], length), (ALERT, _) | (APPLICATION_DATA, 11 | 19));
+                self.goodbye = may_close.then_some(HEADER + length);
             }
         }
     }

@@ -62,6 +62,12 @@ pub(super) async fn carry<A: AsyncRead + AsyncWrite + Unpin>(
             framing.sent(bytes);
             true
         });
+        if upload.written != written.0
+            && !upload.is_held_up()
+            && let Some((lingering, bytes)) = lingering.as_ref().zip(framing.sent_goodbye())
+        {
+            lingering.handle_goodbye(bytes);
+        }
         if !download.ended {
             written_before_end = upload.written;
         } else if upload.written + upload.inspected as u64 > written_before_end + GOODBYE_BYTES

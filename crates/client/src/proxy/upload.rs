@@ -3,6 +3,9 @@
 //! An application that has closed hears no reset. So a stop waits until the exit has acknowledged the end of its
 //! upload, however long the site pauses, and counts the upload as cut if that never comes. An application that is
 //! still open does hear a reset, so its upload is waited for only within limits.
+//!
+//! One rule gives the count, whether the stream was reset, its session was lost or the wait was cut short: an
+//! upload is cut if the exit has not confirmed its end, and some of it [may not have left](Progress::is_at_risk).
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,8 +13,8 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep};
-use tollgate_protocol::ByteCount;
 use tollgate_transport::Tunnel;
+use tollgate_transport::link::{Outgoing, SendState, SendWatch};
 
 use super::read_ahead::Behind;
 use crate::error::ConnectError;
@@ -51,11 +54,15 @@ impl Opening {
 pub(crate) struct Upload {
     progress: Arc<Mutex<Progress>>,
     tunnel: Tunnel,
-    stream: u32,
+    stream: Arc<SendWatch>,
     tasks: Tasks,
 }
 
 struct Progress {
+    /// All that has been written to the stream.
+    bytes: u64,
+    /// How many of the last of those only say goodbye.
+    goodbye_bytes: u64,
     burst_bytes: u64,
     moved: Instant,
     writer: Writer,
@@ -76,15 +83,17 @@ enum Writer {
 }
 
 impl Upload {
-    pub fn new(tunnel: Tunnel, stream: u32, tasks: Tasks) -> Self {
+    pub fn new(tunnel: Tunnel, stream: SendWatch, tasks: Tasks) -> Self {
         let progress = Progress {
+            bytes: 0,
+            goodbye_bytes: 0,
             burst_bytes: 0,
             moved: Instant::now(),
             writer: Writer::Open,
             is_blocked: false,
             is_followed: false,
         };
-        Self { progress: Arc::new(Mutex::new(progress)), tunnel, stream, tasks }
+        Self { progress: Arc::new(Mutex::new(progress)), tunnel, stream: Arc::new(stream), tasks }
     }
 
     pub fn handle_write(&self, bytes: usize) {
@@ -93,6 +102,8 @@ impl Upload {
         if !progress.is_followed && now > progress.moved + PAUSE {
             progress.burst_bytes = 0;
         }
+        progress.bytes += bytes as u64;
+        progress.goodbye_bytes = 0;
         progress.burst_bytes += bytes as u64;
         progress.moved = now;
         progress.is_blocked = false;
@@ -106,6 +117,11 @@ impl Upload {
         let mut progress = self.progress.lock();
         progress.is_blocked = true;
         self.follow(&mut progress);
+    }
+
+    /// The last bytes written are TLS's `close_notify`, which no site is waiting for.
+    pub fn handle_goodbye(&self, bytes: usize) {
+        self.progress.lock().goodbye_bytes = bytes as u64;
     }
 
     /// The site has answered in full, and the application has more to send.
@@ -161,13 +177,14 @@ impl Upload {
         loop {
             sleep(PAUSE / 10).await;
             let is_draining = self.tasks.draining.is_cancelled();
-            let unpassed = self.tunnel.link().unpassed(self.stream);
+            let Outgoing { state, taken, .. } = self.stream.outgoing();
             let status = self.tunnel.status();
             if !status.credit_blocked || !is_draining {
                 paid_at = Instant::now();
             }
-            {
+            let unpassed = {
                 let mut progress = self.progress.lock();
+                let unpassed = progress.bytes.saturating_sub(taken);
                 if !is_draining {
                     bytes_before_stop = progress.burst_bytes;
                     stop_began = Instant::now();
@@ -177,21 +194,20 @@ impl Upload {
                 if is_endless && progress.writer != Writer::Closed {
                     progress.writer = Writer::Endless;
                 }
+                let is_cut_unless_confirmed = is_draining
+                    && progress.writer == Writer::Closed
+                    && state != SendState::Delivered
+                    && progress.is_at_risk(unpassed);
+                unconfirmed = is_cut_unless_confirmed
+                    .then(|| unconfirmed.unwrap_or_else(|| self.tasks.unconfirmed_upload()));
                 let is_lost = status.ended.is_some() || paid_at.elapsed() > timers::UNPAID_UPLOAD;
-                if is_lost || unpassed.is_none_or(|unpassed| progress.is_over(unpassed)) {
+                if is_lost || !state.is_live() || progress.is_over(unpassed) {
                     progress.is_followed = false;
-                    if let Some(upload) = unconfirmed.filter(|_| is_lost) {
-                        UnconfirmedUpload::give_up(upload);
-                    }
-                    return;
+                    return unconfirmed.into_iter().for_each(UnconfirmedUpload::give_up);
                 }
-                // What the exit has passed on of a large upload may still be in its socket.
-                let is_at_risk = progress.is_large() || unpassed > Some(ByteCount::ZERO);
-                if is_draining && progress.writer == Writer::Closed && is_at_risk {
-                    unconfirmed.get_or_insert_with(|| self.tasks.unconfirmed_upload());
-                }
-            }
-            if is_draining && unpassed > Some(ByteCount::ZERO) {
+                unpassed
+            };
+            if is_draining && unpassed > 0 {
                 // The exit's acknowledgements wait for something else to send.
                 self.tunnel.ping().await.ok();
             }
@@ -204,10 +220,16 @@ impl Progress {
         self.burst_bytes >= SMALLEST_UPLOAD
     }
 
+    /// Whether some of the upload may not have left the exit, which has yet to pass on `unpassed` bytes. What it has
+    /// passed on of a large one may still be in its socket.
+    fn is_at_risk(&self, unpassed: u64) -> bool {
+        self.is_large() || self.is_blocked || unpassed > self.goodbye_bytes
+    }
+
     /// Whether a stop need not wait, though the exit has not acknowledged the end.
-    fn is_over(&self, unpassed: ByteCount) -> bool {
+    fn is_over(&self, unpassed: u64) -> bool {
         let still = self.moved.elapsed();
-        let is_passed_on = unpassed == ByteCount::ZERO && !self.is_blocked;
+        let is_passed_on = unpassed == 0 && !self.is_blocked;
         match self.writer {
             Writer::Open if !self.is_large() => !self.is_blocked && still >= PAUSE / 10,
             Writer::Open => is_passed_on && still > PAUSE,

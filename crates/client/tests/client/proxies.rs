@@ -1195,6 +1195,50 @@ async fn a_stop_counts_the_uploads_that_a_second_signal_or_a_lost_exit_has_cut()
 }
 
 #[simulated]
+async fn a_stop_counts_an_upload_that_its_site_resets_during_the_wait() {
+    for is_plain in [false, true] {
+        let world = World::new(&[true]).await;
+        let client = world.client(world.config(), 1).await;
+        let (mut application, site) = answered_early(&client, is_plain).await;
+        application.write_all(&content(LATE_UPLOAD_BYTES)).await.unwrap();
+        drop(application);
+        let reset = async {
+            tokio::time::sleep(Duration::from_secs(5)).await;
+            site.set_zero_linger().unwrap();
+            drop(site);
+        };
+        tokio::join!(client.stop(), reset).0.unwrap();
+        assert_eq!(client.check_uploads().unwrap_err().0, 1, "plain: {is_plain}");
+    }
+}
+
+#[simulated]
+async fn a_stop_counts_only_the_unanswered_requests_at_an_exit_that_has_just_fallen_silent() {
+    const HELLO: &[u8] = b"\x16\x03\x01\0\x04\x01\0\0\0";
+    const CLOSE_NOTIFY: &[u8] = b"\x15\x03\x03\0\x02\x01\0";
+    const DATA: &[u8] = b"\x17\x03\x03\0\x02hi";
+    for (request, last_words, cut) in
+        [(&b"GET /"[..], &b""[..], 0), (HELLO, CLOSE_NOTIFY, 0), (HELLO, DATA, 1)]
+    {
+        let world = World::new(&[true]).await;
+        let client = world.client(world.config(), 1).await;
+        let listener = listen();
+        let (_, mut application) =
+            socks(&client, listener.local_addr().unwrap().port(), request).await;
+        let mut site = listener.accept().await.unwrap().0;
+        site.read_exact(&mut request.to_vec()).await.unwrap();
+        site.write_all(request).await.unwrap();
+        application.read_exact(&mut request.to_vec()).await.unwrap();
+        world.relays[0].reachable.send_replace(false);
+        application.write_all(last_words).await.unwrap();
+        drop(application);
+        client.stop().await.unwrap();
+        let counted = client.check_uploads().map_or_else(|cut| cut.0, |()| 0);
+        assert_eq!(counted, cut, "after {request:?} and {last_words:?}");
+    }
+}
+
+#[simulated]
 async fn a_stop_counts_a_closed_upload_whose_connection_never_opens() {
     for is_cut_short in [false, true] {
         let world = World::new(&[true]).await;

@@ -21,15 +21,15 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
-use tollgate_mux::{CONTROL, Carrier, SendState, Session, StreamId, Time, Violation};
-pub use tollgate_mux::{LaneId, LaneStats, Role, Side, USUAL_DATAGRAM_PACKET};
+use tollgate_mux::{CONTROL, Carrier, Session, StreamId, Time, Violation};
+pub use tollgate_mux::{LaneId, LaneStats, Outgoing, Role, SendState, Side, USUAL_DATAGRAM_PACKET};
 use tollgate_protocol::{ByteCount, codec};
 use tollgate_session::wire::{self, Request};
 
 pub use self::driver::Driver;
 pub use self::ordered::{Join, NewLane};
 pub use self::port::{Addresses, UdpPort, bind_towards};
-pub use self::stream::RawStream;
+pub use self::stream::{RawStream, SendWatch};
 use self::udp::UDP_LANE;
 pub use self::udp::{Offer, PendingLane, UdpAccount, UdpLane};
 use crate::padding::StreamOpenings;
@@ -382,12 +382,6 @@ impl Link {
     /// Whether the end of some stream has yet to be confirmed.
     pub fn has_unconfirmed_end(&self) -> bool {
         !self.0.state.lock().finishing.is_empty()
-    }
-
-    /// What the peer has yet to pass on of a stream, or to say so, unless it has confirmed the end or takes no more.
-    pub fn unpassed(&self, id: StreamId) -> Option<ByteCount> {
-        let outgoing = self.0.state.lock().mux.streams.outgoing(id)?;
-        outgoing.state.is_live().then(|| ByteCount(outgoing.written - outgoing.taken))
     }
 
     /// What the peer has yet to pass on, or to say so, of the streams that have not been reset.

@@ -7,7 +7,7 @@ use std::task::{Context, Poll, ready};
 use bytes::Bytes;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
-use tollgate_mux::{Read, SendState, StreamId, Streams};
+use tollgate_mux::{Outgoing, Read, SendState, StreamId, Streams};
 use tollgate_protocol::{ByteCount, Version, codec};
 use tollgate_session::Denial;
 use tollgate_session::wire::{self, Answer};
@@ -30,6 +30,27 @@ pub struct RawStream(Arc<Handle>);
 struct Handle {
     link: Link,
     id: StreamId,
+}
+
+/// Tells how far a stream's outgoing direction has come, even after the stream has been dropped.
+#[derive(Debug)]
+pub struct SendWatch {
+    link: Link,
+    id: StreamId,
+}
+
+impl SendWatch {
+    /// Where it stands, or how it has ended.
+    pub fn outgoing(&self) -> Outgoing {
+        let watched = self.link.0.state.lock().mux.streams.watched(self.id);
+        watched.expect("a watched stream is remembered")
+    }
+}
+
+impl Drop for SendWatch {
+    fn drop(&mut self) {
+        self.link.0.state.lock().mux.streams.unwatch(self.id);
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -161,6 +182,12 @@ impl RawStream {
     pub fn outstanding(&self) -> u64 {
         let outgoing = self.0.link.0.state.lock().mux.streams.outgoing(self.id());
         outgoing.map_or(0, |outgoing| outgoing.outstanding)
+    }
+
+    /// Starts watching this direction. A stream may have only one watch.
+    pub fn watch(&self) -> SendWatch {
+        self.0.link.0.state.lock().mux.streams.watch(self.id());
+        SendWatch { link: self.0.link.clone(), id: self.id() }
     }
 
     /// Ends this direction after what has been written.
