@@ -15,6 +15,7 @@ use rand::seq::IndexedRandom;
 use tollgate_protocol::{ByteCount, RelayId};
 use tollgate_runtime::Instant;
 
+use super::reputation::Evidence;
 use super::{Opening, Pool, Relay, ServiceRecord, SessionId, Stopwatch, Transfer};
 use crate::wire;
 
@@ -248,8 +249,6 @@ impl Pool {
 
     /// Something has happened to a connection.
     pub fn handle_connection(&mut self, at: Assignment, event: ConnectionEvent, now: Instant) {
-        let epoch = self.funds.epoch;
-        let day = self.day();
         let Some(session) = self.sessions.get_mut(&at.path) else { return };
         let Some(connection) = session.connections.get_mut(&at.connection) else { return };
         match event {
@@ -270,14 +269,13 @@ impl Pool {
                 }
                 // Either hop may be the slow one.
                 for hop in self.hops(at.path) {
-                    let relay = self.sessions[&hop].relay;
-                    self.relay_mut(relay).history.delivery.record_transfer(transfer, epoch);
+                    self.observe(self.sessions[&hop].relay, Evidence::Timed(transfer), now);
                 }
             }
             ConnectionEvent::Spoiled(received) => {
                 let site = connection.site.clone();
                 let relay = session.relay;
-                self.relay_mut(relay).waste.record_spoiled(&site, received, now, day);
+                self.observe(relay, Evidence::Spoiled { site: &site, received }, now);
             }
             ConnectionEvent::Succeeded(_) | ConnectionEvent::Closed => {
                 let unanswered = connection.unanswered;
@@ -287,8 +285,7 @@ impl Pool {
                 }
                 if let ConnectionEvent::Succeeded(received) = event {
                     let relay = session.relay;
-                    self.relay_mut(relay).waste.record_success(received);
-                    self.relay_mut(relay).history.delivery.record_outcome(true, epoch);
+                    self.observe(relay, Evidence::Succeeded(received), now);
                 } else if let Some(Unanswered::Overdue(since)) = unanswered {
                     self.handle_failure(at.path, Stall::Unanswered, since, now);
                 }
@@ -306,11 +303,7 @@ impl Pool {
         if session.last_failure.is_none_or(|(at, _)| asked >= at) {
             session.last_failure = Some((now, stall));
             let relay = session.relay;
-            let epoch = self.funds.epoch;
-            // The other failures are often the destination's or the user's doing.
-            for _ in 0..if stall == Stall::Garbled { 2 } else { 1 } {
-                self.relay_mut(relay).history.delivery.record_outcome(false, epoch);
-            }
+            self.observe(relay, Evidence::Stalled(stall), now);
         }
     }
 

@@ -112,7 +112,7 @@ impl Pool {
     }
 
     pub(super) fn is_reliable(&self, path: SessionId) -> bool {
-        self.relay_of(path).history.delivery.reliability() > POOR && !self.is_credit_blocked(path)
+        self.relay_of(path).reputation.is_reliable() && !self.is_credit_blocked(path)
     }
 
     pub(super) fn is_credit_blocked(&self, path: SessionId) -> bool {
@@ -120,7 +120,7 @@ impl Pool {
     }
 
     pub(super) fn is_wasteful(&self, path: SessionId) -> bool {
-        self.relay_of(path).waste.is_excessive()
+        self.relay_of(path).reputation.is_wasteful()
     }
 
     pub(super) fn is_good(&self, path: SessionId) -> bool {
@@ -143,7 +143,7 @@ impl Pool {
     pub(super) fn quality(&self, path: SessionId, read: ReadSpeed) -> f64 {
         let scores = self.hops(path).map(|hop| self.relay_of(hop).candidate.score);
         let speed = self.relative(self.speed(path, read), scores.min().flatten(), read);
-        let reliability = self.relay_of(path).history.delivery.reliability();
+        let reliability = self.relay_of(path).reputation.service().reliability();
         speed * reliability * if self.is_to_be_left(path) { POOR } else { 1.0 }
     }
 
@@ -161,7 +161,7 @@ impl Pool {
 
     /// Whether a relay's record is that of a poor path, so that it is not worth connecting to.
     pub(super) fn has_poor_record(&self, relay: &Relay) -> bool {
-        let delivery = &relay.history.delivery;
+        let delivery = relay.reputation.service();
         let speed = self.relative(
             delivery.conclusive_speed(),
             relay.candidate.score,
@@ -169,12 +169,13 @@ impl Pool {
         );
         speed * delivery.reliability() <= POOR
             || relay.candidate.is_displaced
-            || relay.waste.is_excessive()
+            || relay.reputation.is_wasteful()
     }
 
     /// The slower hop's speed.
     pub(super) fn speed(&self, path: SessionId, read: ReadSpeed) -> Option<f64> {
-        let speeds = self.hops(path).filter_map(|hop| read(&self.relay_of(hop).history.delivery));
+        let speeds =
+            self.hops(path).filter_map(|hop| read(self.relay_of(hop).reputation.service()));
         speeds.reduce(f64::min)
     }
 

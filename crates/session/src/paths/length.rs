@@ -11,6 +11,7 @@ use tollgate_runtime::Instant;
 use super::backoff::Clock;
 use super::delivery::MODEST_SPEED;
 use super::health::POOR;
+use super::reputation::{Evidence, Way};
 use super::{Hops, Pool, ServiceRecord, SessionId};
 use crate::Liveness;
 
@@ -75,7 +76,7 @@ impl Pool {
                 && self.is_overdue(id, is_urgent, clock)
         });
         let mut exits = self.relays.values().filter(|relay| relay.serves(None));
-        let has_any_failed = exits.any(|exit| exit.backoff[0].last_failure().is_some());
+        let has_any_failed = exits.any(|exit| exit.reputation.last_failure(Way::Direct).is_some());
         let is_any_open = self.direct_paths().any(|path| self.is_open(path));
         if (is_any_late || has_any_failed) && !is_any_open {
             Entrance::Either
@@ -123,15 +124,12 @@ impl Pool {
             && self.is_open(path)
             && self.sessions.values().all(|attempt| attempt.resumes != Some(path))
             && settled.is_some_and(|at| clock.has_reached(at + Liveness::KEEPALIVE))
-            && self.relay_of(path).backoff[0].is_over(clock, self.epoch())
+            && self.relay_of(path).reputation.backoff(Way::Direct).is_over(clock, self.epoch())
     }
 
     fn shorten(&mut self, path: SessionId, now: Instant) {
         let relay = self.sessions[&path].relay;
-        // Even a dial that succeeds counts, in case the direct way soon fails again.
-        let mut backoff = self.relays[&relay].backoff[0];
-        backoff.fail(now, &mut self.random);
-        self.relay_mut(relay).backoff[0] = backoff;
+        self.observe(relay, Evidence::Shortcut, now);
         let attempt = self.connect(relay, None, now);
         self.update(attempt, |attempt| attempt.is_shortcut = true);
     }

@@ -3,8 +3,8 @@
 //! A [`Pool`] holds *sessions*, at most one in use for each relay. A session is reached directly or
 //! through another session, its first hop. A *path* is a session with an exit, and the way there.
 //!
-//! One mechanism decides which relays get traffic. Everything that the client sees of a path goes
-//! into its *quality*:
+//! One mechanism decides which relays get traffic. Everything that the client sees of a relay goes into its
+//! reputation (`reputation.rs`), and from there into a path's *quality*:
 //!
 //! ```text
 //! quality = min(1, speed / min(best path's speed, sufficient speed))
@@ -30,6 +30,7 @@ mod health;
 mod length;
 mod passes;
 mod plan;
+mod reputation;
 mod reroute;
 #[cfg(test)]
 mod tests;
@@ -55,7 +56,7 @@ use self::demand::Demand;
 pub use self::funds::{ChannelSummary, Funds};
 pub use self::health::{Health, PathView};
 pub use self::passes::PassPolicy;
-use self::waste::Waste;
+use self::reputation::{Evidence, Moment, Reputation, Way};
 use crate::{Liveness, Responsiveness};
 
 /// A client's sessions, and the decisions about them.
@@ -300,16 +301,11 @@ pub enum Discovery {
 #[derive(Debug)]
 struct Relay {
     candidate: Candidate,
-    history: History,
+    reputation: Reputation,
+    /// See [`History::is_dialled`].
+    is_dialled: bool,
     /// It is an exit for most destinations, or the best that is known.
     is_standing_exit: bool,
-    /// For direct connections, and for those through a first hop. A relay that a censor blocks may
-    /// still make a good exit.
-    backoff: [Backoff; 2],
-    /// Its last failure was a handshake through a first hop, which may have been that one's fault.
-    was_out_of_reach: bool,
-    banned_until: Option<Instant>,
-    waste: Waste,
 }
 
 #[derive(Debug)]
@@ -405,19 +401,16 @@ impl Pool {
         for (candidate, history) in known {
             let mut relay = old.remove(&candidate.id).unwrap_or_else(|| Relay {
                 candidate: candidate.clone(),
-                history,
+                reputation: Reputation::new(history.delivery),
+                is_dialled: history.is_dialled,
                 is_standing_exit: false,
-                backoff: Default::default(),
-                was_out_of_reach: false,
-                banned_until: None,
-                waste: Waste::default(),
             });
             if relay.candidate.address != candidate.address {
-                relay.backoff = Default::default();
+                relay.reputation.handle_new_address();
             }
             relay.candidate = candidate;
-            if history.is_dialled && !relay.history.is_dialled {
-                relay.history.is_dialled = true;
+            if history.is_dialled && !relay.is_dialled {
+                relay.is_dialled = true;
                 self.exposed.push(relay.candidate.id);
             }
             self.relays.insert(relay.candidate.id, relay);
@@ -433,9 +426,6 @@ impl Pool {
 
     /// The wallet has changed.
     pub fn set_funds(&mut self, funds: Funds) {
-        for relay in self.relays.values_mut() {
-            relay.history.delivery.expire(funds.epoch);
-        }
         self.funds = funds;
     }
 
@@ -530,11 +520,12 @@ impl Pool {
             }
             first.extension.fail(now, &mut self.random);
         }
-        let ban = self.day();
-        let relay = self.back_off(&session, now);
-        relay.was_out_of_reach = session.via.is_some() && session.connected.is_none();
+        self.observe_end(&session, now);
+        if session.via.is_some() && session.connected.is_none() {
+            self.observe(session.relay, Evidence::OutOfReach, now);
+        }
         if fault == EndCause::Cheated {
-            relay.banned_until = Some(now + ban);
+            self.observe(session.relay, Evidence::Cheated, now);
         }
         if let Some(old) = session.resumes {
             self.update(old, |old| {
@@ -550,7 +541,7 @@ impl Pool {
     pub fn handle_timeout(&mut self, now: Instant) {
         let clock = Clock::new(now);
         for relay in self.relays.values_mut() {
-            relay.waste.expire(now);
+            relay.reputation.expire(now, self.funds.epoch);
         }
         self.watch_sessions(&clock);
         self.review_lengths(&clock);
@@ -583,7 +574,8 @@ impl Pool {
 
     /// What has been learnt of a relay.
     pub fn history(&self, relay: RelayId) -> Option<History> {
-        self.relays.get(&relay).map(|relay| relay.history)
+        let relay = self.relays.get(&relay)?;
+        Some(History { delivery: *relay.reputation.service(), is_dialled: relay.is_dialled })
     }
 
     /// Whether the wallet has a usable channel to a relay.
@@ -623,9 +615,9 @@ impl Pool {
     }
 
     fn show_address(&mut self, relay: RelayId, now: Instant) {
-        let is_first_dial = self.relays.get(&relay).is_some_and(|it| !it.history.is_dialled);
+        let is_first_dial = self.relays.get(&relay).is_some_and(|it| !it.is_dialled);
         if is_first_dial {
-            self.relay_mut(relay).history.is_dialled = true;
+            self.relay_mut(relay).is_dialled = true;
             self.is_ledger_unreachable = false;
         }
         if is_first_dial && self.settings.hops == Hops::Two {
@@ -679,8 +671,10 @@ impl Pool {
         let Some(session) = self.remove(id, now) else { return };
         self.actions.push_back(Action::Close(id, why));
         if why != Closing::Stale {
-            let pause = if why == Closing::Draining { self.epoch() } else { Duration::ZERO };
-            self.back_off(&session, now).backoff[session.way()].raise_to(pause);
+            self.observe_end(&session, now);
+        }
+        if why == Closing::Draining {
+            self.observe(session.relay, Evidence::Draining(Way::of(session.via)), now);
         }
     }
 
@@ -707,19 +701,18 @@ impl Pool {
         self.sessions.remove(&id)
     }
 
-    fn back_off(&mut self, session: &Session, now: Instant) -> &mut Relay {
-        let mut backoff = self.relays[&session.relay].backoff[session.way()];
-        // Only a session that lasted clears the past, or a relay that hangs up on everyone would be
-        // redialled in a tight loop.
-        let has_lasted = session.connected.is_some_and(|at| now >= at + Liveness::KEEPALIVE);
-        if has_lasted && session.funded.is_some() {
-            backoff = Backoff::default();
+    fn observe(&mut self, relay: RelayId, evidence: Evidence, now: Instant) {
+        let at =
+            Moment { now, epoch: self.funds.epoch, epoch_length: self.epoch(), day: self.day() };
+        if let Some(relay) = self.relays.get_mut(&relay) {
+            relay.reputation.observe(evidence, at, &mut self.random);
         }
-        backoff.fail(now, &mut self.random);
-        let relay = self.relay_mut(session.relay);
-        relay.backoff[session.way()] = backoff;
-        relay.was_out_of_reach = false;
-        relay
+    }
+
+    fn observe_end(&mut self, session: &Session, now: Instant) {
+        let has_lasted = session.funded.is_some()
+            && session.connected.is_some_and(|at| now >= at + Liveness::KEEPALIVE);
+        self.observe(session.relay, Evidence::Ended { way: Way::of(session.via), has_lasted }, now);
     }
 
     fn update(&mut self, id: SessionId, change: impl FnOnce(&mut Session)) {
@@ -772,10 +765,5 @@ impl Session {
 
     fn is_broken(&self) -> bool {
         self.status.is_broken || self.has_lost_first_hop
-    }
-
-    /// Which of its relay's backoffs applies.
-    fn way(&self) -> usize {
-        usize::from(self.via.is_some())
     }
 }

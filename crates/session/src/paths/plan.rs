@@ -14,6 +14,7 @@ use tollgate_runtime::Instant;
 
 use super::backoff::{Backoff, Clock};
 use super::length::Entrance;
+use super::reputation::{Evidence, Way};
 use super::{
     Action, Closing, Destination, Discovery, Hops, Opening, Pool, Relay, Session, SessionId,
     Shortage,
@@ -96,8 +97,7 @@ impl Pool {
         for goal in &goals {
             while let Some(step) = self.next_step(goal, clock) {
                 if step.via.is_some() && self.wants_long_path(clock) {
-                    // That speed was the direct way's.
-                    self.relay_mut(step.relay).history.delivery.forget_speed();
+                    self.observe(step.relay, Evidence::NewWay, clock.now);
                 }
                 self.connect(step.relay, step.via, clock.now);
             }
@@ -312,8 +312,9 @@ impl Pool {
         let part = usize::from(via.is_some());
         let is_own = |relay: &Relay| {
             !relay.candidate.is_foreign[part]
-                && relay.backoff[part]
-                    .last_failure()
+                && relay
+                    .reputation
+                    .last_failure(Way::of(via))
                     .is_none_or(|at| clock.now >= at + self.epoch())
         };
         let is_coming = self.sessions.iter().any(|(&other, session)| {
@@ -338,7 +339,7 @@ impl Pool {
     fn is_about_to_stall(&self, id: SessionId) -> bool {
         const OPENING_SECONDS: f64 = 2.0;
         let status = self.sessions[&id].status;
-        let speed = self.relay_of(id).history.delivery.conclusive_speed().unwrap_or(0.0);
+        let speed = self.relay_of(id).reputation.service().conclusive_speed().unwrap_or(0.0);
         self.is_running_out(id)
             || status.is_credit_blocked
             || (status.remaining.0 as f64) < speed * OPENING_SECONDS
@@ -407,9 +408,8 @@ impl Pool {
         if steps.iter().any(is_own) {
             steps.retain(is_own);
         }
-        let failed = |step: &Step| {
-            self.relays[&step.relay].backoff[usize::from(step.via.is_some())].last_failure()
-        };
+        let failed =
+            |step: &Step| self.relays[&step.relay].reputation.last_failure(Way::of(step.via));
         let oldest = steps.iter().map(failed).min()?;
         steps.retain(|step| failed(step) == oldest);
         steps.choose_weighted(&mut self.random, |step| step.weight).ok().copied()
@@ -456,7 +456,7 @@ impl Pool {
             for exit in self.exits(session.relay, search) {
                 let is_tried = |id| self.sessions[&id].relay == exit.candidate.id;
                 if !self.exits_behind(first).any(is_tried)
-                    && (may_retry || exit.backoff[1].last_failure().is_none())
+                    && (may_retry || exit.reputation.last_failure(Way::ThroughFirstHop).is_none())
                 {
                     steps.push(exit.step(Some(first)));
                 }
@@ -470,7 +470,7 @@ impl Pool {
         self.relays.values().filter(move |relay| {
             relay.candidate.id != first
                 && relay.serves(search.to)
-                && !(self.settings.hops == Hops::Two && relay.history.is_dialled)
+                && !(self.settings.hops == Hops::Two && relay.is_dialled)
                 && self.fees_at(relay) <= search.fees
                 && self.is_available(relay, Some(first), search)
         })
@@ -551,7 +551,7 @@ impl Pool {
             exits.clear();
         }
         let costs_no_exit =
-            |relay: &&Relay| !relay.serves(None) || hops == Hops::Two && relay.history.is_dialled;
+            |relay: &&Relay| !relay.serves(None) || hops == Hops::Two && relay.is_dialled;
         let costs_no_exit =
             |relay: &&Relay| costs_no_exit(relay) && self.hidden_rendezvous(relay).is_none();
         if first_hops.iter().any(costs_no_exit) {
@@ -563,7 +563,7 @@ impl Pool {
     /// With two hops, the exit that would be lost by dialling a relay, because it is its rendezvous.
     fn hidden_rendezvous(&self, relay: &Relay) -> Option<&Relay> {
         let rendezvous = self.relays.get(&relay.candidate.rendezvous?)?;
-        let is_hidden = rendezvous.serves(None) && !rendezvous.history.is_dialled;
+        let is_hidden = rendezvous.serves(None) && !rendezvous.is_dialled;
         (self.settings.hops == Hops::Two && is_hidden).then_some(rendezvous)
     }
 
@@ -581,11 +581,11 @@ impl Pool {
             exit.candidate.id == relay.candidate.id || Some(exit.candidate.id) == rendezvous
         };
         !self.undialled_exits().any(sees_dial)
-            || self.undialled_exits().any(|exit| !sees_dial(exit) && exit.banned_until.is_none())
+            || self.undialled_exits().any(|exit| !sees_dial(exit) && !exit.reputation.has_cheated())
     }
 
     fn undialled_exits(&self) -> impl Iterator<Item = &Relay> {
-        self.relays.values().filter(|relay| relay.serves(None) && !relay.history.is_dialled)
+        self.relays.values().filter(|relay| relay.serves(None) && !relay.is_dialled)
     }
 
     /// Whether exits are known, and none can be used with two hops: each has seen the client's address,
@@ -594,7 +594,7 @@ impl Pool {
         let is_unusable = |exit: &Relay| {
             let id = exit.candidate.id;
             let mut others = self.relays.values().filter(|other| other.candidate.id != id);
-            exit.history.is_dialled
+            exit.is_dialled
                 || self.relays.len() > 1
                     && others.all(|other| other.candidate.rendezvous == Some(id))
         };
@@ -606,7 +606,7 @@ impl Pool {
     fn is_hidden_exit(&self, relay: &Relay) -> bool {
         self.settings.hops == Hops::Two
             && relay.serves(None)
-            && !relay.history.is_dialled
+            && !relay.is_dialled
             && self.fees_at(relay) == 0
     }
 
@@ -700,17 +700,18 @@ impl Pool {
     fn is_eligible(&self, relay: &Relay, first: Option<RelayId>, search: Search) -> bool {
         let clock = search.clock;
         // The first hops that were tried may all be at fault, so a waiting user soon tries one more.
-        let has_new_way = relay.was_out_of_reach
+        let has_new_way = relay.reputation.was_out_of_reach()
             && search.tally.is_urgent
             && first.is_some_and(|first| self.session_with(first).is_none());
         let cap = self.backoff_cap(has_new_way || self.fees_at(relay) == 0, search);
         relay.candidate.weight > 0.0
-            && relay.banned_until.is_none_or(|until| clock.has_reached(until))
+            && !relay.reputation.is_banned(clock)
             && self.is_acceptable(relay, search)
             && (search.tally.working == 0 || !self.costs_a_link(relay, first.is_some()))
             && (first.is_some() || self.may_dial(relay))
-            && (relay.was_out_of_reach && first.is_some_and(|it| self.has_own_tries(it, search))
-                || relay.backoff[usize::from(first.is_some())].is_over(clock, cap))
+            && (relay.reputation.was_out_of_reach()
+                && first.is_some_and(|it| self.has_own_tries(it, search))
+                || relay.reputation.backoff(Way::of(first)).is_over(clock, cap))
     }
 
     /// While no path works, a first hop that has answered need not wait for an exit that others could
@@ -777,7 +778,8 @@ impl Pool {
     fn consider_discovery(&mut self, standing: &Goal) {
         // A client whose every known relay is blocked cannot ask for more, so it asks before then.
         let has_failed = |relay: &&Relay| {
-            relay.backoff[0].last_failure().is_some() && !self.is_in_use(relay.candidate.id)
+            relay.reputation.last_failure(Way::Direct).is_some()
+                && !self.is_in_use(relay.candidate.id)
         };
         let failed = self.relays.values().filter(has_failed).count();
         if failed > 0 && self.relays.len() - failed <= standing.wanted && self.allowance() > 0 {
