@@ -43,8 +43,13 @@ impl Session {
         next: &Contact,
         options: &TunnelOptions,
     ) -> Result<Self, TunnelError> {
+        Self::on(&self.wallet, self.reach(next).await?, next, options).await
+    }
+
+    /// The same, with no session yet.
+    pub(crate) async fn reach(&self, next: &Contact) -> Result<RelayConnection, TunnelError> {
         let stream = self.tunnel.open_early(&Target::Relay(next.clone())).await?;
-        Self::on(&self.wallet, RelayConnection::over(stream, next).await?, next, options).await
+        RelayConnection::over(stream, next).await
     }
 
     /// Adds a channel, to be used when those before it are spent, and returns the total from which

@@ -18,6 +18,7 @@ use tollgate_session::{Liveness, Target};
 use crate::error::TunnelError;
 use crate::io::Transport;
 use crate::link::{Join, LaneId, Link, LinkError, NewLane, RawStream, Role, Side};
+use crate::pacer::DialPacer;
 use crate::padding::Padding;
 use crate::punch::{Forwarder, PunchAnswer, PunchSocket};
 use crate::timeout::waking_timeout;
@@ -36,6 +37,7 @@ pub struct RelayConnection {
     pub(crate) is_forwarded: bool,
     next_lane: Arc<AtomicU32>,
     udp: Arc<UdpDialer>,
+    pub(crate) pacer: DialPacer,
     _driver: Arc<AbortOnDropHandle<LinkError>>,
 }
 
@@ -63,11 +65,36 @@ impl RelayConnection {
 
     /// Reaches a relay.
     pub async fn connect(contact: &Contact, source: Option<IpAddr>) -> Result<Self, TunnelError> {
-        let transport = Self::dial(contact, source, None).await?;
+        Self::connect_paced(contact, source, &DialPacer::default()).await
+    }
+
+    /// The same, for a client whose other dials this one and its later lanes take turns with.
+    pub async fn connect_paced(
+        contact: &Contact,
+        source: Option<IpAddr>,
+        pacer: &DialPacer,
+    ) -> Result<Self, TunnelError> {
+        let transport = Self::dial_in_turn(contact, source, pacer).await?;
         let limit = Liveness::HANDSHAKE_TIMEOUT;
         let connection = Self::start(transport, contact.into(), Route::Direct, limit).await?;
         connection.udp.handle_way(DirectWay::of(contact, source));
-        Ok(connection)
+        Ok(connection.paced_by(pacer))
+    }
+
+    /// Has any direct lane that it gets later take turns with these dials.
+    pub fn paced_by(self, pacer: &DialPacer) -> Self {
+        Self { pacer: pacer.clone(), ..self }
+    }
+
+    async fn dial_in_turn(
+        contact: &Contact,
+        source: Option<IpAddr>,
+        pacer: &DialPacer,
+    ) -> Result<Box<dyn Transport>, TunnelError> {
+        // The first use takes tens of milliseconds, which would come out of the gap.
+        tls::seed_keys();
+        pacer.take_turn(contact.via.map_or(contact.address, |rendezvous| rendezvous.address)).await;
+        Self::dial(contact, source, None).await
     }
 
     /// A byte stream to a relay, on which nothing has been said yet. A relay that dials for its
@@ -143,7 +170,7 @@ impl RelayConnection {
         contact: &Contact,
         source: Option<IpAddr>,
     ) -> Result<Leg, TunnelError> {
-        let dial = || Self::dial(contact, source, None);
+        let dial = || Self::dial_in_turn(contact, source, &self.pacer);
         let transport = if contact.via.is_none() { tcp::redial(dial).await } else { dial().await };
         let leg = self.leg(transport?, contact, Route::Direct).await?;
         Ok(Leg { way: DirectWay::of(contact, source), ..leg })
@@ -298,6 +325,7 @@ impl RelayConnection {
         let driver = AbortOnDropHandle::new(tokio::spawn(driver));
         Ok(Self {
             udp: Arc::new(UdpDialer::new(link.clone())),
+            pacer: DialPacer::default(),
             link,
             padding,
             binding,

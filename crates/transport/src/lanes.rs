@@ -203,6 +203,10 @@ impl LaneKeeper {
             // The spare lanes still answer, so nothing else would find the bulk another way.
             let is_stranded = way.is_other_hop_silent(first_via) && plan.may_retry(now);
             let may_be_falling = is_blocked || jams.is_pausing(link.now());
+            if matches!(way, Way::Direct(_)) {
+                // Spare lanes do not queue for turns, or a dial that resumes the session would wait behind them.
+                wanted.truncate(usize::from(connection.pacer.is_free(self.contact.address)));
+            }
             for lane in wanted {
                 if may_dial && (dials.is_empty() || !may_be_falling) || is_stranded && lane.is_main
                 {

@@ -404,7 +404,8 @@ impl SessionTask {
             Some((_, first)) => {
                 // If it has been dialled meanwhile, the next plan closes this session before it is paid or used.
                 let reservation = access.links.reserve_exit(contact.relay);
-                Ok((first.extend(contact, options).await?, reservation))
+                let link = first.reach(contact).await?.paced_by(access.links.pacer());
+                Ok((Session::on(&treasury.wallet, link, contact, options).await?, reservation))
             }
             None => {
                 let link = access.links.take(contact).await?;

@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use tokio::time::timeout;
 use tollgate_protocol::rpc::{self, Request, RpcError};
 use tollgate_protocol::{Contact, RelayId};
-use tollgate_transport::{Denial, RelayConnection, TunnelError};
+use tollgate_transport::{Denial, DialPacer, RelayConnection, TunnelError};
 
 use super::dial_log::{DialLog, ExitReservation};
 use crate::timers;
@@ -26,6 +26,7 @@ use crate::timers;
 pub(crate) struct LinkCache {
     source: Option<IpAddr>,
     dial_log: DialLog,
+    pacer: DialPacer,
     cached: Arc<Mutex<BTreeMap<RelayId, CachedLink>>>,
 }
 
@@ -43,7 +44,7 @@ impl LinkCache {
     pub const CUT_OFF: TunnelError = TunnelError::Denied(Denial::Refused);
 
     pub fn new(source: Option<IpAddr>, dial_log: DialLog) -> Self {
-        Self { source, dial_log, cached: Arc::default() }
+        Self { source, dial_log, pacer: DialPacer::default(), cached: Arc::default() }
     }
 
     /// A connection for ledger requests, which others may be using too.
@@ -112,6 +113,11 @@ impl LinkCache {
         self.source
     }
 
+    /// What all of the client's dials take turns by.
+    pub fn pacer(&self) -> &DialPacer {
+        &self.pacer
+    }
+
     pub fn is_any_up(&self) -> bool {
         self.ready(|_| ()).is_some()
     }
@@ -127,9 +133,10 @@ impl LinkCache {
         let contact = contact.clone();
         let source = self.source;
         let dial_log = self.dial_log.clone();
+        let pacer = self.pacer.clone();
         async move {
             dial_log.record(&contact).await.map_err(unrecorded)?;
-            RelayConnection::connect(&contact, source).await
+            RelayConnection::connect_paced(&contact, source, &pacer).await
         }
     }
 
