@@ -5,8 +5,9 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, Empty};
+use tokio::io::{AsyncBufReadExt, AsyncRead};
 use tokio::time::{Instant, sleep, timeout};
+use tokio_util::sync::CancellationToken;
 use tollgate_session::Liveness;
 use tollgate_session::paths::{ConnectionEvent, Destination, Discovery, SessionId, Stall};
 use tollgate_transport::{Denial, Target, TunnelError, waking_timeout};
@@ -14,10 +15,10 @@ use tollgate_wallet::Wallet;
 use tracing::{Instrument, debug, debug_span};
 
 use crate::connection::Connection;
+use crate::early_data::EarlyData;
 use crate::error::ConnectError;
 use crate::path::{Paths, Slot};
 use crate::proxy::flow_limit::FlowLimit;
-use crate::proxy::framing;
 use crate::proxy::password::ProxyPassword;
 use crate::relays::directory::Directory;
 use crate::stand_ins::StandIns;
@@ -28,50 +29,6 @@ use crate::timers;
 /// each for the relay, the name and the destination.
 const ANSWER_TIMEOUTS: u32 = 3;
 const ATTEMPTS: usize = 4;
-
-/// What an application says before the relay has answered. It is sent on at once, which saves a
-/// round trip, and kept in case another path has to be tried.
-pub(crate) struct EarlyData<R> {
-    application: R,
-    said: Vec<u8>,
-    done: bool,
-    is_datagram: bool,
-}
-
-impl EarlyData<Empty> {
-    /// A flow's first datagram. UDP may duplicate one, so it can be sent on several paths.
-    pub fn repeatable(frame: Vec<u8>) -> Self {
-        Self { application: tokio::io::empty(), said: frame, done: true, is_datagram: true }
-    }
-}
-
-impl<R: AsyncRead + Unpin> EarlyData<R> {
-    const LONGEST: usize = 16 << 10;
-
-    pub fn new(application: R) -> Self {
-        Self { application, said: Vec::new(), done: false, is_datagram: false }
-    }
-
-    pub fn into_said(self) -> Vec<u8> {
-        self.said
-    }
-
-    /// Whether saying it twice could do no harm. A request could; a TLS hello cannot.
-    fn is_repeatable(&self) -> bool {
-        self.is_datagram || self.said.is_empty() || framing::is_only_a_hello(&self.said)
-    }
-
-    /// Reads more, and returns where in `said` it begins.
-    async fn listen(&mut self) -> std::io::Result<usize> {
-        let start = self.said.len();
-        if self.done || start >= Self::LONGEST {
-            return std::future::pending().await;
-        }
-        self.said.reserve(2048);
-        self.done = self.application.read_buf(&mut self.said).await? == 0;
-        Ok(start)
-    }
-}
 
 /// Makes applications' connections.
 pub(crate) struct Dialer {
@@ -122,16 +79,69 @@ impl Dialer {
         // A span's fields are evaluated only if its level is logged.
         let id = self.paths.count_connection();
         let span = debug_span!("connection", id);
-        let named = self.named(target);
-        let tries =
-            self.try_paths(named.as_ref().unwrap_or(target), early_data).instrument(span.clone());
-        let outcome = waking_timeout(timers::CONNECT, tries).await;
-        outcome.unwrap_or(Err(TunnelError::Silent.into())).inspect_err(|error| {
+        self.try_in_time(target, early_data).instrument(span.clone()).await.inspect_err(|error| {
             debug!(parent: &span, %error, "failed");
             if !matches!(error, ConnectError::Application(_)) {
                 self.paths.count_failure();
             }
         })
+    }
+
+    /// Moves a connection away from any exit that falls silent, until it is tied to one: it has received
+    /// something, or its application has said more than a TLS hello. It also returns when a stop begins.
+    pub async fn move_until_tied<R: AsyncRead + Unpin>(
+        &self,
+        connection: &mut Connection,
+        target: &Target,
+        early_data: &mut EarlyData<R>,
+        stop_begins: &CancellationToken,
+    ) -> std::io::Result<()> {
+        let mut moves = 0;
+        while early_data.is_repeatable() && !early_data.has_ended() && moves < ATTEMPTS {
+            let path = connection.slot().path();
+            let tunnel = connection.slot().tunnel.clone();
+            let is_lost = || tunnel.status().ended.is_some();
+            if early_data.send(connection).await.is_err() && !is_lost() {
+                break;
+            }
+            tokio::select! {
+                biased;
+                read = connection.fill_buf() => if read.is_ok() || !is_lost() {
+                    break;
+                },
+                more = early_data.listen() => {
+                    more?;
+                    continue;
+                }
+                () = stop_begins.cancelled() => break,
+                () = self.paths.until(|| (!self.paths.is_responsive(path)).then_some(())) => {}
+            }
+            // The old exit is given up only once another has reached the destination.
+            let is_back = || (self.paths.is_responsive(path) && !is_lost()).then_some(());
+            let mut sent = early_data.copy_of_sent();
+            let moved = tokio::select! {
+                biased;
+                Ok(_) = connection.fill_buf() => break,
+                () = stop_begins.cancelled() => break,
+                () = self.paths.until(is_back) => continue,
+                moved = Box::pin(self.try_in_time(target, &mut sent)) => moved,
+            };
+            let Ok(moved) = moved else { break };
+            debug!(from = ?path, to = ?moved.slot().path(), "a connection has left a silent exit");
+            *connection = moved;
+            moves += 1;
+        }
+        Ok(())
+    }
+
+    async fn try_in_time<R: AsyncRead + Unpin>(
+        &self,
+        target: &Target,
+        early_data: &mut EarlyData<R>,
+    ) -> Result<Connection, ConnectError> {
+        let named = self.named(target);
+        let tries = self.try_paths(named.as_ref().unwrap_or(target), early_data);
+        waking_timeout(timers::CONNECT, tries).await.unwrap_or(Err(TunnelError::Silent.into()))
     }
 
     /// Under a TUN, an application that resolves names itself gives a proxy their stand-ins.
@@ -184,7 +194,7 @@ impl Dialer {
             }
             if tried.len() >= ATTEMPTS && !is_final
                 || error == Denial::BadTarget.into()
-                || !(is_denied || early_data.is_repeatable())
+                || !(is_denied || early_data.may_move())
             {
                 return Err(error.into());
             }
@@ -321,26 +331,30 @@ impl Dialer {
         let give_up = async {
             let silent = self.paths.until(|| (!self.paths.is_responsive(path)).then_some(()));
             waking_timeout(ANSWER_TIMEOUTS * self.paths.timeout(path), silent).await.ok();
-            self.paths.until(|| self.paths.has_path(Some(to), tried).then_some(())).await;
+            let has_other = || tried.len() < ATTEMPTS && self.paths.has_path(Some(to), tried);
+            self.paths.until(|| has_other().then_some(())).await;
         };
+        // A quiet exit may have been silent for long. What would tie the connection to it waits for its answer.
+        let is_in_doubt = slot.tunnel.is_quiet() && self.paths.has_path(Some(to), tried);
+        early_data.rewind();
         let mut give_up = std::pin::pin!(give_up);
         let mut connection = tokio::select! {
             biased;
             opened = Connection::open(slot, target) => opened?,
             () = &mut give_up => return Err(TunnelError::Silent.into()),
         };
-        let mut sent = 0;
         loop {
-            if connection.write_all(&early_data.said[sent..]).await.is_err() {
+            let may_send = !is_in_doubt || early_data.is_repeatable();
+            if may_send && early_data.send(&mut connection).await.is_err() {
                 // The relay's answer, if it gave one, is the better explanation.
                 return connection.connected().await.map(|()| connection).map_err(Into::into);
             }
-            let repeatable = early_data.is_repeatable();
+            let may_move = early_data.may_move();
             tokio::select! {
                 biased;
                 answer = connection.connected() => return Ok(answer.map(|()| connection)?),
-                more = early_data.listen() => sent = more.map_err(|error| ConnectError::Application(error.into()))?,
-                () = &mut give_up, if repeatable => return Err(TunnelError::Silent.into()),
+                more = early_data.listen() => more.map_err(|error| ConnectError::Application(error.into()))?,
+                () = &mut give_up, if may_move => return Err(TunnelError::Silent.into()),
             }
         }
     }

@@ -26,6 +26,7 @@ mod config;
 mod connection;
 mod detour;
 mod dial;
+mod early_data;
 mod error;
 mod path;
 mod proxy;

@@ -145,7 +145,7 @@ impl ClientSession {
 
     /// A stream was asked for, or something else that the relay should answer.
     pub fn handle_request(&mut self, now: Instant) {
-        self.liveness.handle_use(now);
+        self.liveness.handle_request(now);
     }
 
     /// The application wrote these bytes to a stream.
@@ -293,6 +293,11 @@ impl ClientSession {
     /// How promptly the relay answers.
     pub fn responsiveness(&self) -> Responsiveness {
         self.liveness.responsiveness()
+    }
+
+    /// Whether nothing has come from the relay for so long that it may be silent unnoticed.
+    pub fn is_quiet(&self, now: Instant) -> bool {
+        self.liveness.is_quiet(now)
     }
 
     /// Whether streams are stuck, or crawl, until another channel is attached.

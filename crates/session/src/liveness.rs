@@ -2,7 +2,7 @@
 //!
 //! A blocked relay looks like a quiet destination, so any use of a session is followed by a ping.
 //! That gives about one sample a second while the session is busy, and one after the last byte. An
-//! idle session sends only keepalives.
+//! idle session sends only keepalives, so its first request takes a ping along.
 //!
 //! The samples give a timeout, `srtt + 4 rttvar` as in RFC 6298 section 2, and every deadline of the
 //! client is a multiple of it. Silence is the time for which a ping has been outstanding and not one
@@ -34,6 +34,8 @@ pub struct Liveness {
     pub(crate) is_frugal: bool,
     /// The transport's count of bytes received, at the last tick.
     heard: u64,
+    /// When the last pong or payload came.
+    answered_at: Instant,
     silent_ticks: u32,
     /// Time since the last pong or payload. Other bytes do not restart it, or junk could hold a
     /// session open for ever.
@@ -108,6 +110,7 @@ impl Liveness {
             jitter: Jitter::default(),
             is_frugal: false,
             heard: 0,
+            answered_at: now,
             silent_ticks: 0,
             fruitless: Duration::ZERO,
             unanswered: Duration::ZERO,
@@ -131,8 +134,22 @@ impl Liveness {
         self.is_used = true;
     }
 
+    /// Whether the relay could have been silent for longer than a busy session takes to notice.
+    pub(crate) fn is_quiet(&self, now: Instant) -> bool {
+        now > self.answered_at + self.least_timeout() + self.timeout()
+    }
+
+    /// A stream was asked for, which could still go to another relay.
+    pub(crate) fn handle_request(&mut self, now: Instant) {
+        self.handle_use(now);
+        if self.is_quiet(now) && self.pings.is_empty() {
+            self.deadline = now;
+        }
+    }
+
     /// Payload has got through, in either direction.
     pub(crate) fn handle_payload(&mut self, now: Instant) {
+        self.answered_at = now;
         self.fruitless = Duration::ZERO;
         self.handle_use(now);
     }
@@ -176,6 +193,7 @@ impl Liveness {
             Some(fewer) => self.stale_pings = fewer,
             None => self.round_trip = Some(RoundTrip::update(self.round_trip, sample)),
         }
+        self.answered_at = now;
         self.fruitless = Duration::ZERO;
         self.unanswered = Duration::ZERO;
         if self.pings.is_empty() {
@@ -304,6 +322,14 @@ mod tests {
         assert_eq!(notice(&[80, 90, 85]), ms(2000));
         assert!((ms(3500)..ms(5000)).contains(&notice(&[300, 1500, 600, 2000])));
         assert_eq!(notice(&[80, 30_000]), ms(6000));
+    }
+
+    #[test]
+    fn a_quiet_sessions_request_finds_silence_within_one_timeout() {
+        let mut bench = Bench::with_round_trips(&[80, 90, 85]);
+        bench.now += ms(2100);
+        bench.liveness.handle_request(bench.now);
+        assert_eq!(bench.time_to_notice_silence(), ms(1000));
     }
 
     #[test]

@@ -266,6 +266,11 @@ impl Tunnel {
         self.link().heard()
     }
 
+    /// See [`ClientSession::is_quiet`].
+    pub fn is_quiet(&self) -> bool {
+        self.driver.state.lock().session.is_quiet(Instant::now())
+    }
+
     /// How things stand.
     pub fn status(&self) -> TunnelStatus {
         let State { session, version, ended, .. } = &*self.driver.state.lock();

@@ -12,7 +12,8 @@ use super::read_ahead::Waiting;
 use super::upload::Opening;
 use super::{deadlock, pipe};
 use crate::connection::Connection;
-use crate::dial::{Dialer, EarlyData};
+use crate::dial::Dialer;
+use crate::early_data::EarlyData;
 use crate::error::ConnectError;
 use crate::tasks::Tasks;
 
@@ -20,14 +21,10 @@ use crate::tasks::Tasks;
 pub struct Accepted {
     dialer: Arc<Dialer>,
     tasks: Tasks,
-    stage: Stage,
+    target: Box<Target>,
+    /// It has none yet if the reply is optimistic.
+    connection: Option<Box<Connection>>,
     opening: Opening,
-}
-
-/// What has been done about it by then.
-enum Stage {
-    Connected(Box<Connection>),
-    Optimistic(Box<Target>),
 }
 
 impl Accepted {
@@ -41,17 +38,18 @@ impl Accepted {
         dialer: &Arc<Dialer>,
         target: Target,
     ) -> Result<Self, ConnectError> {
-        let stage = if dialer.is_optimistic {
+        let connection = if dialer.is_optimistic {
             dialer.ready().await?;
-            Stage::Optimistic(Box::new(target))
+            None
         } else {
             let connection = dialer.dial(&target, &mut EarlyData::new(tokio::io::empty())).await?;
-            Stage::Connected(Box::new(connection))
+            Some(Box::new(connection))
         };
         Ok(Self {
             dialer: dialer.clone(),
             tasks: tasks.clone(),
-            stage,
+            target: Box::new(target),
+            connection,
             opening: Opening::new(tasks)?,
         })
     }
@@ -90,9 +88,9 @@ impl Accepted {
         let waiting = Waiting::new(early, reader);
         let mut early_data = EarlyData::new(&waiting);
         let dialled = async {
-            match self.stage {
-                Stage::Connected(connection) => Ok(*connection),
-                Stage::Optimistic(target) => self.dialer.dial(&target, &mut early_data).await,
+            match self.connection {
+                Some(connection) => Ok(*connection),
+                None => self.dialer.dial(&self.target, &mut early_data).await,
             }
         };
         // The request to the relay has much further to go, so it leaves first.
@@ -102,8 +100,12 @@ impl Accepted {
         };
         let (connection, replied) = tokio::join!(waiting.during(&self.tasks, dialled), replied);
         let mut connection = replied.and(connection.map_err(io::Error::other))?;
-        let already_sent = early_data.into_said();
-        let unsent = waiting.into_unread()?;
+        let stop_begins = &self.tasks.draining;
+        self.dialer
+            .move_until_tied(&mut connection, &self.target, &mut early_data, stop_begins)
+            .await?;
+        let (already_sent, mut unsent) = early_data.into_parts();
+        unsent.extend(waiting.into_unread()?);
         let upload = connection.linger(&self.tasks);
         upload.handle_write(already_sent.len());
         drop(self.opening);

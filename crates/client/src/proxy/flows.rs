@@ -17,7 +17,8 @@ use tollgate_transport::{Target, wire};
 
 use super::flow_limit::Place;
 use super::recipient::Recipient;
-use crate::dial::{Dialer, EarlyData};
+use crate::dial::Dialer;
+use crate::early_data::EarlyData;
 use crate::timers;
 
 /// Datagrams that may wait for a flow's stream. More are dropped.

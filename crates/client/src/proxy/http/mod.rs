@@ -22,7 +22,8 @@ use super::password::ProxyPassword;
 use super::read_ahead::Waiting;
 use super::upload::Opening;
 use super::{Accepted, deadlock, pipe};
-use crate::dial::{Dialer, EarlyData};
+use crate::dial::Dialer;
+use crate::early_data::EarlyData;
 use crate::error::ConnectError;
 use crate::timers;
 
