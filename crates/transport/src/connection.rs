@@ -350,7 +350,7 @@ impl RelayConnection {
         let transport = InspectReader::new(transport, move |bytes: &[u8]| {
             // A new leg's handshake says nothing for the lanes that are in use.
             if counts.load(Relaxed) {
-                counter.handle_heard(bytes.len());
+                counter.handle_received(bytes.len());
             }
         });
         let handshake = waking_timeout(limit, tls::connect(transport, server));

@@ -64,6 +64,10 @@ pub struct TunnelStatus {
     pub attaching: bool,
     /// What has been written to streams, and not yet passed on by the relay.
     pub backlog: ByteCount,
+    /// What its lanes have carried since its last handshake, on average, counting both directions.
+    pub carried_per_lane: ByteCount,
+    /// What has been sent or has arrived since its last handshake.
+    pub offered: ByteCount,
     /// The relay has yet to pass on the end of some upload.
     pub unconfirmed_end: bool,
     /// Streams are stuck, or crawl, until another channel is attached or cancelled ones are paid for.
@@ -128,6 +132,7 @@ impl Tunnel {
                 pings: VecDeque::new(),
                 timer: now,
                 version: Version::OLDEST,
+                received_before_resumption: 0,
                 ended: None,
             }),
             timer_moved: Notify::new(),
@@ -230,6 +235,7 @@ impl Tunnel {
     /// Goes on over a new connection alone, with every stream. If the relay cannot, the tunnel ends.
     pub fn resume(&self, leg: Leg) {
         self.driver.lanes.handle_first_lane(leg.is_forwarded);
+        self.driver.state.lock().received_before_resumption = self.link().received();
         self.driver.connection.replace_lanes(leg);
         self.report(|session, now| session.handle_leg_change(false, now, self.heard()));
     }
@@ -273,14 +279,20 @@ impl Tunnel {
 
     /// How things stand.
     pub fn status(&self) -> TunnelStatus {
-        let State { session, version, ended, .. } = &*self.driver.state.lock();
+        let State { session, version, ended, received_before_resumption, .. } =
+            &*self.driver.state.lock();
         // The relay's total is prompt, but for ever lacks what reset streams have left.
         let backlog = session.payer().backlog();
+        let lanes = self.link().all_lanes();
+        let delivered: u64 = lanes.iter().map(|lane| lane.counts.delivered).sum();
+        let carried = delivered + self.link().received() - received_before_resumption;
         TunnelStatus {
             channels: session.payer().channels().collect(),
             remaining: session.payer().remaining(),
             attaching: session.is_attaching(),
             backlog: if backlog.0 > 0 { backlog.min(self.link().backlog()) } else { backlog },
+            carried_per_lane: ByteCount(carried / lanes.len().max(1) as u64),
+            offered: ByteCount(carried + lanes.iter().map(|lane| lane.in_flight).sum::<u64>()),
             unconfirmed_end: self.link().has_unconfirmed_end(),
             credit_blocked: session.is_credit_blocked(),
             draining: session.is_draining(),
@@ -384,6 +396,7 @@ struct State {
     timer: Instant,
     /// No message of a later version may be sent.
     version: Version,
+    received_before_resumption: u64,
     ended: Option<TunnelError>,
 }
 

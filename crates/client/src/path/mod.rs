@@ -463,7 +463,8 @@ impl Paths {
     fn clear_trouble(&self, id: SessionId) {
         let mut state = self.state.lock();
         state.trouble = None;
-        if let Some(hop) = state.hops.get(&id) {
+        if let Some(hop) = state.hops.get(&id).filter(|hop| !state.pool.is_relay_frozen(hop.relay))
+        {
             self.roster
                 .lock()
                 .known
@@ -503,7 +504,11 @@ impl Paths {
     }
 
     fn record_session_failure(&self, relay: RelayId, why: &FailureReason) {
-        tracing::info!("relay {relay:.8}: {why}");
+        if *why == FailureReason::Frozen {
+            tracing::warn!("relay {relay:.8}: {why}");
+        } else {
+            tracing::info!("relay {relay:.8}: {why}");
+        }
         self.state.lock().departures += 1;
         self.roster.lock().known.relays.entry(relay).and_modify(|entry| entry.handle_failure(why));
         self.consider_a_move(relay, why);

@@ -194,6 +194,7 @@ impl Supervisor {
                 let channels = self.treasury.wallet.channels();
                 self.give_up(channels.iter().filter(|it| it.relay == relay).map(|it| it.id));
             }
+            Action::ReportFrozen(relay) => return Some((relay, FailureReason::Frozen)),
             Action::Close(id, closing) => {
                 let hop = hops.remove(&id)?;
                 let (command, why) = match closing {
@@ -225,6 +226,9 @@ impl Supervisor {
             && std::mem::take(&mut self.paths.roster.lock().known.passes_in_block) > 0;
         for (&relay, entry) in &mut self.paths.roster.lock().known.relays {
             let history = pool.history(relay).unwrap_or(entry.history);
+            entry
+                .avoided
+                .take_if(|why| *why == FailureReason::Frozen && !pool.is_relay_frozen(relay));
             let standing = match entry.avoided {
                 _ if working.contains(&relay) => Standing::Working,
                 Some(_) => Standing::Failed,
@@ -514,6 +518,8 @@ fn summary(status: &TunnelStatus, received: u64) -> SessionStatus {
         remaining: status.remaining,
         is_attaching: status.attaching,
         received: ByteCount(received),
+        carried_per_lane: status.carried_per_lane,
+        offered: status.offered,
         backlog: status.backlog,
         has_unconfirmed_end: status.unconfirmed_end,
         is_credit_blocked: status.credit_blocked,

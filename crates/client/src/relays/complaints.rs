@@ -2,6 +2,7 @@
 //!
 //! A relay that fails a direct dial between two answers to a first hop is alive, and the client's own link works.
 //! With only the later answer, it could have just come back from an outage.
+//! One whose connections freeze has shown that it is alive by each handshake.
 //! That hop passes the complaint on for free, so the relay does not see whose it is.
 
 use std::collections::BTreeMap;
@@ -76,7 +77,10 @@ async fn keep_checking(access: Arc<Access>, mut next_checks: BTreeMap<RelayId, I
 /// A relay behind NAT is left out, since a hole may fail to open with no censor's help.
 fn suspects(access: &Access) -> Vec<Contact> {
     let is_suspect = |entry: &&Entry| {
-        entry.avoided.as_ref().is_some_and(FailureReason::may_have_moved)
+        entry
+            .avoided
+            .as_ref()
+            .is_some_and(|why| why.may_have_moved() || *why == FailureReason::Frozen)
             && entry.contact.via.is_none()
             && access.links.has_dialled(&entry.contact)
     };
@@ -97,6 +101,11 @@ fn has_route(relay: SocketAddr) -> bool {
 }
 
 async fn complain_if_blocked(access: &Access, contact: &Contact) -> Option<Verdict> {
+    let why = access.roster.lock().known.relays.get(&contact.relay)?.avoided.clone();
+    if why == Some(FailureReason::Frozen) {
+        let first = access.first_hop().filter(|first| first.relay() != contact.relay)?;
+        return first.pass_complaint(contact).await.ok().map(|()| Verdict::Blocked);
+    }
     let answers_within =
         async |limit| matches!(timeout(limit, access.links.share(contact)).await, Ok(Ok(_)));
     if answers_within(DIAL_LIMIT).await {

@@ -25,6 +25,8 @@ pub enum FailureReason {
     Draining,
     #[error("it answers, but {0}")]
     Stalling(Stall),
+    #[error("it is blocked: a firewall freezes each connection to it after a few kB")]
+    Frozen,
     #[error("it is much slower than the other relays in use")]
     Slow,
     #[error("it delivered data that the application found to be wrong")]

@@ -112,7 +112,9 @@ impl Pool {
     }
 
     pub(super) fn is_reliable(&self, path: SessionId) -> bool {
-        self.relay_of(path).reputation.is_reliable() && !self.is_credit_blocked(path)
+        self.relay_of(path).reputation.is_reliable()
+            && !self.is_credit_blocked(path)
+            && !self.has_frozen_hop(path)
     }
 
     pub(super) fn is_credit_blocked(&self, path: SessionId) -> bool {
@@ -151,6 +153,7 @@ impl Pool {
         self.is_displaced(path)
             || self.is_draining(path)
             || self.is_wasteful(path)
+            || self.has_frozen_hop(path)
             || self.is_credit_blocked(path)
     }
 
@@ -182,6 +185,8 @@ impl Pool {
     /// Why a session that is not good is being closed.
     pub(super) fn verdict(&self, id: SessionId) -> Closing {
         match self.sessions[&id].last_failure {
+            // It has been reported already.
+            _ if self.has_frozen_hop(id) => Closing::Unneeded,
             // Answers that come late have not been withheld.
             Some((_, stall)) if !self.is_reliable(id) && stall != Stall::Late => {
                 Closing::Failing(stall)

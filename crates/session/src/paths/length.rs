@@ -121,6 +121,7 @@ impl Pool {
         let settled = session.last_trouble.max(session.funded);
         session.via.is_some()
             && !session.keeps_freezing
+            && !self.relay_of(path).reputation.is_frozen()
             && self.is_open(path)
             && self.sessions.values().all(|attempt| attempt.resumes != Some(path))
             && settled.is_some_and(|at| clock.has_reached(at + Liveness::KEEPALIVE))

@@ -25,6 +25,7 @@ mod backoff;
 mod defer;
 mod delivery;
 mod demand;
+mod freeze;
 mod funds;
 mod health;
 mod length;
@@ -53,6 +54,7 @@ use self::backoff::{Backoff, Clock};
 use self::defer::Batch;
 pub use self::delivery::{ServiceRecord, Stopwatch, Transfer};
 use self::demand::Demand;
+use self::freeze::FreezeWatch;
 pub use self::funds::{ChannelSummary, Funds};
 pub use self::health::{Health, PathView};
 pub use self::passes::PassPolicy;
@@ -106,6 +108,7 @@ pub struct Pool {
     exposed: Vec<RelayId>,
     /// When every direct path was last found to be hindered.
     hindered_at: Option<Instant>,
+    freeze_watch: Option<FreezeWatch>,
     /// Grows while openings fail.
     ledger: Backoff,
     /// Grows with each opening that the fee allowance does not cover.
@@ -190,6 +193,10 @@ pub struct SessionStatus {
     pub is_attaching: bool,
     /// What its connections have downloaded.
     pub received: ByteCount,
+    /// What its lanes have carried since its last handshake, on average, counting both directions.
+    pub carried_per_lane: ByteCount,
+    /// What has been sent or has arrived since its last handshake.
+    pub offered: ByteCount,
     /// What has been uploaded and not passed on. That of a stream which was reset never will be.
     pub backlog: ByteCount,
     /// The end of an upload may not have reached the relay yet.
@@ -254,6 +261,8 @@ pub enum Action {
     /// Use none of a relay's channels again. It is changing between exit and first hop, and they
     /// would let it join the client's address to its destinations.
     AbandonChannels(RelayId),
+    /// Tell the user, and the relay, that a firewall freezes direct connections to it.
+    ReportFrozen(RelayId),
     /// Hang up. The relay's channels stay in the wallet.
     Close(SessionId, Closing),
 }
@@ -390,6 +399,7 @@ impl Pool {
             is_ledger_unreachable: false,
             exposed: Vec::new(),
             hindered_at: None,
+            freeze_watch: None,
             ledger: Backoff::default(),
             overdraft: Backoff::default(),
         }
@@ -479,6 +489,7 @@ impl Pool {
                 }
             }
         }
+        self.observe_carried(id, now);
         let more = status.received.saturating_sub(before.received);
         self.recent_bytes = (self.recent_bytes(now) + more.0 as f64, now);
     }
@@ -544,6 +555,7 @@ impl Pool {
             relay.reputation.expire(now, self.funds.epoch);
         }
         self.watch_sessions(&clock);
+        self.watch_for_freezes(&clock);
         self.review_lengths(&clock);
         let good_paths = self.paths().filter(|&path| self.is_good(path)).count();
         if good_paths < std::mem::replace(&mut self.good_paths, good_paths) {
@@ -593,10 +605,10 @@ impl Pool {
         self.sessions.values().any(|session| session.relay == relay)
     }
 
-    /// The direct sessions that answer, and so can forward requests to the ledger.
+    /// The direct sessions that answer and are not shunned as frozen, and so can forward requests to the ledger.
     pub fn direct_sessions(&self) -> impl Iterator<Item = SessionId> {
         let direct = self.sessions.iter().filter(|(_, session)| session.via.is_none());
-        direct.map(|(&id, _)| id).filter(|&id| self.is_responsive(id))
+        direct.map(|(&id, _)| id).filter(|&id| self.is_responsive(id) && !self.is_shunned(id))
     }
 
     /// A session's first hop, and then the others that its downloads may be striped over.
@@ -608,7 +620,8 @@ impl Pool {
             let is_usable = session.via.is_none()
                 && session.status.remaining.0 > 0
                 && !session.status.is_draining
-                && !self.is_exit(first);
+                && !self.is_exit(first)
+                && !self.is_frozen(first);
             (first != own && is_usable).then_some(first)
         };
         [own].into_iter().chain(self.sessions.iter().filter_map(is_other)).collect()

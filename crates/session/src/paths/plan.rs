@@ -55,7 +55,7 @@ struct Tally {
     prompt: usize,
     /// Those, and any that are overdue only because they wait for the ledger.
     committed: usize,
-    /// Whether no path works, and a user is waiting.
+    /// Whether a user is waiting, and no path works or hers is frozen.
     is_urgent: bool,
     /// Whether a path has two hops, and too few other first hops to resume it by or to stripe it over.
     lacks_first_hop: bool,
@@ -172,7 +172,8 @@ impl Pool {
                 building.push(id);
             }
         }
-        tally.is_urgent = is_wanted && tally.working == 0;
+        let is_stuck = |&id: &SessionId| self.has_connections(id) && self.has_frozen_hop(id);
+        tally.is_urgent = is_wanted && tally.working == 0 || self.sessions.keys().any(is_stuck);
         tally.lacks_first_hop = goal.to.is_none() && self.lacks_first_hop(without, clock);
         // A client that is cut off may have dialled several first hops to reach the ledger. Those that
         // are still asking for a channel must not keep one that has money from being given an exit.
@@ -447,6 +448,7 @@ impl Pool {
         for first in self.direct_sessions().filter(|_| self.settings.hops != Hops::One) {
             let session = &self.sessions[&first];
             if !self.is_all_but_open(first)
+                || self.is_frozen(first)
                 || !is_chosen(first)
                 || !self.is_acceptable(self.relay_of(first), search)
             {
@@ -709,6 +711,7 @@ impl Pool {
             && self.is_acceptable(relay, search)
             && (search.tally.working == 0 || !self.costs_a_link(relay, first.is_some()))
             && (first.is_some() || self.may_dial(relay))
+            && (first.is_some() || !relay.reputation.is_frozen() || !self.has_unfrozen_entrance())
             && (relay.reputation.was_out_of_reach()
                 && first.is_some_and(|it| self.has_own_tries(it, search))
                 || relay.reputation.backoff(Way::of(first)).is_over(clock, cap))

@@ -6,6 +6,7 @@
 //! | --- | --- | --- |
 //! | A way to it is backed off | A session or a dial has ended | From 0.5 s, growing with each failure |
 //! | Slow, or unreliable | Its [`ServiceRecord`] | 3 epochs after the last sample, also across a restart |
+//! | Frozen | Short direct connections have gone silent (`freeze.rs`) | 3 epochs, or until a long one |
 //! | Wasteful | Its [`Waste`] | A day |
 //! | Banned | It has cheated | A day |
 
@@ -16,9 +17,16 @@ use tollgate_protocol::{ByteCount, Epoch};
 use tollgate_runtime::Instant;
 
 use super::backoff::{Backoff, Clock};
+use super::freeze::FreezeLimit;
 use super::health::POOR;
 use super::waste::Waste;
 use super::{ServiceRecord, Stall, Transfer};
+use crate::Liveness;
+
+/// After this a frozen relay gets another try, since the user may be on another network.
+const FROZEN_EPOCHS: u32 = 3;
+/// A connection that takes over a frozen one's download freezes at once, and that is noticed within this time.
+pub(super) const FREEZES_WITHIN: Duration = Liveness::MAX_TIMEOUT.saturating_mul(2);
 
 /// How a relay is reached. One that a censor blocks may still make a good exit, so each way has its own backoff.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -51,6 +59,11 @@ pub(super) enum Evidence<'a> {
     OutOfReach,
     /// That was because it is stopping or crowded.
     Draining(Way),
+    /// A short direct connection was silent while a new one shook hands. That `is_expected` of a firewall which is
+    /// known to freeze other relays.
+    Froze { limit: FreezeLimit, is_expected: bool },
+    /// A direct connection has carried more than a freeze allows.
+    OutlastedFreeze,
     /// It has done what an honest relay never would.
     Cheated,
     /// It is being dialled to save a first hop. Even a dial that succeeds counts, in case that way soon fails again.
@@ -74,7 +87,23 @@ pub(super) struct Reputation {
     waste: Waste,
     backoff: [Backoff; 2],
     was_out_of_reach: bool,
+    freezing: Freezing,
     banned_until: Option<Instant>,
+}
+
+/// Whether a firewall freezes direct connections to a relay.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+enum Freezing {
+    #[default]
+    Unknown,
+    Outlasted,
+    Suspected {
+        limit: FreezeLimit,
+        until: Instant,
+    },
+    Frozen {
+        until: Instant,
+    },
 }
 
 impl Reputation {
@@ -108,6 +137,24 @@ impl Reputation {
             }
             Evidence::OutOfReach => self.was_out_of_reach = true,
             Evidence::Draining(way) => self.backoff[way as usize].raise_to(at.epoch_length),
+            Evidence::Froze { limit, is_expected } => {
+                let is_certain = match self.freezing {
+                    Freezing::Unknown => is_expected,
+                    Freezing::Outlasted => false,
+                    Freezing::Suspected { limit: earlier, .. } => {
+                        is_expected || limit.agrees_with(earlier)
+                    }
+                    Freezing::Frozen { .. } => true,
+                };
+                if is_certain {
+                    self.freezing =
+                        Freezing::Frozen { until: at.now + FROZEN_EPOCHS * at.epoch_length };
+                    self.backoff[Way::Direct as usize].fail(at.now, random);
+                } else {
+                    self.freezing = Freezing::Suspected { limit, until: at.now + FREEZES_WITHIN };
+                }
+            }
+            Evidence::OutlastedFreeze => self.freezing = Freezing::Outlasted,
             Evidence::Cheated => self.banned_until = Some(at.now + at.day),
             Evidence::Shortcut => self.backoff[Way::Direct as usize].fail(at.now, random),
             Evidence::NewWay => self.service.forget_speed(),
@@ -117,12 +164,18 @@ impl Reputation {
     /// Forgets what was only true of the old one.
     pub fn handle_new_address(&mut self) {
         self.backoff = Default::default();
+        self.freezing = Freezing::Unknown;
     }
 
     /// Drops the evidence that has grown too old.
     pub fn expire(&mut self, now: Instant, epoch: Epoch) {
         self.service.expire(epoch);
         self.waste.expire(now);
+        if let Freezing::Suspected { until, .. } | Freezing::Frozen { until } = self.freezing
+            && now >= until
+        {
+            self.freezing = Freezing::Unknown;
+        }
     }
 
     pub fn service(&self) -> &ServiceRecord {
@@ -145,6 +198,20 @@ impl Reputation {
 
     pub fn is_reliable(&self) -> bool {
         self.service.reliability() > POOR
+    }
+
+    pub fn is_frozen(&self) -> bool {
+        matches!(self.freezing, Freezing::Frozen { .. })
+    }
+
+    /// Whether one more freeze would settle it.
+    pub fn may_be_frozen(&self) -> bool {
+        matches!(self.freezing, Freezing::Suspected { .. })
+    }
+
+    /// Whether a direct connection has shown that it is not.
+    pub fn has_outlasted_freeze(&self) -> bool {
+        self.freezing == Freezing::Outlasted
     }
 
     pub fn is_wasteful(&self) -> bool {

@@ -68,6 +68,7 @@ struct Shared {
     start: Time,
     state: Mutex<State>,
     heard: AtomicU64,
+    received: AtomicU64,
     openings: StreamOpenings,
     changed: Notify,
 }
@@ -137,6 +138,7 @@ impl Link {
             start,
             state: Mutex::new(state),
             heard: AtomicU64::new(0),
+            received: AtomicU64::new(0),
             openings: StreamOpenings::default(),
             changed: Notify::new(),
         }));
@@ -185,6 +187,12 @@ impl Link {
     /// The least round trip of any lane, once there has been one.
     pub fn min_rtt(&self) -> Option<std::time::Duration> {
         self.0.state.lock().mux.min_rtt()
+    }
+
+    /// What is known of every lane, UDP's included.
+    pub fn all_lanes(&self) -> Vec<LaneStats> {
+        let state = self.0.state.lock();
+        state.lanes.keys().chain([&UDP_LANE]).filter_map(|&id| state.mux.lane(id)).collect()
     }
 
     /// Closes every lane whose number is below this.
@@ -284,6 +292,17 @@ impl Link {
     /// Counts bytes that have arrived.
     pub fn handle_heard(&self, bytes: usize) {
         self.0.heard.fetch_add(bytes as u64, Relaxed);
+    }
+
+    /// How much of that was counted as it came off the network. [`Self::heard`] counts it again once TLS has opened it.
+    pub fn received(&self) -> u64 {
+        self.0.received.load(Relaxed)
+    }
+
+    /// Counts bytes that have come off the network.
+    pub fn handle_received(&self, bytes: usize) {
+        self.0.received.fetch_add(bytes as u64, Relaxed);
+        self.handle_heard(bytes);
     }
 
     /// What its connections' padding follows.

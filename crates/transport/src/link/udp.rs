@@ -150,7 +150,7 @@ impl UdpLane {
                 }
                 let size = datagram.len();
                 if mux.handle_packet(UDP_LANE, number, datagram.freeze().slice(packet), now)? {
-                    link.handle_heard(size);
+                    link.handle_received(size);
                 }
             }
         }

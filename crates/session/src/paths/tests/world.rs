@@ -398,7 +398,7 @@ impl World {
                     channel.is_usable = false;
                 }
             }
-            Action::Ping(_) => {}
+            Action::Ping(_) | Action::ReportFrozen(_) => {}
             Action::Close(session, why) => {
                 self.closings.extend(self.links.remove(&session).map(|link| (link.relay, why)));
             }
