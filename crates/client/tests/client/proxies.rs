@@ -14,7 +14,7 @@ use tollgate_wallet::Invitation;
 use crate::world::{Act, World, content, signed, until};
 
 /// Sends the greeting, the request and `early` in one piece, and returns the reply's code.
-async fn socks(client: &Client, port: u16, early: &[u8]) -> (u8, TcpStream) {
+pub async fn socks(client: &Client, port: u16, early: &[u8]) -> (u8, TcpStream) {
     let mut stream = connect(client.addresses().socks.unwrap()).await.unwrap();
     let request = [b"\x05\x01\x00\x05\x01\x00\x03\x09localhost", &port.to_be_bytes()[..], early];
     stream.write_all(&request.concat()).await.unwrap();
