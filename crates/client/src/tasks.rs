@@ -105,6 +105,11 @@ impl Tasks {
         (!self.delays.is_empty()).then(|| self.delays.wait())
     }
 
+    /// Whether [`Self::delays`] has been called.
+    pub fn has_sought_delays(&self) -> bool {
+        self.delays.is_closed()
+    }
+
     /// Tells the tasks to finish, and ends those that have not within `timeout`.
     pub async fn stop(&self, is_leaving: bool, timeout: Duration) {
         self.is_leaving.store(is_leaving, Relaxed);

@@ -7,9 +7,12 @@
 //! One rule gives the count, whether the stream was reset, its session was lost or the wait was cut short: an
 //! upload is cut if the exit has not confirmed its end, and some of it [may not have left](Progress::is_at_risk).
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
+use futures::future::{Fuse, FusedFuture};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep};
@@ -69,6 +72,7 @@ struct Progress {
     /// Some of it has not been written to the stream yet.
     is_blocked: bool,
     is_followed: bool,
+    unconfirmed: Option<UnconfirmedUpload>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -80,6 +84,8 @@ enum Writer {
     Endless,
     Closed,
     Reset,
+    /// It had closed, and a stop has counted its upload as cut.
+    Cut,
 }
 
 impl Upload {
@@ -92,6 +98,7 @@ impl Upload {
             writer: Writer::Open,
             is_blocked: false,
             is_followed: false,
+            unconfirmed: None,
         };
         Self { progress: Arc::new(Mutex::new(progress)), tunnel, stream: Arc::new(stream), tasks }
     }
@@ -144,6 +151,9 @@ impl Upload {
 
     pub fn handle_shutdown(&self) {
         let mut progress = self.progress.lock();
+        if progress.writer == Writer::Cut {
+            return;
+        }
         progress.writer = Writer::Closed;
         if progress.burst_bytes > 0 {
             self.follow(&mut progress);
@@ -162,10 +172,33 @@ impl Upload {
     }
 
     fn follow(&self, progress: &mut Progress) {
-        if progress.writer != Writer::Endless && !std::mem::replace(&mut progress.is_followed, true)
-        {
+        if progress.writer == Writer::Endless {
+            return;
+        }
+        if !std::mem::replace(&mut progress.is_followed, true) {
             self.tasks.delay_stop(self.clone().passed_on());
         }
+        // A stop may be cut short before the next look.
+        if progress.writer == Writer::Closed {
+            self.review(progress);
+        }
+    }
+
+    /// Keeps the upload in a stop's count while the rule says so. Returns whether more of it may be passed on,
+    /// and how much has not been.
+    fn review(&self, progress: &mut Progress) -> (bool, u64) {
+        let Outgoing { state, taken, .. } = self.stream.outgoing();
+        let unpassed = progress.bytes.saturating_sub(taken);
+        let is_cut_unless_confirmed = self.tasks.draining.is_cancelled()
+            && progress.writer == Writer::Closed
+            && state != SendState::Delivered
+            && progress.is_at_risk(unpassed);
+        if is_cut_unless_confirmed {
+            progress.unconfirmed.get_or_insert_with(|| self.tasks.unconfirmed_upload());
+        } else {
+            progress.unconfirmed = None;
+        }
+        (state.is_live(), unpassed)
     }
 
     /// Waits until the exit has passed the upload on, or never will.
@@ -173,44 +206,40 @@ impl Upload {
         let mut bytes_before_stop = 0;
         let mut stop_began = Instant::now();
         let mut paid_at = Instant::now();
-        let mut unconfirmed = None;
+        let mut ping = pin!(Fuse::terminated());
         loop {
             sleep(PAUSE / 10).await;
             let is_draining = self.tasks.draining.is_cancelled();
-            let Outgoing { state, taken, .. } = self.stream.outgoing();
             let status = self.tunnel.status();
             if !status.credit_blocked || !is_draining {
                 paid_at = Instant::now();
             }
-            let unpassed = {
-                let mut progress = self.progress.lock();
-                let unpassed = progress.bytes.saturating_sub(taken);
-                if !is_draining {
-                    bytes_before_stop = progress.burst_bytes;
-                    stop_began = Instant::now();
-                }
-                let is_endless = stop_began.elapsed() > timers::OPEN_UPLOAD
-                    || progress.burst_bytes > bytes_before_stop + MOST_DURING_STOP as u64;
-                if is_endless && progress.writer != Writer::Closed {
-                    progress.writer = Writer::Endless;
-                }
-                let is_cut_unless_confirmed = is_draining
-                    && progress.writer == Writer::Closed
-                    && state != SendState::Delivered
-                    && progress.is_at_risk(unpassed);
-                unconfirmed = is_cut_unless_confirmed
-                    .then(|| unconfirmed.unwrap_or_else(|| self.tasks.unconfirmed_upload()));
-                let is_lost = status.ended.is_some() || paid_at.elapsed() > timers::UNPAID_UPLOAD;
-                if is_lost || !state.is_live() || progress.is_over(unpassed) {
-                    progress.is_followed = false;
-                    return unconfirmed.into_iter().for_each(UnconfirmedUpload::give_up);
-                }
-                unpassed
-            };
-            if is_draining && unpassed > 0 {
-                // The exit's acknowledgements wait for something else to send.
-                self.tunnel.ping().await.ok();
+            let mut progress = self.progress.lock();
+            if !is_draining {
+                bytes_before_stop = progress.burst_bytes;
+                stop_began = Instant::now();
             }
+            let is_endless = stop_began.elapsed() > timers::OPEN_UPLOAD
+                || progress.burst_bytes > bytes_before_stop + MOST_DURING_STOP as u64;
+            if is_endless && progress.writer != Writer::Closed {
+                progress.writer = Writer::Endless;
+            }
+            let (is_live, unpassed) = self.review(&mut progress);
+            let is_lost = status.ended.is_some() || paid_at.elapsed() > timers::UNPAID_UPLOAD;
+            if is_lost || !is_live || progress.is_over(unpassed) {
+                progress.is_followed = false;
+                if let Some(upload) = progress.unconfirmed.take() {
+                    upload.give_up();
+                    progress.writer = Writer::Cut;
+                }
+                return;
+            }
+            drop(progress);
+            // The exit's acknowledgements wait for something else to send.
+            if is_draining && unpassed > 0 && ping.is_terminated() {
+                ping.set(self.tunnel.ping().fuse());
+            }
+            ping.as_mut().now_or_never();
         }
     }
 }
@@ -235,7 +264,7 @@ impl Progress {
             Writer::Open => is_passed_on && still > PAUSE,
             Writer::Answered => is_passed_on && still > timers::PAUSED_APPLICATION,
             Writer::Closed => false,
-            Writer::Endless | Writer::Reset => true,
+            Writer::Endless | Writer::Reset | Writer::Cut => true,
         }
     }
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use tokio::sync::oneshot;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use tollgate_transport::Target;
 
 use super::Accepted;
@@ -50,18 +50,21 @@ impl Uploads {
         self.tasks.draining.is_cancelled()
     }
 
-    /// Takes no new connections, and waits for the uploads while they move. A second call does nothing.
+    /// Takes no new connections, and waits for the uploads while they move. If that wait is dropped, a
+    /// second call waits only until the uploads that it cuts have been found and counted.
     pub async fn finish(&self) {
-        if self.is_finishing() {
-            return;
-        }
+        let is_cut_short = self.is_finishing();
         let drain = self.tasks.draining.clone().drop_guard();
-        if self.dialer.is_serving.load(Relaxed) {
+        if self.dialer.is_serving.load(Relaxed) && !self.tasks.has_sought_delays() {
             sleep(timers::UNREAD_UPLOAD).await;
         }
         drop(drain);
         let Some(finished) = self.tasks.delays() else { return };
-        tracing::info!("waiting for uploads to finish");
-        finished.await;
+        if is_cut_short {
+            timeout(timers::UNREAD_UPLOAD, finished).await.ok();
+        } else {
+            tracing::info!("waiting for uploads to finish");
+            finished.await;
+        }
     }
 }

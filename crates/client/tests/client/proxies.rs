@@ -1195,6 +1195,23 @@ async fn a_stop_counts_the_uploads_that_a_second_signal_or_a_lost_exit_has_cut()
 }
 
 #[simulated]
+async fn a_second_signal_counts_the_upload_that_it_cuts_however_soon_it_comes() {
+    for (gap_ms, size) in [(0, 700_000), (150, 700_000), (250, 700_000), (50, 9_000_000)] {
+        let world = World::new(&[true]).await;
+        let client = world.client(world.config(), 1).await;
+        let (mut application, _site) = answered_early(&client, false).await;
+        let writing = async move { application.write_all(&content(size)).await };
+        let stopping = async {
+            tokio::time::sleep(Duration::from_secs(3)).await;
+            timeout(Duration::from_millis(gap_ms), client.finish_uploads()).await.unwrap_err();
+            client.stop().await.unwrap();
+        };
+        let is_told = tokio::join!(writing, stopping).0.is_err();
+        assert!(is_told || client.check_uploads().is_err(), "{size} bytes, after {gap_ms} ms");
+    }
+}
+
+#[simulated]
 async fn a_stop_counts_an_upload_that_its_site_resets_during_the_wait() {
     for is_plain in [false, true] {
         let world = World::new(&[true]).await;
