@@ -406,9 +406,8 @@ async fn announce(client: &Client, server: Option<&Server>, tun: &Switch, output
 async fn watch_detour(client: &Client, tun: &Switch) {
     let mut was_cut_off = false;
     loop {
-        sleep(Duration::from_secs(10)).await;
-        let is_cut_off =
-            tun.setting().enabled && client.has_local_detour() && !client.status().ready;
+        client.rest().sleep(Duration::from_secs(10)).await;
+        let is_cut_off = tun.setting().enabled && client.has_local_detour() && !client.is_ready();
         if is_cut_off && !was_cut_off {
             tracing::warn!(
                 "the detour's proxy is on this machine, so the TUN holds its traffic too; add that tool's \
@@ -424,7 +423,7 @@ async fn watch_detour(client: &Client, tun: &Switch) {
 async fn watch(client: &Client) {
     let mut was_low = false;
     loop {
-        sleep(Duration::from_secs(10)).await;
+        client.rest().sleep(Duration::from_secs(10)).await;
         client.check_for_restart().await;
         let is_low = client.wallet().is_running_low();
         if is_low && !was_low {

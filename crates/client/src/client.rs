@@ -28,6 +28,7 @@ use crate::relays::access::{Access, Caller};
 use crate::relays::dial_log::DialLog;
 use crate::relays::directory::Directory;
 use crate::relays::membership::hears_of_restart;
+use crate::rest::Rest;
 use crate::stand_ins::StandIns;
 use crate::status::{Locked, Status};
 use crate::tasks::Tasks;
@@ -212,7 +213,7 @@ impl Client {
         access.detours.has_path.get_or_init(|| Box::new(has_path));
         let directory =
             Arc::new(Directory::new(treasury.clone(), paths.clone(), access.detours.clone()));
-        let complaints = crate::relays::complaints::run(access.clone());
+        let complaints = crate::relays::complaints::run(access.clone(), paths.rest.clone());
         let supervisor = Supervisor {
             paths: paths.clone(),
             access: access.clone(),
@@ -336,8 +337,24 @@ impl Client {
         &self.dialer.wallet
     }
 
-    /// How things stand.
+    /// For work that need not be done while the client rests.
+    pub fn rest(&self) -> Rest {
+        self.dialer.paths.rest.clone()
+    }
+
+    /// Ends a rest, as a connection would.
+    pub fn wake(&self) {
+        self.dialer.paths.handle_attention();
+    }
+
+    /// Whether its [status](Self::status) would be ready. This does not wake it.
+    pub fn is_ready(&self) -> bool {
+        self.dialer.paths.is_ready()
+    }
+
+    /// How things stand. A client that is resting shows its paths as they were, and wakes to check them.
     pub fn status(&self) -> Status {
+        self.wake();
         let mut status = self.dialer.paths.status(self.wallet());
         status.balance = self.wallet().known_balance();
         if self.has_heard_of_restart.load(Relaxed) && !status.ready {
@@ -432,6 +449,10 @@ impl Client {
 
     async fn end(&self, is_leaving: bool) -> Result<(), WalletError> {
         self.finish_uploads().await;
+        if is_leaving {
+            // Only a session can have its channels closed.
+            self.dialer.paths.awake().await;
+        }
         // Closing channels takes several round trips more, and cutting it short locks money up.
         let timeout = Liveness::MAX_TIMEOUT * if is_leaving { 4 } else { 1 };
         self.dialer.tasks.stop(is_leaving, timeout).await;

@@ -40,6 +40,8 @@ pub(crate) struct Keeper {
     pub hearsay: tokio::sync::Mutex<Option<Instant>>,
     /// A validator was away, or catching up.
     pub trouble: Notify,
+    /// The memory may have changed.
+    changed: Notify,
     losses: AtomicU64,
 }
 
@@ -95,6 +97,7 @@ impl Uplink {
         }
         let loss = see(&mut memory).or(ended.and(memory.went_back));
         drop(memory);
+        self.keeper().changed.notify_one();
         if let Some(loss) = loss {
             tracing::error!("{loss}");
         }
@@ -186,6 +189,9 @@ impl Uplink {
     /// A node's own files say when its disk is full.
     async fn save_memory(&self, file: PathBuf, mut saved: Memory) {
         loop {
+            if *self.keeper().memory.lock() == saved {
+                self.keeper().changed.notified().await;
+            }
             sleep(SAVE_EVERY).await;
             let (log, memory) = {
                 let memory = self.keeper().memory.lock();

@@ -8,7 +8,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, oneshot};
-use tokio::time::{sleep, timeout_at};
+use tokio::time::{sleep, timeout, timeout_at};
 use tokio_util::sync::CancellationToken;
 use tollgate_protocol::{AccountId, Amount, ChannelId, SecretKey};
 use tollgate_uplink::Uplink;
@@ -24,6 +24,8 @@ use crate::store::Store;
 
 /// The longest that a signed total stays off the disk. Relays and the ledger have it meanwhile.
 const SAVE_EVERY: Duration = Duration::from_secs(20);
+/// A wallet that has saved everything, and has no payment under way, wakes only this often.
+const IDLE_SAVE_EVERY: Duration = Duration::from_secs(600);
 
 /// What a wallet's clones and tasks share.
 pub(crate) struct Driver {
@@ -208,7 +210,10 @@ impl Driver {
             {
                 tracing::warn!("the wallet cannot be saved, and so cannot open channels: {error}");
             }
-            self.save_outbox().await.ok();
+            let is_saved = self.save_outbox().await.is_ok() && !self.store.has_unsaved_changes();
+            if is_saved && self.outbox.lock().pending().next().is_none() {
+                timeout(IDLE_SAVE_EVERY, self.store.changed.notified()).await.ok();
+            }
         }
     }
 

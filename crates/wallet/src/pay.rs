@@ -350,6 +350,7 @@ impl Driver {
     pub(crate) async fn save_outbox(&self) -> Result<(), WalletError> {
         let entries = self.outbox.lock().unsaved();
         if let Some(history) = self.history.clone().filter(|_| !entries.is_empty()) {
+            self.store.changed.notify_one();
             // Appends may overlap or repeat each other, since each line has its version.
             let entries = entries.clone();
             on_disk(move || history.append(&entries)).await?;

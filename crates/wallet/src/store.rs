@@ -19,6 +19,8 @@ pub(crate) struct Store {
     pub totals: parking_lot::Mutex<Totals>,
     asked: AtomicU64,
     unsaved: AtomicBool,
+    /// Something may need saving, here or in the outbox.
+    pub changed: tokio::sync::Notify,
     /// Absent from a wallet that is kept in memory alone.
     file: Option<Arc<tokio::sync::Mutex<File>>>,
     /// The first write that the disk failed.
@@ -183,6 +185,7 @@ impl Store {
     /// For changes that the ledger or a relay would tell again.
     pub fn save_later(&self) {
         self.unsaved.store(true, SeqCst);
+        self.changed.notify_one();
     }
 
     pub fn has_unsaved_changes(&self) -> bool {

@@ -106,14 +106,18 @@ impl Service {
                 async move { drop(wallet.release(amount).await) }
             }));
             let running = customer.clone();
-            tokio::spawn(
-                self.stopped.clone().run_until_cancelled_owned(async move { running.run().await }),
-            );
+            let rest = client.rest();
+            let run = async move { running.run_when(|| rest.end()).await };
+            tokio::spawn(self.stopped.clone().run_until_cancelled_owned(run));
             customer
         });
     }
 
     pub fn customer(&self) -> anyhow::Result<Arc<Customer>> {
+        // A resting client seldom looks for new swaps.
+        if let Some(Holdings { relays: Relays::Client(client), .. }) = self.holdings.get() {
+            client.wake();
+        }
         self.customer.get().cloned().context("the client has not joined a network yet")
     }
 

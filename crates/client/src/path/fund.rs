@@ -8,7 +8,7 @@ use tokio::time::{Instant, sleep, timeout};
 use tollgate_protocol::rpc::RpcError;
 use tollgate_protocol::{ByteCount, ChannelId, Epoch};
 use tollgate_session::Liveness;
-use tollgate_session::paths::{SessionId, Shortage};
+use tollgate_session::paths::{Funds, SessionId, Shortage};
 use tollgate_transport::{
     ChannelUse, Funding, Rejection, TunnelError, TunnelStatus, waking_timeout, wire,
 };
@@ -92,8 +92,6 @@ pub(super) struct ChannelFunder<'a> {
 }
 
 impl<'a> ChannelFunder<'a> {
-    /// A channel this close to expiry no longer counts towards the reserve.
-    const LAST_EPOCHS: u64 = 2;
     const MAX_CREDIT_TOP_UPS: u32 = 3;
     const MAX_CLOSED_PURCHASES: u32 = 3;
 
@@ -217,8 +215,9 @@ impl<'a> ChannelFunder<'a> {
     }
 
     fn is_passing_in(&self, epoch: Option<Epoch>, channel: &ChannelUse) -> bool {
-        let margin = Self::LAST_EPOCHS.min(self.wallet.network().params().channel_epochs / 2);
-        channel.superseded || epoch.is_some_and(|epoch| channel.terms.expires <= epoch.plus(margin))
+        let params = self.wallet.network().params();
+        channel.superseded
+            || epoch.is_some_and(|epoch| Funds::is_expiring(params, channel.terms.expires, epoch))
     }
 
     /// The ledger's epoch, unless its newest known block is over an epoch old. It may then be halted, and in a halt

@@ -23,7 +23,7 @@ use tollgate_session::paths::{
     Assignment, Candidate, ConnectionEvent, Destination, Discovery, EndCause, OpeningOutcome, Pool,
     SessionId, Settings, Shortage, Stall, WaiterId,
 };
-use tollgate_transport::{Leg, Tunnel};
+use tollgate_transport::{Leg, Tunnel, TunnelStatus};
 use tollgate_uplink::CallError;
 use tollgate_wallet::{Wallet, WalletError};
 
@@ -33,6 +33,7 @@ use crate::error::ConnectError;
 use crate::relays::FailureReason;
 use crate::relays::links::LinkCache;
 use crate::relays::roster::{RelayTable, choice_weight};
+use crate::rest::Rest;
 use crate::session::Session;
 use crate::status::{HopStatus, PathStatus, Status};
 use crate::timers;
@@ -45,6 +46,7 @@ pub(crate) struct Paths {
     /// A prepaid relay was not found at its address.
     pub relay_missed: Notify,
     pub discovery: watch::Sender<Discovery>,
+    pub rest: Rest,
     links: LinkCache,
     hooks: Hooks,
     /// Has the supervisor plan again at once.
@@ -58,6 +60,8 @@ pub(crate) struct Paths {
 struct State {
     pool: Pool,
     hops: BTreeMap<SessionId, Hop>,
+    /// The sessions that the last rest ended, as they were.
+    rested: BTreeMap<SessionId, HopSummary>,
     /// The relays that the wallet should not pay: if they are dialled, and if they are behind a first hop.
     foreign: [BTreeSet<RelayId>; 2],
     /// Why the last attempt at a channel or a pass failed, unless a channel has been attached since.
@@ -83,6 +87,14 @@ struct Hop {
     failed_dial: Option<Instant>,
     /// The tasks of the sessions that run through it.
     dependents: TaskTracker,
+}
+
+/// What the status shows of a session.
+#[derive(Clone)]
+struct HopSummary {
+    relay: RelayId,
+    status: TunnelStatus,
+    received: ByteCount,
 }
 
 /// A session's first hop, if it has one. Its task shares this, and it changes when it is resumed.
@@ -123,8 +135,11 @@ impl Paths {
             keep_relays: config.keep_relays,
         };
         let seed = tollgate_runtime::random();
+        let mut pool = Pool::new(settings, network.params().clone(), seed, Instant::now());
+        pool.allow_rest(Instant::now());
         let state = State {
-            pool: Pool::new(settings, network.params().clone(), seed, Instant::now()),
+            pool,
+            rested: BTreeMap::new(),
             hops: BTreeMap::new(),
             foreign: Default::default(),
             trouble: None,
@@ -138,6 +153,7 @@ impl Paths {
             roster_changed: Notify::new(),
             relay_missed: Notify::new(),
             discovery: watch::Sender::default(),
+            rest: Rest::default(),
             links,
             hooks: hooks.clone(),
             wake: Notify::new(),
@@ -152,7 +168,22 @@ impl Paths {
     }
 
     pub fn is_ready(&self) -> bool {
-        self.state.lock().pool.has_path(None, &[])
+        self.state.lock().pool.is_ready()
+    }
+
+    /// Ends a rest, or puts the next one off.
+    pub fn handle_attention(&self) {
+        let pool = &mut self.state.lock().pool;
+        if pool.is_resting() {
+            self.wake();
+        }
+        pool.handle_attention(Instant::now());
+    }
+
+    /// Ends a rest, and waits until the paths are back or have failed.
+    pub async fn awake(&self) {
+        self.handle_attention();
+        self.until(|| self.state.lock().pool.is_awake().then_some(())).await;
     }
 
     /// Calls `find` now and after each plan, until it finds something.
@@ -221,6 +252,7 @@ impl Paths {
 
     /// Waits if the pool would rather put a connection on a path that is about to open.
     pub async fn defer(&self, to: &Destination) {
+        self.until(|| (!self.state.lock().pool.awaits_home(to)).then_some(())).await;
         if self.state.lock().pool.defer(to, Instant::now()) {
             self.wake();
             self.until(|| (!self.state.lock().pool.is_deferring()).then_some(())).await;
@@ -317,7 +349,9 @@ impl Paths {
     pub fn report(&self, error: ConnectError) {
         let mut state = self.state.lock();
         // The way to the validators is through relays, so while none answers, that is the cause.
-        let has_relay = state.pool.direct_sessions().next().is_some() || self.links.is_any_up();
+        let has_relay = state.pool.is_ready()
+            || state.pool.direct_sessions().next().is_some()
+            || self.links.is_any_up();
         let is_cut_off = error.is_ledger_unreachable() && !has_relay;
         // While the first dials are under way, it is not known whom to blame.
         if is_cut_off && state.departures == 0 && !state.hops.is_empty() {
@@ -333,7 +367,7 @@ impl Paths {
         };
         let text = error.to_string();
         let is_repeated = state.trouble.replace(error).is_some_and(|old| old.to_string() == text);
-        if !is_repeated && !state.pool.has_path(None, &[]) {
+        if !is_repeated && !state.pool.is_ready() {
             tracing::warn!("{text}");
         }
         self.wake();
@@ -344,7 +378,7 @@ impl Paths {
         let epoch = wallet.epoch();
         let trouble = self.trouble(wallet);
         let state = self.state.lock();
-        let has_session = state.pool.direct_sessions().next().is_some();
+        let has_session = state.pool.is_ready() || state.pool.direct_sessions().next().is_some();
         let have_relays_failed = match trouble {
             None => state.departures > 0 && !has_session,
             Some(ConnectError::Wallet(_) | ConnectError::NoPrivateExit) => {
@@ -356,20 +390,21 @@ impl Paths {
         let relays = &roster.known.relays;
         let mut paths = Vec::new();
         for view in state.pool.view() {
-            let hops: Vec<_> = view.hops.iter().map(|id| &state.hops[id]).collect();
-            let statuses: Vec<_> = hops.iter().filter_map(|hop| hop.status()).collect();
-            let describe = |(hop, status): (&&Hop, &tollgate_transport::TunnelStatus)| HopStatus {
+            let summary =
+                |id| state.rested.get(id).cloned().or_else(|| state.hops.get(id)?.summary());
+            let hops: Vec<_> = view.hops.iter().filter_map(summary).collect();
+            let describe = |hop: &HopSummary| HopStatus {
                 relay: hop.relay,
                 score_bps: relays.get(&hop.relay).and_then(|entry| entry.score),
-                version: status.version,
-                prepaid_bytes: status.remaining,
+                version: hop.status.version,
+                prepaid_bytes: hop.status.remaining,
             };
-            let round_trip = statuses.last().and_then(|exit| exit.responsiveness.round_trip);
+            let round_trip = hops.last().and_then(|exit| exit.status.responsiveness.round_trip);
             paths.push(PathStatus {
-                hops: hops.iter().zip(&statuses).map(describe).collect(),
+                hops: hops.iter().map(describe).collect(),
                 health: view.health,
                 streams: view.connections,
-                received_bytes: ByteCount(hops.last().map_or(0, |hop| hop.received.load(Relaxed))),
+                received_bytes: hops.last().map_or(ByteCount::ZERO, |exit| exit.received),
                 round_trip_ms: round_trip.map(|time| time.as_millis()),
                 speed_bps: view.speed,
             });
@@ -379,7 +414,7 @@ impl Paths {
             network: wallet.network().id(),
             account: wallet.account(),
             epoch,
-            ready: state.pool.has_path(None, &[]),
+            ready: state.pool.is_ready(),
             trouble: trouble.as_ref().map(ToString::to_string),
             is_out_of_credit: trouble.as_ref().is_some_and(ConnectError::is_empty_wallet),
             locked: None,
@@ -519,7 +554,12 @@ impl Paths {
 }
 
 impl Hop {
-    fn status(&self) -> Option<tollgate_transport::TunnelStatus> {
+    fn summary(&self) -> Option<HopSummary> {
+        let received = ByteCount(self.received.load(Relaxed));
+        Some(HopSummary { relay: self.relay, status: self.status()?, received })
+    }
+
+    fn status(&self) -> Option<TunnelStatus> {
         Some(self.session.as_ref()?.tunnel().status())
     }
 

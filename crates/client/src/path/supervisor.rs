@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use futures::FutureExt;
 use tokio::sync::watch;
@@ -41,9 +42,13 @@ impl Supervisor {
         let mut saved = Instant::now();
         let mut lacked_exit = false;
         loop {
+            let deadline = self.plan(&mut saved);
+            let is_resting = self.paths.state.lock().pool.is_resting();
+            self.paths.rest.set(is_resting);
             // Epochs pass, and abandoned spends finish, without anyone saying so.
-            let latest = Instant::now() + Liveness::KEEPALIVE;
-            let deadline = self.plan(&mut saved).map_or(latest, |deadline| deadline.min(latest));
+            let epoch = Duration::from_millis(self.treasury.wallet.network().params().epoch_ms);
+            let latest = Instant::now() + if is_resting { epoch / 2 } else { Liveness::KEEPALIVE };
+            let deadline = deadline.map_or(latest, |deadline| deadline.min(latest));
             self.update_session_routes(&mut session_routes);
             let lacks_exit = self.paths.state.lock().pool.lacks_private_exit();
             if !std::mem::replace(&mut lacked_exit, lacks_exit) && lacks_exit {
@@ -78,7 +83,12 @@ impl Supervisor {
         }
         state.pool.set_funds(self.funds());
         state.update_statuses(now);
+        let was_resting = state.pool.is_resting();
         state.pool.handle_timeout(now);
+        if state.pool.is_resting() && !was_resting {
+            state.rested =
+                state.hops.iter().filter_map(|(&id, hop)| Some((id, hop.summary()?))).collect();
+        }
         while let Some(action) = state.pool.poll_action() {
             departures.extend(self.perform(action, &mut state));
         }
@@ -198,7 +208,7 @@ impl Supervisor {
             Action::Close(id, closing) => {
                 let hop = hops.remove(&id)?;
                 let (command, why) = match closing {
-                    Closing::Unneeded => (Command::Close, None),
+                    Closing::Unneeded | Closing::Resting => (Command::Close, None),
                     Closing::Stale => (Command::Abort, None),
                     Closing::Silent if hop.status().is_some_and(|status| status.broken) => {
                         let error = TunnelError::Broken("it could not be reached again".into());
@@ -231,6 +241,7 @@ impl Supervisor {
                 .take_if(|why| *why == FailureReason::Frozen && !pool.is_relay_frozen(relay));
             let standing = match entry.avoided {
                 _ if working.contains(&relay) => Standing::Working,
+                _ if pool.is_resting() && entry.standing == Standing::Working => Standing::Working,
                 Some(_) => Standing::Failed,
                 None => Standing::Unknown,
             };

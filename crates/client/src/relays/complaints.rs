@@ -19,6 +19,7 @@ use tollgate_transport::{Denial, TunnelError};
 use super::FailureReason;
 use super::access::Access;
 use super::roster::{Entry, Standing};
+use crate::rest::Rest;
 use crate::timers;
 
 const PAUSE: Duration = Duration::from_secs(30);
@@ -38,7 +39,7 @@ enum Verdict {
 }
 
 /// Looks into each relay that has stopped answering, while another works.
-pub(crate) fn run(access: Arc<Access>) -> impl Future<Output = ()> {
+pub(crate) fn run(access: Arc<Access>, rest: Rest) -> impl Future<Output = ()> {
     // The last run may have just complained of these. The first plan forgets their standing.
     let mut next_checks = BTreeMap::new();
     for (&relay, entry) in &access.roster.lock().known.relays {
@@ -46,13 +47,18 @@ pub(crate) fn run(access: Arc<Access>) -> impl Future<Output = ()> {
             next_checks.insert(relay, Instant::now() + AGAIN_AFTER);
         }
     }
-    keep_checking(access, next_checks)
+    keep_checking(access, rest, next_checks)
 }
 
-async fn keep_checking(access: Arc<Access>, mut next_checks: BTreeMap<RelayId, Instant>) {
+async fn keep_checking(
+    access: Arc<Access>,
+    rest: Rest,
+    mut next_checks: BTreeMap<RelayId, Instant>,
+) {
     let mut looked_at = Instant::now();
     loop {
         sleep_until(looked_at + PAUSE).await;
+        rest.end().await;
         looked_at = Instant::now();
         next_checks.retain(|_, at| *at > looked_at);
         if access.first_hop().is_none() {

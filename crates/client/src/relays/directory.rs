@@ -150,7 +150,10 @@ impl Directory {
                 self.paths.report(error);
             }
             let is_urgent = |need: &Discovery| *need == Discovery::Urgent;
-            sleep(Liveness::MIN_TIMEOUT.mul_f32(tollgate_runtime::random_range(0.5..1.5))).await;
+            self.paths
+                .rest
+                .sleep(Liveness::MIN_TIMEOUT.mul_f32(tollgate_runtime::random_range(0.5..1.5)))
+                .await;
             timeout(Liveness::MAX_TIMEOUT, demand.wait_for(is_urgent)).await.ok();
         }
     }
@@ -252,7 +255,7 @@ impl Directory {
                     self.buy_pass(lane, &mut policy).await.ok();
                 }
             }
-            sleep(pause.mul_f32(tollgate_runtime::random_range(0.25..1.0))).await;
+            self.paths.rest.sleep(pause.mul_f32(tollgate_runtime::random_range(0.25..1.0))).await;
         }
     }
 

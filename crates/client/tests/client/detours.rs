@@ -21,7 +21,7 @@ use tollgate_testkit::{Fate, simulated};
 use tollgate_wallet::Invitation;
 
 use crate::exposure::command;
-use crate::world::{World, signed, until};
+use crate::world::{World, signed, until, watch_for};
 
 const USER: [u8; 4] = [127, 0, 0, 8];
 
@@ -251,9 +251,9 @@ async fn a_relay_that_is_down_for_everyone_is_not_called_blocked_whenever_it_ret
         down.reachable.send_replace(false);
         let client = world.client(world.config(), 1).await;
         world.fetch(&client, 1000).await.unwrap();
-        sleep(Duration::from_secs(outage)).await;
+        watch_for(&client, Duration::from_secs(outage)).await;
         down.reachable.send_replace(true);
-        sleep(Duration::from_secs(90)).await;
+        watch_for(&client, Duration::from_secs(90)).await;
         assert_eq!(down.relay.overview().complaints, 0, "after an outage of {outage} s");
     }
 }
@@ -267,14 +267,14 @@ async fn a_relay_that_is_blocked_soon_after_an_outage_is_told_within_minutes() {
     world.fetch(&client, 1000).await.unwrap();
     sleep(Duration::from_secs(28)).await;
     relay.reachable.send_replace(true);
-    sleep(Duration::from_secs(60)).await;
+    watch_for(&client, Duration::from_secs(60)).await;
     assert_eq!(relay.relay.overview().complaints, 0);
 
     *relay.wire.blackholed.lock() = Some(USER.into());
     relay.reachable.send_replace(false);
     sleep(Duration::from_secs(1)).await;
     relay.reachable.send_replace(true);
-    sleep(Duration::from_secs(15 * 60)).await;
+    watch_for(&client, Duration::from_secs(15 * 60)).await;
     assert!(relay.relay.overview().complaints > 0);
 }
 

@@ -165,6 +165,7 @@ impl Pool {
         now: Instant,
     ) -> Option<Assignment> {
         self.used = now;
+        self.handle_attention(now);
         let mut paths: Vec<_> = self.eligible(Some(to), tried).collect();
         if self.roomy_paths(to).any(|path| !self.refuses_streams(path)) {
             paths.retain(|&path| !self.refuses_streams(path));
@@ -249,6 +250,7 @@ impl Pool {
 
     /// Something has happened to a connection.
     pub fn handle_connection(&mut self, at: Assignment, event: ConnectionEvent, now: Instant) {
+        self.handle_attention(now);
         let Some(session) = self.sessions.get_mut(&at.path) else { return };
         let Some(connection) = session.connections.get_mut(&at.connection) else { return };
         match event {
@@ -364,7 +366,11 @@ impl Pool {
 
     /// The session with the exit that a site has been using.
     pub(super) fn home(&self, site: &str) -> Option<SessionId> {
-        self.session_with(self.pins.get(site)?.exit)
+        self.session_with(self.pinned_exit(site)?)
+    }
+
+    pub(super) fn pinned_exit(&self, site: &str) -> Option<RelayId> {
+        Some(self.pins.get(site)?.exit)
     }
 
     pub(super) fn eligible(

@@ -30,6 +30,8 @@ pub struct ChannelSummary {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Funds {
     pub(super) prepaid: BTreeSet<RelayId>,
+    /// The prepaid relays with a channel that is not about to expire.
+    pub(super) lasting: BTreeSet<RelayId>,
     pub(super) allowance: usize,
     /// The allowance, with the channels that are kept for spare first hops.
     pub(super) spare_allowance: usize,
@@ -73,11 +75,19 @@ impl Funds {
             left.filter(|_| !is_poor).unwrap_or(0) as usize
         };
         let usable = channels.iter().filter(|channel| channel.is_usable);
+        let lasting = usable.clone().filter(|it| !Self::is_expiring(params, it.expires, epoch));
         Self {
+            lasting: lasting.map(|channel| channel.relay).collect(),
             prepaid: usable.map(|channel| channel.relay).collect(),
             allowance: allowance(Self::BURST),
             spare_allowance: allowance(2 * Self::BURST),
             epoch,
         }
+    }
+
+    /// Whether a channel is so close to expiry that it should be replaced.
+    pub fn is_expiring(params: &Params, expires: Epoch, now: Epoch) -> bool {
+        const LAST_EPOCHS: u64 = 2;
+        expires <= now.plus(LAST_EPOCHS.min(params.channel_epochs / 2))
     }
 }

@@ -49,6 +49,9 @@ impl Pool {
     pub fn view(&self) -> Vec<PathView> {
         let mut paths: Vec<_> = self.paths().collect();
         paths.retain(|path| self.sessions[path].funded.is_some());
+        if let Some(view) = self.view_at_rest().filter(|view| view.len() > paths.len()) {
+            return view.to_vec();
+        }
         self.rank(&mut paths, |_| 0);
         let view = |path| PathView {
             hops: self.hops(path).collect(),

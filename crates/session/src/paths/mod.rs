@@ -33,6 +33,7 @@ mod passes;
 mod plan;
 mod reputation;
 mod reroute;
+mod rest;
 #[cfg(test)]
 mod tests;
 mod waste;
@@ -59,6 +60,7 @@ pub use self::funds::{ChannelSummary, Funds};
 pub use self::health::{Health, PathView};
 pub use self::passes::PassPolicy;
 use self::reputation::{Evidence, Moment, Reputation, Way};
+use self::rest::Rest;
 use crate::{Liveness, Responsiveness};
 
 /// A client's sessions, and the decisions about them.
@@ -113,6 +115,8 @@ pub struct Pool {
     ledger: Backoff,
     /// Grows with each opening that the fee allowance does not cover.
     overdraft: Backoff,
+    /// It has none unless it [may rest](Self::allow_rest).
+    rest: Option<Rest>,
 }
 
 /// What the user has chosen.
@@ -272,6 +276,8 @@ pub enum Action {
 pub enum Closing {
     /// It carries nothing, and is not needed.
     Unneeded,
+    /// The client has been idle for a while, and will be back.
+    Resting,
     /// The way to the relay has gone, through no fault of its own.
     Stale,
     /// The relay has stopped answering, by every way that there is.
@@ -402,6 +408,7 @@ impl Pool {
             freeze_watch: None,
             ledger: Backoff::default(),
             overdraft: Backoff::default(),
+            rest: None,
         }
     }
 
@@ -555,6 +562,11 @@ impl Pool {
             relay.reputation.expire(now, self.funds.epoch);
         }
         self.watch_sessions(&clock);
+        self.review_rest(&clock);
+        if self.is_resting() {
+            self.deadline = None;
+            return;
+        }
         self.watch_for_freezes(&clock);
         self.review_lengths(&clock);
         let good_paths = self.paths().filter(|&path| self.is_good(path)).count();

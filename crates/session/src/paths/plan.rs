@@ -695,7 +695,9 @@ impl Pool {
                     None => !self.is_overdue(id, tally.is_urgent, clock),
                 }
         };
-        !self.sessions.iter().any(bars) && self.is_eligible(relay, first, search)
+        !self.sessions.iter().any(bars)
+            && !self.awaits_first_hop(relay.candidate.id)
+            && self.is_eligible(relay, first, search)
     }
 
     /// Whether a relay would be available if it had no sessions.

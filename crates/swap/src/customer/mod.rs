@@ -233,6 +233,12 @@ impl Customer {
 
     /// Sees swaps through, for ever. With none, it sends nothing.
     pub async fn run(&self) -> Infallible {
+        self.run_when(|| std::future::ready(())).await
+    }
+
+    /// The same, but with no swap under way it looks for one only once a minute, or when `is_awake` resolves.
+    pub async fn run_when<F: Future>(&self, is_awake: impl Fn() -> F) -> Infallible {
+        const IDLE_POLL: Duration = Duration::from_secs(60);
         if let Err(error) = self.adopt().await {
             tracing::warn!("swaps in this key's other folder are not seen through: {error}");
         }
@@ -240,6 +246,9 @@ impl Customer {
             let advanced = self.advance().await;
             self.swaps_trouble
                 .set(advanced.err().map(|error| format!("a swap is held up: {error}")));
+            if self.unfinished().is_ok_and(|unfinished| unfinished.swaps.is_empty()) {
+                tokio::time::timeout(IDLE_POLL, async { drop(is_awake().await) }).await.ok();
+            }
             sleep(Self::POLL).await;
         }
     }
