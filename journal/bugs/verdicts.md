@@ -609,6 +609,8 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | stops 4 | A stop succeeds though the site has reset the upload that it waited for | Fixed: [entry](bug-n202-a-stop-cuts-an-answered-upload.md) |
 | stops 5 | A stop counts an answered request as cut, if its exit falls silent just then | Fixed: [entry](bug-n202-a-stop-cuts-an-answered-upload.md) |
 | stops 6 | A second signal within 0.2 s of the first cuts an upload, and the stop succeeds | Fixed: [entry](bug-n202-a-stop-cuts-an-answered-upload.md) |
+| stops 7 | A stop succeeds though it let an upload finish whose exit had just died | Fixed: [entry](bug-n202-a-stop-cuts-an-answered-upload.md) |
+| stops 8 | A busy client's stop drops plain requests that it had not read, and succeeds | Fixed: [entry](bug-n202-a-stop-cuts-an-answered-upload.md) |
 | routes 1 | After a crash and a reload, a dial from an ended server's port, or a tied socket to port 65535, goes out directly | Open, with no test: [entry](../routes-fail-closed.md) |
 | leaving 1 | `unstake relay` does not wait for receipts that the relay has yet to claim | Fixed: [entry](../held-pay.md) |
 | counts 1 | A relay that is killed in a halt forgets up to a minute of what it carried, and its statement shows none of those receipts | Fixed: [entry](../receipt-log.md#the-count-of-what-was-carried) |

@@ -272,10 +272,10 @@ impl Client {
             on_connected: hooks.connected,
         });
         if let Some(listener) = socks {
-            dialer.tasks.serve(proxy::serve(listener, dialer.clone(), proxy::socks::serve));
+            dialer.tasks.listen(proxy::serve(listener, dialer.clone(), proxy::socks::serve));
         }
         if let Some(listener) = http {
-            dialer.tasks.serve(proxy::serve(listener, dialer.clone(), proxy::http::serve));
+            dialer.tasks.listen(proxy::serve(listener, dialer.clone(), proxy::http::serve));
         }
         Ok(Self {
             dialer,

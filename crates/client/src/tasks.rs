@@ -15,6 +15,8 @@ pub(crate) struct Tasks {
     pub stopping: CancellationToken,
     dropped: CancellationToken,
     tracker: TaskTracker,
+    /// The proxies' listeners, which empty their backlogs once `draining` is cancelled.
+    listeners: TaskTracker,
     /// What a stop waits for before it begins.
     delays: TaskTracker,
     /// For a [part](Self::part), the same of the whole.
@@ -54,6 +56,7 @@ impl Tasks {
             stopping: dropped.child_token(),
             dropped: dropped.clone(),
             tracker: TaskTracker::new(),
+            listeners: TaskTracker::new(),
             delays: TaskTracker::new(),
             outer_delays: None,
             is_leaving: Arc::default(),
@@ -66,6 +69,7 @@ impl Tasks {
     pub fn part(&self) -> Self {
         Self {
             draining: self.draining.child_token(),
+            listeners: TaskTracker::new(),
             delays: TaskTracker::new(),
             outer_delays: Some(self.delays.clone()),
             ..self.clone()
@@ -80,6 +84,17 @@ impl Tasks {
     /// Runs a task that a stop simply ends.
     pub fn serve(&self, task: impl Future<Output = ()> + Send + 'static) {
         tokio::spawn(self.stopping.clone().run_until_cancelled_owned(task));
+    }
+
+    /// Runs a proxy's listener.
+    pub fn listen(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.serve(self.listeners.track_future(task));
+    }
+
+    /// Waits until the listeners have given their last connections.
+    pub async fn listeners_closed(&self) {
+        self.listeners.close();
+        self.listeners.wait().await;
     }
 
     /// Runs a task that should finish before a stop begins.

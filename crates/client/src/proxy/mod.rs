@@ -21,7 +21,9 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use tokio::sync::Semaphore;
+use tokio::task::coop::unconstrained;
 use tokio::task::yield_now;
 use tokio::time::{Instant, sleep};
 use tollgate_platform::files::is_out_of_files;
@@ -54,7 +56,7 @@ pub(crate) async fn serve<F>(
             Err(_) => true,
             Ok(permit) => {
                 match dialer.tasks.draining.run_until_cancelled(listener.accept()).await {
-                    None => return,
+                    None => break,
                     Some(Err(error)) => is_out_of_files(&error),
                     Some(Ok((application, _))) => {
                         application.limit_unsent(UNSENT_BYTES);
@@ -72,7 +74,22 @@ pub(crate) async fn serve<F>(
             next_eviction = Instant::now() + timers::EVICT_AFTER;
             dialer.free_sockets();
         }
-        sleep(Duration::from_millis(100)).await;
+        if dialer
+            .tasks
+            .draining
+            .run_until_cancelled(sleep(Duration::from_millis(100)))
+            .await
+            .is_none()
+        {
+            break;
+        }
+    }
+    // The system has told the applications in the backlog that they are connected.
+    yield_now().await;
+    let waiting = || unconstrained(listener.accept()).now_or_never()?.ok();
+    for (application, _) in std::iter::from_fn(waiting).take(MAX_CONNECTIONS) {
+        let connection = handle(application, dialer.clone());
+        dialer.tasks.serve(connection.map(drop));
     }
 }
 

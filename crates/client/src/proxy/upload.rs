@@ -43,12 +43,17 @@ impl Opening {
         if tasks.draining.is_cancelled() {
             return Err(ConnectError::Stopped);
         }
+        Ok(Self::from_listener(tasks))
+    }
+
+    /// For a connection that a proxy's listener has just given, since a stop waits for its last.
+    pub fn from_listener(tasks: &Tasks) -> Self {
         let (hold, released) = oneshot::channel();
         tasks.delay_stop(async {
             released.await.ok();
             sleep(timers::UNREAD_UPLOAD).await;
         });
-        Ok(Self { _hold: hold })
+        Self { _hold: hold }
     }
 }
 

@@ -59,6 +59,7 @@ impl Uploads {
             sleep(timers::UNREAD_UPLOAD).await;
         }
         drop(drain);
+        self.tasks.listeners_closed().await;
         let Some(finished) = self.tasks.delays() else { return };
         if is_cut_short {
             timeout(timers::UNREAD_UPLOAD, finished).await.ok();

@@ -1212,6 +1212,54 @@ async fn a_second_signal_counts_the_upload_that_it_cuts_however_soon_it_comes() 
 }
 
 #[simulated]
+async fn a_stop_counts_a_blocked_upload_that_it_lets_finish_just_after_its_exit_has_died() {
+    let mut world = World::new(&[true]).await;
+    let client = world.client(world.config(), 1).await;
+    let (mut application, _site) = answered_early(&client, false).await;
+    let writing = async move {
+        application.write_all(&content(9_000_000)).await?;
+        // By now the stop is waiting for a pong.
+        tokio::time::sleep(Duration::from_millis(500)).await;
+        application.shutdown().await
+    };
+    let stopping = async {
+        tokio::time::sleep(Duration::from_secs(3)).await;
+        world.kill(0).await;
+        client.stop().await.unwrap();
+    };
+    tokio::join!(writing, stopping).0.unwrap();
+    assert_eq!(client.check_uploads().unwrap_err().0, 1);
+}
+
+#[simulated]
+async fn a_stop_delivers_the_plain_requests_that_it_has_accepted_or_that_wait_in_its_backlog() {
+    let world = World::new(&[true]).await;
+    let client = world.client(world.config(), 1).await;
+    let listener = listen();
+    let site = listener.local_addr().unwrap();
+    let request = format!("POST http://{site}/ HTTP/1.1\r\nContent-Length: 4\r\n\r\npaid");
+    let proxy = client.addresses().http.unwrap();
+    let mut early = connect(proxy).await.unwrap();
+    let _idle = connect(proxy).await.unwrap();
+    let mut finishing = Box::pin(client.finish_uploads());
+    assert!((&mut finishing).now_or_never().is_none());
+    let mut late = connect(proxy).await.unwrap();
+    drop(finishing);
+    tokio::time::sleep(Duration::from_millis(50)).await;
+    for application in [&mut early, &mut late] {
+        application.write_all(request.as_bytes()).await.unwrap();
+        application.shutdown().await.unwrap();
+    }
+    timeout(Duration::from_secs(2), client.stop()).await.unwrap().unwrap();
+    for _ in 0..2 {
+        let mut arrived = Vec::new();
+        let accepted = timeout(Duration::from_secs(1), listener.accept()).await.unwrap();
+        accepted.unwrap().0.read_to_end(&mut arrived).await.unwrap();
+        assert!(arrived.ends_with(b"paid"));
+    }
+}
+
+#[simulated]
 async fn a_stop_counts_an_upload_that_its_site_resets_during_the_wait() {
     for is_plain in [false, true] {
         let world = World::new(&[true]).await;

@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use http::StatusCode;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use tollgate_runtime::net::TcpStream;
 use tollgate_transport::{Denial, Target, TunnelError};
 
@@ -31,10 +31,30 @@ use crate::timers;
 #[derive(Debug)]
 struct Refusal(StatusCode, String);
 
-pub(crate) async fn serve(mut application: TcpStream, dialer: Arc<Dialer>) -> io::Result<()> {
-    let request =
-        timeout(timers::REQUEST, read_request(&mut application, dialer.password.as_ref()))
-            .await??;
+pub(crate) fn serve(
+    application: TcpStream,
+    dialer: Arc<Dialer>,
+) -> impl Future<Output = io::Result<()>> {
+    // A plain request needs no reply first, so its application may have sent all and closed by now.
+    let opening = Opening::from_listener(&dialer.tasks);
+    answer(application, dialer, opening)
+}
+
+async fn answer(
+    mut application: TcpStream,
+    dialer: Arc<Dialer>,
+    opening: Opening,
+) -> io::Result<()> {
+    let too_late = async {
+        dialer.tasks.draining.cancelled().await;
+        sleep(timers::UNREAD_UPLOAD).await;
+    };
+    let request = tokio::select! {
+        biased;
+        read = timeout(timers::REQUEST, read_request(&mut application, dialer.password.as_ref())) => read??,
+        () = too_late => return Ok(()),
+    };
+    let opening = matches!(request, Ok((Asked::Plain(..), _))).then_some(opening);
     let outcome = match request {
         Ok((Asked::Tunnel(target), early)) => match Accepted::new(&dialer, target).await {
             Ok(accepted) => {
@@ -44,7 +64,7 @@ pub(crate) async fn serve(mut application: TcpStream, dialer: Arc<Dialer>) -> io
             Err(error) => Err(error.into()),
         },
         Ok((Asked::Plain(target, request), early)) => {
-            forward(&mut application, &target, request, early, &dialer).await?
+            forward(&mut application, &target, request, early, &dialer, opening).await?
         }
         Err(refusal) => Err(refusal),
     };
@@ -88,11 +108,12 @@ async fn forward(
     request: Request,
     early: Vec<u8>,
     dialer: &Dialer,
+    opening: Option<Opening>,
 ) -> io::Result<Result<(), Refusal>> {
     application.reset_unless_shut_down()?;
     let waiting = Waiting::new(&early, &mut *application);
     let connected = async {
-        let _opening = Opening::new(&dialer.tasks)?;
+        let _opening = opening;
         let mut nothing = EarlyData::new(tokio::io::empty());
         let mut connection = dialer.dial(target, &mut nothing).await?;
         let upload = connection.linger(&dialer.tasks);
