@@ -126,6 +126,8 @@ With an hour to spare, read [sustained scores](sustained-scores.md), [paths](pat
 | [failover](failover.md) | How is a dead exit told from a lossy path, and where does a first byte wait? **Partly superseded:** which connections are reset, by [lossy-links](lossy-links.md). |
 | [when-two-hops](when-two-hops.md) | When is a second hop worth its price, and what do first hops lose? |
 | [multipath](multipath.md) | Our own multiplexer or multipath QUIC, and what is left of putting it in? |
+| [firewall-rules](firewall-rules.md) | How does a client get past a freeze after 16 kB, what do paced dials cost, and which connections can leave a silent exit? |
+| [idle-client](idle-client.md) | How does an idle client let a phone's radio sleep? |
 | [udp-lanes](udp-lanes.md) | What does a lane on UDP gain, and how does it pass for HTTP/3? |
 | [tcp-beside-udp](tcp-beside-udp.md) | Why did a slow link fill with tiny packets, and what makes room on it? |
 | [lossy-links](lossy-links.md) | Why were uploads, pages and calls slow without UDP, and which connections should outlast an exit's outage? |
