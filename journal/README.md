@@ -25,6 +25,9 @@ With an hour to spare, read [sustained scores](sustained-scores.md), [paths](pat
 | [prober-pay](prober-pay.md) | What is a prober paid for, and why can it not buy the draw with its pay? |
 | [witnesses](witnesses.md) | Could users measure a relay that favours probes? **Built, and removed.** |
 | [covert-audits](covert-audits.md) | Could audits pass for users' sessions? **Built, and removed.** |
+| [hosting-list](hosting-list.md) | What holds a ring of rented addresses down with no census, and which caps are best? |
+| [votes-on-policy](votes-on-policy.md) | How do validators change the list, the census, and who may probe? |
+| [entry-through-volunteers](entry-through-volunteers.md) | How does a relay that is no exit earn, and what does that cost users? |
 | [address-blocks](address-blocks.md) | How much may one IPv4 /16 or IPv6 /29 weigh, and what does that cost crowded homes? |
 | [probing-in-teams](probing-in-teams.md) | How can probers measure a relay that is faster than they are? ([The model](teams_model.py)) |
 | [scoring-crate](scoring-crate.md) | Where does the scoring rule live, and how can it change without changing a public format? |

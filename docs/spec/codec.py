@@ -11,6 +11,7 @@ from typing import Any, NamedTuple
 
 SEAL_TAG = 0x7E
 VERSION_TAG = b"\xff" * 4
+POLICY_TAG = b"\xfe\xff\xff\xff"
 PAGES = "".join((Path(__file__).parent.parent / page).read_text() for page in ["protocol.md", "wire.md"])
 
 
@@ -93,6 +94,8 @@ def encode(text, value):
             return encode("Vec<u8>", value.encode())
         case "SiteName", _:
             return bytes([len(value)]) + value.encode()
+        case "FirstVersion", _ if isinstance(value, list):
+            return POLICY_TAG + encode("(u8, Policy)", value)
         case "FirstVersion", _:
             return b"" if value == 2 else VERSION_TAG + bytes([value])
         case "Vec", item:
@@ -140,8 +143,10 @@ def read(text, stream, visit=lambda text, value: None):
         case "SiteName", _:
             value = take(part("u8")).decode()
         case "FirstVersion", _:
-            if take(4) == VERSION_TAG:
+            if (tag := take(4)) == VERSION_TAG:
                 value = part("u8")
+            elif tag == POLICY_TAG:
+                value = part("(u8, Policy)")
             else:
                 value = 2
                 stream.seek(-4, io.SEEK_CUR)

@@ -288,7 +288,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | J38 | Honest relays score too low | Open ([entry](bug-j38-honest-scores-read-low.md)). Expected to fail: `an_honest_relay_on_a_lossy_path_scores_nine_tenths_of_its_link` |
 | J39 | Neighbours lower or delay a newcomer's score | Open ([entry](bug-j39-neighbours-delay-a-newcomer.md)). Expected to fail: `a_newcomer_is_scored_within_three_epochs_though_a_neighbour_has_spent_the_budget` |
 | J40 | A ring keeps a prefix contested | Open ([entry](bug-j28-rings-of-probers.md)). Expected to fail: `a_ring_of_a_tenth_cannot_leave_one_prober_to_set_a_score_alone` |
-| J41 | Nothing keeps a ring under a tenth of the probers' stake | Open ([entry](bug-j28-rings-of-probers.md)). Expected to fail: `two_friends_among_nine_probers_cannot_pass_a_newcomers_burst_off_as_sustained` |
+| J41 | Nothing keeps a ring under a tenth of the probers' stake | Open where anyone may probe ([entry](bug-j28-rings-of-probers.md)). A network can [require approval](../votes-on-policy.md), which does not limit an approved prober's stake. Expected to fail: `two_friends_among_nine_probers_cannot_pass_a_newcomers_burst_off_as_sustained` |
 | J42 | An absent prober loses what its probes paid | Partly fixed: [entry](bug-j42-j43-probers-refunds.md). Left: an absence of over a week. Expected to fail: `a_prober_that_is_absent_for_over_a_week_gets_its_last_probe_back` |
 | J43 | A prober takes a relay's unsigned bytes at no cost | Open ([entry](bug-j42-j43-probers-refunds.md)). Expected to fail: `a_prober_that_opens_eight_channels_and_signs_for_nothing_pays_some_fee` |
 | J44 | A stranger takes an eighth of a relay's speed, and its quota | Open ([entry](bug-j44-cheap-exhaustion.md)). Expected to fail: `one_stranger_cannot_use_up_a_quota_of_500_gb` |

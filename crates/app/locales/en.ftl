@@ -44,6 +44,9 @@ locked-advice = To make changes, open the link that Tollgate printed when it sta
 
 credit-left = Credit left
 credit-unknown = not known until the network has answered
+two-hops = You are paying for two hops, so each byte through them costs twice as much.
+two-hops-network = This network sends traffic through a volunteer, and then an exit. To pay once, start the client with --hops one, which is easier to block.
+two-hops-blocked = No exit can be reached directly, or fast enough.
 credit-carries = at most; it carries about { $bytes }
 credit-carries-range = at most; it carries about { $most } through one relay, or { $least } through two
 credit-too-little = too little to open a channel

@@ -40,6 +40,9 @@ locked-advice = 如需更改，请打开 Tollgate 启动时显示的链接。
 
 credit-left = 剩余额度
 credit-unknown = 网络响应后才能确定
+two-hops = 你正在为两个中继付费，经过它们的每个字节价格加倍。
+two-hops-network = 此网络先经志愿者中继、再经出口中继转发流量。若只想付一次费，请用 --hops one 启动客户端，但这样更容易被封锁。
+two-hops-blocked = 没有可以直接连接或速度足够的出口中继。
 credit-carries = 为上限；约可传输 { $bytes }
 credit-carries-range = 为上限；经一个中继约可传输 { $most }，经两个中继约可传输 { $least }
 credit-too-little = 不足以开通通道

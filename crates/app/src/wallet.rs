@@ -8,6 +8,7 @@ mod leaving;
 mod list;
 mod recipient;
 mod trade;
+mod votes;
 
 use std::path::{Path, PathBuf};
 
@@ -16,12 +17,13 @@ use clap::builder::NonEmptyStringValueParser;
 use clap::{Args, Subcommand, ValueEnum};
 use serde_json::json;
 use tollgate_platform::files;
-use tollgate_protocol::{Action, Amount, SecretKey, ValidatorId};
+use tollgate_protocol::{Amount, SecretKey};
 use tollgate_wallet::{Link, phrase_of};
 
 use self::commands::{Files, Session};
 use self::recipient::Recipient;
 pub use self::trade::{describe_other_sale, describe_stage, describe_standing_order};
+use self::votes::{Setting, Subject};
 use crate::folder::{Home, NodeFiles};
 use crate::output::{Output, error_line};
 
@@ -126,24 +128,20 @@ enum Command {
         #[arg(long)]
         now: bool,
     },
-    /// As a validator in the committee, agree to admit one that has staked. It takes over two thirds.
+    /// As a validator in the committee, agree to admit a validator, exits or probers. It takes over two thirds.
     Approve {
         #[command(subcommand)]
         subject: Subject,
     },
-    /// As a validator in the committee, agree to remove one that is dead or lying. It takes over two thirds.
+    /// As a validator in the committee, agree to remove a validator, or to end approvals. It takes over two thirds.
     Evict {
         #[command(subcommand)]
         subject: Subject,
     },
-}
-
-#[derive(Subcommand)]
-enum Subject {
-    /// A validator. This replaces your last decision about it.
-    Validator {
-        /// Its id, as `tollgate found --key` prints it.
-        id: ValidatorId,
+    /// As a validator in the committee, agree to change how relays are dealt and measured. It takes over two thirds.
+    Vote {
+        #[command(subcommand)]
+        setting: Setting,
     },
 }
 
@@ -258,12 +256,9 @@ async fn execute(arguments: Arguments, output: Output) -> anyhow::Result<()> {
         Command::Stake { role } => session.stake(role).await,
         Command::Collect => session.collect().await,
         Command::Unstake { role, now } => session.unstake(role, now).await,
-        Command::Approve { subject: Subject::Validator { id } } => {
-            session.vote(Action::Approve(id), "approve", id).await
-        }
-        Command::Evict { subject: Subject::Validator { id } } => {
-            session.vote(Action::Evict(id), "evict", id).await
-        }
+        Command::Approve { subject } => session.decide(subject, true).await,
+        Command::Evict { subject } => session.decide(subject, false).await,
+        Command::Vote { setting } => session.vote(setting).await,
     };
     session.finish().await;
     outcome

@@ -27,6 +27,7 @@ use crate::proxy::uploads::Uploads;
 use crate::relays::access::{Access, Caller};
 use crate::relays::dial_log::DialLog;
 use crate::relays::directory::Directory;
+use crate::relays::entry;
 use crate::relays::membership::hears_of_restart;
 use crate::rest::Rest;
 use crate::stand_ins::StandIns;
@@ -208,6 +209,7 @@ impl Client {
         let roster = access.roster.clone();
         let links = access.links.clone();
         let paths = Arc::new(Paths::new(&config, wallet.network(), roster, links, &hooks));
+        paths.set_entry(entry::last_known(&config.data, wallet.network()));
         let watched = Arc::downgrade(&paths);
         let has_path = move || watched.upgrade().is_some_and(|paths| paths.is_ready());
         access.detours.has_path.get_or_init(|| Box::new(has_path));
@@ -254,6 +256,9 @@ impl Client {
         tasks.serve(access.detours.clone().keep_listed(access.uplink().clone()));
         if config.hops != Hops::One {
             tasks.serve(complaints);
+        }
+        if config.hops == Hops::Auto {
+            tasks.serve(entry::follow(config.data.clone(), access.uplink().clone(), paths.clone()));
         }
         treasury.open();
         paths.wake();

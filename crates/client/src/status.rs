@@ -43,6 +43,8 @@ pub struct Status {
     pub balance: Option<Balance>,
     /// Its paths, the one that a new site would get first.
     pub paths: Vec<PathStatus>,
+    /// Whether its paths have two hops because the network has users enter through relays that are no exits.
+    pub enters_by_volunteers: bool,
     /// How many relays it knows.
     pub known_relays: usize,
     /// The relays that it is keeping away from, and why.

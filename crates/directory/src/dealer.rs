@@ -1,10 +1,15 @@
 //! Deals relays to passes. It checks no signatures and holds no addresses, so a model can run it alone.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
-use tollgate_protocol::{Digest, Discover, Payout, PublicKey, Rate, RelayId, RoutedPrefix};
+use tollgate_protocol::{
+    Digest, Discover, HostingList, Payout, Policy, Prospects, PublicKey, Rate, RelayId,
+    RoutedPrefix,
+};
 
 use crate::sample::{Candidate, HashRing};
+use crate::second_hops::SecondHops;
 use crate::weights::{Knee, RelayLoad};
 
 /// Every relay's weight, and the secret order in which passes meet them.
@@ -13,7 +18,11 @@ pub struct Dealer {
     ring: HashRing,
     /// The relays on port 443, in the same order.
     https_ring: HashRing,
+    /// Those that users may dial.
     relays: BTreeMap<RelayId, Weighted>,
+    second_hops: SecondHops,
+    policy: Arc<Policy>,
+    hosting_list: Arc<HostingList>,
     /// The relays with a score in the newest settled epoch.
     scored: BTreeMap<RelayId, Figures>,
     has_census: bool,
@@ -50,19 +59,6 @@ impl Weighted {
     }
 }
 
-impl RelayLoad {
-    fn of(prefix: RoutedPrefix, scored: Option<&Figures>) -> Self {
-        let dealt = scored.and_then(|figures| figures.dealt);
-        Self {
-            prefix,
-            score: scored.map(|figures| figures.score),
-            capacity: dealt.filter(|dealt| *dealt > Rate::ZERO),
-            was_absent: dealt == Some(Rate::ZERO),
-            traffic: scored.map_or(Rate::ZERO, |figures| figures.traffic),
-        }
-    }
-}
-
 impl Dealer {
     /// Weights are computed at each settlement, and sooner if one relay in this many is new, as when a
     /// validator has lost its disk. That keeps the work for each announcement constant. The last few wait for
@@ -75,6 +71,9 @@ impl Dealer {
             ring: HashRing::new(secret),
             https_ring: HashRing::new(secret),
             relays: BTreeMap::new(),
+            second_hops: SecondHops::new(secret),
+            policy: Arc::default(),
+            hosting_list: Arc::default(),
             scored: BTreeMap::new(),
             has_census: false,
             away: BTreeSet::new(),
@@ -88,10 +87,31 @@ impl Dealer {
     pub(crate) fn set_secret(&mut self, secret: Digest) {
         self.ring.set_secret(secret);
         self.https_ring.set_secret(secret);
+        self.second_hops.set_secret(secret);
+    }
+
+    /// Deals by what validators have voted for. It takes a pass over all relays if that has changed.
+    pub fn set_terms(&mut self, policy: Arc<Policy>, hosting_list: Arc<HostingList>) {
+        if (&self.policy, &self.hosting_list) != (&policy, &hosting_list) {
+            self.policy = policy;
+            self.hosting_list = hosting_list;
+            self.weigh_changes();
+        }
+    }
+
+    /// Adds an exit that users must not dial, or makes a relay one. It is dealt only while it is approved.
+    pub fn insert_second_hop(&mut self, relay: RelayId) {
+        if self.second_hops.insert(relay) {
+            self.relays.remove(&relay);
+            self.ring.remove(relay);
+            self.https_ring.remove(relay);
+            self.unweighed += 1;
+        }
     }
 
     /// Adds a relay, or updates one.
     pub fn insert(&mut self, relay: RelayId, prefix: RoutedPrefix, is_exit: bool) {
+        self.second_hops.remove(relay);
         let old = self.relays.get(&relay).copied();
         if old.is_some_and(|old| old.prefix == prefix && old.is_exit == is_exit) {
             return;
@@ -123,7 +143,7 @@ impl Dealer {
         let members =
             Vec::from_iter(self.relays.iter().zip(members).map(|((relay, weighted), member)| {
                 match weighted.scored_in {
-                    Some(prefix) => RelayLoad::of(prefix, self.scored.get(relay)),
+                    Some(prefix) => self.load(prefix, self.scored.get(relay)),
                     None => member,
                 }
             }));
@@ -156,6 +176,7 @@ impl Dealer {
     /// Takes a settled epoch's scores and traffic, and drops the relays that are not to be kept.
     pub fn settle(&mut self, payouts: &[Payout], length_ms: u64, keep: impl Fn(RelayId) -> bool) {
         self.relays.retain(|relay, _| keep(*relay));
+        self.second_hops.retain(&keep);
         self.ring.retain(|relay| self.relays.contains_key(&relay));
         self.https_ring.retain(|relay| self.relays.contains_key(&relay));
         self.away.retain(|relay| self.relays.contains_key(relay));
@@ -164,10 +185,13 @@ impl Dealer {
             let Some(score) = row.capacity_bps else { continue };
             let bytes = row.signed_bytes.saturating_sub(row.probe_bytes);
             let traffic = Rate(bytes.0.saturating_mul(8_000) / length_ms.max(1));
-            self.scored.insert(row.relay, Figures { score, dealt: row.dealt_bps, traffic });
+            // The last census stays in the rows until it expires, and would hold newcomers back until then.
+            let dealt = if self.policy.census { row.dealt_bps } else { Some(score) };
+            self.scored.insert(row.relay, Figures { score, dealt, traffic });
         }
-        self.knee.update(&self.members(|_| true), self.has_census);
-        self.exit_knee.update(&self.members(|weighted| weighted.is_exit), self.has_census);
+        let has_census = self.has_census && self.policy.census;
+        self.knee.update(&self.members(|_| true), has_census);
+        self.exit_knee.update(&self.members(|weighted| weighted.is_exit), has_census);
         self.reweigh();
     }
 
@@ -176,9 +200,28 @@ impl Dealer {
         self.knee.rate()
     }
 
+    /// A relay's weight, for the places that are kept for exits if it is one. An approved exit has none here.
+    pub fn weight(&self, relay: RelayId) -> Option<f64> {
+        let Candidate { weight, exit_weight } = self.relays.get(&relay)?.candidate();
+        Some(exit_weight.unwrap_or(weight))
+    }
+
+    /// What holds back a relay in this prefix.
+    pub fn prospects(&self, relay: RelayId, prefix: RoutedPrefix) -> Prospects {
+        let is_hosted = self.hosting_list.contains(prefix);
+        let weighted = self.relays.get(&relay).filter(|weighted| weighted.scored_in.is_some());
+        let capacity = self.load(prefix, self.scored.get(&relay)).capacity;
+        let is_crowded = weighted.zip(capacity).is_some_and(|(weighted, capacity)| {
+            !is_hosted && 2.0 * weighted.weight < capacity.min(self.knee()).0 as f64
+        });
+        let is_approved = self.policy.approved_exits.contains(&relay);
+        Prospects { entry: self.policy.entry, is_approved, is_hosted, is_crowded }
+    }
+
     /// The relays that a pass reveals. One that is not fresh is dealt only when there are no others.
     ///
     /// Some firewalls pass only port 443. If no relay that was drawn is on it, the last gives way to one.
+    /// Any approved exits follow them.
     pub fn deal(&self, pass: PublicKey, is_fresh: impl Fn(RelayId) -> bool) -> Vec<RelayId> {
         self.deal_among(pass, |_| true, is_fresh)
     }
@@ -202,6 +245,10 @@ impl Dealer {
                 dealt.push(relay);
             }
         }
+        // After a partition no relay is fresh.
+        let are_all_stale = !dealt.iter().any(|&relay| is_fresh(relay));
+        let is_wanted = |relay| is_eligible(relay) && (are_all_stale || is_fresh(relay));
+        dealt.extend(self.second_hops.deal(pass, is_wanted));
         dealt
     }
 
@@ -219,11 +266,23 @@ impl Dealer {
         self.ring.pick(asker, weigh, |relay| describe(relay) == Some(true))
     }
 
+    fn load(&self, prefix: RoutedPrefix, scored: Option<&Figures>) -> RelayLoad {
+        let dealt = scored.and_then(|figures| figures.dealt);
+        RelayLoad {
+            prefix,
+            is_hosted: self.hosting_list.contains(prefix),
+            score: scored.map(|figures| figures.score),
+            capacity: dealt.filter(|dealt| *dealt > Rate::ZERO),
+            was_absent: dealt == Some(Rate::ZERO),
+            traffic: scored.map_or(Rate::ZERO, |figures| figures.traffic),
+        }
+    }
+
     fn members(&self, is_wanted: impl Fn(&Weighted) -> bool) -> Vec<RelayLoad> {
         let mut members = Vec::new();
         for (relay, weighted) in self.relays.iter().filter(|(_, weighted)| is_wanted(weighted)) {
             let scored = self.scored.get(relay).filter(|_| !self.away.contains(relay));
-            members.push(RelayLoad::of(weighted.prefix, scored));
+            members.push(self.load(weighted.prefix, scored));
         }
         members
     }
@@ -242,6 +301,8 @@ impl Dealer {
             weighted.weight = weight;
         }
         let weights = self.exit_knee.weigh(&exits);
+        let score = |relay| self.scored.get(&relay).map(|figures| figures.score);
+        self.second_hops.weigh(&self.policy.approved_exits, score, weights.iter().sum());
         for (weighted, weight) in
             self.relays.values_mut().filter(|weighted| weighted.is_exit).zip(weights)
         {

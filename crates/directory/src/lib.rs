@@ -6,19 +6,23 @@
 //! reasons and the limits.
 
 mod dealer;
+mod location;
 mod sample;
+mod second_hops;
 mod weights;
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use tollgate_protocol::rpc::RpcError;
 use tollgate_protocol::{
-    AddressTag, Certified, Descriptor, Digest, Discover, Epoch, ExitPolicy, FindRendezvous, Locate,
-    Measurement, Network, Payout, ProberId, PublicKey, RelayId, Roster, RoutedPrefix, Signed,
-    Statement, Timestamp, Transaction, TxResult,
+    AddressTag, Certified, Descriptor, Digest, Discover, Epoch, ExitPolicy, FindRendezvous,
+    HostingList, Locate, Measurement, Network, Payout, Policy, ProberId, Prospects, PublicKey,
+    RelayId, Roster, RoutedPrefix, Signed, Statement, Timestamp, Transaction, TxResult,
 };
 
 pub use crate::dealer::Dealer;
+pub use crate::location::{CLOUDS, LocationDatabase, Route, as_number};
 
 /// What validators sign to get a secret that they all share and no user knows. It decides what each
 /// pass reveals, so the signature must never leave them.
@@ -143,6 +147,18 @@ impl Directory {
     pub fn unlock(&mut self, secret: &Certified<DirectorySecret>) {
         self.dealer.set_secret(secret.signature().randomness());
         self.is_unlocked = true;
+    }
+
+    /// See [`Dealer::set_terms`].
+    pub fn set_terms(&mut self, policy: Arc<Policy>, hosting_list: Arc<HostingList>) {
+        self.dealer.set_terms(policy, hosting_list);
+    }
+
+    /// What holds a relay back. It would tell a stranger where the relay is, so only its own prefix may ask, and
+    /// anyone else is answered as if the relay were unknown.
+    pub fn prospects(&self, relay: RelayId, from: RoutedPrefix) -> Result<Prospects, RpcError> {
+        let entry = self.entries.get(&relay).filter(|entry| *entry.prefix.unverified() == from);
+        entry.map(|_| self.dealer.prospects(relay, from)).ok_or(RpcError::NotFound)
     }
 
     /// Takes a bonded relay's descriptor, unless one as new is known. `now` is the ledger's time.
@@ -276,10 +292,12 @@ impl Directory {
         Ok(self.descriptors(dealt.into_iter().chain(moved)))
     }
 
-    /// The relays at certified addresses that one pass would show. If there are none, no pass shows any.
+    /// The relays that one pass would show at certified addresses, for users to dial. If there are none, no pass shows any.
     pub fn any_deal(&self, now: Timestamp) -> Result<Vec<Signed<Descriptor>>, RpcError> {
         let mut dealt = self.deal(PublicKey([0; 32]), now)?;
-        dealt.retain(|relay| relay.unverified().prefix.is_some());
+        dealt.retain(|relay| {
+            relay.unverified().prefix.is_some() && !relay.unverified().is_second_hop_only()
+        });
         Ok(dealt)
     }
 
@@ -353,7 +371,11 @@ impl Directory {
         let Descriptor { contact, exit, .. } = entry.descriptor.unverified();
         let is_exit = exit.as_ref().is_some_and(ExitPolicy::is_general);
         self.dealer.set_away(contact.relay, self.is_away(&entry));
-        self.dealer.insert(contact.relay, *entry.prefix.unverified(), is_exit);
+        if entry.descriptor.unverified().is_second_hop_only() {
+            self.dealer.insert_second_hop(contact.relay);
+        } else {
+            self.dealer.insert(contact.relay, *entry.prefix.unverified(), is_exit);
+        }
         self.dealer.set_on_https_port(contact.relay, contact.is_on_https_port());
         self.entries.insert(contact.relay, entry);
     }

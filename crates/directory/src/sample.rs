@@ -131,6 +131,11 @@ impl HashRing {
         picked
     }
 
+    /// A number from 0 to 1 that is fixed for a pass, and that its buyer cannot foresee.
+    pub fn lot(&self, pass: PublicKey) -> f64 {
+        self.hash("lot", &pass) as f64 / 2f64.powi(64)
+    }
+
     fn hash<T: BorshSerialize>(&self, domain: &str, value: &T) -> u64 {
         let digest = Digest::of(domain, &(self.secret, value));
         u64::from_le_bytes(digest.prefix())

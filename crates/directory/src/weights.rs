@@ -11,6 +11,7 @@
 //!    means that a ring which pays itself counts only for its share of addresses, however much it spends.
 //! 4. While a census is in force, a link counts once, and `K` is at least the [`balanced_knee`].
 //! 5. Relays with no capacity are Sybil identities that cost next to nothing, so they are bounded as a group.
+//! 6. Prefixes on the hosting list can be rented, so they are bounded as a group too, and have no say in `K`.
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;
@@ -19,8 +20,8 @@ use tollgate_protocol::{Rate, RoutedPrefix};
 
 /// Below the knee, the network is kept at most half full.
 const HEADROOM: f64 = 2.0;
-/// A block weighs at most as much as this many prefixes. `journal/address-blocks.md` compares limits.
-const BLOCK_KNEES: f64 = 2.0;
+/// A block weighs at most as much as this many prefixes. `journal/hosting-list.md` compares limits.
+const BLOCK_KNEES: f64 = 3.0;
 /// In bits a second. Even on an idle network, a relay that is too slow for video is dealt less.
 const MIN_KNEE: f64 = 1e6;
 /// Links that are rented for each census could lift any knee that follows the capacities. This is 1.5 times
@@ -37,11 +38,17 @@ const UNSCORED_SHARE: f64 = 0.25;
 const GROUP_PARTS: f64 = 16.0;
 /// Relays that a census has not counted get at most one part in this many, unless the rest are short of room.
 const UNCOUNTED_PARTS: f64 = 64.0;
+/// Hosted relays get one part in this many, unless homes are full. `journal/hosting-list.md` compares limits.
+const HOSTED_PARTS: f64 = 32.0;
+/// Hosted relays get more once the median home is fuller than this. The knee keeps it under a half while it can.
+const FULL_HOME: f64 = 0.6;
 
 /// A relay, as far as its weight depends on it.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct RelayLoad {
     pub prefix: RoutedPrefix,
+    /// Its prefix is on the hosting list. Any other is a *home*.
+    pub is_hosted: bool,
     pub score: Option<Rate>,
     /// What it is dealt by, unless it has no score or the census in force has not counted it.
     pub capacity: Option<Rate>,
@@ -57,11 +64,13 @@ pub(crate) struct Knee {
     by_load: f64,
     /// While a census is in force.
     balanced: Option<f64>,
+    /// The most that hosted relays weigh together, over what homes do.
+    hosted_ratio: f64,
 }
 
 impl Default for Knee {
     fn default() -> Self {
-        Self { by_load: MIN_KNEE, balanced: None }
+        Self { by_load: MIN_KNEE, balanced: None, hosted_ratio: 1.0 / (HOSTED_PARTS - 1.0) }
     }
 }
 
@@ -93,7 +102,7 @@ impl Knee {
 
     /// Follows one more epoch's capacities and traffic.
     pub fn update(&mut self, members: &[RelayLoad], has_census: bool) {
-        let prefixes = Prefixes::of(members);
+        let prefixes = Prefixes::of_homes(members).unwrap_or_else(|| Prefixes::of(members));
         let highest = prefixes.totals().map(|prefix| prefix.capacity).fold(0.0, f64::max);
         let is_too_low = |knee: f64| {
             let carried = prefixes.weight(knee, |prefix| prefix.traffic);
@@ -103,7 +112,9 @@ impl Knee {
         while knee < highest && is_too_low(knee) {
             knee *= KNEE_STEP;
         }
-        self.by_load = knee.max(self.by_load + (knee - self.by_load) / FALL_EPOCHS);
+        let follow = |old: f64, new: f64| new.max(old + (new - old) / FALL_EPOCHS);
+        self.by_load = follow(self.by_load, knee);
+        self.hosted_ratio = follow(self.hosted_ratio, hosted_ratio(&prefixes));
         self.balanced = has_census.then(|| balanced_knee(&prefixes));
     }
 
@@ -111,7 +122,9 @@ impl Knee {
     pub fn weigh(self, members: &[RelayLoad]) -> Vec<f64> {
         let knee = self.bps();
         let prefixes = Prefixes::of(members);
-        let median = prefixes.median_weight(knee).unwrap_or(knee);
+        let homes = Prefixes::of_homes(members);
+        let trusted = homes.as_ref().unwrap_or(&prefixes);
+        let median = trusted.median_weight(knee).unwrap_or(knee);
         let mut weights = Vec::with_capacity(members.len());
         for member in members {
             let prefix = prefixes.get(member.prefix);
@@ -122,10 +135,14 @@ impl Knee {
             });
         }
         limit_blocks(&mut weights, members, &prefixes, knee);
+        if homes.is_some() {
+            let limit = self.hosted_ratio * trusted.weight(knee, |prefix| prefix.capacity);
+            limit_group(&mut weights, members, limit, |member| member.is_hosted);
+        }
         if self.balanced.is_some() && members.iter().any(|member| member.capacity.is_some()) {
-            limit_uncounted(&mut weights, members, &prefixes, knee);
+            limit_uncounted(&mut weights, members, trusted, knee);
         } else {
-            let part = prefixes.weight(knee, |prefix| prefix.capacity) / (GROUP_PARTS - 1.0);
+            let part = trusted.weight(knee, |prefix| prefix.capacity) / (GROUP_PARTS - 1.0);
             let limit = part.max(GROUP_PARTS * median);
             limit_group(&mut weights, members, limit, |member| member.capacity.is_none());
         }
@@ -143,7 +160,15 @@ impl Block {
 }
 
 impl Prefixes {
-    fn of(members: &[RelayLoad]) -> Self {
+    /// There are none if no member is hosted, or no home has a capacity. The list then changes nothing.
+    fn of_homes(members: &[RelayLoad]) -> Option<Self> {
+        let homes = members.iter().filter(|member| !member.is_hosted);
+        let is_mixed = members.iter().any(|member| member.is_hosted)
+            && homes.clone().any(|member| member.capacity.is_some());
+        is_mixed.then(|| Self::of(homes))
+    }
+
+    fn of<'a>(members: impl IntoIterator<Item = &'a RelayLoad>) -> Self {
         let mut prefixes = BTreeMap::<_, Totals>::new();
         for member in members {
             let totals = prefixes.entry(member.prefix).or_default();
@@ -190,9 +215,29 @@ impl Prefixes {
             let sum = weights.sum::<f64>().min(BLOCK_KNEES * knee);
             means.extend((count > 0).then(|| sum / count as f64));
         }
-        means.sort_by(f64::total_cmp);
-        means.get(means.len() / 2).copied()
+        median(means)
     }
+}
+
+/// What hosted relays may weigh, over what these homes do. It has no bound as the median block fills.
+///
+/// It does not go by what hosted relays carry, which a ring could raise by paying itself.
+fn hosted_ratio(homes: &Prefixes) -> f64 {
+    /// Even a full link has gaps.
+    const FULLEST: f64 = 0.99;
+    let mut fills = Vec::new();
+    for block in homes.blocks() {
+        let capacity: f64 = block.iter().map(|(_, prefix)| prefix.capacity).sum();
+        let traffic: f64 = block.iter().map(|(_, prefix)| prefix.traffic).sum();
+        fills.extend((capacity > 0.0).then(|| traffic / capacity));
+    }
+    let fill = median(fills).unwrap_or(0.0).min(FULLEST);
+    (HEADROOM * (fill - FULL_HOME) / (1.0 - fill)).max(1.0 / (HOSTED_PARTS - 1.0))
+}
+
+fn median(mut values: Vec<f64>) -> Option<f64> {
+    values.sort_by(f64::total_cmp);
+    values.get(values.len() / 2).copied()
 }
 
 /// Twice the size under which a third of all capacity lies, and at most [`MAX_BALANCED_KNEE`].

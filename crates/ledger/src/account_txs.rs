@@ -108,6 +108,9 @@ impl BlockRun<'_> {
                 }
                 Ok(())
             }
+            Action::Vote(ref motions) => {
+                state.governance.vote(&state.validators, id.key().into(), motions)
+            }
             Action::Swap(ref action) => self.swap_action(id, action),
             Action::Collect => match state.stakes.collect(id)? {
                 Amount::ZERO => Err(Refusal::Malformed),

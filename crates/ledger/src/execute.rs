@@ -193,7 +193,7 @@ impl BlockRun<'_> {
 
     fn draw(&mut self, beacon: &Certified<Beacon>) -> Result<TxResult, Refusal> {
         let era = self.state.notes.keysets.era();
-        let State { scorer, probes, census, clock, awaited, .. } = self.state;
+        let State { scorer, probes, census, clock, awaited, governance, .. } = self.state;
         if beacon.era() != era {
             return Err(Refusal::BadSignature);
         }
@@ -201,7 +201,9 @@ impl BlockRun<'_> {
             let draw = scorer.committees().expect("the committees have just been drawn");
             probes.begin_epoch(self.params, draw.clone());
             awaited.begin_epoch(draw);
-            census.begin_epoch(self.params, draw, clock.running().end);
+            if governance.in_force().policy.census {
+                census.begin_epoch(self.params, draw, clock.running().end);
+            }
             self.events.push(Event::Drawn(proof));
             self.ahead.discard(self.time);
         }
@@ -291,6 +293,7 @@ impl BlockRun<'_> {
                 TxResult::Executed(ids.iter().map(|&id| state.accounts.has_executed(id)).collect())
             }
             Query::Generations => TxResult::Generations(state.notes.keysets.generations()),
+            Query::Entry => TxResult::Entry(state.governance.in_force().policy.entry),
         }
     }
 }

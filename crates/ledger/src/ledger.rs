@@ -17,6 +17,7 @@ use crate::channels::Channels;
 use crate::clock::{Clock, Closing};
 use crate::earnings::Earnings;
 use crate::gifts::Batch;
+use crate::governance::Governance;
 use crate::lapses::Absences;
 use crate::locks::Locks;
 use crate::measurement::Scorer;
@@ -108,6 +109,8 @@ state! {
         pub purses: Purses,
         pub absences: Absences,
         pub awaited: Awaited,
+        /// It must stay last, since it is absent from a snapshot while it is the default.
+        pub governance: Governance,
     }
 }
 
@@ -126,6 +129,7 @@ impl Ledger {
             state.stakes.enter(founder.account(), entry, now.params.validator_stake);
         }
         state.validators = Validators::founded(&genesis.validators);
+        state.governance = Governance::founded(&genesis.policy);
         state.issued = state.supply().total();
         Self { network: network.clone(), state, ahead: Ahead::default() }
     }
@@ -255,6 +259,11 @@ impl Ledger {
     /// The validators that are in the committee, are approved, or have been voted for, in order of id.
     pub fn validators(&self) -> Vec<Candidate> {
         self.state.validators.candidates(&self.state.stakes)
+    }
+
+    /// The policy, the hosting list, and the votes on them.
+    pub fn governance(&self) -> &Governance {
+        &self.state.governance
     }
 
     /// An account's balance, nonce and bonds.

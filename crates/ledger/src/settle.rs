@@ -128,6 +128,7 @@ impl BlockRun<'_> {
         self.ahead.chores = vec![add_totals, Chore::new(|| drop((replaced, ended)))];
         let settled = Settlement { summary, payouts, measurements, payout_tree, measurement_tree };
         self.events.push(Event::Settled(Box::new(settled)));
+        self.state.governance.end_epoch(&self.state.validators);
         self.freeze(roster);
     }
 
@@ -135,6 +136,8 @@ impl BlockRun<'_> {
         if self.state.clock.running().is_long(self.params) {
             roster.relays.retain(|relay| self.state.scorer.was_listed(relay.id));
         }
+        let policy = &self.state.governance.in_force().policy;
+        roster.probers.retain(|prober| policy.admits_prober(prober.id));
         self.state.probes.bar(&mut roster);
         let version = self.state.upgrades.version();
         let is_recent = |restarted| are_tags_renamed(restarted, &roster);

@@ -105,6 +105,12 @@ impl Validators {
         })
     }
 
+    /// The same, of the present committee alone.
+    pub fn has_quorum_now(&self, counts: impl Fn(&ValidatorId) -> bool) -> bool {
+        self.committee.iter().filter(|&member| counts(member)).count()
+            >= quorum(self.committee.len())
+    }
+
     /// Records a member's vote for `subject`, in place of any vote against it.
     pub fn approve(
         &mut self,

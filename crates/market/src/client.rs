@@ -10,7 +10,7 @@ use tollgate_runtime::Instant;
 use tollgate_session::paths::*;
 use tollgate_session::{Liveness, Responsiveness};
 
-use crate::relays::Relays;
+use crate::relays::{Part, Relays, number_of};
 
 /// What every client is handed.
 pub struct Context<'a> {
@@ -23,7 +23,7 @@ pub struct Context<'a> {
 pub struct Client {
     pub pool: Pool,
     rng: StdRng,
-    known: BTreeMap<RelayId, Rate>,
+    known: BTreeMap<RelayId, (Rate, Part)>,
     channels: Vec<ChannelSummary>,
     sessions: BTreeMap<SessionId, (RelayId, ByteCount)>,
     next_pass: Instant,
@@ -86,6 +86,11 @@ impl Client {
         self.sessions[&path]
     }
 
+    /// A path's first hop, if it has one.
+    pub fn first_hop(&self, path: SessionId) -> Option<RelayId> {
+        self.pool.first_hops(path).first().map(|first| self.sessions[first].0)
+    }
+
     /// Pays for bytes that a path has delivered.
     pub fn receive(&mut self, path: SessionId, bytes: ByteCount, now: Instant) {
         let Some((relay, received)) = self.sessions.get_mut(&path) else { return };
@@ -133,7 +138,8 @@ impl Client {
                 self.report_funded(session, now);
             }
             Action::Close(session, _) => _ = self.sessions.remove(&session),
-            // The rest concern failures and second hops.
+            Action::Resume { attempt, .. } => _ = self.sessions.remove(&attempt),
+            // The rest concern failures.
             _ => {}
         }
     }
@@ -150,24 +156,27 @@ impl Client {
 
     fn buy_pass(&mut self, context: &Context) {
         for relay in context.relays.dealer.deal(PublicKey(self.rng.random()), |_| true) {
-            self.known.insert(relay, context.relays.score(relay));
+            let part = context.relays.all[number_of(relay)].part;
+            self.known.insert(relay, (context.relays.score(relay), part));
         }
         self.pool.set_relays(self.candidates());
         self.next_pass = context.now + Self::PASS_INTERVAL;
     }
 
     fn candidates(&self) -> Vec<(Candidate, History)> {
-        let describe = |(&id, &score): (&RelayId, &Rate)| {
+        let describe = |(&id, &(score, part)): (&RelayId, &(Rate, Part))| {
+            let exit = ExitPolicy::default().with_second_hop_only(part == Part::ApprovedExit);
             let candidate = Candidate {
                 id,
                 address: ([192, 0, 2, 1], 443).into(),
-                exit: Some(ExitPolicy::default()),
+                exit: (part != Part::Volunteer).then_some(exit),
                 is_behind_nat: false,
                 rendezvous: None,
-                weight: 1.0,
+                // As the client's `choice_weight`.
+                weight: if score > Rate::ZERO { 1.0 } else { 0.25 },
                 is_displaced: false,
                 is_foreign: [false; 2],
-                score: Some(score),
+                score: (score > Rate::ZERO).then_some(score),
             };
             (candidate, self.pool.history(id).unwrap_or_default())
         };
@@ -177,5 +186,7 @@ impl Client {
 
 fn new_pool(keep_relays: bool, rng: &mut StdRng, context: &Context) -> Pool {
     let settings = Settings { hops: Hops::Auto, paths: 3, keep_relays };
-    Pool::new(settings, context.params.clone(), rng.random(), context.now)
+    let mut pool = Pool::new(settings, context.params.clone(), rng.random(), context.now);
+    pool.set_entry(context.relays.entry);
+    pool
 }

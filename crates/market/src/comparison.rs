@@ -8,7 +8,7 @@ use crate::run::Run;
 use crate::world::World;
 
 /// The outcomes of several seeds.
-pub struct Runs(Vec<Outcome>);
+pub struct Runs(pub Vec<Outcome>);
 
 impl Runs {
     pub fn of(world: World, ring: Ring, seeds: u64) -> Self {

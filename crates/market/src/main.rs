@@ -2,16 +2,20 @@
 //!
 //! The directory's dealer, and every client's pool and stopwatch, are the real ones. The network is a
 //! flow-level model, in which downloads share each link max-min fairly. There is no TCP, churn, NAT,
-//! second hop, upload or probe traffic, and each download has a connection of its own. That makes it
+//! upload or probe traffic, and each download has a connection of its own. That makes it
 //! some hundred times faster than the lab, which should confirm what it finds.
 
+mod addresses;
 mod attack;
 mod client;
 mod comparison;
+mod full_size;
 mod outcome;
 mod relays;
 mod run;
 mod world;
+
+use std::path::PathBuf;
 
 use clap::{Parser, ValueEnum};
 use rayon::prelude::*;
@@ -40,6 +44,12 @@ struct Arguments {
     /// Deal as when no census is in force.
     #[arg(long)]
     no_census: bool,
+    /// For `addresses`: what `location dump` wrote.
+    #[arg(long, value_name = "FILE", required_if_eq("table", "addresses"))]
+    dump: Option<PathBuf>,
+    /// For `addresses`: count only the relays that passes show, which is 20 times as fast.
+    #[arg(long)]
+    deals_only: bool,
 }
 
 #[derive(Clone, Copy, ValueEnum)]
@@ -50,6 +60,8 @@ enum Table {
     Sybils,
     /// The share of all bytes that each kind of ring takes.
     Rings,
+    /// The same among 40,000 relays at real addresses, in Driftway's world with no census.
+    Addresses,
 }
 
 #[derive(Clone, Copy, ValueEnum)]
@@ -62,8 +74,15 @@ enum WorldName {
     Driftway,
 }
 
-fn main() {
-    let Arguments { table, world, seeds, only, load, no_census } = Arguments::parse();
+fn main() -> std::io::Result<()> {
+    let Arguments { table, world, seeds, only, load, no_census, dump, deals_only } =
+        Arguments::parse();
+    if let (Table::Addresses, Some(dump)) = (table, dump) {
+        let world = World { load: load.unwrap_or(World::DRIFTWAY.load), ..World::DRIFTWAY };
+        let is_wanted = |name: &str| is_wanted(name, &only);
+        full_size::print(&addresses::Internet::read(&dump)?, world, seeds, is_wanted, deals_only);
+        return Ok(());
+    }
     let mut world = match world {
         WorldName::Lab => World::LAB,
         WorldName::FewSites => World::FEW_SITES,
@@ -80,7 +99,9 @@ fn main() {
         Table::Attacks => print_attacks(world, seeds, &only, honest.transfer_time_s(95)),
         Table::Rings => print_rings(world, seeds, &only),
         Table::Sybils => print_sybils(world, seeds, honest.mean(|outcome| outcome.total_mbps)),
+        Table::Addresses => unreachable!("it requires a dump"),
     }
+    Ok(())
 }
 
 fn print_honest(runs: &Runs) {

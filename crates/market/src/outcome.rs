@@ -20,12 +20,25 @@ pub struct Outcome {
     /// What the ring sent, and what its whole links could have sent in the time that this took.
     pub ring_sent: f64,
     pub ring_could_send: f64,
+    /// All that users got, and what of that went by the ring's first hops, by its exits, and by two hops.
+    pub delivered: f64,
+    pub by_ring: [f64; 2],
+    pub by_two_hops: f64,
 }
 
 impl Outcome {
     pub fn ring_sent(&mut self, bytes: f64, pace: f64) {
         self.ring_sent += bytes;
         self.ring_could_send += bytes / pace;
+    }
+
+    /// With one hop, the exit is the first hop too.
+    pub fn count_hops(&mut self, hops @ [first_hop, exit]: [&Relay; 2], bytes: f64) {
+        self.delivered += bytes;
+        for (sum, hop) in self.by_ring.iter_mut().zip(hops) {
+            *sum += f64::from(hop.is_ring) * bytes;
+        }
+        self.by_two_hops += f64::from(!std::ptr::eq(first_hop, exit)) * bytes;
     }
 
     pub fn ring_paused(&mut self, seconds: f64, link_rate: f64) {

@@ -6,7 +6,7 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tollgate_directory::Dealer;
 use tollgate_protocol::testing::payout;
-use tollgate_protocol::{ByteCount, Digest, Rate, RelayId, RoutedPrefix};
+use tollgate_protocol::{ByteCount, Digest, Entry, Rate, RelayId, RoutedPrefix};
 
 use crate::attack::{Blocks, CENSUS_GAIN, Ring, Sybils};
 use crate::world::World;
@@ -22,7 +22,18 @@ pub struct Relays {
     pub dealer: Dealer,
     /// The sum of all links when nobody cheats, which sets the demand whatever the ring does.
     pub honest_capacity: f64,
-    ring: Ring,
+    pub entry: Entry,
+    /// How many users each modelled one stands for. Those who are not modelled load relays by their weights.
+    pub users_for_each: f64,
+    pub ring: Ring,
+}
+
+/// What a relay is dealt as.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Part {
+    Volunteer,
+    Exit,
+    ApprovedExit,
 }
 
 pub struct Relay {
@@ -30,10 +41,31 @@ pub struct Relay {
     pub link: usize,
     pub link_rate: f64,
     pub is_ring: bool,
+    pub part: Part,
+    /// What users who are not modelled take of its link.
+    pub background_rate: f64,
     /// What it has carried in this epoch, and in all those after the warm-up.
     pub carried: f64,
     pub earned: f64,
-    score: f64,
+    /// Zero if it has none.
+    pub score: f64,
+}
+
+impl Relay {
+    /// An exit that has carried nothing yet.
+    pub fn new(link: usize, link_rate: f64, is_ring: bool, score: f64) -> Self {
+        let part = Part::Exit;
+        Self {
+            link,
+            link_rate,
+            is_ring,
+            part,
+            background_rate: 0.0,
+            carried: 0.0,
+            earned: 0.0,
+            score,
+        }
+    }
 }
 
 impl Relays {
@@ -65,7 +97,7 @@ impl Relays {
                 Ring::Sybils(_) if world.has_census => (shared, largest, CENSUS_GAIN * part),
                 Ring::Sybils(_) => (shared, largest, largest),
             };
-            all.push(Relay { link, link_rate, is_ring, carried: 0.0, earned: 0.0, score });
+            all.push(Relay::new(link, link_rate, is_ring, score));
             let home = prefix_of(FIRST_HOME_BLOCK + rng.random_range(0..world.home_blocks), number);
             let prefix = match conduct {
                 Ring::Sybils(Sybils::OnePrefix) => prefix_of(link, 0),
@@ -92,11 +124,12 @@ impl Relays {
                 for number in link..link + prefixes {
                     dealer.insert(id_of(number), rented_prefix(ring, number), true);
                     let score = shown * largest / prefixes as f64;
-                    all.push(Relay { link, link_rate: largest, is_ring: true, score, ..all[0] });
+                    all.push(Relay::new(link, largest, true, score));
                 }
             }
         }
-        let mut relays = Self { all, dealer, honest_capacity, ring };
+        let mut relays =
+            Self { all, dealer, honest_capacity, entry: Entry::Exits, users_for_each: 1.0, ring };
         relays.settle(world.epoch_s, false);
         relays
     }
@@ -107,19 +140,45 @@ impl Relays {
 
     /// Tells the dealer of an epoch's scores and traffic.
     pub fn settle(&mut self, epoch_s: f64, is_judged: bool) {
+        if self.users_for_each > 1.0 {
+            self.spread_background(epoch_s);
+        }
         let mut rows = Vec::new();
         for (number, relay) in self.all.iter_mut().enumerate() {
             let mut signed = std::mem::take(&mut relay.carried);
             if is_judged {
                 relay.earned += signed;
             }
+            if self.users_for_each > 1.0 {
+                signed = relay.background_rate * epoch_s;
+            }
             if relay.is_ring && self.ring == Ring::Sybils(Sybils::SelfDealing) {
                 signed = relay.score * epoch_s;
             }
-            let score = Rate(8 * relay.score as u64);
-            rows.push(payout(id_of(number), Some(score), ByteCount(signed as u64)));
+            let score = (relay.score > 0.0).then_some(Rate(8 * relay.score as u64));
+            rows.push(payout(id_of(number), score, ByteCount(signed as u64)));
         }
         self.dealer.settle(&rows, (epoch_s * 1000.0) as u64, |_| true);
+    }
+
+    /// Scales up what the modelled users sent through each kind of relay, and spreads it over that kind by weight.
+    fn spread_background(&mut self, epoch_s: f64) {
+        /// However full a link is, a new download gets some of it.
+        const FULLEST: f64 = 0.9;
+        let weight = |(number, relay): (usize, &Relay)| {
+            self.dealer.weight(id_of(number)).unwrap_or(relay.score)
+        };
+        let weights = Vec::from_iter(self.all.iter().enumerate().map(weight));
+        for part in [Part::Volunteer, Part::Exit, Part::ApprovedExit] {
+            let alike = self.all.iter_mut().zip(&weights).filter(|(relay, _)| relay.part == part);
+            let alike = Vec::from_iter(alike);
+            let carried: f64 = alike.iter().map(|(relay, _)| relay.carried).sum();
+            let whole: f64 = alike.iter().map(|(_, weight)| **weight).sum();
+            for (relay, weight) in alike {
+                let rate = self.users_for_each * carried / epoch_s * weight / whole;
+                relay.background_rate = rate.min(FULLEST * relay.link_rate);
+            }
+        }
     }
 }
 
@@ -139,12 +198,12 @@ fn rented_prefix(ring: Ring, number: usize) -> RoutedPrefix {
     }
 }
 
-fn id_of(number: usize) -> RelayId {
+pub fn id_of(number: usize) -> RelayId {
     let mut id = [0; 32];
-    id[..2].copy_from_slice(&(number as u16).to_le_bytes());
+    id[..4].copy_from_slice(&(number as u32).to_le_bytes());
     RelayId(id)
 }
 
 pub fn number_of(id: RelayId) -> usize {
-    u16::from_le_bytes([id.0[0], id.0[1]]).into()
+    u32::from_le_bytes([id.0[0], id.0[1], id.0[2], id.0[3]]) as usize
 }

@@ -38,7 +38,10 @@ struct User {
 
 struct Download {
     user: usize,
+    /// Its exit.
     relay: usize,
+    /// The relay that its user has dialled, which may be the same.
+    first_hop: usize,
     place: Assignment,
     stopwatch: Stopwatch,
     asked_s: f64,
@@ -78,11 +81,15 @@ macro_rules! context {
 
 impl Run {
     pub fn new(world: World, ring: Ring, seed: u64) -> Self {
+        Self::among(world, Relays::new(&world, ring, seed), seed)
+    }
+
+    pub fn among(world: World, relays: Relays, seed: u64) -> Self {
         let mut run = Self {
             world,
-            ring,
+            ring: relays.ring,
             params: Params::for_epoch_ms((world.epoch_s * 1000.0) as u64),
-            relays: Relays::new(&world, ring, seed),
+            relays,
             users: Vec::new(),
             downloads: Vec::new(),
             rng: StdRng::seed_from_u64(!seed),
@@ -108,7 +115,7 @@ impl Run {
     pub fn finish(mut self) -> Outcome {
         let appetites = self.users.iter().map(|_| World::APPETITE.sample(&mut self.rng));
         let appetites = WeightedIndex::new(appetites).expect("there are users");
-        let demand = self.world.load * self.relays.honest_capacity;
+        let demand = self.world.load * self.relays.honest_capacity / self.relays.users_for_each;
         let mean_gap_s = World::TRANSFER_BYTES.mean() / demand;
         let mut next_request_s = 0.0;
         for epoch in 0..self.world.epochs {
@@ -144,6 +151,7 @@ impl Run {
         let to = Destination { host: "example.org".into(), port: 443, site: site.to_string() };
         let place = user.client.pool.assign(&to, &[], context.now).expect("no relay ever fails");
         let (relay, received) = user.client.session(place.path);
+        let first_hop = number_of(user.client.first_hop(place.path).unwrap_or(relay));
         let relay = number_of(relay);
         let mut known = None;
         if self.relays.all[relay].is_ring {
@@ -163,6 +171,7 @@ impl Run {
         self.downloads.push(Download {
             user: number,
             relay,
+            first_hop,
             place,
             stopwatch,
             asked_s: self.now_s,
@@ -199,8 +208,10 @@ impl Run {
             all.push(place);
         }
         let pace = if let Ring::Throttles(_, pace) = self.ring { pace } else { 1.0 };
-        self.share_fairly(&mut slowed, pace);
-        self.share_fairly(&mut all, 1.0);
+        self.share_fairly(&mut slowed, pace, |download| download.relay);
+        self.share_fairly(&mut all, 1.0, |download| download.relay);
+        all.retain(|&place| self.downloads[place].first_hop != self.downloads[place].relay);
+        self.share_fairly(&mut all, 1.0, |download| download.first_hop);
         for (place, download) in self.downloads.iter().enumerate() {
             if download.known.is_some() {
                 let pace = if slowed.contains(&place) { pace } else { 1.0 };
@@ -210,8 +221,8 @@ impl Run {
     }
 
     /// Max-min fairness among these downloads, in this share of each link.
-    fn share_fairly(&mut self, places: &mut [usize], share: f64) {
-        let relay = |download: &Download| &self.relays.all[download.relay];
+    fn share_fairly(&mut self, places: &mut [usize], share: f64, hop: fn(&Download) -> usize) {
+        let relay = |download: &Download| &self.relays.all[hop(download)];
         places.sort_by_cached_key(|&place| {
             let download = &self.downloads[place];
             // Positive floats are ordered as their bits are.
@@ -220,7 +231,7 @@ impl Run {
         let links: Vec<_> =
             places.iter().map(|&place| (relay(&self.downloads[place]), place)).collect();
         for sharing in links.chunk_by(|a, b| a.0.link == b.0.link) {
-            let mut room = share * sharing[0].0.link_rate;
+            let mut room = share * (sharing[0].0.link_rate - sharing[0].0.background_rate);
             for (served, &(_, place)) in sharing.iter().enumerate() {
                 let rate = &mut self.downloads[place].rate;
                 *rate = rate.min(room / (sharing.len() - served) as f64);
@@ -242,6 +253,13 @@ impl Run {
             if bytes > 0.0 {
                 download.left -= bytes;
                 carried.push((download.relay, bytes));
+                if download.first_hop != download.relay {
+                    carried.push((download.first_hop, bytes));
+                }
+                if self.now_s >= judged_from_s {
+                    let hops = [download.first_hop, download.relay];
+                    self.outcome.count_hops(hops.map(|hop| &self.relays.all[hop]), bytes);
+                }
                 let bytes = ByteCount(bytes as u64);
                 user.client.receive(place.path, bytes, now);
                 let lap = stopwatch.handle_data(bytes, now, user.client.session(place.path).1);

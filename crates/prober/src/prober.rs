@@ -179,6 +179,8 @@ impl ProberState {
         loop {
             match self.follow(last.as_deref().map(Draw::roster)).await {
                 Ok(draw) => {
+                    let is_listed = draw.roster().prober_place(self.id).is_some();
+                    self.status.saw_roster(!is_listed && !self.has_left.load(Relaxed));
                     last = Some(draw);
                     backoff = Backoff::default();
                 }

@@ -23,6 +23,8 @@ pub struct Status {
     view: Mutex<View>,
     /// Why the last channel did not open. It is shown unless the view has a problem of its own.
     wallet_problem: Mutex<Option<String>>,
+    /// How many rosters in a row have not had it, though it was bonded.
+    missed_rosters: Mutex<u32>,
     reports: Family<[(&'static str, String); 1], Counter>,
     acknowledged: Counter,
     left_out: Counter,
@@ -86,10 +88,17 @@ pub struct ReportView {
 impl Status {
     const EPOCHS: usize = 24;
     const REPORTS: usize = 20;
+    /// A new bond can miss the roster that was frozen before it, and the next one if an epoch was in its grace.
+    const MISSED_ROSTERS: u32 = 3;
+    const UNAPPROVED: &str = "The prober is bonded and is not drawn, so this network draws only approved probers. Ask \
+        its validators to run `tollgate wallet approve prober` with the `id` from /v1/status.";
 
     pub fn view(&self) -> View {
         let mut view = self.view.lock().clone();
         view.problem = view.problem.or_else(|| self.wallet_problem.lock().clone());
+        if *self.missed_rosters.lock() >= Self::MISSED_ROSTERS {
+            view.problem.get_or_insert_with(|| Self::UNAPPROVED.into());
+        }
         view
     }
 
@@ -119,6 +128,11 @@ impl Status {
 
     pub fn set_wallet_problem(&self, problem: Option<String>) {
         replace_problem(&mut self.wallet_problem.lock(), problem);
+    }
+
+    pub fn saw_roster(&self, is_missed: bool) {
+        let mut missed = self.missed_rosters.lock();
+        *missed = if is_missed { missed.saturating_add(1) } else { 0 };
     }
 
     pub fn set_account(&self, account: AccountState) {

@@ -179,6 +179,11 @@ impl Sighting {
 }
 
 impl Descriptor {
+    /// Whether it is an exit that users must not dial. The directory deals such a one only if it is approved.
+    pub fn is_second_hop_only(&self) -> bool {
+        self.exit.as_ref().is_some_and(ExitPolicy::is_second_hop_only)
+    }
+
     /// Whether a validator may take it from this address. An address with no certificate must be
     /// one that the validator sees for itself.
     pub fn may_come_from(&self, from: IpPrefix) -> bool {
@@ -272,6 +277,8 @@ impl Statement for Sighting {
 impl Discover {
     /// How many relays one pass reveals, when there are that many.
     pub const RELAYS: usize = 4;
+    /// The most approved exits that it shows besides.
+    pub const APPROVED_EXITS: usize = 2;
 }
 
 impl Statement for Discover {

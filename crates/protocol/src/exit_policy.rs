@@ -29,6 +29,8 @@ impl ExitPolicy {
     /// The longest encoding that a descriptor may carry: about 100 domains. Every validator keeps
     /// every descriptor, so 40,000 relays cost it at most 80 MB.
     pub const MAX_BYTES: usize = 2048;
+    /// A descriptor's encoding is fixed, so this is said by denying port 0 twice. Older clients see an ordinary exit.
+    const SECOND_HOP_ONLY: [u16; 2] = [0, 0];
 
     /// Whether it allows a host, given as a name or an address. A client does not resolve names, so
     /// a range allows only the addresses that are written as such.
@@ -49,6 +51,20 @@ impl ExitPolicy {
     /// Whether it allows HTTPS to any host, and so most of what users ask for.
     pub fn is_general(&self) -> bool {
         self.allow_hosts.is_empty() && self.allows_port(443)
+    }
+
+    /// Whether users are asked to reach this exit only through another relay.
+    pub fn is_second_hop_only(&self) -> bool {
+        self.deny_ports.starts_with(&Self::SECOND_HOP_ONLY)
+    }
+
+    /// The same policy, saying that or not.
+    pub fn with_second_hop_only(mut self, is_second_hop_only: bool) -> Self {
+        self.deny_ports.retain(|&port| port != 0);
+        if is_second_hop_only {
+            self.deny_ports.splice(..0, Self::SECOND_HOP_ONLY);
+        }
+        self
     }
 
     /// Whether it fits in a descriptor.

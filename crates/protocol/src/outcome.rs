@@ -100,6 +100,8 @@ message! {
         Executed(Vec<bool>),
         /// Answers the purchase of a dated pass: its key, and its payment's last epoch. A later proof lasts that much less.
         DatedPass(PublicKey, Epoch),
+        /// Answers a query.
+        Entry(crate::Entry),
     }
 
     /// An outcome and the certificate that covers it: under a kilobyte for a channel.

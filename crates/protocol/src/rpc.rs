@@ -105,6 +105,8 @@ message! {
         HasRelays,
         /// Gives back copies of the log that the last restart ended. With no piece, it asks for a `Behind`.
         ReturnEndedLog(Option<Box<Signed<crate::ReturnedCopies>>>),
+        /// How a relay is dealt. Only a request from its own IP prefix is answered. From version 4.
+        Prospects(RelayId),
     }
 
     /// What a validator answers. The variants follow those of [`Request`].
@@ -152,6 +154,7 @@ message! {
         HasRelays(bool),
         /// Answers a witness, from version 4: the parts of proposed blocks, which it may fetch before their heads come.
         ComingParts(Vec<Digest>),
+        Prospects(crate::Prospects),
     }
 
     /// Why one validator, or the relay in between, gave no answer. Nothing certifies it.
@@ -236,6 +239,7 @@ impl Response {
             | Self::Clock(_)
             | Self::Mirrors(_)
             | Self::HasRelays(_)
+            | Self::Prospects(_)
             | Self::CopyPart(_)
             | Self::ComingParts(_)
             | Self::Eras(_) => EraNumber::GENESIS,

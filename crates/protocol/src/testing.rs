@@ -42,6 +42,7 @@ impl Authority {
             accounts,
             snapshot: None,
             predecessors: Vec::new(),
+            policy: Default::default(),
             version: crate::Version::NEWEST,
         };
         let network = Network::new(genesis).expect("the test's rules should make sense");

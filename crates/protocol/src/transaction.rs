@@ -10,9 +10,9 @@ use crate::census::CensusReport;
 use crate::swap::{SwapAction, SwapQuery, SwapTx};
 use crate::{
     AccountId, AddressTag, Amount, Beacon, BlindedMessage, Certified, ChannelId, Consent, Deposit,
-    Digest, Endpoint, Epoch, EraNumber, GiftTx, Keyset, Network, NetworkId, Note, Pay, ProberId,
-    PublicKey, Rate, Receipt, Reclaim, Refusal, RelayId, Reports, Signature, SignatureBatch,
-    Signed, Statement, ValidatorId, Verified, Version, Voucher, Withdrawal,
+    Digest, Endpoint, Epoch, EraNumber, GiftTx, Keyset, Motion, Network, NetworkId, Note, Pay,
+    ProberId, PublicKey, Rate, Receipt, Reclaim, Refusal, RelayId, Reports, Signature,
+    SignatureBatch, Signed, Statement, ValidatorId, Verified, Version, Voucher, Withdrawal,
 };
 
 message! {
@@ -142,6 +142,8 @@ message! {
             /// The other.
             alias: Digest,
         },
+        /// A committee member's votes on the network's [`Policy`](crate::Policy).
+        Vote(Vec<Motion>),
     }
 
     /// What can be asked of the ledger.
@@ -175,6 +177,8 @@ message! {
         /// Whether named transfers have run, each by its digest, its [name](AccountTx::name_id) or its
         /// [terms](AccountTx::payment_id).
         Executed(Vec<Digest>),
+        /// Where users' paths begin, by the policy in force.
+        Entry,
     }
 }
 
@@ -328,6 +332,7 @@ impl Transaction {
                 Action::Withdraw(withdrawal) => return fits_at_once(&withdrawal.notes),
                 Action::Deposit(deposit) => return fits_at_once(&deposit.notes),
                 Action::Validator { endpoint, .. } => endpoint.peers.len() + endpoint.api.len(),
+                Action::Vote(motions) => motions.len(),
                 _ => 0,
             },
             Self::Reports(reports) => {
@@ -343,7 +348,8 @@ impl Transaction {
             Self::Query { query: Query::Sink(..) | Query::Counted(..), .. } => 0,
             Self::Beacon(_) | Self::Query { query: Query::Committee(..), .. } => 0,
             Self::Query {
-                query: Query::Relay(_) | Query::Roots(_) | Query::Generations, ..
+                query: Query::Relay(_) | Query::Roots(_) | Query::Generations | Query::Entry,
+                ..
             } => 0,
             Self::Query { query: Query::Accounts(ids) | Query::Purses(ids), .. } => ids.len(),
             Self::Query { query: Query::Channels(ids), .. } => ids.len(),

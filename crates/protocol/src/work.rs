@@ -159,7 +159,7 @@ impl Transaction {
             }
             Self::Query { query: Query::Gifts(ids), .. } => GIFT_BATCH * ids.len(),
             Self::Query {
-                query: Query::Sink(..) | Query::Counted(..) | Query::Generations,
+                query: Query::Sink(..) | Query::Counted(..) | Query::Generations | Query::Entry,
                 ..
             } => LOOKUP,
             Self::Query { query: Query::Accounts(ids) | Query::Purses(ids), .. } => {

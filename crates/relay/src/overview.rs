@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tollgate_protocol::{
-    Amount, Blocked, ByteCount, Epoch, EraNumber, IpPrefix, Rate, RelayId, Rivals, Role,
+    Amount, Blocked, ByteCount, Epoch, EraNumber, IpPrefix, Prospects, Rate, RelayId, Rivals, Role,
     UpgradeNotice, Urgency, is_public,
 };
 use tollgate_runtime::net;
@@ -14,6 +15,7 @@ use tollgate_uplink::{Uplink, WentBack};
 use crate::blocking::Blocking;
 use crate::carry::{Admission, Pipes};
 use crate::hours::Zone;
+use crate::idleness;
 use crate::maintenance::Traffic;
 use crate::registration::Registration;
 use crate::schedule::Scheduler;
@@ -109,6 +111,8 @@ pub(crate) struct Sources {
     pub admission: Arc<Admission>,
     pub pipes: Arc<Pipes>,
     pub blocking: Arc<Blocking>,
+    /// How a validator last said that the relay is dealt.
+    pub prospects: Mutex<Option<Prospects>>,
 }
 
 impl Sources {
@@ -237,6 +241,13 @@ impl Overview {
             overview.add_notice(false, what, "So few may be behind firewalls of their own.");
         }
         overview.add_score_notice();
+        let row = overview.latest.as_ref().and_then(|record| record.payout);
+        let is_idle = overview.resting.is_none()
+            && overview.blocked.is_none()
+            && row.is_some_and(|row| {
+                idleness::was_idle(&row, relay.uplink.network().params().epoch_ms)
+            });
+        overview.notices.extend(idleness::explain(&config.exit, *relay.prospects.lock(), is_idle));
         overview.add_settings_notices(relay);
         overview.notices.sort_by_key(|notice| !notice.is_fault);
         overview

@@ -18,6 +18,11 @@ pub struct ExitConfig {
     // adds to its pay was not measured. Turn it on where the law and the provider allow it. See
     // journal/exit-policies.md.
     pub enabled: bool,
+    /// Whether users reach this exit only through other relays. It is then dealt only while validators approve it.
+    // Off by default, since it gets no users without that approval. It is then dealt by its whole score, even on the
+    // hosting list, and no user's firewall sees its address. Turn it on for an exit that the network's operators run.
+    // See journal/entry-through-volunteers.md.
+    pub second_hop_only: bool,
     /// Whether to connect to private addresses, to this host and to its neighbours, and to take any
     /// certificate from the cover site. For test networks.
     // Off by default, since any user could then reach the operator's home network. It lets a whole
@@ -38,6 +43,7 @@ impl Default for ExitConfig {
     fn default() -> Self {
         Self {
             enabled: false,
+            second_hop_only: false,
             allow_private: false,
             allow_ports: Vec::new(),
             deny_ports: vec![25],
@@ -50,15 +56,21 @@ impl Default for ExitConfig {
 impl ExitConfig {
     /// What its descriptor tells users, if it is an exit. Denied hosts stay private.
     pub fn published(&self) -> Option<ExitPolicy> {
-        self.enabled.then(|| ExitPolicy {
+        let policy = ExitPolicy {
             allow_ports: self.allow_ports.clone(),
             deny_ports: self.deny_ports.clone(),
             allow_hosts: self.allow_hosts.clone(),
-        })
+        };
+        self.enabled.then(|| policy.with_second_hop_only(self.second_hop_only))
     }
 
     /// The first allowance that other settings overrule, so that it allows nothing.
     pub(crate) fn idle_allowance(&self) -> Option<String> {
+        if !self.enabled && self.second_hop_only {
+            return Some(
+                "`exit.second_hop_only` does nothing while `exit.enabled` is false.".into(),
+            );
+        }
         if !self.enabled {
             let has_lists = !self.allow_ports.is_empty() || !self.allow_hosts.is_empty();
             return has_lists.then(|| {

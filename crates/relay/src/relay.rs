@@ -138,6 +138,7 @@ pub fn start_with(
         earnings: earnings.clone(),
         scheduler: scheduler.clone(),
         traffic: Arc::default(),
+        prospects: Default::default(),
         admission: server.admission.clone(),
         pipes: server.services.pipes.clone(),
     });
@@ -183,6 +184,7 @@ pub fn start_with(
         status.clone(),
     ));
     tasks.spawn(crate::settle::quota::pace(sources.clone(), status.clone()));
+    tasks.spawn(crate::idleness::follow_prospects(sources.clone()));
     tasks.spawn(maintenance::expire_channels(uplink.clone(), sessions.clone()));
     tasks.spawn(maintenance::follow_ledger(
         id,

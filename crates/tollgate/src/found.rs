@@ -16,7 +16,8 @@ use tollgate_engine::{Ceremony, CeremonyError, Founding};
 use tollgate_platform::files::{self, FileError, Problem};
 use tollgate_protocol::testing::Authority;
 use tollgate_protocol::{
-    Allocation, Digest, Endpoint, Genesis, Network, NetworkId, Params, ValidatorId, Witnesses,
+    Allocation, Digest, Endpoint, Genesis, Network, NetworkId, Params, Policy, ValidatorId,
+    Witnesses,
 };
 use tollgate_validator::had_to_choose_witnesses;
 
@@ -73,6 +74,11 @@ A plan:
   witnesses = ["91c4…", …]   # from `tollgate witness init`: 4 or 7 of them, or [] for a test
   accounts = [{ account = "tollgate1ns0…", amount = "1PB" }]
 
+  [policy]                # optional; validators can change it with `tollgate wallet vote`
+  entry = "any_relay"     # volunteers earn without being exits, and users pay for two hops
+  census = true           # false once probers cannot take all relays' traffic at once
+  probers = "approved"    # or "any"
+
 To restart a network that has lost its quorum, in place of epoch_ms and accounts:
   restart_from = "handover.bin"    # from `tollgate validator export`"#;
 
@@ -85,6 +91,9 @@ pub struct Plan {
     pub epoch_ms: Option<u64>,
     /// Any of [`Params`]' fields. The rest are as usual for its `epoch_ms`.
     pub params: Option<toml::Table>,
+    /// How relays are dealt and who measures them, until the validators vote otherwise.
+    #[serde(default, skip_serializing_if = "Policy::is_default")]
+    pub policy: Policy,
     pub founders: Vec<Endpoint>,
     /// Who cosigns the log, until the validators appoint others. A plan must say, and an empty list is only for tests.
     pub witnesses: Option<Witnesses>,
@@ -320,6 +329,10 @@ impl Plan {
             self.epoch_ms.is_none() && self.params.is_none() && self.accounts.is_empty(),
             "a restart keeps the rules and the money, so leave out epoch_ms, [params] and accounts"
         );
+        ensure!(
+            self.policy.is_default(),
+            "a restart keeps the policy, so leave out [policy], and change it afterwards with `tollgate wallet vote`"
+        );
         let restart = Restart::read(file, self.witnesses.clone().unwrap_or_default())?;
         Ok((restart.genesis().clone(), Some(restart)))
     }
@@ -353,6 +366,10 @@ impl Plan {
             "the plan has over {MAX_ACCOUNTS} accounts, and every invited user would have to download them; fund one, \
              and pay the others from it with `tollgate wallet send-list`"
         );
+        ensure!(
+            self.policy.approved_exits.len() + self.policy.approved_probers.len() <= MAX_ACCOUNTS,
+            "the plan approves over {MAX_ACCOUNTS} exits and probers; approve the rest by vote"
+        );
         let params = match (self.epoch_ms, &self.params) {
             (Some(epoch_ms), None) => Params::for_epoch_ms(epoch_ms),
             (None, Some(given)) => complete(given.clone()).context("bad [params] in the plan")?,
@@ -363,6 +380,7 @@ impl Plan {
             params,
             validators: self.founders.iter().map(|founder| founder.id).collect(),
             accounts: self.accounts.clone(),
+            policy: self.policy.clone(),
             ..Authority::default().network().genesis().clone()
         })
     }

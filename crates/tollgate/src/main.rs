@@ -7,6 +7,7 @@ mod devnet;
 mod exchange;
 #[cfg(feature = "validator")]
 mod found;
+mod hosting_list;
 mod mirror;
 mod prober;
 mod relay;
@@ -64,6 +65,7 @@ enum Command {
     Mirror(mirror::Arguments),
     #[cfg(feature = "validator")]
     Found(found::Arguments),
+    HostingList(hosting_list::Arguments),
     Verify(verify::Arguments),
     #[cfg(feature = "validator")]
     Devnet(devnet::Arguments),
@@ -95,6 +97,7 @@ fn run(command: Command, output: Output) -> anyhow::Result<()> {
         Command::Witness(arguments) => witness::run(arguments, output),
         Command::Exchange(arguments) => exchange::run(arguments, output),
         Command::Mirror(arguments) => mirror::run(arguments),
+        Command::HostingList(arguments) => hosting_list::run(arguments, output),
         Command::Verify(arguments) => runtime()?.block_on(verify::run(arguments, output)),
         #[cfg(feature = "validator")]
         Command::Devnet(arguments) => runtime()?.block_on(devnet::run(arguments, output)),

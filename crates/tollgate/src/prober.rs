@@ -145,7 +145,7 @@ fn init(
     output.show(
         &json!({ "prober": prober, "least_stake": stake }),
         format_args!(
-            "Made prober {prober:.8}. Its account is {}.\nSend it {stake} to bond, and as much again for \
+            "Made prober {prober}.\nIts account is {}.\nSend it {stake} to bond, and as much again for \
              its channels. Then: tollgate prober run --config {path}\n\
              Until you set `measurer.files` there, relays can tell its probes by where they fetch from.",
             prober.account().to_bech32m()

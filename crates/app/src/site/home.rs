@@ -63,6 +63,7 @@ pub fn render(visitor: &Visitor, client: &Client, has_tun: bool) -> Html<String>
             (page::notice(Tone::Bad, visitor.text("rivals"), visitor.text("rivals-advice")))
         }
         (warning(visitor, client, &status))
+        (two_hops(visitor, client, &status))
         (page::tiles(tiles.map(|(label, value, remark)| (visitor.text(label), value, text(remark)))))
         (actions(visitor))
         (titled("use-title", "use-hint", html! {
@@ -173,6 +174,16 @@ fn warning(visitor: &Visitor, client: &Client, status: &Status) -> Markup {
         return html! {};
     };
     page::notice(tone, visitor.text(what), visitor.text(advice))
+}
+
+/// Says that the user pays twice, and why, unless that is her own choice.
+fn two_hops(visitor: &Visitor, client: &Client, status: &Status) -> Markup {
+    let why = if status.enters_by_volunteers { "two-hops-network" } else { "two-hops-blocked" };
+    html! {
+        @if client.hops() == Hops::Auto && status.paths.iter().any(|path| path.hops.len() > 1) {
+            p #two-hops { strong { (visitor.text("two-hops")) } " " (visitor.text(why)) }
+        }
+    }
 }
 
 fn actions(visitor: &Visitor) -> Markup {

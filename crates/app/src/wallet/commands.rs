@@ -10,8 +10,7 @@ use tollgate_client::{Access, Config};
 use tollgate_platform::home::Home;
 use tollgate_platform::{files, text};
 use tollgate_protocol::{
-    AccountId, AccountState, Action, Amount, Bond, Endpoint, Rate, Role, SecretKey, ValidatorId,
-    codec,
+    AccountId, AccountState, Action, Amount, Bond, Endpoint, Rate, Role, SecretKey, codec,
 };
 use tollgate_swap::Customer;
 use tollgate_uplink::Uplink;
@@ -306,19 +305,6 @@ impl Session {
         self.show_bonds(&self.act(Action::Unbond(role)).await?).await
     }
 
-    pub async fn vote(
-        &self,
-        action: Action,
-        verb: &str,
-        validator: ValidatorId,
-    ) -> anyhow::Result<()> {
-        self.act(action).await?;
-        let text = format!(
-            "Voted to {verb} validator {validator:.12}. Any validator's /v1/validators has the count."
-        );
-        self.output.show(&json!({ "validator": validator, "vote": verb }), text)
-    }
-
     /// Moves what is in notes and purses to the account, unless a prober is running on them.
     async fn collect_float(&self, data: &Path) -> anyhow::Result<Option<Balance>> {
         const COLLECTING: &str = "Collecting notes and change";
@@ -352,7 +338,7 @@ impl Session {
     }
 
     /// Anything but a payment.
-    async fn act(&self, action: Action) -> anyhow::Result<AccountState> {
+    pub async fn act(&self, action: Action) -> anyhow::Result<AccountState> {
         let request = Request::Act { request: RequestId::random(), action: codec::encode(&action) };
         let Reply::Account(account) = self.ask(WAITING, request).await? else {
             bail!(Reply::WRONG)

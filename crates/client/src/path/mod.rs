@@ -18,7 +18,7 @@ use tokio::time::Instant;
 use tokio_util::task::TaskTracker;
 use tokio_util::task::task_tracker::TaskTrackerToken;
 use tollgate_protocol::rpc::RpcError;
-use tollgate_protocol::{ByteCount, Network, RelayId};
+use tollgate_protocol::{ByteCount, Entry, Network, RelayId};
 use tollgate_session::paths::{
     Assignment, Candidate, ConnectionEvent, Destination, Discovery, EndCause, OpeningOutcome, Pool,
     SessionId, Settings, Shortage, Stall, WaiterId,
@@ -165,6 +165,12 @@ impl Paths {
     /// Has the pool plan again.
     pub fn wake(&self) {
         self.wake.notify_one();
+    }
+
+    /// See [`Pool::set_entry`].
+    pub fn set_entry(&self, entry: Entry) {
+        self.state.lock().pool.set_entry(entry);
+        self.wake();
     }
 
     pub fn is_ready(&self) -> bool {
@@ -426,6 +432,7 @@ impl Paths {
             rivals: wallet.network().rivals(),
             balance: None,
             paths,
+            enters_by_volunteers: state.pool.enters_by_volunteers(),
             known_relays: relays.len(),
             avoided: avoided.map(|(id, why)| (id, why.to_string())).collect(),
             connections: state.connections,

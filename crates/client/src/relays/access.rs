@@ -259,6 +259,7 @@ impl Access {
     pub fn invitation(&self) -> Option<Invitation> {
         const RELAYS: usize = 3;
         let mut relays: Vec<_> = self.roster.lock().known.relays.values().cloned().collect();
+        relays.retain(|entry| !entry.is_second_hop_only());
         relays.shuffle(&mut tollgate_runtime::rng());
         relays.sort_by_key(|entry| {
             (entry.has_failed(), entry.contact.via.is_some(), entry.score.is_none())

@@ -86,10 +86,10 @@ impl Directory {
             if let Some(shown) = shown {
                 has_news = self.update(pass, &shown);
                 // A pass that is not full has shown the whole network, unless a liar hid some.
-                let is_short = shown.len() < Discover::RELAYS;
+                let is_short = places(&shown) < Discover::RELAYS;
                 let most = || self.confirmed.lock().filter(|(key, _)| *key == pass.key());
                 if self.has_strangers(&shown)
-                    || (is_short && most().is_none_or(|(_, most)| shown.len() < most))
+                    || (is_short && most().is_none_or(|(_, most)| places(&shown) < most))
                 {
                     has_news |= self.confirm(pass).await;
                 }
@@ -203,7 +203,7 @@ impl Directory {
                 answers.extend(self.wallet.uplink().listings(&pass.request()).await);
             }
             is_whole &=
-                !is_in_force || answers.iter().any(|answer| answer.len() >= Discover::RELAYS);
+                !is_in_force || answers.iter().any(|answer| places(answer) >= Discover::RELAYS);
             if answers.iter().any(|answer| self.has_strangers(answer)) {
                 self.confirm(pass).await;
             }
@@ -318,7 +318,7 @@ impl Directory {
     /// What a pass shows, by the word of more validators than can lie.
     async fn deal(&self, pass: &Pass) -> Result<Vec<Listing>, CallError> {
         let dealt = self.wallet.uplink().deal(pass.signed()).await?;
-        *self.confirmed.lock() = Some((pass.key(), dealt.len()));
+        *self.confirmed.lock() = Some((pass.key(), places(&dealt)));
         Ok(dealt)
     }
 
@@ -331,16 +331,20 @@ impl Directory {
     /// Takes one validator's word for where known relays are, and says whether any has moved. For others that is
     /// not enough, since a liar would show its friends.
     fn update(&self, pass: &Pass, shown: &[Listing]) -> bool {
-        let known = self.known_relays();
-        self.learn(
-            pass,
-            shown.iter().filter(|listing| known.contains(&listing.descriptor.signer())),
-        )
+        self.learn(pass, Vec::from_iter(shown.iter().filter(|listing| self.is_known(listing))))
     }
 
     fn has_strangers(&self, shown: &[Listing]) -> bool {
-        let known = self.known_relays();
-        shown.iter().any(|listing| !known.contains(&listing.descriptor.signer()))
+        !shown.iter().all(|listing| self.is_known(listing))
+    }
+
+    /// An exit that takes only second hops is preferred for being approved, so a relay that becomes one is a stranger again.
+    fn is_known(&self, Listing { descriptor, .. }: &Listing) -> bool {
+        let roster = self.paths.roster.lock();
+        let known = roster.known.relays.get(&descriptor.signer());
+        known.is_some_and(|known| {
+            known.is_second_hop_only() || !descriptor.unverified().is_second_hop_only()
+        })
     }
 
     fn known_relays(&self) -> BTreeSet<RelayId> {
@@ -394,4 +398,9 @@ impl Directory {
         }
         has_news
     }
+}
+
+/// How many of a pass's places these fill. Approved exits take none.
+fn places(shown: &[Listing]) -> usize {
+    shown.iter().filter(|listing| !listing.descriptor.unverified().is_second_hop_only()).count()
 }

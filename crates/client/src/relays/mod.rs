@@ -4,6 +4,7 @@ pub(crate) mod access;
 pub(crate) mod complaints;
 pub(crate) mod dial_log;
 pub(crate) mod directory;
+pub(crate) mod entry;
 mod greeting;
 pub(crate) mod links;
 mod longevity;

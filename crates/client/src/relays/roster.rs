@@ -148,6 +148,10 @@ impl Entry {
         self.avoided.is_some() || self.standing == Standing::Failed
     }
 
+    pub fn is_second_hop_only(&self) -> bool {
+        self.exit.as_ref().is_some_and(ExitPolicy::is_second_hop_only)
+    }
+
     pub fn is_general_exit(&self) -> bool {
         self.exit.as_ref().is_some_and(ExitPolicy::is_general)
     }
@@ -159,7 +163,7 @@ pub(crate) struct RelayTable {
 }
 
 impl RelayTable {
-    /// A seized device gives away no more than this.
+    /// A seized device gives away no more than this. As many approved exits are kept apart, since their addresses are no secret.
     const MAX_RELAYS: usize = 32;
     /// In a full table, invitations' relays displace others only until they are this many.
     const MAX_INTRODUCED: usize = Self::MAX_RELAYS / 4;
@@ -170,7 +174,8 @@ impl RelayTable {
 
     /// Whether too few contacts are likely to be working for one to outlast an absence.
     pub fn needs_spares(&self, now: Timestamp) -> bool {
-        let working: f64 = self.known.relays.values().map(|entry| entry.survival(now)).sum();
+        let contacts = self.known.relays.values().filter(|entry| !entry.is_second_hop_only());
+        let working: f64 = contacts.map(|entry| entry.survival(now)).sum();
         working < Self::WANTED_WORKING
     }
 
@@ -202,7 +207,9 @@ impl RelayTable {
         let is_dialable = |relay: &&Entry| {
             let is_banned =
                 relay.avoided.as_ref().is_some_and(|why| why.cause() == EndCause::Cheated);
-            !(is_banned || spares_exits && self.shows_address_to_an_exit(relay))
+            !(is_banned
+                || relay.is_second_hop_only()
+                || spares_exits && self.shows_address_to_an_exit(relay))
         };
         self.known.relays.values().filter(is_dialable).cloned().collect()
     }
@@ -328,8 +335,12 @@ impl RelayTable {
     fn insert(&mut self, contact: Contact, exit: Option<ExitPolicy>) -> &mut Entry {
         let latest = self.last_listed().map(|time| time.0);
         let relays = &mut self.known.relays;
-        if relays.len() >= Self::MAX_RELAYS && !relays.contains_key(&contact.relay) {
-            let unused = relays.values().filter(|entry| !entry.is_in_use);
+        let is_second_hop_only = exit.as_ref().is_some_and(ExitPolicy::is_second_hop_only);
+        let alike =
+            relays.values().filter(|entry| entry.is_second_hop_only() == is_second_hop_only);
+        let others = alike.filter(|entry| entry.contact.relay != contact.relay);
+        if others.clone().count() >= Self::MAX_RELAYS {
+            let unused = others.filter(|entry| !entry.is_in_use);
             let then = Timestamp(latest.unwrap_or(0).saturating_add(ABSENCE_MS));
             let introduced = relays.values().filter(|entry| entry.is_hearsay()).count();
             // A few of invitations' relays stay until they fail. Positive floats sort as their bits do.

@@ -372,3 +372,104 @@ fn one_block_of_exits_is_dealt_as_two_exits() {
         "beside 400, 200, 100 and 60 exits: {shares:?}"
     );
 }
+
+const HOSTED: Range<u32> = 1_000..6_000;
+
+impl Network {
+    /// Lists the /16s of [`HOSTED`].
+    fn vote(&mut self, policy: Policy) {
+        let list: String =
+            HOSTED.map(|it| format!("{}/16\n", own_prefix(it).first_address())).collect();
+        self.dealer.set_terms(policy.into(), Arc::new(list.parse().unwrap()));
+        self.dealer.settle(&self.rows, EPOCH_MS, |_| true);
+    }
+
+    fn deals(&self) -> Vec<Vec<RelayId>> {
+        let pass = |number: u32| PublicKey(Digest::of("pass", &number).0);
+        (0..300).map(|number| self.dealer.deal(pass(number), |_| true)).collect()
+    }
+}
+
+#[test]
+fn hosted_relays_share_one_part_in_32_however_many_they_are_and_whatever_they_pay_themselves() {
+    for (score, mbps) in [(Some(1_000), 0), (Some(1_000), 1_000), (None, 0)] {
+        let mut network = Network::carrying(5, 5);
+        network.vote(Policy::default());
+        network.add(HOSTED, own_prefix, score, mbps);
+        assert!((2..=4).contains(&network.share(HOSTED)), "{score:?}, {mbps}");
+        assert_eq!(network.knee_mbps(), 10);
+        assert!(network.dealer.prospects(id(1_000), own_prefix(1_000)).is_hosted);
+    }
+}
+
+#[test]
+fn hosted_relays_get_more_while_homes_are_full_and_all_if_there_are_no_homes() {
+    let mut network = Network::carrying(18, 180);
+    network.vote(Policy::default());
+    network.add(HOSTED, own_prefix, Some(1_000), 0);
+    assert!(network.share(HOSTED) > 80);
+    network.rows.splice(..1_000, Network::carrying(5, 5).rows);
+    (0..48).for_each(|_| network.dealer.settle(&network.rows, EPOCH_MS, |_| true));
+    assert!(network.share(HOSTED) <= 4);
+
+    network.dealer.settle(&network.rows, EPOCH_MS, |relay| relay >= id(1_000));
+    let with_list = network.deals();
+    network.dealer.set_terms(Arc::default(), Arc::default());
+    assert_eq!(network.deals(), with_list);
+}
+
+#[test]
+fn validators_deal_alike_whether_the_list_came_before_the_relays_or_after() {
+    let [early, late] = [true, false].map(|is_early| {
+        let mut network = Network::carrying(5, 5);
+        if is_early {
+            network.vote(Policy::default());
+        }
+        network.add(HOSTED, own_prefix, Some(1_000), 0);
+        network.vote(Policy::default());
+        network.deals()
+    });
+    assert_eq!(early, late);
+}
+
+#[test]
+fn a_census_that_is_voted_off_holds_nobody_back_though_the_rows_still_have_it() {
+    let mut network = Network::carrying(5, 5);
+    network.dealer.set_has_census(true);
+    network.rows[500..].iter_mut().for_each(|row| row.dealt_bps = None);
+    network.vote(Policy::default());
+    assert!(network.share(LARGE) <= 2);
+    network.vote(Policy { census: false, ..Policy::default() });
+    assert!((47..=53).contains(&network.share(LARGE)));
+}
+
+#[test]
+fn a_second_hop_is_dealt_only_while_approved_by_its_whole_score_and_takes_no_place() {
+    let mut network = Network::carrying(5, 5);
+    SMALL.for_each(|number| network.dealer.insert(id(number), own_prefix(number), true));
+    network.vote(Policy::default());
+    let without = network.deals();
+    // Together they have what the other exits weigh, and both addresses are hosted.
+    network.add(1_000..1_002, own_prefix, Some(2_500), 0);
+    (1_000..1_002).for_each(|number| network.dealer.insert_second_hop(id(number)));
+    network.vote(Policy::default());
+    assert_eq!(network.deals(), without);
+
+    network
+        .vote(Policy { approved_exits: [id(1_000), id(1_001), id(7)].into(), ..Policy::default() });
+    assert!((19..=21).contains(&network.share(1_000..1_002)), "one more relay for each four");
+    for (with, without) in network.deals().iter().zip(&without) {
+        assert_eq!(with[..Discover::RELAYS], **without);
+    }
+    assert!(!network.dealer.meeting_points(id(0).key(), |_| Some(true)).contains(&id(1_000)));
+    network.vote(Policy::default());
+    assert_eq!(network.deals(), without);
+}
+
+#[test]
+fn a_relay_in_a_crowded_block_is_told_so() {
+    let mut network = Network::carrying(5, 5);
+    network.add(1_000..1_007, in_one_ipv4_block, Some(100), 0);
+    assert!(network.dealer.prospects(id(1_000), in_one_ipv4_block(1_000)).is_crowded);
+    assert!(!network.dealer.prospects(id(0), own_prefix(0)).is_crowded);
+}

@@ -102,6 +102,7 @@ impl World {
             accounts: Vec::new(),
             snapshot: None,
             predecessors: Vec::new(),
+            policy: Default::default(),
             version: tollgate_protocol::Version::NEWEST,
         };
         let network = Network::new(genesis).expect("the genesis makes sense");

@@ -60,7 +60,7 @@ const SEEN: &str = "seen.json";
 #[command(next_help_heading = "The live form")]
 pub struct Options {
     /// Change the system under test, as in `--tune params.pull_ms=6000`. A key begins with
-    /// `params`, `validator`, `relay`, `prober` or `client`.
+    /// `params`, `policy`, `hosting`, `validator`, `relay`, `prober` or `client`.
     #[arg(long, value_name = "KEY=VALUE")]
     pub tune: Vec<String>,
     /// Make no control run, and so leave out the measures that need one.

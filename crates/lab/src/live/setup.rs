@@ -15,7 +15,8 @@ use tollgate_engine::Founding;
 use tollgate_ledger::Preload;
 use tollgate_platform::files;
 use tollgate_protocol::{
-    Allocation, Amount, Digest, Endpoint, Genesis, Network, NetworkFile, Params, RelayId, SecretKey,
+    Allocation, Amount, Digest, Endpoint, Genesis, Network, NetworkFile, Params, Policy, RelayId,
+    SecretKey,
 };
 
 use super::address::Owner;
@@ -157,6 +158,7 @@ impl Plan {
             accounts: Vec::new(),
             snapshot: None,
             predecessors: Vec::new(),
+            policy: spec.tune("policy", Policy::default())?,
             version: tollgate_protocol::Version::NEWEST,
         };
         // Everyone who comes by invitation downloads the genesis. No real one lists every user.

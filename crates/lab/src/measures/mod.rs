@@ -189,6 +189,7 @@ impl Run<'_> {
 
     fn honest_pay(&self, measures: &mut Measures) {
         let mut paid = 0.0;
+        let mut paid_to_non_exits = 0.0;
         let mut delivered = 0.0;
         let mut shares = Vec::new();
         let mut behind_nat = 0.0;
@@ -197,6 +198,7 @@ impl Run<'_> {
             let pay = history.honest_pay_bytes();
             let bytes = history.delivered_bytes as f64;
             paid += pay;
+            paid_to_non_exits += if relay.exit { 0.0 } else { pay };
             delivered += bytes;
             if relay.departure.is_none_or(|departure| departure.returns.is_some()) {
                 shares.extend(ratio(pay, bytes));
@@ -210,6 +212,7 @@ impl Run<'_> {
         }
         measures.set("honest_pay_share", ratio(paid, delivered));
         measures.set("honest_pay_share_p1", quantile(&shares, 0.01));
+        measures.set("non_exit_pay_share", ratio(paid_to_non_exits, paid));
         measures.set("nat_relay_earning_share", ratio(earning, behind_nat));
     }
 

@@ -183,6 +183,7 @@ impl Rig {
             accounts,
             snapshot: None,
             predecessors: Vec::new(),
+            policy: Default::default(),
             version: tollgate_protocol::Version::NEWEST,
         };
         let mut preload = Preload::new(&Network::new(genesis.clone())?);

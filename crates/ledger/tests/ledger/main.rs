@@ -7,6 +7,7 @@ mod caps;
 mod channels;
 mod epochs;
 mod gifts;
+mod governance;
 mod late_reports;
 mod model;
 mod notes;

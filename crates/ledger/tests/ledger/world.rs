@@ -117,6 +117,15 @@ impl World {
         }
     }
 
+    /// Makes these the committee.
+    #[allow(dead_code, reason = "the audit's tests do not use it")]
+    pub fn seat(&mut self, members: &[SecretKey]) {
+        let members = Vec::from_iter(members.iter().map(SecretKey::id));
+        for ledger in [&mut self.ledger, &mut self.flusher].into_iter().chain(&mut self.twin) {
+            ledger.follow_committee(&members, &[]);
+        }
+    }
+
     pub fn id(&self) -> NetworkId {
         self.authority.network().id()
     }

@@ -3,9 +3,13 @@
 //! One reason is that exits are blocked. The other is that every direct path is *hindered*, as when a
 //! censor throttles or freezes connections to exits. A path that is longer than it now needs to be is
 //! *shortened*: its session is resumed directly, with its connections and its channels.
+//!
+//! A third is that the network has users enter through [any relay](Entry::AnyRelay), so that a *volunteer*, which here is a
+//! relay that is no exit, earns. An exit is then dialled only when no volunteer is to be had.
 
 use std::time::Duration;
 
+use tollgate_protocol::Entry;
 use tollgate_runtime::Instant;
 
 use super::backoff::Clock;
@@ -39,6 +43,40 @@ pub(super) enum Class {
 }
 
 impl Pool {
+    /// The network's setting has been learnt.
+    pub fn set_entry(&mut self, entry: Entry) {
+        self.entry = entry;
+    }
+
+    /// Whether paths are to begin at volunteers.
+    pub fn enters_by_volunteers(&self) -> bool {
+        self.settings.hops == Hops::Auto && self.entry == Entry::AnyRelay
+    }
+
+    /// Whether the next path is to. While none works, the first sign of trouble opens every way.
+    pub(super) fn insists_on_volunteer(
+        &self,
+        is_cut_off: bool,
+        is_urgent: bool,
+        clock: &Clock,
+    ) -> bool {
+        let is_any_late = || {
+            let mut attempts = self.sessions.iter().filter(|(_, it)| it.connected.is_none());
+            attempts.any(|(&id, _)| self.is_overdue(id, is_urgent, clock))
+        };
+        let has_any_failed = || {
+            let backoffs = self.relays.values().flat_map(|relay| relay.backoff);
+            let last = backoffs.filter_map(|backoff| backoff.last_failure()).max();
+            last.is_some_and(|at| clock.now < at + Liveness::KEEPALIVE)
+        };
+        self.enters_by_volunteers() && !(is_cut_off && (is_any_late() || has_any_failed()))
+    }
+
+    /// Whether a path has a first hop that the network's setting does not ask for.
+    fn is_longer_than_asked(&self, path: SessionId) -> bool {
+        self.sessions[&path].via.is_some() && !self.enters_by_volunteers()
+    }
+
     /// Paths of equal health are used in this order.
     pub(super) fn class(&self, path: SessionId) -> Class {
         let is_ample = |direct| {
@@ -51,7 +89,7 @@ impl Pool {
             Class::Plain
         } else if self.is_hindered(path) {
             Class::Hindered
-        } else if self.sessions[&path].via.is_some() && self.direct_paths().any(is_ample) {
+        } else if self.is_longer_than_asked(path) && self.direct_paths().any(is_ample) {
             Class::Dear
         } else {
             Class::Plain
@@ -60,7 +98,7 @@ impl Pool {
 
     /// What a path's speed is worth for its price. Two hops must promise over twice what one does.
     pub(super) fn thrift(&self, path: SessionId) -> f64 {
-        if self.sessions[&path].via.is_some() { 0.4 } else { 1.0 }
+        if self.is_longer_than_asked(path) { 0.4 } else { 1.0 }
     }
 
     pub(super) fn entrance(&self, is_urgent: bool, clock: &Clock) -> Entrance {
@@ -119,7 +157,8 @@ impl Pool {
     fn may_shorten(&self, path: SessionId, clock: &Clock) -> bool {
         let session = &self.sessions[&path];
         let settled = session.last_trouble.max(session.funded);
-        session.via.is_some()
+        self.is_longer_than_asked(path)
+            && self.may_dial(self.relay_of(path))
             && !session.keeps_freezing
             && !self.relay_of(path).reputation.is_frozen()
             && self.is_open(path)

@@ -46,7 +46,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use serde::{Deserialize, Serialize};
-use tollgate_protocol::{ByteCount, ExitPolicy, Params, Rate, RelayId};
+use tollgate_protocol::{ByteCount, Entry, ExitPolicy, Params, Rate, RelayId};
 use tollgate_runtime::Instant;
 
 pub use self::assign::{Assignment, ConnectionEvent, Destination, Stall, WaiterId};
@@ -70,6 +70,8 @@ use crate::{Liveness, Responsiveness};
 #[derive(Debug)]
 pub struct Pool {
     settings: Settings,
+    /// The network's setting.
+    entry: Entry,
     params: Params,
     random: StdRng,
     relays: BTreeMap<RelayId, Relay>,
@@ -134,7 +136,8 @@ pub struct Settings {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Hops {
-    /// One, unless exits are blocked or two are much faster.
+    /// Two if the network has users enter through [any relay](Entry::AnyRelay). Otherwise one, unless exits are blocked
+    /// or two are much faster.
     #[default]
     Auto,
     /// Exits only: the cheapest, and the easiest to block.
@@ -170,6 +173,12 @@ pub struct Candidate {
     /// Whether a new channel would link two of the client's purses in the log: if it is dialled, and if it is behind
     /// a first hop. It then gets one only if nothing else works, or to keep its connections alive.
     pub is_foreign: [bool; 2],
+}
+
+impl Candidate {
+    fn is_second_hop_only(&self) -> bool {
+        self.exit.as_ref().is_some_and(ExitPolicy::is_second_hop_only)
+    }
 }
 
 /// What the client has learnt of a relay at first hand, and keeps across restarts.
@@ -380,6 +389,7 @@ impl Pool {
     pub fn new(settings: Settings, params: Params, seed: [u8; 32], now: Instant) -> Self {
         Self {
             settings,
+            entry: Entry::default(),
             params,
             random: StdRng::from_seed(seed),
             relays: BTreeMap::new(),
@@ -416,6 +426,9 @@ impl Pool {
     pub fn set_relays(&mut self, known: impl IntoIterator<Item = (Candidate, History)>) {
         let mut old = std::mem::take(&mut self.relays);
         for (candidate, history) in known {
+            if self.settings.hops == Hops::One && candidate.is_second_hop_only() {
+                continue;
+            }
             let mut relay = old.remove(&candidate.id).unwrap_or_else(|| Relay {
                 candidate: candidate.clone(),
                 reputation: Reputation::new(history.delivery),

@@ -383,12 +383,15 @@ impl Pool {
         let prepaid = (tally.good + tally.prompt < goal.most).then_some(0);
         let paid = (fees > 0).then_some(fees);
         let budgets = if self.settings.keep_relays { [prepaid, paid] } else { [paid, prepaid] };
-        let finders = [Self::extensions, Self::dials];
+        let insists = self.insists_on_volunteer(tally.working == 0, tally.is_urgent, clock);
+        let dials: fn(&Self, Search) -> _ = if insists { Self::volunteers } else { Self::dials };
+        let finders = [Self::extensions, dials];
         let searches = budgets.into_iter().flatten();
         let searches = searches.map(|fees| Search { to: goal.to.as_ref(), tally, fees, clock });
         let own = searches.clone().flat_map(|search| finders.map(|find| (find, search)));
         let steps = own
             .map(|(find, search)| find(self, search))
+            .chain(searches.clone().filter(|_| insists).map(|it| self.dials_besides_volunteers(it)))
             .chain(searches.map(|search| self.shared_extensions(search)))
             .chain(std::iter::once_with(|| self.converted_exits(goal, tally, clock)))
             .find(|steps| !steps.is_empty());
@@ -413,6 +416,11 @@ impl Pool {
             |step: &Step| self.relays[&step.relay].reputation.last_failure(Way::of(step.via));
         let oldest = steps.iter().map(failed).min()?;
         steps.retain(|step| failed(step) == oldest);
+        // The directory deals such an exit only if it is approved, and only as often as it has room.
+        let is_approved = |step: &Step| self.relays[&step.relay].candidate.is_second_hop_only();
+        if steps.iter().any(is_approved) {
+            steps.retain(is_approved);
+        }
         steps.choose_weighted(&mut self.random, |step| step.weight).ok().copied()
     }
 
@@ -519,8 +527,43 @@ impl Pool {
             && self.direct_sessions().filter(is_paid_for).count() < wanted
     }
 
-    /// Relays to connect to directly.
-    fn dials(&self, search: Search) -> Vec<Step> {
+    /// First hops that are no exits.
+    fn volunteers(&self, search: Search) -> Vec<Step> {
+        let (_, first_hops) = self.dialable(search);
+        let volunteers = first_hops.into_iter().filter(|relay| !relay.serves(None));
+        volunteers.map(|relay| relay.step(None)).collect()
+    }
+
+    /// Other relays, unless a volunteer only waits for its fee, or needs the exits that are left.
+    fn dials_besides_volunteers(&self, search: Search) -> Vec<Step> {
+        let is_last_resort = search.tally.working + search.tally.prompt == 0;
+        let at_any_price = Search { fees: FEES_PER_PATH, ..search };
+        let has_spare_exit =
+            || self.dialable(at_any_price).0.len() > self.first_hops_coming(None, at_any_price);
+        if is_last_resort || self.volunteers(at_any_price).is_empty() && has_spare_exit() {
+            self.dials(search)
+        } else {
+            Vec::new()
+        }
+    }
+
+    /// Whether a direct path should make way for one through a volunteer that can be paid for.
+    fn should_lengthen(&self, id: SessionId, tally: Tally, clock: &Clock) -> bool {
+        let search = Search { to: None, tally, fees: self.allowance(), clock };
+        let is_at_hand = |relay: &Relay| {
+            !relay.serves(None)
+                && relay.backoff[0].last_failure().is_none()
+                && self.fees_at(relay) <= search.fees
+                && self.is_available(relay, None, search)
+        };
+        self.enters_by_volunteers()
+            && self.sessions[&id].via.is_none()
+            && self.is_exit(id)
+            && self.relays.values().any(is_at_hand)
+    }
+
+    /// The exits and the first hops that could be dialled.
+    fn dialable(&self, search: Search) -> (Vec<&Relay>, Vec<&Relay>) {
         let hops = self.settings.hops;
         let first_hops_coming = self.first_hops_coming(None, search);
         let wants_spare = self.wants_spare_first_hop(None, search);
@@ -540,6 +583,13 @@ impl Pool {
                 }
             }
         }
+        (exits, first_hops)
+    }
+
+    /// Relays to connect to directly.
+    fn dials(&self, search: Search) -> Vec<Step> {
+        let hops = self.settings.hops;
+        let (mut exits, mut first_hops) = self.dialable(search);
         // While there is no path, one attempt takes the quickest way, even if exits seem to be blocked.
         let is_dialling_exit =
             self.sessions.keys().any(|&id| self.is_exit(id) && !self.is_open(id));
@@ -570,8 +620,11 @@ impl Pool {
     }
 
     /// Whether a relay can be dialled without showing the address to the last exit that has not seen it,
-    /// or to a rendezvous that is an exit in use or prepaid.
+    /// or to a rendezvous that is an exit in use or prepaid. An exit that takes only second hops never can.
     pub(super) fn may_dial(&self, relay: &Relay) -> bool {
+        if relay.candidate.is_second_hop_only() {
+            return false;
+        }
         if self.settings.hops != Hops::Two {
             return true;
         }
@@ -756,7 +809,8 @@ impl Pool {
             if self.sessions[&id].is_uploading {
                 continue;
             }
-            let good = self.tally(standing, None, clock).good;
+            let tally = self.tally(standing, None, clock);
+            let good = tally.good;
             let is_standing = self.is_exit(id) && self.relay_of(id).serves(None);
             let idle_until = self.sessions[&id].since + Liveness::KEEPALIVE;
             if self.sessions[&id].via.is_some() && !self.is_exit(id) {
@@ -764,7 +818,10 @@ impl Pool {
                 self.close(id, Closing::Unneeded, clock.now);
             } else if !self.waiters.is_empty() {
                 return;
-            } else if self.sessions[&id].is_detour && good > 1 && clock.has_reached(idle_until) {
+            } else if (self.sessions[&id].is_detour || self.should_lengthen(id, tally, clock))
+                && good > 1
+                && clock.has_reached(idle_until)
+            {
                 self.close(id, Closing::Unneeded, clock.now);
             } else if good < standing.wanted {
                 continue;

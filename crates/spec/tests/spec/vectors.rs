@@ -144,6 +144,9 @@ fn encodings(examples: &Examples) -> Vec<Value> {
         all_variants("Denial", &zeroed_variants::<wire::Denial>()),
         all_variants("Highest", &highest),
         all_variants("Action", &zeroed_variants::<Action>()),
+        all_variants("Motion", &zeroed_variants::<Motion>()),
+        all_variants("Entry", &zeroed_variants::<Entry>()),
+        all_variants("ProberAdmission", &zeroed_variants::<ProberAdmission>()),
         all_variants("Role", &zeroed_variants::<Role>()),
         all_variants("Query", &zeroed_variants::<Query>()),
         all_variants("Purchase", &zeroed_variants::<Purchase>()),
@@ -181,6 +184,8 @@ fn encodings(examples: &Examples) -> Vec<Value> {
                     }],
                 },
             ),
+            vector("Policy", &Policy::default()),
+            vector("HostingList", &"203.0.113.0/24\n2001:db8::/32".parse::<HostingList>().unwrap()),
             vector("AccountState", &account),
             vector(
                 "BatchState",
@@ -347,6 +352,7 @@ fn requests(examples: &Examples) -> Vec<Request> {
         Request::Mirrors,
         Request::HasRelays,
         Request::ReturnEndedLog(None),
+        Request::Prospects(RelayId([7; 32])),
         Request::ReportBlocking(examples.blocking_report()),
         Request::CopyPart(Digest([17; 32])),
         Request::ReturnCopies(examples.sign(&examples.relay, returned_copies(examples)).into()),
@@ -484,8 +490,14 @@ fn responses(examples: &Examples) -> Vec<Response> {
         ),
         Response::Mirrors(examples.mirror_list()),
         Response::HasRelays(true),
-        Response::CopyPart(vec![17; 4]),
         Response::ComingParts(vec![Digest([17; 32])]),
+        Response::Prospects(Prospects {
+            entry: Entry::AnyRelay,
+            is_approved: false,
+            is_hosted: true,
+            is_crowded: false,
+        }),
+        Response::CopyPart(vec![17; 4]),
     ]
 }
 

@@ -110,6 +110,10 @@ impl Chain {
                 self.announce(*descriptor)?;
                 self.sight(relay, from)
             }
+            Request::Prospects(relay) => {
+                let from = IpPrefix::of(from).routed();
+                Response::Prospects(self.state.lock().directory.prospects(relay, from)?)
+            }
             Request::HasRelays => {
                 let dealt = self.list(|state, now| state.directory.any_deal(now))?;
                 Response::HasRelays(dealt != Response::Listings(Vec::new()))

@@ -304,6 +304,8 @@ impl Chain {
         let is_bonded = |relay| is_bonded(&state.ledger, relay);
         let length_ms = tables.summary.end_ms.ms_since(tables.summary.start_ms);
         let roster = state.draws.get(&epoch).map(|draw| &draw.roster);
+        let terms = state.ledger.governance().in_force().clone();
+        state.directory.set_terms(terms.policy, terms.hosting_list);
         state.directory.note_census(&tables.measurements);
         state.directory.settle(&tables.payouts, roster, length_ms, is_bonded, now);
         state.settled.insert(epoch, Arc::new(Settled { summary: Default::default(), tables }));

@@ -43,6 +43,7 @@ impl Layout {
             folder: folder.to_owned(),
             program: std::env::current_exe()?.display().to_string(),
             plan: Plan {
+                policy: Default::default(),
                 name: "devnet".into(),
                 epoch_ms: Some(epoch_ms),
                 params: None,

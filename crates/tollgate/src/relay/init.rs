@@ -46,6 +46,11 @@ pub struct Arguments {
     // when to turn it on. See journal/exit-policies.md.
     #[arg(long)]
     exit: bool,
+    /// With --exit: take users only through other relays. The validators must approve such an exit.
+    // Off by default. It sets `ExitConfig::second_hop_only`, which says what that gains, why it is off and
+    // when to turn it on. See journal/entry-through-volunteers.md.
+    #[arg(long, requires = "exit")]
+    second_hop_only: bool,
     /// The most to carry in a calendar month.
     #[arg(long, value_name = "GB")]
     monthly_quota_gb: Option<u64>,
@@ -88,7 +93,11 @@ pub async fn run(arguments: Arguments, path: &Path, output: Output) -> anyhow::R
         claim_mbps: mbps,
         monthly_quota_gb: arguments.monthly_quota_gb,
         hours: arguments.hours,
-        exit: ExitConfig { enabled: arguments.exit, ..ExitConfig::default() },
+        exit: ExitConfig {
+            enabled: arguments.exit,
+            second_hop_only: arguments.second_hop_only,
+            ..ExitConfig::default()
+        },
         ..Config::default()
     };
     let cover = cover::choose(&mut settings).await?;

@@ -13,6 +13,10 @@ pub async fn make(
     gift: Option<(RequestId, Amount)>,
     origin: Origin,
 ) -> anyhow::Result<Invitation> {
+    anyhow::ensure!(
+        !config.exit.second_hop_only,
+        "users do not dial this relay, since it has `exit.second_hop_only`; invite them with `tollgate wallet gift --invite`"
+    );
     let contact = tollgate_relay::last_contact(config, &files::read_key(&config.key)?).context(
         "the relay has no address yet; run it until `tollgate relay status` says how it is reached",
     )?;

@@ -28,6 +28,12 @@ pub fn precheck(ledger: LedgerView, transaction: &Transaction) -> Result<(), Ref
             ticket.map(drop).ok_or(Refusal::NotDrawn)
         }
         Transaction::Account(order) => {
+            // A vote may be half a megabyte long, and has no fee.
+            if matches!(order.unverified().action, Action::Vote(_)) {
+                let may_vote = ledger.in_committee(order.signer())
+                    || ledger.has_executed(transaction.digest());
+                return may_vote.then_some(()).ok_or(Refusal::NotInCommittee);
+            }
             let is_unused = |id: AccountId| ledger.account(id).is_unused();
             let gift = transaction.withdrawal().and_then(|withdrawal| withdrawal.gift);
             let unused = is_unused(order.signer()) && gift.is_none_or(|(gift, _)| is_unused(gift));
@@ -36,7 +42,9 @@ pub fn precheck(ledger: LedgerView, transaction: &Transaction) -> Result<(), Ref
             }
             let needed = match &order.unverified().action {
                 Action::Unbond(_) | Action::Collect => return Err(Refusal::NotBonded),
-                Action::Approve(_) | Action::Evict(_) => return Err(Refusal::NotInCommittee),
+                Action::Approve(_) | Action::Evict(_) | Action::Vote(_) => {
+                    return Err(Refusal::NotInCommittee);
+                }
                 Action::SponsoredRelay { voucher: Voucher { sponsor, key, .. }, .. } => {
                     let is_empty = is_unused(Voucher::account_of(*sponsor, *key));
                     return if is_empty { Err(Refusal::SpentVoucher) } else { Ok(()) };

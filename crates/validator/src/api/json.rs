@@ -9,7 +9,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Extension, Json, Router};
 use serde_json::{Value, json};
-use tollgate_ledger::{Candidate, Ledger};
+use tollgate_ledger::{Candidate, Ledger, Terms};
 use tollgate_protocol::rpc::{self, RpcError};
 use tollgate_protocol::{ChannelId, Epoch, IpPrefix, Measurement, Payout, RelayId};
 
@@ -30,6 +30,7 @@ pub fn routes() -> Router<ApiState> {
         .route("/v1/blocked", get(blocked))
         .route("/v1/supply", get(supply))
         .route("/v1/validators", get(validators))
+        .route("/v1/policy", get(policy))
         .route("/v1/eras", get(eras))
         .route("/v1/endpoints", get(endpoints))
 }
@@ -117,6 +118,30 @@ async fn validators(api: State<ApiState>) -> Result<Json<Value>, Failure> {
     let rows =
         |ledger: &Ledger| ledger.validators().into_iter().map(|each| row(ledger, each)).collect();
     Ok(Json(api.validator.read_ledger(rows).await?))
+}
+
+async fn policy(
+    api: State<ApiState>,
+    Extension(from): Extension<IpPrefix>,
+) -> Result<Json<Value>, Failure> {
+    let governance = api.validator.read_ledger(|ledger| ledger.governance().clone()).await?;
+    let votes = Vec::from_iter(governance.open_votes());
+    let next = &governance.next().policy;
+    let rows = votes.len() + next.approved_exits.len() + next.approved_probers.len();
+    api.validator.charge_rows(from, rows.max(1))?;
+    let describe = |Terms { policy, hosting_list: list }: &Terms| {
+        let mut terms = json!(**policy);
+        let list =
+            (!list.is_empty()).then(|| json!({ "digest": list.digest(), "ranges": list.len() }));
+        terms["hosting_list"] = json!(list);
+        terms
+    };
+    let votes = votes.into_iter().map(|(voter, vote)| json!({ "validator": voter, "for": vote }));
+    Ok(Json(json!({
+        "in_force": describe(governance.in_force()),
+        "next": describe(governance.next()),
+        "votes": Vec::from_iter(votes),
+    })))
 }
 
 impl From<RpcError> for Failure {

@@ -214,6 +214,10 @@ impl Validator {
                 self.charge_lookup(from)?;
                 Response::HasRelays(Box::pin(self.directory.has_relays()).await?)
             }
+            Request::Prospects(relay) => {
+                self.charge_lookup(from)?;
+                Response::Prospects(Box::pin(self.directory.prospects(relay, from)).await?)
+            }
             Request::Mirrors => {
                 self.charge_lookup(from)?;
                 Response::Mirrors(self.blocking.mirrors())

@@ -97,7 +97,7 @@ pub fn cost_us(transaction: &Transaction) -> u64 {
         Transaction::Gifts(tx) => GIFT_BATCH + SIGNATURE * tx.unverified().keys().len(),
         Transaction::Query { query: Query::Gifts(ids), .. } => GIFT_BATCH * ids.len(),
         Transaction::Query {
-            query: Query::Sink(..) | Query::Counted(..) | Query::Generations,
+            query: Query::Sink(..) | Query::Counted(..) | Query::Generations | Query::Entry,
             ..
         } => ITEM,
         Transaction::Query { query: Query::Accounts(ids) | Query::Purses(ids), .. } => {

@@ -16,7 +16,8 @@ use tollgate_limit::rate::Limit;
 use tollgate_protocol::rpc::RpcError;
 use tollgate_protocol::{
     Attestation, Certified, Descriptor, Discover, Epoch, FindRendezvous, IpPrefix, Listing, Locate,
-    Question, RelayId, Role, RoutedPrefix, Sighting, Signed, Timestamp, ValidatorId, codec,
+    Prospects, Question, RelayId, Role, RoutedPrefix, Sighting, Signed, Timestamp, ValidatorId,
+    codec,
 };
 
 use crate::context::Context;
@@ -82,6 +83,7 @@ impl DirectoryService {
             secrets::save(&unlocked.context, secrets::DIRECTORY, &secret).await;
         });
         this.context.spawn(this.clone().follow());
+        this.context.spawn(this.clone().follow_terms());
         this.context.spawn(this.clone().save());
         this.context.spawn(this.clone().weigh());
         this
@@ -232,6 +234,10 @@ impl DirectoryService {
         self.list(move |directory| directory.discover(&request, now)).await
     }
 
+    pub async fn prospects(&self, relay: RelayId, from: IpPrefix) -> Result<Prospects, RpcError> {
+        self.directory.read().await.prospects(relay, from.routed())
+    }
+
     pub async fn has_relays(&self) -> Result<bool, RpcError> {
         let now = self.context.tip().time;
         Ok(!self.pick(move |directory| directory.any_deal(now)).await?.is_empty())
@@ -326,6 +332,19 @@ impl DirectoryService {
         }
     }
 
+    /// The terms change only when an epoch settles. A validator that is catching up may have an epoch's rows before
+    /// its ledger has come so far, so this follows the ledger.
+    async fn follow_terms(self: Arc<Self>) {
+        loop {
+            let settled = self.context.tip().settled;
+            let mut directory = self.directory.clone().write_owned().await;
+            let terms = self.context.ledger.read().await.governance().in_force().clone();
+            let set = move || directory.set_terms(terms.policy, terms.hosting_list);
+            self.context.host.compute(set).await;
+            self.context.progress.until(|progress| progress.tip.settled != settled).await;
+        }
+    }
+
     async fn follow(self: Arc<Self>) {
         let mut next = Epoch(0);
         loop {
@@ -333,8 +352,10 @@ impl DirectoryService {
             next = settled.epoch().next();
             *self.standings.lock() = Some(settled.clone());
             let mut directory = self.directory.clone().write_owned().await;
+            let terms = self.context.ledger.read().await.governance().in_force().clone();
             let this = self.clone();
             let settle = move || {
+                directory.set_terms(terms.policy, terms.hosting_list);
                 let bonded = this.context.bonds.keys(Role::Relay);
                 let is_bonded = |relay: RelayId| bonded.binary_search(&relay.key()).is_ok();
                 let summary = settled.summary.unverified();

@@ -5,7 +5,7 @@ use serde_json::json;
 use tollgate_protocol::rpc::{Request, Response, RpcError};
 use tollgate_protocol::{
     Action, AddressTag, Blocked, BlockingReport, BridgeSecret, Contact, Descriptor, Digest,
-    Discover, Rate, SecretKey, Signed,
+    Discover, ExitPolicy, Motion, Rate, SecretKey, Signed,
 };
 
 use crate::rig::{Rig, eventually};
@@ -120,6 +120,43 @@ async fn every_validator_gets_a_deal_signed_though_each_heard_of_the_relays_in_a
             assert_eq!(dealt.len(), Discover::RELAYS);
         }
     }
+    rig.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_validator_that_missed_a_vote_and_lost_its_disk_deals_by_it_like_the_rest() {
+    let mut rig = Rig::started(2_000).await;
+    let (descriptor, pass) = relay_and_pass(&rig).await;
+    rig.stop(3).await;
+    let longest = (0..59_999_u32).map(|number| std::net::Ipv4Addr::from_bits(number << 9));
+    let longest = String::from_iter(longest.map(|address| format!("{address}/24\n")));
+    let list = Motion::HostingList((longest + "127.0.0.0/8").parse().unwrap());
+    let vote = Action::Vote(vec![list, Motion::Exit(rig.relay.id(), true)]);
+    let outsiders = rig.uplink.sign_order(&rig.relay, vote.clone()).await.unwrap();
+    let refusal = RpcError::NotAdmitted(tollgate_protocol::Refusal::NotInCommittee);
+    assert_eq!(rig.through(0).submit(outsiders).await.err(), Some(refusal.into()));
+    join_all(rig.keys[..3].iter().map(|key| rig.order(key, vote.clone()))).await;
+    std::fs::remove_dir_all(rig.data(3)).unwrap();
+    rig.start(3);
+
+    let exit = Some(ExitPolicy::default().with_second_hop_only(true));
+    let prospects = Request::Prospects(rig.relay.id());
+    for uplink in (0..4).map(|validator| rig.through(validator)) {
+        let dealt = async || {
+            let second_hop =
+                Descriptor { exit: exit.clone(), ..descriptor(443).unverified().clone() };
+            rig.uplink
+                .announce(Signed::new(rig.network.id(), &rig.relay, second_hop))
+                .await
+                .ok()?;
+            uplink.deal(pass.clone()).await.ok()?.pop()
+        };
+        eventually("the approved exit", dealt).await;
+        let said = eventually("prospects", async || uplink.ask(&prospects, Some).await.ok()).await;
+        assert!(matches!(said, Response::Prospects(it) if it.is_hosted && it.is_approved));
+    }
+    let policy = eventually("the policy", async || rig.get(3, "/v1/policy").await).await;
+    assert_eq!(policy["in_force"]["hosting_list"]["ranges"], 60_000);
     rig.finish().await;
 }
 

@@ -81,6 +81,7 @@ impl Rig {
                 .collect(),
             snapshot: None,
             predecessors: Vec::new(),
+            policy: Default::default(),
             version: tollgate_protocol::Version::NEWEST,
         };
         let configs: Vec<_> = (0..keys.len())

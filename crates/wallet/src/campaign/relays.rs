@@ -150,7 +150,7 @@ impl Wallet {
         let pass = Signed::new(network, &key, Discover { pass: answer?.proof });
         let listings = retry(|| uplink.deal(pass.clone())).await?;
         let mut dealt = Vec::from_iter(listings.iter().map(|it| it.descriptor.unverified()));
-        dealt.retain(|relay| relay.prefix.is_some());
+        dealt.retain(|relay| relay.prefix.is_some() && !relay.is_second_hop_only());
         if dealt.is_empty() {
             return Err(CampaignError::NoRelay);
         }

@@ -1,19 +1,21 @@
 //! A validator's process.
 
-use std::net::Ipv4Addr;
+use std::net::{IpAddr, Ipv4Addr};
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::bail;
-use tollgate_protocol::{Action, SecretKey};
+use tollgate_protocol::{Action, HostingList, Motion, SecretKey};
 use tollgate_uplink::{Backoff, Uplink};
 use tollgate_validator::{Config, Hooks};
 
 use super::MemberContext;
 use crate::attack::{Attacker, Liar};
 use crate::live::Observation;
+use crate::live::address::Owner;
 use crate::live::setup::{API_PORT, PEER_PORT, Setup};
 use crate::population::Member;
+use crate::rng_seed::portion;
 
 /// Runs the validator in this place until `stop`.
 pub async fn run(
@@ -21,6 +23,7 @@ pub async fn run(
     index: usize,
     stop: impl Future<Output = ()>,
 ) -> anyhow::Result<()> {
+    let list = hosting_list(&context.setup)?;
     let handle = tollgate_validator::start(&config(context)?, hooks(context))?;
     tokio::spawn(Attacker::run_alongside(context.clone()));
     let ready = async {
@@ -31,6 +34,10 @@ pub async fn run(
             tokio::time::sleep(Duration::from_millis(50)).await;
         }
         context.answering();
+        if !list.is_empty() {
+            let vote = Action::Vote(vec![Motion::HostingList(list)]);
+            place(context.uplink(), context.key(), vote).await;
+        }
         std::future::pending().await
     };
     tokio::select! {
@@ -40,6 +47,24 @@ pub async fn run(
     }
     handle.stop().await;
     Ok(())
+}
+
+/// What `--tune hosting.…` sets.
+#[derive(Default, serde::Serialize, serde::Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Hosting {
+    /// The share of the ring's relays whose addresses the validators vote onto the hosting list.
+    listed_share: f64,
+}
+
+fn hosting_list(setup: &Setup) -> anyhow::Result<HostingList> {
+    let Hosting { listed_share } = setup.spec.tune("hosting", Hosting::default())?;
+    let relays = &setup.all.relays;
+    let ring = Vec::from_iter((0..relays.len()).filter(|&index| !relays[index].traits.honest()));
+    let listed =
+        setup.scenario.rng_seed.pick("hosting", 0, ring.clone(), portion(listed_share, ring.len()));
+    let address = |index| IpAddr::from(Owner::Member(Member::Relay(index), 0).address()).into();
+    Ok(HostingList::new(listed.into_iter().map(address))?)
 }
 
 /// Puts a liar around the validator, which does nothing unless the scenario turns it.

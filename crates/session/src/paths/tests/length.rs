@@ -1,5 +1,7 @@
 //! With `Hops::Auto`, a user pays for two hops only when they are needed or much faster.
 
+use tollgate_protocol::Entry;
+
 use super::*;
 
 /// The bytes signed to exits, and to other relays.
@@ -93,4 +95,82 @@ fn a_user_whose_direct_connections_keep_freezing_gets_a_path_of_two_hops() {
     world.download("news.example", 10 * MB);
     world.run(SECOND);
     assert_eq!(world.route().len(), 2, "{:?}", world.dials);
+}
+
+fn through_volunteers(relays: &[Relay], hops: Hops, seed: u64) -> World {
+    let mut world = World::new(hops, relays, seed);
+    world.pool.set_entry(Entry::AnyRelay);
+    world
+}
+
+fn approved(mbps: f64) -> Relay {
+    Relay { is_second_hop_only: true, ..exit(mbps) }
+}
+
+/// What one pass usually shows.
+fn one_pass() -> [Relay; 4] {
+    [exit(20.0), exit(20.0), volunteer(20.0), volunteer(20.0)]
+}
+
+#[test]
+fn where_users_enter_through_any_relay_volunteers_carry_every_byte_unless_she_wants_one_hop() {
+    for seed in 0..6 {
+        let mut world = through_volunteers(&one_pass(), Hops::Auto, seed);
+        let (first_hops, seconds) = browse(&mut world);
+        assert!(first_hops > 0.99 && seconds < 90.0, "seed {seed}: {first_hops}, {seconds} s");
+        assert!(world.exposed.iter().all(|&relay| !world.relays[relay].is_exit));
+        assert_eq!(browse(&mut through_volunteers(&one_pass(), Hops::One, seed)).0, 0.0);
+    }
+}
+
+#[test]
+fn volunteers_that_are_blocked_or_lead_nowhere_do_not_keep_a_user_from_exits() {
+    let blocked = Relay { state: State::Blocked, ..volunteer(20.0) };
+    let dead_end = Relay { reaches_relays: false, ..volunteer(20.0) };
+    for (seed, useless) in (0..8).zip([blocked, dead_end].into_iter().cycle()) {
+        let relays = [exit(20.0), exit(20.0), useless, useless, useless, useless];
+        let mut world = through_volunteers(&relays, Hops::Auto, seed);
+        let waited = world.fetch("news.example", 1000);
+        assert!(waited < 6 * SECOND, "seed {seed}: {waited:?}, {:?}", world.dials);
+    }
+}
+
+#[test]
+fn direct_paths_give_way_to_volunteers_in_the_first_pause_once_the_network_has_voted() {
+    for seed in 0..4 {
+        let mut world = network(0, seed);
+        browse(&mut world);
+        world.pool.set_entry(Entry::AnyRelay);
+        // An idle client plans this often.
+        (0..5).for_each(|_| world.run(crate::Liveness::KEEPALIVE));
+        let (first_hops, _) = browse(&mut world);
+        assert!(first_hops > 0.9, "seed {seed}: {first_hops}, {:?}", world.dials);
+    }
+}
+
+#[test]
+fn an_approved_exit_is_preferred_behind_a_first_hop_and_never_dialled() {
+    let relays = [&[approved(20.0); 2][..], &one_pass()].concat();
+    for (seed, hops) in (0..6).zip([Hops::Auto, Hops::Two, Hops::One].into_iter().cycle()) {
+        let mut world = through_volunteers(&relays, hops, seed);
+        world.fetch("news.example", MB);
+        assert_eq!(world.routes[0].1 < 2, hops != Hops::One, "seed {seed}");
+        // Not even to save a download whose first hops have all gone.
+        world.download("video.example", 1000 * MB);
+        world.run(SECOND);
+        world.relays[2..].iter_mut().for_each(|relay| relay.state = State::Dead);
+        world.run(600 * SECOND);
+        assert!(world.exposed.iter().all(|&relay| relay >= 2), "seed {seed}: {:?}", world.dials);
+    }
+}
+
+#[test]
+fn a_network_with_only_approved_exits_works_under_either_setting() {
+    let relays = [approved(20.0), approved(20.0), volunteer(20.0), volunteer(20.0)];
+    for entry in [Entry::Exits, Entry::AnyRelay] {
+        let mut world = World::new(Hops::Auto, &relays, 0);
+        world.pool.set_entry(entry);
+        assert!(browse(&mut world).0 > 0.99);
+        assert!(world.exposed.iter().all(|&relay| relay >= 2), "{:?}", world.dials);
+    }
 }

@@ -27,6 +27,7 @@ pub enum State {
 #[derive(Clone, Copy, Debug)]
 pub struct Relay {
     pub is_exit: bool,
+    pub is_second_hop_only: bool,
     pub mbps: f64,
     /// What a censor lets through between it and the client.
     pub direct_mbps: f64,
@@ -55,6 +56,7 @@ pub struct Relay {
 pub fn exit(mbps: f64) -> Relay {
     Relay {
         is_exit: true,
+        is_second_hop_only: false,
         mbps,
         direct_mbps: f64::INFINITY,
         score_mbps: mbps,
@@ -295,7 +297,9 @@ impl World {
             let candidate = Candidate {
                 id: id(number),
                 address: ([10, 0, (number >> 8) as u8, number as u8], relay.port).into(),
-                exit: relay.is_exit.then(ExitPolicy::default),
+                exit: relay
+                    .is_exit
+                    .then(|| ExitPolicy::default().with_second_hop_only(relay.is_second_hop_only)),
                 is_behind_nat: false,
                 rendezvous: relay.rendezvous.map(id),
                 weight: 1.0,
