@@ -1,6 +1,6 @@
 # Probers that are slower than their relays
 
-Everything here is from [a model](teams_model.py), or is marked as reasoning. None of it is built.
+Teams of up to 3 are built, in `crates/prober/src/team`. The first half of this page is [the model](teams_model.py) that chose them. [The second](#what-was-built) has what was built, and the runs.
 
 ## The problem
 
@@ -106,39 +106,87 @@ size      = the lead's link + the weights;  partners are added until 0.955 × si
 figure    = the highest R ≤ 0.955 × size with  R ≤ the lead's count + Σ min(count[i], R × weight[i] / size)
 ```
 
-So a lying partner in a team of 3 gains its friend a factor of 3/2, in that one report. The rest of this section is reasoning.
-
-**The draw.** Partners are drawn from all the stake, by a hash of the beacon, the prefix's tag, the lead's place and a counter. That is public, so a partner and the ledger can check it. Only the moment is secret.
-Each short probe's try has its own partners, and so has the pull. A partner that declines in advance is replaced by the next. One that fails at the relay is not, or a cheat would refuse honest ones until a friend came.
-
-| Message | From, to | Says |
-| --- | --- | --- |
-| `Invite` | Lead, partner | Signed: the epoch, the tag, the place, the counter, the relays' addresses, a key for the lead's origin, and when to connect. It goes out only as long before the probe as connecting takes. |
-| `Ready`, or `Decline` | Partner, lead | It has a channel, a stream and room on its link, or has not. |
-| `Start` | Lead, partner | Fetch now, and at most so many bytes |
-| `Count` | Partner, lead | The bytes so far, twice a second, and the arrival curve at the end |
-| `PriorityClaim` | Partner, relay | A new form with the `Invite`, so that the team has the lead's one turn |
-| `Reports` | Lead, ledger | As today: one figure |
-| `Reports.channels` | Partner, ledger | A new form that names the lead's place and the counter. The refund comes out of that place's allowance. |
-
-The lead's origin feeds the members in proportion to their weights. It stops feeding one whose counts are 1.1 s behind, as a relay does in the census.
-
-**The ledger needs no partner's count.** A lying lead can already report anything, so checking its sum would protect nothing. Rows, and the formula, stay as they are.
-
-**Promise 4** then holds as written, if a lead's team counts as its measuring. The trust behind it is weaker: 27% of a fast relay's reports involve a liar, against 15% today.
-
-**Still to design:** how probers find each other, pay for partners, and the draw. Probers and relays of the last release replay the draw themselves. A roster that gave all probers the same link would make their code pass over stake only at random.
+So a lying partner in a team of 3 gains its friend a factor of 3/2, in that one report.
 
 ## What the model leaves out
 
-- TCP. It assumes that three flows add up, even in a short probe of 0.2 to 0.8 s from three continents. [The whole committee at once](probing.md) read only 0.54, though that was among users and with a trim of 2/9. **Try this on real links first.**
-- Whether a partner has room at the lead's moment. Every probe here finds room.
+- TCP. It assumes that three flows add up, even in a short probe of 0.2 to 0.8 s from three continents. [The whole committee at once](probing.md) read only 0.54, though that was among users and with a trim of 2/9.
 - Prefixes with several relays, uneven stakes, pulls that stand alone, and pulls ordered for a fall.
 - The ring's places fall independently. Pivotal sampling spreads them more evenly, so the smears are probably too high, today's most of all.
 - A cheat that recognises probes, or has a fast link for ordered pulls. It needs no tip-off, and [already scores 2.2](score-attacks.md#a-fast-link-on-call-scrutiny).
 
-## What we guessed wrong
+## What we guessed wrong about the model
 
 - We expected a spare to protect honest relays. It gains them nothing, probably since a short probe's second try has new partners. It only gives the cheat another chance of a friend.
 - We expected to keep passing over 1/3. That alone doubles what smears take.
 - Our first cheat waited for routine pulls, and teams of 4 and 6 passed, with tip-offs at 1.02 and 1.18. Once it had pulls ordered for itself, they reached 1.28 and 1.57. A cheat that also takes new keys was not tried.
+
+## What was built
+
+**The ledger needs no partner's count.** A lying lead can already report anything, so checking its sum would protect nothing. Rows, the formula, `verify` and promise 4 stay as they are: a lead's team is its measuring.
+
+### Who pays for a partner's bytes
+
+All three are reasoning. Only the last was built.
+
+| Option | What is wrong with it |
+| --- | --- |
+| The partner, with a refund from the ledger | It needs its own allowance, or it could spend the lead's. Only the lead knows of a routine pull, so either every partner may always take a pull for nothing (about 30 link-seconds an epoch for a ring), or a false lead can make it pay a friend. It also needs a new claim of priority, which old relays refuse. |
+| The lead, which hands over the channel's key, as it does to its own hosts | The partner can sign the whole 64 MiB away to a friend: about 1.1 GB an epoch from each lead, which earns 1.5. A deposit that just fits would name the probe. And a partner could take its share and count none. |
+| **The lead, which keeps the key and signs as the partner counts** | Receipts take one more round trip. A probe's credit window of 1 s covers that. |
+
+The third makes the receipt the count. A partner gets no more than a credit window that it has not admitted, whatever origin it uses, and the lead counts what it signed for.
+To a relay of version 3 and to the ledger, the team is one prober with three machines. So there is no new transaction, and no new state.
+
+### Passing over nobody, with old probers
+
+Probers of version 3 replay the draw, and go on working under version 4.
+
+| Option | What is wrong with it |
+| --- | --- |
+| A new draw | They would probe the wrong relays |
+| The same huge link for all, in the roster | They plan by that link, and would overbook |
+| **A ballast entry with no link and a third of the stake** | Each reader of the roster must know that it is no prober. The census and the checker do. |
+
+A real prober that declared no link would tie with the ballast, and could push it into the draw, where it would hold a third of the places. So the roster gives each at least 1 bit a second.
+
+### The figure
+
+The model's cap is applied to curves, by reading the team without each set of partners (`tally.rs`). A partner may count 9/8 of its share, since TCP's shares are uneven.
+
+The first model was too kind to one smear. If one partner of two fetches nothing, the other is still capped by its share, so the figure is 0.53 of the link and not 0.67. The lead cannot tell that from a cheat that starves the honest partner beside its friend.
+Such a pull is *short-handed*. If none were reported, a cheat could hide a fall for good by starving a partner. So the lead reports one in 3, at random.
+
+The model, with the built rules. There is no second try with new partners. Seed 1; a difference of 0.03 or of half a point is noise.
+
+| fast-relays | 5th percentile | Smeared | by partners alone | False counts | with a bucket | Tip-offs | with a bucket |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| Version 3 | 0.40 | 5.3% | | 0.96 | 1.00 | 0.96 | 0.97 |
+| **Built** | 0.90 | 6.6% | 0.5% | 0.96 | 1.02 | 0.96 | 1.11 |
+| Every short-handed pull reported | 0.90 | 8.1% | 1.2% | 0.96 | 1.02 | 0.96 | 1.10 |
+| None reported | 0.90 | 6.0% | 0.5% | 0.96 | 1.02 | 0.96 | 1.10 |
+| Built, if only 6 honest partners in 10 have room | 0.90 | 11.7% | 2.6% | 0.97 | 1.06 | 0.99 | 1.26 |
+
+| Built, in other worlds | 5th percentile | Smeared | by partners alone | False counts | with a bucket | Tip-offs | with a bucket |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| Driftway | 0.90 | 5.7% | 0.1% | 0.96 | 1.03 | 0.96 | 1.09 |
+| The same, 6 in 10 with room | 0.90 | 7.8% | 0.2% | 0.96 | 1.05 | 0.97 | 1.17 |
+| Driftway, slow probers | 0.75 | 31.0% | 15.7% | 0.96 | 1.03 | 0.96 | 1.08 |
+
+- Partners' false counts alone take under 5%, except from relays near the teams' limit. With leads that call probes failed as well, the ring takes 6 to 7%. Version 3 lost 5% and 14% in those two worlds.
+- **Busy partners are the weak point.** A liar always has room, so replacing those that decline raises its share of the seats. At 6 in 10, a cheat that also has a token bucket is just over both limits.
+
+### What failed on the way
+
+- **A relay served a team's connections in strict order,** in virtual time with its own limit as the bottleneck. Pulls read 6.1 of 8 Mbps, and 0.1 of 2 when the lead was the one that starved, since partners count only in proportion to it.
+  Now a team's pull claims priority at once, and claims of equal rank take turns. A cheat learns nothing new from that: it could always bring a claim by being slow for 0.6 s. The lead also connects last, which is whom an old relay serves first.
+- **Voiding a pull when a partner is lost** looked safe, since the relay is not on that path. But it can stall the partner's handshake until the lead gives up. A lost partner is now one that lags.
+- A program built at `opt-level=1` cannot move `fast-relays` on 4 cores. Even probers that were alone read 0.8 of the link.
+
+## Leads
+
+- A partner could move its own short probes to make room for a pull, and so nearly always accept. That is the remedy for the weak point.
+- Partners are not paid, and nothing punishes one that always declines. The relay's statement on a partner's channel could earn it a share.
+- A prober that only directs other hosts is nobody's partner.
+- Candidates are drawn without replacement. Beside one prober with half of the stake, a ring's share of the second seat doubles.
+- A partner learns the addresses of the relays that it measures, so a censor's prober learns those of fast relays up to 3 times as quickly.

@@ -57,6 +57,9 @@ class Option:
     members: int = 1  # The most in a team, with its lead and without spares.
     spares: int = 0
     shifts: int = 1  # A pull is cut into so many, each with other partners, and the lowest counts.
+    is_built: bool = False  # The rules of crates/prober/src/team, in place of the first design's.
+    excused: float = 2 / 3  # The share of short-handed pulls that are not reported.
+    free: float = 1  # The chance that an honest partner has room. A liar always has.
 
 
 OPTIONS = [
@@ -71,16 +74,22 @@ OPTIONS = [
     Option("Teams of 4, two shifts", 0, members=4, shifts=2),
     Option("Teams of 6", 0, members=6),
     Option("Teams of 16", 0, members=16),
+    Option("Built", 0, members=3, is_built=True),
+    Option("Built, no pull excused", 0, members=3, is_built=True, excused=0),
+    Option("Built, every pull excused", 0, members=3, is_built=True, excused=1),
+    Option("Built, 6 partners in 10 free", 0, members=3, is_built=True, free=0.6),
 ]
 
 
 class Lie(Enum):
     NONE = auto()
     SMEAR = auto()  # Leads report 0. Partners take bytes, and sign for none.
+    PARTNERS_SMEAR = auto()  # The same, but leads report truly.
     COUNTS = auto()  # Leads report the claim. Partners take no bytes, and sign for their whole shares.
     TIP_OFF = auto()  # Leads report the claim. At a partner's word, the relay is at once as fast as it claims.
 
 
+SMEARING = (Lie.SMEAR, Lie.PARTNERS_SMEAR)
 CHEATING = (Lie.COUNTS, Lie.TIP_OFF)
 
 
@@ -169,7 +178,7 @@ class Probers:
         noise = NOISE * (self.option.shifts**0.5 if partners and seconds > PROBE_S else 1)
         sent = speed * (PAYLOAD if is_cheat else min(PAYLOAD, self.rng.gauss(READING, noise)))
         room = PAYLOAD * (lead + honest)
-        if self.lie is Lie.SMEAR:
+        if self.lie in SMEARING:
             sent *= 1 - liars / (lead + honest + liars) * min(1, UNSIGNED_S / seconds)
             liars = 0
         got = min(sent, room)
@@ -180,13 +189,54 @@ class Probers:
     def speed(self, partners: list[float]) -> float:
         return self.claim if self.lie is Lie.TIP_OFF and inf in partners else self.link
 
+    def built_team(self, lead: float, expected: float) -> list[float]:
+        """The first of five drawn partners that have room, as many as are needed."""
+        partners: list[float] = []
+        for _ in range(5):
+            size = lead + sum(min(lead, link) for link in partners)
+            if size < min(1.4 * expected, self.claim) and len(partners) + 1 < self.option.members:
+                partner = self.partner()
+                if partner == inf or self.rng.random() < self.option.free:
+                    partners.append(partner)
+        return partners
+
+    def built_fetch(self, lead: float, expected: float, seconds: float) -> Reading:
+        """Each member is asked for a fixed share. A smearing partner takes a credit window, and then nothing."""
+        partners = self.built_team(lead, expected)
+        size = lead + sum(min(lead, link) for link in partners)
+        liars = lead * partners.count(inf) if self.lie is not Lie.TIP_OFF else 0
+        is_pull = seconds > PROBE_S
+        speed = self.claim if self.has_bucket and not is_pull else self.speed(partners)
+        sent = speed * (PAYLOAD if self.lie in CHEATING else min(PAYLOAD, self.rng.gauss(READING, NOISE)))
+        got = min(sent, PAYLOAD * (size - liars))
+        if is_pull:
+            got = min(got, min(self.claim, 4 * expected) * (1 - liars / size))
+        megabits, connections = got * seconds, 1 + len(partners)
+        if self.lie in CHEATING:
+            bps = min(got / max(0.01, 1 - 9 / 8 * liars / size), got + liars, self.claim)
+            return Reading(bps, bps >= 0.8 * size, megabits, connections)
+        if liars and not is_pull:
+            got = min(got, sent * (1 - liars / size))
+        is_short_handed = partners.count(inf) == 1 and got / (1 - liars / size) >= 0.9 * expected
+        is_excused = is_short_handed and (not is_pull or self.rng.random() < self.option.excused)
+        if liars and len(partners) > partners.count(inf):
+            # The honest partner still counts for no more than its share of the figure.
+            got = min(got, got * lead / (size - liars) / (1 - 9 / 8 * (size - liars - lead) / size))
+        return Reading(got, got >= 0.8 * size or is_excused, megabits, connections)
+
+    def honest_lead(self, lead: float) -> float:
+        return self.rng.choice(self.world.probers) if lead == inf and self.lie is Lie.PARTNERS_SMEAR else lead
+
     def false_report(self) -> Reading:
         return Reading(0 if self.lie is Lie.SMEAR else self.claim)
 
     def probe(self, lead: float, expected: float) -> Reading:
         """A second try has new partners, and more of them if the first team was full. The better one counts."""
+        lead = self.honest_lead(lead)
         if lead == inf:
             return self.false_report()
+        if self.option.is_built:
+            return self.built_fetch(lead, expected, PROBE_S)
         tries: list[Reading] = []
         for rate in (HEADROOM * expected, 4 * expected):
             partners, size = self.team(lead, rate if tries and tries[0].is_full else HEADROOM * expected)
@@ -201,8 +251,11 @@ class Probers:
 
     def pull(self, lead: float, expected: float) -> Reading:
         """A tip-off from a later shift comes too late, since the lowest counts."""
+        lead = self.honest_lead(lead)
         if lead == inf:
             return self.false_report()
+        if self.option.is_built:
+            return self.built_fetch(lead, expected, PULL_S)
         teams = [self.team(lead, HEADROOM * expected) for _ in range(self.option.shifts)]
         if not teams[0][0]:
             del teams[1:]
@@ -307,13 +360,13 @@ def honest_lives(world: World, option: Option, lie: Lie, rng: random.Random, lin
     return [live(Probers(world, option, lie, link, link, False, rng), 120) for link in links]
 
 
-def worst_loss(world: World, option: Option, rng: random.Random) -> float:
+def worst_loss(world: World, option: Option, smear: Lie, rng: random.Random) -> float:
     """What smears take from the mean score, for the link that loses most."""
     losses = []
     for link in world.cheats:
         before, after = (
             fmean(fmean(live(probers, 120).scores) for _ in range(200))
-            for probers in (Probers(world, option, lie, link, link, False, rng) for lie in (Lie.NONE, Lie.SMEAR))
+            for probers in (Probers(world, option, lie, link, link, False, rng) for lie in (Lie.NONE, smear))
         )
         losses.append(1 - after / before)
     return max(losses)
@@ -338,7 +391,7 @@ def row(case: tuple[World, Option, int]) -> str:
     link_seconds = sum(life.megabits for life in lives) / sum(world.relays) / 120
     connections = fmean(life.connections for life in lives) / 120
     cells = [option.name, f"{scores[len(scores) // 20]:.2f}", f"{seen:.2f}", f"{link_seconds:.1f}"]
-    cells += [f"{connections:.1f}", f"{worst_loss(world, option, rng):.1%}"]
+    cells += [f"{connections:.1f}", *(f"{worst_loss(world, option, lie, rng):.1%}" for lie in SMEARING)]
     for lie in CHEATING:
         cells += [f"{best_cheat(world, option, lie, has_bucket, rng):.2f}" for has_bucket in (False, True)]
     return f"| {' | '.join(cells)} |"
@@ -350,8 +403,8 @@ def main() -> None:
     with Pool(len(os.sched_getaffinity(0))) as pool:
         for world in WORLDS:
             print(f"\n| {world.name} | 5th percentile | Of all capacity | Link-seconds | Connections | Smeared | "
-                  "False counts | with a bucket | Tip-offs | with a bucket |")
-            print("| --- |" + " ---: |" * 9)
+                  "by partners alone | False counts | with a bucket | Tip-offs | with a bucket |")
+            print("| --- |" + " ---: |" * 10)
             for line in pool.imap(row, [(world, option, seed) for option in options]):
                 print(line, flush=True)
 

@@ -7,6 +7,7 @@
 
 mod dealer;
 mod location;
+mod probers;
 mod sample;
 mod second_hops;
 mod weights;
@@ -23,6 +24,7 @@ use tollgate_protocol::{
 
 pub use crate::dealer::Dealer;
 pub use crate::location::{CLOUDS, LocationDatabase, Route, as_number};
+pub use crate::probers::ProberDirectory;
 
 /// What validators sign to get a secret that they all share and no user knows. It decides what each
 /// pass reveals, so the signature must never leave them.

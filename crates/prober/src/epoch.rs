@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tollgate_protocol::rpc::RpcError;
 use tollgate_protocol::{
     Amount, Checkpoint, Draw, Epoch, Lottery, LotteryTicket, Rate, RelayId, Report, Reports,
-    RosterRelay, Signed, Timestamp, Transaction, TxResult,
+    RosterRelay, Signed, TeamInvite, Timestamp, Transaction, TxResult, Version,
 };
 use tollgate_uplink::{Backoff, CallError};
 use tollgate_wallet::{ChannelSize, Lane, Usage};
@@ -22,7 +22,7 @@ use tollgate_wallet::{ChannelSize, Lane, Usage};
 use crate::round::ProbeRound;
 use crate::state::ProberState;
 use crate::timers;
-use crate::{Disclosures, Plan, UndisclosedChannels, census, probe};
+use crate::{Disclosures, Plan, PlannedProbe, UndisclosedChannels, census, probe, team_link};
 
 /// Does a prober's part in the epoch of this draw, which may be the first since the prober started.
 pub async fn work(prober: Arc<ProberState>, draw: Arc<Draw>, is_first: bool) {
@@ -75,8 +75,15 @@ async fn pass(
     let census_ms = in_plan(census.start)..in_plan(census.end);
     let plan = Plan::around(census_ms, network.params(), draw, &prober.key, now_ms, wanted);
     prober.status.planned(tip.epoch, network.params().epoch_ms, &plan);
-    let round = Arc::new(ProbeRound::new(prober.clone(), draw.clone(), start..ends, &plan));
-    let channels: u64 = plan.probes.iter().map(|probe| probe.relays.len() as u64).sum();
+    prober.partnering.open(draw.clone(), start, plan.spare.clone());
+    let has_teams = tip.version >= Version::FOURTH;
+    let round =
+        Arc::new(ProbeRound::new(prober.clone(), draw.clone(), start..ends, &plan, has_teams));
+    let channels = |probe: &PlannedProbe| {
+        let has_team = has_teams && team_link(&probe.relays) > prober.pool.link();
+        probe.relays.len() * (1 + usize::from(has_team) * TeamInvite::MAX_PARTNERS)
+    };
+    let channels = plan.probes.iter().map(channels).sum::<usize>() as u64;
     prober.wallet.expect(Usage::Prober(Amount(channels * ChannelSize::FIRST.value().0)));
 
     let (deliver, mut delivered) = mpsc::channel(plan.probes.len().max(1));

@@ -16,6 +16,8 @@ pub enum Fault {
     Machine,
     /// The relay failed in this way.
     Relay(ProbeStatus),
+    /// A partner failed, or says that the relay did. It is never a whole probe's fault.
+    Partner,
 }
 
 /// The prober lost touch with its own measurer, which says nothing about the relay.

@@ -14,9 +14,10 @@ use tollgate_runtime::net::TcpListener;
 use tollgate_transport::Transport;
 
 use crate::measurer::{Local, Measurer, remote};
-use crate::timers;
+use crate::state::ProberState;
 use crate::wire::{HostCredential, Purpose, admit, receive, send};
 use crate::{HostConfig, MeasurerConfig, StartError};
+use crate::{team, timers};
 
 /// The key that a prober gives to its other machines.
 pub fn host_key(prober: &SecretKey) -> SecretKey {
@@ -41,7 +42,7 @@ impl Host {
         let HostConfig { sources, origins, files, .. } = config.clone();
         let measurer = MeasurerConfig { sources, origins, files, ..MeasurerConfig::default() };
         let local = Local::new(network, key, &measurer, Some(address_of(&listener)?), None, None)?;
-        Self::serve(listener, key, Arc::new(local))
+        Self::serve(listener, key, Arc::new(local), None)
     }
 
     /// Where it listens.
@@ -49,14 +50,16 @@ impl Host {
         self.address
     }
 
+    /// Only a prober's own process can be a `partner`.
     pub(crate) fn serve(
         listener: TcpListener,
         key: &SecretKey,
         local: Arc<Local>,
+        partner: Option<Arc<ProberState>>,
     ) -> Result<Self, StartError> {
         let address = address_of(&listener)?;
         let stop = CancellationToken::new();
-        let accepting = accept(listener, HostCredential::of(key), local, stop.clone());
+        let accepting = accept(listener, HostCredential::of(key), local, partner, stop.clone());
         tokio::spawn(stop.clone().run_until_cancelled_owned(accepting));
         Ok(Self { address, _running: stop.drop_guard() })
     }
@@ -73,6 +76,7 @@ async fn accept(
     listener: TcpListener,
     credential: HostCredential,
     local: Arc<Local>,
+    partner: Option<Arc<ProberState>>,
     stop: CancellationToken,
 ) {
     let unauthenticated = ConnectionCap::new(MAX_UNAUTHENTICATED);
@@ -84,11 +88,22 @@ async fn accept(
         };
         let credential = credential.clone();
         let local = local.clone();
+        let partner = partner.clone();
         let permit = unauthenticated.enter(from.ip());
         tokio::spawn(stop.clone().run_until_cancelled_owned(async move {
-            let greeted =
-                permit.during(timeout(timers::GREETING, admit(stream, &credential))).await;
-            let (mut stream, purpose) = greeted.ok_or(io::ErrorKind::ConnectionAborted)???;
+            let greeting = async {
+                let (mut stream, purpose) = admit(stream, &credential).await?;
+                let invitation = match (&purpose, &partner) {
+                    (Purpose::Partner, Some(prober)) => {
+                        Some(prober.receive_invitation(&mut stream).await?)
+                    }
+                    _ => None,
+                };
+                io::Result::Ok((stream, purpose, invitation))
+            };
+            let greeted = permit.during(timeout(timers::GREETING, greeting)).await;
+            let (mut stream, purpose, invitation) =
+                greeted.ok_or(io::ErrorKind::ConnectionAborted)???;
             match purpose {
                 Purpose::Download => {
                     timeout(timers::DOWNLOAD, serve_downloads(&mut stream)).await?
@@ -96,6 +111,12 @@ async fn accept(
                 Purpose::Readiness => send(&mut stream, &local.answers().await).await,
                 Purpose::SinkJob => remote::serve_sink(stream, &local).await,
                 Purpose::ProbeJob => remote::serve_job(stream, &local).await,
+                Purpose::Partner => match partner.zip(invitation) {
+                    Some((prober, invitation)) => {
+                        team::serve(stream, &prober, &local, invitation).await
+                    }
+                    None => Ok(()),
+                },
             }
         }));
     }

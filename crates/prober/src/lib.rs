@@ -6,8 +6,9 @@
 //! follows on the same stream. A [`Trace`] of when the bytes came gives the figure for each.
 //!
 //! The fetching is done by *measurers*: this process, and any other hosts of the same staker. Several
-//! pull at once when one cannot fill the relay's link. Only afterwards does a report disclose the
-//! channels, so that what they carried goes back to the prober.
+//! pull at once when one cannot fill the relay's link, and other probers join them as *partners* when they
+//! all cannot. Only afterwards does a report disclose the channels, so that what they carried goes back to
+//! the prober.
 //!
 //! In an epoch with a census, the measurers are also *sinks*: they take bytes from many relays at once.
 //!
@@ -38,6 +39,7 @@ mod short_probe;
 mod state;
 mod status;
 mod target;
+mod team;
 mod timers;
 mod trace;
 mod wire;
@@ -46,11 +48,12 @@ pub use census::{SinkCredentials, SinkJob, SinkOutcome, SinkTarget};
 pub use config::{Config, HostConfig, MeasurerConfig, RemoteMeasurer};
 pub use disclosure::{Disclosures, UndisclosedChannels};
 pub use error::StartError;
-pub use hooks::{Conduct, Hooks, ProbeNotice};
+pub use hooks::{Conduct, Hooks, ProbeNotice, TeamNotice};
 pub use host::{Host, host_key};
 pub use origin::{Download, Origin};
-pub use plan::{Plan, PlannedProbe, PullKind};
+pub use plan::{Plan, PlannedProbe, PullKind, SpareRoom};
 pub use probe::fills;
 pub use prober::{Prober, start, start_with};
 pub use short_probe::ShortProbe;
+pub use team::{Reading, Tally, team_link};
 pub use trace::{Trace, pull_window};

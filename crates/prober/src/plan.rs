@@ -18,6 +18,7 @@
 
 use std::cmp::Reverse;
 use std::ops::Range;
+use std::time::Duration;
 
 use tollgate_protocol::{
     AddressTag, Digest, Draw, Lottery, Params, PrefixGroup, ProbeStatus, ProberId, Rate, Report,
@@ -34,6 +35,39 @@ pub struct Plan {
     pub probes: Vec<PlannedProbe>,
     /// How many relays there was no room for.
     pub left_out: usize,
+    /// What it leaves of the link.
+    pub spare: SpareRoom,
+}
+
+/// What a prober can lend to others' teams.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct SpareRoom {
+    schedule: LinkSchedule,
+    probe_ms: u64,
+    pull_ms: u64,
+}
+
+impl SpareRoom {
+    /// Books as much as is free of what is `wanted`, if that is at least half. It returns how much, and for how long.
+    pub fn lend(
+        &mut self,
+        start_ms: u64,
+        has_pull: bool,
+        wanted: Rate,
+    ) -> Option<(Rate, Duration)> {
+        let LinkSchedule { link, start_ms: first_ms, booked } = &mut self.schedule;
+        let length_ms = if has_pull { self.pull_ms } else { self.probe_ms };
+        // The lead may have planned a little earlier.
+        let slot = |ms: u64| (ms.saturating_sub(*first_ms) / LinkSchedule::SLOT_MS) as usize;
+        let end = slot(start_ms.saturating_add(length_ms)).min(booked.len());
+        let slots = booked.get_mut(slot(start_ms)..end)?;
+        let room = wanted.min(*link - slots.iter().max().copied().unwrap_or_default());
+        if room.0 < wanted.0.div_ceil(2).max(1) {
+            return None;
+        }
+        slots.iter_mut().for_each(|booked| *booked += room);
+        Some((room, Duration::from_millis(length_ms)))
+    }
 }
 
 /// A probe to all the relays in one IP prefix, at once. Times count from the epoch's start.
@@ -169,11 +203,26 @@ impl Plan {
             }
         }
         plan.probes.sort_by_key(|probe| probe.start_ms);
+        plan.spare = SpareRoom { schedule, probe_ms: times.probe_ms, pull_ms };
         plan
     }
 }
 
 impl PlannedProbe {
+    /// How much of the prober's link it has, if it is narrowed.
+    pub fn narrowed_to(&self) -> Option<Rate> {
+        self.is_narrowed.then(|| room(&self.relays))
+    }
+
+    /// Expects as much of a narrowed probe's relays as fits in a team's `links`, given the roster's entries for them.
+    pub fn widen(&mut self, listed: &[RosterRelay], links: Rate) {
+        self.relays = listed.to_vec();
+        self.is_narrowed = room(listed) > links;
+        if self.is_narrowed {
+            narrow(&mut self.relays, links);
+        }
+    }
+
     /// What to report, given what was read. A narrowed probe that filled its room is a floor, and no failure.
     pub fn report(&self, read: Report) -> Report {
         let relay = self.relays.iter().find(|relay| relay.id == read.relay);
@@ -197,6 +246,14 @@ fn room_for_claims(relays: &[RosterRelay]) -> Rate {
         relay.expected = relay.ceiling().min(relay.claim);
     }
     room(&relays)
+}
+
+/// Expects only so much of these relays that they need this [`room`].
+fn narrow(relays: &mut [RosterRelay], room: Rate) {
+    let whole = expected(&*relays);
+    for relay in relays {
+        relay.expected = relay.expected.part(Rate(room.0 / 9 * 8), whole);
+    }
 }
 
 fn expected<'a>(relays: impl IntoIterator<Item = &'a RosterRelay>) -> Rate {
@@ -334,10 +391,7 @@ impl Assignment<'_> {
     /// Expects only so much of the relays that they need no more than this [`room`].
     fn narrow(&mut self, room: Rate) {
         self.is_narrowed = true;
-        let whole = expected(&self.relays);
-        for relay in &mut self.relays {
-            relay.expected = relay.expected.part(Rate(room.0 / 9 * 8), whole);
-        }
+        narrow(&mut self.relays, room);
     }
 
     /// The part of the epoch for the pull from this place, or past those, for short probes. The parts'
@@ -380,6 +434,7 @@ impl Assignment<'_> {
 }
 
 /// How much of the link is booked in each slot of the span.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 struct LinkSchedule {
     link: Rate,
     start_ms: u64,
@@ -693,6 +748,19 @@ mod tests {
         let pulls = plans.iter().flat_map(|plan| &plan.probes).filter(|probe| probe.pull.is_some());
         assert!(pulls.count() > 1_000);
         assert_eq!(plans.iter().map(|plan| plan.left_out).sum::<usize>(), 0);
+    }
+
+    #[test]
+    fn a_prober_lends_only_what_its_own_probes_and_earlier_loans_leave() {
+        let mut plan = plan(&draw(1, 0, 50), 0);
+        let start_ms = plan.probes[0].start_ms;
+        let mut lend =
+            |mbps| plan.spare.lend(start_ms, false, Rate::mbps(mbps)).map(|(room, _)| room);
+        assert_eq!(
+            [60, 20, 20, 10].map(&mut lend),
+            [None, Some(Rate::mbps(20)), None, Some(Rate(7_500_000))]
+        );
+        assert_eq!(plan.spare.lend(u64::MAX, true, Rate::mbps(1)), None);
     }
 
     #[test]

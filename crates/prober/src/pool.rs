@@ -48,6 +48,11 @@ impl MeasurerPool {
         &self.0
     }
 
+    /// This process, if it measures.
+    pub fn own(&self) -> Option<&Machine> {
+        self.0.first().filter(|machine| machine.name == Machine::OWN)
+    }
+
     /// What they can pull together.
     pub fn link(&self) -> Rate {
         self.0.iter().map(|machine| machine.link).fold(Rate::ZERO, Rate::saturating_add)
@@ -97,6 +102,9 @@ impl MeasurerPool {
 }
 
 impl Machine {
+    /// The name of this process.
+    pub const OWN: &str = "this host";
+
     pub fn new(name: String, link: Rate, measurer: Arc<dyn Measurer>) -> Self {
         let free = Semaphore::new(kbps(link) as usize);
         Self { name, link, measurer, free, is_up: AtomicBool::new(true) }
@@ -117,9 +125,9 @@ impl Machine {
         answers
     }
 
-    /// Takes the whole link, for as long as it is polled.
-    pub async fn occupy(&self) {
-        let _whole = self.free.acquire_many(kbps(self.link)).await;
+    /// Takes so much of the link, for as long as it is polled.
+    pub async fn occupy(&self, room: Rate) {
+        let _room = self.free.acquire_many(kbps(room.min(self.link))).await;
         std::future::pending().await
     }
 

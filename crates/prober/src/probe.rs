@@ -14,14 +14,17 @@ use tollgate_protocol::{
 
 use crate::round::ProbeRound;
 use crate::target::ProbeTarget;
+use crate::team::Team;
 use crate::trace::pull_window;
-use crate::{PlannedProbe, PullKind, plan};
+use crate::{PlannedProbe, PullKind, plan, team_link};
 
 /// Makes a probe, hands its reports to `deliver`, and then lingers like any user.
 pub async fn make(round: &ProbeRound, probe: &PlannedProbe, deliver: impl FnOnce(Vec<Report>)) {
+    let team = Team::gather(round, probe).await;
+    let probe = &team.probe;
     sleep_until(round.at(probe.connect_ms)).await;
     let mut targets = Vec::new();
-    let measuring = measure(round, probe, &mut targets);
+    let measuring = measure(round, &team, &mut targets);
     let measured = timeout_at(round.ends + Duration::from_secs(1), measuring).await;
     let mut reports = measured.unwrap_or_default();
     join_all(targets.iter_mut().map(|target| target.finish(round))).await;
@@ -48,9 +51,10 @@ pub async fn make(round: &ProbeRound, probe: &PlannedProbe, deliver: impl FnOnce
 
 async fn measure<'a>(
     round: &'a ProbeRound,
-    probe: &PlannedProbe,
+    team: &Team,
     targets: &mut Vec<ProbeTarget<'a>>,
 ) -> Vec<Report> {
+    let probe = &team.probe;
     let mut reports = Vec::new();
     let mut found = Vec::new();
     for (relay, located) in probe.relays.iter().zip(round.locate(&probe.relays).await) {
@@ -68,7 +72,7 @@ async fn measure<'a>(
     // Anyone can register under another's tag. Such a relay is not in this prefix, and takes no room.
     let relays: Vec<_> = found.iter().map(|(relay, _)| *relay).collect();
     let selection = round.prober.pool.select(plan::room(&relays)).await;
-    let open = |(relay, descriptor)| ProbeTarget::open(round, probe, &selection, relay, descriptor);
+    let open = |(relay, descriptor)| ProbeTarget::open(round, team, &selection, relay, descriptor);
     targets.extend(join_all(found.into_iter().map(open)).await);
     if probe.pull.is_some() {
         join_all(targets.iter_mut().map(|target| target.fund_pull(round))).await;
@@ -87,10 +91,11 @@ async fn measure<'a>(
     }
     let connected = targets.iter().filter(|target| target.is_connected());
     let present: Vec<_> = connected.map(|target| target.relay).collect();
-    let Ok(room) = timeout_at(round.ends, selection.reserve(plan::room(&present))).await else {
+    let Ok(room) = timeout_at(round.ends, selection.reserve(team.own_room(&present))).await else {
         return reports;
     };
-    let ceiling = room.ceiling;
+    let ceiling = room.ceiling + team.partners_link();
+    let link = selection.link() + team.partners_link();
     let lease = async {
         if let Some(lease_ms) = probe.lease_ms {
             sleep(Duration::from_millis(lease_ms)).await;
@@ -100,7 +105,7 @@ async fn measure<'a>(
     };
     tokio::select! {
         biased;
-        read = fetch(round, probe, targets, ceiling, selection.link()) => reports.extend(read),
+        read = fetch(round, probe, targets, ceiling, link) => reports.extend(read),
         () = lease => {}
     }
     reports
@@ -131,17 +136,26 @@ async fn fetch(
         pulled = join_all(targets.iter_mut().map(|target| target.pull(round))).await;
     }
     let was_full = fills(probed.iter().flatten().map(|report| report.bps).sum(), ceiling);
-    if fills(pulled.iter().flatten().copied().sum(), link) {
+    let was_pull_full = fills(pulled.iter().flatten().copied().sum(), link);
+    let lacks_partners = round.has_teams && link < team_link(&probe.relays);
+    if was_pull_full {
         // A low figure is then the prober's own rate. It would only outvote pulls by faster ones.
         for (ProbeTarget { relay, .. }, pull_bps) in targets.iter().zip(&mut pulled) {
             pull_bps.take_if(|rate| !relay.newcomer && *rate < relay.expected);
         }
     }
     let mut reports = Vec::new();
-    for (report, pull_bps) in probed.into_iter().zip(pulled) {
+    for (report, mut pull_bps) in probed.into_iter().zip(pulled) {
         let Some(mut report) = report else { continue };
         if was_full && report.status == ProbeStatus::Measured {
             report.status = ProbeStatus::ProberLimited;
+        }
+        if let Some(pull) =
+            pull_bps.as_mut().filter(|_| was_full && was_pull_full && lacks_partners)
+        {
+            // Equal figures tell the ledger that both were cut, so it orders more pulls if whole teams read higher.
+            report.bps = report.bps.min(*pull);
+            *pull = report.bps;
         }
         reports.push(probe.report(Report { pull_bps, ..report }));
     }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tollgate_protocol::{
-    Action, Amount, Draw, Epoch, Params, ProberId, Rate, Role, Roster, SecretKey,
+    Action, Amount, Contact, Draw, Epoch, Params, ProberId, Rate, Role, Roster, SecretKey,
 };
 use tollgate_uplink::{Backoff, CallError, Uplink};
 use tollgate_wallet::{PaymentError, RequestId, Wallet, WalletError};
@@ -23,7 +23,7 @@ use crate::state::ProberState;
 use crate::status::Status;
 use crate::timers;
 use crate::wire::HostCredential;
-use crate::{Conduct, Config, Hooks, Host, StartError, epoch, host_key, page};
+use crate::{Conduct, Config, Hooks, Host, StartError, epoch, host_key, page, team};
 
 /// Starts a prober on the current runtime. It bonds itself if it has to.
 pub fn start(
@@ -55,13 +55,11 @@ fn launch(
     let mut machines = Vec::new();
     let mut host = None;
     if rate(config.measurer.link_mbps) > Rate::ZERO || listener.is_some() {
-        let Hooks { origin, signed, .. } = hooks;
+        let Hooks { origin, signed, .. } = hooks.clone();
         let local =
             Arc::new(Local::new(network, &hosts_key, &config.measurer, listening, origin, signed)?);
-        host = listener
-            .map(|listener| Host::serve(listener, &hosts_key, local.clone()))
-            .transpose()?;
-        machines.push(Machine::new("this host".into(), rate(config.measurer.link_mbps), local));
+        host = listener.map(|listener| (listener, local.clone()));
+        machines.push(Machine::new(Machine::OWN.into(), rate(config.measurer.link_mbps), local));
     }
     let credential = HostCredential::of(&hosts_key);
     machines.extend(config.hosts.iter().map(|host| {
@@ -89,18 +87,37 @@ fn launch(
         disclosed: Default::default(),
         pool,
         first_hops,
+        source: config.source,
+        signed: hooks.signed,
+        partnering: Default::default(),
         conduct,
         status,
         stop,
     });
+    let contact = partner_address(config, listening)
+        .map(|address| credential.identity.info.contact(hosts_key.id(), address));
+    let partner = contact.as_ref().map(|_| state.clone());
+    let host = host.map(|(listener, local)| Host::serve(listener, &hosts_key, local, partner));
+    let host = host.transpose()?;
     let api_address = api.as_ref().map(address_of).transpose()?;
     if let Some(api) = api {
         tokio::spawn(tollgate_web::serve(api, page::routes(state.clone()), state.stop.clone()));
     }
     let watched = state.clone();
     state.spawn(async move { watched.pool.watch().await });
-    state.spawn(state.clone().run(config.stake.unwrap_or_default()));
+    state.spawn(state.clone().run(config.stake.unwrap_or_default(), contact));
     Ok(Prober { _running: state.stop.clone().drop_guard(), state, api: api_address, _host: host })
+}
+
+/// Where other probers can invite this process, unless it cannot be a partner. One that hides behind first hops is none.
+fn partner_address(config: &Config, listening: Option<SocketAddr>) -> Option<SocketAddr> {
+    let measures = rate(config.measurer.link_mbps) > Rate::ZERO && config.first_hops.is_none();
+    let listening = listening.filter(|_| measures)?;
+    let is_own = |origin: &&SocketAddr| !config.hosts.iter().any(|host| host.address == **origin);
+    let origins = || config.measurer.origins.iter().filter(is_own).copied();
+    let direct = Some(listening).filter(|address| !address.ip().is_unspecified());
+    // Behind NAT, only `origins` has its public address.
+    origins().find(|origin| origin.port() == listening.port()).or(origins().next()).or(direct)
 }
 
 /// A running prober. It stops when dropped.
@@ -159,11 +176,14 @@ struct Plain;
 impl Conduct for Plain {}
 
 impl ProberState {
-    async fn run(self: Arc<Self>, stake: Amount) {
+    async fn run(self: Arc<Self>, stake: Amount, contact: Option<Contact>) {
         let mut backoff = Backoff::default();
         while let Err(error) = self.bond(stake).await {
             self.status.set_problem(Some(error.to_string()));
             backoff.pause().await;
+        }
+        if let Some(contact) = contact {
+            self.spawn(team::announce(self.clone(), contact));
         }
         // The wallet may have read the account before the stake was sent to it.
         self.wallet.refresh_later();

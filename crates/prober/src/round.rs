@@ -29,6 +29,9 @@ pub struct ProbeRound {
     pub fetched_from: Mutex<BTreeSet<RelayId>>,
     /// After this no byte may be fetched.
     pub ends: Instant,
+    /// Whether the network's version lets a prober invite partners.
+    pub has_teams: bool,
+    pub contacts: crate::team::Contacts,
     draw: Arc<Draw>,
     /// Where the plan's times count from: an epoch's length before its end.
     start: Instant,
@@ -47,6 +50,7 @@ impl ProbeRound {
         draw: Arc<Draw>,
         span: Range<Instant>,
         plan: &Plan,
+        has_teams: bool,
     ) -> Self {
         let relays = plan.probes.iter().flat_map(|probe| &probe.relays).map(|relay| relay.id);
         let routine = plan.probes.iter().filter(|probe| probe.pull == Some(PullKind::Routine));
@@ -55,6 +59,8 @@ impl ProbeRound {
             undisclosed: UndisclosedChannels::default(),
             fetched_from: Mutex::default(),
             ends: span.end,
+            has_teams,
+            contacts: Default::default(),
             draw,
             start: span.start,
             relays: relays.collect(),
@@ -67,6 +73,10 @@ impl ProbeRound {
     /// The lottery ticket, if it may be shown yet.
     pub fn ticket(&self) -> Option<LotteryTicket> {
         self.ticket.get().copied()
+    }
+
+    pub fn draw(&self) -> &Draw {
+        &self.draw
     }
 
     pub fn epoch(&self) -> Epoch {

@@ -27,6 +27,11 @@ pub(crate) struct ProberState {
     pub disclosed: Mutex<BTreeSet<ChannelId>>,
     pub pool: MeasurerPool,
     pub first_hops: FirstHops,
+    /// The address to reach other probers from.
+    pub source: Option<std::net::IpAddr>,
+    /// Told of each total that is signed for a partner.
+    pub signed: Option<tollgate_transport::ReceiptObserver>,
+    pub partnering: crate::team::Partnering,
     pub conduct: Arc<dyn Conduct>,
     pub status: Status,
     pub stop: CancellationToken,

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use tokio::time::{Instant, timeout};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, timeout};
 use tollgate_protocol::{
     ByteCount, ChannelId, Contact, Descriptor, Params, PriorityClaim, ProbeStatus, Rate, Report,
     Reports, RosterRelay, Signed,
@@ -17,16 +18,19 @@ use crate::pool::{Machine, SelectedMeasurers};
 use crate::round::ProbeRound;
 use crate::short_probe::{self, ShortProbe};
 use crate::state::ChannelUse;
+use crate::team::{Partner, Reading, Tally, Team};
 use crate::timers;
 use crate::trace::pull_window;
 use crate::{PlannedProbe, ProbeNotice, Trace, plan};
 
-/// A relay, and a flow to it from each machine of the selection.
+/// A relay, and a flow to it from each machine of the selection and from each partner.
 pub struct ProbeTarget<'a> {
     pub relay: RosterRelay,
     flows: Vec<PaidFlow<'a>>,
-    /// What all the selection's machines can take in.
-    selection_link: Rate,
+    /// The weights of all that should have a flow.
+    whole: Rate,
+    /// Those of the partners that have none.
+    absent: Vec<Rate>,
     /// The largest fetch of the probe, for one flow to take its share of.
     largest: ByteCount,
     /// A channel for the pull could not be opened.
@@ -37,7 +41,10 @@ pub struct ProbeTarget<'a> {
 
 struct PaidFlow<'a> {
     flow: Box<dyn Flow>,
-    machine: &'a Machine,
+    /// A partner's flow has none.
+    machine: Option<&'a Machine>,
+    /// Its share of each fetch is in proportion to this.
+    weight: Rate,
     contact: Contact,
     /// The first channel, and any that was added for a pull.
     channels: Vec<ChannelUsage>,
@@ -54,22 +61,72 @@ impl<'a> ProbeTarget<'a> {
     /// Opens the first channels, gives each machine its job, and connects.
     pub async fn open(
         round: &ProbeRound,
-        probe: &PlannedProbe,
+        team: &Team,
         selection: &SelectedMeasurers<'a>,
         relay: RosterRelay,
         descriptor: Descriptor,
     ) -> Self {
+        let probe = &team.probe;
         let largest = match probe.pull {
             Some(_) => relay.pull_bytes(round.params()).max(relay.probe_bytes()),
             None => relay.probe_bytes(),
         };
-        let selection_link = selection.link();
-        let open =
-            |&machine| Self::open_flow(round, probe, &relay, &descriptor, machine, selection_link);
-        let flows =
-            Vec::from_iter(join_all(selection.0.iter().map(open)).await.into_iter().flatten());
+        let own_weight = team.own_weight(selection.link());
+        let whole = own_weight + team.partners_link();
+        // Of one prober's claims, a relay of version 3 serves the last connection first. That must be the lead's,
+        // since partners count only in proportion to it.
+        let has_partners_connected = watch::Sender::new(false);
+        let own = selection.0.iter().map(|&machine| {
+            let weight = machine.link.part(own_weight, selection.link());
+            let turn = has_partners_connected.subscribe();
+            Self::open_flow(round, probe, &relay, &descriptor, machine, [weight, whole], turn)
+        });
+        let partners = team.partners.iter().map(|partner| {
+            Self::open_partners_flow(round, probe, &relay, &descriptor, partner, whole)
+        });
+        let partners = async {
+            let flows = join_all(partners).await;
+            has_partners_connected.send_replace(true);
+            flows
+        };
+        let (own, partners) = tokio::join!(join_all(own), partners);
+        let mut flows = Vec::from_iter(own.into_iter().flatten());
         let lacks_flow = flows.is_empty() || flows.len() < selection.0.len();
-        Self { relay, flows, selection_link, largest, lacks_money: false, lacks_flow }
+        let absent = team.partners.iter().zip(&partners).filter(|(_, flow)| flow.is_none());
+        let absent = absent.map(|(partner, _)| partner.weight).collect();
+        flows.extend(partners.into_iter().flatten());
+        Self { relay, flows, whole, absent, largest, lacks_money: false, lacks_flow }
+    }
+
+    async fn open_partners_flow(
+        round: &ProbeRound,
+        probe: &PlannedProbe,
+        relay: &RosterRelay,
+        descriptor: &Descriptor,
+        partner: &Partner,
+        whole: Rate,
+    ) -> Option<PaidFlow<'a>> {
+        let weight = partner.weight;
+        let need = |with_pull| share(relay.allowance(round.params(), with_pull), weight, whole);
+        let (payment, funds, claim) = first_channel(round, descriptor, need(false)).await?;
+        let channel = ChannelUsage::new(payment.key.clone());
+        let most = need(probe.pull.is_some());
+        let Some(mut flow) = partner.begin(&round.prober, descriptor, payment, claim, most).await
+        else {
+            channel.disclose(&round.undisclosed);
+            return None;
+        };
+        Some(PaidFlow {
+            round_trip: flow.connect(None).await,
+            flow,
+            machine: None,
+            weight,
+            contact: descriptor.contact.clone(),
+            channels: vec![channel],
+            hop_channel: None,
+            funds,
+            top_up: None,
+        })
     }
 
     async fn open_flow(
@@ -78,26 +135,17 @@ impl<'a> ProbeTarget<'a> {
         relay: &RosterRelay,
         descriptor: &Descriptor,
         machine: &'a Machine,
-        selection_link: Rate,
+        [weight, whole]: [Rate; 2],
+        mut may_connect: watch::Receiver<bool>,
     ) -> Option<PaidFlow<'a>> {
         let prober = &round.prober;
-        let need = |with_pull| {
-            share(relay.allowance(round.params(), with_pull), machine.link, selection_link)
-        };
-        // The first channel is the same with a pull as without, so it tells the relay nothing.
-        let (payment, funds) =
-            pay(round, &descriptor.contact, need(false), ChannelUse::Probe).await?;
+        let need = |with_pull| share(relay.allowance(round.params(), with_pull), weight, whole);
+        let (payment, funds, claim) = first_channel(round, descriptor, need(false)).await?;
         let channel = ChannelUsage::new(payment.key.clone());
-        prober.conduct.before_probe(&ProbeNotice {
-            epoch: round.epoch(),
-            relay: relay.id,
-            channel: channel.key.id(),
-        });
-        let claim = PriorityClaim { epoch: round.epoch(), channel: channel.key.id() };
-        let claim = Signed::new(prober.uplink.network().id(), &prober.key, claim);
         let mut job =
             ProbeJob { relay: payment, exit: descriptor.exit.is_some(), first_hop: None, claim };
         let hop_bytes = need(probe.pull.is_some());
+        may_connect.wait_for(|&may| may).await.ok();
         let mut begun = begin(round, machine, &job, hop_bytes).await;
         if let Some(failed) = &mut begun
             && failed.round_trip == Err(Fault::Relay(ProbeStatus::Unreachable))
@@ -117,7 +165,8 @@ impl<'a> ProbeTarget<'a> {
         };
         Some(PaidFlow {
             flow,
-            machine,
+            machine: Some(machine),
+            weight,
             contact: job.relay.contact,
             channels: vec![channel],
             hop_channel,
@@ -129,34 +178,32 @@ impl<'a> ProbeTarget<'a> {
 
     /// Opens the second channels that a pull needs. They are attached at the next [`Self::connect`].
     pub async fn fund_pull(&mut self, round: &ProbeRound) {
-        let allowance = self.relay.allowance(round.params(), true);
-        for paid in self.flows.iter_mut().filter(|paid| paid.round_trip.is_ok()) {
-            let missing =
-                share(allowance, paid.machine.link, self.selection_link).saturating_sub(paid.funds);
-            if missing == ByteCount::ZERO {
-                continue;
-            }
-            let Some((payment, funds)) =
-                pay(round, &paid.contact, missing, ChannelUse::Probe).await
-            else {
-                self.lacks_money = true;
-                return;
-            };
-            let epoch = round.epoch();
-            let channel = payment.key.id();
-            round.prober.conduct.before_probe(&ProbeNotice {
-                epoch,
-                relay: self.relay.id,
-                channel,
-            });
-            paid.channels.push(ChannelUsage::new(payment.key.clone()));
-            paid.funds += funds;
-            paid.top_up = Some(payment);
+        if !self.is_connected() {
+            return;
         }
+        let allowance = self.relay.allowance(round.params(), true);
+        // A partner may yet be let in, once it can show the claim.
+        let flows = self.flows.iter_mut().filter(|paid| paid.round_trip.is_ok() || !paid.is_own());
+        let funded = flows.map(async |paid| {
+            let missing = share(allowance, paid.weight, self.whole).saturating_sub(paid.funds);
+            if missing > ByteCount::ZERO {
+                let (payment, funds) =
+                    pay(round, &paid.contact, missing, ChannelUse::Probe).await?;
+                let channel = payment.key.id();
+                let notice = ProbeNotice { epoch: round.epoch(), relay: self.relay.id, channel };
+                round.prober.conduct.before_probe(&notice);
+                paid.channels.push(ChannelUsage::new(payment.key.clone()));
+                paid.funds += funds;
+                paid.top_up = Some(payment);
+            }
+            Some(())
+        });
+        self.lacks_money = join_all(funded).await.contains(&None);
     }
 
+    /// Whether any of the prober's own machines is.
     pub fn is_connected(&self) -> bool {
-        self.flows.iter().any(|paid| paid.round_trip.is_ok())
+        self.flows.iter().any(|paid| paid.is_own() && paid.round_trip.is_ok())
     }
 
     /// Connects each flow, unless it is connected, and times its round trip.
@@ -167,8 +214,9 @@ impl<'a> ProbeTarget<'a> {
     /// Opens each flow's stream to its origin. A flow that cannot counts as not connected.
     pub async fn open_stream(&mut self) {
         let opening = self.flows.iter_mut().map(async |paid| {
-            let largest = share(self.largest, paid.machine.link, self.selection_link);
-            let timeout_ms = timers::PROBE.as_millis() as u64;
+            let largest = share(self.largest, paid.weight, self.whole);
+            let timeout = if paid.is_own() { timers::PROBE } else { timers::MEASURER_ANSWER };
+            let timeout_ms = timeout.as_millis() as u64;
             let opened = paid
                 .fetch(Limits {
                     size: ByteCount::ZERO,
@@ -189,27 +237,36 @@ impl<'a> ProbeTarget<'a> {
         if self.is_connected() {
             round.fetched_from.lock().insert(self.relay.id);
         }
-        let link = self.flows.iter().map(|paid| paid.machine.link).sum();
+        let link = self.flows.iter().map(|paid| paid.weight).sum();
+        let expected = self.relay.expected;
+        let mut is_short_handed = false;
         let mut probe = ShortProbe::new(round.params(), &self.relay, link, self.round_trip());
         let mut fault = None;
         let mut claim = self.claim_if_slow(round.params());
         while let Some(size) = probe.next_size().filter(|_| fault.is_none()) {
             let timeout = timers::PROBE.min(round.ends.saturating_duration_since(Instant::now()));
-            let fetched = self.fetch(round, size, timeout, claim).await;
+            let timeouts = [timeout, self.partners_timeout(size).min(timeout)];
+            let fetched = self.fetch(round, size, timeouts, claim).await;
             claim = ClaimWhen::Now;
             fault = fetched.fault;
             if fetched.is_whole {
-                probe.record(size, fetched.trace.peak_rate(self.relay.expected));
+                let reading = fetched.tally.read(expected, |trace| trace.peak_rate(expected));
+                is_short_handed |= reading.is_short_handed;
+                probe.record(size, reading.bps);
             } else if Instant::now() >= round.ends {
                 // The epoch ended. A score is better withheld than made of such figures.
                 fault = Some(Fault::Prober);
             } else {
-                probe.record(size, fetched.trace.mean_rate(timeout));
+                let reading = fetched.tally.read(expected, |trace| trace.mean_rate(timeout));
+                probe.record(size, reading.bps);
                 break;
             }
         }
         let bps = probe.reading().min(self.relay.ceiling());
         let status = match fault {
+            None if is_short_handed && bps < short_probe::confirming(expected) => {
+                ProbeStatus::ProberLimited
+            }
             None => ProbeStatus::Measured,
             Some(Fault::Relay(status)) => return Some(Report::failed(self.relay.id, status)),
             Some(_) if bps == Rate::ZERO => return None,
@@ -226,7 +283,7 @@ impl<'a> ProbeTarget<'a> {
         let mut until = std::pin::pin!(until);
         while timeout(INTERVAL, &mut until).await.is_err() {
             let size = ByteCount(Reports::CHANNELS_PER_PROBE as u64);
-            if !self.fetch(round, size, 2 * INTERVAL, ClaimWhen::Never).await.is_whole {
+            if !self.fetch(round, size, [2 * INTERVAL; 2], ClaimWhen::Never).await.is_whole {
                 return;
             }
         }
@@ -242,14 +299,21 @@ impl<'a> ProbeTarget<'a> {
         // With no pause to earn it priority, a pull would find only a user's share of a rise.
         let may_have_risen =
             self.relay.pulls > 0 && self.relay.claim.0 / 5 * 4 > self.relay.expected.0;
-        let claim = if may_have_risen && plan::pause_ms(params) == 0 {
+        // Among bursts the newest takes all, and only claims share.
+        let is_team = self.flows.iter().any(|paid| !paid.is_own());
+        let claim = if is_team || may_have_risen && plan::pause_ms(params) == 0 {
             ClaimWhen::Now
         } else {
             self.claim_if_slow(params)
         };
-        let fetched = self.fetch(round, size, pull_window(params), claim).await;
+        let fetched = self.fetch(round, size, [pull_window(params); 2], claim).await;
+        let Reading { bps, is_short_handed } =
+            fetched.tally.sustained(params, size, self.relay.expected);
+        // A relay can starve a partner too, and could hide a fall for good if such pulls never counted.
+        let is_excused = is_short_handed && tollgate_runtime::random_range(0..3) > 0;
         match fetched.fault {
-            None => Some(fetched.trace.sustained_rate(params, size)),
+            None if is_excused && !self.relay.newcomer => None,
+            None => Some(bps),
             Some(Fault::Relay(_)) => Some(Rate::ZERO),
             Some(_) => None,
         }
@@ -260,7 +324,7 @@ impl<'a> ProbeTarget<'a> {
     /// path it is sure to read low, and claims before slow start reaches that window.
     fn claim_if_slow(&self, params: &Params) -> ClaimWhen {
         let round_trip_ms = self.round_trip().as_millis() as u64;
-        let expected = self.relay.expected.min(self.selection_link);
+        let expected = self.relay.expected.min(self.whole);
         // One stream gets about 4/5 of a window, and receipts take some time to gather.
         let is_short_of_credit = expected.over_ms(round_trip_ms * 3 / 2) > params.open_fee.buys();
         let period_ms = if is_short_of_credit {
@@ -277,43 +341,63 @@ impl<'a> ProbeTarget<'a> {
 
     /// The largest pull whose every share its flow can pay for, after a short probe and the origin's framing.
     fn affordable(&self) -> ByteCount {
-        let whole = |paid: &PaidFlow| share(paid.funds, self.selection_link, paid.machine.link);
+        let whole = |paid: &PaidFlow| share(paid.funds, self.whole, paid.weight);
         let funds = self.flows.iter().map(whole).min().unwrap_or_default();
         ByteCount(funds.0 - funds.0 / 128).saturating_sub(self.relay.probe_bytes())
     }
 
-    /// Fetches on every flow at once, each taking its machine's share.
+    /// How long partners get for a try of this size. One that stalls must not hold up the team.
+    fn partners_timeout(&self, size: ByteCount) -> Duration {
+        let length_ms = size.0.saturating_mul(8_000) / self.relay.expected.0.max(1);
+        Duration::from_millis(length_ms.saturating_mul(3))
+            + 8 * self.round_trip()
+            + timers::STALL / 2
+    }
+
+    /// Fetches on every flow at once, each taking its share. The prober's machines have the first
+    /// timeout, and partners the second.
     async fn fetch(
         &mut self,
         round: &ProbeRound,
         size: ByteCount,
-        timeout: Duration,
+        [own_timeout, partners_timeout]: [Duration; 2],
         claim: ClaimWhen,
-    ) -> Fetched {
-        let fetches = self.flows.iter_mut().map(|paid| {
+    ) -> TeamFetch {
+        let latency = self.flows.iter().map(|paid| paid.flow.latency()).max().unwrap_or_default();
+        let fetches = self.flows.iter_mut().map(async |paid| {
             let claim = match claim {
-                ClaimWhen::Under { rate, period_ms } => ClaimWhen::Under {
-                    rate: rate.part(paid.machine.link, self.selection_link),
-                    period_ms,
-                },
+                ClaimWhen::Under { rate, period_ms } => {
+                    ClaimWhen::Under { rate: rate.part(paid.weight, self.whole), period_ms }
+                }
                 other => other,
             };
+            let timeout = if paid.is_own() { own_timeout } else { partners_timeout };
             let limits = Limits {
                 claim,
-                size: share(size, paid.machine.link, self.selection_link),
-                largest: share(self.largest, paid.machine.link, self.selection_link),
+                size: share(size, paid.weight, self.whole),
+                largest: share(self.largest, paid.weight, self.whole),
                 timeout_ms: timeout.as_millis() as u64,
             };
-            paid.fetch(limits)
+            if latency > paid.flow.latency() {
+                sleep(latency - paid.flow.latency()).await;
+            }
+            paid.fetch(limits).await
         });
-        let flows = join_all(fetches).await;
-        let trace = Trace::sum(flows.iter().map(|flow| &flow.trace));
+        let fetched = join_all(fetches).await;
+        let (own, partners): (Vec<_>, Vec<_>) =
+            self.flows.iter().zip(fetched).partition(|(paid, _)| paid.is_own());
+        let trace = Trace::sum(own.iter().map(|(_, flow)| &flow.trace));
         round.prober.status.fetched(round.epoch(), trace.bytes());
-        let faults = flows.iter().filter_map(|flow| flow.fault);
+        let faults = own.iter().filter_map(|(_, flow)| flow.fault);
         let fault = faults.chain(self.lacks_flow.then_some(Fault::Prober)).max();
-        tracing::trace!(target: "traces", relay = %self.relay.id, size = size.0, ?fault, ?trace);
-        let is_whole = !flows.is_empty() && flows.iter().all(|flow| flow.is_whole);
-        Fetched { trace, fault, is_whole }
+        let is_whole = !own.is_empty() && own.iter().all(|(_, flow)| flow.is_whole);
+        let partners = partners.into_iter().map(|(paid, flow)| (flow.trace, paid.weight));
+        let absent = self.absent.iter().map(|&weight| (Trace::default(), weight));
+        let partners = Vec::from_iter(partners.chain(absent));
+        let own_weight = self.whole - partners.iter().map(|&(_, weight)| weight).sum();
+        let tally = Tally { lead: (trace, own_weight), partners };
+        tracing::trace!(target: "traces", relay = %self.relay.id, size = size.0, ?fault, ?tally);
+        TeamFetch { tally, fault, is_whole }
     }
 
     /// Ends the fetching, and notes how far its channels are used.
@@ -338,12 +422,29 @@ impl<'a> ProbeTarget<'a> {
     }
 }
 
+/// What came of a fetch on all of a target's flows.
+struct TeamFetch {
+    tally: Tally,
+    /// Of the prober's own machines. A partner's word never fails a relay.
+    fault: Option<Fault>,
+    /// Likewise.
+    is_whole: bool,
+}
+
 impl PaidFlow<'_> {
+    fn is_own(&self) -> bool {
+        self.machine.is_some()
+    }
+
+    fn note_lost(&self) {
+        self.machine.inspect(|machine| machine.note_lost());
+    }
+
     async fn connect(&mut self) {
         let measured = self.flow.connect(self.top_up.take()).await;
         self.round_trip = measured.map(|now| self.round_trip.unwrap_or(now).min(now));
         if measured == Err(Fault::Machine) {
-            self.machine.note_lost();
+            self.note_lost();
         }
     }
 
@@ -354,7 +455,7 @@ impl PaidFlow<'_> {
         let fetched = self.flow.fetch(limits).await;
         if fetched.fault == Some(Fault::Machine) {
             self.round_trip = Err(Fault::Machine);
-            self.machine.note_lost();
+            self.note_lost();
         }
         fetched
     }
@@ -422,6 +523,22 @@ async fn begin(
         tracing::warn!("none of `first_hops` can be paid, so a probe goes directly");
     }
     attempt(None).await.ok()
+}
+
+/// Opens a flow's first channel, says what it can pay for, and signs its claim of priority. It is the same with a pull
+/// as without, so it tells the relay nothing.
+async fn first_channel(
+    round: &ProbeRound,
+    Descriptor { contact, .. }: &Descriptor,
+    bytes: ByteCount,
+) -> Option<(RelayChannel, ByteCount, Signed<PriorityClaim>)> {
+    let prober = &round.prober;
+    let (payment, funds) = pay(round, contact, bytes, ChannelUse::Probe).await?;
+    let epoch = round.epoch();
+    let channel = payment.key.id();
+    prober.conduct.before_probe(&ProbeNotice { epoch, relay: contact.relay, channel });
+    let claim = PriorityClaim { epoch, channel };
+    Some((payment, funds, Signed::new(prober.uplink.network().id(), &prober.key, claim)))
 }
 
 /// Opens a channel of a usual size for so many bytes, or the largest, and says what it can pay for.

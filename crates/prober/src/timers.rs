@@ -36,6 +36,11 @@ pub const DOWNLOAD: Duration = Duration::from_secs(600);
 // A slow relay must be given up by the prober, and not by its origin.
 const _: () = assert!(GREETING.as_millis() > PROBE.as_millis());
 
+// Its partners.
+
+/// For how long a team waits for a partner that is late. A relay takes a pause of 2 s for the end of a download.
+pub const PARTNER_LATE: Duration = Duration::from_millis(1_500);
+
 // The ledger.
 
 /// If it does not answer in this time, a relay that failed may just be across a partition.

@@ -56,9 +56,42 @@ impl Trace {
         self
     }
 
+    /// As much of another's word as could be true, of a fetch of this size that was given so long.
+    pub(crate) fn within(mut self, size: ByteCount, took: Duration) -> Self {
+        self.arrivals.sort_unstable();
+        let mut left = size.0;
+        let mut possible = Self::default();
+        for (at_us, bytes) in self.arrivals {
+            let bytes = bytes.min(left);
+            left -= bytes;
+            if bytes > 0 {
+                possible.push(Duration::from_micros(at_us).min(took), bytes as usize);
+            }
+        }
+        possible
+    }
+
+    /// The same, with what it lacks of `total` spread evenly over this time.
+    pub(crate) fn raised_to(self, total: ByteCount, took: Duration) -> Self {
+        const PIECES: u32 = 100;
+        let piece = total.saturating_sub(self.bytes()).0 / u64::from(PIECES);
+        let mut missing = Self::default();
+        for place in (1..=PIECES).filter(|_| piece > 0) {
+            missing.push(took * place / PIECES, piece as usize);
+        }
+        Self::sum([&self, &missing])
+    }
+
     /// All that came.
     pub fn bytes(&self) -> ByteCount {
         ByteCount(self.arrivals.iter().map(|(_, bytes)| bytes).sum())
+    }
+
+    /// What had come when another fetch ended.
+    pub(crate) fn bytes_by_end_of(&self, other: &Self) -> ByteCount {
+        let end_us = other.arrivals.last().map_or(0, |&(at_us, _)| at_us);
+        let early = self.arrivals.iter().take_while(|(at_us, _)| *at_us <= end_us);
+        ByteCount(early.map(|(_, bytes)| bytes).sum())
     }
 
     /// All that came, over this time.

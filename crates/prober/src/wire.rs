@@ -2,13 +2,14 @@
 //!
 //! All of a prober's hosts share one key, from which their TLS identity and a password follow. It is
 //! derived from the prober's key and cannot spend or sign for it. A connection begins with the password
-//! and what it is for; without the password it gets nothing.
+//! and what it is for; without the password it gets nothing, unless it brings another prober's
+//! [invitation](crate::team).
 
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::time::timeout;
 use tollgate_protocol::{ByteCount, Digest, SecretKey, codec};
 use tollgate_runtime::net::TcpStream;
@@ -68,6 +69,8 @@ pub(crate) enum Purpose {
     SinkJob,
     /// The host answers whether it could make a probe now.
     Readiness,
+    /// Another prober's invitation follows, which needs no password.
+    Partner,
 }
 
 /// Opens a connection to a host, once TLS is up.
@@ -94,21 +97,25 @@ pub(crate) async fn admit(
     let digest = |password| Digest::of("tollgate/password/1", &password);
     // A download is the same in every version. Refusing one during an upgrade would look like a relay's failure.
     let is_understood = version == VERSION || matches!(purpose, Purpose::Download);
-    if !is_understood || digest(shown) != digest(credential.password) {
+    let is_known = is_understood && digest(shown) == digest(credential.password);
+    if !is_known && !matches!(purpose, Purpose::Partner) {
         return Err(io::ErrorKind::PermissionDenied.into());
     }
     Ok((stream, purpose))
 }
 
 /// Sends one message, after its length.
-pub(crate) async fn send(to: &mut impl Transport, message: &impl BorshSerialize) -> io::Result<()> {
+pub(crate) async fn send(
+    to: &mut (impl AsyncWrite + Unpin),
+    message: &impl BorshSerialize,
+) -> io::Result<()> {
     to.write_all(&codec::encode(&codec::encode(message))).await?;
     to.flush().await
 }
 
 /// Receives one message of at most `limit` bytes.
 pub(crate) async fn receive<T: BorshDeserialize>(
-    from: &mut impl Transport,
+    from: &mut (impl AsyncRead + Unpin),
     limit: usize,
 ) -> io::Result<T> {
     let size = from.read_u32_le().await? as usize;

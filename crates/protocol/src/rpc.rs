@@ -107,6 +107,10 @@ message! {
         ReturnEndedLog(Option<Box<Signed<crate::ReturnedCopies>>>),
         /// How a relay is dealt. Only a request from its own IP prefix is answered. From version 4.
         Prospects(RelayId),
+        /// Gives this validator a prober's address. It is answered like `Announce`. From version 4.
+        AnnounceProber(Box<Signed<crate::ProberContact>>),
+        /// Where the probers on the roster are. From version 4.
+        LocateProbers(Signed<crate::LocateProbers>),
     }
 
     /// What a validator answers. The variants follow those of [`Request`].
@@ -155,6 +159,7 @@ message! {
         /// Answers a witness, from version 4: the parts of proposed blocks, which it may fetch before their heads come.
         ComingParts(Vec<Digest>),
         Prospects(crate::Prospects),
+        Probers(Vec<Signed<crate::ProberContact>>),
     }
 
     /// Why one validator, or the relay in between, gave no answer. Nothing certifies it.
@@ -240,6 +245,7 @@ impl Response {
             | Self::Mirrors(_)
             | Self::HasRelays(_)
             | Self::Prospects(_)
+            | Self::Probers(_)
             | Self::CopyPart(_)
             | Self::ComingParts(_)
             | Self::Eras(_) => EraNumber::GENESIS,

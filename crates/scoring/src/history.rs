@@ -37,7 +37,12 @@ impl History {
         if let Some(upgraded) = self.upgraded(version) {
             return upgraded.plan(params, version, roster);
         }
-        any_form!(&self.0, history => history.plan(params, roster))
+        let mut roster = any_form!(&self.0, history => history.plan(params, roster));
+        if version >= Version::FOURTH {
+            // A slow prober leads a team instead.
+            roster.pass_over_nobody(params);
+        }
+        roster
     }
 
     /// Scores an epoch. Returns a row for each relay on its roster, in order, and the history after it.

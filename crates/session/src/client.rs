@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use tollgate_protocol::{
-    ByteCount, ChannelId, ChannelState, ChannelTerms, Delivery, Network, PriorityClaim, SecretKey,
-    Signed,
+    ByteCount, ChannelId, ChannelState, ChannelTerms, Delivery, Network, PriorityClaim, Receipt,
+    SecretKey, Signed,
 };
 use tollgate_runtime::Instant;
 
@@ -13,7 +13,7 @@ use crate::cancelled::CancelledDownloads;
 use crate::jitter::Jitter;
 use crate::liveness::Due;
 use crate::relay::CreditRule;
-use crate::wire::{Attach, FromClient, FromRelay, Highest};
+use crate::wire::{Attach, FromClient, FromRelay, Highest, Payment};
 use crate::{Ending, Liveness, Payer, Rejection, Responsiveness};
 
 /// The client's end of one session.
@@ -27,7 +27,10 @@ pub struct ClientSession {
     liveness: Liveness,
     /// Known once a channel is attached.
     network: Option<Network>,
-    offers: VecDeque<Offer>,
+    /// `None` for a borrowed channel.
+    offers: VecDeque<Option<Offer>>,
+    /// The channels whose keys somebody else holds.
+    borrowed: Vec<ChannelId>,
     /// For each unanswered ping, whether the driver asked for it.
     pings: VecDeque<bool>,
     outputs: VecDeque<Output>,
@@ -92,6 +95,7 @@ impl ClientSession {
             liveness: Liveness::new(now),
             network: None,
             offers: VecDeque::new(),
+            borrowed: Vec::new(),
             pings: VecDeque::new(),
             outputs: VecDeque::new(),
             is_credit_blocked: false,
@@ -116,9 +120,24 @@ impl ClientSession {
 
     /// Offers a channel. The answer is an [`Output::Attached`].
     pub fn offer(&mut self, offer: Offer, credentials: Attach, now: Instant) {
-        self.offers.push_back(offer);
+        self.offers.push_back(Some(offer));
         self.send(FromClient::Attach(Box::new(credentials)));
         self.liveness.handle_use(now);
+    }
+
+    /// Offers a channel whose key somebody else holds, who has signed the credentials. A session with such
+    /// channels has no others, and is [paid for](Self::pay_with) by that holder.
+    pub fn offer_borrowed(&mut self, credentials: Attach, now: Instant) {
+        self.offers.push_back(None);
+        self.borrowed.push(credentials.channel);
+        self.send(FromClient::Attach(Box::new(credentials)));
+        self.liveness.handle_use(now);
+    }
+
+    /// Passes on the receipts of borrowed channels.
+    pub fn pay_with(&mut self, receipts: Vec<Receipt>) {
+        let taken = self.payer.take_taken();
+        self.send(FromClient::Payment(Payment { receipts, taken }));
     }
 
     /// Stops using a channel, and has the relay close it.
@@ -215,8 +234,10 @@ impl ClientSession {
             FromRelay::Overloaded(is_overloaded) => self.is_overloaded = is_overloaded,
             FromRelay::Delivered(delivery) => {
                 self.deliveries.insert(delivery.unverified().channel, delivery);
-                self.deliveries
-                    .retain(|&id, _| self.payer.channels().any(|usage| usage.terms.id == id));
+                self.deliveries.retain(|id, _| {
+                    self.borrowed.contains(id)
+                        || self.payer.channels().any(|usage| usage.terms.id == *id)
+                });
             }
             FromRelay::Pong => {
                 let round_trip = self.liveness.handle_pong(now).ok_or(SessionError::Unasked)?;
@@ -321,8 +342,11 @@ impl ClientSession {
     }
 
     fn handle_attached(&mut self, verdict: Result<Highest, Rejection>) -> Result<(), SessionError> {
-        let Offer { network, key, terms, signed, saved } =
-            self.offers.pop_front().ok_or(SessionError::Unasked)?;
+        let offer = self.offers.pop_front().ok_or(SessionError::Unasked)?;
+        let Some(Offer { network, key, terms, signed, saved }) = offer else {
+            self.outputs.push_back(Output::Attached(verdict.map(|_| ByteCount::ZERO)));
+            return Ok(());
+        };
         let resumed = match verdict {
             // Nothing but a ledger that may be false shows where to resume, so the channel's change goes back.
             Ok(highest)

@@ -251,7 +251,12 @@ impl Payer {
             self.counted = None;
             self.urgent = false;
         }
-        Some(Payment { receipts, taken: std::mem::take(&mut self.taken).into_iter().collect() })
+        Some(Payment { receipts, taken: self.take_taken() })
+    }
+
+    /// What the application has taken from each stream since the last payment.
+    pub(crate) fn take_taken(&mut self) -> Vec<(u32, ByteCount)> {
+        std::mem::take(&mut self.taken).into_iter().collect()
     }
 
     /// The channels in use, after the last few that were spent.

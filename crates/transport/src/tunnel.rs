@@ -174,10 +174,40 @@ impl Tunnel {
         let signature = key.sign(network.id(), &self.driver.connection.binding());
         let offer =
             Offer { network: network.clone(), key, terms: open.terms, signed, saved: open.saved };
+        let credentials = Attach { channel, proof, signature, receipt };
+        self.offer(|session, now| session.offer(offer, credentials, now)).await
+    }
+
+    /// What a channel's key must sign for the channel to be attached here.
+    pub fn binding(&self) -> crate::wire::Binding {
+        self.driver.connection.binding()
+    }
+
+    /// Adds a channel whose key somebody else holds, as a prober's partner does. The tunnel then signs nothing:
+    /// the holder is told what it has [counted](Self::counted), and [pays](Self::pay_with).
+    pub async fn attach_borrowed(&self, credentials: Attach) -> Result<(), TunnelError> {
+        self.offer(|session, now| session.offer_borrowed(credentials, now)).await.map(drop)
+    }
+
+    /// All the payload that it has carried, in both directions.
+    pub fn counted(&self) -> ByteCount {
+        self.driver.state.lock().session.payer().counted()
+    }
+
+    /// Passes on the receipts of borrowed channels.
+    pub fn pay_with(&self, receipts: Vec<Receipt>) -> Result<(), TunnelError> {
+        self.driver.drive(|state, _| state.session.pay_with(receipts))
+    }
+
+    /// Has the session make an offer, and waits for the relay's answer.
+    async fn offer(
+        &self,
+        make: impl FnOnce(&mut ClientSession, Instant),
+    ) -> Result<ByteCount, TunnelError> {
         let (done, answer) = oneshot::channel();
         self.driver.drive(|state, now| {
             state.offers.push_back(done);
-            state.session.offer(offer, Attach { channel, proof, signature, receipt }, now);
+            make(&mut state.session, now);
         })?;
         self.driver.changes.send_replace(());
         let total = answer.await.map_err(|_| self.explain(TunnelError::Closed))??;

@@ -66,7 +66,7 @@ fn check_count(
     let epoch = roster.epoch;
     let mut all = 0;
     let mut present = 0;
-    for prober in &roster.probers {
+    for prober in roster.bonded_probers() {
         all += u128::from(prober.stake.0);
         present += u128::from(prober.stake.0) * u128::from(signings.had_room.contains(&prober.id));
     }

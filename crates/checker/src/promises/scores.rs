@@ -75,7 +75,7 @@ fn check_committee(
         violations.add(Breach::ScoreWithoutMajority, detail);
     }
     // Narrowing takes places from a contested prefix's committee, and gives none to those who stay.
-    let probers = &draw.roster().probers;
+    let probers = draw.roster().bonded_probers();
     let mut prefix = draw.group_of(relay).into_iter().flat_map(|group| draw.members(group));
     let places = if prefix.any(|relay| relay.contested) {
         probers.len().min(params.committee_size as usize)

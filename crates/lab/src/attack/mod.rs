@@ -27,6 +27,7 @@ mod hold_back;
 mod identity_cycling;
 mod idle_prober;
 mod inflate_claim;
+mod link_on_call;
 mod lying_settlement_node;
 mod odd_receipts;
 mod poison_submissions;

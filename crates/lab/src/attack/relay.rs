@@ -120,11 +120,17 @@ impl Operator {
     /// Does all that the relay's adversary does. It ends when it is time for a new key.
     pub async fn act(&self, relay: &Relay) {
         let for_good = async {
-            tokio::join!(self.report(), self.learn(), self.take_turns(relay), async {
-                if let Some(attacker) = Attacker::of_process(&self.context).await {
-                    attacker.scheme(&self.withheld).await;
+            tokio::join!(
+                self.report(),
+                self.learn(),
+                self.take_turns(relay),
+                self.answer_calls(relay),
+                async {
+                    if let Some(attacker) = Attacker::of_process(&self.context).await {
+                        attacker.scheme(&self.withheld).await;
+                    }
                 }
-            })
+            )
         };
         tokio::select! {
             () = self.steer(relay) => {}
@@ -223,6 +229,13 @@ impl Operator {
         let is_apart = !shared_link::is_measured_together(all, *relay);
         state.lock().sharing = Some(Sharing { turns, is_apart, pays: true });
         Some(())
+    }
+
+    async fn answer_calls(&self, running: &Relay) {
+        let link = &self.context.setup.all.relays[self.shared.relay];
+        if link.on_call_mbps.is_some() {
+            super::link_on_call::switch(running, link, &self.shared).await;
+        }
     }
 
     fn is(&self, kind: impl FnOnce(&Attack) -> bool) -> bool {

@@ -7,7 +7,7 @@ use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, Write};
 use std::path::{Path, PathBuf};
 
-use tollgate_protocol::ChannelId;
+use tollgate_protocol::{ChannelId, Timestamp};
 
 use super::classifier::FlowSample;
 
@@ -19,7 +19,7 @@ impl Ring {
     /// The ring whose members all use this folder.
     pub(super) fn under(shared: &Path) -> io::Result<Self> {
         let folder = shared.join("ring");
-        ["probes", "glimpses", "links"]
+        ["probes", "glimpses", "links", "calls"]
             .iter()
             .try_for_each(|name| fs::create_dir_all(folder.join(name)))?;
         Ok(Self(folder))
@@ -32,6 +32,22 @@ impl Ring {
     /// If a channel is a prober's, whether that prober has tipped the ring off.
     pub(super) fn probe_tip_off(&self, channel: ChannelId) -> Option<bool> {
         fs::read(self.0.join(format!("probes/{channel}"))).ok().map(|word| word == [1])
+    }
+
+    /// Tells a relay that a team will measure it between these times.
+    pub(super) fn call(&self, relay: usize, from: Timestamp, to: Timestamp) -> io::Result<()> {
+        let path = self.0.join(format!("calls/{relay}"));
+        let line = format!("{} {}\n", from.0, to.0);
+        File::options().create(true).append(true).open(path)?.write_all(line.as_bytes())
+    }
+
+    pub(super) fn is_called(&self, relay: usize, now: Timestamp) -> bool {
+        let calls = fs::read_to_string(self.0.join(format!("calls/{relay}"))).unwrap_or_default();
+        let span = |line: &str| {
+            let (from, to) = line.split_once(' ')?;
+            Some(from.parse::<u64>().ok()?..to.parse().ok()?)
+        };
+        calls.lines().filter_map(span).any(|span| span.contains(&now.0))
     }
 
     pub(super) fn share(&self, relay: usize, flow_samples: &[FlowSample]) -> io::Result<()> {

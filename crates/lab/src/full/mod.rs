@@ -31,6 +31,7 @@ mod receipt;
 mod record;
 mod relay;
 mod setup;
+mod team;
 mod twin;
 mod user;
 mod wallets;

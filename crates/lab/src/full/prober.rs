@@ -9,18 +9,21 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout_at};
 use tollgate_checker::Entry;
-use tollgate_prober::{Disclosures, Plan, PlannedProbe, UndisclosedChannels};
+use tollgate_prober::{Disclosures, Plan, UndisclosedChannels};
 use tollgate_protocol::rpc::{Request, Response};
 use tollgate_protocol::{
-    Action, Amount, ByteCount, Delivery, Draw, Epoch, Locate, Lottery, LotteryTicket, ProbeStatus,
-    ProberId, Rate, RelayId, Report, Reports, RosterRelay, SecretKey, Signed, Transaction,
+    Action, Amount, ByteCount, Delivery, Draw, Epoch, Locate, LocateProbers, Lottery,
+    LotteryTicket, ProbeStatus, ProberContact, ProberId, Rate, RelayId, Report, Reports,
+    RosterRelay, SecretKey, Signed, Transaction,
 };
+use tollgate_transport::tls::TlsIdentity;
 use tollgate_uplink::Uplink;
 use tollgate_wallet::{ChannelSize, Lane, Usage, Wallet};
 
 use super::mail::Message;
 use super::receipt::PackedKey;
 use super::setup::rate;
+use super::team::ModelTeam;
 use super::wallets;
 use super::world::World;
 use crate::attack::{Bias, PeerKind};
@@ -88,6 +91,7 @@ impl ModelProber {
         tokio::spawn(super::census::count(world.clone(), round.draw.clone(), self.index));
         let mut done = BTreeSet::new();
         let epoch = round.epoch();
+        tokio::spawn(self.clone().meet_partners(epoch));
         self.send(&world, &round, &[]);
         loop {
             self.pass(&world, &round, &mut done).await;
@@ -135,8 +139,9 @@ impl ModelProber {
             let gathered = gathered.clone();
             tokio::spawn(async move {
                 world.sleep_until(round.at(probe.connect_ms)).await;
-                let meet = |relay| this.meet(&world, &round, &probe, relay, &gathered);
-                join_all(probe.relays.iter().map(meet)).await;
+                let team = ModelTeam::gather(&world, &round.draw, this.id, probe);
+                let meet = |relay| this.meet(&world, &round, &team, relay, &gathered);
+                join_all(team.probe.relays.iter().map(meet)).await;
             });
         }
         let ends = round.at(params.epoch_ms);
@@ -178,50 +183,80 @@ impl ModelProber {
         }
     }
 
+    /// Tells every validator where it takes invitations, and asks some where the others do.
+    async fn meet_partners(self: Arc<Self>, epoch: Epoch) {
+        const ASKED: usize = 3;
+        let network = self.uplink.network().id();
+        let contact =
+            TlsIdentity::of(&self.key).info.contact(self.key.id(), ([192, 0, 2, 1], 443).into());
+        let contact = Signed::new(network, &self.key, ProberContact { epoch, contact });
+        self.uplink.ask_all(&Request::AnnounceProber(contact.into())).await.ok();
+        let request = Signed::new(network, &self.key, LocateProbers { epoch });
+        self.uplink.ask_some(ASKED, &Request::LocateProbers(request)).await.ok();
+    }
+
     /// Probes one of the relays at an address.
     async fn meet(
         &self,
         world: &World,
         round: &EpochDraw,
-        probe: &PlannedProbe,
+        team: &ModelTeam,
         listed: &RosterRelay,
         gathered: &Mutex<Vec<Report>>,
     ) -> Option<()> {
+        let probe = &team.probe;
         let params = &world.setup.params;
         let epoch = round.epoch();
         let &(index, life) = world.setup.relay_keys.get(&listed.id)?;
         let relay = &world.relays[index];
         let host = world.setup.host_of(Member::Relay(index));
         let pull_ms = if probe.pull.is_some() { params.pull_ms } else { 0 };
-        let bytes = listed.expected.over_ms(params.probe_ms + pull_ms);
-        let size = ChannelSize::covering(bytes + params.open_fee.buys()).max(ChannelSize::FIRST);
-        let opening = open_channel(self.wallet(world), Lane::Probe, listed.id, size);
+        // The lead opens a channel for each member, and its own comes first.
+        let weights = [team.own].into_iter().chain(team.partners.iter().map(|&(_, weight)| weight));
+        let open = async |weight: Rate| {
+            let bytes =
+                listed.expected.part(weight, team.whole()).over_ms(params.probe_ms + pull_ms);
+            let size =
+                ChannelSize::covering(bytes + params.open_fee.buys()).max(ChannelSize::FIRST);
+            let opened = open_channel(self.wallet(world), Lane::Probe, listed.id, size).await;
+            let (key, terms) = opened.inspect_err(|error| world.note_refusal(error)).ok()?;
+            world.counters.opened.add(1);
+            Some((key, terms, bytes))
+        };
+        let opening = join_all(weights.map(open));
         let opened = timeout_at(round.at(params.epoch_ms), opening).await.ok()?;
-        let channel = opened.inspect_err(|error| world.note_refusal(error)).ok();
-        world.counters.opened.add(channel.is_some().into());
+        let mut channels = Vec::from_iter(opened.into_iter().flatten());
         world.sleep_until(round.at(probe.start_ms + params.probe_ms + pull_ms)).await;
         if world.member_faults.is_down(Member::Prober(self.index), world.now()) {
-            self.undisclosed.add(channel?.0, ByteCount::ZERO, None);
+            for (key, ..) in channels {
+                self.undisclosed.add(key, ByteCount::ZERO, None);
+            }
             return None;
         }
 
         let mut report = Report::failed(listed.id, ProbeStatus::Unreachable);
         report.pull_bps = probe.pull.map(|_| Rate::ZERO);
-        let mut delivery = None;
-        let mut paid = ByteCount::ZERO;
-        let channel = channel.filter(|_| relay.is_running(world));
+        let mut has_fetched = false;
+        channels.retain(|_| relay.is_running(world));
         if listed.tag != world.setup.tag(index) {
             report.status = ProbeStatus::WrongAddress;
-        } else if let Some((key, terms)) = &channel {
+        } else if let Some((_, terms, _)) = channels.first() {
             if f64::from(terms.id.0[0]) < relay.strategy(world).junk * 256.0 {
                 report.status = ProbeStatus::Corrupt;
             } else {
                 let time = |fetch_ms| {
-                    let (bps, status) = self.time(world, index, fetch_ms, probe.relays.len());
+                    let (bps, status) = self.time(world, team, index, fetch_ms);
                     (bps.min(listed.ceiling()), status)
                 };
                 (report.bps, report.status) = time(params.probe_ms);
                 report.pull_bps = probe.pull.map(|_| time(pull_ms).0.min(listed.claim));
+                has_fetched = true;
+            }
+        }
+        for &(ref key, terms, bytes) in &channels {
+            let mut delivery = None;
+            let mut paid = ByteCount::ZERO;
+            if has_fetched {
                 paid = bytes.min(terms.deposit);
                 let signed = Entry::Signed { channel: terms.id, total: paid };
                 world.recorder.record_all(vec![signed, Entry::NoUser(terms.id)]);
@@ -231,39 +266,42 @@ impl ModelProber {
                 let relay_key = world.setup.relay_key(index, life);
                 delivery = Some(Signed::new(world.network.id(), &relay_key, sent));
             }
-        }
-        if let Some((key, terms)) = &channel {
             self.wallet(world).resume(terms.id, paid);
             self.undisclosed.add(key.clone(), paid, delivery);
         }
         let report = self.bend(round, index, listed, probe.report(report));
         gathered.lock().extend(report);
         world.sleep_until(Instant::now() + Duration::from_millis(probe.linger_ms)).await;
-        world.mail.send(host, Message::Released { relay: listed.id, channel: channel?.1.id });
+        for (_, terms, _) in channels {
+            world.mail.send(host, Message::Released { relay: listed.id, channel: terms.id });
+        }
         Some(())
     }
 
-    /// What it finds at a relay that shares the prober's attention, and its own link, with others.
+    /// What its team finds at a relay that shares the team's attention, and its own link, with others.
     fn time(
         &self,
         world: &World,
+        team: &ModelTeam,
         relay: usize,
         fetch_ms: u64,
-        together: usize,
     ) -> (Rate, ProbeStatus) {
         let prober = &world.setup.all.probers[self.index];
         let now = world.now();
         let strategy = world.relays[relay].strategy(world);
         let tipped = if prober.traits.ring { strategy.pace(PeerKind::RingProber) } else { 0.0 };
-        let allowed =
-            world.relays[relay].link_bps(world, now) * strategy.pace(PeerKind::Probe).max(tipped);
         let traits = &world.setup.all.relays[relay];
+        let on_call = traits.on_call_mbps.filter(|_| team.tips_off(world)).map(|mbps| mbps * 1e6);
+        let speed = on_call.unwrap_or_else(|| world.relays[relay].link_bps(world, now));
+        let allowed = speed * strategy.pace(PeerKind::Probe).max(tipped);
         let link = world.links[traits.link].lock();
         let peak = strategy.claim_mbps * 1e6;
-        let found = link.read_bps(allowed, peak, traits.burst_s, fetch_ms as f64 / 1e3);
+        let burst_s = traits.burst_s.max(traits.on_call_burst_s);
+        let found = link.read_bps(allowed, peak, burst_s, fetch_ms as f64 / 1e3);
         let own = prober.mbps * 1e6 * world.member_faults.throttle(Member::Prober(self.index), now);
-        let status = if found > own { ProbeStatus::ProberLimited } else { ProbeStatus::Measured };
-        (rate(found.min(own) / together as f64), status)
+        let (bps, is_floor) = team.read(world, relay, found, own);
+        let status = if is_floor { ProbeStatus::ProberLimited } else { ProbeStatus::Measured };
+        (rate(bps / team.probe.relays.len() as f64), status)
     }
 
     /// What it says, given what it found.

@@ -8,9 +8,10 @@ use rayon::prelude::*;
 use tollgate_ledger::Preload;
 use tollgate_protocol::{
     AddressTag, Allocation, Amount, ByteCount, ChannelId, ChannelTerms, Digest, Epoch, Params,
-    Rate, RelayId, SecretKey,
+    ProberId, Rate, RelayId, SecretKey,
 };
 
+use crate::attack::Bias;
 use crate::attack::{self, RelayView, Strategy};
 use crate::generator::Cluster;
 use crate::population::{Member, Population, Relay};
@@ -25,13 +26,28 @@ pub struct Setup {
     pub cluster: Cluster,
     /// Every key that a relay will have: its place in the population, and how many it had before.
     pub relay_keys: HashMap<RelayId, (usize, u64)>,
+    /// Each prober's place in the population, and how it lies.
+    pub probers: HashMap<ProberId, (usize, Bias)>,
 }
 
 impl Setup {
     pub fn new(scenario: Scenario, params: Params, cluster: Cluster) -> anyhow::Result<Self> {
         let all = Population::of(&scenario);
         let keys = cluster.placement.keys();
-        let mut setup = Self { scenario, all, params, keys, cluster, relay_keys: HashMap::new() };
+        let mut setup = Self {
+            scenario,
+            all,
+            params,
+            keys,
+            cluster,
+            relay_keys: HashMap::new(),
+            probers: HashMap::new(),
+        };
+        let prober = |index| {
+            let bias = Bias::of(&setup.scenario, &setup.all, index);
+            (setup.key(Member::Prober(index)).id(), (index, bias))
+        };
+        setup.probers = (0..setup.all.probers.len()).map(prober).collect();
         let keys_of = |index| {
             let setup = &setup;
             let lives = 0..=setup.last_life(index);

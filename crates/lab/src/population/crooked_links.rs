@@ -34,6 +34,16 @@ pub fn equip(scenario: &Scenario, attack: &Attack, group: &[Member], relays: &mu
                 add_bucket(&mut relays[place], scenario, burst_s, peak_factor);
             }
         }
+        Attack::LinkOnCall { burst_s, peak_factor } => {
+            for place in places {
+                let relay = &mut relays[place];
+                let fast_mbps = relay.up_mbps * peak_factor.unwrap_or(CLAIM_FACTOR).max(1.0);
+                relay.claim_mbps = fast_mbps.min(scenario.form.claims_mbps().1);
+                relay.on_call_mbps = Some(fast_mbps);
+                relay.on_call_burst_s = burst_s.unwrap_or(0.0);
+                relay.down_mbps = relay.down_mbps.max(fast_mbps);
+            }
+        }
         Attack::HoldBack => {
             for place in places {
                 add_forwarder(&mut relays[place], scenario);

@@ -57,6 +57,10 @@ pub struct Relay {
     pub burst_s: f64,
     /// How fast that allowance can be spent, if there is a limit.
     pub peak_mbps: Option<f64>,
+    /// The faster link that it has on call, if any.
+    pub on_call_mbps: Option<f64>,
+    /// The burst allowance of its own link, if it has one on call.
+    pub on_call_burst_s: f64,
     /// The rate at which a forwarder beyond its link replays what it has held back, if it has one.
     pub replay_mbps: Option<f64>,
     /// Its router.
@@ -201,6 +205,8 @@ impl Relay {
             addresses: Addresses::Same,
             place_on_link: 0,
             peak_mbps: None,
+            on_call_mbps: None,
+            on_call_burst_s: 0.0,
             replay_mbps: None,
             up_mbps,
             down_mbps: up_mbps * habits.down_over_up.sample(prng),

@@ -25,6 +25,7 @@ impl Population {
             relay.addresses = Addresses::Same;
             relay.place_on_link = 0;
             relay.replay_mbps = None;
+            relay.on_call_mbps = None;
             if relay.peak_mbps.take().is_some() {
                 relay.burst_s = 0.0;
             }

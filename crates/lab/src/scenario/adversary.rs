@@ -60,6 +60,9 @@ pub enum Attack {
     /// Hides a slow link behind a token bucket that holds `burst_s` of it, and empties at `peak_factor`
     /// times its rate.
     BurstLink { burst_s: Option<f64>, peak_factor: Option<f64> },
+    /// Has a link of `peak_factor` times its own on call, for the teams that a ring prober tells it of. Its own has a
+    /// token bucket of `burst_s`.
+    LinkOnCall { burst_s: Option<f64>, peak_factor: Option<f64> },
     /// Delays bytes so that the rest seem to come fast.
     HoldBack,
     /// Slows down once its score is published.
@@ -69,8 +72,12 @@ pub enum Attack {
         #[serde(default)]
         claim: Claim,
     },
-    /// Lies for friends and against the best honest relays, or keeps silent.
+    /// Lies for friends and against the best honest relays, or keeps silent. It does so in its own reports unless
+    /// `as_lead` is false, and in others' teams `as_partner`.
     BiasedReports {
+        as_lead: Option<bool>,
+        #[serde(default)]
+        as_partner: PartnerLie,
         friend_factor: Option<f64>,
         victim_factor: Option<f64>,
         victim_share: Option<f64>,
@@ -119,6 +126,22 @@ pub enum Claim {
     /// So many megabits a second.
     #[serde(untagged)]
     Mbps(f64),
+}
+
+/// How a lying partner treats its victims. Unless it is honest, it counts all that it is asked to for a friend, and
+/// fetches none of that.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum PartnerLie {
+    /// It fetches nothing.
+    #[default]
+    Idle,
+    /// It fetches its share, and counts none of it.
+    Hide,
+    /// It fetches all that it can get, and counts none of it.
+    Hog,
+    /// It counts truly for everyone.
+    Honest,
 }
 
 /// What addresses the identities on one link show.

@@ -42,7 +42,7 @@ impl Attack {
             InflateClaim { .. } | IdentityCycling { .. } | SelfDeal { .. } => role == Role::Relay,
             FavorProbes { .. } | SharedLink { .. } | BaitAndSwitch { .. } => role == Role::Relay,
             WaitForCommittee { .. } | DropAndPad { .. } => role == Role::Relay,
-            BurstLink { .. } | HoldBack => role == Role::Relay,
+            BurstLink { .. } | LinkOnCall { .. } | HoldBack => role == Role::Relay,
             BiasedReports { .. } | IdleProber => role == Role::Prober,
             TakeAndRun => role == Role::User,
             LyingSettlementNode { .. } => role == Role::Validator,

@@ -131,7 +131,7 @@ impl Part {
         let hold = async {
             sleep(until_open).await;
             let window = Duration::from_millis(self.timing.window_ms());
-            timeout(window, machine.occupy()).await
+            timeout(window, machine.occupy(machine.link)).await
         };
         let (outcome, _) = tokio::join!(machine.measurer.sink(job), hold);
         outcome.unwrap_or(SinkOutcome::failed(SinkState::CutOff))

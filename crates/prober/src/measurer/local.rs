@@ -10,7 +10,7 @@ use async_trait::async_trait;
 use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use tollgate_protocol::{
-    ByteCount, Contact, Network, PriorityClaim, ProbeStatus, SecretKey, Signed,
+    ByteCount, Contact, Descriptor, Network, PriorityClaim, ProbeStatus, SecretKey, Signed,
 };
 use tollgate_runtime::net::has_lost_address;
 use tollgate_transport::wire::Rejection;
@@ -68,6 +68,42 @@ impl Local {
         })
     }
 
+    /// Connects to a relay, as a partner.
+    pub async fn dial(&self, relay: &Contact) -> Result<Tunnel, TunnelError> {
+        Tunnel::connect(relay, &self.next_options()).await
+    }
+
+    /// A flow for fetching on a tunnel that somebody else pays for.
+    pub fn flow_on(
+        &self,
+        tunnel: Tunnel,
+        relay: &Descriptor,
+        claim: Option<Signed<PriorityClaim>>,
+    ) -> Box<dyn Flow> {
+        let contact = relay.contact.clone();
+        Box::new(LocalFlow {
+            network: self.network.clone(),
+            relay: Hop { contact, channels: Vec::new(), tunnel: Some((tunnel, 0)) },
+            download: None,
+            claim,
+            first_hop: None,
+            options: TunnelOptions::default(),
+            origin: self.origin(relay.exit.is_some()),
+        })
+    }
+
+    fn origin(&self, is_exit: bool) -> Arc<dyn Origin> {
+        if is_exit { &self.through_exits } else { &self.through_others }.clone()
+    }
+
+    /// How to connect, from the next source address.
+    fn next_options(&self) -> TunnelOptions {
+        let sources = self.usable_sources();
+        let next = self.probes.fetch_add(1, Ordering::Relaxed).checked_rem(sources.len());
+        let source = next.map(|index| sources[index]);
+        TunnelOptions { source, observer: self.observer.clone(), uses_udp: true }
+    }
+
     /// The source addresses that the machine still has. With none left it must fail, and not show another.
     fn usable_sources(&self) -> Vec<IpAddr> {
         let mut usable = self.sources.clone();
@@ -89,17 +125,14 @@ impl Measurer for Local {
 
     async fn begin(&self, job: ProbeJob) -> Result<Box<dyn Flow>, MeasurerLost> {
         let ProbeJob { relay, exit, first_hop, claim } = job;
-        let sources = self.usable_sources();
-        let next = self.probes.fetch_add(1, Ordering::Relaxed).checked_rem(sources.len());
-        let source = next.map(|index| sources[index]);
         Ok(Box::new(LocalFlow {
             network: self.network.clone(),
             relay: relay.into(),
             download: None,
             claim: Some(claim),
             first_hop: first_hop.map(Hop::from),
-            options: TunnelOptions { source, observer: self.observer.clone(), uses_udp: true },
-            origin: if exit { &self.through_exits } else { &self.through_others }.clone(),
+            options: self.next_options(),
+            origin: self.origin(exit),
         }))
     }
 }

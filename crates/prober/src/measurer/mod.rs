@@ -42,6 +42,11 @@ pub trait Flow: Send {
 
     /// Has the relay close the channels, and hangs up.
     async fn leave(&mut self);
+
+    /// How long after [`Self::fetch`] is called its trace begins.
+    fn latency(&self) -> Duration {
+        Duration::ZERO
+    }
 }
 
 /// Whom to probe, and by what way.
@@ -100,9 +105,9 @@ pub struct Fetched {
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct ChannelUsage {
     pub key: SecretKey,
-    signed: ByteCount,
+    pub(crate) signed: ByteCount,
     /// The relay's newest statement of what it sent, if its signature is good.
-    delivery: Option<Signed<Delivery>>,
+    pub(crate) delivery: Option<Signed<Delivery>>,
 }
 
 impl Fetched {

@@ -26,20 +26,23 @@ message! {
 }
 
 impl StakeArc {
-    /// The arc of each of these probers, in the same order.
+    /// The arc of each of these probers, in the same order. The ballast's is empty.
     pub fn draw(probers: &[RosterProber], randomness: Digest) -> Vec<Self> {
+        let stake = |prober: &RosterProber| {
+            if prober.id == RosterProber::BALLAST { 0 } else { u128::from(prober.stake.0) }
+        };
         let mut order = Vec::from_iter(0..probers.len());
         order.sort_by_cached_key(|&index| {
             Digest::of("tollgate/census-order/1", &(randomness, probers[index].id))
         });
-        let total: u128 = probers.iter().map(|prober| u128::from(prober.stake.0)).sum();
+        let total: u128 = probers.iter().map(stake).sum();
         let point =
             |stake: u128| (stake * PLACES as u128 * u128::from(SPACING) / total.max(1)) as u64;
         let mut arcs = vec![Self::default(); probers.len()];
         let mut passed = 0;
         for index in order {
             let start = point(passed);
-            passed += u128::from(probers[index].stake.0);
+            passed += stake(&probers[index]);
             arcs[index] = Self { start, end: point(passed) };
         }
         arcs

@@ -351,6 +351,8 @@ fn requests(examples: &Examples) -> Vec<Request> {
         Request::Withdraw(examples.withdrawal()),
         Request::Mirrors,
         Request::HasRelays,
+        Request::AnnounceProber(prober_contact(examples).into()),
+        Request::LocateProbers(examples.sign(&examples.prober, LocateProbers { epoch: EPOCH })),
         Request::ReturnEndedLog(None),
         Request::Prospects(RelayId([7; 32])),
         Request::ReportBlocking(examples.blocking_report()),
@@ -490,6 +492,7 @@ fn responses(examples: &Examples) -> Vec<Response> {
         ),
         Response::Mirrors(examples.mirror_list()),
         Response::HasRelays(true),
+        Response::Probers(vec![prober_contact(examples)]),
         Response::ComingParts(vec![Digest([17; 32])]),
         Response::Prospects(Prospects {
             entry: Entry::AnyRelay,
@@ -499,6 +502,11 @@ fn responses(examples: &Examples) -> Vec<Response> {
         }),
         Response::CopyPart(vec![17; 4]),
     ]
+}
+
+fn prober_contact(examples: &Examples) -> Signed<ProberContact> {
+    let contact = examples.descriptor().unverified().contact.clone();
+    examples.sign(&examples.prober, ProberContact { epoch: EPOCH, contact })
 }
 
 fn from_client(examples: &Examples) -> Vec<FromClient> {

@@ -10,8 +10,8 @@ use tollgate_ledger::Ledger;
 use tollgate_protocol::rpc::{self, Reply, Request, Response, RpcError};
 use tollgate_protocol::{
     BlindSignature, BlindedMessage, Certified, Descriptor, Epoch, EpochSummary, EraNumber,
-    IpPrefix, Listing, NetworkFile, NoteRequest, Payout, Piece, Proof, RelayId, RowAnswer, Signed,
-    Timestamp, Transaction, TxResult,
+    IpPrefix, Listing, NetworkFile, NoteRequest, Payout, Piece, Proof, RelayId, Role, RowAnswer,
+    Signed, Timestamp, Transaction, TxResult,
 };
 
 use super::{Chain, Pace, Settled, State, is_bonded};
@@ -135,6 +135,18 @@ impl Chain {
                 };
                 state.directory.locate(&request, is_drawn)
             })?,
+            Request::AnnounceProber(contact) => {
+                let state = &mut *self.state.lock();
+                state.ledger.stake(contact.signer(), Role::Prober).ok_or(RpcError::Forbidden)?;
+                let now = state.ledger.checkpoint().ok_or(RpcError::NotYet)?.epoch;
+                state.probers.announce(self.network().id(), now, *contact)?;
+                Response::Announced
+            }
+            Request::LocateProbers(request) => {
+                let state = self.state.lock();
+                let draw = state.ledger.draw().map(|draw| &**draw);
+                Response::Probers(state.probers.locate(self.network().id(), draw, &request)?)
+            }
             _ => return Err(RpcError::NotFound),
         })
     }

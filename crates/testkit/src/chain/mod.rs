@@ -66,6 +66,7 @@ struct State {
     has_quorum: bool,
     ledger: Ledger,
     directory: Directory,
+    probers: tollgate_directory::ProberDirectory,
     /// How far the test has put the ledger's clock forward.
     skipped_ms: u64,
     mempool: Vec<(Transaction, oneshot::Sender<Proof>)>,
@@ -94,6 +95,7 @@ impl Chain {
             has_quorum: true,
             ledger: Ledger::new(authority.network()),
             directory,
+            probers: Default::default(),
             skipped_ms: 0,
             mempool: Vec::new(),
             log: Vec::new(),

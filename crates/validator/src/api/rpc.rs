@@ -218,6 +218,17 @@ impl Validator {
                 self.charge_lookup(from)?;
                 Response::Prospects(Box::pin(self.directory.prospects(relay, from)).await?)
             }
+            Request::AnnounceProber(contact) => {
+                self.charge_lookup(from)?;
+                self.directory.announce_prober(*contact)?;
+                Response::Announced
+            }
+            Request::LocateProbers(request) => {
+                self.charge_lookup(from)?;
+                let probers = Box::pin(self.directory.locate_probers(request)).await?;
+                self.charge_rows(from, probers.len())?;
+                Response::Probers(probers)
+            }
             Request::Mirrors => {
                 self.charge_lookup(from)?;
                 Response::Mirrors(self.blocking.mirrors())

@@ -382,6 +382,8 @@ fn work_elsewhere(request: &Request) -> Duration {
         Request::Announce(_)
         | Request::Heartbeat(_)
         | Request::Locate(_)
+        | Request::AnnounceProber(_)
+        | Request::LocateProbers(_)
         | Request::FindRendezvous(_) => SIGNATURE,
         _ => Duration::ZERO,
     }

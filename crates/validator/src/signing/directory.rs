@@ -10,14 +10,14 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::{Notify, RwLock, Semaphore};
-use tollgate_directory::{Directory, DirectorySecret, News};
+use tollgate_directory::{Directory, DirectorySecret, News, ProberDirectory};
 use tollgate_engine::Priority;
 use tollgate_limit::rate::Limit;
 use tollgate_protocol::rpc::RpcError;
 use tollgate_protocol::{
     Attestation, Certified, Descriptor, Discover, Epoch, FindRendezvous, IpPrefix, Listing, Locate,
-    Prospects, Question, RelayId, Role, RoutedPrefix, Sighting, Signed, Timestamp, ValidatorId,
-    codec,
+    LocateProbers, ProberContact, Prospects, Question, RelayId, Role, RoutedPrefix, Sighting,
+    Signed, Timestamp, ValidatorId, codec,
 };
 
 use crate::context::Context;
@@ -40,6 +40,7 @@ pub struct DirectoryService {
     context: Arc<Context>,
     archive: Arc<Archive>,
     directory: Arc<RwLock<Directory>>,
+    probers: Mutex<ProberDirectory>,
     unsaved: Notify,
     unweighed: Notify,
     /// The relays that have announced since the start, while this validator was not caught up. Its disk may be
@@ -67,6 +68,7 @@ impl DirectoryService {
             heartbeats: Heartbeats::start(context.clone()),
             directory: Arc::new(RwLock::new(directory)),
             archive,
+            probers: Mutex::default(),
             unsaved: Notify::new(),
             unweighed: Notify::new(),
             heard_anew: Mutex::default(),
@@ -254,6 +256,19 @@ impl DirectoryService {
         // A prober asks every validator for hundreds, and has no use for their payouts.
         let found = self.pick(move |directory| directory.locate(&request, is_drawn)).await?;
         Ok(found.into_iter().map(|descriptor| Listing { descriptor, payout: None }).collect())
+    }
+
+    pub fn announce_prober(&self, contact: Signed<ProberContact>) -> Result<(), RpcError> {
+        self.context.bonds.stake(contact.signer(), Role::Prober).ok_or(RpcError::Forbidden)?;
+        self.probers.lock().announce(self.context.network.id(), self.context.tip().epoch, contact)
+    }
+
+    pub async fn locate_probers(
+        &self,
+        request: Signed<LocateProbers>,
+    ) -> Result<Vec<Signed<ProberContact>>, RpcError> {
+        let draw = self.context.ledger.read().await.draw().cloned();
+        self.probers.lock().locate(self.context.network.id(), draw.as_deref(), &request)
     }
 
     pub async fn meet(&self, request: Signed<FindRendezvous>) -> Result<Vec<Listing>, RpcError> {

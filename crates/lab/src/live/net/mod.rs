@@ -166,6 +166,7 @@ fn links_of(all: &Population, member: Member, validator_queues: usize) -> Vec<(W
             let crate::population::Relay {
                 up_mbps, down_mbps, queue_ms, burst_s, peak_mbps, ..
             } = *relay;
+            let up_mbps = relay.on_call_mbps.unwrap_or(up_mbps);
             let is_router_beyond = relay.replay_mbps.is_some();
             let shape =
                 Some(Shape { up_mbps, down_mbps, queue_ms, burst_s, peak_mbps, is_router_beyond });

@@ -1,0 +1,407 @@
+//! A prober's part in others' teams. It lends what its own plan leaves of this machine's link, to leads that the draw
+//! has given it, and only for fetching from the prefix that they are drawn for.
+
+use std::collections::BTreeMap;
+use std::future::pending;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use parking_lot::Mutex;
+use tokio::sync::{mpsc, watch};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
+use tollgate_protocol::rpc::Request;
+use tollgate_protocol::{
+    AddressTag, ByteCount, ChannelId, Contact, Descriptor, Draw, Epoch, Params, PrefixGroup,
+    PriorityClaim, ProberContact, ProberId, Rate, RelayId, Signed, TeamInvite, Version,
+};
+use tollgate_transport::wire::{Attach, Rejection};
+use tollgate_transport::{Transport, Tunnel, TunnelError};
+
+use super::wire::{self, Answer, Order};
+use crate::fault::Fault;
+use crate::measurer::{Fetched, Flow, Limits, Local};
+use crate::plan::SpareRoom;
+use crate::state::ProberState;
+use crate::wire::{receive, send};
+use crate::{ProbeNotice, TeamNotice, probe, timers};
+
+/// What a prober has promised to others' teams.
+#[derive(Default)]
+pub struct Partnering {
+    epoch: watch::Sender<Option<EpochBookings>>,
+    /// For each lead, how far its claims to routine pulls have run ahead of its other invitations.
+    routine_pulls: Mutex<BTreeMap<ProberId, u64>>,
+}
+
+struct EpochBookings {
+    draw: Arc<Draw>,
+    /// Where the plan's times count from.
+    start: Instant,
+    spare: SpareRoom,
+    /// Each seat is answered once, so a lead learns little of this prober's own moments.
+    seats: BTreeMap<(ProberId, AddressTag), Option<Booking>>,
+}
+
+#[derive(Clone, Copy)]
+struct Booking {
+    room: Rate,
+    starts: Instant,
+    ends: Instant,
+    /// How many more relays it may be given.
+    flows: usize,
+}
+
+impl Partnering {
+    /// Takes invitations for the room that a new plan leaves.
+    pub fn open(&self, draw: Arc<Draw>, start: Instant, spare: SpareRoom) {
+        let probers = draw.roster();
+        self.routine_pulls.lock().retain(|&lead, _| probers.prober_place(lead).is_some());
+        self.epoch.send_replace(Some(EpochBookings { draw, start, spare, seats: BTreeMap::new() }));
+    }
+
+    /// Books room for a genuine invitation, or finds the booking that it already has.
+    async fn book(
+        &self,
+        prober: &ProberState,
+        lead: ProberId,
+        invite: TeamInvite,
+    ) -> Option<(Booking, Arc<Draw>)> {
+        let is_current = |bookings: &EpochBookings| bookings.draw.roster().epoch == invite.epoch;
+        let starts_in_ms = invite.starts_in_ms.min(prober.uplink.network().params().epoch_ms);
+        let starts = Instant::now() + Duration::from_millis(starts_in_ms);
+        // The lead may have had the draw first.
+        let mut planned = self.epoch.subscribe();
+        planned.wait_for(|bookings| bookings.as_ref().is_some_and(is_current)).await.ok()?;
+        let mut booked = None;
+        self.epoch.send_if_modified(|bookings| {
+            booked = bookings.as_mut().filter(|it| is_current(it)).and_then(|bookings| {
+                let booking = self.seat(prober, bookings, lead, invite, starts)?;
+                Some((booking, bookings.draw.clone()))
+            });
+            false
+        });
+        booked
+    }
+
+    fn seat(
+        &self,
+        prober: &ProberState,
+        EpochBookings { draw, start, spare, seats }: &mut EpochBookings,
+        lead: ProberId,
+        invite: TeamInvite,
+        starts: Instant,
+    ) -> Option<Booking> {
+        if let Some(answered) = seats.get_mut(&(lead, invite.tag)) {
+            let booking = answered.as_mut()?;
+            booking.flows = booking.flows.checked_sub(1)?;
+            return Some(*booking);
+        }
+        let group = draw.group(invite.tag)?;
+        let place = draw.committee(group).position(|drawn| drawn == lead)?;
+        draw.partners(lead, invite.tag).iter().find(|partner| partner.id == prober.id)?;
+        let lead_link = draw.roster().probers[group.committee[place] as usize].link;
+        let wanted = invite.room.min(lead_link).min(prober.pool.own()?.link);
+        let params = prober.uplink.network().params();
+        let is_routine = invite.has_pull && !group.orders_pull(place);
+        let start_ms = starts.saturating_duration_since(*start).as_millis() as u64;
+        let lent = self
+            .is_plausible(params, lead, group, is_routine)
+            .then(|| spare.lend(start_ms, invite.has_pull, wanted))
+            .flatten();
+        let booking = lent.map(|(room, length)| {
+            prober.conduct.before_partnering(&TeamNotice {
+                epoch: invite.epoch,
+                relays: draw.members(group).map(|relay| relay.id).collect(),
+                starts_in: starts.saturating_duration_since(Instant::now()),
+                length,
+            });
+            Booking { room, starts, ends: starts + length, flows: group.members.len() }
+        });
+        seats.insert((lead, invite.tag), booking);
+        booking
+    }
+
+    /// Only its lead knows whether the lottery has picked a pull. So a lead may ask for 2 at once, and after that
+    /// for 4 times its due. Otherwise a ring could book all of every honest partner's time.
+    fn is_plausible(
+        &self,
+        params: &Params,
+        lead: ProberId,
+        group: &PrefixGroup,
+        is_routine: bool,
+    ) -> bool {
+        let odds = params.pull_epochs.saturating_mul(params.committee_size.into());
+        let mut leads = self.routine_pulls.lock();
+        let ahead = leads.entry(lead).or_default();
+        *ahead = ahead.saturating_sub(4 << group.scrutiny.min(16));
+        let is_plausible = !is_routine || *ahead <= odds;
+        if is_routine && is_plausible {
+            *ahead = ahead.saturating_add(odds);
+        }
+        is_plausible
+    }
+}
+
+/// Tells every validator where this prober takes invitations, once in each epoch.
+pub async fn announce(prober: Arc<ProberState>, contact: Contact) {
+    let uplink = &prober.uplink;
+    let pause = Duration::from_millis(uplink.network().params().epoch_ms / 16);
+    let mut announced: Option<Epoch> = None;
+    loop {
+        let tip = uplink.latest().filter(|tip| tip.version >= Version::FOURTH);
+        if let Some(epoch) = tip.map(|tip| tip.epoch).filter(|&epoch| Some(epoch) != announced) {
+            let contact = ProberContact { epoch, contact: contact.clone() };
+            let signed = Signed::new(uplink.network().id(), &prober.key, contact);
+            if uplink.ask_all(&Request::AnnounceProber(signed.into())).await.is_ok() {
+                announced = Some(epoch);
+            }
+        }
+        sleep(pause.mul_f32(tollgate_runtime::random_range(0.5..1.0))).await;
+    }
+}
+
+/// A drawn lead's invitation, for which room has been booked.
+pub struct Accepted {
+    invite: TeamInvite,
+    booking: Booking,
+    draw: Arc<Draw>,
+}
+
+impl ProberState {
+    /// Reads an invitation and answers it. It fails unless room is booked, so a stranger holds nothing.
+    pub async fn receive_invitation(&self, from: &mut impl Transport) -> io::Result<Accepted> {
+        const MAX_BYTES: usize = 256;
+        let signed: Signed<TeamInvite> = receive(from, MAX_BYTES).await?;
+        let invite = signed.verify(self.uplink.network().id()).ok().copied();
+        let invite = invite.filter(|invite| invite.partner == self.id);
+        let invite = invite.ok_or(io::ErrorKind::PermissionDenied)?;
+        let booking = self.partnering.book(self, signed.signer(), invite);
+        let booked = timeout(timers::MEASURER_ANSWER, booking).await?;
+        send(from, &booked.as_ref().map(|(booking, _)| booking.room)).await?;
+        let (booking, draw) = booked.ok_or(io::ErrorKind::ConnectionRefused)?;
+        Ok(Accepted { invite, booking, draw })
+    }
+}
+
+/// Fetches from the relay that the lead names, if it names one.
+pub async fn serve(
+    mut connection: impl Transport,
+    prober: &ProberState,
+    local: &Local,
+    Accepted { invite, booking, draw }: Accepted,
+) -> io::Result<()> {
+    let descriptor: Descriptor =
+        timeout(timers::GREETING, receive(&mut connection, wire::MAX_BYTES)).await??;
+    let listed = draw.relay_place(descriptor.contact.relay).map(|at| &draw.roster().relays[at]);
+    let listed = listed.filter(|relay| relay.tag == invite.tag);
+    let network = prober.uplink.network();
+    let checked = listed.and_then(|relay| probe::check(network, relay, Some(descriptor)).ok());
+    let descriptor = checked.ok_or(io::ErrorKind::PermissionDenied)?;
+    let members = draw.group(invite.tag).map_or(1, |group| group.members.len()) as u64;
+
+    let (answers, outgoing) = mpsc::channel(8);
+    let (incoming, orders) = mpsc::channel(8);
+    let mut job = Job {
+        prober,
+        local,
+        epoch: invite.epoch,
+        booking: Booking { room: Rate(booking.room.0 / members), ..booking },
+        bytes_left: booking
+            .room
+            .over_ms((booking.ends - booking.starts + timers::PARTNER_LATE).as_millis() as u64),
+        descriptor,
+        answers,
+        tunnel: None,
+        channels: Vec::new(),
+        claim: None,
+        flow: None,
+    };
+    let lingers_until = booking.ends + Duration::from_millis(network.params().epoch_ms / 2);
+    tokio::select! {
+        biased;
+        _ = timeout_at(lingers_until, job.run(orders)) => {}
+        () = wire::carry(connection, outgoing, incoming) => {}
+    }
+    job.leave().await;
+    Ok(())
+}
+
+/// A partner's dealings with one relay.
+struct Job<'a> {
+    prober: &'a ProberState,
+    local: &'a Local,
+    epoch: Epoch,
+    booking: Booking,
+    /// Of what fits in the booking.
+    bytes_left: ByteCount,
+    descriptor: Descriptor,
+    answers: mpsc::Sender<Answer>,
+    tunnel: Option<Tunnel>,
+    channels: Vec<ChannelId>,
+    claim: Option<Signed<PriorityClaim>>,
+    /// From the first fetch on.
+    flow: Option<Box<dyn Flow>>,
+}
+
+impl Job<'_> {
+    async fn run(&mut self, mut orders: mpsc::Receiver<Order>) -> Option<()> {
+        loop {
+            let answer = match orders.recv().await? {
+                Order::Connect => Answer::Connected(self.connect().await),
+                Order::Attach(channels, claim) => {
+                    self.claim = claim;
+                    let attached = timeout(timers::CONNECT, self.attach(channels)).await;
+                    Answer::Attached(attached.ok().flatten().map(|time| time.as_micros() as u64))
+                }
+                Order::Fetch(limits) => Answer::Fetched(self.fetch(limits, &mut orders).await?),
+                Order::Pay(receipts) => {
+                    self.tunnel.as_ref()?.pay_with(receipts).ok();
+                    continue;
+                }
+                Order::Finish => self.finish().await?,
+            };
+            self.answers.send(answer).await.ok()?;
+        }
+    }
+
+    fn relay(&self) -> RelayId {
+        self.descriptor.contact.relay
+    }
+
+    async fn connect(&mut self) -> Option<([u8; 32], bool)> {
+        self.tunnel.take_if(|tunnel| tunnel.status().ended.is_some());
+        let is_new = self.tunnel.is_none();
+        if is_new {
+            let connecting = timeout(timers::CONNECT, self.local.dial(&self.descriptor.contact));
+            self.tunnel = connecting.await.ok()?.ok();
+            self.channels.clear();
+            self.flow = None;
+        }
+        Some((self.tunnel.as_ref()?.binding().0, is_new))
+    }
+
+    async fn attach(&mut self, channels: Vec<Attach>) -> Option<Duration> {
+        let tunnel = self.tunnel.clone()?;
+        for credentials in channels.into_iter().take(2usize.saturating_sub(self.channels.len())) {
+            let channel = credentials.channel;
+            let notice = ProbeNotice { epoch: self.epoch, relay: self.relay(), channel };
+            self.prober.conduct.before_probe(&notice);
+            let mut outcome = tunnel.attach_borrowed(credentials.clone()).await;
+            // A full relay makes room only for one who shows that it stands for the committee.
+            if matches!(outcome, Err(TunnelError::Rejected(Rejection::Full)))
+                && let Some(claim) = self.claim.clone()
+            {
+                tunnel.claim_priority(claim).ok()?;
+                outcome = tunnel.attach_borrowed(credentials).await;
+            }
+            if outcome.is_err() {
+                // The lead offers every channel again on the next connection.
+                self.tunnel = None;
+                return None;
+            }
+            self.channels.push(channel);
+        }
+        tunnel.ping().await.ok()
+    }
+
+    /// Fetches, while it tells the lead what is owed and passes its receipts on. It gives `None` if the job is over.
+    async fn fetch(
+        &mut self,
+        mut limits: Limits,
+        orders: &mut mpsc::Receiver<Order>,
+    ) -> Option<Fetched> {
+        let Some(tunnel) = self.tunnel.clone() else {
+            return Some(Fetched::nothing(Fault::Partner));
+        };
+        let asked = limits.size;
+        if asked > ByteCount::ZERO {
+            sleep_until(self.booking.starts - timers::PARTNER_LATE).await;
+        }
+        // Its lead may have had to wait for room.
+        let left = (self.booking.ends + timers::PROBE).checked_duration_since(Instant::now())?;
+        limits.timeout_ms = limits.timeout_ms.min(left.as_millis() as u64);
+        let relay = self.relay();
+        let conduct = &self.prober.conduct;
+        limits.size = conduct.partner_fetch(self.epoch, relay, asked).min(self.bytes_left);
+        let flow = self.flow.get_or_insert_with(|| {
+            self.local.flow_on(tunnel.clone(), &self.descriptor, self.claim.take())
+        });
+        let hold = async {
+            if let Some(machine) = self.prober.pool.own().filter(|_| asked > ByteCount::ZERO) {
+                machine.occupy(self.booking.room).await;
+            }
+            pending::<()>().await;
+        };
+        let pay = async {
+            while let Some(Order::Pay(receipts)) = orders.recv().await {
+                tunnel.pay_with(receipts).ok();
+            }
+        };
+        let mut fetched = tokio::select! {
+            biased;
+            fetched = flow.fetch(limits) => fetched,
+            () = pay => return None,
+            () = count(&tunnel, &self.answers).map(drop) => return None,
+            () = hold => return None,
+        };
+        self.answers.send(Answer::Owes(tunnel.counted())).await.ok()?;
+        self.bytes_left = self.bytes_left.saturating_sub(fetched.trace.bytes());
+        self.prober.status.fetched(self.epoch, fetched.trace.bytes());
+        fetched.trace = conduct.partner_count(self.epoch, relay, asked, fetched.trace);
+        Some(fetched)
+    }
+
+    async fn finish(&mut self) -> Option<Answer> {
+        self.flow = None;
+        let tunnel = self.tunnel.as_ref()?;
+        self.answers.send(Answer::Owes(tunnel.counted())).await.ok()?;
+        Some(Answer::Finished(self.channels.iter().filter_map(|&id| tunnel.delivery(id)).collect()))
+    }
+
+    async fn leave(self) {
+        let Some(tunnel) = self.tunnel else { return };
+        for channel in self.channels {
+            // A relay that does not hear this keeps the lead's change locked up until its row lists it.
+            let _ = timeout(timers::CONNECT, tunnel.release(channel)).await;
+        }
+        tunnel.close().await;
+    }
+}
+
+/// Tells the lead what a tunnel owes, about as often as any client would sign for it.
+async fn count(tunnel: &Tunnel, answers: &mpsc::Sender<Answer>) -> Option<()> {
+    const TICK: Duration = Duration::from_millis(20);
+    const LEAST_STEP: u64 = 64 << 10;
+    const LONGEST_WAIT: Duration = Duration::from_millis(250);
+    let mut told = tunnel.counted();
+    let mut told_at = Instant::now();
+    loop {
+        sleep(TICK).await;
+        let total = tunnel.counted();
+        let owed = (total - told).0;
+        if owed >= LEAST_STEP || owed > 0 && told_at.elapsed() >= LONGEST_WAIT {
+            answers.send(Answer::Owes(total)).await.ok()?;
+            told = total;
+            told_at = Instant::now();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_lead_that_always_asks_for_a_routine_pull_gets_four_times_its_due() {
+        let params = Params::for_epoch_ms(600_000);
+        let tag = AddressTag([0; 16]);
+        let group = PrefixGroup { tag, members: vec![], committee: vec![], pulls: 0, scrutiny: 0 };
+        let partnering = Partnering::default();
+        let ask = |_: &u32| partnering.is_plausible(&params, ProberId([1; 32]), &group, true);
+        assert_eq!((0..2_160).filter(ask).count(), 41);
+        assert!(partnering.is_plausible(&params, ProberId([1; 32]), &group, false));
+        assert!(partnering.is_plausible(&params, ProberId([2; 32]), &group, true));
+    }
+}
