@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tokio::time::sleep;
 use tollgate_platform::files;
 use tollgate_protocol::{Entry, Epoch, Network, NetworkId, Query, Transaction, TxResult, Version};
 use tollgate_uplink::Uplink;
@@ -47,7 +46,7 @@ pub(crate) async fn follow(data: PathBuf, uplink: Uplink, paths: Arc<Paths>) {
             // If it is not saved, the next start only asks again.
             tollgate_runtime::spawn_blocking(move || files::save(&file, FORMAT, &saved)).await.ok();
         }
-        sleep(Duration::from_millis(params.epoch_ms)).await;
+        paths.rest.sleep(Duration::from_millis(params.epoch_ms)).await;
     }
 }
 

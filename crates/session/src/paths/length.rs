@@ -65,7 +65,9 @@ impl Pool {
             attempts.any(|(&id, _)| self.is_overdue(id, is_urgent, clock))
         };
         let has_any_failed = || {
-            let backoffs = self.relays.values().flat_map(|relay| relay.backoff);
+            let reputations = self.relays.values().map(|relay| &relay.reputation);
+            let backoffs = reputations
+                .flat_map(|it| [it.backoff(Way::Direct), it.backoff(Way::ThroughFirstHop)]);
             let last = backoffs.filter_map(|backoff| backoff.last_failure()).max();
             last.is_some_and(|at| clock.now < at + Liveness::KEEPALIVE)
         };

@@ -552,7 +552,7 @@ impl Pool {
         let search = Search { to: None, tally, fees: self.allowance(), clock };
         let is_at_hand = |relay: &Relay| {
             !relay.serves(None)
-                && relay.backoff[0].last_failure().is_none()
+                && relay.reputation.backoff(Way::Direct).last_failure().is_none()
                 && self.fees_at(relay) <= search.fees
                 && self.is_available(relay, None, search)
         };
