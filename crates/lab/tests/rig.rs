@@ -126,7 +126,9 @@ fn a_ledger_with_channels_on_disk_counts_each_claim_of_a_multiplied_trace_once()
 #[test]
 fn one_validator_beside_a_stand_in_credits_each_claim_of_an_epochs_end_once() {
     let size = "--multiple 0.005 --seconds 3 --after-s 3 --validators 7 --witnesses 4 --validator-rtt-ms 40";
-    let report = lab(&Vec::from_iter(["solo"].into_iter().chain(size.split(' '))));
+    let kept = tempfile::tempdir().unwrap();
+    let command = ["solo", "--keep", kept.path().to_str().unwrap()];
+    let report = lab(&Vec::from_iter(command.into_iter().chain(size.split(' '))));
     for counted in
         ["idle_files_gib", "receipts", "paid_share", "payout_wait_max_s", "claim_wait_p99_s"]
     {

@@ -35,7 +35,7 @@ impl Solo {
         let keys = placement.keys();
         let (rig, (schedule, books)) = match &self.keep {
             None => {
-                let (rig, traffic, end) = self.found(&self.out, &placement)?;
+                let (rig, traffic, end) = self.found(&placement)?;
                 eprintln!("signing");
                 let replay = Schedule::sign(self, &rig.network, traffic, end, self.surge);
                 (rig, replay)
@@ -58,7 +58,9 @@ impl Solo {
     }
 
     fn make_kept(&self, kept: &Path, placement: &Placement) -> anyhow::Result<()> {
-        let (rig, traffic, end) = self.found(kept, placement)?;
+        // A rig deletes its data when it is dropped.
+        let (rig, traffic, end) = self.found(placement)?;
+        crate::disk::copy(&self.out.join(RIG), &kept.join(RIG))?;
         for &surge in [&self.surge].into_iter().chain(&self.later_surges) {
             eprintln!("signing for a surge of {surge}");
             let replay = Schedule::sign(self, &rig.network, traffic.clone(), end, surge);
@@ -89,11 +91,7 @@ impl Solo {
     }
 
     /// A network whose past has run, the traffic that goes on from there, and the end of the epoch to replay.
-    fn found(
-        &self,
-        out: &Path,
-        placement: &Placement,
-    ) -> anyhow::Result<(Rig, Traffic, Timestamp)> {
+    fn found(&self, placement: &Placement) -> anyhow::Result<(Rig, Traffic, Timestamp)> {
         let keys = placement.keys();
         let mut traffic = Traffic::new(&self.scale, Some(&keys))?;
         let params = traffic.params();
@@ -102,7 +100,8 @@ impl Solo {
             "at most half an epoch can be replayed on each side of its end"
         );
         let spec = GenesisSpec { params, validators: self.validators.into(), accounts: Vec::new() };
-        let mut rig = Rig::found(out, placement, &keys, spec, |preload| traffic.fill(preload))?;
+        let mut rig =
+            Rig::found(&self.out, placement, &keys, spec, |preload| traffic.fill(preload))?;
         let end = self.make_past(&mut rig, &keys, &mut traffic)?;
         Ok((rig, traffic, end))
     }
