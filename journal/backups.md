@@ -58,4 +58,4 @@ One run on the real programs let the copies roll over by themselves. It had 5 s 
 - An outside test restored each `validator.toml` from before a change of witnesses, which silently appointed the old ones again. A restore now leaves that setting out.
 - A plain run trusts the size of files that it copied earlier. `--check` reads them.
 - The systemd units were only parsed by `systemd-analyze verify`, and never run.
-- With too few keys left for a quorum, restored validators must run for 10 minutes before witnesses give their blocks back, and can export only then. An export straight from a backup and the witnesses' files is not built.
+- With too few keys left for a quorum, restored validators must run for 10 minutes before witnesses give their blocks back, and can export only then. An export straight from a backup and the witnesses' files has [since replaced that](recovery.md), and any member can now decrypt the copies.

@@ -1,6 +1,6 @@
 # mends 2: a restore before a restarted log's first cosignature stays `rolled_back`
 
-**Open.** Nothing confirmed in the new log is at stake.
+**It halts, and [a second restart](../recovery.md) loses nothing.** The rest is from before that. Nothing confirmed in the new log is at stake.
 
 - **Found by** an outside test of the fix for [the trails lead](bug-trails-lead-restore-just-after-a-restart.md), whose entry lists this cause as a wrong guess. It was wrong for that failure, but can happen.
 - **How it showed.** The validators ran a restarted log's first blocks, no witness cosigned one, and all were restored from backups that predate the restart. They stayed `rolled_back` at 0 of 1. `--resume-at 0` does nothing, and a new first-start note is refused, with the false reason that the validator has run on the old network. `export --declare-loss` works, so a second restart should be the way out. That was not run.

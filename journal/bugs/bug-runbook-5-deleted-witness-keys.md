@@ -1,6 +1,6 @@
 # runbook 5: deleting replaced witnesses' keys leaves earlier backups with no way to heal
 
-**Fixed.** But 16 strangers, or a run of blocks over 8 MiB, still need operators.
+**Fixed,** at first as below. [An export](../recovery.md) has since replaced the guests, and trails 2 is fixed too.
 
 - **Found by** an outside test.
 - **How it showed.** All witnesses were replaced, and their keys deleted, as the manual said. Validators that were restored from before that stayed `rolled_back`, even beside the old witnesses' `data` under new keys.

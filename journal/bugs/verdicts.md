@@ -34,7 +34,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | record 3 | A client signs for bytes that no application moved | Fixed: [entry](bug-record-3-pays-for-complaints.md) |
 | record 4 | A client prepays over a fifth of its wallet | Same as wallet 18 |
 | record 5 | Downloads from other sites move a site to another exit | Fixed: [entry](bug-record-5-site-loses-its-exit.md) |
-| record 6 | The ledger never resumes after a quorum is restored | Partly fixed: [entry](bug-record-6-lost-batches.md). Expected to fail: `the_log_goes_on_past_a_final_block_of_which_only_the_votes_are_left` |
+| record 6 | The ledger never resumes after a quorum is restored | Partly fixed: [entry](bug-record-6-lost-batches.md). If only the votes are left, it halts, says so, and loses nothing by [the way out](../recovery.md): `a_final_block_of_which_only_the_votes_are_left_halts_the_log_and_a_restart_loses_nothing` |
 | pay 1 | A prober takes back a former first hop's pay | Fixed: [entry](bug-pay-1-first-hop-clawback.md) |
 | pay 2 | A sponsored relay leaves with a prober's money | Fixed: [entry](bug-pay-2-sponsored-relay-keeps-probes.md) |
 | pay 3 | A full relay refuses its probers, and earns nothing | Fixed: [entry](bug-pay-3-full-relay.md) |
@@ -268,7 +268,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | J18 | Thousands of prefixes and a GPU crowd out users' requests | Open ([entry](bug-j17-to-j19-what-attackers-can-waste.md)). Expected to fail: `a_flood_from_thousands_of_prefixes_leaves_a_user_her_free_reads` |
 | J19 | One lying validator wastes the others' threads and disk | Partly fixed: [entry](bug-j17-to-j19-what-attackers-can-waste.md). Left: threads, slow blocks, and one snapshot with the log after it. Expected to fail: `a_liar_that_fetches_nothing_holds_up_no_pruning` |
 | J20 | Nothing is final while every sync takes 4 s | Fixed: it no longer happens ([entry](bug-j20-to-j24-halts-and-clocks.md)) |
-| J21 | The log waits for an absent member in three cases | No fix possible: the absent member may hold the only copy of a certified block ([entry](bug-j20-to-j24-halts-and-clocks.md)). Expected to fail: `the_log_goes_on_with_one_of_four_dead_and_anothers_disk_lost` |
+| J21 | The log waits for an absent member in three cases | The wait is needed, since the absent member may hold the only copy of a final block ([entry](bug-j20-to-j24-halts-and-clocks.md)). It says so, and loses nothing by [the way out](../recovery.md): `with_one_of_four_dead_and_anothers_disk_lost_the_log_halts_and_a_restart_loses_nothing` |
 | J22 | Wrong clocks leave the ledger's time wrong | Fixed: [entry](bug-j20-to-j24-halts-and-clocks.md) |
 | J23 | A backfill gives up an epoch whose holder is away | Fixed: [entry](bug-j20-to-j24-halts-and-clocks.md) |
 | J24 | A start reads every idle channel before some blocks can run | Partly fixed: [entry](bug-j24-start-reads-idle-channels.md). Left: reads of idle channels are priced as if in memory. Expected to fail: `a_question_about_idle_channels_may_be_charged_for_their_pages` |
@@ -538,7 +538,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | runbook 3 | Such a backup stays `rolled_back` | Same as runbook 2 |
 | runbook 4 | Such a backup heals, and then halts | Same as runbook 2 |
 | trails 1 | Witnesses that no list names cannot give back the log before a restart | Fixed: [entry](bug-trails-1-unlisted-witnesses-and-a-restart.md) |
-| trails 2 | A dropped branch gets in before replaced witnesses are heard | Open: [entry](bug-runbook-5-deleted-witness-keys.md). Expected to fail: `blocks_that_one_restore_has_dropped_do_not_come_back_once_every_witness_is_replaced` |
+| trails 2 | A dropped branch gets in before replaced witnesses are heard | Fixed: [entry](../recovery.md) |
 | trails 3 | Such a backup from before a restart of the network loses an epoch | Fixed: [entry](bug-trails-3-torn-backups-before-a-restart.md) |
 | trails 4 | Such a backup that spans a log's first snapshot stays `rolled_back` | Fixed: [entry](bug-trails-4-backups-across-the-first-snapshot.md) |
 | runbook leads | Callers stop a validator with a hard limit under about 1,000 files | Open: [entry](bug-runbook-leads.md). Expected to fail: `a_validator_that_may_open_only_400_files_keeps_some_for_its_disk` |
@@ -553,7 +553,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | D13 | A site changes its exit though that path still works | Open ([entry](bug-d13-sites-change-exit.md)). Expected to fail: `a_site_that_downloads_keeps_its_good_exit_when_a_path_is_added` |
 | trails lead | A restore just after a restart does not heal | Fixed: [entry](bug-trails-lead-restore-just-after-a-restart.md) |
 | mends 1 | A backup that spans a restarted log's first snapshot loses an epoch, or halts | Fixed: [entry](bug-mends-1-epoch-before-the-first-snapshot.md) |
-| mends 2 | A restore before a restarted log's first cosignature stays `rolled_back` | Open: [entry](bug-mends-2-restore-before-the-first-cosignature.md). Expected to fail: `founders_begin_again_if_every_member_is_empty_and_the_witnesses_have_cosigned_nothing` |
+| mends 2 | A restore before a restarted log's first cosignature stays `rolled_back` | It halts, says so, and loses nothing by [the way out](../recovery.md): `a_restart_that_no_witness_has_cosigned_is_restored_by_another` |
 | mends 3 | With late witnesses, a healed epoch gets another certificate | Fixed: [entry](bug-mends-3-late-witnesses-and-certificates.md) |
 | finals 3 | A backup as in mends 1 loses an epoch if the network is restarted again before the restore | Fixed: [entry](bug-finals-3-torn-backup-and-a-second-restart.md) |
 | record5 lead | Seven restored validators heal, vote, and stay halted | Open, as what is left of record 6: [entry](bug-record5-lead-retired-survivor.md). Expected to fail: `the_log_goes_on_past_a_final_block_of_which_only_the_votes_are_left` |
@@ -602,9 +602,12 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | notes 1 | A note that another device spent is counted twice | Fixed: [entry](bug-note-taken-for-change.md) |
 | outside phrase | A sheet with a seed phrase restores another wallet | Fixed: [entry](bug-outside-phrase-restores-another-wallet.md) |
 | outside sale | A sale is said to be beyond recall while it can be called off | Fixed: [entry](bug-outside-sale-said-to-be-beyond-recall.md) |
-| backups 1 | A backup from before a restart, or before most members left, heals only on the validator that made it | Open, with no test: [entry](../backups.md). `/health` names the cause only in the second case |
-| backups 2 | A backup lacks `handover.bin`, so after a restart each validator must be restored from one | Open, with no test: [entry](../backups.md) |
+| backups 1 | A backup from before a restart, or before most members left, heals only on the validator that made it | Fixed by [the way out](../recovery.md): `a_backup_serves_members_that_joined_after_it_though_every_other_key_is_lost` |
+| backups 2 | A backup lacks `handover.bin`, so after a restart each validator must be restored from one | Fixed: [entry](../recovery.md) |
 | backups 3 | A restored `validator.toml` appoints replaced witnesses again | Fixed: [entry](../backups.md) |
+| backups 4 | A backup that lacks an epoch, even one that was declared lost, never heals empty validators | Fixed: [entry](../recovery.md#three-faults-that-an-outside-test-found-meanwhile) |
+| backups 5 | `/health` blames a block when a file of notes is lacking | Fixed: [entry](../recovery.md#three-faults-that-an-outside-test-found-meanwhile) |
+| backups 6 | `verify` calls an epoch pruned whose rows were declared lost | Fixed, unless no earlier epoch has rows: [entry](../recovery.md#three-faults-that-an-outside-test-found-meanwhile) |
 | no beacon | With no beacon, a relay that claims 0 is shown the wrong reason | Open, with no test: [entry](../scoring-crate.md). No score or pay is affected |
 | stops 4 | A stop succeeds though the site has reset the upload that it waited for | Fixed: [entry](bug-n202-a-stop-cuts-an-answered-upload.md) |
 | stops 5 | A stop counts an answered request as cut, if its exit falls silent just then | Fixed: [entry](bug-n202-a-stop-cuts-an-answered-upload.md) |

@@ -42,14 +42,17 @@ pub use application::{Application, PeerMessage, Subject};
 pub use block::{Block, MAX_PAYLOAD_BYTES};
 pub use committee::{Committee, MAX_VALIDATORS};
 pub use config::{Config, StartError, Stop, Timing};
-pub use consensus::{BlockCopy, CopiedBlock, MAX_BACKLOG, SILENCE, floor_files, read_floor};
+pub use consensus::salvage::StoredLog;
+pub use consensus::{
+    BlockCopy, CopiedBlock, MAX_BACKLOG, SILENCE, floor_files, read_copies, read_floor,
+};
 pub use handle::{Engine, Inbox, Log, Standstill, Status};
 pub use host::{Host, TokioHost};
 pub use keys::{Approver, BadFounding, Ceremony, CeremonyError, Founded, Founding};
 pub use net::{MAX_MESSAGE_BYTES, MAX_SOCKETS};
 pub use pools::Priority;
-pub use replay::Replay;
-pub use runner::{has_voted, is_of_another_format, start, stored_blocks};
+pub use replay::{FinalBlock, Replay};
+pub use runner::{is_of_another_format, start, stored_blocks};
 pub use signing::BadNotes;
 pub use state::{EngineState, HandoverStep};
 pub use watch::Watch;

@@ -8,7 +8,7 @@ use tollgate_protocol::{Digest, Network, ValidatorId};
 
 use crate::block::Framed;
 use crate::consensus::copies::{self, BlockCopy};
-use crate::consensus::salvage::Salvage;
+use crate::consensus::salvage::{Salvage, StoredLog};
 use crate::{Block, EngineState, Founding, StartError};
 
 /// A [`Log`](crate::Log) that ends with the last final block on this disk.
@@ -19,24 +19,32 @@ pub struct Replay {
     incomplete: Option<PathBuf>,
 }
 
+/// A block that is proved final.
+pub struct FinalBlock(Framed);
+
 impl Replay {
     /// Reads the blocks after `resume`, or from the first, in the folder of [`start`](crate::start).
     pub fn open(
         network: &Network,
         founding: &Founding,
         resume: Option<EngineState>,
-        folder: &Path,
+        stored: &dyn StoredLog,
     ) -> Result<Self, StartError> {
-        Self::after(network, EngineState::resume(network, founding, resume)?, folder)
+        Self::after(network, EngineState::resume(network, founding, resume)?, stored)
+    }
+
+    /// One that has no block until it is [given](Self::push) one.
+    pub fn at(network: &Network, position: EngineState) -> Self {
+        Self { network: network.clone(), position, blocks: VecDeque::new(), incomplete: None }
     }
 
     /// The same from a certified snapshot's engine state, which needs no founding file.
     pub fn after(
         network: &Network,
         position: EngineState,
-        folder: &Path,
+        stored: &dyn StoredLog,
     ) -> Result<Self, StartError> {
-        let salvage = Salvage::read(folder, position.height() + 1)
+        let salvage = Salvage::read(stored, position.height() + 1)
             .map_err(|error| StartError::UnreadableLog(error.to_string()))?;
         let mut blocks = VecDeque::new();
         let mut parent = position.digest();
@@ -49,19 +57,28 @@ impl Replay {
             parent = block.digest();
             blocks.push_back(block);
         }
-        let incomplete = is_short.then(|| Salvage::blocks_folder(folder));
+        let incomplete = is_short.then(|| stored.blocks_folder());
         Ok(Self { network: network.clone(), position, blocks, incomplete })
     }
 
-    /// If it has no block left, takes those of these copies that lead on from it, and are proved final.
-    pub fn extend(&mut self, copies: &[BlockCopy]) {
-        let Self { network, position, blocks, .. } = self;
-        if blocks.is_empty() {
-            let check =
-                |votes, last: &Framed| position.check_finalization(network.log(), votes, last);
-            let proved = copies::proved(position, copies, check).flat_map(|(way, _)| way);
-            blocks.extend(proved.map(|(_, framed)| framed));
-        }
+    /// The blocks among these copies that could be the next, the latest first. There are several only if a restore has
+    /// dropped final blocks. Any copy may be repeated or false.
+    pub fn successors(&self, copies: &[BlockCopy]) -> Vec<FinalBlock> {
+        let Self { network, position, .. } = self;
+        let check = |votes, last: &Framed| position.check_finalization(network.log(), votes, last);
+        let mut found = copies::successors(position, copies, check);
+        found.sort_by_key(|framed| std::cmp::Reverse(framed.block.time));
+        found.into_iter().map(FinalBlock).collect()
+    }
+
+    /// The height up to which copies may be needed to prove the next block. A term's last has votes of its own.
+    pub fn proof_horizon(&self) -> u64 {
+        self.position.term_end()
+    }
+
+    /// Makes one of the [`Self::successors`] the next block.
+    pub fn push(&mut self, FinalBlock(next): FinalBlock) {
+        self.blocks = [next].into();
     }
 
     /// The folder that lacks the block after this replay's last, if the disk shows that the log went on.

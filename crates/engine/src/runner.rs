@@ -13,7 +13,7 @@ use commonware_runtime::{Runner, Supervisor, tokio as runtime};
 use parking_lot::Mutex;
 use tokio::runtime::{Handle, Id};
 
-use crate::consensus::salvage::{DAMAGED, LOG, Salvage};
+use crate::consensus::salvage::{LOG, Salvage, StoredLog};
 use crate::failure::{Failure, panic_text};
 use crate::monotonic::Monotonic;
 use crate::net::{PreAuth, tcp};
@@ -75,17 +75,9 @@ pub fn is_of_another_format(folder: &Path) -> bool {
     partitions.into_iter().any(|entry| is_other(&entry.file_name().to_string_lossy()))
 }
 
-/// Whether an engine has ever voted from `folder`. One that has not holds only what its peers have given it.
-pub fn has_voted(folder: &Path) -> bool {
-    let journals = format!("{}-votes-", consensus::FORMAT);
-    let logs = [LOG, DAMAGED].map(|log| fs::read_dir(folder.join(log)));
-    let mut partitions = logs.into_iter().flatten().flatten().flatten();
-    partitions.any(|entry| entry.file_name().to_string_lossy().starts_with(&journals))
-}
-
-/// The heights of the blocks under `folder`. There are none if it cannot be read, which stops an engine there.
-pub fn stored_blocks(folder: &Path) -> BTreeSet<u64> {
-    Salvage::heights(folder).unwrap_or_default()
+/// The heights of the stored blocks. There are none if they cannot be read, which stops an engine there.
+pub fn stored_blocks(stored: &dyn StoredLog) -> BTreeSet<u64> {
+    Salvage::heights(stored).unwrap_or_default()
 }
 
 fn supervise(shared: &Arc<Shared>, listen: SocketAddr, folder: &Path) -> Stop {
@@ -145,8 +137,9 @@ fn scrub(shared: &Shared, folder: &Path, oldest: u64) -> Result<(), Failure> {
     let config = runtime::Config::new().with_storage_directory(log);
     let scrub = async |context: runtime::Context| {
         consensus::scrub(context.child("scrub"), shared, &partitions).await?;
-        let salvage = Salvage::read(folder, oldest).map_err(Failure::of_disk)?;
-        salvage.put_back(&context, folder, &shared.position.get()).await
+        let salvage = Salvage::read(&folder.to_owned(), oldest).map_err(Failure::of_disk)?;
+        salvage.put_back(&context, &shared.position.get()).await?;
+        Salvage::delete_spare(folder).map_err(Failure::of_disk)
     };
     let outcome = catch_unwind(AssertUnwindSafe(|| runtime::Runner::new(config).start(scrub)));
     outcome.unwrap_or_else(|panic| Err(Failure::Other(panic_text(&*panic))))

@@ -122,7 +122,7 @@ impl EngineState {
     }
 
     /// Where an engine starts: at a snapshot's engine state, or else before the first block.
-    pub(crate) fn resume(
+    pub fn resume(
         network: &Network,
         founding: &Founding,
         saved: Option<Self>,

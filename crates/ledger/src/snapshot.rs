@@ -67,6 +67,13 @@ impl Snapshot {
         to.flush()?;
         Ok(to.get_ref().digest())
     }
+
+    /// The digest of one that was written, which is not decoded.
+    pub fn digest_of(mut written: impl Read) -> io::Result<Digest> {
+        let mut hashing = Hashing::new(io::sink());
+        io::copy(&mut written, &mut hashing)?;
+        Ok(hashing.digest())
+    }
 }
 
 impl Ledger {

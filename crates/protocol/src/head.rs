@@ -72,7 +72,8 @@ message! {
         pub blocks: Vec<Digest>,
         /// A quorum's, on that way, for a witness whose own head is before it.
         pub cosignatures: Vec<Signed<Ancestry>>,
-        /// An [`OfferedCopy`](crate::OfferedCopy) of each of those blocks, by height.
+        /// An [`OfferedCopy`](crate::OfferedCopy) of each of those blocks, by height. From version 4 there is also the
+        /// sender's encrypted key to them, at [`Self::KEY_HEIGHT`].
         pub copies: Vec<(u64, Vec<u8>)>,
     }
 }
@@ -183,6 +184,11 @@ impl Extension {
     pub const MAX_COPIES: usize = 64;
     /// The longest copy, without its parts.
     pub const MAX_COPY_BYTES: usize = 64 << 10;
+
+    /// No block has this height.
+    pub const KEY_HEIGHT: u64 = 0;
+    /// The longest encrypted key.
+    pub const MAX_KEY_BYTES: usize = 128;
 
     /// Each block from `from` on.
     pub fn way(&self) -> Vec<Ancestry> {

@@ -103,7 +103,7 @@ message! {
         ReturnCopies(Box<Signed<crate::ReturnedCopies>>),
         /// Whether a pass would show any relay. From version 3.
         HasRelays,
-        /// Gives back copies of the log that the last restart ended. With no piece, it asks for a `Behind`.
+        /// Only witnesses of release a99c1319 send it, to give back an ended log. The answer is an empty `Behind`.
         ReturnEndedLog(Option<Box<Signed<crate::ReturnedCopies>>>),
         /// How a relay is dealt. Only a request from its own IP prefix is answered. From version 4.
         Prospects(RelayId),

@@ -1,6 +1,6 @@
 //! `tollgate found`: the key ceremony that starts a network, with no dealer.
 
-pub mod restart;
+mod restart;
 
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
@@ -13,17 +13,14 @@ use tollgate_app::output::{Output, error_line};
 use tollgate_config::address::{check_dialable, is_loopback};
 use tollgate_config::network_file::Contents;
 use tollgate_engine::{Ceremony, CeremonyError, Founding};
-use tollgate_platform::files::{self, FileError, Problem};
+use tollgate_platform::files;
 use tollgate_protocol::testing::Authority;
 use tollgate_protocol::{
     Allocation, Digest, Endpoint, Genesis, Network, NetworkId, Params, Policy, ValidatorId,
     Witnesses,
 };
-use tollgate_validator::had_to_choose_witnesses;
+use tollgate_validator::{LifecycleFile, Restart, ceremony_digest, had_to_choose_witnesses};
 
-use self::restart::Restart;
-
-const EXPORT_FORMAT: u32 = 1;
 /// The files are public, and a founder opens its shares from them. So one that missed the end has lost nothing.
 const IF_FINISHED: &str = "If another founder has finished, copy its network.toml and founding.bin, \
                            and compare the network's id with the rest.";
@@ -138,9 +135,12 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
     };
     let plan = Plan::load(&plan)?;
     let (draft, restart) = plan.draft()?;
+    let lifecycle = LifecycleFile::beside(&key);
+    let mut declaration = None;
     if let Some(restart) = &restart {
-        ensure!(plan.witnesses.is_some() || restart.has_opted_out(&key)?, NAME_WITNESSES);
-        ensure_own_export(&key, restart.handover())?;
+        declaration = restart::own_declaration(restart, &lifecycle)?;
+        let has_opted_out = restart.has_opted_out(declaration.as_ref());
+        ensure!(plan.witnesses.is_some() || has_opted_out, NAME_WITNESSES);
     }
     let network_file = out.join("network.toml");
     let founding_file = out.join("founding.bin");
@@ -172,16 +172,16 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
     let era = restart.as_ref().map(Restart::draft);
     let label = Digest::of("tollgate/plan/4", &(&draft, &witnesses, era));
     let mut ceremony = Ceremony::new(identity.clone(), &founders, label)?;
-    if let Some(restart) = &restart {
-        ceremony = restart.join(ceremony, identity, &key)?;
+    if let Some((restart, declaration)) = restart.clone().zip(declaration) {
+        ceremony = restart::join(ceremony, restart, declaration, identity);
     }
     let listen = listen.map_or_else(|| plan.listen_address(me), Ok)?;
     let scratch = tempfile::tempdir_in(&out)?;
     let mut reported = Vec::new();
     // Not at the ceremony's end, since a founder that misses that only copies the files.
     let record = |founding: &Founding| {
-        let note = founding_digest(&founding.to_bytes());
-        note_first_start(&key, note).map_err(std::io::Error::other)
+        let ceremony = ceremony_digest(&founding.to_bytes());
+        lifecycle.update(|record| record.founded(ceremony)).map_err(std::io::Error::other)
     };
     let founded = ceremony.hold(listen, &plan.founders, scratch.path(), wait, record, |awaited| {
         if !awaited.is_empty() && reported != awaited {
@@ -203,7 +203,7 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
     let founding = &founded.founding;
     let (genesis, eras, advice) = match &restart {
         Some(restart) => {
-            let (eras, advice) = restart.conclude(&founded);
+            let (eras, advice) = restart::conclude(restart, &founded);
             (draft, eras, advice)
         }
         None => {
@@ -230,64 +230,6 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
         founding_file.display(),
     );
     output.show(&Founded { network, network_file, founding_file }, text)
-}
-
-/// Notes beside a validator's key that it has yet to export. Until it has, it takes no handover at all.
-pub fn note_survivor(key: &Path) -> Result<(), FileError> {
-    note_export(key, Digest::ZERO)
-}
-
-/// Notes beside a validator's key which handover it has exported.
-pub fn note_export(key: &Path, handover: Digest) -> Result<(), FileError> {
-    files::save(&export_note(key), EXPORT_FORMAT, &handover)
-}
-
-/// The handover that this validator will found a network on, if it has exported one.
-pub fn last_export(key: &Path) -> Result<Option<Digest>, FileError> {
-    match files::load(&export_note(key), EXPORT_FORMAT) {
-        // A note that this user cannot read may be in force for the one who founds.
-        Err(error) if matches!(error.problem, Problem::Io(_)) => Err(error),
-        noted => Ok(noted.ok().flatten().filter(|&handover| handover != Digest::ZERO)),
-    }
-}
-
-/// Nobody can check another's handover, so a survivor founds only on the state that its own disk gave. A
-/// ceremony takes every founder, so one honest survivor is enough to keep a false state out. The handover's own word for
-/// which network it is of counts for nothing.
-fn ensure_own_export(key: &Path, handover: Digest) -> anyhow::Result<()> {
-    ensure!(
-        may_take(key, handover)?,
-        "the plan's handover is not the one that this validator exported since it last ran, and may be false; run the \
-         survivors together until their heights are equal, and export again. Only if that export was for \
-         an earlier restart, and this validator has no data folder to export now, delete {}",
-        export_note(key).display()
-    );
-    Ok(())
-}
-
-/// Whether this validator has exported just that handover since it last ran, or is no survivor.
-pub fn may_take(key: &Path, handover: Digest) -> Result<bool, FileError> {
-    let exported: Option<Digest> = files::load(&export_note(key), EXPORT_FORMAT)?;
-    Ok(exported.is_none_or(|own| own == handover))
-}
-
-/// What a first start's note holds, for a founding file of these bytes.
-pub fn founding_digest(bytes: &[u8]) -> Digest {
-    Digest::of("tollgate/first-start/1", bytes)
-}
-
-/// A file beside a founder's key, which names a ceremony whose log has not begun. It lasts until the first block.
-pub fn first_start_note(key: &Path) -> PathBuf {
-    key.with_added_extension("first-start")
-}
-
-/// Lets the log of this founding begin.
-pub fn note_first_start(key: &Path, founding: Digest) -> Result<(), FileError> {
-    files::write(&first_start_note(key), &founding.0)
-}
-
-fn export_note(key: &Path) -> PathBuf {
-    key.with_added_extension("exported")
 }
 
 /// The usual rules with these changes. Plans written for earlier versions keep working.
@@ -333,8 +275,8 @@ impl Plan {
             self.policy.is_default(),
             "a restart keeps the policy, so leave out [policy], and change it afterwards with `tollgate wallet vote`"
         );
-        let restart = Restart::read(file, self.witnesses.clone().unwrap_or_default())?;
-        Ok((restart.genesis().clone(), Some(restart)))
+        let restart = restart::read(file, self.witnesses.clone().unwrap_or_default())?;
+        Ok((restart.network().genesis().clone(), Some(restart)))
     }
 
     /// They go in the network file, for other machines to dial.
@@ -405,15 +347,6 @@ impl Plan {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn a_second_export_that_is_cut_off_does_not_leave_the_first_in_force() {
-        let folder = tempfile::tempdir().unwrap();
-        let key = folder.path().join("validator.key");
-        files::save(&export_note(&key), EXPORT_FORMAT, &Digest([1; 32])).unwrap();
-        note_survivor(&key).unwrap();
-        assert_eq!(files::load(&export_note(&key), EXPORT_FORMAT).unwrap(), Some(Digest::ZERO));
-    }
 
     #[test]
     fn a_plan_may_give_only_some_rules_and_use_their_old_names() {

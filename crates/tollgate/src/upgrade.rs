@@ -3,13 +3,13 @@
 use std::fs::File;
 use std::path::{Path, PathBuf};
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use serde_json::json;
 use tollgate_app::output::Output;
 use tollgate_protocol::{Checkpoint, Epoch};
-use tollgate_validator::{Config, Conversion, Handover, Past, Upgrade};
-
-use crate::found;
+use tollgate_validator::{
+    Config, Conversion, Handover, LifecycleFile, OwnExport, Past, Upgrade, ceremony_digest,
+};
 
 const NOT_OWN_EXPORT: &str = "that is not what this validator has exported since it last ran, so it may lack confirmed \
                               payments; export again with the earlier release";
@@ -73,9 +73,11 @@ fn from_version2(
     output: Output,
 ) -> anyhow::Result<()> {
     let digest = conversion.digest();
-    // The note has the new digest if this has run before.
-    let noted = found::last_export(key)?;
-    ensure!(noted == Some(conversion.export()) || noted == Some(digest), NOT_OWN_EXPORT);
+    let lifecycle = LifecycleFile::beside(key);
+    let record = lifecycle.load()?;
+    // The record has the new digest if this has run before.
+    let own = record.export().filter(|own| [conversion.export(), digest].contains(&own.handover));
+    let own = own.context(NOT_OWN_EXPORT)?;
     let Checkpoint { height, settled, .. } = conversion.checkpoint();
     let value = json!({ "digest": digest, "height": height, "settled_epoch": settled, "upgraded": !dry_run });
     if *dry_run {
@@ -88,8 +90,7 @@ fn from_version2(
         out.display()
     );
     conversion.write(out)?;
-    found::restart::carry_declaration(key, conversion.export(), digest)?;
-    found::note_export(key, digest)?;
+    lifecycle.save(&record.exported(OwnExport { handover: digest, ..own.clone() }))?;
     let text = format!(
         "Wrote the state after block {height} to {}, with the digest {digest}.\n\
          Restart the network from it: see `tollgate found --help`.",
@@ -104,12 +105,16 @@ fn from_format1(arguments: &Arguments, config: &Config, output: Output) -> anyho
         accept_lost_epochs: arguments.accept_lost_epochs,
     };
     let upgrade = Upgrade::prepare(config, arguments.export.as_deref(), past)?;
-    let digest = found::founding_digest(&upgrade.founding().to_bytes());
+    let digest = ceremony_digest(&upgrade.founding().to_bytes());
     let settled = upgrade.checkpoint().and_then(|checkpoint| checkpoint.settled);
     let value =
         json!({ "digest": digest, "settled_epoch": settled, "upgraded": !arguments.dry_run });
+    let lifecycle = LifecycleFile::beside(&config.key);
     if let Some(export) = upgrade.export() {
-        ensure!(found::last_export(&config.key)? == Some(export), NOT_OWN_EXPORT);
+        ensure!(
+            lifecycle.load()?.export().is_some_and(|own| own.handover == export),
+            NOT_OWN_EXPORT
+        );
     }
     if arguments.dry_run {
         let text = format!(
@@ -118,7 +123,7 @@ fn from_format1(arguments: &Arguments, config: &Config, output: Output) -> anyho
         return output.show(&value, text);
     }
     if upgrade.export().is_some() {
-        found::note_first_start(&config.key, digest)?;
+        lifecycle.update(|record| record.founded(digest))?;
     }
     upgrade.apply()?;
     let text = format!(

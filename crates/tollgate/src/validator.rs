@@ -3,20 +3,21 @@
 use std::fs;
 use std::net::SocketAddr;
 use std::ops::ControlFlow;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use serde_json::json;
 use tollgate_app::output::Output;
-use tollgate_platform::files::{self, FileError, FolderLock};
+use tollgate_platform::files::{FileError, FolderLock};
 use tollgate_platform::process;
 use tollgate_protocol::{Checkpoint, Digest};
 use tollgate_uplink::find_validators;
-use tollgate_validator::{Config, Handle, Hooks, Stopped, Validator};
+use tollgate_validator::{
+    Config, Evidence, ExportOptions, Exported, Handle, Hooks, Lifecycle, LifecycleFile, OwnExport,
+    Stopped, Validator, ceremony_digest,
+};
 
-/// Where a founder's note goes if its key's folder is read-only.
-const NOTE_IN_DATA: &str = "first-start";
 /// Long enough to have fetched a small snapshot.
 const EXPLAIN_AFTER: Duration = Duration::from_secs(15);
 
@@ -47,7 +48,10 @@ enum Command {
     },
     Backup(crate::backup::Backup),
     Restore(crate::backup::Restore),
-    /// Write a stopped validator's last state to a file, to restart a network that has lost its quorum.
+    /// Write the ledger's last state to a file, to restart a network that has halted. The validator must be stopped.
+    #[command(after_help = "Examples:
+  tollgate validator export --backup /var/backups/tollgate --copies w1.copies w2.copies w3.copies w4.copies
+  tollgate validator export      From this validator's own disk, if over a third of the validators have theirs")]
     Export {
         /// Its configuration.
         #[arg(long, default_value = "validator.toml", value_name = "FILE")]
@@ -55,7 +59,13 @@ enum Command {
         /// The file to write.
         #[arg(long, default_value = "handover.bin", value_name = "FILE")]
         out: PathBuf,
-        /// Accept that the restart may lose confirmed payments: this disk is behind or damaged, or too few survive.
+        /// Begin from this backup, which may be any validator's, and not from the data folder.
+        #[arg(long, value_name = "FOLDER")]
+        backup: Option<PathBuf>,
+        /// The files from `tollgate witness export-copies`. It takes those of a quorum of the witnesses.
+        #[arg(long, value_name = "FILE", num_args = 1..)]
+        copies: Vec<PathBuf>,
+        /// Accept that the restart may lose confirmed payments, since the last blocks or some files are gone.
         // Off by default, since a later disk may still be found. Give it only once every one is known to be
         // gone. It has no gain to measure. See journal/cosigned-heads.md.
         #[arg(long)]
@@ -79,82 +89,65 @@ pub async fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
         }
         Command::Backup(backup) => backup.run(output),
         Command::Restore(restore) => restore.run(output),
-        Command::Export { config, out, declare_loss } => {
-            export(Config::load(&config)?, out, declare_loss, output).await
+        Command::Export { config, out, backup, copies, declare_loss } => {
+            if let Some(backup) = &backup {
+                tollgate_validator::put_back_files(&config, backup)?;
+            }
+            let options = ExportOptions { backup, copies, declares_loss: declare_loss };
+            export(&Config::load(&config)?, out, &options, output)
         }
         Command::Upgrade(arguments) => crate::upgrade::run(&arguments, output),
     }
 }
 
-async fn export(
-    config: Config,
+fn export(
+    config: &Config,
     out: PathBuf,
-    declares_loss: bool,
+    options: &ExportOptions,
     output: Output,
 ) -> anyhow::Result<()> {
     ensure!(!out.exists(), "{} exists, and would be replaced", out.display());
-    tollgate_validator::check_release(&config)?;
-    let key = config.key.clone();
-    let data = config.data.clone();
-    // An earlier export stays in force, untouched, unless this one succeeds.
-    if crate::found::last_export(&key)?.is_none() {
-        crate::found::note_survivor(&key)?;
-    }
-    let (shown, remembered) = tollgate_validator::remembered(&config)?;
-    let has_voted = tollgate_validator::has_voted(&config)?;
-    let names_no_witnesses = !config.names_witnesses()?;
+    tollgate_validator::check_release(config)?;
+    let lifecycle = LifecycleFile::beside(&config.key);
+    lifecycle.update(|record| record.exporting())?;
     // The file gets its name last, so an export that is killed can simply be run again.
     let draft = out.with_added_extension("draft");
     fs::remove_file(&draft).ok();
-    let file = draft.clone();
-    // The engine's storage brings its own runtime, which cannot start inside this one.
-    let (sender, exported) = tokio::sync::oneshot::channel();
-    std::thread::spawn(move || {
-        drop(sender.send(tollgate_validator::export(&config, &file, declares_loss)))
-    });
-    let handover = exported.await??;
-    let Checkpoint { height, settled, .. } = handover.checkpoint();
-    if height < remembered && !declares_loss {
-        fs::remove_file(&draft).ok();
-        anyhow::bail!(
-            "this disk ends at block {height}, and the network has certified block {remembered}; find a later disk, \
-             or run this validator beside the witnesses for over 10 minutes; only if none has those blocks, export again with --declare-loss"
-        );
-    }
-    // A start that has the folder by now may have looked for the note already.
-    let _folder = FolderLock::take(&data)?;
-    crate::found::restart::note_declaration(
-        &key,
-        handover.digest(),
-        crate::found::restart::Declaration {
-            loss: declares_loss.then_some(shown),
-            has_voted,
-            names_no_witnesses,
-        },
-    )?;
-    crate::found::note_export(&key, handover.digest())?;
-    fs::rename(&draft, &out).map_err(FileError::at(&out))?;
+    let Exported { handover, declaration, .. } =
+        tollgate_validator::export(config, &draft, options)?;
     let digest = handover.digest();
+    let is_witnessed = declaration.evidence == Evidence::Witnesses;
+    // A start that has the folder by now may have read the record already.
+    let _folder = FolderLock::take(&config.data)?;
+    lifecycle.update(|record| record.exported(OwnExport { handover: digest, declaration }))?;
+    fs::rename(&draft, &out).map_err(FileError::at(&out))?;
+    let Checkpoint { height, settled, .. } = handover.checkpoint();
+    let advice = if is_witnessed {
+        "A quorum of witnesses shows that no confirmed block is missing. Every exporter must print the same digest."
+    } else {
+        "Compare both with the other survivors. If they differ, run together for longer, and export again."
+    };
     let text = format!(
-        "Wrote the state after block {height} to {}.\nIts digest is {digest}.\n\
-         Compare both with the other survivors. If they differ, run together for longer, and export again.",
+        "Wrote the state after block {height} to {}.\nIts digest is {digest}.\n{advice}",
         out.display()
     );
-    let value =
-        json!({ "height": height, "settled_epoch": settled, "digest": digest, "file": out });
+    let value = json!({
+        "height": height, "settled_epoch": settled, "digest": digest, "file": out, "witnessed": is_witnessed,
+    });
     output.show(&value, text)
 }
 
 /// Runs the validator until it is stopped, or must be started again.
 async fn serve(config: Config) -> anyhow::Result<ControlFlow<()>> {
     tollgate_validator::check_release_or_network(&config).await?;
-    let (note, is_first_start) = first_start(&config)?;
-    let config = Config { awaits_log: !is_first_start, ..config };
     let signal = process::stop_signal()?;
     // These keep the list of validators beside the network file current, which is how a validator
     // that has lost its data finds its peers.
     find_validators(&config.network, None).await?;
-    let handle = start(&config, is_first_start)?;
+    let founding = fs::read(&config.founding).map_err(FileError::at(&config.founding))?;
+    let ceremony = ceremony_digest(&founding);
+    let lifecycle = LifecycleFile::find(&config.key, &config.data);
+    let handle = start(&config, &lifecycle, ceremony)?;
     let _following = handle.follow_committee(&config)?;
     tracing::info!(id = %handle.validator().status().id, api = %handle.api(), "validator started");
     tollgate_app::api_address::record(&config.key, &config.data, Some(handle.api()));
@@ -163,174 +156,153 @@ async fn serve(config: Config) -> anyhow::Result<ControlFlow<()>> {
             Stopped::Torn => ControlFlow::Continue(()),
             why => return Err(why.into()),
         },
-        Err(error) = await_first_block(handle.validator(), &config.key, &note, is_first_start) => return Err(error.into()),
+        Err(error) = await_first_block(handle.validator(), &lifecycle, ceremony) => return Err(error.into()),
         () = signal => ControlFlow::Break(()),
     };
     handle.stop().await;
     Ok(next)
 }
 
-/// Starts the validator, which ends its last export: it may now get blocks that the export lacks.
-fn start(config: &Config, is_first_start: bool) -> anyhow::Result<Handle> {
-    let start = || Ok(tollgate_validator::start(config, Hooks::default())?);
+/// Starts the validator, which voids its last export: it may now get blocks that the export lacks.
+fn start(config: &Config, lifecycle: &LifecycleFile, ceremony: Digest) -> anyhow::Result<Handle> {
     let (network, _) = tollgate_config::load_network(&config.network)?;
     let began_from = network.origin().restart.map(|restart| restart.handover);
-    if is_first_start && let Some(handover) = began_from {
-        ensure!(
-            crate::found::may_take(&config.key, handover)?,
-            "this validator has run on the old network since its export, so the new one may lack confirmed payments; export again with the old configuration, and if the digest is not {handover}, hold a new ceremony"
-        );
-        return start();
+    let [before, after] = record_start(config, lifecycle, ceremony, began_from)?;
+    let config = Config { awaits_log: !after.may_begin(ceremony), ..config.clone() };
+    let started = tollgate_validator::start(&config, Hooks::default());
+    if started.is_err() && before != after {
+        lifecycle.save(&before).ok();
     }
-    let Some(earlier) = end_export(&config.key, began_from)? else { return start() };
-    start().inspect_err(|_| _ = crate::found::note_export(&config.key, earlier))
+    Ok(started?)
 }
 
-/// Voids the last export, and returns it. The one that this log `began_from` is dealt with at its first block.
-fn end_export(key: &Path, began_from: Option<Digest>) -> anyhow::Result<Option<Digest>> {
-    const ADVICE: &str = "a start must void this validator's last export, so let it read and \
-                          replace that note; or delete the note and the handover, and export again when they are needed";
-    let earlier = crate::found::last_export(key).context(ADVICE)?;
-    let earlier = earlier.filter(|&handover| Some(handover) != began_from);
-    if earlier.is_some() {
-        crate::found::note_survivor(key).context(ADVICE)?;
-    }
-    Ok(earlier)
-}
-
-/// Where a founder's note is, and whether it lets this log begin. An empty one is its operator's word for that.
-fn first_start(config: &Config) -> anyhow::Result<(PathBuf, bool)> {
-    let note = note_of(config);
-    if !note.exists() {
-        return Ok((note, false));
-    }
-    // A note that outlived the first block would allow a second log, so it must be one that can be deleted.
-    let rewrite = || {
-        let named = fs::read(&note).map_err(FileError::at(&note))?;
-        files::write(&note, &named).map(|()| named)
-    };
-    let named = rewrite().with_context(|| {
+/// The record before and after a start, once the second is on disk.
+fn record_start(
+    config: &Config,
+    lifecycle: &LifecycleFile,
+    ceremony: Digest,
+    began_from: Option<Digest>,
+) -> anyhow::Result<[Lifecycle; 2]> {
+    let advice = || {
         format!(
-            "this validator could not delete {} at the first block; move it to {}, or delete it if the network has run",
-            note.display(),
-            config.data.join(NOTE_IN_DATA).display()
+            "this validator must read and replace {}; if that folder is read-only, move the file to {}",
+            lifecycle.path().display(),
+            config.data.join(lifecycle.path().extension().unwrap_or_default()).display()
         )
-    })?;
-    Ok((note, named.is_empty() || named == founding_of(config)?.0))
+    };
+    let before = lifecycle.load().with_context(advice)?;
+    let after = before.starting(ceremony, began_from)?;
+    // A record that could not be replaced at the first block would allow a second log.
+    if after != before || after.may_begin(ceremony) {
+        lifecycle.save(&after).with_context(advice)?;
+    }
+    Ok([before, after])
 }
 
-fn founding_of(config: &Config) -> Result<Digest, FileError> {
-    let founding = fs::read(&config.founding).map_err(FileError::at(&config.founding))?;
-    Ok(crate::found::founding_digest(&founding))
-}
-
-fn note_of(config: &Config) -> PathBuf {
-    let beside_key = crate::found::first_start_note(&config.key);
-    if beside_key.exists() { beside_key } else { config.data.join(NOTE_IN_DATA) }
-}
-
-/// Deletes a founder's note once the log has begun. A validator that has neither says what it waits for.
+/// Records that the log has begun. A validator that may not begin it says what it waits for.
 async fn await_first_block(
     validator: &Validator,
-    key: &Path,
-    note: &Path,
-    is_first_start: bool,
+    lifecycle: &LifecycleFile,
+    ceremony: Digest,
 ) -> Result<(), FileError> {
     let started = Instant::now();
+    let is_first_start = lifecycle.load()?.may_begin(ceremony);
     let mut must_explain = !is_first_start;
     while validator.status().height == 0 {
         if must_explain && started.elapsed() >= EXPLAIN_AFTER {
             must_explain = false;
             tracing::warn!(
                 "no peer has sent the log yet; give this validator a current network file, or, only if the network has never run, create the empty file {} and start it again",
-                note.display()
+                lifecycle.first_start().display()
             );
         }
         tokio::time::sleep(Duration::from_millis(100)).await;
     }
-    // One of another ceremony is for a restart that has yet to run.
-    if is_first_start && note.exists() {
-        fs::remove_file(note).map_err(FileError::at(note))?;
+    match lifecycle.update(|record| record.begun(ceremony)) {
+        Err(error) if !is_first_start => {
+            tracing::warn!(
+                "{error}; delete that file, since this network has gone beyond its export"
+            );
+            Ok(())
+        }
+        updated => updated,
     }
-    // A restarted network has now gone beyond the export that it began from.
-    if crate::found::last_export(key)?.is_some()
-        && let Err(error) = crate::found::note_survivor(key)
-    {
-        tracing::warn!("{error}; delete that note, since this network has gone beyond its export");
-    }
-    Ok(())
 }
 
 #[cfg(test)]
 mod tests {
-    use super::*;
-    use crate::found::{first_start_note, founding_digest};
+    use std::path::Path;
 
-    fn founder(folder: &Path) -> Config {
+    use tollgate_validator::Declaration;
+
+    use super::*;
+
+    const CEREMONY: Digest = Digest([1; 32]);
+    const HANDOVER: Digest = Digest([2; 32]);
+
+    /// A validator with this record, which not even root can replace: a folder has the place of its draft.
+    fn with_fixed(folder: &Path, record: &Lifecycle) -> Config {
         let anywhere = SocketAddr::from(([127, 0, 0, 1], 0));
         let config = Config::new(folder, anywhere, anywhere);
-        fs::write(&config.founding, b"this ceremony").unwrap();
+        let lifecycle = LifecycleFile::beside(&config.key);
+        lifecycle.save(record).unwrap();
+        fs::create_dir(lifecycle.path().with_added_extension("draft")).unwrap();
         config
+    }
+
+    fn exported() -> Lifecycle {
+        let declaration =
+            Declaration { loss: None, evidence: Evidence::OwnVotes, names_no_witnesses: false };
+        Lifecycle::Exported(OwnExport { handover: HANDOVER, declaration })
+    }
+
+    fn starts(config: &Config, began_from: Option<Digest>) -> anyhow::Result<Lifecycle> {
+        let lifecycle = LifecycleFile::find(&config.key, &config.data);
+        record_start(config, &lifecycle, CEREMONY, began_from).map(|[_, after]| after)
     }
 
     #[test]
     fn an_export_that_cannot_be_voided_stops_a_start_on_the_old_network_and_none_on_the_new() {
         let folder = tempfile::tempdir().unwrap();
-        let key = founder(folder.path()).key;
-        let handover = Digest([1; 32]);
-        crate::found::note_export(&key, handover).unwrap();
-        fs::create_dir(key.with_added_extension("exported.draft")).unwrap();
-        end_export(&key, None).unwrap_err();
-        assert_eq!(end_export(&key, Some(handover)).unwrap(), None);
+        let config = with_fixed(folder.path(), &exported());
+        starts(&config, None).unwrap_err();
+        assert_eq!(starts(&config, Some(HANDOVER)).unwrap(), exported());
     }
 
-    /// Putting a note back could undo its voiding by a start.
-    #[tokio::test]
-    async fn a_refused_export_does_not_write_the_note_of_the_last() {
+    /// Putting a record back could undo its voiding by a start.
+    #[test]
+    fn a_refused_export_does_not_write_the_record_of_the_last() {
         let folder = tempfile::tempdir().unwrap();
-        let config = founder(folder.path());
-        crate::found::note_export(&config.key, Digest([1; 32])).unwrap();
-        fs::create_dir(config.key.with_added_extension("exported.draft")).unwrap();
+        let config = with_fixed(folder.path(), &exported());
         let _running = FolderLock::take(&config.data).unwrap();
         let out = folder.path().join("handover.bin");
-        let refusal =
-            export(config, out, false, Output { json: true }).await.unwrap_err().to_string();
-        assert!(!refusal.contains("exported"), "{refusal}");
+        let refusal = export(&config, out, &ExportOptions::default(), Output { json: true });
+        let refusal = refusal.unwrap_err().to_string();
+        assert!(!refusal.contains("lifecycle"), "{refusal}");
     }
 
     #[test]
-    fn a_note_of_an_export_that_cannot_be_read_stops_a_start() {
-        let folder = tempfile::tempdir().unwrap();
-        let key = founder(folder.path()).key;
-        // Not even root can read a folder as a file.
-        fs::create_dir(key.with_added_extension("exported")).unwrap();
-        end_export(&key, None).unwrap_err();
+    fn a_record_that_cannot_be_read_stops_a_start() {
+        for name in ["lifecycle", "exported"] {
+            let folder = tempfile::tempdir().unwrap();
+            let anywhere = SocketAddr::from(([127, 0, 0, 1], 0));
+            let config = Config::new(folder.path(), anywhere, anywhere);
+            // Not even root can read a folder as a file.
+            fs::create_dir(config.key.with_added_extension(name)).unwrap();
+            starts(&config, None).unwrap_err();
+        }
     }
 
     #[test]
-    fn a_note_begins_only_the_log_of_its_own_ceremony() {
+    fn a_record_that_cannot_be_replaced_is_refused_before_any_vote_and_works_from_the_data_folder()
+    {
         let folder = tempfile::tempdir().unwrap();
-        let config = founder(folder.path());
-        let begins = |ceremony: &[u8]| {
-            fs::write(first_start_note(&config.key), founding_digest(ceremony).0).unwrap();
-            first_start(&config).unwrap().1
-        };
-        assert!(begins(b"this ceremony") && !begins(b"a later one"));
-    }
-
-    #[test]
-    fn a_note_that_cannot_be_deleted_is_refused_before_any_vote_and_works_from_the_data_folder() {
-        let folder = tempfile::tempdir().unwrap();
-        let config = founder(folder.path());
-        let note = first_start_note(&config.key);
-        let moved = config.data.join("first-start");
-        fs::write(&note, founding_digest(b"this ceremony").0).unwrap();
-        // Not even root can write a draft in the place of a folder.
-        fs::create_dir(note.with_added_extension("draft")).unwrap();
-        let refusal = first_start(&config).unwrap_err().to_string();
-        assert!(refusal.contains(&format!("move it to {}", moved.display())), "{refusal}");
+        let config = with_fixed(folder.path(), &Lifecycle::Founding { ceremony: CEREMONY });
+        let moved = config.data.join("lifecycle");
+        let refusal = starts(&config, None).unwrap_err().to_string();
+        assert!(refusal.contains(&format!("move the file to {}", moved.display())), "{refusal}");
         fs::create_dir(&config.data).unwrap();
-        fs::rename(&note, &moved).unwrap();
-        assert_eq!(first_start(&config).unwrap(), (moved, true));
+        fs::rename(LifecycleFile::beside(&config.key).path(), &moved).unwrap();
+        assert!(starts(&config, None).unwrap().may_begin(CEREMONY));
     }
 }

@@ -105,8 +105,12 @@ pub async fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
         verdict.root = Some(summary.root());
         let Some(Tables { payouts, measurements, draw }) = tables else {
             audit.skip(&summary).with_context(broken)?;
-            verdict.pruned_epochs += 1;
-            verdict.last_pruned = Some(epoch);
+            if sources.are_rows_lost(epoch) {
+                verdict.lost_epochs.push(epoch);
+            } else {
+                verdict.pruned_epochs += 1;
+                verdict.last_pruned = Some(epoch);
+            }
             continue;
         };
         audit.enter(&summary, &payouts, &measurements, draw.as_ref()).with_context(broken)?;
@@ -171,7 +175,7 @@ impl Verdict {
         }
         if !self.lost_epochs.is_empty() {
             let lost = Vec::from_iter(self.lost_epochs.iter().map(Epoch::to_string)).join(", ");
-            text += &format!("\nThese epochs are lost, and were not checked at all: {lost}.");
+            text += &format!("\nThese epochs are lost, and their rows were not checked: {lost}.");
         }
         if let Some(last) = self.last_pruned.max(self.lost_epochs.last().copied()) {
             text += &format!(

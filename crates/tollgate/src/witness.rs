@@ -44,6 +44,23 @@ enum Command {
         #[arg(long, value_name = "ADDRESS")]
         api: Option<std::net::SocketAddr>,
     },
+    /// Write a stopped witness's copies of the log to a file, for `tollgate validator export --copies`.
+    ///
+    /// Use it only to restart a halted network. The witness then cosigns no more of this log. The file is encrypted,
+    /// and only validators can read it.
+    ExportCopies {
+        /// The file to write.
+        #[arg(value_name = "FILE")]
+        file: PathBuf,
+        /// Its configuration.
+        #[arg(long, default_value = "witness.toml", value_name = "FILE")]
+        config: PathBuf,
+        /// Leave out the blocks up to this one, which the validators' backup has.
+        // Off by default, since an older backup may have to serve. It makes the file smaller by what came before. See
+        // journal/recovery.md.
+        #[arg(long, value_name = "BLOCK")]
+        after: Option<u64>,
+    },
 }
 
 pub fn run(Arguments { command }: Arguments, output: Output) -> anyhow::Result<()> {
@@ -69,6 +86,18 @@ pub fn run(Arguments { command }: Arguments, output: Output) -> anyhow::Result<(
                 ));
             }
             output.show(&json!({ "id": id }), id)
+        }
+        Command::ExportCopies { file, config, after } => {
+            ensure!(!file.exists(), "{} exists, and would be replaced", file.display());
+            let exported = tollgate_witness::export_copies(&Config::load(&config)?, &file, after)?;
+            let text = format!(
+                "Wrote {}, with the last {} blocks up to block {}.\n\
+                 Give it to the validators. Start this witness again only with the restart's network file.",
+                file.display(),
+                exported.blocks,
+                exported.height
+            );
+            output.show(&exported, text)
         }
         Command::Run { config, api } => {
             let mut config = Config::load(&config)?;

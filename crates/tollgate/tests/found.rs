@@ -72,7 +72,7 @@ fn a_founder_left_alone_says_whom_it_waited_for_and_writes_nothing() {
     );
     assert!(String::from_utf8_lossy(&output.stderr).contains("If another founder has finished"));
     assert_eq!(fs::read_dir(folder.path().join("0")).unwrap().count(), 0);
-    assert!(!folder.path().join("0.key.first-start").exists(), "it could begin a second log");
+    assert!(!folder.path().join("0.key.lifecycle").exists(), "it could begin a second log");
 }
 
 #[test]

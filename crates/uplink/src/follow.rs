@@ -37,6 +37,11 @@ const SAMPLES_PER_POLL: u32 = 24;
 const ERA_SPREAD_PART: u64 = 60;
 const FALLBACK_LIST: &str = "validators.toml";
 
+/// The network file as [`Uplink::following_warily`] reads it, with the eras that such a node has saved.
+pub fn local_network_warily(network_file: &Path, data: &Path) -> Result<LocalNetwork, FileError> {
+    LocalNetwork::load(network_file, Some(&data.join(FALLBACK_LIST)))
+}
+
 /// Makes a route that only the endpoint's validator can answer.
 type Dial = Box<dyn Fn(&Endpoint) -> Arc<dyn Route> + Send + Sync>;
 
@@ -128,7 +133,7 @@ impl Uplink {
     /// The same for a witness, which takes a list only from more validators than may lie. One member with a
     /// retired quorum's keys could otherwise lead every witness away, and so halt the ledger.
     pub fn following_warily(network_file: &Path, data: &Path) -> Result<Self, FileError> {
-        let file = LocalNetwork::load(network_file, Some(&data.join(FALLBACK_LIST)))?;
+        let file = local_network_warily(network_file, data)?;
         let follower = Follower { is_wary: true, ..Follower::of(&file, None) };
         Ok(Self::steered_by(follower, file, None))
     }

@@ -34,7 +34,7 @@ pub use calls::{Announced, Answer, CallError};
 pub use direct::Direct;
 pub use epochs::Followed;
 pub use eras::{RIVALS_WITHIN, follow_eras, read_eras};
-pub use follow::{find_validators, sitting_validators};
+pub use follow::{find_validators, local_network_warily, sitting_validators};
 pub use homes::Homes;
 pub use memory::WentBack;
 pub use oblivious::{GatewayKeys, Oblivious};

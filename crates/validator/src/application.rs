@@ -13,7 +13,8 @@ use tollgate_protocol::{
 };
 
 use crate::execution::era;
-use crate::standing::Standing;
+use crate::recovery::machine::Files;
+use crate::recovery::phase::{Duty, Phase};
 use crate::storage::snapshot::SnapshotDigest;
 use crate::timers;
 use crate::validator::Validator;
@@ -62,10 +63,11 @@ impl Application for EngineAdapter {
     fn may_propose(&self) -> bool {
         let Some(validator) = self.0.read(Weak::upgrade) else { return false };
         let context = &validator.context;
-        let facts = context.facts(true);
-        Standing::of(&facts) != Standing::Reappointing
-            || facts.since_last_block > timers::REAPPOINTING_BLOCK
-            || context.chain.read(|chain| chain.to_name(context.me)).is_some()
+        context.recover(|recovery, view| {
+            recovery.phase(view, Files::default()) != Phase::Ready(Duty::Reappointing)
+                || view.since_last_block > timers::REAPPOINTING_BLOCK
+                || view.chain.to_name(context.me).is_some()
+        })
     }
 
     fn holds_time(&self) -> bool {

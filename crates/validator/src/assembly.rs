@@ -24,13 +24,13 @@ use crate::execution::restart::{Carried, InitialState};
 use crate::execution::write_off::WriteOffs;
 use crate::head::appointment::WitnessChoice;
 use crate::head::chain::Chain;
-use crate::head::hearing::{Hearing, Prior};
 use crate::head::notices::{self, Notices};
 use crate::head::service::Heads;
-use crate::head::witnessed;
 use crate::inbox;
 use crate::mempool::dissemination::Mempool;
 use crate::metrics::Metrics;
+use crate::recovery::hearing::{Hearing, Prior};
+use crate::recovery::machine::Recovery;
 use crate::signing::blocking::Blocking;
 use crate::signing::checkpoints::Certifier;
 use crate::signing::directory::DirectoryService;
@@ -40,7 +40,7 @@ use crate::signing::validator_list::ListSigner;
 use crate::storage::batches::BatchStore;
 use crate::storage::disk::Disk;
 use crate::storage::eras;
-use crate::storage::snapshot::{self, Loaded, Manifest, OtherRelease, Position};
+use crate::storage::snapshot::{self, Loaded, Manifest, OtherRelease};
 use crate::storage::torn::{self, Inventory};
 use crate::sync;
 use crate::sync::epochs::{Archive, History};
@@ -112,20 +112,22 @@ impl Validator {
         // From an older snapshot, it must not vote or write a block off before it is back here.
         prior.listed = prior.listed.max(kept.last().map_or(0, Manifest::height));
         let mut loaded = newest;
+        let mut lacking = None;
         if disk.exists(torn::MARKER) {
             let blocks = Some(&stored_blocks);
-            let inventory =
-                Inventory { network: &network, disk: &*disk, epochs: &*disk, history, blocks };
+            let inventory = Inventory { network: &network, disk: &*disk, history, blocks };
             let snapshots = kept.len();
             drop(loaded);
-            loaded = inventory.newest_whole(&mut kept)?;
+            (loaded, lacking) = inventory.newest_whole(&mut kept)?;
             if kept.len() == snapshots {
                 disk.remove(torn::MARKER);
             }
         }
-        let head_state = loaded.as_ref().map(|(position, _)| position.head_state.clone());
-        let (resume, InitialState { ledger, carried, is_placeholder }) =
-            resume_from(loaded, genesis)?;
+        let (resume, head_state, InitialState { ledger, carried, is_placeholder }) =
+            match loaded.map(InitialState::of_snapshot) {
+                Some((engine_state, head_state, state)) => (Some(engine_state), head_state, state),
+                None => (None, Default::default(), genesis()?.into()),
+            };
         let Carried { draw, catalogue, uncertified } = carried;
         let store = Arc::new(BatchStore::open(disk.clone()));
         let adapter = Arc::new(EngineAdapter::default());
@@ -143,11 +145,11 @@ impl Validator {
             Progress { tip, era, committee, admitted, list, signal, executed_at: host.uptime() };
         let charges =
             Charges::new(rate_limits, network.params(), Challenges::new(id, host.random()));
-        let head_state = head_state.unwrap_or_default();
         let chain = Chain::new(witnesses, head_state, executor::head_of(&ledger), host.uptime());
+        let hearing = Hearing::open(prior, &network, &*disk);
         let context = Arc::new(Context {
             chain: Watch::new(chain),
-            hearing: Watch::new(Hearing::open(prior, &network, &*disk)),
+            recovery: Recovery::new(network.clone(), id, hearing, lacking, host.uptime()).into(),
             notices: Notices::load(&*disk).into(),
             progress: Watch::new(progress),
             bonds: Arc::new(Bonds::of(&ledger)),
@@ -159,7 +161,6 @@ impl Validator {
             key,
             versions,
             outdated: Watch::default(),
-            lost: Watch::default(),
             network,
             host,
             disk,
@@ -191,7 +192,6 @@ impl Validator {
         let validator = Arc::new(Self {
             write_offs: WriteOffs::open(context.clone(), peers.clone(), store),
             heads: Heads::start(context.clone(), peers.clone(), mempool.clone()),
-            ended_log: Default::default(),
             must_rewind: Watch::default(),
             grace: Grace::start(&context, admission.clone(), mempool.clone()),
             draws: Draws::start(&context, admission.clone()),
@@ -218,7 +218,6 @@ impl Validator {
         context.spawn(inbox::receive(validator.clone(), inbox));
         context.spawn(inbox::tick(validator.clone()));
         context.spawn(sync::torn::watch(validator.clone()));
-        context.spawn(witnessed::note(context.clone()));
         context.spawn(delete_notices(validator.clone()));
         let executor = Executor {
             context: context.clone(),
@@ -254,18 +253,6 @@ async fn delete_notices(validator: Arc<Validator>) {
         let disk = context.disk.clone();
         context.host.compute(move || disk.remove(notices::FILE)).await;
     }
-}
-
-/// Where execution goes on from: a snapshot, or else the genesis.
-pub(crate) fn resume_from<O: Into<InitialState>, E>(
-    loaded: Option<Loaded>,
-    genesis: impl FnOnce() -> Result<O, E>,
-) -> Result<(Option<EngineState>, InitialState), E> {
-    let Some((Position { engine_state, draw, ledger, .. }, catalogue)) = loaded else {
-        return Ok((None, genesis()?.into()));
-    };
-    let carried = Carried { draw, catalogue, uncertified: Vec::new() };
-    Ok((Some(engine_state), InitialState { carried, ..ledger.into() }))
 }
 
 /// The snapshots worth keeping, and the last one's state. One of another format, or of a version that is not

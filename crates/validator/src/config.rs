@@ -1,7 +1,6 @@
 //! A validator on a real machine: its configuration file, and starting it.
 
 use std::fs::{self, File};
-use std::io::BufReader;
 use std::mem::ManuallyDrop;
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
@@ -14,35 +13,33 @@ use serde::{Deserialize, Serialize};
 use tollgate_config::anchor;
 use tollgate_config::network_file::LocalNetwork;
 use tollgate_engine::wire::Interceptor;
-use tollgate_engine::{Application, BadFounding, Founding, Replay, Stop, Timing, TokioHost};
+use tollgate_engine::{Application, BadFounding, Founding, Stop, Timing, TokioHost};
 use tollgate_ledger::{BadSnapshot, Ledger};
 use tollgate_platform::files::{self, FileError, FolderLock};
 use tollgate_platform::reserved::ReservedFolder;
-use tollgate_protocol::{Network, NetworkId, Remembered, UnknownVersion, Version, Witnesses};
+use tollgate_protocol::{Network, NetworkId, UnknownVersion, Version, Witnesses};
 use tollgate_uplink::Uplink;
 use tollgate_web::ListenError;
 
 use crate::admission::rate_limits::RateLimits;
 use crate::api::server;
-use crate::assembly::{Setup, newest_sound, resume_from};
+use crate::assembly::Setup;
+use crate::backup::{Backup, BackupError};
 use crate::context::Versions;
-use crate::execution::export::{self, ExportError};
-use crate::execution::rebuild::Rebuild;
-use crate::execution::restart::{Handover, InitialState};
+use crate::execution::restart::InitialState;
 use crate::head::appointment::WitnessChoice;
-use crate::head::hearing::{Hearing, Prior, REMEMBERED_FILE};
-use crate::head::witnessed;
+use crate::recovery::copies_file::CopiesFile;
+use crate::recovery::export::{ExportError, Exported, Exporter};
+use crate::recovery::hearing::Prior;
+use crate::recovery::phase::Standing;
 use crate::signing::validator_list;
-use crate::standing::Standing;
+use crate::storage::data::ENGINE;
 use crate::storage::disk::{Disk, FOUNDING_FILE, Folder, INITIAL_STATE_FILE};
-use crate::storage::eras;
 use crate::storage::snapshot::OtherRelease;
 use crate::sync::epochs::History;
 use crate::timers;
 use crate::validator::Validator;
 
-/// The engine's part of the data folder.
-pub(crate) const ENGINE: &str = "engine";
 /// The state that an upgraded network's log began from.
 pub(crate) const BASE: &str = "upgrade/base.bin";
 
@@ -130,9 +127,12 @@ pub enum StartError {
     #[error(transparent)]
     Export(#[from] ExportError),
     #[error(transparent)]
+    Backup(#[from] BackupError),
+    #[error(transparent)]
     OtherRelease(#[from] OtherRelease),
     #[error(
-        "this network's log began from a snapshot or a handover: set genesis_snapshot to a copy of it"
+        "this network's log began from a snapshot or a handover: set genesis_snapshot to a copy of it, which any \
+         other validator has, and which `tollgate validator restore` puts back"
     )]
     NoSnapshot,
     #[error(
@@ -140,12 +140,6 @@ pub enum StartError {
          its network file or of its key: {0}"
     )]
     NoList(FileError),
-    #[error(
-        "{} is damaged, and said how far the log has come; run this validator until witnesses or relays have \
-         told it again, or delete the file if none is left",
-        .0.display()
-    )]
-    Forgotten(PathBuf),
     #[error(
         "the restart's plan names other witnesses than this validator's configuration; delete the `witnesses` \
          line from the configuration, which would overrule the plan"
@@ -212,12 +206,6 @@ impl Config {
         Ok(file)
     }
 
-    /// Whether this file or its network's plan names any witness.
-    pub fn names_witnesses(&self) -> Result<bool, FileError> {
-        let WitnessChoice { founding, configured } = self.witness_choice(&self.local_network()?);
-        Ok(!founding.is_empty() || configured.is_some_and(|named| !named.is_empty()))
-    }
-
     fn witness_choice(&self, file: &LocalNetwork) -> WitnessChoice {
         let origin = file.network.origin();
         // A file that has followed a restart still names the first plan's.
@@ -242,13 +230,6 @@ impl Config {
         Ok(InitialState::inherit(network, file)?)
     }
 
-    /// The head of the handover that this network's last restart names.
-    fn handover(&self, network: &Network) -> Option<Handover> {
-        let file = File::open(self.genesis_snapshot.as_ref()?).ok()?;
-        let handover = Handover::read(&mut BufReader::new(file)).ok()?;
-        (handover.digest() == network.origin().restart?.handover).then_some(handover)
-    }
-
     pub(crate) fn open_data(&self, network: &Network) -> Result<Folder, StartError> {
         let folder = Folder::open(network, &self.data)?;
         if tollgate_engine::is_of_another_format(&folder.path(ENGINE)) {
@@ -263,54 +244,53 @@ impl Config {
     }
 }
 
-/// Replays a stopped validator's disk to its last block, and writes the state to the new file `to`,
-/// for a network to be restarted from. It blocks, so call it outside any async runtime.
-///
-/// It fails on any [`Shortfall`](crate::Shortfall), unless its operator `declares_loss`.
-pub fn export(config: &Config, to: &Path, declares_loss: bool) -> Result<Handover, StartError> {
-    let network = config.local_network()?.network;
+/// What an export is made from, besides the data folder.
+#[derive(Clone, Debug, Default)]
+pub struct ExportOptions {
+    /// The folder of any validator's backup.
+    pub backup: Option<PathBuf>,
+    /// The witnesses' files.
+    pub copies: Vec<PathBuf>,
+    /// Go on in spite of any [`Shortfall`](crate::Shortfall).
+    pub declares_loss: bool,
+}
+
+/// Runs an [`Exporter`] for a stopped validator, and writes the handover to the new file `to`. It blocks.
+pub fn export(config: &Config, to: &Path, options: &ExportOptions) -> Result<Exported, StartError> {
+    let file = config.local_network()?;
+    let network = &file.network;
     let _lock = FolderLock::take(&config.data)?;
-    let folder = config.open_data(&network)?;
-    let engine_folder = folder.path(ENGINE);
-    let disk: Arc<dyn Disk> = Arc::new(folder);
-    eras::restore(&network, &*disk);
-    let (_, loaded) = newest_sound(&network, &*disk, Version::NEWEST)?;
-    let head_state = loaded.as_ref().map(|(position, _)| position.head_state.clone());
-    let (resume, origin) = resume_from(loaded, || config.genesis(&network))?;
-    let log = Replay::open(&network, &config.founding()?, resume, &engine_folder)?;
-    let log = (log, head_state.unwrap_or_default());
-    let (handover, ledger) =
-        export::export(&network, &disk, origin, log, config.history, declares_loss)?;
+    config.open_data(network)?;
+    let mut copies = Vec::new();
+    for path in &options.copies {
+        let opened = File::open(path).map_err(FileError::at(path))?;
+        copies.push(CopiesFile::open(path.display().to_string(), opened)?);
+    }
+    let backup = options.backup.as_ref().map(|folder| Backup::open(Arc::new(Folder::new(folder))));
+    let backup = backup.transpose()?;
+    let key = (!copies.is_empty()).then(|| files::read_key(&config.key)).transpose()?;
+    let exporter = Exporter {
+        network,
+        founding: &config.founding()?,
+        initial: &|| config.genesis(network),
+        key: key.as_ref(),
+        data: &config.data,
+        history: config.history,
+        witnesses: config.witness_choice(&file),
+        prior: prior_of(&file),
+        backup: backup.as_ref(),
+        copies,
+        declares_loss: options.declares_loss,
+    };
+    let exported = exporter.run()?;
     let write = || {
         let file = File::create_new(to)?;
-        handover.write(&ledger, &file)?;
+        exported.handover.write(&exported.ledger, &file)?;
         file.sync_all()
     };
     write().map_err(FileError::at(to))?;
     files::give_to_owner_of(&config.data, to);
-    Ok(handover)
-}
-
-/// What witnesses and bonded nodes have shown a stopped validator, if it has not run since, and how far that and
-/// its own records show the log to have come. An export that ends sooner loses what was certified.
-pub fn remembered(config: &Config) -> Result<(Remembered, u64), StartError> {
-    let file = config.local_network()?;
-    let network = &file.network;
-    let disk = Folder::of(network, &config.data);
-    eras::restore(network, &disk);
-    let hearing = Hearing::open(prior_of(&file), network, &disk);
-    if hearing.has_forgotten {
-        return Err(StartError::Forgotten(disk.path(REMEMBERED_FILE)));
-    }
-    let height = hearing.known_height(network);
-    Ok((hearing.remembered, height))
-}
-
-/// Whether a stopped validator has voted with this disk, or has brought it level with a quorum of witnesses. If
-/// neither, it cannot vouch that its export is the log's end.
-pub fn has_voted(config: &Config) -> Result<bool, StartError> {
-    let folder = Folder::of(&config.local_network()?.network, &config.data);
-    Ok(tollgate_engine::has_voted(&folder.path(ENGINE)) || folder.exists(witnessed::FILE))
+    Ok(exported)
 }
 
 fn prior_of(file: &LocalNetwork) -> Prior {
@@ -365,17 +345,13 @@ pub fn start(config: &Config, hooks: Hooks) -> Result<Handle, StartError> {
     }
     let log = network.log();
     let engine_folder = ReservedFolder::take(&disk.path(ENGINE))?;
-    let rebuild =
-        Rebuild::prepare(&network, &config.data, config.history, || config.handover(&network));
-    let rebuild =
-        rebuild.inspect_err(|error| tracing::error!("the old log cannot be replayed: {error}"));
     let setup = Setup {
         network: network.clone(),
         key: identity.clone(),
         endpoints: endpoints.clone(),
         host: host.clone(),
         disk: Arc::new(disk),
-        stored_blocks: tollgate_engine::stored_blocks(engine_folder.path()),
+        stored_blocks: tollgate_engine::stored_blocks(&engine_folder.path().to_owned()),
         workers: workers.map_or(1, NonZeroUsize::get),
         rate_limits: config.rate_limits,
         history: config.history,
@@ -415,9 +391,6 @@ pub fn start(config: &Config, hooks: Hooks) -> Result<Handle, StartError> {
         validator.clone(),
     ));
     validator.context.spawn(validator_list::show_to_absent(validator.clone()));
-    if let Ok(Some(rebuild)) = rebuild {
-        validator.context.spawn(rebuild.run(validator.clone()));
-    }
     let engine_folder = ManuallyDrop::new(engine_folder);
     Ok(Handle { validator, api, host, log, engine_folder, _folder: folder })
 }
@@ -434,7 +407,7 @@ async fn await_mended_list(config: Config, validator: Weak<Validator>) {
             && !has_lost_height(&file)
             && let Some(validator) = validator.upgrade()
         {
-            return validator.context.hearing.update(|hearing| hearing.mend_list(file.height));
+            return validator.context.recovery.lock().hearing.mend_list(file.height);
         }
         tokio::time::sleep(Duration::from_secs(1)).await;
     }

@@ -13,14 +13,12 @@ use tollgate_protocol::{
 };
 
 use crate::execution::bonds::Bonds;
-use crate::head::appointment::had_to_choose_witnesses;
 use crate::head::chain::Chain;
-use crate::head::hearing::Hearing;
 use crate::head::notices::Notices;
 use crate::metrics::Metrics;
-use crate::standing::{Facts, Standing};
+use crate::recovery::machine::{Files, Recovery, View};
+use crate::recovery::phase::Standing;
 use crate::storage::disk::Disk;
-use crate::sync::torn::Lost;
 use crate::wire::message::PeerMessage;
 
 pub struct Context {
@@ -30,8 +28,6 @@ pub struct Context {
     pub versions: Versions,
     /// Set when the network has switched to rules that this validator does not know.
     pub outdated: Watch<Option<UnknownVersion>>,
-    /// Set while the ledger needs something that no member has.
-    pub lost: Watch<Option<Lost>>,
     pub host: Arc<dyn Host>,
     pub disk: Arc<dyn Disk>,
     pub engine: Engine,
@@ -41,7 +37,8 @@ pub struct Context {
     pub progress: Watch<Progress>,
     /// It is a moment ahead of `progress`.
     pub chain: Watch<Chain>,
-    pub hearing: Watch<Hearing>,
+    /// Lock it before `chain`.
+    pub recovery: parking_lot::Mutex<Recovery>,
     pub notices: parking_lot::Mutex<Notices>,
     /// A permit for each thread that may check signatures.
     pub workers: Semaphore,
@@ -109,47 +106,22 @@ impl Context {
         }
     }
 
-    /// Where it stands, given whether the epochs that it would have to show are on its disk.
-    pub fn standing(&self, has_recent_epochs: bool) -> Standing {
-        Standing::of(&self.facts(has_recent_epochs))
+    /// Where it stands, leaving aside the epochs that it may lack.
+    pub fn standing(&self) -> Standing {
+        self.recover(|recovery, view| recovery.phase(view, Files::default()).standing())
     }
 
-    pub fn facts(&self, has_recent_epochs: bool) -> Facts {
-        let engine = self.engine.status();
+    /// Shows its recovery the present moment.
+    pub fn recover<T>(&self, step: impl FnOnce(&mut Recovery, View) -> T) -> T {
+        let engine = &self.engine.status();
         let now = self.now();
-        let executed_at = self.progress.read(|progress| progress.executed_at);
+        let since_last_block =
+            now.saturating_sub(self.progress.read(|progress| progress.executed_at));
         let is_admitted = self.is_admitted(self.me);
-        let era = self.network.newest_era();
-        let before = self.network.era_at(EraNumber(era.number.0.saturating_sub(1)));
-        let is_newcomer =
-            before.into_iter().chain([era]).any(|era| !era.members.contains(&self.me));
-        let is_restarted = self.network.origin().restart.is_some();
-        let is_choice_in_plan = had_to_choose_witnesses(self.network.genesis());
-        let gather = |chain: &Chain, hearing: &Hearing| Facts {
-            height: engine.acknowledged,
-            finalized: engine.finalized,
-            since_last_block: now.saturating_sub(executed_at),
-            has_rejoined: engine.has_rejoined,
-            is_caught_up: engine.caught_up,
-            has_recent_epochs,
-            is_admitted,
-            is_newcomer,
-            is_voting: engine.voting,
-            hears_voters: engine.voters > usize::from(engine.voting),
-            standstill: engine.standstill,
-            listed: hearing.listed(&self.network),
-            is_record_damaged: hearing.is_damaged(),
-            remembered: hearing.known_height(&self.network),
-            is_restarted,
-            lacks_witness_choice: !is_choice_in_plan && !chain.has_witness_choice(),
-            witnesses: chain.witnesses_heard(self.me, hearing),
-            unwitnessed_for: chain.unwitnessed_for(now),
-            wants_other_witnesses: *chain.wanted() != chain.tip().witnesses,
-            wants_no_witnesses: chain.wanted().is_empty() && !chain.tip().witnesses.is_empty(),
-            is_contradicted: chain.is_contradicted(),
-            is_incomplete: self.lost.get().is_some(),
-        };
-        self.hearing.read(|hearing| self.chain.read(|chain| gather(chain, hearing)))
+        let recovery = &mut *self.recovery.lock();
+        self.chain.read(|chain| {
+            step(recovery, View { now, engine, chain, since_last_block, is_admitted })
+        })
     }
 
     /// Waits until a quorum of witnesses has cosigned this log up to a height.

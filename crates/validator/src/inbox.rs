@@ -12,7 +12,7 @@ use tollgate_protocol::{ValidatorId, codec};
 use crate::context::Context;
 use crate::head::chain::Chain;
 use crate::mempool::dissemination::Label;
-use crate::standing::{Service, Standing};
+use crate::recovery::phase::{Phase, Service, Standing};
 use crate::sync::batches::ANSWER_BYTES;
 use crate::timers;
 use crate::validator::{Status, Validator};
@@ -129,9 +129,11 @@ pub async fn receive(validator: Arc<Validator>, mut inbox: Inbox) {
 pub async fn tick(validator: Arc<Validator>) {
     let Validator { context, mempool, admission, snapshots, .. } = &*validator;
     let mut logged = Standing::CatchingUp;
+    let mut has_called_operator = false;
     loop {
         context.host.sleep(timers::TICK).await;
-        let standing = validator.standing();
+        let phase = validator.phase();
+        let standing = phase.standing();
         if std::mem::replace(&mut logged, standing) != standing
             && !standing.may_vote()
             && standing != Standing::CatchingUp
@@ -139,6 +141,12 @@ pub async fn tick(validator: Arc<Validator>) {
             let Status { height, known_height, .. } = validator.status();
             tracing::error!(height, known_height, "not voting: {standing}");
         }
+        let needs_operator =
+            matches!(phase, Phase::NeedsOperator(_)) && standing != Standing::NeedsWitnesses;
+        if needs_operator && !std::mem::replace(&mut has_called_operator, true) {
+            tracing::error!("{}", validator.status().problem.unwrap_or_default());
+        }
+        has_called_operator &= needs_operator;
         mempool.offer();
         snapshots.tell_need();
         admission.unpark();
@@ -166,7 +174,7 @@ async fn serve(validator: &Validator, want: Fetch) -> Option<Vec<u8>> {
         Fetch::Summaries { first, count } => {
             Some(codec::encode(&validator.archive.summaries(first, count)))
         }
-        Fetch::Holdings => Some(codec::encode(&validator.archive.serve_holdings().await)),
+        Fetch::Holdings => Some(codec::encode(&validator.archive.holdings())),
         Fetch::Nullifiers { span, offset } => validator.nullifiers.serve(span, offset).await,
         Fetch::NullifierPage { span, page } => validator.nullifiers.serve_page(span, page).await,
     }

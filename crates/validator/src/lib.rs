@@ -6,6 +6,7 @@
 //! | Module | What it does |
 //! | --- | --- |
 //! | `api` | The public port: nodes' RPC, the JSON API and the explorer |
+//! | `recovery` | Decides what a start waits for, and exports a halted log for a restart |
 //! | `backup` | Copies a running validator's certified files, and restores them |
 //! | `execution` | Runs final blocks through the ledger |
 //! | `head` | Has the end of the log cosigned, and hears from those who remember it |
@@ -36,8 +37,8 @@ mod inbox;
 mod mempool;
 mod metrics;
 mod milestones;
+mod recovery;
 mod signing;
-mod standing;
 mod storage;
 mod sync;
 mod timers;
@@ -47,17 +48,24 @@ pub mod wire;
 
 pub use admission::rate_limits::RateLimits;
 pub use assembly::Setup;
-pub use backup::{BackupError, BackupReport, RestoreOptions, back_up, restore};
+pub use backup::{
+    Backup, BackupError, BackupReport, CheckedBackup, Papers, RestoreOptions, Source, back_up,
+    put_back_files, restore,
+};
 pub use config::{
-    Config, Handle, Hooks, StartError, Stopped, Wrapper, export, has_voted, remembered, start,
+    Config, ExportOptions, Handle, Hooks, StartError, Stopped, Wrapper, export, start,
 };
 pub use context::Versions;
-pub use execution::export::{ExportError, Shortfall};
 pub use execution::restart::{Handover, InitialState};
 pub use head::appointment::{WitnessChoice, had_to_choose_witnesses};
-pub use head::hearing::Prior;
 pub use milestones::Milestones;
-pub use standing::Standing;
+pub use recovery::ceremony::{BadHandover, Declaration, Evidence, Restart, UndeclaredLoss};
+pub use recovery::copies_file::CopiesFile;
+pub use recovery::export::{ExportError, Exported, Exporter, Shortfall};
+pub use recovery::hearing::Prior;
+pub use recovery::lifecycle::{Lifecycle, LifecycleFile, Overtaken, OwnExport, ceremony_digest};
+pub use recovery::phase::Standing;
+pub use storage::data::{DataFolder, DiskFile};
 pub use storage::disk::{Disk, Folder, MemoryDisk};
 pub use storage::epoch::{Settled, Table};
 pub use storage::idle::IdleArchive;

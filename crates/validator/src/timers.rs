@@ -51,6 +51,17 @@ pub const OBJECTIONS_TO_A_RESTART: Duration = Duration::from_secs(15);
 /// A block that is this old when it is executed was stamped by a slow clock. No delay of a working log is so long.
 pub const SLOW_LOG: Duration = Duration::from_secs(30);
 
+// A start on an old disk.
+
+/// A validator that has the next block, and has not executed it for this long, may lack its batches.
+pub const OWN_LOG_FIRST: Duration = Duration::from_secs(2);
+/// Peers get this long to send what a validator lacks, before witnesses are asked.
+pub const PEERS_FIRST: Duration = Duration::from_secs(3);
+/// A member that is away may have a final block beyond the witnesses' copies, and would then have to be emptied.
+pub const ABSENT_MEMBERS_FIRST: Duration = Duration::from_secs(600);
+/// Witnesses that were asked for a block this long ago do not have it.
+pub const COPIES_OVERDUE: Duration = Duration::from_secs(20);
+
 // Its disk.
 
 /// How often every stored file is read back and checked.

@@ -24,11 +24,12 @@ use tollgate_protocol::{
 
 pub use self::past::Past;
 pub use self::version2::{Conversion, check_release, check_release_or_network};
-use crate::config::{BASE, Config, ENGINE};
+use crate::config::{BASE, Config};
 use crate::execution::executor;
 use crate::execution::restart::{Carried, Handover};
 use crate::execution::uncertified::Uncertified;
 use crate::storage::catalogue::Catalogue;
+use crate::storage::data::ENGINE;
 use crate::storage::disk::{BATCHES_DIR, Disk, Folder, SNAPSHOTS_DIR};
 use crate::storage::epoch_files::EpochFiles;
 use crate::storage::segment::Segment;

@@ -16,18 +16,18 @@ use crate::admission::read_barrier::ReadBarrier;
 use crate::admission::service::Admission;
 use crate::context::Context;
 use crate::execution::beacon::Draws;
-use crate::execution::rebuild::EndedLog;
 use crate::execution::write_off::WriteOffs;
 use crate::head::chain::Chain;
 use crate::head::service::Heads;
 use crate::mempool::dissemination::Mempool;
+use crate::recovery::machine::Files;
+use crate::recovery::phase::{Phase, Standing};
 use crate::signing::blocking::Blocking;
 use crate::signing::checkpoints::Certifier;
 use crate::signing::directory::DirectoryService;
 use crate::signing::gateway::GatewayKeys;
 use crate::signing::mint::Mint;
 use crate::signing::validator_list::ListSigner;
-use crate::standing::{Facts, Standing};
 use crate::sync::epochs::Archive;
 use crate::sync::idle::IdleStore;
 use crate::sync::nullifiers::NullifierStore;
@@ -50,7 +50,6 @@ pub struct Validator {
     pub(crate) snapshots: Arc<Snapshots>,
     pub(crate) write_offs: Arc<WriteOffs>,
     pub(crate) heads: Arc<Heads>,
-    pub(crate) ended_log: EndedLog,
     pub(crate) must_rewind: Watch<bool>,
     pub(crate) draws: Arc<Draws>,
     pub(crate) directory: Arc<DirectoryService>,
@@ -67,7 +66,9 @@ pub struct Validator {
 pub struct Status {
     /// Who it is.
     pub id: ValidatorId,
-    /// Where it stands.
+    /// `gathering`, `fetching`, `replaying`, `ready` or `needs_operator`.
+    pub phase: &'static str,
+    /// Where it stands within that.
     pub standing: Standing,
     /// What that means, unless all is well.
     pub problem: Option<String>,
@@ -134,25 +135,38 @@ impl Validator {
 
     /// Where it stands now.
     pub fn standing(&self) -> Standing {
-        self.context.standing(self.archive.has_recent())
+        self.phase().standing()
+    }
+
+    pub(crate) fn phase(&self) -> Phase {
+        let files = Files {
+            lacks_recent_epochs: !self.archive.has_recent(),
+            lacks_copy_key: !self.heads.has_copy_key(),
+            is_fetching_snapshot: self.snapshots.fetching().is_some(),
+        };
+        self.context.recover(|recovery, view| recovery.phase(view, files))
     }
 
     /// How it is doing now.
     pub fn status(&self) -> Status {
         let engine = self.context.engine.status();
         let tip = self.context.tip();
-        let facts = self.context.facts(self.archive.has_recent());
-        let standing = Standing::of(&facts);
+        let phase = self.phase();
+        let standing = phase.standing();
+        let problem = self.context.recovery.lock().problem(phase);
+        let (known_height, since_last_block) =
+            self.context.recover(|recovery, view| (recovery.known_height(), view.since_last_block));
         let witnesses = |chain: &Chain| {
             let appointed = chain.tip().witnesses.iter();
             appointed.map(|id| WitnessStatus { id, height: chain.height_of(id) }).collect()
         };
         Status {
             id: self.context.me,
+            phase: phase.name(),
             standing,
-            problem: self.problem(standing).or_else(|| self.time_problem(&facts, &engine)),
+            problem: problem.or_else(|| self.time_problem(since_last_block, &engine)),
             caught_up: standing.is_caught_up(),
-            known_height: facts.finalized.max(facts.remembered),
+            known_height: known_height.max(engine.finalized),
             cosigned_height: self.context.chain.read(Chain::cosigned).min(tip.height),
             witnesses: self.context.chain.read(witnesses),
             backfilling: !self.is_whole() || self.archive.is_backfilling(),
@@ -164,7 +178,7 @@ impl Validator {
             rivals: self.context.network.rivals(),
             height: tip.height,
             time_ms: tip.time,
-            stalled: facts.is_stalled(),
+            stalled: since_last_block > timers::STALLED_AFTER,
             voting: engine.voting,
             leader: engine.leader,
             committee: engine.signers,
@@ -176,22 +190,16 @@ impl Validator {
         }
     }
 
-    /// The standing's problem, with the file or the block that is lacking, if that is known.
-    fn problem(&self, standing: Standing) -> Option<String> {
-        let detail = match standing {
-            Standing::Incomplete => self.context.lost.get().map(|lost| lost.to_string()),
-            Standing::RolledBack => self.heads.why_stuck(),
-            _ => None,
-        };
-        detail.or_else(|| standing.problem())
-    }
-
     /// While a member is away, the log may need the vote of one whose clock is slow, and then keeps that clock's time.
-    fn time_problem(&self, facts: &Facts, engine: &tollgate_engine::Status) -> Option<String> {
+    fn time_problem(
+        &self,
+        since_last_block: Duration,
+        engine: &tollgate_engine::Status,
+    ) -> Option<String> {
         let Context { host, me, .. } = &*self.context;
         let is_away = |member| member != me && !engine.reachable.contains(member);
         let age = Duration::from_millis(host.now().ms_since(self.context.tip().time));
-        let lag = age.saturating_sub(facts.since_last_block);
+        let lag = age.saturating_sub(since_last_block);
         (lag > timers::SLOW_LOG && engine.committee.iter().any(is_away)).then(|| {
             format!(
                 "a member is away, and the ledger's time is {} s behind this clock: check every validator's clock",

@@ -111,17 +111,6 @@ pub async fn give_back<Reply: Future<Output = Option<Response>>>(
     copies: &[Vec<u8>],
     ask: impl Fn(Request) -> Reply,
 ) -> bool {
-    let send = |piece| ask(Request::ReturnCopies(piece));
-    send_in_pieces(network, key, (to, nonce), copies, send).await
-}
-
-pub(crate) async fn send_in_pieces<Reply: Future<Output = Option<Response>>>(
-    network: NetworkId,
-    key: &SecretKey,
-    (to, nonce): (ValidatorId, u128),
-    copies: &[Vec<u8>],
-    send: impl Fn(Box<Signed<ReturnedCopies>>) -> Reply,
-) -> bool {
     const PIECE_BYTES: usize = rpc::MAX_REQUEST_BYTES / 2;
     let encoded = codec::encode(&copies);
     for (place, piece) in encoded.chunks(PIECE_BYTES).enumerate() {
@@ -129,7 +118,7 @@ pub(crate) async fn send_in_pieces<Reply: Future<Output = Option<Response>>>(
         let is_last = offset + piece.len() == encoded.len();
         let piece =
             ReturnedCopies { to, nonce, offset: offset as u64, bytes: piece.to_vec(), is_last };
-        let answer = send(Signed::new(network, key, piece).into()).await;
+        let answer = ask(Request::ReturnCopies(Signed::new(network, key, piece).into())).await;
         if !matches!(answer, Some(Response::Shown | Response::Behind(_))) {
             return false;
         }

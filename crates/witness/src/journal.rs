@@ -37,7 +37,7 @@ pub fn read_copies(folder: &Path, log: NetworkId, first: u64) -> Vec<Vec<u8>> {
 }
 
 /// Oldest first, from the file that has this height. Each file is read only when it is reached.
-fn entries_from(folder: &Path, log: NetworkId, first: u64) -> impl Iterator<Item = Entry> {
+pub fn entries_from(folder: &Path, log: NetworkId, first: u64) -> impl Iterator<Item = Entry> {
     let entries = |path: PathBuf| read(&path).unwrap_or_default().0;
     let archived = archive::list(folder, log).unwrap_or_default().into_iter();
     let archived = archived.filter(move |file| file.span.last >= first.max(1));

@@ -9,7 +9,9 @@
 mod archive;
 mod config;
 mod copies;
+mod export;
 mod journal;
+mod keys;
 mod page;
 mod prefetch;
 mod record;
@@ -19,6 +21,7 @@ mod witness;
 
 pub use config::Config;
 pub use copies::{Backed, copies_from, give_back};
+pub use export::{ExportedCopies, KeptLog, export_copies, write_copies};
 pub use prefetch::Prefetcher;
 pub use record::{Entry, Record};
 pub use witness::{StartError, WAITING_REQUESTS, Witness, start, start_with};

@@ -9,6 +9,7 @@ use tollgate_protocol::{
 };
 
 use crate::copies::{Backed, Part};
+use crate::keys::SealedKeys;
 
 /// A witness's head, and the offers of a next one.
 #[derive(Clone, Debug, Default)]
@@ -18,6 +19,8 @@ pub struct Record {
     saved: Option<Certified<Head>>,
     /// Each validator's last offer, while that is above `accepted` and leads on from it.
     offers: BTreeMap<ValidatorId, Offer>,
+    /// They must be on disk before the next head is cosigned.
+    pub(crate) keys: SealedKeys,
 }
 
 #[derive(Clone, Debug)]
@@ -50,6 +53,10 @@ impl Record {
         from: ValidatorId,
         extension: Extension,
     ) -> Result<(), BadExtension> {
+        let is_key = |(of, key): &&(u64, Vec<u8>)| {
+            *of == Extension::KEY_HEIGHT && key.len() <= Extension::MAX_KEY_BYTES
+        };
+        self.keys.extend(extension.copies.iter().find(is_key).map(|(_, key)| (from, key.clone())));
         let own = self.accepted.as_ref();
         let height = extension.head.unverified().height();
         if height <= own.map_or(0, Head::height) {
@@ -137,6 +144,10 @@ impl Record {
     /// The head that it cosigns.
     pub fn head(&self) -> Option<&Head> {
         self.saved.as_ref().map(Certified::unverified)
+    }
+
+    pub(crate) fn certified_head(&self) -> Option<&Certified<Head>> {
+        self.saved.as_ref()
     }
 
     /// Its request to a validator, with as many of these copies as fit.

@@ -19,12 +19,12 @@ use tollgate_protocol::{
 use tollgate_uplink::{CallError, Route, Uplink, exchange};
 use tollgate_web::ListenError;
 
-use crate::copies::{give_back, send_in_pieces};
+use crate::copies::give_back;
 use crate::journal::{self, Journal};
 use crate::prefetch::Prefetcher;
 use crate::record::{Entry, Record};
 use crate::status::{Answer, Status, View};
-use crate::{Config, page, restart};
+use crate::{Config, export, keys, page, restart};
 
 /// How many requests a witness keeps waiting at each validator. So many heads, and lists of coming parts, can be on their
 /// way within one round trip.
@@ -57,6 +57,12 @@ pub enum StartError {
         "this witness has approved a restart, and serves the old log no more; give it that restart's network file"
     )]
     EndedLog,
+    #[error(
+        "this witness has exported its copies, and cosigns no more of this log; give it the restart's network file; \
+         or, if the restart is called off and every copy of the exported file is deleted, delete {}",
+        .0.display()
+    )]
+    Exported(PathBuf),
 }
 
 pub(crate) struct Shared {
@@ -87,7 +93,9 @@ pub fn start_with(config: &Config, uplink: Uplink) -> Result<Witness, StartError
     let network = uplink.network().clone();
     let log = network.log();
     let approved = restart::approve(&config.data, &network, &key)?;
-    let (journal, record) = Journal::open(&config.data, log)?;
+    let (journal, mut record) = Journal::open(&config.data, log)?;
+    export::ensure_unexported(&config.data, log)?;
+    record.keys = keys::load(&config.data, log)?;
     let journal = journal.keeping(config.retention());
     let api = config.api.map(tollgate_web::listen).transpose()?;
     let api_address = api.as_ref().and_then(|api| api.local_addr().ok());
@@ -169,14 +177,13 @@ impl Shared {
                     requests.push(self.attend(route.clone(), validator, place == 0));
                 }
             }
-            let returns = join_all(routes.iter().map(|route| self.return_ended_log(&**route)));
             let changed = async {
                 while Arc::ptr_eq(&routes, &self.uplink.routes()) {
                     sleep(REVIEW_EVERY).await;
                 }
             };
             tokio::select! {
-                _ = join(join_all(requests), returns), if !routes.is_empty() => {}
+                _ = join_all(requests), if !routes.is_empty() => {}
                 () = changed => {}
             }
         }
@@ -235,7 +242,7 @@ impl Shared {
     /// Gives a validator the copies from this height on. If it takes none in pieces, they are returned for the next
     /// testimony.
     async fn return_copies(&self, to: (ValidatorId, u128), first: u64) -> Vec<Vec<u8>> {
-        let copies = self.read_copies(self.log, first).await;
+        let copies = self.read_copies(first).await;
         let network = self.uplink.network().id();
         let ask = |request| self.ask(to.0, request);
         if copies.is_empty() || give_back(network, &self.key, to, &copies, ask).await {
@@ -244,26 +251,8 @@ impl Shared {
         copies
     }
 
-    /// Serves a validator whose disk is from before the last restart.
-    async fn return_ended_log(&self, route: &dyn Route) -> Option<()> {
-        let ended = self.uplink.network().before_restart()?;
-        let validator = route.validator()?;
-        let send = |piece| self.ask(validator, Request::ReturnEndedLog(piece));
-        loop {
-            let mut pause = REVIEW_EVERY;
-            if let Some(Response::Behind(Some(first))) = send(None).await {
-                let copies = self.read_copies(ended.log(), first).await;
-                if !copies.is_empty() {
-                    let send = |piece| send(Some(piece));
-                    send_in_pieces(ended.id(), &self.key, (validator, 0), &copies, send).await;
-                    pause = PAUSE;
-                }
-            }
-            sleep(pause).await;
-        }
-    }
-
-    async fn read_copies(&self, log: NetworkId, first: u64) -> Vec<Vec<u8>> {
+    async fn read_copies(&self, first: u64) -> Vec<Vec<u8>> {
+        let log = self.log;
         let data = self.data.clone();
         let copies = tokio::task::spawn_blocking(move || journal::read_copies(&data, log, first));
         copies.await.expect("it does not panic")
@@ -338,9 +327,17 @@ impl Shared {
         stop: CancellationToken,
     ) -> Result<(), FileError> {
         let mut entries = Vec::new();
+        let mut saved_keys = keys::SealedKeys::new();
         while stop.run_until_cancelled(unsaved.recv_many(&mut entries, usize::MAX)).await.is_some()
         {
             let began = Instant::now();
+            if self.record.lock().keys != saved_keys {
+                saved_keys.clone_from(&self.record.lock().keys);
+                let this = self.clone();
+                let keys = saved_keys.clone();
+                let save = move || keys::save(&this.data, this.log, &keys);
+                tokio::task::spawn_blocking(save).await.expect("it does not panic")?;
+            }
             let append = move || journal.append(&entries).map(|()| (journal, entries));
             (journal, entries) =
                 tokio::task::spawn_blocking(append).await.expect("it does not panic")?;

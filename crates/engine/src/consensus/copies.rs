@@ -158,3 +158,28 @@ pub(crate) fn proved(
         Some((way.collect(), finalization))
     })
 }
+
+/// The distinct children of `at` among these copies from which a chain of them leads to one that passes `check`.
+pub(crate) fn successors(
+    at: &EngineState,
+    copies: &[BlockCopy],
+    check: impl Fn(Vec<u8>, &Framed) -> Option<Finalization>,
+) -> Vec<Framed> {
+    let decoded = copies.iter().filter_map(|copy| Framed::decode(copy.block.clone()).ok());
+    let blocks = BTreeMap::from_iter(decoded.map(|framed| (framed.digest(), framed)));
+    let mut found = BTreeMap::new();
+    for votes in copies.iter().filter_map(|copy| copy.finalization.clone()) {
+        let claimed = Finalization::decode_cfg(votes.clone(), &MAX_VALIDATORS).ok();
+        let last = claimed.and_then(|claimed| blocks.get_key_value(&claimed.proposal.payload));
+        let mut ancestors =
+            std::iter::successors(last, |(_, framed)| blocks.get_key_value(&framed.parent));
+        let child = ancestors.find(|(_, framed)| framed.parent == at.digest());
+        if let Some(((digest, child), (_, last))) = child.zip(last)
+            && !found.contains_key(digest)
+            && check(votes, last).is_some()
+        {
+            found.insert(*digest, child.clone());
+        }
+    }
+    found.into_values().collect()
+}

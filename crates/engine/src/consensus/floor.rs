@@ -3,22 +3,26 @@
 //! The marshal goes on from a snapshot only once it has a *floor*: a finalization at or before it, and the blocks from
 //! there. A peer gives those, but when every disk is lost no peer has them.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use commonware_codec::{DecodeExt, Encode};
 use commonware_cryptography::Digestible;
 use tollgate_protocol::Network;
 
 use super::BlockCopy;
-use super::salvage::Salvage;
+use super::salvage::{Salvage, StoredLog};
 use crate::EngineState;
 use crate::block::Framed;
 
-/// The floor for a snapshot with this engine state, from the folder of an engine that may be running. It blocks.
-pub fn read_floor(network: &Network, at: &EngineState, folder: &Path) -> Option<Vec<BlockCopy>> {
+/// The floor for a snapshot with this engine state, from the files of an engine that may be running. It blocks.
+pub fn read_floor(
+    network: &Network,
+    at: &EngineState,
+    stored: &dyn StoredLog,
+) -> Option<Vec<BlockCopy>> {
     // Only the last block of a term is sure to have a finalization.
     let first = at.height().saturating_sub(at.term_blocks().get()).max(1);
-    let Salvage { blocks, finalizations, .. } = Salvage::read(folder, first).ok()?;
+    let Salvage { blocks, finalizations, .. } = Salvage::read(stored, first).ok()?;
     let mut floor = Vec::new();
     for height in (first..=at.height()).rev() {
         let Some(framed) = blocks.get(&height) else { break };
@@ -30,6 +34,18 @@ pub fn read_floor(network: &Network, at: &EngineState, folder: &Path) -> Option<
     }
     floor.reverse();
     at.has_floor_in(network, &floor).then_some(floor)
+}
+
+/// Every stored block from this height on, with its finalization if it has one. It blocks.
+pub fn read_copies(stored: &dyn StoredLog, from: u64) -> Vec<(u64, BlockCopy)> {
+    let Ok(Salvage { blocks, finalizations, .. }) = Salvage::read(stored, from) else {
+        return Vec::new();
+    };
+    let copy = |(height, framed): (u64, Framed)| {
+        let finalization = finalizations.get(&height).map(|votes| votes.encode().into());
+        (height, BlockCopy { block: framed.encode().into(), finalization })
+    };
+    blocks.into_iter().map(copy).collect()
 }
 
 /// The files that give a [checked](EngineState::has_floor_in) floor to an engine at its next start, by their names

@@ -46,7 +46,7 @@ use tollgate_protocol::ValidatorId;
 
 pub use self::builder::MAX_BACKLOG;
 pub use self::copies::{BlockCopy, CopiedBlock};
-pub use self::floor::{floor_files, read_floor};
+pub use self::floor::{floor_files, read_copies, read_floor};
 pub(crate) use self::gossip::Gossip;
 use self::gossip::Heard;
 pub use self::gossip::SILENCE;

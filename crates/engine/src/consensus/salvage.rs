@@ -24,14 +24,54 @@ use crate::{EngineState, MAX_VALIDATORS};
 /// The engine's working files, within its folder.
 pub(crate) const LOG: &str = "log";
 /// The last log that was set aside.
-pub(crate) const DAMAGED: &str = "damaged";
+const DAMAGED: &str = "damaged";
 /// Copies of the files that opening the log may cut short.
 const SPARE: &str = "spare";
 
-const BLOCKS: &str = "blocks";
-const FINALIZATIONS: &str = "finalizations";
+pub(crate) const BLOCKS: &str = "blocks";
+pub(crate) const FINALIZATIONS: &str = "finalizations";
 /// Commonware's header. After it come the records, each followed by its CRC-32C.
-const HEADER_BYTES: usize = 4096;
+pub(crate) const HEADER_BYTES: usize = 4096;
+
+/// The files in which an engine keeps its log: its folder, or a simulated disk. The engine may be running.
+pub trait StoredLog {
+    /// Visits each file of the archive with this name, without its header.
+    fn read_archive(&self, name: &str, visit: &mut dyn FnMut(Bytes)) -> io::Result<()>;
+
+    /// Whether an engine has ever voted from here. One that has not holds only what its peers have given it.
+    fn has_voted(&self) -> bool;
+
+    /// Where the blocks are, for a message.
+    fn blocks_folder(&self) -> PathBuf;
+}
+
+impl StoredLog for PathBuf {
+    fn read_archive(&self, name: &str, visit: &mut dyn FnMut(Bytes)) -> io::Result<()> {
+        for copy in [LOG, SPARE, DAMAGED] {
+            for file in files(&records_folder(self, copy, name))? {
+                let mut records = Bytes::from(fs::read(file)?);
+                records.advance(HEADER_BYTES.min(records.len()));
+                visit(records);
+            }
+        }
+        Ok(())
+    }
+
+    fn has_voted(&self) -> bool {
+        let logs = [LOG, DAMAGED].map(|log| fs::read_dir(self.join(log)));
+        let mut partitions = logs.into_iter().flatten().flatten().flatten();
+        partitions.any(|entry| is_journal(&entry.file_name().to_string_lossy()))
+    }
+
+    fn blocks_folder(&self) -> PathBuf {
+        records_folder(self, LOG, BLOCKS)
+    }
+}
+
+/// Whether a partition has a validator's own votes.
+pub(crate) fn is_journal(partition: &str) -> bool {
+    partition.starts_with(&format!("{FORMAT}-votes-"))
+}
 
 /// What an engine's folder holds of the log, by height. There may be gaps.
 pub(crate) struct Salvage {
@@ -81,9 +121,9 @@ impl Salvage {
     }
 
     /// Finds the blocks from this height on. It changes no file.
-    pub fn read(folder: &Path, from: u64) -> io::Result<Self> {
+    pub fn read(stored: &dyn StoredLog, from: u64) -> io::Result<Self> {
         let mut certified = BTreeMap::new();
-        each_record(folder, FINALIZATIONS, &MAX_VALIDATORS, |finalization: Finalization, _| {
+        each_record(stored, FINALIZATIONS, &MAX_VALIDATORS, |finalization: Finalization, _| {
             certified.insert(finalization.proposal.payload, finalization);
         })?;
         let mut found = BTreeMap::new();
@@ -91,7 +131,7 @@ impl Salvage {
         let newest = certified.values().max_by_key(|finalization| finalization.round());
         let newest = newest.map(|finalization| finalization.proposal.payload);
         let mut lacks_last_block = newest.is_some() || from > 1;
-        each_record(folder, BLOCKS, &(), |framed: Framed, is_in_sequence| {
+        each_record(stored, BLOCKS, &(), |framed: Framed, is_in_sequence| {
             let digest = framed.digest();
             lacks_last_block &= newest.is_some_and(|newest| newest != digest);
             if framed.block.height >= from {
@@ -114,9 +154,9 @@ impl Salvage {
     }
 
     /// The height of every whole block. It changes no file.
-    pub fn heights(folder: &Path) -> io::Result<BTreeSet<u64>> {
+    pub fn heights(stored: &dyn StoredLog) -> io::Result<BTreeSet<u64>> {
         let mut heights = BTreeSet::new();
-        each_record(folder, BLOCKS, &(), |framed: Framed, _| {
+        each_record(stored, BLOCKS, &(), |framed: Framed, _| {
             heights.insert(framed.block.height);
         })?;
         Ok(heights)
@@ -138,24 +178,18 @@ impl Salvage {
         [file(BLOCKS, blocks.collect()), file(FINALIZATIONS, finalizations.collect())]
     }
 
-    /// Where the log keeps its blocks.
-    pub fn blocks_folder(folder: &Path) -> PathBuf {
-        records_folder(folder, LOG, BLOCKS)
+    /// Deletes the copies, once their records are [put back](Self::put_back).
+    pub fn delete_spare(folder: &Path) -> io::Result<()> {
+        fs::remove_dir_all(folder.join(SPARE))
     }
 
     /// Writes to the log what it lacks. Nothing else may have it open.
-    pub async fn put_back<E: Runtime>(
-        &self,
-        context: &E,
-        folder: &Path,
-        at: &EngineState,
-    ) -> Result<(), Failure> {
+    pub async fn put_back<E: Runtime>(&self, context: &E, at: &EngineState) -> Result<(), Failure> {
         let pages = page_cache();
         let blocks = archive_config(&pages, at, BLOCKS, ());
         fill(context, blocks, &self.blocks, Framed::digest).await?;
         let finalizations = archive_config(&pages, at, FINALIZATIONS, MAX_VALIDATORS);
-        fill(context, finalizations, &self.finalizations, |it| it.proposal.payload).await?;
-        fs::remove_dir_all(folder.join(SPARE)).map_err(Failure::of_disk)
+        fill(context, finalizations, &self.finalizations, |it| it.proposal.payload).await
     }
 }
 
@@ -179,27 +213,16 @@ async fn fill<E: Runtime, T: CodecShared>(
 
 /// Visits each whole record in every copy of an archive, and says whether all before it in its file were whole.
 fn each_record<T: Read>(
-    folder: &Path,
+    stored: &dyn StoredLog,
     name: &str,
     limits: &T::Cfg,
     mut visit: impl FnMut(T, bool),
 ) -> io::Result<()> {
-    for copy in [LOG, SPARE, DAMAGED] {
-        for file in files(&records_folder(folder, copy, name))? {
-            let mut rest = Bytes::from(fs::read(file)?);
-            rest.advance(HEADER_BYTES.min(rest.len()));
-            each_record_in(rest, limits, &mut visit);
-        }
-    }
-    Ok(())
+    stored.read_archive(name, &mut |records| each_record_in(records, limits, &mut visit))
 }
 
 /// The same for one file, without its header.
-pub(crate) fn each_record_in<T: Read>(
-    mut rest: Bytes,
-    limits: &T::Cfg,
-    mut visit: impl FnMut(T, bool),
-) {
+fn each_record_in<T: Read>(mut rest: Bytes, limits: &T::Cfg, mut visit: impl FnMut(T, bool)) {
     let mut is_in_sequence = true;
     while !rest.is_empty() {
         if let Some((record, after)) = first_record(&rest, limits) {
@@ -265,7 +288,10 @@ mod tests {
         let records = records_folder(folder.path(), LOG, BLOCKS);
         fs::create_dir_all(&records).unwrap();
         fs::write(records.join("0"), file).unwrap();
-        assert_eq!(Salvage::read(folder.path(), 0).unwrap().blocks, [(1, first)].into());
+        assert_eq!(
+            Salvage::read(&folder.path().to_owned(), 0).unwrap().blocks,
+            [(1, first)].into()
+        );
     }
 
     #[test]
@@ -274,12 +300,12 @@ mod tests {
         for height in 1..=4 {
             let mut framed = Framed::genesis([0; 32]);
             framed.block.height = height;
-            let records = Salvage::blocks_folder(folder.path());
+            let records = records_folder(folder.path(), LOG, BLOCKS);
             fs::create_dir_all(&records).unwrap();
             fs::write(records.join("0"), [vec![0; HEADER_BYTES], record(&framed)].concat())
                 .unwrap();
             Salvage::set_aside(folder.path()).unwrap();
         }
-        assert_eq!(Salvage::read(folder.path(), 0).unwrap().blocks.len(), 4);
+        assert_eq!(Salvage::read(&folder.path().to_owned(), 0).unwrap().blocks.len(), 4);
     }
 }

@@ -1,6 +1,8 @@
 //! A disk in memory, on which only what was synced is sure to outlast a power cut.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
+use std::io;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,9 +10,12 @@ use bytes::Bytes;
 use commonware_runtime::{Blob, Buf, Error, Handle, IoBufs, IoBufsMut, ReadOptions, WriteOptions};
 use parking_lot::Mutex;
 
-use crate::Host;
-use crate::block::Framed;
-use crate::consensus::{FORMAT, salvage};
+use crate::consensus::salvage::{self, BLOCKS, FINALIZATIONS, HEADER_BYTES, Salvage, StoredLog};
+use crate::consensus::{FORMAT, Runtime};
+use crate::{BlockCopy, EngineState, Host, floor_files};
+
+/// Begins the names of the files with records that are yet to be put back in the log.
+const SPARE: &str = "engine/spare/";
 
 /// A machine's disk: the engine's files, and whole files of the program's own. Clones share it.
 #[derive(Clone, Default)]
@@ -85,21 +90,28 @@ impl Disk {
         self.image(|_, _| 0).partitions.values().flat_map(BTreeMap::values).map(Vec::len).sum()
     }
 
-    /// The heights of the engine's blocks, as from [`crate::stored_blocks`].
-    pub fn stored_blocks(&self) -> BTreeSet<u64> {
-        let mut heights = BTreeSet::new();
-        let contents = self.0.lock();
-        let partition = contents.partitions.get(&format!("{FORMAT}-blocks-values"));
-        for file in partition.into_iter().flat_map(BTreeMap::values) {
-            salvage::each_record_in(
-                file.lock().current.clone().into(),
-                &(),
-                |framed: Framed, _| {
-                    heights.insert(framed.block.height);
-                },
-            );
+    /// Leaves a backup's floor for the engine's next start, as [`crate::floor_files`] do.
+    pub fn put_floor(&self, floor: &[BlockCopy]) {
+        for (archive, (_, content)) in [BLOCKS, FINALIZATIONS].into_iter().zip(floor_files(floor)) {
+            let records = Bytes::from(content).slice(HEADER_BYTES..);
+            self.write(&format!("{SPARE}{archive}"), records);
         }
-        heights
+    }
+
+    /// Deletes the engine's files, for a machine that goes on to another log.
+    pub fn clear_log(&self) {
+        let contents = &mut *self.0.lock();
+        contents.partitions.clear();
+        contents.files.retain(|name, _| !name.starts_with(SPARE));
+    }
+
+    /// Gives the log the floor that was [left](Self::put_floor) for it, if one was.
+    pub(super) async fn put_back<E: Runtime>(&self, context: &E, at: &EngineState) {
+        if self.read(&format!("{SPARE}{BLOCKS}")).is_some() {
+            let salvage = Salvage::read(self, 0).expect("memory can be read");
+            salvage.put_back(context, at).await.expect("memory takes any write");
+            self.0.lock().files.retain(|name, _| !name.starts_with(SPARE));
+        }
     }
 
     /// Makes each of the engine's syncs take this long.
@@ -181,6 +193,26 @@ impl Disk {
         let names =
             self.0.lock().partitions.get(partition).map(|all| all.keys().cloned().collect());
         names.ok_or_else(|| Error::PartitionMissing(partition.into()))
+    }
+}
+
+impl StoredLog for Disk {
+    fn read_archive(&self, name: &str, visit: &mut dyn FnMut(Bytes)) -> io::Result<()> {
+        let contents = self.0.lock();
+        let partition = contents.partitions.get(&format!("{FORMAT}-{name}-values"));
+        for file in partition.into_iter().flat_map(BTreeMap::values) {
+            visit(file.lock().current.clone().into());
+        }
+        contents.files.get(&format!("{SPARE}{name}")).cloned().into_iter().for_each(visit);
+        Ok(())
+    }
+
+    fn has_voted(&self) -> bool {
+        self.0.lock().partitions.keys().any(|partition| salvage::is_journal(partition))
+    }
+
+    fn blocks_folder(&self) -> PathBuf {
+        BLOCKS.into()
     }
 }
 

@@ -190,8 +190,10 @@ impl Boot {
             life.engine = Some(shared.clone());
         }
         let place = machine.0.place;
+        let disk = self.disk.clone();
         WithDisk { inner, own: (self.disk.clone(), self.life.clone()) }.spawn(
             move |context| async move {
+                disk.put_back(&context, &shared.position.get()).await;
                 tokio::select! {
                     biased;
                     () = shared.stopping.until(|stopping| *stopping) => shared.finish(crate::Stop::Requested),

@@ -25,6 +25,11 @@ impl Holdings {
         epoch < self.end && !self.summaries.contains(epoch)
     }
 
+    /// Whether it lacks this epoch's rows, and has an earlier one's. Pruning takes the oldest first, and leaves no hole.
+    pub fn has_hole_at(&self, epoch: Epoch) -> bool {
+        self.lacks_rows(epoch) && self.rows.0.first().is_some_and(|&(first, _)| first < epoch)
+    }
+
     /// Whether it says that it cannot show this epoch's rows.
     pub fn lacks_rows(&self, epoch: Epoch) -> bool {
         epoch < self.end && !self.rows.contains(epoch)

@@ -66,7 +66,15 @@ impl Sources {
         self.fetch(epoch, Holdings::lacks_summary, ask).await
     }
 
-    /// An epoch's rows and its draw. `None` means that they are pruned.
+    /// Whether rows that nobody has were lost, and not pruned.
+    pub fn are_rows_lost(&self, epoch: Epoch) -> bool {
+        let has_hole = |source: &&Source| {
+            source.holdings.borrow().as_ref().is_some_and(|holdings| holdings.has_hole_at(epoch))
+        };
+        self.validators.iter().filter(has_hole).count() > self.max_liars
+    }
+
+    /// An epoch's rows and its draw. `None` means that they are pruned or [lost](Self::are_rows_lost).
     pub async fn tables(&self, summary: &EpochSummary) -> anyhow::Result<Option<Tables>> {
         let ask = async |uplink: &Uplink| {
             let (payouts, measurements) = uplink.tables(summary).await?;

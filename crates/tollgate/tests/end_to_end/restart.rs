@@ -11,7 +11,7 @@ use serde_json::Value;
 use tollgate_platform::files::FolderLock;
 use tollgate_platform::testing::spare_address;
 use tollgate_protocol::Witnesses;
-use tollgate_validator::Config;
+use tollgate_validator::{Config, Lifecycle, LifecycleFile};
 
 use crate::devnet::{Devnet, Node, list, tollgate, total, wait};
 use crate::faults::all_saved;
@@ -19,6 +19,7 @@ use crate::origin::{Origin, Proxy};
 use crate::promises;
 
 const DECLARE_LOSS: &[&str] = &["--declare-loss"];
+const RECORD: &str = "validator.key.lifecycle";
 
 pub fn attempt(arguments: &[&str]) -> Result<Value, String> {
     let output = tollgate(&[&["--json"], arguments].concat());
@@ -39,6 +40,15 @@ fn config_file(validator: &Node) -> &Path {
 /// A file beside a validator's configuration.
 pub fn file(validator: &Node, name: &str) -> String {
     config_file(validator).with_file_name(name).display().to_string()
+}
+
+fn lifecycle(validator: &Node) -> LifecycleFile {
+    LifecycleFile::beside(file(validator, "validator.key").as_ref())
+}
+
+fn await_first_block(founder: &Node) {
+    let has_begun = || matches!(lifecycle(founder).load().unwrap(), Lifecycle::Running { .. });
+    wait("its first block", || has_begun().then_some(()));
 }
 
 /// A validator with a new key and an empty disk, which is not running yet.
@@ -621,13 +631,11 @@ fn a_note_that_a_volumes_snapshot_brings_back_does_not_begin_a_restart_again() {
     survivors.iter().for_each(|survivor| drop(export(survivor, "handover.bin", &[]).unwrap()));
     refound(&net.all("validator"), &file(&survivors[0], "handover.bin"));
     // A second name brings back the very file, as a snapshot does.
-    let note = "validator.key.first-start";
-    let mut notes = Vec::from_iter(net.all("validator").iter().map(|founder| file(founder, note)));
-    notes.extend(survivors.iter().map(|survivor| file(survivor, "validator.key.exported")));
+    let notes = Vec::from_iter(net.all("validator").iter().map(|founder| file(founder, RECORD)));
     notes.iter().for_each(|note| fs::hard_link(note, format!("{note}.snapshot")).unwrap());
     net.all("validator").iter().for_each(|founder| net.restart(founder));
     for founder in net.all("validator") {
-        wait("the first block", || (!Path::new(&file(&founder, note)).exists()).then_some(()));
+        await_first_block(&founder);
     }
     let relay = net.all("relay").remove(0);
     wait("the relay to follow", || (relay.get("/v1/status")?["era"] == 1).then_some(()));
@@ -720,7 +728,7 @@ fn a_refused_export_leaves_the_last_in_force_unless_the_validator_has_run_since(
     assert!(error.contains("gave up waiting"), "{error}");
 
     net.restart(&survivor);
-    let note = PathBuf::from(file(&survivor, "validator.key.exported"));
+    let note = PathBuf::from(file(&survivor, RECORD));
     wait("it to run", || net.all("validator")[1].get("/v1/status"));
     net.stop(&net.all("validator")[1], Signal::TERM);
     let _lock = FolderLock::take(&survivor.data).unwrap();
@@ -775,16 +783,15 @@ fn a_survivor_whose_old_setting_would_overrule_the_plans_witnesses_is_told_to_de
 fn a_start_on_the_old_network_keeps_the_note_that_lets_its_successor_begin() {
     let (mut net, ..) = halted();
     let validators = net.all("validator");
-    let note = file(&validators[0], "validator.key.first-start");
-    let of_a_later_ceremony = [7; 32];
-    fs::write(&note, of_a_later_ceremony).unwrap();
+    let later_ceremony = tollgate_protocol::Digest([7; 32]);
+    lifecycle(&validators[0]).update(|record| record.founded(later_ceremony)).unwrap();
     validators.iter().for_each(|validator| net.restart(validator));
     let founder = &net.all("validator")[0];
     let height = || founder.get("/v1/status").and_then(|status| status["height"].as_u64());
-    // A first start's note is deleted within a block or two of the first.
+    // A first start's record is replaced within a block or two of the first.
     let first = wait("a block", || height().filter(|&height| height > 0));
     wait("20 more", || height().filter(|&height| height > first + 20));
-    assert_eq!(fs::read(&note).unwrap(), of_a_later_ceremony);
+    assert!(lifecycle(founder).load().unwrap().may_begin(later_ceremony));
 }
 
 #[test]

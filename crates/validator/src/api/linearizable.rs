@@ -9,7 +9,7 @@ use tollgate_protocol::rpc::RpcError;
 use tollgate_protocol::{ChannelId, ChannelState, Epoch};
 
 use crate::execution::executor::tip_of;
-use crate::standing::Service;
+use crate::recovery::phase::Service;
 use crate::timers;
 use crate::validator::Validator;
 

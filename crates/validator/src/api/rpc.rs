@@ -15,8 +15,8 @@ use tollgate_protocol::{
 
 use crate::admission::charges::{Category, Payment, Requester};
 use crate::admission::shedding::Work;
+use crate::recovery::phase::Service;
 use crate::signing::deals;
-use crate::standing::Service;
 use crate::storage::epoch::Listed;
 use crate::storage::epoch_files::Summary;
 use crate::validator::Validator;
@@ -149,9 +149,7 @@ impl Validator {
             Request::Testify(testimony) => Box::pin(self.heads.take_testimony(&testimony)).await?,
             Request::CopyPart(digest) => Box::pin(self.heads.copy_part(digest)).await?,
             Request::ReturnCopies(piece) => Box::pin(self.heads.take_copies(&piece)).await?,
-            Request::ReturnEndedLog(piece) => {
-                self.ended_log.take(&self.context, piece.as_deref())?
-            }
+            Request::ReturnEndedLog(_) => Response::Behind(None),
             Request::Tip => Response::Tip(self.certifier.newest().await),
             Request::Clock => Response::Clock(self.context.host.now()),
             Request::Submit(sent) => {

@@ -1,17 +1,19 @@
 //! A backup of a running validator, and a restore from it.
 //!
 //! A backup has what a peer would fetch: a certified snapshot, the blocks that lead to it, and the epochs and nullifiers
-//! that it names. It has no votes and no key. The witnesses' copies supply the blocks after it.
+//! that it names. After a restart it has the handover too. It has no votes and no key. The witnesses' copies supply the blocks after it.
 //!
 //! Each large file is a [`Part`], named for its content, so a later backup adds files and changes none. One small file
 //! has the [`Contents`]. It is replaced last, and only then are old parts deleted. So a backup is whole or absent, and
 //! a kill at any moment leaves the former one.
 
+mod folders;
 mod restore;
 mod save;
 
 use std::collections::BTreeMap;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
@@ -19,13 +21,17 @@ use tollgate_engine::BlockCopy;
 use tollgate_platform::files::{self, FileError};
 use tollgate_protocol::{Digest, Epoch, Network, NetworkId, Timestamp, codec};
 
-pub use self::restore::{RestoreOptions, restore};
-pub use self::save::back_up;
+pub use self::folders::{RestoreOptions, back_up, put_back_files, restore};
+pub use self::restore::CheckedBackup;
+use self::restore::has_log;
+pub use self::save::Source;
 use crate::config::StartError;
 use crate::execution::executor::tip_of;
+use crate::execution::restart::Handover;
 use crate::execution::write_off;
 use crate::head::cosignatures;
-use crate::storage::disk::{Disk, Folder, LIST_FILE, SYNC_BYTES};
+use crate::storage::data::DiskFile;
+use crate::storage::disk::{Disk, Folder, LIST_FILE};
 use crate::storage::epoch_files::{self, EpochFiles, Summary};
 use crate::storage::segment::Segment;
 use crate::storage::snapshot::{self, Loaded, Manifest, OtherRelease};
@@ -33,7 +39,7 @@ use crate::storage::{eras, secrets};
 use crate::sync::epochs::History;
 
 const CONTENTS_FILE: &str = "backup.manifest";
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
 const PARTS_DIR: &str = "backup.parts";
 /// In the data folder. It has the [`Position`] of the newest backup of this log.
 const POSITION_FILE: &str = "committee/backed-up";
@@ -47,8 +53,25 @@ const RECORDS: [&str; 6] = [
     secrets::GATEWAY,
 ];
 
+/// A finished backup, which is not checked yet.
+pub struct Backup {
+    disk: Arc<dyn Disk>,
+    contents: Contents,
+}
+
+/// The small files outside a validator's data folder, for a machine that has lost them.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub struct Papers {
+    /// `validator.toml`.
+    pub config_file: Vec<u8>,
+    /// `network.toml`.
+    pub network_file: Vec<u8>,
+    /// `founding.bin`.
+    pub founding_file: Vec<u8>,
+}
+
 /// What a backup or a restore has done.
-#[derive(Debug, Serialize)]
+#[derive(Clone, Debug, Serialize)]
 pub struct BackupReport {
     /// The network that the backup is of.
     pub network: NetworkId,
@@ -73,7 +96,7 @@ pub enum BackupError {
     #[error(transparent)]
     File(#[from] FileError),
     #[error(transparent)]
-    Validator(#[from] StartError),
+    Validator(Box<StartError>),
     #[error(transparent)]
     OtherRelease(#[from] OtherRelease),
     #[error(
@@ -95,6 +118,10 @@ pub enum BackupError {
     OtherNetwork,
     #[error("{} has no finished backup", .0.display())]
     Absent(PathBuf),
+    #[error("{} cannot be read", .0.display())]
+    Unreadable(PathBuf),
+    #[error("{} was written by another release; use that one, or make the backup afresh in an empty folder", .0.display())]
+    OtherFormat(PathBuf),
     #[error("{} is damaged or missing; use another backup, which may be any validator's", .0.display())]
     Damaged(PathBuf),
     #[error(
@@ -131,12 +158,7 @@ struct Contents {
     parts: BTreeMap<String, u64>,
     /// Those of the [`RECORDS`] that existed.
     records: BTreeMap<String, Vec<u8>>,
-    /// `validator.toml`, for a machine that has lost it.
-    config_file: Vec<u8>,
-    /// `network.toml`, likewise.
-    network_file: Vec<u8>,
-    /// `founding.bin`, likewise.
-    founding_file: Vec<u8>,
+    papers: Papers,
 }
 
 /// A large file, as a certificate describes it.
@@ -145,6 +167,7 @@ enum Part<'a> {
     State(&'a Manifest),
     Segment(Segment),
     Epoch(Epoch, Digest),
+    Handover(Digest),
 }
 
 impl Position {
@@ -159,10 +182,46 @@ impl Position {
     }
 }
 
-impl Contents {
-    fn load(backup: &Path) -> Result<Option<Self>, FileError> {
-        files::load(&backup.join(CONTENTS_FILE), FORMAT)
+impl From<StartError> for BackupError {
+    fn from(error: StartError) -> Self {
+        Self::Validator(error.into())
     }
+}
+
+impl Backup {
+    /// Reads the list of a backup's contents. It blocks.
+    pub fn open(disk: Arc<dyn Disk>) -> Result<Self, BackupError> {
+        let path = disk.locate(CONTENTS_FILE);
+        let Some(file) = disk.read(CONTENTS_FILE, 0, usize::MAX) else {
+            return Err(match disk.exists(CONTENTS_FILE) {
+                true => BackupError::Unreadable(path),
+                false => BackupError::Absent(disk.locate("")),
+            });
+        };
+        let whole = file.split_last_chunk().filter(|(body, sum)| checksum(body) == Digest(**sum));
+        let Some((body, _)) = whole else { return Err(BackupError::Damaged(path)) };
+        match codec::decode(body, body.len()) {
+            Ok((FORMAT, contents)) => Ok(Self { disk, contents }),
+            _ => Err(BackupError::OtherFormat(path)),
+        }
+    }
+
+    /// The [log](Network::log) that it is of.
+    pub fn log(&self) -> NetworkId {
+        self.contents.log
+    }
+}
+
+impl Contents {
+    fn save(&self, disk: &dyn Disk) {
+        let mut file = codec::encode(&(FORMAT, self));
+        file.extend(checksum(&file).0);
+        disk.write(CONTENTS_FILE, &file);
+    }
+}
+
+fn checksum(body: &[u8]) -> Digest {
+    Digest::of("tollgate/backup/1", body)
 }
 
 impl BackupReport {
@@ -190,6 +249,11 @@ impl BackupReport {
 }
 
 impl Part<'_> {
+    /// The handover that a network's present log began from, if it is a restart's.
+    fn handover(network: &Network) -> Option<Self> {
+        Some(Self::Handover(network.origin().restart?.handover))
+    }
+
     /// The segments and then the epochs that a snapshot names, newest first, and whether it is of no use without each.
     fn named_by(
         network: &Network,
@@ -229,25 +293,27 @@ impl Part<'_> {
             Self::State(manifest) => snapshot::state_name(manifest.height()),
             Self::Segment(segment) => segment.span.file(),
             Self::Epoch(epoch, _) => EpochFiles::name(epoch),
+            Self::Handover(_) => "handover.bin".into(),
         }
     }
 
-    /// The name of the folder in a backup that has this one file.
+    /// Its name among a backup's parts.
     fn name(self) -> String {
         let digest = match self {
             Self::State(manifest) => Digest::of("tollgate/backup-part/1", &manifest.chunks),
             Self::Segment(segment) => segment.digest,
-            Self::Epoch(_, root) => root,
+            Self::Epoch(_, digest) | Self::Handover(digest) => digest,
         };
         format!("{}-{digest:.16}", self.file().replace('/', "-"))
     }
 
-    fn folder(self, backup: &Path) -> PathBuf {
-        backup.join(PARTS_DIR).join(self.name())
+    fn within(self, backup: &Arc<dyn Disk>) -> DiskFile {
+        DiskFile::new(backup, format!("{PARTS_DIR}/{}", self.name()))
     }
 
-    /// Checks every byte of its file on a disk.
-    fn is_sound(self, network: &Network, disk: &dyn Disk) -> bool {
+    /// Checks every byte of a copy.
+    fn is_sound(self, network: &Network, file: &DiskFile) -> bool {
+        let disk = file.as_disk();
         match self {
             Self::State(manifest) => (0..manifest.chunks.len()).all(|chunk| {
                 let bytes = snapshot::read_chunk(disk, manifest.height(), chunk);
@@ -255,24 +321,7 @@ impl Part<'_> {
             }),
             Self::Segment(segment) => segment.is_whole(disk),
             Self::Epoch(epoch, root) => EpochFiles { network, disk }.read(epoch, root).is_some(),
-        }
-    }
-
-    /// Copies its file, unchecked, and returns the size. The copy gets its name last.
-    fn copy(self, from: &dyn Disk, to: &dyn Disk) -> Option<u64> {
-        let file = self.file();
-        let (dir, _) = file.split_once('/')?;
-        let draft = format!("{dir}/copying");
-        to.remove(&draft);
-        let mut size = 0;
-        loop {
-            let bytes = from.read(&file, size, SYNC_BYTES)?;
-            to.append(&draft, &bytes);
-            size += bytes.len() as u64;
-            if bytes.len() < SYNC_BYTES {
-                to.rename(&draft, &file);
-                return Some(size);
-            }
+            Self::Handover(digest) => Handover::is_whole(digest, file.reader()),
         }
     }
 }

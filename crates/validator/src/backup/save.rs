@@ -1,32 +1,43 @@
 //! Makes a backup. The validator may be running, so any of its files may go at any moment.
 
 use std::collections::BTreeMap;
-use std::fs;
-use std::path::Path;
+use std::sync::Arc;
 
-use tollgate_platform::files::{self, FileError, FolderLock, Problem};
 use tollgate_protocol::{Network, Version};
 
 use super::{
-    BackupError, BackupReport, CONTENTS_FILE, Contents, FORMAT, PARTS_DIR, Part, RECORDS, is_own,
+    Backup, BackupError, BackupReport, Contents, PARTS_DIR, Papers, Part, RECORDS, is_own,
 };
-use crate::config::{Config, ENGINE};
-use crate::storage::disk::{Disk, Folder, SNAPSHOTS_DIR};
+use crate::storage::data::{DataFolder, DiskFile};
+use crate::storage::disk::{Disk, SNAPSHOTS_DIR};
 use crate::storage::epoch_files::{self, EpochFiles, Summary};
 use crate::storage::eras;
 use crate::storage::snapshot::{self, Loaded, Manifest};
+use crate::sync::epochs::History;
 
 /// The validator may prune a snapshot while it is being copied. A later attempt has less left to copy.
 const ATTEMPTS: usize = 3;
-/// Among the parts, for the one that is being copied.
-const DRAFT: &str = "draft";
+
+/// A validator that is to be backed up.
+pub struct Source<'a> {
+    /// Its network.
+    pub network: &'a Network,
+    /// Its data folder.
+    pub data: &'a dyn DataFolder,
+    /// How much of the settled epochs it keeps.
+    pub history: History,
+    /// Its other small files.
+    pub papers: &'a Papers,
+    /// The file that its log began from, if it has one.
+    pub handover: Option<&'a DiskFile>,
+}
 
 /// One attempt at a backup.
 struct Attempt<'a> {
-    config: &'a Config,
+    source: &'a Source<'a>,
     network: &'a Network,
-    data: &'a Folder,
-    backup: &'a Path,
+    data: &'a Arc<dyn Disk>,
+    backup: &'a Arc<dyn Disk>,
     former: Option<&'a Contents>,
     rechecks: bool,
     /// The sizes of the parts that the new backup has so far.
@@ -34,80 +45,72 @@ struct Attempt<'a> {
     copied: Vec<u64>,
 }
 
-/// Brings the backup in the folder `backup` up to the newest snapshot of the validator that `config_file` describes.
-/// If it `rechecks`, it also reads the files that earlier backups copied, and replaces the damaged ones. It blocks.
-pub fn back_up(
-    config_file: &Path,
-    config: &Config,
-    backup: &Path,
-    rechecks: bool,
-) -> Result<BackupReport, BackupError> {
-    let network = config.local_network()?.network;
-    let data = Folder::of(&network, &config.data);
-    let snapshots = data.path(SNAPSHOTS_DIR);
-    // Otherwise a folder that this user may not read would pass for an empty one.
-    match fs::read_dir(&snapshots).map_err(FileError::at(&snapshots)) {
-        Err(error) if error.is_missing() => return Err(BackupError::NoSnapshot),
-        listed => drop(listed?),
-    }
-    let _lock = FolderLock::take(backup)?;
-    let former = match Contents::load(backup) {
-        Err(error @ FileError { problem: Problem::Damaged, .. }) => {
-            tracing::warn!("{error}, so the backup is made afresh");
-            None
-        }
-        former => former?,
-    };
-    let mut outcome = Err(BackupError::NoSnapshot);
-    for _ in 0..ATTEMPTS {
-        let attempt = Attempt {
-            config,
-            network: &network,
-            data: &data,
-            backup,
-            former: former.as_ref(),
-            rechecks,
-            parts: BTreeMap::new(),
-            copied: Vec::new(),
+impl Source<'_> {
+    /// Brings a backup up to the newest snapshot. If it `rechecks`, it also reads the files that earlier backups
+    /// copied, and replaces the damaged ones. It blocks.
+    pub fn back_up(
+        &self,
+        backup: Arc<dyn Disk>,
+        rechecks: bool,
+    ) -> Result<BackupReport, BackupError> {
+        let former = match Backup::open(backup.clone()) {
+            Ok(former) => Some(former.contents),
+            Err(BackupError::Absent(_)) => None,
+            Err(BackupError::Damaged(file)) => {
+                tracing::warn!("{} is damaged, so the backup is made afresh", file.display());
+                None
+            }
+            Err(error) => return Err(error),
         };
-        outcome = attempt.run(config_file);
-        if !matches!(outcome, Err(BackupError::Incomplete(_))) {
-            break;
+        let mut outcome = Err(BackupError::NoSnapshot);
+        for _ in 0..ATTEMPTS {
+            let attempt = Attempt {
+                source: self,
+                network: self.network,
+                data: &self.data.files(self.network),
+                backup: &backup,
+                former: former.as_ref(),
+                rechecks,
+                parts: BTreeMap::new(),
+                copied: Vec::new(),
+            };
+            outcome = attempt.run();
+            if !matches!(outcome, Err(BackupError::Incomplete(_))) {
+                break;
+            }
         }
+        match Backup::open(backup.clone()) {
+            Ok(kept) => delete_parts_except(&*backup, &kept.contents.parts),
+            Err(BackupError::Absent(_)) => delete_parts_except(&*backup, &BTreeMap::new()),
+            Err(_) => {}
+        }
+        outcome
     }
-    let kept = Contents::load(backup).map(|kept| kept.map(|kept| kept.parts).unwrap_or_default());
-    if let Ok(kept) = kept {
-        delete_parts_except(backup, &kept)?;
-    }
-    let report = outcome?;
-    if let Err(error) = report.position().save(&data) {
-        tracing::warn!("the validator's metrics will not show this backup: {error}");
-    }
-    Ok(report)
 }
 
 impl Attempt<'_> {
-    fn run(mut self, config_file: &Path) -> Result<BackupReport, BackupError> {
-        let Self { config, network, data, backup, .. } = self;
+    fn run(mut self) -> Result<BackupReport, BackupError> {
+        let Self { source, network, data, backup, .. } = self;
         let manifest = self.newest_manifest()?;
         self.check_replaces_former(&manifest)?;
         let state = Part::State(&manifest);
-        self.add(state)?.ok_or_else(|| BackupError::Incomplete(state.file()))?;
-        let loaded = manifest.load(network, &Folder::new(&state.folder(backup)))?;
-        let loaded = loaded.ok_or_else(|| BackupError::Damaged(state.folder(backup)))?;
-        let engine = data.path(ENGINE);
-        let floor = tollgate_engine::read_floor(network, &loaded.0.engine_state, &engine);
+        self.add(state).ok_or_else(|| BackupError::Incomplete(state.file()))?;
+        let copy = state.within(backup);
+        let loaded = manifest.load(network, copy.as_disk())?;
+        let loaded = loaded.ok_or_else(|| BackupError::Damaged(copy.location()))?;
+        let log = source.data.log(network);
+        let floor = tollgate_engine::read_floor(network, &loaded.0.engine_state, &*log);
         let floor = floor.ok_or(BackupError::Incomplete(format!("block {}", manifest.height())))?;
 
         let mut report = BackupReport::of(network, &loaded);
         let summaries = self.summaries(&loaded);
-        let mut room = config.history.max_bytes;
-        for (part, is_needed) in Part::named_by(network, &loaded, &summaries, config.history) {
+        let mut room = source.history.max_bytes;
+        for (part, is_needed) in Part::named_by(network, &loaded, &summaries, source.history) {
             let is_epoch = matches!(part, Part::Epoch(..));
             if is_epoch && room == 0 && !is_needed {
                 break;
             }
-            match self.add(part)? {
+            match self.add(part) {
                 Some(bytes) if is_epoch => room = room.saturating_sub(bytes),
                 Some(_) => {}
                 None if is_needed => return Err(BackupError::Incomplete(part.file())),
@@ -116,10 +119,15 @@ impl Attempt<'_> {
                 None => report.lacking.push(part.file()),
             }
         }
+        // The snapshot does not need it, and only a start does. So its loss must not stop backups.
+        if let Some(handover) = Part::handover(network)
+            && self.add(handover).is_none()
+        {
+            report.lacking.push(handover.file());
+        }
         self.copied.iter().for_each(|&bytes| report.count(bytes));
 
         let record = |name: &str| Some((name.to_owned(), data.read(name, 0, usize::MAX)?));
-        let read = |path: &Path| fs::read(path).map_err(FileError::at(path));
         let contents = Contents {
             log: network.log(),
             height: manifest.height(),
@@ -128,11 +136,9 @@ impl Attempt<'_> {
             summaries,
             parts: self.parts,
             records: RECORDS.into_iter().filter_map(record).collect(),
-            config_file: read(config_file)?,
-            network_file: read(&config.network)?,
-            founding_file: read(&config.founding)?,
+            papers: source.papers.clone(),
         };
-        files::save(&backup.join(CONTENTS_FILE), FORMAT, &contents)?;
+        contents.save(&**backup);
         Ok(report)
     }
 
@@ -142,7 +148,7 @@ impl Attempt<'_> {
         let read = |height| self.data.read(&snapshot::manifest_name(height), 0, usize::MAX);
         let finished = Vec::from_iter(heights.into_iter().rev().filter_map(read));
         // A snapshot's era is saved before it.
-        eras::restore(self.network, self.data);
+        eras::restore(self.network, &**self.data);
         let newest = finished.iter().find_map(|bytes| Manifest::check(self.network, bytes));
         let newest = newest.ok_or(BackupError::NoSnapshot)?;
         newest.version().check_known(Version::NEWEST).map_err(snapshot::OtherRelease::from)?;
@@ -172,7 +178,7 @@ impl Attempt<'_> {
         let checked = self.checked().into_iter().flat_map(|former| former.summaries.clone());
         let mut kept = BTreeMap::from_iter(checked.map(|summary| (epoch_of(&summary), summary)));
         kept.retain(|_, summary| is_own(summary, loaded));
-        let own = EpochFiles { network: self.network, disk: self.data }.summaries();
+        let own = EpochFiles { network: self.network, disk: &**self.data }.summaries();
         let former = self.former.into_iter().flat_map(|former| former.summaries.clone());
         // Of two for one epoch, a validator shows the later.
         for summary in own.into_iter().rev().chain(former) {
@@ -187,37 +193,25 @@ impl Attempt<'_> {
     }
 
     /// Copies a part unless the backup has it, and returns its size. `None` if neither has a sound copy.
-    fn add(&mut self, part: Part) -> Result<Option<u64>, FileError> {
-        let folder = part.folder(self.backup);
-        let kept = Folder::new(&folder);
-        let mut size = kept.size(&part.file());
+    fn add(&mut self, part: Part) -> Option<u64> {
+        let kept = part.within(self.backup);
+        let mut size = kept.len();
         let listed = self.checked().and_then(|former| former.parts.get(&part.name()).copied());
         let is_trusted = size.is_some() && size == listed;
         if !is_trusted && !part.is_sound(self.network, &kept) {
-            let draft = self.backup.join(PARTS_DIR).join(DRAFT);
-            delete_folder(&draft)?;
-            let copy = Folder::new(&draft);
-            size = part.copy(self.data, &copy).filter(|_| part.is_sound(self.network, &copy));
-            if let Some(size) = size {
-                delete_folder(&folder)?;
-                files::rename(&draft, &folder).map_err(FileError::at(&folder))?;
-                self.copied.push(size);
-            }
+            let original = match part {
+                Part::Handover(_) => self.source.handover?.clone(),
+                _ => DiskFile::new(self.data, part.file()),
+            };
+            size = original.copy(&kept, |copy| part.is_sound(self.network, copy));
+            self.copied.extend(size);
         }
         self.parts.extend(size.map(|size| (part.name(), size)));
-        Ok(size)
+        size
     }
 }
 
-fn delete_parts_except(backup: &Path, kept: &BTreeMap<String, u64>) -> Result<(), FileError> {
-    let mut others = Folder::new(backup).list(PARTS_DIR);
-    others.retain(|name| !kept.contains_key(name));
-    others.iter().try_for_each(|name| delete_folder(&backup.join(PARTS_DIR).join(name)))
-}
-
-fn delete_folder(folder: &Path) -> Result<(), FileError> {
-    match files::remove_folder(folder).map_err(FileError::at(folder)) {
-        Err(error) if error.is_missing() => Ok(()),
-        deleted => deleted,
-    }
+fn delete_parts_except(backup: &dyn Disk, kept: &BTreeMap<String, u64>) {
+    let others = backup.list(PARTS_DIR).into_iter().filter(|name| !kept.contains_key(name));
+    others.for_each(|name| backup.remove(&format!("{PARTS_DIR}/{name}")));
 }

@@ -12,7 +12,7 @@ use tollgate_protocol::{
 use crate::execution::executor;
 use crate::execution::restart::Carried;
 use crate::execution::uncertified::Uncertified;
-use crate::execution::write_off::Pledges;
+use crate::execution::write_off::{self, Pledges};
 use crate::head::appointment::HeadState;
 use crate::storage::catalogue::Catalogue;
 use crate::storage::disk::Disk;
@@ -102,7 +102,9 @@ impl Replayer {
         let next = log.peek().zip(log.digest()).filter(|_| has_rules);
         let Some((block, digest)) = next else { return Ok(Step::Ended) };
         let mut payload = Payload::decode(&block.payload).expect("an honest voter passed it");
+        let mut link = digest;
         if pledges.write_off(network, block, log.engine_state().committee()) {
+            link = write_off::in_chain(digest);
             payload.batches.clear();
         }
         let batches = payload.batches.iter().map(|entry| batch(entry.digest));
@@ -148,8 +150,8 @@ impl Replayer {
             }
         }
         let before = log.engine_state();
-        head_state
-            .count(payload.witnesses.map(|named| (block.proposer, named)), before.committee());
+        let named = payload.witnesses.map(|named| (block.proposer, named));
+        head_state.advance(link, named, before.committee());
         let wants_new_keys = executor::wants_new_keys(network.params(), ledger, before, head_state);
         log.acknowledge(&ledger.nominees(wants_new_keys), wants_new_keys);
         Ok(Step::Executed)

@@ -2,7 +2,7 @@
 //!
 //! A validator signs a checkpoint only when that block and its batches are on its disk, and a
 //! certificate takes a quorum of `n - f`. Any `f + 1` validators therefore include one whose disk has
-//! everything that was ever acknowledged. [`export`](crate::export) replays one disk to its end and gives a
+//! everything that was ever acknowledged. An [export](crate::Exporter) replays the log to its end and gives a
 //! [`Handover`]. The new founders hold a ceremony for an era that names its digest, and the survivors approve that era.
 //!
 //! It has new keys and a new log, so nothing that the old committee signs afterwards counts in it.
@@ -14,17 +14,20 @@ use std::path::Path;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use tollgate_engine::EngineState;
 use tollgate_ledger::{BadSnapshot, FlushedNullifiers, Ledger, Nullifier, Settlement, Snapshot};
 use tollgate_protocol::{
     BadGenesis, Boundary, Checkpoint, Digest, DrawProof, Epoch, Era, EraProof, Genesis, Loss,
     Network, Restart, Version,
 };
 
-use crate::execution::export::ExportError;
 use crate::execution::uncertified::Uncertified;
-use crate::head::hearing;
+use crate::head::appointment::HeadState;
+use crate::recovery::export::ExportError;
+use crate::recovery::hearing;
 use crate::storage::catalogue::Catalogue;
 use crate::storage::disk::Disk;
+use crate::storage::snapshot::{Loaded, Position};
 
 const HEADER: [u8; 19] = *b"tollgate/handover/7";
 
@@ -82,6 +85,13 @@ impl From<Ledger> for InitialState {
 }
 
 impl InitialState {
+    /// A snapshot's, with the rest of its position.
+    pub(crate) fn of_snapshot((position, catalogue): Loaded) -> (EngineState, HeadState, Self) {
+        let Position { engine_state, head_state, draw, ledger } = position;
+        let carried = Carried { draw, catalogue, uncertified: Vec::new() };
+        (engine_state, head_state, Self { carried, ..ledger.into() })
+    }
+
     /// Reads the handover file that a network's last restart names.
     pub fn inherit(network: &Network, from: impl Read) -> Result<Self, BadSnapshot> {
         let mut from = BufReader::new(from);
@@ -123,6 +133,12 @@ impl Handover {
         }
         let (handover, eras) = BorshDeserialize::deserialize_reader(from)?;
         Ok(Self { eras, ..handover })
+    }
+
+    /// Whether a file is the handover with this digest, byte for byte.
+    pub(crate) fn is_whole(digest: Digest, mut from: impl Read) -> bool {
+        let head = Self::read(&mut from).ok().filter(|head| head.digest() == digest);
+        head.is_some_and(|head| Snapshot::digest_of(from).is_ok_and(|rest| rest == head.ledger))
     }
 
     /// Reads the rest of the file.

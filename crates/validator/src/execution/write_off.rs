@@ -23,8 +23,9 @@ use tollgate_engine::{Block, Committee};
 use tollgate_protocol::{Digest, Network, Signed, Statement, ValidatorId, codec};
 
 use crate::context::Context;
-use crate::head::hearing::Heard;
 use crate::head::notices::Notices;
+use crate::recovery::hearing::Heard;
+use crate::recovery::machine::View;
 use crate::storage::batches::BatchStore;
 use crate::storage::disk::Disk;
 use crate::sync::peers::Peers;
@@ -220,14 +221,12 @@ impl WriteOffs {
 
     /// Whether the log stands at this height, and witnesses may know that it went on.
     fn may_be_behind_witnesses(&self, height: u64) -> bool {
-        let Context { chain, engine, hearing, network, .. } = &*self.context;
-        let status = engine.status();
-        let witnesses = chain.read(|chain| chain.tip().witnesses.clone());
-        let may_know_more = hearing.read(|hearing| {
-            hearing.of_witnesses(&witnesses) != Heard::Enough
-                || hearing.known_height(network) > height
-        });
-        !status.has_rejoined && status.finalized <= height && may_know_more
+        self.context.recover(|recovery, View { engine, chain, .. }| {
+            let may_know_more = recovery.hearing.of_witnesses(&chain.tip().witnesses)
+                != Heard::Enough
+                || recovery.known_height() > height;
+            !engine.has_rejoined && engine.finalized <= height && may_know_more
+        })
     }
 
     fn pledges_of(&self, name: Digest) -> Vec<Signed<Pledge>> {
@@ -272,13 +271,12 @@ impl WriteOffs {
 
     /// A member that has run all along takes no testimony. Those that were restored do, and must pledge too.
     fn is_unconfirmed(&self, height: u64) -> bool {
-        let Context { chain, engine, hearing, network, .. } = &*self.context;
-        let witnesses = chain.read(|chain| chain.tip().witnesses.clone());
-        let is_unknown_to_witnesses = hearing.read(|hearing| {
-            hearing.of_witnesses(&witnesses) == Heard::Enough
-                && hearing.known_height(network) < height
-        });
-        !witnesses.is_empty() && (engine.status().has_rejoined || is_unknown_to_witnesses)
+        self.context.recover(|recovery, View { engine, chain, .. }| {
+            let witnesses = &chain.tip().witnesses;
+            let is_unknown_to_witnesses = recovery.hearing.of_witnesses(witnesses) == Heard::Enough
+                && recovery.known_height() < height;
+            !witnesses.is_empty() && (engine.has_rejoined || is_unknown_to_witnesses)
+        })
     }
 
     /// Takes the other members' pledges, and returns what each says that it lacks.

@@ -31,6 +31,10 @@ pub fn had_to_choose_witnesses(genesis: &Genesis) -> bool {
 }
 
 impl WitnessChoice {
+    pub(crate) fn names_any(&self) -> bool {
+        !self.founding.is_empty() || self.configured.as_ref().is_some_and(|named| !named.is_empty())
+    }
+
     /// Whether its operator's list is empty only because the network began without witnesses. That line may be left
     /// in a file, or come back with a backup, so it dismisses none that were appointed later.
     pub fn is_opt_out(&self) -> bool {
@@ -53,11 +57,6 @@ impl HeadState {
         committee: &Committee,
     ) {
         self.ancestry = self.ancestry.after(block);
-        self.count(named, committee);
-    }
-
-    /// The part of that which decides who is appointed.
-    pub fn count(&mut self, named: Option<(ValidatorId, Witnesses)>, committee: &Committee) {
         self.named.extend(named);
         self.named.retain(|member, _| committee.contains(*member));
         let has_quorum = |choice: &&Witnesses| {

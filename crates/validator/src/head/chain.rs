@@ -9,7 +9,7 @@ use tollgate_protocol::{
 };
 
 use crate::head::appointment::{HeadState, WitnessChoice};
-use crate::head::hearing::{Heard, Hearing};
+use crate::recovery::hearing::{Heard, Hearing};
 use crate::timers;
 
 /// For each witness. A validator that lags needs the oldest of them.
@@ -178,19 +178,6 @@ impl Chain {
             Heard::Nobody if self.to_name(me).is_none() => Heard::Nobody,
             Heard::Nobody | Heard::TooFew => hearing.of_witnesses(self.wanted()),
         }
-    }
-
-    /// Whether a quorum of those who may have the next block has testified, or all of them that a later list has kept.
-    /// Its newcomers know nothing of that block.
-    pub fn has_heard_holders(&self, hearing: &Hearing, latest: &Witnesses) -> bool {
-        let has_heard_kept = |later: &Witnesses| {
-            let mut kept = self.in_force().iter().filter(|witness| later.contains(*witness));
-            hearing.of_witnesses(later) == Heard::Enough
-                && kept.all(|witness| hearing.heard.contains(&witness.key()))
-        };
-        hearing.of_witnesses(self.in_force()) == Heard::Enough
-            || has_heard_kept(latest)
-            || has_heard_kept(self.wanted())
     }
 
     /// Whether the log's time must stand still, so that no deadline passes while nothing can be acknowledged.

@@ -18,8 +18,7 @@ use tollgate_protocol::{
 
 use crate::context::Context;
 use crate::head::chain::Chain;
-use crate::head::notices;
-use crate::head::returns::{Need, Returns};
+use crate::head::notices::{self, Notices};
 use crate::mempool::dissemination::Mempool;
 use crate::storage::secrets;
 use crate::wire::batch::{Batch, Payload};
@@ -48,7 +47,6 @@ pub struct Copies {
     /// The parts of the last large blocks that were proposed, oldest first.
     proposed: Mutex<VecDeque<Arc<Parts>>>,
     pub pieces: Pieces,
-    pub returns: Mutex<Returns>,
 }
 
 /// What each witness has so far given back in pieces.
@@ -89,7 +87,6 @@ impl Copies {
             recent: Mutex::default(),
             proposed: Mutex::default(),
             pieces: Pieces::default(),
-            returns: Mutex::default(),
         });
         let this = copies.clone();
         let saved = secrets::load(&this.context, secrets::DIRECTORY);
@@ -128,6 +125,11 @@ impl Copies {
             proposed.push_back(parts.clone());
         }
         self.name(&parts).await
+    }
+
+    /// The key, encrypted for this validator alone. It is the same at every call.
+    pub fn sealed_key(&self) -> Option<Vec<u8>> {
+        Some(secrets::seal_copy_key(&self.context.key, self.context.network.log(), self.key.get()?))
     }
 
     /// Takes note of a block that has been executed.
@@ -178,18 +180,16 @@ impl Copies {
     }
 
     /// Puts back what leads on from the log, and returns the last height of that.
-    pub async fn restore(
-        &self,
-        witness: WitnessId,
-        copies: Vec<Vec<u8>>,
-        need: Need,
-    ) -> Option<u64> {
+    pub async fn restore(&self, witness: WitnessId, copies: Vec<Vec<u8>>) -> Option<u64> {
         let key = self.key.get()?;
         let context = self.context.clone();
-        let open =
-            move || open(&context, key, copies, |all| context.disk.write(notices::FILE, &all));
+        let open = move || {
+            open(&context.notices, key, copies, |all| context.disk.write(notices::FILE, &all))
+        };
         let (blocks, mut batches) = self.context.host.compute(open).await;
-        let blocks = self.returns.lock().choose(witness, blocks, need);
+        let blocks = self
+            .context
+            .recover(|recovery, view| recovery.take_copies(witness, blocks, view.chain));
         let blocks = self.context.engine.restore_blocks(blocks).await;
         let payloads = blocks.iter().filter_map(|block| Payload::decode(&block.payload));
         let named = payloads.flat_map(|payload| payload.batches);
@@ -310,14 +310,14 @@ pub fn key_of(secret: &Certified<DirectorySecret>) -> [u8; 32] {
 
 /// The blocks and the batches in these copies. It takes back their notices too. It blocks.
 pub fn open(
-    context: &Context,
+    notices: &Mutex<Notices>,
     key: [u8; 32],
     copies: Vec<Vec<u8>>,
     save_notices: impl FnOnce(Vec<u8>),
 ) -> Opened {
     let opened = copies.into_iter().filter_map(|sealed| secrets::open::<Content>(key, &sealed));
     let (blocks, batches): (Vec<_>, Vec<_>) = opened.unzip();
-    let notices = context.notices.lock().take_back(batches.iter().flatten());
+    let notices = notices.lock().take_back(batches.iter().flatten());
     if let Some(notices) = notices {
         save_notices(notices);
     }

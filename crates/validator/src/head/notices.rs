@@ -6,14 +6,15 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tollgate_protocol::{Digest, codec};
+use tollgate_protocol::{Digest, Epoch, Network, codec};
 
 use crate::storage::disk::Disk;
+use crate::storage::epoch_files::{self, Summary};
 
 /// Those that have come back. Their blocks are on disk by then, and are not asked for again after a restart.
 pub const FILE: &str = "committee/notices";
 /// A witness keeps one validator's copy of each block, and validators get a signature a few blocks apart.
-const REPEATS: usize = 8;
+pub const REPEATS: usize = 8;
 /// Of notices in one copy: a pledge from each of the most members.
 const BYTES_PER_COPY: usize = 12 << 10;
 /// Months of epochs' certificates.
@@ -44,6 +45,19 @@ impl Notices {
         while self.outgoing.iter().map(|(bytes, _)| bytes.len()).sum::<usize>() > BYTES_PER_COPY {
             self.outgoing.pop_front();
         }
+    }
+
+    pub fn send_certificate(&mut self, summary: &Summary) {
+        self.send(topic_of(summary.unverified().epoch), summary);
+    }
+
+    /// The earliest of an epoch's certificates that have come back.
+    pub fn certificate(&self, network: &Network, epoch: Epoch) -> Option<Summary> {
+        let mut returned = self.returned::<Summary>(topic_of(epoch));
+        returned.sort_by_key(Summary::era);
+        returned.into_iter().find(|returned| {
+            returned.unverified().epoch == epoch && epoch_files::is_signed(network, returned)
+        })
     }
 
     /// What goes in the next copy.
@@ -79,4 +93,8 @@ impl Notices {
             .map_while(|bytes| bytes.strip_prefix(&prefix[..]));
         on_topic.filter_map(|bytes| codec::decode(bytes, bytes.len()).ok()).collect()
     }
+}
+
+fn topic_of(epoch: Epoch) -> Digest {
+    Digest::of("tollgate/epoch-notice/1", &epoch)
 }

@@ -15,10 +15,10 @@ use crate::context::Context;
 use crate::head::chain::Chain;
 use crate::head::copies::Copies;
 use crate::head::cosignatures;
-use crate::head::hearing::{Heard, REMEMBERED_FILE};
-use crate::head::returns::{MAX_GUEST_BYTES, Need};
 use crate::mempool::dissemination::Mempool;
-use crate::standing::Service;
+use crate::recovery::hearing::REMEMBERED_FILE;
+use crate::recovery::machine::{Recovery, View};
+use crate::recovery::phase::Service;
 use crate::sync::peers::Peers;
 use crate::wire::batch::Payload;
 use crate::wire::message::Fetch;
@@ -26,16 +26,6 @@ use crate::wire::message::Fetch;
 const TICK: Duration = Duration::from_millis(250);
 /// How long a witness's request waits for a new head.
 const HOLD: Duration = Duration::from_secs(4);
-/// Peers get this long to send what a validator lacks, before witnesses are asked.
-const PEERS_FIRST: Duration = Duration::from_secs(3);
-/// A member that is away may have a final block beyond the witnesses' copies, and would then have to be emptied.
-const ABSENT_MEMBERS_FIRST: Duration = Duration::from_secs(600);
-/// After this long with no block, witnesses that no known list names are asked for their copies too.
-const NAMED_WITNESSES_FIRST: Duration = Duration::from_secs(10);
-/// A validator that has the next block, and has not executed it for this long, may lack its batches.
-const OWN_LOG_FIRST: Duration = Duration::from_secs(2);
-/// Witnesses that were asked for a block this long ago do not have it.
-const COPIES_OVERDUE: Duration = Duration::from_secs(20);
 /// More than can be proposed within a witness's round trip.
 const ANNOUNCED_PROPOSALS: usize = 16;
 
@@ -44,11 +34,8 @@ pub struct Heads {
     copies: Arc<Copies>,
     /// Testimony that has this was given after the start.
     nonce: u128,
-    started: Duration,
     offers: Watch<Offers>,
     restoring: tokio::sync::Mutex<()>,
-    /// The block that witnesses were last asked for, and when they were first asked for it.
-    asked: Watch<Option<(u64, Duration)>>,
 }
 
 #[derive(Default)]
@@ -92,10 +79,8 @@ impl Heads {
         let heads = Arc::new(Self {
             copies: Copies::start(context.clone(), mempool),
             nonce: context.random(),
-            started: context.now(),
             offers: Watch::default(),
             restoring: Default::default(),
-            asked: Watch::default(),
             context,
         });
         heads.context.spawn(heads.clone().hear());
@@ -187,7 +172,7 @@ impl Heads {
             // Clients do not testify, and one may be alone in having seen a block.
             self.note(&Remembered { head: theirs.cloned(), checkpoint: None }).ok();
             return Ok(Response::Nonce(self.nonce));
-        } else if !context.standing(true).serves(Service::Ledger) {
+        } else if !context.standing().serves(Service::Ledger) {
             return Err(RpcError::CatchingUp);
         }
         let mut disowned = None;
@@ -229,19 +214,17 @@ impl Heads {
         if let Some(cosignature) = &testimony.cosignature {
             self.take_cosignature(cosignature);
         }
-        if !has_rejoined && !self.is_too_late(key.into(), &testimony.remembered) {
+        let theirs = &testimony.remembered;
+        let is_too_late = |it: &mut Recovery, view: View| it.is_too_late(key.into(), theirs, view);
+        if !has_rejoined && !context.recover(is_too_late) {
             // An old disk does not know who has bonded or been appointed since.
-            self.note(&testimony.remembered)?;
-            if self.may_restore(key.into()) {
-                context.hearing.update(|hearing| hearing.heard.insert(key));
-            }
-            let is_ahead = context.tip().height < testimony.remembered.height();
-            if is_ahead && self.takes_copies_from(key.into(), testimony.cosignature.is_some()) {
-                let lacking = self.restore(key.into(), testimony.copies.clone()).await;
-                let need = self.need();
-                let ahead = self.copies.returns.lock().read_ahead(need);
-                let ahead = ahead.map(|ahead| ahead.min(testimony.remembered.height()));
-                return Ok(Response::Behind(lacking.map(|lacking| ahead.unwrap_or(lacking))));
+            self.note(theirs)?;
+            if self.takes_copies_from(key.into()) {
+                context.recovery.lock().hearing.heard.insert(key.into(), theirs.height());
+                if context.tip().height < theirs.height() {
+                    let lacking = self.restore(key.into(), testimony.copies.clone()).await;
+                    return Ok(Response::Behind(lacking));
+                }
             }
         }
         if !is_witness {
@@ -249,24 +232,6 @@ impl Heads {
         }
         let own = testimony.cosignature.as_ref().map(|own| *own.unverified());
         Ok(self.offer(key.into(), own).await)
-    }
-
-    /// Whether this validator already votes on the word of a quorum of a witness's fellows, without having heard it.
-    ///
-    /// No quorum has cosigned what that witness has beyond them. And a rival block may be final at any moment.
-    fn is_too_late(&self, witness: WitnessId, theirs: &Remembered) -> bool {
-        let Context { chain, hearing, .. } = &*self.context;
-        let facts = self.context.facts(true);
-        let appointed = chain.read(|chain| chain.tip().witnesses.clone());
-        facts.is_voting
-            && facts.finalized.max(facts.remembered) <= facts.height
-            && appointed.contains(witness)
-            // A head with another list shows that the quorum may have been dismissed.
-            && theirs.head.as_ref().is_some_and(|head| head.unverified().witnesses == appointed)
-            && hearing.read(|hearing| {
-                hearing.of_witnesses(&appointed) == Heard::Enough
-                    && !hearing.heard.contains(&witness.key())
-            })
     }
 
     /// A head from after the caller's dismissal, if it is a witness that needs one.
@@ -307,18 +272,17 @@ impl Heads {
 
     /// Takes a caller's certificates.
     fn note(&self, remembered: &Remembered) -> Result<(), RpcError> {
-        let Context { hearing, network, .. } = &*self.context;
+        let Context { recovery, network, .. } = &*self.context;
         if remembered.era() > network.era() {
             return Err(RpcError::LacksEras(network.era()));
         }
-        let is_further = remembered.height() > hearing.read(|hearing| hearing.remembered.height());
+        let is_further = remembered.height() > recovery.lock().hearing.remembered.height();
         let genuine = is_further.then(|| remembered.verify(network)).transpose();
         let genuine = genuine.or(Err(RpcError::Forbidden))?.unwrap_or_default();
-        hearing.update(|hearing| {
-            if genuine.height() > hearing.remembered.height() {
-                hearing.remembered = genuine;
-            }
-        });
+        let kept = &mut recovery.lock().hearing.remembered;
+        if genuine.height() > kept.height() {
+            *kept = genuine;
+        }
         Ok(())
     }
 
@@ -333,10 +297,8 @@ impl Heads {
         let witness: WitnessId = signed.signer();
         if (signed.unverified().to, signed.unverified().nonce) != (context.me, self.nonce) {
             return Ok(Response::Nonce(self.nonce));
-        } else if context.engine.status().has_rejoined || !self.takes_copies_from(witness, false) {
+        } else if context.engine.status().has_rejoined || !self.takes_copies_from(witness) {
             return Err(RpcError::Forbidden);
-        } else if signed.unverified().offset > MAX_GUEST_BYTES && !self.may_restore(witness) {
-            return Err(RpcError::Busy);
         }
         let piece = signed.verify(context.network.id()).or(Err(RpcError::Forbidden))?;
         Ok(match self.copies.pieces.assemble(witness, piece) {
@@ -345,29 +307,13 @@ impl Heads {
         })
     }
 
-    /// Whether this disk names a witness, or else the furthest head of all does.
-    fn may_restore(&self, witness: WitnessId) -> bool {
-        let names = |head: &Certified<Head>| head.unverified().witnesses.contains(witness);
-        self.context.chain.read(|chain| chain.knows(witness))
-            || self
-                .context
-                .hearing
-                .read(|hearing| hearing.remembered.head.as_ref().is_some_and(names))
+    /// Whether it can decrypt the witnesses' copies.
+    pub fn has_copy_key(&self) -> bool {
+        self.copies.has_key()
     }
 
-    /// Whether a caller may restore, or is a guest. One that `applies` becomes a guest if nobody else gives the next block.
-    fn takes_copies_from(&self, witness: WitnessId, applies: bool) -> bool {
-        let is_named = self.may_restore(witness);
-        let facts = self.context.facts(true);
-        let is_stuck =
-            facts.height < facts.remembered && facts.since_last_block > NAMED_WITNESSES_FIRST;
-        let guests = &mut self.copies.returns.lock().guests;
-        if is_named {
-            guests.remove(&witness);
-        } else if applies && is_stuck && guests.len() < Witnesses::MAX {
-            guests.insert(witness);
-        }
-        is_named || guests.contains(&witness)
+    fn takes_copies_from(&self, witness: WitnessId) -> bool {
+        self.context.recover(|recovery, view| recovery.takes_copies_from(witness, view.chain))
     }
 
     /// Takes back a witness's copies, and returns the height from which it should send more.
@@ -376,71 +322,12 @@ impl Heads {
         if !copies.is_empty() {
             // Each witness's copies count, so none is turned away while another's are being opened.
             let _turn = context.host.within(HOLD / 2, self.restoring.lock()).await?;
-            if let Some(height) = self.copies.restore(witness, copies, self.need()).await {
+            if let Some(height) = self.copies.restore(witness, copies).await {
                 tracing::warn!(height, "a witness has given back blocks that this disk had lost");
                 context.host.within(HOLD, context.reach(height)).await?;
             }
         }
-        let status = context.engine.status();
-        let is_here = |&member| member == context.me || status.reachable.contains(&member);
-        // One that has left since the backup will not come.
-        let era = context.network.newest_era();
-        let has_everyone =
-            status.committee.iter().filter(|it| era.members.contains(it)).all(is_here);
-        let wait = if has_everyone { PEERS_FIRST } else { ABSENT_MEMBERS_FIRST };
-        // To ask is to tell the witnesses that this disk has gone back, so a replay of its own log does not.
-        let facts = context.facts(true);
-        let is_replaying = facts.finalized >= facts.remembered
-            && facts.since_last_block < OWN_LOG_FIRST
-            && self.asked.get().is_none();
-        if is_replaying || context.now() < self.started + wait {
-            return None;
-        }
-        let lacking = status.acknowledged + 1;
-        self.asked.update(|asked| {
-            asked.take_if(|(height, _)| *height != lacking);
-            asked.get_or_insert((lacking, context.now()));
-        });
-        Some(lacking)
-    }
-
-    /// What to tell the operator, if witnesses have been asked for the next block in vain.
-    pub fn why_stuck(&self) -> Option<String> {
-        let (lacking, since) = self.asked.get()?;
-        let is_stuck =
-            lacking > self.context.tip().height && self.context.now() > since + COPIES_OVERDUE;
-        is_stuck.then(|| {
-            if !self.copies.has_key() {
-                return "this validator cannot decrypt the witnesses' copies; start a quorum of those that were \
-                        members at the time of the backup, or restore a backup on the validator that made it"
-                    .to_owned();
-            }
-            format!(
-                "this disk is old or empty, and neither a peer nor a witness gives back block {lacking}: the \
-                 witnesses' copies may not reach back so far; start every witness, or restore a later backup with \
-                 `tollgate validator restore`"
-            )
-        })
-    }
-
-    fn need(&self) -> Need {
-        let context = &self.context;
-        let facts = context.facts(true);
-        // The list may have changed since the block that is lacking.
-        let of_tip = context.chain.read(|chain| chain.tip().witnesses.max_faults());
-        let furthest = context.hearing.read(|hearing| hearing.remembered.head.clone());
-        let latest = furthest.map(|head| head.unverified().witnesses.clone()).unwrap_or_default();
-        let has_heard_witnesses = facts.witnesses == Heard::Nobody
-            || context.hearing.read(|hearing| {
-                context.chain.read(|chain| chain.has_heard_holders(hearing, &latest))
-            });
-        let now = context.now();
-        Need {
-            height: facts.height + 1,
-            max_faults: latest.max_faults().max(of_tip),
-            has_heard_witnesses,
-            now,
-        }
+        context.recover(|recovery, view| recovery.ask_witnesses(view))
     }
 
     /// Waits for a head or for parts that the witness has not been told of, or gives it the newest head again.
@@ -472,6 +359,11 @@ impl Heads {
         let height = head.unverified().height();
         let mut extension = context.chain.read(|chain| chain.extension(own, head));
         extension.copies = self.copies.between(extension.from.height, height).await;
+        if context.tip().version >= Version::FOURTH {
+            extension
+                .copies
+                .extend(self.copies.sealed_key().map(|key| (Extension::KEY_HEIGHT, key)));
+        }
         Response::Extension(extension.into())
     }
 
@@ -527,10 +419,10 @@ impl Heads {
 
     /// Saves the testimony, until the log is seen to run.
     async fn hear(self: Arc<Self>) {
-        let Context { hearing, host, disk, engine, .. } = &*self.context;
-        let mut saved = hearing.read(|hearing| hearing.remembered.height());
+        let Context { recovery, host, disk, engine, .. } = &*self.context;
+        let mut saved = recovery.lock().hearing.remembered.height();
         while !engine.status().has_rejoined {
-            let remembered = hearing.read(|hearing| hearing.remembered.clone());
+            let remembered = recovery.lock().hearing.remembered.clone();
             if remembered.height() > saved.max(self.context.tip().height) {
                 saved = remembered.height();
                 let disk = disk.clone();
@@ -539,7 +431,7 @@ impl Heads {
             }
             host.sleep(TICK).await;
         }
-        hearing.update(|hearing| hearing.heard.clear());
+        recovery.lock().hearing.heard.clear();
         let disk = disk.clone();
         host.compute(move || disk.remove(REMEMBERED_FILE)).await;
     }

@@ -17,7 +17,7 @@ use tollgate_protocol::{Certified, EraNumber, EraProof, ValidatorId, ValidatorLi
 use tollgate_uplink::{Direct, Uplink};
 
 use crate::context::Context;
-use crate::head::hearing;
+use crate::recovery::hearing;
 use crate::storage::disk::LIST_FILE;
 use crate::validator::Validator;
 
@@ -68,7 +68,7 @@ impl ListSigner {
         }
         if list.unverified().height > context.tip().height {
             let list = list.verify(&context.network).or(Err(RpcError::Forbidden))?;
-            context.hearing.update(|hearing| hearing.see_shown(list.height));
+            context.recovery.lock().hearing.see_shown(list.height);
             if self.expect(list) {
                 tracing::info!(height = list.height, "catching up with a newer list of validators");
             }

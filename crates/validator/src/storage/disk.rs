@@ -54,6 +54,11 @@ pub trait Disk: Send + Sync + 'static {
         Some(self.read(name, 0, usize::MAX)?.len() as u64)
     }
 
+    /// Where a file is, for a message.
+    fn locate(&self, name: &str) -> PathBuf {
+        name.into()
+    }
+
     /// The names on a directory, without the directory's own, in any order.
     fn list(&self, dir: &str) -> Vec<String>;
 
@@ -116,11 +121,6 @@ impl Folder {
         Ok(folder)
     }
 
-    /// The same log, with its epochs and nullifiers under another path.
-    pub(crate) fn with_history_in(self, path: &Path) -> Self {
-        Self { history: path.to_owned(), ..self }
-    }
-
     /// Binds the folder to this genesis.
     pub(crate) fn claim(&self, network: &Network) {
         self.append(&format!("{GENESIS_DIR}/{}", network.log()), &[]);
@@ -178,6 +178,10 @@ impl Disk for Folder {
 
     fn size(&self, name: &str) -> Option<u64> {
         Some(fs::metadata(self.path(name)).ok()?.len())
+    }
+
+    fn locate(&self, name: &str) -> PathBuf {
+        self.path(name)
     }
 
     fn list(&self, dir: &str) -> Vec<String> {

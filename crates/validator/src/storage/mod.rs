@@ -2,6 +2,7 @@
 
 pub mod batches;
 pub mod catalogue;
+pub mod data;
 pub mod disk;
 pub mod epoch;
 pub mod epoch_file;

@@ -14,6 +14,9 @@ use crate::storage::disk::Disk;
 pub const DIRECTORY: &str = "secrets/directory";
 pub const GATEWAY: &str = "secrets/gateway";
 
+/// Names the secret that witnesses keep for a validator.
+const COPY_KEY: &str = "witnesses/copy-key";
+
 const NONCE_BYTES: usize = 12;
 
 /// It blocks.
@@ -35,6 +38,16 @@ pub async fn save(context: &Context, file: &'static str, secret: &impl BorshSeri
     let bytes = seal(key(&context.key, context.network.log(), file), context.host.random(), secret);
     let disk = context.disk.clone();
     context.host.compute(move || disk.write(file, &bytes)).await;
+}
+
+/// Encrypts the key to a log's copies, for witnesses to keep. A log has only one, so its nonce can follow from it.
+pub fn seal_copy_key(identity: &SecretKey, log: NetworkId, copy_key: [u8; 32]) -> Vec<u8> {
+    let nonce = identity.derive("tollgate/copy-key-nonce/1", &copy_key);
+    seal(key(identity, log, COPY_KEY), nonce, &copy_key)
+}
+
+pub fn open_copy_key(identity: &SecretKey, log: NetworkId, sealed: &[u8]) -> Option<[u8; 32]> {
+    open(key(identity, log, COPY_KEY), sealed)
 }
 
 pub fn seal(key: [u8; 32], random: [u8; 32], secret: &impl BorshSerialize) -> Vec<u8> {

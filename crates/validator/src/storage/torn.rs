@@ -20,25 +20,31 @@ pub const MARKER: &str = "committee/torn";
 pub struct Inventory<'a> {
     pub network: &'a Network,
     pub disk: &'a dyn Disk,
-    /// Where settled epochs are kept. An ended log's are not on its `disk`.
-    pub epochs: &'a dyn Disk,
     pub history: History,
     /// The heights of the engine's blocks. A replay with no engine needs none.
     pub blocks: Option<&'a BTreeSet<u64>>,
 }
 
 impl Inventory<'_> {
-    /// The newest of the `kept` snapshots that has all its files. The later ones leave `kept`. It blocks.
-    pub fn newest_whole(&self, kept: &mut Vec<Manifest>) -> Result<Option<Loaded>, OtherRelease> {
+    /// The newest of the `kept` snapshots that has all its files, and a file that the newest of all lacks. The later
+    /// ones leave `kept`. It blocks.
+    pub fn newest_whole(
+        &self,
+        kept: &mut Vec<Manifest>,
+    ) -> Result<(Option<Loaded>, Option<String>), OtherRelease> {
+        let mut lacking = None;
         while let Some(newest) = kept.last() {
             if let Some(loaded) = newest.load(self.network, self.disk)? {
-                let Some(missing) = self.first_missing(&loaded) else { return Ok(Some(loaded)) };
+                let Some(missing) = self.first_missing(&loaded) else {
+                    return Ok((Some(loaded), lacking));
+                };
                 let height = newest.height();
                 tracing::warn!(height, missing, "a snapshot lacks a file, and is passed over");
+                lacking.get_or_insert(missing);
             }
             kept.pop();
         }
-        Ok(None)
+        Ok((None, lacking))
     }
 
     fn first_missing(&self, (position, catalogue): &Loaded) -> Option<String> {
@@ -46,7 +52,7 @@ impl Inventory<'_> {
         if self.blocks.is_some_and(|blocks| !blocks.contains(&height)) {
             return Some(format!("block {height}"));
         }
-        let files = EpochFiles { network: self.network, disk: self.epochs };
+        let files = EpochFiles { network: self.network, disk: self.disk };
         let roots = position.ledger.roots();
         // No replay of this log makes an inherited epoch.
         let first =

@@ -29,7 +29,6 @@ use tollgate_protocol::{
 use self::backfill::Age;
 use self::index::Index;
 use crate::context::Context;
-use crate::execution::rebuild;
 use crate::storage::epoch::Settled;
 use crate::storage::epoch_files::{self, EpochFiles, Summary};
 use crate::sync::peers::Peers;
@@ -87,7 +86,7 @@ pub struct Archive {
     /// Held while an old epoch is read, so readers of history get one core between them. The thread
     /// that reads holds it, since a reader who hangs up does not stop that thread.
     older: Arc<tokio::sync::Mutex<()>>,
-    /// Held while an inherited epoch is written, which the backfill and a rebuild may both do.
+    /// Held while an inherited epoch is written, which the backfill and the new committee may both do.
     inheriting: tokio::sync::Mutex<()>,
     last_read: Mutex<VecDeque<Arc<Settled>>>,
     /// Those that lead to the newest draw.
@@ -170,7 +169,7 @@ impl Archive {
                     fetched = this.fetch_certificate(&summary) => fetched,
                 },
             };
-            context.notices.lock().send(topic_of(summary.unverified().epoch), &summary);
+            context.notices.lock().send_certificate(&summary);
             // Relays need not wait for the file: until it is written, the log is kept.
             let settled = Arc::new(Settled::of(summary, settlement, draw));
             this.update(|index| index.publish(settled.clone()));
@@ -328,14 +327,7 @@ impl Archive {
         epochs.filter_map(find).collect()
     }
 
-    /// Answers [`Fetch::Holdings`]. During a [`rebuild`] it says of no epoch that it lacks it, so that peers wait.
-    pub async fn serve_holdings(&self) -> Holdings {
-        let is_rebuilding = self.context.network.origin().restart.is_some()
-            && self.on_disk(|files| files.disk.exists(&rebuild::workspace(files.network))).await;
-        let holdings = self.holdings();
-        if is_rebuilding { Holdings { end: Epoch(0), ..holdings } } else { holdings }
-    }
-
+    /// Answers [`Fetch::Holdings`].
     pub fn holdings(&self) -> Holdings {
         self.index.read(Index::holdings)
     }
@@ -393,12 +385,7 @@ impl Archive {
 
     /// The earliest that witnesses have given back.
     fn returned_certificate(&self, epoch: Epoch) -> Option<Summary> {
-        let mut returned = self.context.notices.lock().returned::<Summary>(topic_of(epoch));
-        returned.sort_by_key(Summary::era);
-        returned.into_iter().find(|returned| {
-            returned.unverified().epoch == epoch
-                && epoch_files::is_signed(&self.context.network, returned)
-        })
+        self.context.notices.lock().certificate(&self.context.network, epoch)
     }
 
     /// A witness's or a peer's, from before this era.
@@ -512,9 +499,4 @@ impl Archive {
             result
         })
     }
-}
-
-/// Of the [notice](crate::head::notices) that has an epoch's certificate.
-fn topic_of(epoch: Epoch) -> Digest {
-    Digest::of("tollgate/epoch-notice/1", &epoch)
 }

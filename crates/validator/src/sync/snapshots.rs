@@ -207,7 +207,7 @@ impl Snapshots {
             eras::catch_up(context, &self.peers, Manifest::era_of(&offer)?).await;
             let manifest = Manifest::check(&context.network, &offer)?;
             if manifest.seal.era() == context.network.era() {
-                context.hearing.update(|hearing| hearing.see_height(manifest.height()));
+                context.recovery.lock().hearing.see_height(manifest.height());
             }
             if manifest.height() <= above || manifest.version().is_retired() {
                 without_offer.lock().push(peer);

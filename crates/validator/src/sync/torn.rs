@@ -13,8 +13,8 @@ use std::time::Duration;
 use futures::future::join_all;
 use tollgate_protocol::Epoch;
 
-use crate::execution::rebuild;
 use crate::head::chain::Chain;
+use crate::recovery::phase::WAY_OUT;
 use crate::storage::{epoch_files, torn};
 use crate::validator::Validator;
 use crate::wire::message::{Fetch, Span};
@@ -58,7 +58,7 @@ pub async fn watch(validator: Arc<Validator>) {
         let block = status.lacks_floor.then_some(Lost::Block(status.acknowledged));
         let lost = epochs.or(block).or_else(|| nullifiers.lost().map(Lost::Segment));
         let lost = lost.filter(|_| context.chain.read(Chain::is_witnessed));
-        if lost.is_some() && !is_rebuilding(&validator).await && nobody_offers(&validator).await {
+        if lost.is_some() && nobody_offers(&validator).await {
             helpless += 1;
         } else {
             helpless = 0;
@@ -66,7 +66,8 @@ pub async fn watch(validator: Arc<Validator>) {
         // By then every member has been asked for the block twice.
         let is_final = helpless > if epochs.is_some() { 0 } else { 2 * status.committee.len() };
         let lost = lost.filter(|_| is_final || epochs.is_some());
-        if context.lost.update(|known| std::mem::replace(known, lost)) != lost
+        let known = std::mem::replace(&mut context.recovery.lock().lost, lost);
+        if known != lost
             && let Some(lost) = lost
         {
             tracing::error!("{lost}");
@@ -80,12 +81,6 @@ pub async fn watch(validator: Arc<Validator>) {
             return validator.must_rewind.set(true);
         }
     }
-}
-
-async fn is_rebuilding(Validator { context, .. }: &Validator) -> bool {
-    let disk = context.disk.clone();
-    let workspace = rebuild::workspace(&context.network);
-    context.host.compute(move || disk.exists(&workspace)).await
 }
 
 /// Whether a quorum has answered, and no peer has a whole snapshot.
@@ -105,18 +100,20 @@ async fn nobody_offers(Validator { context, peers, .. }: &Validator) -> bool {
 
 impl fmt::Display for Lost {
     fn fmt(&self, to: &mut fmt::Formatter<'_>) -> fmt::Result {
-        const ADVICE: &str = "restore a backup that has it, with `tollgate validator restore`";
+        let advice = format!(
+            "restore a backup that has it, with `tollgate validator restore`, or {WAY_OUT}"
+        );
         match self {
             Self::Epochs { first, last } => write!(
                 to,
-                "no validator has part of the settled history, from epoch {first} to {last}; {ADVICE}; or, to \
+                "no validator has part of the settled history, from epoch {first} to {last}; {advice}; or, to \
                  declare it lost, set `history.lost_before = {}` in each validator.toml",
                 last.next()
             ),
             Self::Segment(span) => {
-                write!(to, "no validator has the file {}; {ADVICE}", span.file())
+                write!(to, "no validator has the file {}; {advice}", span.file())
             }
-            Self::Block(height) => write!(to, "no validator has block {height}; {ADVICE}"),
+            Self::Block(height) => write!(to, "no validator has block {height}; {advice}"),
         }
     }
 }

@@ -89,8 +89,7 @@ async fn a_past_eras_file_that_every_validator_has_lost_delays_only_the_reclaims
         .flat_map(|validator| files(&rig, validator))
         .for_each(|path| fs::remove_file(path).unwrap());
     let config = rig.config(0);
-    let export =
-        || tollgate_validator::export(&config, &config.data.join("handover"), false).map(drop);
+    let export = || crate::rig::export(&config, false).map(drop);
     std::thread::scope(|threads| threads.spawn(export).join().unwrap()).unwrap();
 
     (0..5).for_each(|validator| rig.start(validator));
@@ -126,7 +125,7 @@ async fn an_export_that_would_have_to_guess_what_a_reclaim_paid_needs_a_declared
         }
     }
     let config = rig.config(0);
-    let export = move || tollgate_validator::export(&config, &config.data.join("handover"), false);
+    let export = move || crate::rig::export(&config, false);
     let refusal = std::thread::spawn(export).join().unwrap().err().map(|why| why.to_string());
     rig.finish().await;
     assert!(refusal.as_ref().is_some_and(|why| why.contains("read notes/0-")), "{refusal:?}");

@@ -34,7 +34,7 @@ async fn a_network_restarts_without_a_file_of_idle_channels_that_every_survivor_
         fs::remove_file(file).unwrap();
     }
     let config = rig.config(0);
-    let export = move || tollgate_validator::export(&config, &config.data.join("handover"), true);
+    let export = move || crate::rig::export(&config, true);
     let exported = std::thread::spawn(export).join().unwrap();
     rig.finish().await;
     if let Err(error) = exported {
@@ -73,7 +73,7 @@ async fn export_after_a_claim_on_a_lost_channel(
         fs::remove_dir_all(rig.data(0).join(folder)).unwrap();
     }
     let config = rig.config(0);
-    let export = move || tollgate_validator::export(&config, &config.data.join("handover"), true);
+    let export = move || crate::rig::export(&config, true);
     let exported = std::thread::spawn(export).join().unwrap();
     rig.finish().await;
     (epoch, exported.map(|handover| handover.checkpoint().settled))

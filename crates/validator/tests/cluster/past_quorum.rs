@@ -14,7 +14,7 @@ use tollgate_config::network_file::LocalNetwork;
 use tollgate_protocol::rpc::{self, Reply, Response};
 use tollgate_protocol::{Action, Epoch, Role, SecretKey, ValidatorList};
 use tollgate_uplink::Uplink;
-use tollgate_validator::{Config, Hooks, Standing, StartError};
+use tollgate_validator::{Config, ExportError, Hooks, Shortfall, Standing, StartError};
 
 use crate::rig::{Rig, eventually};
 
@@ -267,8 +267,15 @@ async fn with_no_witnesses_a_relay_that_has_restarted_too_shows_old_disks_its_he
     for (validator, handle) in handles.into_iter().enumerate() {
         let status = handle.validator().status();
         handle.stop().await;
-        let (_, remembered) = tollgate_validator::remembered(&rig.config(validator)).unwrap();
-        assert!(!status.voting && status.height < remembered);
+        assert!(!status.voting && status.height < known_to_an_export(&rig.config(validator)));
+    }
+}
+
+/// The height for want of which an export of this disk is refused.
+fn known_to_an_export(config: &Config) -> u64 {
+    match crate::rig::export(config, false).map(drop) {
+        Err(StartError::Export(ExportError::Undeclared(Shortfall::Behind { known, .. }))) => known,
+        other => panic!("{other:?}"),
     }
 }
 
@@ -364,5 +371,5 @@ async fn an_export_knows_of_the_height_in_the_list_beside_the_network_file() {
     let config = rig.config(0);
     let listed = LocalNetwork::load(&config.network, None).unwrap();
     listed.save_endpoints(listed.epoch, 255, &listed.endpoints).unwrap();
-    assert_eq!(tollgate_validator::remembered(&config).unwrap().1, 255);
+    assert_eq!(known_to_an_export(&config), 255);
 }

@@ -19,7 +19,9 @@ use tollgate_protocol::{
     Purchase, Query, Rate, Receipt, Refusal, SecretKey, Signed, Transaction, Withdrawal,
 };
 use tollgate_uplink::{Answer, CallError, Uplink};
-use tollgate_validator::{Config, Handle, History, Hooks, RateLimits, StartError, Validator};
+use tollgate_validator::{
+    Config, ExportOptions, Handle, Handover, History, Hooks, RateLimits, StartError, Validator,
+};
 
 /// Far longer than anything takes, even on a loaded machine.
 const GIVE_UP: Duration = Duration::from_secs(120);
@@ -416,4 +418,10 @@ impl Rig {
         let path = format!("/v1/epochs/{epoch}");
         eventually(&path, async || self.get(validator, &path).await).await;
     }
+}
+
+/// Exports a stopped validator's own disk.
+pub fn export(config: &Config, declares_loss: bool) -> Result<Handover, StartError> {
+    let options = ExportOptions { declares_loss, ..ExportOptions::default() };
+    Ok(tollgate_validator::export(config, &config.data.join("handover"), &options)?.handover)
 }

@@ -5,12 +5,13 @@ use std::time::Duration;
 use tollgate_protocol::Witnesses;
 use tollgate_validator::Standing;
 
-use crate::cluster::Site;
+use crate::cluster::{Cluster, Site};
 use crate::cold_starts::appoint;
+use crate::operators::{assert_halt, take_the_way_out};
 use crate::restores::{
     assert_nothing_is_lost, back_up, call_until_they_vote, restore, with_witnesses,
 };
-use crate::witnesses::ids;
+use crate::witnesses::{Witness, ids};
 
 #[test]
 fn dismissed_witnesses_do_not_vouch_for_disks_from_before_their_dismissal() {
@@ -72,22 +73,17 @@ fn a_witness_that_was_away_while_the_list_changed_cosigns_again() {
 }
 
 #[test]
-fn a_restore_heals_though_one_of_two_witnesses_kept_from_the_backups_list_is_down() {
+fn nothing_is_lost_though_one_of_two_witnesses_kept_from_the_backups_list_is_down() {
     with_witnesses(async |cluster, clients, all| {
         let images = back_up(cluster, clients).await;
         appoint(cluster, &cluster.hosts, &ids(&all[2..6])).await;
         all[..2].iter().for_each(|witness| witness.is_down.set(true));
         all[4..].iter().for_each(|witness| witness.journal.borrow_mut().clear());
         assert_nothing_is_lost(cluster, clients, &cluster.hosts).await;
-        let height = cluster.hosts[0].status().cosigned_height;
         all[2].is_down.set(true);
         restore(cluster, images);
-        let have_healed = || cluster.hosts.iter().all(|site| site.status().height >= height);
-        cluster
-            .simulation
-            .expect("the blocks that one witness holds", 2 * crate::IN_CALM, have_healed)
-            .await;
-        call_until_they_vote(cluster, &cluster.hosts).await;
+        assert_halt(cluster, &cluster.hosts).await;
+        take_the_way_out(cluster, &cluster.hosts, None, (&all[3..6], &all[3..7]));
         assert_nothing_is_lost(cluster, clients, &cluster.hosts).await;
     });
 }
@@ -103,23 +99,35 @@ fn the_one_witness_that_is_left_of_a_backups_list_gives_its_blocks_back() {
         assert_nothing_is_lost(cluster, clients, &cluster.hosts).await;
         cluster.hosts.iter().for_each(Site::restore_configuration);
         restore(cluster, images);
-        call_until_they_vote(cluster, &cluster.hosts).await;
+        assert_halt(cluster, &cluster.hosts).await;
+        take_the_way_out(cluster, &cluster.hosts, None, (&all[3..7], &all[3..7]));
         assert_nothing_is_lost(cluster, clients, &cluster.hosts).await;
     });
 }
 
 #[test]
 fn a_restore_heals_after_operators_have_gone_back_from_witnesses_that_never_came_up() {
-    restore_after_a_list_is_reverted(4..8);
+    restore_after_a_list_is_reverted(4..8, async |cluster, _, height| {
+        let have_healed = || cluster.hosts.iter().all(|site| site.status().height >= height);
+        cluster.simulation.expect("every block", 2 * crate::IN_CALM, have_healed).await;
+        call_until_they_vote(cluster, &cluster.hosts).await;
+    });
 }
 
 #[test]
-fn a_restore_heals_through_witnesses_that_neither_the_backup_nor_the_newest_head_names() {
-    restore_after_a_list_is_reverted(0..4);
+fn an_export_gets_blocks_from_witnesses_that_neither_the_backup_nor_the_newest_head_names() {
+    restore_after_a_list_is_reverted(0..4, async |cluster, all, _| {
+        assert_halt(cluster, &cluster.hosts).await;
+        take_the_way_out(cluster, &cluster.hosts, None, (all, &all[..4]));
+    });
 }
 
-/// The first four witnesses are replaced and appointed again. Those that are `away` miss the first change.
-fn restore_after_a_list_is_reverted(away: std::ops::Range<usize>) {
+/// The first four witnesses are replaced and appointed again. Those that are `away` miss the first change. After
+/// the restore, `recover` is given the last height that was cosigned.
+fn restore_after_a_list_is_reverted(
+    away: std::ops::Range<usize>,
+    recover: impl AsyncFnOnce(&Cluster, &[Witness], u64),
+) {
     with_witnesses(async |cluster, clients, all| {
         let images = back_up(cluster, clients).await;
         all[away].iter().for_each(|witness| witness.is_down.set(true));
@@ -136,9 +144,7 @@ fn restore_after_a_list_is_reverted(away: std::ops::Range<usize>) {
         assert_nothing_is_lost(cluster, clients, &cluster.hosts).await;
         let height = cluster.hosts[0].status().cosigned_height;
         restore(cluster, images);
-        let have_healed = || cluster.hosts.iter().all(|site| site.status().height >= height);
-        cluster.simulation.expect("every block", 2 * crate::IN_CALM, have_healed).await;
-        call_until_they_vote(cluster, &cluster.hosts).await;
+        recover(cluster, all, height).await;
         assert_nothing_is_lost(cluster, clients, &cluster.hosts).await;
     });
 }

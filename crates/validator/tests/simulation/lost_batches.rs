@@ -12,6 +12,7 @@ use tollgate_protocol::{Query, Transaction, ValidatorId};
 
 use crate::clients::Clients;
 use crate::cluster::{Cluster, key};
+use crate::operators::{assert_halt, take_the_way_out};
 use crate::restores::{assert_nothing_is_lost, back_up, call_until_they_vote, customers, restore};
 use crate::witnesses::{Witness, ids, witnessed, witnesses};
 
@@ -94,16 +95,27 @@ fn no_batch_is_written_off_while_the_witnesses_that_have_it_are_away() {
     });
 }
 
-/// See journal/bugs/bug-record-6-lost-batches.md.
+/// Consensus cannot build on a block that nobody has. See journal/bugs/bug-record-6-lost-batches.md.
 #[test]
-#[should_panic(expected = "for a block after the lost one")]
-fn the_log_goes_on_past_a_final_block_of_which_only_the_votes_are_left() {
+fn a_final_block_of_which_only_the_votes_are_left_halts_the_log_and_a_restart_loses_nothing() {
     after_the_loss(BLOCKS, false, async |cluster, clients, all, images| {
         restore(cluster, images.into_iter().take(3));
         all.iter().for_each(|witness| witness.is_down.set(false));
-        let height = cluster.hosts[3].status().height;
-        let goes_on = || cluster.hosts[3].status().height > height;
-        cluster.simulation.expect("a block after the lost one", crate::IN_CALM, goes_on).await;
+        assert_halt(cluster, &cluster.hosts).await;
+        take_the_way_out(cluster, &cluster.hosts, None, (all, all));
+        assert_nothing_is_lost(cluster, clients, &cluster.hosts).await;
+    });
+}
+
+#[test]
+fn an_export_from_before_a_write_off_executes_that_block_without_its_batches() {
+    after_the_loss(BATCHES, false, async |cluster, clients, all, images| {
+        let found = Vec::from_iter(cluster.hosts.iter().map(|site| site.machine.image()));
+        restore(cluster, images.into_iter().take(3));
+        all.iter().for_each(|witness| witness.is_down.set(false));
+        assert_nothing_is_lost(cluster, clients, &cluster.hosts).await;
+        cluster.hosts.iter().zip(found).for_each(|(site, image)| site.machine.restore(image));
+        take_the_way_out(cluster, &cluster.hosts, None, (all, all));
         assert_nothing_is_lost(cluster, clients, &cluster.hosts).await;
     });
 }
@@ -146,9 +158,7 @@ fn blocks_that_one_restore_has_dropped_do_not_come_back_with_later_ones_that_new
     restore_twice(&[0, 1, 4, 5], 300);
 }
 
-/// Open: journal/bugs/bug-runbook-5-deleted-witness-keys.md.
 #[test]
-#[should_panic(expected = "for them to vote")]
 fn blocks_that_one_restore_has_dropped_do_not_come_back_once_every_witness_is_replaced() {
     restore_twice(&[4, 5, 6, 7], 0);
 }

@@ -7,10 +7,12 @@ use futures::future::join_all;
 use tollgate_engine::Watch;
 use tollgate_protocol::rpc::{Request, Response};
 use tollgate_protocol::{
-    Ancestry, Certified, Digest, Extension, Head, Remembered, SecretKey, Signed, Testimony,
-    Witnesses,
+    Ancestry, Approval, Certified, Digest, Era, Extension, Head, Network, NetworkId, Remembered,
+    SecretKey, Signed, Testimony, Witnesses,
 };
-use tollgate_witness::{Entry, Prefetcher, Record, WAITING_REQUESTS, copies_from, give_back};
+use tollgate_witness::{
+    Entry, KeptLog, Prefetcher, Record, WAITING_REQUESTS, copies_from, give_back, write_copies,
+};
 
 use crate::cluster::{Cluster, Site, key};
 
@@ -30,6 +32,12 @@ pub struct Witness {
     pub lies: Cell<bool>,
     /// As before protocol 3.
     pub fetches_no_parts: Cell<bool>,
+    /// It answers, and cosigns nothing more.
+    pub accepts_nothing: Cell<bool>,
+    /// What it had of each log that a restart has ended, the newest last.
+    ended: RefCell<Vec<(NetworkId, Record, Vec<Entry>)>>,
+    /// The ended log that it has stayed on, if a restart has dropped it.
+    stayed_on: RefCell<Option<Network>>,
 }
 
 /// Witnesses with these numbers, all up and empty.
@@ -45,6 +53,9 @@ pub fn witnesses<const N: usize>(numbers: [usize; N]) -> [Witness; N] {
         is_down: Cell::default(),
         lies: Cell::default(),
         fetches_no_parts: Cell::default(),
+        accepts_nothing: Cell::default(),
+        ended: RefCell::default(),
+        stayed_on: RefCell::default(),
     })
 }
 
@@ -77,6 +88,36 @@ pub async fn witnessed<T>(cluster: &Cluster, all: &[Witness], story: impl Future
 impl Witness {
     pub fn height(&self) -> u64 {
         self.record.borrow().head().map_or(0, Head::height)
+    }
+
+    /// Stops it, and returns its file of copies.
+    pub fn export_copies(&self, network: &Network) -> Vec<u8> {
+        self.is_down.set(true);
+        let network = self.stayed_on.borrow_mut().get_or_insert_with(|| network.detached()).clone();
+        let present = (network.log(), self.record.borrow().clone(), self.journal.borrow().clone());
+        let logs = [present].into_iter().chain(self.ended.borrow().clone().into_iter().rev());
+        let kept = |(log, record, entries): (_, _, Vec<_>)| KeptLog {
+            log,
+            record,
+            entries: entries.into_iter(),
+        };
+        let mut file = Vec::new();
+        write_copies(&network, &self.key, logs.map(kept).collect(), &mut file).unwrap();
+        file
+    }
+
+    /// Starts it again after an export, on the same log.
+    pub fn resume(&self) {
+        self.stayed_on.take();
+        self.is_down.set(false);
+    }
+
+    /// Starts it on a restart's log, and returns its approval, unless it has cosigned beyond the handover.
+    pub fn follow_restart(&self, ended: &Network, era: &Era) -> Option<Approval> {
+        let approves = self.height() <= era.start.height;
+        self.ended.borrow_mut().push((ended.log(), self.record.take(), self.journal.take()));
+        self.resume();
+        approves.then(|| era.approve(ended.id(), &self.key))
     }
 
     async fn attend(&self, cluster: &Cluster, site: &Site, gives_back: bool) {
@@ -131,6 +172,9 @@ impl Witness {
             loop {
                 self.offered.until(|offered| *offered).await;
                 self.offered.set(false);
+                if self.accepts_nothing.get() {
+                    continue;
+                }
                 let Some(backed) = self.record.borrow().backed(max_liars(cluster)) else {
                     continue;
                 };

@@ -16,7 +16,7 @@ use tollgate_protocol::{Amount, ByteCount, Rate};
 use tollgate_web::page::{self, Markup, Tone, badge};
 
 use crate::api::state::ApiState;
-use crate::standing::Standing;
+use crate::recovery::phase::Standing;
 use crate::validator::Validator;
 
 pub fn routes() -> Router<ApiState> {

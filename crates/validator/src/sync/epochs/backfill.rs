@@ -19,7 +19,6 @@ use tollgate_protocol::{Digest, Epoch, Holdings, ValidatorId};
 use super::Archive;
 use super::index::{Gap, Index};
 use crate::context::Context;
-use crate::execution::rebuild;
 use crate::head::chain::Chain;
 use crate::storage::epoch::Settled;
 use crate::storage::epoch_file::{self, Unpacker};
@@ -57,10 +56,8 @@ struct Round<'a> {
     tried: BTreeSet<ValidatorId>,
     /// The epochs that have a file on this disk, sound or not.
     listed: BTreeSet<Epoch>,
-    /// How many members may be unheard, or say that they have something, when the wait for it ends.
-    doubters: usize,
-    /// Inherited epochs may yet come from a [`rebuild`].
-    is_rebuilding: bool,
+    /// It still waits for every member. Later, as many as may lie can be unheard, or say that they have something.
+    is_patient: bool,
     /// For how many epochs in a row each peer has used up its turns.
     failures: Mutex<BTreeMap<ValidatorId, usize>>,
 }
@@ -103,17 +100,13 @@ impl Archive {
                 self.survey(waiting_since.is_none() && self.index.read(is_waiting)).await;
             let is_patient =
                 context.now() < *waiting_since.get_or_insert(context.now()) + AWAIT_ALL_PEERS;
-            let survey = |files: EpochFiles| {
-                (files.list().collect(), files.disk.exists(&rebuild::workspace(files.network)))
-            };
-            let (listed, is_rebuilding) = self.on_disk(survey).await;
+            let listed = self.on_disk(|files| files.list().collect()).await;
             let round = Round {
                 archive: &self,
                 holdings,
                 tried,
                 listed,
-                is_rebuilding,
-                doubters: if is_patient { 0 } else { context.committee().max_faults() },
+                is_patient,
                 failures: Mutex::default(),
             };
             round.fetch_summaries(&gaps).await;
@@ -181,8 +174,6 @@ impl Round<'_> {
             self.fetch_rows(gap, &mut unsound).await;
         }
         let holders = gap().map(|gap| self.possible_holders(gap, &unsound)).unwrap_or_default();
-        let is_awaited = holders.iter().any(|holders| holders.len() > self.doubters)
-            || (self.is_rebuilding && gap().is_some() && archive.is_inherited(epoch));
         // One that fails in a single round may only have restarted.
         let has_failed = |holder| self.holdings.contains_key(holder) && self.tried.contains(holder);
         let is_gone = holders.iter().flatten().all(has_failed);
@@ -190,6 +181,14 @@ impl Round<'_> {
         // The upgrade from format 1 has its own way to declare a loss.
         let is_of_format_1 = archive.is_inherited(epoch) && network.origin().restart.is_none();
         let may_halt = chain.read(Chain::is_witnessed) && !is_of_format_1 && gap().is_some();
+        // A member that has not got so far in all this time may be waiting for this validator's snapshot.
+        let may_send = |member: &&ValidatorId| {
+            let holdings = self.holdings.get(*member).and_then(Option::as_ref);
+            self.is_patient || !may_halt || holdings.is_none_or(|holdings| epoch < holdings.end)
+        };
+        let doubters = if self.is_patient { 0 } else { archive.context.committee().max_faults() };
+        let is_awaited =
+            holders.iter().any(|holders| holders.iter().filter(may_send).count() > doubters);
         let ends_wait = archive.update(|index| {
             index.lost.remove(&epoch);
             if !is_awaited && may_halt && index.is_needed(epoch) {

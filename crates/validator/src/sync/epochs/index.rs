@@ -237,9 +237,12 @@ impl Index {
         self.pending.first().copied()
     }
 
+    /// One that its operator has declared lost holds nothing up.
     pub fn first_recent_awaited(&self) -> Option<Epoch> {
-        let overdue = self.overdue.intersection(&self.awaited).next();
-        overdue.into_iter().chain(self.awaited.range(self.oldest_recent()..).next()).min().copied()
+        let overdue =
+            self.overdue.intersection(&self.awaited).find(|&&epoch| self.is_needed(epoch));
+        let first_needed = self.history.oldest_needed(self.roots.len());
+        overdue.into_iter().chain(self.awaited.range(first_needed..).next()).min().copied()
     }
 
     /// Whether it takes an operator's word to go on without this epoch.

@@ -3,10 +3,10 @@
 //! A start, the standing and the export all ask here. A certificate counts whoever shows it. Who a caller is
 //! decides only whether her having nothing newer counts too.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use tollgate_protocol::{
-    Boundary, Certified, Network, PublicKey, Remembered, ValidatorList, Witnesses, codec,
+    Boundary, Certified, Network, Remembered, ValidatorList, WitnessId, Witnesses, codec,
 };
 
 use crate::storage::disk::{Disk, LIST_FILE};
@@ -42,8 +42,8 @@ pub struct Hearing {
     pub remembered: Remembered,
     /// [`REMEMBERED_FILE`] is there, and cannot be read or checked.
     pub has_forgotten: bool,
-    /// The witnesses that have testified.
-    pub heard: BTreeSet<PublicKey>,
+    /// The witnesses that have testified, and the height of each one's head.
+    pub heard: BTreeMap<WitnessId, u64>,
 }
 
 /// The end of the last era, if that was on the present log. The log has come so far.
@@ -71,7 +71,7 @@ impl Hearing {
             shown: 0,
             has_forgotten: remembered.is_none() && disk.exists(REMEMBERED_FILE),
             remembered: remembered.unwrap_or_default(),
-            heard: BTreeSet::new(),
+            heard: BTreeMap::new(),
         }
     }
 
@@ -106,7 +106,7 @@ impl Hearing {
     }
 
     pub fn of_witnesses(&self, witnesses: &Witnesses) -> Heard {
-        let heard = witnesses.iter().filter(|witness| self.heard.contains(&witness.key()));
+        let heard = witnesses.iter().filter(|witness| self.heard.contains_key(witness));
         if witnesses.is_empty() {
             Heard::Nobody
         } else if heard.count() < witnesses.quorum() {

@@ -1,0 +1,15 @@
+//! What a validator does when its disk may not be the end of the log. `docs/recovery.md` has the procedure.
+//!
+//! In the plain case the [`machine`] gets the rest from peers or witnesses. Every other case halts, and has one way out:
+//! an [`export`] from a certified snapshot and the witnesses' copies, and a [`ceremony`] that begins a new log.
+
+pub mod ceremony;
+pub mod copies_file;
+pub mod export;
+pub mod hearing;
+mod inherited;
+pub mod lifecycle;
+pub mod machine;
+pub mod phase;
+mod returns;
+mod tail;
