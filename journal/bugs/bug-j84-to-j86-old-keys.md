@@ -1,6 +1,6 @@
 # J84 to J86: founders and retired keys keep some power
 
-**Open.** All were found by reading [eras.md](../eras.md), and no fix was built.
+**J84 is fixed for new networks, and the others are open.** All were found by reading [eras.md](../eras.md).
 
 | | What happens | Expected to fail | What a fix would take |
 | --- | --- | --- | --- |
@@ -11,3 +11,5 @@
 We weighed J84's fix again, and did not build it. It takes over a third of the founders to lie. With witnesses in the genesis, a plan that names a wrong one could no longer be restarted on its first day without a new file for every node.
 
 Released clients could not read such a genesis either: see [witnesses by default](../witnesses-by-default.md).
+
+J84 was then fixed without a new field. A genesis of version 4 lists its witnesses among its accounts, with an amount of 0. Released programs read and hash that as before, and the ledger makes no account for it. They still follow such a restart without the witnesses, and older networks keep the gap until their era 1. The cost above stands: on its first day, a restart needs the founding witnesses' approval even if they were replaced.

@@ -342,7 +342,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | J81 | A vanished device's UDP flows are paid for 150 s more | Partly fixed: [entry](bug-n222-a-vanished-device.md). Left: the first 31 s are paid for. Expected to fail: `a_stream_to_a_device_that_has_just_vanished_is_not_paid_for` |
 | J82 | A classifier recognises connections | Open ([entry](bug-j82-censors-and-floods.md)). Expected to fail: `a_user_sends_no_record_of_a_size_that_chromium_never_sent` |
 | J83 | A censor with credit lists most relays | Open ([entry](bug-j82-censors-and-floods.md)). Expected to fail: `a_censor_with_fewer_passes_than_there_are_relays_lists_under_half` |
-| J84 | Era 0 names no witnesses | Open ([entry](bug-j84-to-j86-old-keys.md)). Expected to fail: `two_founders_cannot_restart_a_witnessed_network_on_its_first_day` |
+| J84 | Era 0 names no witnesses | Fixed for networks that are founded at version 4: [entry](bug-j84-to-j86-old-keys.md) |
 | J85 | On an upgraded network, a later quorum can pose as the founders | Open ([entry](bug-j84-to-j86-old-keys.md)). Expected to fail: `the_key_that_a_network_of_format_1_hands_on_is_not_its_founders` |
 | J86 | A retired quorum's keys keep secrets and some power | Open ([entry](bug-j84-to-j86-old-keys.md)). Expected to fail: `the_directorys_secret_changes_with_the_keys` |
 | J87 | Active probing tells a relay from its cover site | Partly fixed: [entry](bug-j82-censors-and-floods.md). Left: timing and throttling. Expected to fail: `a_long_download_from_the_site_is_no_slower_through_the_relay` |

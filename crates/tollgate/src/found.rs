@@ -317,14 +317,15 @@ impl Plan {
             (None, Some(given)) => complete(given.clone()).context("bad [params] in the plan")?,
             _ => anyhow::bail!("the plan must have either epoch_ms or [params]"),
         };
-        Ok(Genesis {
+        let genesis = Genesis {
             name: self.name.clone(),
             params,
             validators: self.founders.iter().map(|founder| founder.id).collect(),
             accounts: self.accounts.clone(),
             policy: self.policy.clone(),
             ..Authority::default().network().genesis().clone()
-        })
+        };
+        Ok(genesis.with_witnesses(&self.witnesses.clone().unwrap_or_default()))
     }
 
     /// Some founders, by the names that people know them by.

@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock};
 use commonware_cryptography::bls12381::primitives::group::G2;
 
 use super::{Boundary, Era, EraNumber, EraProof};
-use crate::{BadGenesis, Denomination, Digest, Genesis, NetworkId, ThresholdKey, Witnesses};
+use crate::{BadGenesis, Denomination, Digest, Genesis, NetworkId, ThresholdKey};
 
 #[derive(Clone, Debug)]
 pub(crate) struct Chain {
@@ -107,7 +107,9 @@ impl Chain {
             key: genesis.key,
             mint: genesis.mint.clone(),
             members: genesis.validators.clone(),
-            witnesses: Witnesses::default(),
+            witnesses: genesis
+                .witnesses()
+                .or(Err(BadGenesis("the accounts that get nothing must be a list of witnesses")))?,
             start: Boundary::ORIGIN,
             restart: None,
         };

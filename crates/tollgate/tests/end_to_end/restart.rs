@@ -141,6 +141,19 @@ fn try_refound_with(
     })
 }
 
+/// Starts each witness with a founder's new network file, which gives its approval. No other node gets that file.
+fn restart_witnesses(net: &mut Devnet, founder: &Node) {
+    for witness in net.all("witness") {
+        net.stop(&witness, Signal::TERM);
+        let network = PathBuf::from(file(&witness, "restart.toml"));
+        fs::copy(file(founder, "restart/network.toml"), &network).unwrap();
+        let settings = tollgate_witness::Config::load(config_file(&witness)).unwrap();
+        let settings = tollgate_witness::Config { network, ..settings };
+        tollgate_config::save(config_file(&witness), &settings).unwrap();
+        net.restart(&witness);
+    }
+}
+
 fn newest_snapshot(validator: &Node) -> PathBuf {
     let files = fs::read_dir(validator.data.join("snapshots")).unwrap();
     let paths = files.map(|entry| entry.unwrap().path());
@@ -197,6 +210,7 @@ fn two_survivors_of_four_restart_the_network_and_nobody_loses_anything() {
     refound(&[&validators[..], &recruits].concat(), &file(&witness, "handover.bin"));
     validators.iter().for_each(|survivor| net.restart(survivor));
     recruits.iter().for_each(|recruit| net.add(recruit.clone()));
+    restart_witnesses(&mut net, &witness);
     // A recruit has only the handover, and no relay has been able to claim again.
     for (path, &before) in &saved {
         assert!(total([&recruits[0].read(path)], "saved_bytes") >= before);
@@ -346,6 +360,7 @@ fn invite_and_restart(net: &mut Devnet, exporters: usize) -> String {
     refound(&[&validators[..2], &recruits].concat(), &file(&validators[0], "handover.bin"));
     validators[..2].iter().for_each(|survivor| net.restart(survivor));
     recruits.iter().for_each(|recruit| net.add(recruit.clone()));
+    restart_witnesses(net, &validators[0]);
     link
 }
 

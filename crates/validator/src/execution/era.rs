@@ -8,8 +8,8 @@ use crate::timers;
 
 /// Whether a committee that has not changed needs new keys all the same, in this epoch.
 ///
-/// An era names its witnesses, who must approve a restart. The genesis cannot, so the first appointment ends era 0.
-/// That waits for a day, so that a new network's first users do not all change their notes at once.
+/// An era names its witnesses, who must approve a restart. So an appointment of others ends it.
+/// In era 0 that waits for a day, so that a new network's first users do not all change their notes at once.
 pub fn is_over(params: &Params, era: &Era, epoch: Epoch, appointed: Option<&Witnesses>) -> bool {
     let age = epoch.0.saturating_sub(era.start.epoch.0);
     let has_other_witnesses = appointed.is_some_and(|appointed| *appointed != era.witnesses);

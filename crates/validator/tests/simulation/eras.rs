@@ -563,12 +563,12 @@ fn bring_back_two(old_era: u64, era: u64, old_disk: fn(&Site) -> Image) {
     });
 }
 
-/// Open: journal/bugs/bug-j84-to-j86-old-keys.md.
 #[test]
-#[should_panic(expected = "no witness approved that restart")]
 fn two_founders_cannot_restart_a_witnessed_network_on_its_first_day() {
-    crate::restores::with_witnesses(async |cluster, _, _| {
-        let network = &cluster.network;
+    Simulation::run(0, async |simulation| {
+        let all = witnesses([0, 1, 2, 3]);
+        let genesis = Cluster::new(&simulation, 4).network.genesis().clone();
+        let network = &Network::new(genesis.with_witnesses(&ids(&all))).unwrap();
         let last = network.newest_era();
         let Genesis { key: false_key, mint, .. } = Authority::default().network().genesis().clone();
         let era = Era {
@@ -582,8 +582,12 @@ fn two_founders_cannot_restart_a_witnessed_network_on_its_first_day() {
         let approvals = [0, 1].map(|founder| era.approve(network.id(), &key(founder))).into();
         let node = Network::new(network.genesis().clone()).unwrap();
         node.follow(&network.saved_eras().proofs);
-        node.follow(&[EraProof { era, certificate: None, approvals }]);
+        let mut proof = EraProof { era: era.clone(), certificate: None, approvals };
+        node.follow(std::slice::from_ref(&proof));
         assert_eq!(node.era(), last.number, "no witness approved that restart");
+        proof.approvals.extend(all[..3].iter().filter_map(|it| it.follow_restart(network, &era)));
+        node.follow(&[proof]);
+        assert_eq!(node.era(), era.number);
     });
 }
 
