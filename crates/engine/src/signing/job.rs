@@ -13,7 +13,6 @@ use commonware_cryptography::bls12381::primitives::variant::{MinSig, Variant};
 use commonware_math::algebra::Space;
 use commonware_parallel::Sequential;
 use commonware_utils::Participant;
-use parking_lot::Mutex;
 use tollgate_protocol::{Digest, EraNumber, ThresholdSignature, ValidatorId};
 
 use super::lagrange::Weights;
@@ -48,8 +47,6 @@ pub(super) struct Job {
     points: Vec<(usize, G1)>,
     /// Each point's [name](names).
     pub names: Vec<Digest>,
-    /// The part that was made here, encoded and as it was. Decoding a point costs almost as much as signing it.
-    own: Mutex<Option<(Vec<ThresholdSignature>, Vec<G1>)>>,
 }
 
 pub(super) fn id(subject: &Subject) -> Digest {
@@ -118,17 +115,14 @@ impl Job {
                 .collect::<Option<_>>()
                 .ok_or(BadNotes)?,
         };
-        Ok(Self { points, names: names(subject), own: Mutex::default() })
+        Ok(Self { points, names: names(subject) })
     }
 
     /// This validator's part, if it holds shares.
     pub fn part(&self, ring: &KeyRing) -> Option<Vec<ThresholdSignature>> {
         let shares = ring.shares.as_ref()?;
         let sign = |&(key, point): &(usize, G1)| shares[key].private.expose(|share| point * share);
-        let signed: Vec<_> = self.points.iter().map(sign).collect();
-        let values: Vec<_> = signed.iter().copied().map(Into::into).collect();
-        *self.own.lock() = Some((values.clone(), signed));
-        Some(values)
+        Some(self.points.iter().map(sign).map(Into::into).collect())
     }
 
     /// The checked signatures, or those whose replies were bad: at least one.
@@ -147,24 +141,24 @@ impl Job {
                 return if good { Ok(vec![*signature]) } else { Err(vec![*from]) };
             }
         };
-        let decoded = parts.iter().map(|(from, values)| {
-            let index = ring.holders.index(*from).map(Participant::from_usize);
-            let own = self.own.lock().clone().filter(|(encoded, _)| encoded == values);
-            let points = own.map(|(_, points)| points).or_else(|| self.decode(values));
-            index.zip(points).ok_or_else(|| vec![*from])
-        });
-        let decoded: Vec<_> = decoded.collect::<Result<_, _>>()?;
-        let signatures = self.interpolate(ring, &decoded);
-        if self.holds(&signatures, group_key) {
+        let index = |from| ring.holders.index(from).expect("an attempt has only holders' parts");
+        let signers: Vec<_> = parts.iter().map(|(from, _)| index(*from)).collect();
+        // Every key is shared among the same holders in the same way, so one set of weights does.
+        let weights = Weights::new(ring.holders.members().len(), &signers);
+        let is_whole = parts.iter().all(|(_, values)| values.len() == self.points.len());
+        let at = |place: usize| weights.apply(parts.iter().map(|(_, values)| values[place]));
+        if is_whole
+            && let Some(signatures) = (0..self.points.len()).map(at).collect::<Option<Vec<_>>>()
+            && self.holds(&signatures, group_key)
+        {
             return Ok(signatures.into_iter().map(Into::into).collect());
         }
-        let lies = |(index, values): &(Participant, Vec<G1>)| {
-            !self.holds(values, |key| ring.sharings[key].partial_public(*index).ok())
+        let lies = |(from, values): &&(ValidatorId, Vec<ThresholdSignature>)| {
+            let holder = Participant::from_usize(index(*from));
+            let public = |key: usize| ring.sharings[key].partial_public(holder).ok();
+            !self.decode(values).is_some_and(|values| self.holds(&values, public))
         };
-        let liars: Vec<_> = (parts.iter().zip(&decoded))
-            .filter(|(_, part)| lies(part))
-            .map(|((from, _), _)| *from)
-            .collect();
+        let liars: Vec<_> = parts.iter().filter(lies).map(|(from, _)| *from).collect();
         assert!(!liars.is_empty(), "a quorum's good parts always make a good signature");
         Err(liars)
     }
@@ -172,14 +166,6 @@ impl Job {
     fn decode(&self, values: &[ThresholdSignature]) -> Option<Vec<G1>> {
         let all = values.len() == self.points.len();
         all.then(|| values.iter().map(ThresholdSignature::point).collect())?
-    }
-
-    fn interpolate(&self, ring: &KeyRing, parts: &[(Participant, Vec<G1>)]) -> Vec<G1> {
-        // Every key is shared among the same holders in the same way, so one set of weights does.
-        let signers: Vec<_> = parts.iter().map(|(index, _)| usize::from(*index)).collect();
-        let weights = Weights::new(ring.holders.members().len(), &signers);
-        let at = |place: usize| weights.apply(parts.iter().map(|(_, values)| &values[place]));
-        (0..self.points.len()).map(at).collect()
     }
 
     /// Whether each value is its point times the secret behind `public` of its key.
@@ -212,6 +198,47 @@ impl Job {
             [key] => MinSig::verify(&key, &points[0], &signatures[0]).is_ok(),
             _ => MinSig::batch_verify(&mut rand::rng(), &keys, &points, &signatures, &Sequential)
                 .is_ok(),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tollgate_protocol::{BlindedNote, Denomination, NetworkId, NoteRequest, SecretKey};
+
+    use super::*;
+    use crate::Founding;
+    use crate::keys::EraKeys;
+
+    #[test]
+    fn whoever_sends_a_part_that_is_no_point_of_the_group_is_named() {
+        let founders = [1, 2, 3, 4].map(|seed| SecretKey::from_seed([seed; 32]));
+        let founding = Founding::seeded(&founders, [0; 32]).unwrap();
+        let keys = EraKeys::founded(EraNumber::GENESIS, founding.keys());
+        let blinded = BlindedNote::new(&founders[0], EraNumber::GENESIS).blind(NetworkId([0; 32]));
+        let note = NoteRequest { denomination: Denomination::SMALLEST, blinded };
+        let job = Job::new(&Subject::Notes(EraNumber::GENESIS, vec![note])).unwrap();
+        let part = |key: &SecretKey| (key.id(), job.part(&keys.open(key)).unwrap());
+        let good: Vec<_> = founders[..3].iter().map(part).collect();
+        let ring = keys.open(&founders[0]);
+        assert!(job.combine(&ring, &Attempt::Parts(good.clone())).is_ok());
+
+        let with_x = |flags, x| {
+            ThresholdSignature(std::array::from_fn(|at| match at {
+                0 => flags,
+                47 => x,
+                _ => 0,
+            }))
+        };
+        // About half of these are on the curve, and none is in its subgroup.
+        let outside = (0..16).map(|x| vec![with_x(0x80, x)]);
+        let infinity = vec![with_x(0xc0, 0)];
+        for bad in outside.chain([infinity, Vec::new(), good[0].1.repeat(2)]) {
+            for liar in 0..3 {
+                let mut parts = good.clone();
+                parts[liar].1 = bad.clone();
+                assert_eq!(job.combine(&ring, &Attempt::Parts(parts)), Err(vec![good[liar].0]));
+            }
         }
     }
 }

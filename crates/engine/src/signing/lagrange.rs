@@ -11,19 +11,25 @@
 //! long, and multiplying by them cost more than signing. All inputs are public, so timing gives nothing away.
 //! Beyond about 40 holders the integers outgrow 128 bits and gain little, so those weights are field elements.
 
+use blst::MultiPoint;
+use blst::min_sig::Signature as CurvePoint;
+use commonware_codec::EncodeFixed;
 use commonware_cryptography::bls12381::primitives::group::{G1, Scalar};
-use commonware_math::algebra::{Additive, Field, Ring, Space};
-use commonware_parallel::Sequential;
+use commonware_math::algebra::{Field, Ring};
+use tollgate_protocol::ThresholdSignature;
 
-/// The weights of one quorum's parts.
-pub(super) enum Weights {
-    /// Fractions with a common denominator.
-    Small {
-        numerators: Vec<i128>,
-        /// None where the denominator is 1.
-        inverse_denominator: Option<Scalar>,
-    },
-    Large(Vec<Scalar>),
+/// In the first byte of a compressed point.
+const SIGN_OF_Y: u8 = 0x20;
+const SCALAR_BITS: usize = 255;
+
+/// The weights of one quorum's parts, as fractions with a common denominator.
+pub(super) struct Weights {
+    /// The numerators' magnitudes: little-endian, and each in the bytes that `bits` take.
+    magnitudes: Vec<u8>,
+    bits: usize,
+    is_negative: Vec<bool>,
+    /// None where the denominator is 1.
+    inverse_denominator: Option<Scalar>,
 }
 
 impl Weights {
@@ -32,25 +38,21 @@ impl Weights {
         Self::small(holders, signers).unwrap_or_else(|| Self::large(signers))
     }
 
-    /// The weighted sum of the signers' parts, which come in the signers' order.
-    pub fn apply<'a>(&self, parts: impl Iterator<Item = &'a G1> + Clone) -> G1 {
-        let (numerators, inverse_denominator) = match self {
-            Self::Small { numerators, inverse_denominator } => (numerators, inverse_denominator),
-            Self::Large(weights) => {
-                return G1::msm(&Vec::from_iter(parts.copied()), weights, &Sequential);
+    /// The weighted sum of the signers' parts, which come in the signers' order, if it is a point of the group.
+    ///
+    /// Only the sum is checked to be in the prime-order subgroup, since that is three quarters of the cost of decoding
+    /// a point. A part from outside it can spoil the sum, but cannot make it another point that passes as the signature.
+    pub fn apply(&self, parts: impl Iterator<Item = ThresholdSignature>) -> Option<G1> {
+        let decode = |(ThresholdSignature(mut bytes), &is_negative)| {
+            if is_negative {
+                bytes[0] ^= SIGN_OF_Y;
             }
+            CurvePoint::uncompress(&bytes).ok()
         };
-        let largest = numerators.iter().map(|numerator| numerator.unsigned_abs()).max();
-        let mut sum = G1::zero();
-        for bit in (0..=largest.and_then(u128::checked_ilog2).unwrap_or(0)).rev() {
-            sum = sum + &sum;
-            for (part, numerator) in parts.clone().zip(numerators) {
-                if numerator.unsigned_abs() >> bit & 1 == 1 {
-                    sum = if *numerator > 0 { sum + part } else { sum - part };
-                }
-            }
-        }
-        inverse_denominator.as_ref().map_or(sum, |inverse| sum * inverse)
+        let points: Vec<_> = parts.zip(&self.is_negative).map(decode).collect::<Option<_>>()?;
+        let sum = points.mult(&self.magnitudes, self.bits).to_signature();
+        let sum = ThresholdSignature(sum.compress()).point()?;
+        Some(self.inverse_denominator.as_ref().map_or(sum, |inverse| sum * inverse))
     }
 
     /// With 32 holders a numerator has under 80 bits, and the denominator at most 50.
@@ -68,8 +70,13 @@ impl Weights {
         let denominator = absent.iter().copied().try_fold(1, i128::checked_mul)?;
         let common = numerators.iter().fold(denominator, |common, next| gcd(common, next.abs()));
         let denominator = u64::try_from(denominator / common).ok()?;
-        Some(Self::Small {
-            numerators: numerators.iter().map(|numerator| numerator / common).collect(),
+        let magnitudes = numerators.iter().map(|numerator| (numerator / common).unsigned_abs());
+        let bits = magnitudes.clone().max()?.checked_ilog2()? as usize + 1;
+        let bytes = |magnitude: u128| magnitude.to_le_bytes().into_iter().take(bits.div_ceil(8));
+        Some(Self {
+            magnitudes: magnitudes.flat_map(bytes).collect(),
+            bits,
+            is_negative: numerators.iter().map(|numerator| *numerator < 0).collect(),
             inverse_denominator: (denominator > 1).then(|| Scalar::from_u64(denominator).inv()),
         })
     }
@@ -84,9 +91,15 @@ impl Weights {
                 numerator *= &place(*other);
                 denominator *= &(place(*other) - &place(*signer));
             }
-            numerator * &denominator.inv()
+            let big_endian: [u8; 32] = (numerator * &denominator.inv()).encode_fixed();
+            big_endian.into_iter().rev()
         };
-        Self::Large(signers.iter().map(weight).collect())
+        Self {
+            magnitudes: signers.iter().flat_map(weight).collect(),
+            bits: SCALAR_BITS,
+            is_negative: vec![false; signers.len()],
+            inverse_denominator: None,
+        }
     }
 }
 
@@ -96,7 +109,7 @@ fn gcd(a: i128, b: i128) -> i128 {
 
 #[cfg(test)]
 mod tests {
-    use commonware_math::algebra::{CryptoGroup, Random};
+    use commonware_math::algebra::{Additive, CryptoGroup, Random};
     use rand::seq::SliceRandom;
 
     use super::*;
@@ -118,8 +131,12 @@ mod tests {
                 // The first and the last holders have the most extreme weights.
                 for signers in [&order[..quorum], &order[holders - quorum..]] {
                     let sum = Weights::new(holders, signers)
-                        .apply(signers.iter().map(|index| &parts[*index]));
-                    assert_eq!(sum, G1::generator() * &polynomial[0], "{signers:?} of {holders}");
+                        .apply(signers.iter().map(|index| parts[*index].into()));
+                    assert_eq!(
+                        sum,
+                        Some(G1::generator() * &polynomial[0]),
+                        "{signers:?} of {holders}"
+                    );
                 }
                 order.shuffle(&mut rand::rng());
             }
