@@ -45,6 +45,7 @@ With an hour to spare, read [sustained scores](sustained-scores.md), [paths](pat
 | [graces-and-views](graces-and-views.md) | Can forgeries, replays or colluders delay a payout, and why were views lost? |
 | [quorum-grace](quorum-grace.md) | How can 31 validators pay as soon as 4, and 200,000 relays be scored beside the log? |
 | [thirty-one-machines](thirty-one-machines.md) | What binds at Driftway, and at five times that, with a machine for each of 31 validators? **Partly superseded:** its figures by [whole-runs](whole-runs.md). |
+| [where-the-time-goes](where-the-time-goes.md) | On 31 machines with witnesses, which stage takes a payout's time, and are validators busy or waiting? |
 | [whole-runs](whole-runs.md) | Does Driftway pass when it runs whole, and how many times Driftway do 31 validators carry? |
 | [against-the-release](against-the-release.md) | What did the flood and the crowd gain since e217baac? |
 | [late-pay](late-pay.md) | Why had a fast relay no score, and were payouts really late when a validator was paused? |

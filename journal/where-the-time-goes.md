@@ -7,3 +7,85 @@ No run with 31 validators has had witnesses, and none has timed every validator'
 1. At Driftway's size with 7 witnesses, how long does a payout take beside its floor, and in which stage is the rest spent?
 2. Are validators busy then, or waiting, and for what? Why are the last ones last?
 3. What breaks first at five times that?
+
+## Method
+
+    tollgate-lab run driftway-31.toml --form full --no-control --hosts … --host-index N --out DIR
+    scripts/where-time-goes DIR...
+
+Each validator notes its stages every 5 ms, each host reads the kernel's counters every 100 ms, and members note their waits. Clocks agree to about 2 ms.
+An executor is *occupied* while a final block is not yet executed. *Stolen* time went to the host's other tenants.
+
+The scenario has Driftway's full size: 2 million users, 40,000 relays, 31 validators and 7 witnesses, in three regions 80 to 200 ms apart. It was **cut to 2 epochs** of 600 s.
+The next leader dies at the first end, a crowd of 4,167 a second comes at 1.5, and ten validators are cut off 20 s before the second end.
+
+**The limit** is set by distance. From an epoch's end, a payout needs 1.7 s at 200 ms: the cutoff of 1.0 s that slow relays are promised, 0.3 for finality, and 0.1 each for the validators' word that the grace
+is over, execution, the certificate and the answer. A dead leader adds 0.2. The other resources are far from binding: the last 5 s bring 84,000 receipts a second, whose signatures need 1.5 of 8 cores at 17.5 µs each, and 100 Mbit/s.
+
+## Driftway, before this round's speed work
+
+This is one run, of 0452e6e3 with the timelines added. Its 42 hosts had 8 virtual Zen 3 cores **without IFMA**, so signatures cost five times what they did in [the earlier runs](whole-runs.md). Tunnels took about 0.5 cores of each.
+We stopped it 35 s after the second end, so **the checker did not run**, and the lab gave no verdict on its 11 hosts of load. They were half idle at both ends. In the crowd they were only about a fifth idle, and 111,815 of their timers fired late, so they may have added to its waits.
+
+| Seconds after the end | Leader killed: half | 90% | The last | Ten cut off: half | 90% | The last |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: |
+| The first block past the end is executed | 0.91 | 0.95 | 0.96 | 1.18 | 1.24 | 1.35 |
+| The settling block is proposed | 1.56 | | | 2.12 | | |
+| It is final | 1.82 | 1.87 | 1.88 | 2.51 | 2.57 | 2.59 |
+| It is executed | 1.94 | 2.01 | 2.04 | 2.64 | 2.69 | 2.74 |
+| Witnesses have cosigned it | 2.12 | 2.24 | 2.27 | 3.09 | 3.13 | 3.13 |
+| Its payouts are certified | 2.19 | 2.25 | 2.28 | 3.24 | 3.25 | 3.25 |
+| **The 40,000 relays have verified theirs** | 2.23 | 2.28 | **2.40** | 3.26 | 3.33 | **3.44** |
+| The limit | | | 1.9 | | | 1.7 |
+
+| The median validator (and the busiest) | The first epoch | Its last 5 s | Until 90% are paid | The second's last 5 s | Until 90% are paid |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| Thousand receipts a second | 9.6 | 84 | 29 | 97 | 51 |
+| Computing, % of 8 cores | 20 (22) | 44 (49) | 32 (36) | 60 (65) | 43 (47) |
+| In the kernel, which is mostly sending, % | 14 (15) | 17 (19) | 21 (23) | 21 (22) | 22 (23) |
+| Stolen, % | 2 (8) | 1 (14) | 1 (15) | 2 (9) | 2 (10) |
+| Idle, % | 64 (56) | 37 (25) | 45 (31) | 17 (9) | 32 (27) |
+| Executor occupied, % | 9 (12) | 26 (38) | 23 (37) | 48 (70) | 39 (51) |
+| Out, Mbit/s | 36 (43) | 115 (161) | 84 (134) | 154 (211) | 104 (165) |
+| Disk busy, % | 7 (10) | 6 (9) | 7 (17) | 7 (9) | 7 (20) |
+
+| Single requests, in seconds | Half | 95% | 99% | The slowest |
+| --- | ---: | ---: | ---: | ---: |
+| A claim is saved (one relay in 37) | 0.97 | 2.7 | 4.7 | 13.8 |
+| A newcomer's first byte (the target for 95% is 5) | **29** | **130** | 161 | 234 |
+
+**There is hardly a tail.** The last relay came 0.12 s after the 90%. Five of the six last validators were in the farthest region, and one of those also had 15% of its time stolen. They finish together, since each needs a quorum's parts.
+With the leader killed, 61% of the last tenth of relays were in that region.
+
+**At an epoch's end validators mostly wait, for each other:**
+
+| What they wait for | Leader killed | Ten cut off | At the limit |
+| --- | ---: | ---: | ---: |
+| The cutoff | 1.00 | 1.00 | 1.0 |
+| The last claims to be ordered, and a quorum's word of that | **0.56** | **1.12** | 0.1, and 0.2 for a dead leader |
+| Votes on the settling block | 0.26 | 0.39 | 0.3 |
+| Its execution | 0.12 | 0.13 | 0.1 |
+| Witnesses | **0.18** | **0.45** | 0, beside execution |
+| The certificate and the answer | 0.11 | 0.17 | 0.2 |
+
+In the last second before the first end, blocks slowed from 8 a second to under 3, and their cosignatures came 0.4 to 0.6 s after execution. We take the first to be votes that wait for their batches' signatures, and did not confirm it.
+
+**In the crowd they are busy.** It was served at 2,300 a second, on 88% of the cores. About half of that was BLS: signing notes, combining their parts, and checking those that are spent. We had expected the payout to be the miss, and the crowd was far worse.
+
+### What a note costs
+
+These are one Xeon core's times, in µs, and their sum for each of 31 validators.
+
+| Step | Who does it | Each | For each validator |
+| --- | --- | ---: | ---: |
+| Decode the blinded point, with its subgroup check (87), and sign it (128) | All 31, though 21 would do | 215 | 215 |
+| Decode 20 parts, and combine them | The one that was asked | 2,245 | 72 |
+| Decode, hash and check the spent note | All | 240 | 240 |
+
+| Change | Gain by itself | Verdict |
+| --- | --- | --- |
+| **Check only the sum for the subgroup, and let blst add up the parts** | Combining takes 978 and not 2,245 among 31, 355 and not 484 among 7, and the same among 4 (three runs each, in turns). That is 8% of a note. | Built. It shortens each certificate too. |
+| Ask only a quorum and two spare | 55, or 10% (arithmetic) | Not built. The rest are asked after 0.5 s, and in a crowd every round takes that long. It needs a delay that follows the load. |
+| Ask all, and call off the rest when a quorum has answered | None (reasoned) | Equal machines all work on the oldest round, so all finish it. |
+| A threshold of `f + 1` for the mint, and ask 13 | 125 and more, or a third (arithmetic) | Not built. It takes new keys, and so an era. |
+| Skip the subgroup check of spent notes, which the pairing ignores | 67, or 13% (arithmetic) | Not built. It changes which notes are valid, and needs a proof that we have not checked. |
