@@ -146,7 +146,12 @@ impl Mempool {
         /// Four trips more, and a turn to be proposed.
         const USUALLY_EXECUTED_WITHIN: Duration = Duration::from_millis(1_500);
         let now = self.context.now();
-        let waited = now.saturating_sub(self.pool.lock().oldest_own().unwrap_or(now));
+        // While blocks have room, it is dead leaders that make batches wait for one, and shedding would not help.
+        let oldest = {
+            let pool = self.pool.lock();
+            pool.oldest_own().filter(|_| pool.fills_blocks())
+        };
+        let waited = now.saturating_sub(oldest.unwrap_or(now));
         let unheld = self.unavailable_for().saturating_sub(USUALLY_HELD_WITHIN);
         unheld.max(waited.saturating_sub(USUALLY_EXECUTED_WITHIN))
     }
