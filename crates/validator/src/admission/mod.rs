@@ -12,6 +12,7 @@ pub mod proof_of_work;
 mod proposals;
 pub mod queue;
 pub mod quota;
+mod ramp;
 pub mod rate_limits;
 pub mod read_barrier;
 pub mod service;

@@ -3,7 +3,7 @@
 //! Claims are bounded by the channels, and a relay waits for one answer before it sends more. So a backlog of claims
 //! drains by itself, as long as nothing else is let in. The rest is turned away in order of [`Work`], before it is
 //! unsealed or checked. A request first waits a moment for the lag to pass. So one long block refuses nobody, and a
-//! caller that asks again at once still asks only once a second.
+//! caller that asks again at once still asks only once a second. Afterwards the work comes back [by degrees](super::ramp).
 //!
 //! A trickle of each kind is always let in, and nothing is shed while the log is quiet or halted.
 
@@ -11,11 +11,13 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tollgate_engine::Watch;
 use tollgate_limit::rate::Limit;
 use tollgate_protocol::rpc::{Request, RpcError};
 use tollgate_protocol::{Checkpoint, IpPrefix, Params, Query, Timestamp, Transaction};
 
+use crate::admission::ramp::Ramp;
 use crate::context::Context;
 use crate::mempool::dissemination::Mempool;
 
@@ -50,6 +52,7 @@ pub struct Shedder {
     /// For each of [`Work::ALL`], whether it is being shed.
     shed: Watch<[bool; 3]>,
     trickles: [Limit<IpPrefix>; 3],
+    ramps: [Mutex<Ramp>; 3],
 }
 
 /// When this validator first saw each height final, until it has executed that.
@@ -103,16 +106,33 @@ impl Work {
 impl Shedder {
     pub fn new(context: Arc<Context>) -> Self {
         let trickle = |_| Limit::with_burst(PREFIX_TRICKLE_PER_S, TRICKLE_PER_S, HOLD);
-        Self { context, shed: Watch::default(), trickles: Work::ALL.map(trickle) }
+        Self {
+            context,
+            shed: Watch::default(),
+            trickles: Work::ALL.map(trickle),
+            ramps: Default::default(),
+        }
     }
 
     /// Returns when a request may go on, or else with its refusal.
     pub async fn admit(&self, work: Work, from: IpPrefix) -> Result<(), RpcError> {
-        if !self.is_shed(work) || self.trickles_in(work, from) || self.hold(work).await {
+        let context = &self.context;
+        let deadline = context.now() + HOLD;
+        if self.is_shed(work) && self.trickles_in(work, from) {
             return Ok(());
         }
-        self.context.metrics.shed_requests.inc();
-        Err(work.refusal())
+        let is_wanted = self.hold(work).await;
+        let left = deadline.saturating_sub(context.now());
+        let reserve = || self.ramps[work as usize].lock().reserve(left, context.now());
+        let turn = is_wanted.then(reserve).flatten();
+        if turn.is_none() && is_wanted && self.trickles_in(work, from) {
+            return Ok(());
+        }
+        if let Some(wait) = Some(turn.unwrap_or(left)).filter(|wait| !wait.is_zero()) {
+            context.host.sleep(wait).await;
+        }
+        context.metrics.shed_requests.inc_by(turn.is_none().into());
+        turn.map(drop).ok_or(work.refusal())
     }
 
     /// Waits a moment for such work to be wanted, and says whether it is.
@@ -153,6 +173,9 @@ impl Shedder {
         let is_shed = |work: Work| {
             lag > work.tolerated_lag() || (is_payout_near && work == Work::Withdrawals)
         };
+        for (work, ramp) in Work::ALL.into_iter().zip(&self.ramps) {
+            ramp.lock().set_lagging(lag > work.tolerated_lag(), self.context.now());
+        }
         let shed = Work::ALL.map(is_shed);
         if shed != self.shed.get() {
             self.shed.set(shed);
