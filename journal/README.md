@@ -832,6 +832,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [mends 1](bugs/bug-mends-1-epoch-before-the-first-snapshot.md) | A backup that spans a restarted log's first snapshot loses an epoch, or halts | Fixed |
 | [mends 2](bugs/bug-mends-2-restore-before-the-first-cosignature.md) | A restore before a restarted log's first cosignature stays `rolled_back` | Open |
 | [mends 3](bugs/bug-mends-3-late-witnesses-and-certificates.md) | With late witnesses, a healed epoch gets another certificate | Fixed |
+| [release](bugs/bug-release-with-no-gap.md) | A dismissed witness brings old disks up to its release, and vouches for them | Fixed |
 | [finals 3](bugs/bug-finals-3-torn-backup-and-a-second-restart.md) | Such a backup loses an epoch after one more restart | Fixed |
 | [record5 lead](bugs/bug-record5-lead-retired-survivor.md) | Seven restored validators heal, vote, and stay halted | Open |
 | [datagrams 1](bugs/bug-datagrams-1-helpers-of-another-family.md) | An IPv6 relay makes IPv4 relays unreachable | Fixed |

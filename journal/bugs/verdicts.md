@@ -554,6 +554,8 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | trails lead | A restore just after a restart does not heal | Fixed: [entry](bug-trails-lead-restore-just-after-a-restart.md) |
 | mends 1 | A backup that spans a restarted log's first snapshot loses an epoch, or halts | Fixed: [entry](bug-mends-1-epoch-before-the-first-snapshot.md) |
 | mends 2 | A restore before a restarted log's first cosignature stays `rolled_back` | It halts, says so, and loses nothing by [the way out](../recovery.md): `a_restart_that_no_witness_has_cosigned_is_restored_by_another` |
+| mends 2 | A restore before a restarted log's first cosignature stays `rolled_back` | Open: [entry](bug-mends-2-restore-before-the-first-cosignature.md). Expected to fail: `founders_begin_again_if_every_member_is_empty_and_the_witnesses_have_cosigned_nothing` |
+| release | A dismissed witness brings old disks up to its release, and vouches for them | Fixed: [entry](bug-release-with-no-gap.md) |
 | mends 3 | With late witnesses, a healed epoch gets another certificate | Fixed: [entry](bug-mends-3-late-witnesses-and-certificates.md) |
 | finals 3 | A backup as in mends 1 loses an epoch if the network is restarted again before the restore | Fixed: [entry](bug-finals-3-torn-backup-and-a-second-restart.md) |
 | record5 lead | Seven restored validators heal, vote, and stay halted | Open, as what is left of record 6: [entry](bug-record5-lead-retired-survivor.md). Expected to fail: `the_log_goes_on_past_a_final_block_of_which_only_the_votes_are_left` |

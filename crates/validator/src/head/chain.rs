@@ -240,6 +240,14 @@ impl Chain {
             .find(|head| !head.witnesses.contains(witness))
     }
 
+    /// Whether a witness was dismissed just before this height, and the log has been cosigned beyond it. Its copies may
+    /// then lead up to its head with no gap, and it would vouch for a disk that it has brought that far.
+    pub fn was_just_dismissed(&self, witness: WitnessId, own: u64) -> bool {
+        let mut before =
+            (own.saturating_sub(RELEASE_WAY_BLOCKS)..own).filter_map(|it| self.head(it));
+        self.cosigned > own && before.any(|head| head.witnesses.contains(witness))
+    }
+
     /// The way to a head that releases a witness. That needs no link to the witness's own.
     pub fn release(&self, own: Ancestry, head: Certified<Head>) -> Extension {
         let earlier = head.unverified().height().saturating_sub(RELEASE_WAY_BLOCKS);

@@ -257,7 +257,8 @@ impl Heads {
         } else {
             let newest =
                 self.offers.read(|offers| offers.certified.values().next_back().cloned())?;
-            let is_news = own.witnesses.contains(witness)
+            let is_news = (own.witnesses.contains(witness)
+                || chain.read(|chain| chain.was_just_dismissed(witness, own.height())))
                 && !newest.unverified().witnesses.contains(witness)
                 && newest.unverified().height() > own.height();
             (is_news && is_owed().await).then_some(newest)?

@@ -39,6 +39,26 @@ fn dismissed_witnesses_do_not_vouch_for_disks_from_before_their_dismissal() {
 }
 
 #[test]
+fn witnesses_released_before_their_successors_cosigned_vouch_for_no_old_disk() {
+    with_witnesses(async |cluster, clients, all| {
+        let images = back_up(cluster, clients).await;
+        all[4..].iter().for_each(|witness| witness.is_down.set(true));
+        appoint(cluster, &cluster.hosts[..3], &ids(&all[4..8])).await;
+        cluster.simulation.wait(Duration::from_secs(6)).await;
+        all[4..].iter().for_each(|witness| witness.is_down.set(false));
+        assert_nothing_is_lost(cluster, clients, &cluster.hosts).await;
+
+        let (restored, [fourth]) = cluster.hosts.split_at(3) else { unreachable!() };
+        fourth.machine.kill();
+        all[4..].iter().for_each(|witness| witness.is_down.set(true));
+        restored.iter().for_each(|site| site.name_witnesses(ids(&all[..4])));
+        restore(cluster, images.into_iter().take(3));
+        cluster.simulation.wait(Duration::from_secs(720)).await;
+        assert!(restored.iter().all(|site| !site.status().voting), "an old disk is voting");
+    });
+}
+
+#[test]
 fn dismissed_witnesses_cosign_when_they_are_appointed_again_even_if_they_were_away() {
     for were_away in [false, true] {
         with_witnesses(async |cluster, clients, all| {
