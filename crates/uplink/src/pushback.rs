@@ -1,7 +1,8 @@
 //! Client-side throttling: how often a node asks validators that are shedding its kind of work. It does no I/O.
 //!
 //! A refusal costs a validator a good part of what an answer does. So while validators say that they are busy, a node
-//! sends one request at a time, ever more seldom, however many of its calls are waiting. Any answer ends that.
+//! sends one request at a time, ever more seldom, however many of its calls are waiting. Each answer halves the
+//! count of refusals. If it ended the pauses, every request that got in would bring all those that wait.
 
 use std::time::Duration;
 
@@ -9,6 +10,8 @@ use tokio::time::Instant;
 
 /// One may be from a validator that lags alone.
 const FREE_REFUSALS: u32 = 1;
+/// So many bring the longest pause.
+const MOST_REFUSALS: u32 = 6;
 const FIRST_PAUSE: Duration = Duration::from_millis(500);
 const LONGEST_PAUSE: Duration = Duration::from_secs(8);
 /// After this long, refusals say nothing of the validators.
@@ -28,7 +31,8 @@ impl Pushback {
     }
 
     pub fn handle_answer(&mut self) {
-        *self = Self::default();
+        self.refusals = self.refusals.map(|(count, last)| (count.min(MOST_REFUSALS) / 2, last));
+        self.next = None;
     }
 
     /// Takes the turn to send a request, or else says when the next is.

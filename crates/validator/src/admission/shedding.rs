@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use tollgate_engine::Watch;
 use tollgate_limit::rate::Limit;
 use tollgate_protocol::rpc::{Request, RpcError};
-use tollgate_protocol::{Checkpoint, IpPrefix, Params, Query, Timestamp, Transaction};
+use tollgate_protocol::{Checkpoint, IpPrefix, Params, Query, Timestamp, Transaction, Version};
 
 use crate::admission::ramp::Ramp;
 use crate::context::Context;
@@ -152,7 +152,9 @@ impl Shedder {
             let (tip, executed_at) = context.progress.read(|at| (at.tip, at.executed_at));
             let is_busy = mempool.is_busy();
             let is_quiet = !is_busy && mempool.transactions() < QUIET_TRANSACTIONS;
-            if is_quiet || now > executed_at + HALTED_AFTER {
+            // Older programs ask again at once, and refusing them can cost more than answering.
+            let callers_back_off = tip.version >= Version::FOURTH;
+            if is_quiet || !callers_back_off || now > executed_at + HALTED_AFTER {
                 final_blocks = FinalBlocks::default();
                 overslept = Duration::ZERO;
                 self.publish(Duration::ZERO, false);
@@ -218,7 +220,7 @@ fn is_payout_near(params: &Params, tip: &Checkpoint, now: Timestamp) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use tollgate_protocol::{Digest, Epoch, Version};
+    use tollgate_protocol::{Digest, Epoch};
 
     use super::*;
 
