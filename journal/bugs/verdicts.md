@@ -248,7 +248,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | relays 3 | Saving a nearly spent quota freezes a busy relay's users | Fixed: [entry](bug-relays-3-lower-limit-freezes-users.md) |
 | owners lead 4 | Probers blame healthy relays in a restart's epoch | Fixed: [entry](bug-operator-13-restart-withholds-scores.md) |
 | core leads | Votes and resignations are miscounted as the committee shrinks | Fixed: [entry](bug-core-leads-shrinking-committee.md) |
-| J1 | Five times the target load overloads the ledger, with no recovery | Open, not reproduced on one machine ([entry](bug-j1-overload-and-memory.md)). Passes: `overload_ends_with_its_cause_though_callers_give_up_and_ask_again_throughout` |
+| J1 | Five times the target load overloads the ledger, with no recovery | Open ([entry](bug-j1-overload-and-memory.md)). Validators now [shed users' work](../shedding-and-witnesses.md), which no run has yet shown to cure it. Passes: `overload_ends_with_its_cause_though_callers_give_up_and_ask_again_throughout` |
 | J2 | Witnesses keep only small blocks | Same as known 1 |
 | J3 | Old disks begin a second log | Same as known 2 |
 | J4 | With no witnesses, the real log is not revived once relays follow a fork | Fixed: [witnesses are required](../witnesses-by-default.md). A test network that opts out promises nothing. |
@@ -554,7 +554,6 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | trails lead | A restore just after a restart does not heal | Fixed: [entry](bug-trails-lead-restore-just-after-a-restart.md) |
 | mends 1 | A backup that spans a restarted log's first snapshot loses an epoch, or halts | Fixed: [entry](bug-mends-1-epoch-before-the-first-snapshot.md) |
 | mends 2 | A restore before a restarted log's first cosignature stays `rolled_back` | It halts, says so, and loses nothing by [the way out](../recovery.md): `a_restart_that_no_witness_has_cosigned_is_restored_by_another` |
-| mends 2 | A restore before a restarted log's first cosignature stays `rolled_back` | Open: [entry](bug-mends-2-restore-before-the-first-cosignature.md). Expected to fail: `founders_begin_again_if_every_member_is_empty_and_the_witnesses_have_cosigned_nothing` |
 | release | A dismissed witness brings old disks up to its release, and vouches for them | Fixed: [entry](bug-release-with-no-gap.md) |
 | mends 3 | With late witnesses, a healed epoch gets another certificate | Fixed: [entry](bug-mends-3-late-witnesses-and-certificates.md) |
 | finals 3 | A backup as in mends 1 loses an epoch if the network is restarted again before the restore | Fixed: [entry](bug-finals-3-torn-backup-and-a-second-restart.md) |
