@@ -91,7 +91,9 @@ fn run(command: Command, output: Output) -> anyhow::Result<()> {
         Command::Relay(arguments) => relay::run(arguments, output),
         Command::Prober(arguments) => prober::run(arguments, output),
         #[cfg(feature = "validator")]
-        Command::Validator(arguments) => runtime()?.block_on(validator::run(arguments, output)),
+        Command::Validator(arguments) => {
+            validator::runtime()?.block_on(validator::run(arguments, output))
+        }
         #[cfg(feature = "validator")]
         Command::Found(arguments) => found::run(arguments, output),
         Command::Witness(arguments) => witness::run(arguments, output),

@@ -74,6 +74,14 @@ enum Command {
     Upgrade(crate::upgrade::Arguments),
 }
 
+/// Tokio would start up to 512 threads for the work that a halt has held back, and then keep them all in use by turns.
+pub fn runtime() -> std::io::Result<tokio::runtime::Runtime> {
+    /// Twice as many as a block's reads of idle channels take at once.
+    const MAX_BLOCKING_THREADS: usize = 32;
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    builder.max_blocking_threads(MAX_BLOCKING_THREADS).enable_all().build()
+}
+
 pub async fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
     match arguments.command {
         Command::Run { config, data, peers, api } => {
