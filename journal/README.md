@@ -183,6 +183,7 @@ With an hour to spare, read [sustained scores](sustained-scores.md), [paths](pat
 | [ledger-attacks](ledger-attacks.md) | What did a fresh attack on admission, fees, encryption and probers' pay find? |
 | [shedding-and-witnesses](shedding-and-witnesses.md) | What is shed in overload, when do reports close, how do distant witnesses keep up, and how fast may relays join? |
 | [settlement-on-one-machine](settlement-on-one-machine.md) | How can one machine show whether settlement keeps up? |
+| [executor-pipeline](executor-pipeline.md) | What must the ledger's own thread do, and what can others? |
 
 ## What the runs showed
 
