@@ -122,6 +122,7 @@ With an hour to spare, read [sustained scores](sustained-scores.md), [paths](pat
 | [cover](cover.md) | How does a relay pass for a web site, with no TLS stack of our own? |
 | [censor-attacks](censor-attacks.md) | What can a censor with no credit still block, probe or classify? |
 | [relay-choice](relay-choice.md) | How did the first client choose relays, and when did it leave one? **Superseded** by [paths](paths.md). |
+| [shortfall](shortfall.md) | When does a client remember a relay that fell short of its score, and how do small honest relays keep their traffic? |
 | [market-attacks](market-attacks.md) | What does a relay gain by reading the client's rule, or by splitting its link? |
 | [paths](paths.md) | How do traffic and fees follow what each relay delivers? |
 | [spare-paths](spare-paths.md) | Why did a download stall without a spare first hop, how does a first batch find three paths, and what does a standby cost? **Partly superseded:** its sum of all fees by [spare-contacts](spare-contacts.md). |

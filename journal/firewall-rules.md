@@ -26,7 +26,7 @@ Once one relay is frozen, one silence is enough for another that has never carri
 | 16 kB | 24 of 24 | 3.41 s | 7.43 s |
 | 32 kB | 24 of 24 | 6.03 s | 9.29 s |
 
-The worst case meets three silences in turn: two at its exit, and one at the first hop that it moves to. Each took 2 s to notice. So for 10 s after a freeze, short connections that are in use are pinged four times a second.
+That was the first form, with no check of sizes. The worst case meets three silences in turn: two at its exit, and one at the first hop that it moves to. Each took 2 s to notice. So for 10 s after a freeze, short connections that are in use are pinged four times a second. With that and the check of sizes, the slowest at 32 kB took 6.47 s, and the median 2.30 s.
 
 Wrong guesses: that a link's count of bytes heard was the wire's (it counts TLS twice, so a freeze at 32 kB looked like none), and that the planner would dial a first hop for a frozen exit (it did so only once one was open).
 
@@ -44,6 +44,8 @@ What it costs calls without UDP, as the percentage of datagrams that are lost or
 | 200 ms, 1% loss | 2.7, 2.8, 3.1 | 1.3, 2.7, 3.2 |
 | 300 ms, 5% loss | 21, 24, 31 | 28, 30, 39 |
 | The same, 10 s after the start | 27, 29, 50 | 32, 35, 54 |
+
+Those runs needed a calm moment for each spare lane, which a lossy link seldom has. One such moment now approves all of them, as it did before pacing.
 
 ## A silent exit
 

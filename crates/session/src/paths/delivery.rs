@@ -28,6 +28,8 @@ impl ServiceRecord {
     pub(super) const DECAY: f64 = 0.79;
     /// Evidence this old is dropped, which gives a relay that was slow another try.
     const LIFE_EPOCHS: u64 = 3;
+    /// The same for a relay that fell far short of its score (`shortfall.rs`).
+    const SHORTFALL_EPOCHS: u64 = 36;
     /// Less than this, in short transfers, measures round trips rather than a link.
     const CONCLUSIVE_BYTES: f64 = 1e6;
 
@@ -47,8 +49,11 @@ impl ServiceRecord {
         self.seconds = 0.0;
     }
 
-    pub(super) fn expire(&mut self, epoch: Epoch) {
-        if epoch > self.updated.plus(Self::LIFE_EPOCHS) {
+    /// Drops old evidence. That of a speed under `bar` is kept for longer.
+    pub(super) fn expire(&mut self, epoch: Epoch, bar: f64) {
+        let fell_short = self.speed().is_some_and(|speed| speed < bar);
+        let life = if fell_short { Self::SHORTFALL_EPOCHS } else { Self::LIFE_EPOCHS };
+        if epoch > self.updated.plus(life) {
             *self = Self::default();
         }
     }

@@ -34,6 +34,7 @@ mod plan;
 mod reputation;
 mod reroute;
 mod rest;
+mod shortfall;
 #[cfg(test)]
 mod tests;
 mod waste;
@@ -61,6 +62,7 @@ pub use self::health::{Health, PathView};
 pub use self::passes::PassPolicy;
 use self::reputation::{Evidence, Moment, Reputation, Way};
 use self::rest::Rest;
+use self::shortfall::Yardstick;
 use crate::{Liveness, Responsiveness};
 
 /// A client's sessions, and the decisions about them.
@@ -571,8 +573,9 @@ impl Pool {
     /// Decides what to do, in the light of all that has been reported.
     pub fn handle_timeout(&mut self, now: Instant) {
         let clock = Clock::new(now);
+        let yardstick = Yardstick::of(self.relays.values());
         for relay in self.relays.values_mut() {
-            relay.reputation.expire(now, self.funds.epoch);
+            relay.reputation.expire(now, self.funds.epoch, yardstick.bar(relay.candidate.score));
         }
         self.watch_sessions(&clock);
         self.review_rest(&clock);

@@ -6,6 +6,7 @@
 //! | --- | --- | --- |
 //! | A way to it is backed off | A session or a dial has ended | From 0.5 s, growing with each failure |
 //! | Slow, or unreliable | Its [`ServiceRecord`] | 3 epochs after the last sample, also across a restart |
+//! | Far short of its score | The same (`shortfall.rs`) | 36 epochs |
 //! | Frozen | Short direct connections have gone silent (`freeze.rs`) | 3 epochs, or until a long one |
 //! | Wasteful | Its [`Waste`] | A day |
 //! | Banned | It has cheated | A day |
@@ -167,9 +168,9 @@ impl Reputation {
         self.freezing = Freezing::Unknown;
     }
 
-    /// Drops the evidence that has grown too old.
-    pub fn expire(&mut self, now: Instant, epoch: Epoch) {
-        self.service.expire(epoch);
+    /// Drops the evidence that has grown too old. A speed under `bar` is far short of the relay's score.
+    pub fn expire(&mut self, now: Instant, epoch: Epoch, bar: f64) {
+        self.service.expire(epoch, bar);
         self.waste.expire(now);
         if let Freezing::Suspected { until, .. } | Freezing::Frozen { until } = self.freezing
             && now >= until

@@ -1053,3 +1053,29 @@ fn a_site_that_needs_no_speed_keeps_a_slow_exit_while_others_download() {
         assert_eq!(world.last_exit(), home, "the bank moved after {other} downloads");
     }
 }
+
+#[test]
+fn a_relay_that_fell_far_short_of_its_score_is_remembered_unless_every_relay_is_busy() {
+    // The other relay's speed, the slow one's score, and whether it is remembered after two hours.
+    for (other_mbps, score_mbps, is_remembered) in
+        [(20.0, 20.0, true), (20.0, 1.5, false), (7.0, 20.0, false)]
+    {
+        let relays =
+            [Relay { score_mbps, ..exit(1.5) }, Relay { score_mbps: 20.0, ..exit(other_mbps) }];
+        let mut world = World::new(Hops::One, &relays, 0);
+        world.run(10 * SECOND);
+        (0..2).for_each(|site| world.download(&format!("{site}.example"), 3 * MB));
+        world.finish(HOUR).unwrap();
+        let is_timed =
+            |world: &World| world.pool.history(world::id(0)).unwrap().delivery.speed().is_some();
+        assert!(is_timed(&world));
+        world.relays[0].state = State::Down;
+        for (minutes, expected) in [(120, is_remembered), (300, false)] {
+            for _ in 0..minutes / 20 {
+                world.run(1200 * SECOND);
+                world.fetch("busy.example", MB);
+            }
+            assert_eq!(is_timed(&world), expected, "{other_mbps} and {score_mbps} Mbps");
+        }
+    }
+}
