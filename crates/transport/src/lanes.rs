@@ -115,8 +115,6 @@ impl LaneKeeper {
         let mut dials = Dials::new();
         // The extra lane that has become the first, if one has.
         let mut heir = None::<Kept>;
-        // How many direct lanes may be dialled as their turns come.
-        let mut approved = 0_usize;
         loop {
             let Traffic { total, is_silent, is_overloaded } = traffic();
             let now = Instant::now();
@@ -201,24 +199,17 @@ impl LaneKeeper {
                     (None, None) => true,
                 }
             });
-            let mut may_dial =
-                plan.may_dial(now) && (is_blocked || !is_troubled) && first.is_some();
+            let may_dial = plan.may_dial(now) && (is_blocked || !is_troubled) && first.is_some();
             // The spare lanes still answer, so nothing else would find the bulk another way.
             let is_stranded = way.is_other_hop_silent(first_via) && plan.may_retry(now);
             let may_be_falling = is_blocked || jams.is_pausing(link.now());
             if matches!(way, Way::Direct(_)) {
-                // A lossy link is seldom calm, so one calm moment is enough for all the lanes that it lacks.
-                let is_left_over =
-                    approved > 0 && !is_silent && !link.is_frugal() && first.is_some();
-                approved = if may_dial { wanted.len() } else { approved.min(wanted.len()) };
-                may_dial |= is_left_over && plan.may_dial(now);
                 // Spare lanes do not queue for turns, or a dial that resumes the session would wait behind them.
                 wanted.truncate(usize::from(connection.pacer.is_free(self.contact.address)));
             }
             for lane in wanted {
                 if may_dial && (dials.is_empty() || !may_be_falling) || is_stranded && lane.is_main
                 {
-                    approved = approved.saturating_sub(1);
                     kept.push(Kept { lane, id: None, since: now });
                     dials.push(
                         self.dial(connection, way.clone(), lane)
