@@ -45,7 +45,7 @@ What it costs calls without UDP, as the percentage of datagrams that are lost or
 | 300 ms, 5% loss | 21, 24, 31 | 28, 30, 39 |
 | The same, 10 s after the start | 27, 29, 50 | 32, 35, 54 |
 
-Those runs needed a calm moment for each spare lane, which a lossy link seldom has. One such moment now approves all of them, as it did before pacing.
+Each spare lane now needs a calm moment of its own, which a lossy link seldom has. Letting one moment approve all of them was built, and reverted: on the two lossy rows it gave 38 to 80 and 53 to 83, beside 20 to 61 and 29 to 60 unpaced. The machine was overloaded in those runs, so it is worth another try on a quiet one.
 
 ## A silent exit
 

@@ -9,14 +9,14 @@ An idle client had 8 bursts of packets, 7 kB and 235 wake-ups a minute, which ke
 
 The pool *rests*: it keeps its channels, and remembers each session's way. A connection wakes it. It dials the same relays by the same ways, and a site waits for its old exit for up to one timeout a hop, since logins are tied to an address.
 
-One run by an outside test, over 3 minutes on emulated links of 100 ms:
+Two runs by an outside test, each over 3 minutes on emulated links of 100 ms:
 
 | A minute has | Before | After |
 | --- | ---: | ---: |
 | Bursts | 8 | 0.3 |
 | Bytes | 7,000 | 52 |
-| Wake-ups | 235 | 8.7 |
-| The next first byte | | 0.36 s |
+| Wake-ups | 235 | 8.7, 7.7 |
+| The next first byte | | 0.36 s, 0.34 s |
 
 Hanging up removes the packets. The wake-ups also needed seven timers to stop: the swaps' folder and the remembered head (each every 2 s), the wallet's save, the two watches of the command, complaints, and purses' passes. They were not measured one by one. Tokio wakes about three times for one long timer, so the budget was six timers a minute. What remains is mostly a look at the swaps' folder each minute, since another process may begin a swap.
 

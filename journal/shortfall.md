@@ -15,7 +15,7 @@ A client now keeps a speed for 36 epochs if it is under a bar. The record is the
 | min((kept / 0.75)² × score, fastest) / 4 | 1.24 | 1.34 | |
 | 0.36 × min(kept² × score, fastest) | 1.14 | 1.34 | |
 | 0.38 × the same | 1.11 | 1.36 | |
-| **0.40 × the same** | **1.07** | **1.36** | |
+| **0.40 × the same** | **1.07** | **1.36** | **3.69** |
 | 0.45 × the same | 1.03 | 1.38 | 3.69* |
 
 A star marks one seed, and the rest are means of 4. The factor was chosen on these same seeds. The first two figures for a shared link are from an earlier trial.
