@@ -47,9 +47,10 @@ with 31 validators and 7 witnesses 200 ms apart. Each row is one run, and no cla
 | After | 5 times | 8; 2.9 | 670 | 34 s | 26 µs | Void: the stand-in was 2 s late. |
 | After | Twice Driftway's traffic | 3; 1.3 | 300 | 26 s | 21 µs | Void: the log was ready late. |
 | After | The same | 4; 0.8 | 310 | 35 s | 23 µs | Void: the stand-in got 1.6 of its 8 cores. |
+| Before, by `--program` | The same | 4; 0.9 | 250 | 57 s | 29 µs | Void: the stand-in was 0.7 s late. |
 
-The last three also have that day's shedding and witnesses' prefetching, and the mint. They are slow while the validator uses little. We blame the crowded
-cores, but ran no control. So a fault in the stand-in's mint, or in the validator, is not ruled out. No multiple is known to hold.
+The three slow rows marked "After" also have that day's shedding and witnesses' prefetching, and the mint. The validator used little of its cores in them.
+The old validator did worse under the same stand-in, so the cause is probably the crowded cores, or else the stand-in's mint. No multiple is known to hold.
 
 ### Where the time goes at five times
 
