@@ -5,7 +5,7 @@ of a machine whose load average was 150 to 600. None was repeated three times, s
 
 ## Shedding
 
-[The manual](../docs/design/validators.md#overload) has the rule. **Its last two parts, the callers' pauses and the ramp, have unit tests and no run under load.**
+[The manual](../docs/design/validators.md#overload) has the rule. **No run shows that it helps. It harmed a committee of 4, so it acts only from 10 members, on a model's word.**
 `tollgate-lab surge` is the measure. `solo --surge` cannot be: its stand-in sheds nothing, and its relays never merge receipts.
 
     tollgate-lab surge --rate 4000 --usual-rate 400 --after-s 35 --relays 2500 --witnesses 0 --validator-cpus 0 --out /tmp/surge
@@ -14,7 +14,7 @@ of a machine whose load average was 150 to 600. None was repeated three times, s
 | --- | ---: | ---: | ---: | ---: | ---: |
 | No shedding | 3,654 | 4.1 s, 10 s | All | 9.6 s | None |
 | Shedding on and off by the lag, with `Busy` after 1 s | **374** | 50 s, 77 s | 5 to 7% | 39 s | None |
-| The same, with callers' pauses and the ramp | Not run | | | | |
+| The same, with callers' pauses and the ramp (void: the lab was 6 s late) | 1,465 | 21 s, 42 s | 10 to 16% | 35 s | None |
 
 So that load was 1.1 times the capacity, and **shedding by itself made it ten times worse**. The target, a recovery within 30 s from twice the capacity, is not shown.
 
@@ -30,7 +30,7 @@ So that load was 1.1 times the capacity, and **shedding by itself made it ten ti
 Claims first in a block, and the mint's rest around an epoch's end, were not measured by themselves. Neither acts at a load that 4 cores can make.
 Abandoned requests were already dropped from the queues. Counting execution in a batch's weight changes which blocks are valid, and was left out.
 
-If the pauses are not enough, the next design refuses nothing: users' work only waits in its fair queue, which causes no more requests than a slow validator does.
+The next design to try refuses nothing: users' work only waits in its fair queue, which causes no more requests than a slow validator does.
 
 ## Late reports
 

@@ -24,6 +24,9 @@ use crate::mempool::dissemination::Mempool;
 /// How long a request, or a queue's next batch, waits for the lag to pass. Callers hedge after 1.5 s.
 const HOLD: Duration = Duration::from_secs(1);
 const MEASURE_EVERY: Duration = Duration::from_millis(50);
+/// A refusal costs one member about what an answer costs each, and a caller is refused many times. With 4 members,
+/// shedding cut the throughput by over half: see `journal/shedding-and-witnesses.md`.
+const FEWEST_MEMBERS: usize = 10;
 /// With fewer in the mempool, load is not what makes a log slow.
 const QUIET_TRANSACTIONS: usize = 500;
 /// A log with no block for this long is halted, which no shedding would cure.
@@ -153,8 +156,9 @@ impl Shedder {
             let is_busy = mempool.is_busy();
             let is_quiet = !is_busy && mempool.transactions() < QUIET_TRANSACTIONS;
             // Older programs ask again at once, and refusing them can cost more than answering.
-            let callers_back_off = tip.version >= Version::FOURTH;
-            if is_quiet || !callers_back_off || now > executed_at + HALTED_AFTER {
+            let members = context.progress.read(|at| at.committee.members().len());
+            let do_refusals_pay = tip.version >= Version::FOURTH && members >= FEWEST_MEMBERS;
+            if is_quiet || !do_refusals_pay || now > executed_at + HALTED_AFTER {
                 final_blocks = FinalBlocks::default();
                 overslept = Duration::ZERO;
                 self.publish(Duration::ZERO, false);
