@@ -13,6 +13,7 @@ of a machine whose load average was 150 to 600. None was repeated three times, s
 | 4 validators on one core, 4,000 requests a second for 60 s | Carried a second | A claim's wait: half, 99% | Users answered | Recovery | Claims lost |
 | --- | ---: | ---: | ---: | ---: | ---: |
 | No shedding | 3,654 | 4.1 s, 10 s | All | 9.6 s | None |
+| No shedding, with claims first (a later build) | 3,767 | 2.9 s, 5.6 s | All | 3.7 s | None |
 | Shedding on and off by the lag, with `Busy` after 1 s | **374** | 50 s, 77 s | 5 to 7% | 39 s | None |
 | The same, with callers' pauses and the ramp (void: the lab was 6 s late) | 1,465 | 21 s, 42 s | 10 to 16% | 35 s | None |
 
@@ -27,7 +28,7 @@ So that load was 1.1 times the capacity, and **shedding by itself made it ten ti
 - **A batch's wait for a block is not always lag.** With ten of 31 validators cut off, blocks came 2.5 times a second on cores that were a third idle. That wait now counts only while blocks are full.
 - The lab limited our first three runs. Its two threads shared one core, and starved the witnesses beside them. It now pins them, and voids a run in which it is late.
 
-Claims first in a block, and the mint's rest around an epoch's end, were not measured by themselves. Neither acts at a load that 4 cores can make.
+Claims first in a block, and the mint's rest around an epoch's end, show in no run. Neither acts at a load that 4 cores can make.
 Abandoned requests were already dropped from the queues. Counting execution in a batch's weight changes which blocks are valid, and was left out.
 
 The next design to try refuses nothing: users' work only waits in its fair queue, which causes no more requests than a slow validator does.
