@@ -37,7 +37,8 @@ pub(super) enum Entrance {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Class {
     Plain,
-    /// It has two hops, and a direct path is so fast that it could save little time.
+    /// Its length is not what the network asks for, and a good path has that length. If that is one hop, it is also
+    /// so fast that two could save little time.
     Dear,
     Hindered,
 }
@@ -81,17 +82,19 @@ impl Pool {
 
     /// Paths of equal health are used in this order.
     pub(super) fn class(&self, path: SessionId) -> Class {
-        let is_ample = |direct| {
-            let speed = self.speed(direct, ServiceRecord::conclusive_speed);
-            speed.is_none_or(|speed| speed >= self.demand.ample_speed())
-                && !self.is_hindered(direct)
-                && self.is_good(direct)
+        let is_as_asked = |path| self.sessions[&path].via.is_some() == self.enters_by_volunteers();
+        let is_ample = |other| {
+            let speed = self.speed(other, ServiceRecord::conclusive_speed);
+            let is_fast = speed.is_none_or(|speed| speed >= self.demand.ample_speed());
+            (is_fast || self.enters_by_volunteers())
+                && !self.is_hindered(other)
+                && self.is_good(other)
         };
         if self.settings.hops != Hops::Auto {
             Class::Plain
         } else if self.is_hindered(path) {
             Class::Hindered
-        } else if self.is_longer_than_asked(path) && self.direct_paths().any(is_ample) {
+        } else if !is_as_asked(path) && self.paths().filter(|&it| is_as_asked(it)).any(is_ample) {
             Class::Dear
         } else {
             Class::Plain

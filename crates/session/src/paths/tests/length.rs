@@ -174,3 +174,12 @@ fn a_network_with_only_approved_exits_works_under_either_setting() {
         assert!(world.exposed.iter().all(|&relay| relay >= 2), "{:?}", world.dials);
     }
 }
+
+#[test]
+fn a_spare_exit_that_is_dialled_for_want_of_a_third_volunteer_only_stands_by() {
+    let relays = [approved(50.0), approved(50.0), exit(50.0), volunteer(50.0), volunteer(50.0)];
+    for seed in 0..4 {
+        let (first_hops, _) = browse(&mut through_volunteers(&relays, Hops::Auto, seed));
+        assert!(first_hops > 0.95, "seed {seed}: {first_hops}");
+    }
+}
