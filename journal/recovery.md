@@ -12,7 +12,7 @@ Each hard restore had its own repair inside the running validator: a replay of t
 
 | Option | Verdict |
 | --- | --- |
-| Take the latest block at each fork | Block times come from leaders. `an_export_passes_over_a_dropped_branch_though_slow_clocks_make_that_the_later` makes the dropped branch the later one. It is kept only as the first guess. |
+| Take the latest block at each fork | Block times come from leaders, whose clocks may be slow. It is kept only as the first guess. |
 | Take blocks that over a third of the witnesses give | That is the rule of a running validator. It refuses a block that one surviving witness has, which an export must take. |
 | Index every block, and then choose a path | A lying member can seal false blocks, and a write-off changes the hash chain. Both show only during execution. |
 | **Replay a branch, and accept it if it has passed the final heads of a quorum. Otherwise try the next branch.** | **Kept.** Two quorums share an honest witness, so it needs no timer, and it does not matter who gave a block. |
@@ -62,7 +62,7 @@ The simulation runs the real backup, restore, export, ceremony rule and record. 
 
 All 125 orders of three from start, backup, restore, export and restart lose nothing, on one seed. The quick set runs 25 of them, which have every order of two. A backup is renewed whenever it would be two restarts old.
 
-Ten tests on real processes moved to virtual time, in `way_out.rs`, where each takes about 10 s of one busy core.
+Ten tests on real processes moved to virtual time, in `way_out.rs`, where each takes about 10 s of one busy core. One test sets the clocks back after a dropped branch, but does not assert that the export had to try a second branch. Only a unit test shows that order.
 
 ## Three faults that an outside test found meanwhile
 
