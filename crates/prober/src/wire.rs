@@ -13,7 +13,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::time::timeout;
 use tollgate_protocol::{ByteCount, Digest, SecretKey, codec};
 use tollgate_runtime::net::TcpStream;
-use tollgate_transport::monitor::Monitored;
+use tollgate_transport::monitor::{Monitored, Pacing};
 use tollgate_transport::tls::TlsIdentity;
 use tollgate_transport::{Transport, tcp, tls};
 
@@ -90,7 +90,10 @@ pub(crate) async fn admit(
     const UNSENT_BYTES: u32 = 256 << 10;
     tcp::tune(&stream, UNSENT_BYTES);
     // Left to itself, BBR would keep overflowing the queue of a relay whose downlink is no faster than its uplink.
-    let stream = Monitored::new(stream, UNSENT_BYTES, |_, braked| braked);
+    let stream = Monitored::new(stream, UNSENT_BYTES, |_, braked| Pacing {
+        rate_limit: braked,
+        is_measured: true,
+    });
     let mut stream = credential.identity.accept_uncovered(stream).await?;
     let (version, shown, purpose): (u8, Password, _) = receive(&mut stream, 64).await?;
     // Comparing digests takes no longer for a guess that is nearly right.

@@ -22,6 +22,7 @@ mod mask;
 pub mod monitor;
 mod pacer;
 pub mod padding;
+mod probe_rtt;
 pub mod punch;
 mod stream;
 pub mod tcp;

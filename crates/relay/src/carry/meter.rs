@@ -13,7 +13,7 @@ use tollgate_session::relay::{Direction, SessionId, Sessions};
 
 use super::allowance::Allowance;
 use super::overhead::OverheadAccount;
-use crate::schedule::Flow;
+use crate::schedule::{Flow, StreamChange};
 use crate::sessions::{SessionTable, SessionWakers};
 
 /// A chunk of up to this much is *short*. It need not wait for its session's next quantum, which a download
@@ -225,9 +225,9 @@ impl Meter {
     }
 
     /// A stream has been opened or closed.
-    pub fn handle_streams_changed(&self) {
+    pub fn handle_stream(&self, change: StreamChange) {
         if let Some(scheduled) = &*self.scheduled.lock() {
-            scheduled.flow.handle_streams_changed();
+            scheduled.flow.handle_stream(change);
         }
     }
 }

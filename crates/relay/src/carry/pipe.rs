@@ -24,6 +24,7 @@ use super::meter::{Meter, SHORT_CHUNK};
 use super::server::Peer;
 use super::uploads::{Entry, Uploads};
 use crate::budget::Budget;
+use crate::schedule::StreamChange;
 use crate::status::Status;
 use crate::timers;
 
@@ -128,7 +129,7 @@ impl Pipes {
             failure: None,
             order: [Direction::Up, Direction::Down(id)],
         };
-        peer.meter.handle_streams_changed();
+        peer.meter.handle_stream(StreamChange::Opened);
         tracing::debug!("connected");
         let outcome = evicted.run_until_cancelled(poll_fn(|cx| pipe.poll(cx))).await;
         let outcome = outcome.unwrap_or_else(|| Err(io::ErrorKind::QuotaExceeded.into()));
@@ -145,7 +146,7 @@ impl Pipes {
             None => {}
         }
         peer.meter.with(|sessions, session| sessions.handle_stream_end(session, id));
-        peer.meter.handle_streams_changed();
+        peer.meter.handle_stream(StreamChange::Closed);
     }
 
     /// Shakes hands with a relay that a paying client cannot reach, and makes her `complaint` if there is one.

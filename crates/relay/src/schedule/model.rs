@@ -9,7 +9,7 @@ use std::time::Duration;
 use tollgate_protocol::Rate;
 use tollgate_transport::monitor::{Sampler, SocketTotals};
 
-use super::round_robin::{FlowId, RoundRobin};
+use super::round_robin::{FlowId, RoundRobin, StreamChange};
 
 const TICK: Duration = Duration::from_millis(1);
 const PACKET_BYTES: f64 = 1400.0;
@@ -164,7 +164,13 @@ impl World {
     }
 
     pub fn open_stream(&mut self, connection: usize) {
-        self.scheduler.handle_streams_changed(self.connections[connection].id, self.now);
+        let id = self.connections[connection].id;
+        self.scheduler.handle_stream(id, StreamChange::Opened, self.now);
+    }
+
+    pub fn close_stream(&mut self, connection: usize) {
+        let id = self.connections[connection].id;
+        self.scheduler.handle_stream(id, StreamChange::Closed, self.now);
     }
 
     /// Has a connection prove that it is a probe, which gives it priority for so long.

@@ -307,6 +307,23 @@ fn a_slow_probe_that_claims_priority_leaves_most_of_the_link_in_use() {
 }
 
 #[test]
+fn a_probe_that_has_ended_gives_the_link_back_at_once() {
+    for users in [1, 8] {
+        let mut world = busy(20, 50.0, 40, users);
+        let probe = world.connect(USER, true);
+        world.open_stream(probe);
+        world.claim(probe, 51.0);
+        world.connections[probe].demand = 50_000.0;
+        world.run(0.5);
+        assert!(world.connections[probe].demand <= 0.0);
+        world.close_stream(probe);
+        world.run(0.4);
+        let outcome = world.run(1.0);
+        assert!(outcome.mbps.iter().sum::<f64>() > 17.0, "{users}: {outcome:?}");
+    }
+}
+
+#[test]
 fn a_newcomers_first_page_comes_at_once_on_a_crowded_link() {
     let mut world = busy(20, 5.0, 400, 40);
     let newcomer = world.connect(USER, true);
