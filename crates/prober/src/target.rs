@@ -250,7 +250,9 @@ impl<'a> ProbeTarget<'a> {
             claim = ClaimWhen::Now;
             fault = fetched.fault;
             if fetched.is_whole {
-                let reading = fetched.tally.read(expected, |trace| trace.peak_rate(expected));
+                let round_trip = self.round_trip();
+                let reading =
+                    fetched.tally.read(expected, |trace| trace.peak_rate(expected, round_trip));
                 is_short_handed |= reading.is_short_handed;
                 probe.record(size, reading.bps);
             } else if Instant::now() >= round.ends {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::{ByteCount, Params, Rate};
 
-use crate::short_probe::confirming;
+use crate::short_probe::{confirming, hinting_at_rise};
 
 /// A curve of bytes against time.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -27,6 +27,9 @@ impl Trace {
 
     /// In a smaller fetch, a narrow stretch is under five TLS records.
     const SMALL_FETCH_BYTES: u64 = 512 << 10;
+
+    /// Three TLS records.
+    const FEWEST_TIMED_BYTES: u64 = 48 << 10;
 
     /// Notes that so many more bytes have come.
     pub fn push(&mut self, at: Duration, bytes: usize) {
@@ -137,38 +140,66 @@ impl Trace {
     /// Its start shows little, since the connection is ramping up. Loss and a stalled reader both make
     /// bytes arrive late and in lumps, so a line between two arbitrary points can be far steeper than
     /// the link. But bytes are never early. So a stretch's rate is the slope of the line that touches the
-    /// curve from above near both of its ends. A relay can still flatter it, which raises no score.
+    /// curve from above near both of its ends. A stretch never starts among late bytes alone, since
+    /// it would then time their catching up. A relay can still flatter it, which raises no score.
     ///
     /// On a slow link a narrow stretch is a few packets, and can read twice too high. So narrow stretches
-    /// can confirm the `expected` rate, and only a wide one can show more, or less in a small fetch.
-    pub fn peak_rate(&self, expected: Rate) -> Rate {
+    /// can confirm the `expected` rate or hint at a rise. Only a wide one can show more, or less in a small fetch.
+    pub fn peak_rate(&self, expected: Rate, round_trip: Duration) -> Rate {
         let mut curve = vec![(0, 0)];
         let mut total = 0;
         for &(at_us, bytes) in &self.arrivals {
             total += bytes;
             curve.push((at_us, total));
         }
-        let place =
-            |percent: u64| curve.partition_point(|(_, bytes)| bytes * 100 <= total * percent) - 1;
-        let stretch = |from: Range<u64>, to: Range<u64>| {
-            // Each range reaches back to the last point before it, so that no lump can leave it empty.
-            let starts = &curve[place(from.start)..=place(from.end)];
-            let ends = &curve[(place(to.start) + 1).min(place(to.end))..=place(to.end)];
-            let slope = |(end_us, end_bytes): &(u64, u64)| {
-                starts.iter().map(|(at_us, bytes)| rate(end_bytes - bytes, end_us - at_us)).min()
-            };
-            ends.iter().filter_map(slope).max().unwrap_or_default()
-        };
-        // Where each may start and end, in percent of the bytes.
+        let is_late = late_points(&curve, round_trip);
+        let stretch = |from, to| stretch_rate(&curve, &is_late, from, to);
         let narrow = (25..=75).step_by(10).map(|at| stretch(at - 20..at, at + 15..at + 25));
-        let narrow = narrow.max().unwrap_or_default().min(expected);
-        let wide = stretch(30..55, 85..100);
-        if total < Self::SMALL_FETCH_BYTES && narrow < confirming(expected) {
-            wide
-        } else {
-            narrow.max(wide)
-        }
+        let narrow = narrow.max().unwrap_or_default();
+        let is_trusted = total >= Self::SMALL_FETCH_BYTES || narrow >= confirming(expected);
+        let narrow = if is_trusted { narrow } else { Rate::ZERO };
+        // A queue that overflowed was full, so the bytes just before a stall came at the link's rate.
+        let first_late = is_late.iter().position(|&is_late| is_late);
+        let before_stall = first_late
+            .filter(|&end| curve[end - 1].1 >= Self::FEWEST_TIMED_BYTES)
+            .map_or(Rate::ZERO, |end| stretch_rate(&curve[..end], &is_late, 45..65, 85..100));
+        narrow.max(before_stall).min(hinting_at_rise(expected)).max(stretch(30..55, 85..100))
     }
+}
+
+/// The rate of a stretch of a curve that may start and end in these ranges, in percent of its bytes.
+fn stretch_rate(curve: &[(u64, u64)], is_late: &[bool], from: Range<u64>, to: Range<u64>) -> Rate {
+    let (_, total) = curve[curve.len() - 1];
+    let place =
+        |percent: u64| curve.partition_point(|(_, bytes)| bytes * 100 <= total * percent) - 1;
+    // Each range reaches back to the last point before it, so that no lump can leave it empty.
+    let last_start = place(from.end);
+    let on_time = is_late[..=last_start].iter().rposition(|is_late| !is_late).unwrap_or(0);
+    let starts = &curve[place(from.start).min(on_time)..=last_start];
+    let ends = &curve[(place(to.start) + 1).min(place(to.end))..=place(to.end)];
+    let slope = |(end_us, end_bytes): &(u64, u64)| {
+        starts.iter().map(|(at_us, bytes)| rate(end_bytes - bytes, end_us - at_us)).min()
+    };
+    ends.iter().filter_map(slope).max().unwrap_or_default()
+}
+
+/// Which points of a curve may have waited behind a loss. A repair stops a stream for at least a round trip, which
+/// slow start does only before its first bytes. Other losses of the same flight are repaired within two more.
+fn late_points(curve: &[(u64, u64)], round_trip: Duration) -> Vec<bool> {
+    /// A shorter gap may be only the wait for a TLS record, or for a processor.
+    const LEAST_STALL_US: u64 = 50_000;
+    let round_trip_us = round_trip.as_micros() as u64;
+    let stall_us = LEAST_STALL_US.max(round_trip_us / 10 * 9);
+    let mut is_late = vec![false; curve.len()];
+    let mut repaired_us = None;
+    for place in 2..curve.len() {
+        let at_us = curve[place].0;
+        if at_us - curve[place - 1].0 >= stall_us {
+            repaired_us = Some(at_us.saturating_add(2 * round_trip_us));
+        }
+        is_late[place] = Some(at_us) <= repaired_us;
+    }
+    is_late
 }
 
 fn rate(bytes: u64, time_us: u64) -> Rate {
@@ -180,6 +211,8 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
+
+    const ROUND_TRIP: Duration = Duration::from_millis(250);
 
     /// Pieces of 12.5 kB, each arriving at the millisecond given. At 10 ms apart that is 10 Mbps.
     fn trace(pieces: u64, arrival_ms: impl Fn(u64) -> u64) -> Trace {
@@ -236,7 +269,7 @@ mod tests {
     #[test]
     fn a_short_probe_is_not_lowered_by_a_slow_start() {
         let ramp = trace(100, |piece| if piece <= 40 { 100 * piece } else { 3_600 + 10 * piece });
-        assert_eq!(ramp.peak_rate(Rate::mbps(100)), Rate::mbps(10));
+        assert_eq!(ramp.peak_rate(Rate::mbps(100), ROUND_TRIP), Rate::mbps(10));
     }
 
     #[test]
@@ -246,28 +279,65 @@ mod tests {
         let recovering = trace(120, |piece| {
             10 * piece + if (25..100).contains(&piece) { delay_ms(piece) } else { 0 }
         });
-        assert!(recovering.peak_rate(Rate::mbps(100)) > Rate::mbps(15));
-        assert!(recovering.peak_rate(Rate::mbps(10)) < Rate::mbps(15));
+        assert!(recovering.peak_rate(Rate::mbps(100), ROUND_TRIP) > Rate::mbps(15));
+        assert!(recovering.peak_rate(Rate::mbps(10), ROUND_TRIP) < Rate::mbps(15));
     }
 
     #[test]
     fn two_records_that_come_together_do_not_hide_that_a_link_has_slowed() {
         let slowed = trace(12, |piece| 40 * piece - if piece == 7 { 20 } else { 0 });
-        assert!(slowed.peak_rate(Rate::mbps(10)) <= Rate(2_750_000));
+        assert!(slowed.peak_rate(Rate::mbps(10), ROUND_TRIP) <= Rate(2_750_000));
+    }
+
+    #[test]
+    fn repairs_after_a_slow_start_do_not_hide_that_a_distant_link_has_slowed() {
+        // The queue overflows at piece 15. Repairs take two round trips, and then all that waited comes at once.
+        let repaired = trace(80, |piece| match piece {
+            ..15 => 10 * piece,
+            15..20 => 450,
+            20..60 => 700 + piece,
+            _ => (10 * piece).max(760),
+        });
+        let reading = repaired.peak_rate(Rate::mbps(22), ROUND_TRIP);
+        assert!((Rate::mbps(9)..=Rate::mbps(10)).contains(&reading), "{reading}");
+    }
+
+    #[test]
+    fn a_fetch_that_never_catches_up_after_a_stall_reads_what_came_before_it() {
+        let stalled = trace(80, |piece| if piece < 15 { 10 * piece } else { 500 + 20 * piece });
+        assert_eq!(stalled.peak_rate(Rate::mbps(22), ROUND_TRIP), Rate::mbps(10));
+    }
+
+    #[test]
+    fn a_slow_start_that_meets_no_limit_hints_at_a_rise_and_one_that_meets_the_link_does_not() {
+        let expected = Rate::mbps(10);
+        // The rate doubles in each round trip, and 62 pieces are 2.5 round trips at the expected rate.
+        let unlimited_ms = |piece: u64| (250.0 * (1.0 + piece as f64 / 1.2).log2()) as u64;
+        let risen = trace(62, unlimited_ms);
+        assert!(risen.peak_rate(expected, ROUND_TRIP) >= hinting_at_rise(expected));
+        let steady = trace(62, |piece| unlimited_ms(piece.min(35)) + 10 * piece.saturating_sub(35));
+        let reading = steady.peak_rate(expected, ROUND_TRIP);
+        assert!((confirming(expected)..hinting_at_rise(expected)).contains(&reading), "{reading}");
     }
 
     #[test]
     fn machines_add_up_only_where_they_overlap() {
         let first = trace(100, |piece| 10 * piece);
         let second = trace(100, |piece| 1_000 + 10 * piece);
-        assert_eq!(Trace::sum([&first, &second]).peak_rate(Rate::mbps(100)), Rate::mbps(10));
-        assert_eq!(Trace::sum([&first, &first]).peak_rate(Rate::mbps(100)), Rate::mbps(20));
+        assert_eq!(
+            Trace::sum([&first, &second]).peak_rate(Rate::mbps(100), ROUND_TRIP),
+            Rate::mbps(10)
+        );
+        assert_eq!(
+            Trace::sum([&first, &first]).peak_rate(Rate::mbps(100), ROUND_TRIP),
+            Rate::mbps(20)
+        );
     }
 
     #[test]
     fn nothing_is_no_rate_and_one_lump_is_timed_from_the_request() {
-        assert_eq!(Trace::default().peak_rate(Rate::mbps(100)), Rate::ZERO);
-        assert_eq!(trace(100, |_| 1_000).peak_rate(Rate::mbps(100)), Rate::mbps(10));
+        assert_eq!(Trace::default().peak_rate(Rate::mbps(100), ROUND_TRIP), Rate::ZERO);
+        assert_eq!(trace(100, |_| 1_000).peak_rate(Rate::mbps(100), ROUND_TRIP), Rate::mbps(10));
     }
 
     proptest! {
@@ -279,9 +349,9 @@ mod tests {
             let held = from..from + pieces;
             let lumpy =
                 trace(100, |piece| 10 * if held.contains(&piece) { held.end } else { piece });
-            prop_assert!(lumpy.peak_rate(Rate::mbps(100)) <= Rate::mbps(10));
+            prop_assert!(lumpy.peak_rate(Rate::mbps(100), ROUND_TRIP) <= Rate::mbps(10));
             if pieces < 30 {
-                prop_assert_eq!(lumpy.peak_rate(Rate::mbps(100)), Rate::mbps(10));
+                prop_assert_eq!(lumpy.peak_rate(Rate::mbps(100), ROUND_TRIP), Rate::mbps(10));
             }
         }
     }

@@ -120,6 +120,7 @@ mod tests {
     use super::*;
 
     const WEIGHT: Rate = Rate::mbps(20);
+    const ROUND_TRIP: Duration = Duration::from_millis(100);
 
     /// So many Mbps in these seconds.
     fn steady(mbps: u64, seconds: Range<u64>) -> Trace {
@@ -188,14 +189,15 @@ mod tests {
         let late = steady(15, 7..8);
         let tally = tally(steady(15, 0..1), [steady(15, 0..1), late]);
         let expected = Rate::mbps(45);
-        let reading = tally.read(expected, |trace| trace.peak_rate(expected));
+        let reading = tally.read(expected, |trace| trace.peak_rate(expected, ROUND_TRIP));
         assert_eq!(reading, Reading { bps: Rate::mbps(24), is_short_handed: true });
     }
 
     #[test]
     fn a_lead_whose_partners_both_fail_has_a_floor_only_if_its_own_link_was_full() {
         let expected = Rate::mbps(45);
-        let read = |mbps| even(mbps, [0, 0]).read(expected, |trace| trace.peak_rate(expected));
+        let read =
+            |mbps| even(mbps, [0, 0]).read(expected, |trace| trace.peak_rate(expected, ROUND_TRIP));
         assert!(read(19).is_short_handed && !read(10).is_short_handed);
     }
 
