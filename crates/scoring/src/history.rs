@@ -37,12 +37,10 @@ impl History {
         if let Some(upgraded) = self.upgraded(version) {
             return upgraded.plan(params, version, roster);
         }
-        let mut roster = any_form!(&self.0, history => history.plan(params, roster));
-        if version >= Version::FOURTH {
-            // A slow prober leads a team instead.
-            roster.pass_over_nobody(params);
+        match &self.0 {
+            Form::Third(history) => history.plan(params, roster),
+            Form::Fourth(history) => v4::plan(history, params, roster),
         }
-        roster
     }
 
     /// Scores an epoch. Returns a row for each relay on its roster, in order, and the history after it.

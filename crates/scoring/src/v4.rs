@@ -1,8 +1,8 @@
-//! Version 4's rule, which is so far the same as version 3's.
+//! Version 4's rule, which differs from version 3's in its roster.
 //!
 //! To change a part, define it here in place of its `use`, and leave `v3` alone.
 //!
-//! - **The formula** is `History::settle`, the roster is `History::plan`, and dealing weights are `census`.
+//! - **The formula** is `History::settle`, the roster is [`plan`], and dealing weights are `census`.
 //! - **The history** can be any type. Snapshots store it behind its version, and [`upgrade`] converts the last one.
 //!   Rows publish only its [`ScoreHistory`](tollgate_protocol::ScoreHistory), whose encoding is fixed. An auditor
 //!   rebuilds the rest by running `settle`, but after pruned epochs has only what `History::shown_by` reads from rows.
@@ -10,10 +10,46 @@
 //!
 //! `journal/scoring-crate.md` has the reasons.
 
+use tollgate_protocol::{Params, Rate, Roster, ScoreHistory};
+
 use crate::v3;
+use crate::v3::pulls::{self, Wanted};
+use crate::v3::score::Formula;
 pub(crate) use crate::v3::{History, census};
 
 /// The history at the switch from version 3.
 pub(crate) fn upgrade(old: &v3::History) -> History {
     old.clone()
+}
+
+/// Adds what earlier epochs found to a roster.
+pub(crate) fn plan(history: &History, params: &Params, roster: Roster) -> Roster {
+    let mut roster = history.plan_by(wanted, params, roster);
+    // A slow prober leads a team instead.
+    roster.pass_over_nobody(params);
+    roster
+}
+
+/// The pulls that version 3 orders, or else one to see whether the last ones met a bad spell.
+///
+/// A crowd can spoil pulls and spare the short probes before them, and such a relay looks like one with a burst
+/// allowance. Its pulls are all of one time, though. So it is pulled again later, until all the kept pulls agree.
+fn wanted(
+    params: &Params,
+    history: &ScoreHistory,
+    claim: Rate,
+    carried: Rate,
+    upper_bound: Option<Rate>,
+) -> Wanted {
+    /// For the crowd to pass.
+    const WAIT_EPOCHS: u64 = 2;
+    let sustained = pulls::sustained(&Formula::THIRD, history);
+    let is_faster = |rate: Rate| rate.0 / 5 * 4 > sustained.0;
+    let agreeing = history.pulls.iter().filter(|pull| !is_faster(pull.bps)).count();
+    let is_in_doubt = is_faster(history.majority_bps.min(claim)) && agreeing < ScoreHistory::PULLS;
+    let is_calm = history.failures[0] == 0 && history.epochs_unpulled >= WAIT_EPOCHS;
+    match pulls::wanted(params, history, claim, carried, upper_bound) {
+        Wanted::Check(0) if is_in_doubt && is_calm => Wanted::Check(1),
+        wanted => wanted,
+    }
 }

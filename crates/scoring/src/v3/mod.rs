@@ -1,7 +1,7 @@
 //! Version 3's rule. It is released, so nothing that it computes or stores may change.
 
 pub(crate) mod census;
-mod pulls;
+pub(crate) mod pulls;
 mod roster;
 pub(crate) mod score;
 mod scrutiny;
@@ -12,7 +12,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::{ByteCount, Measurement, Params, Rate, RelayId, Roster};
 
-use self::pulls::Budgets;
+use self::pulls::{Budgets, WantedPulls};
 use self::roster::RelayRecord;
 use self::score::Formula;
 use self::scrutiny::Scrutiny;
@@ -33,8 +33,13 @@ impl History {
         Self { records: rows.iter().map(record).collect(), ..Self::default() }
     }
 
-    pub fn plan(&self, params: &Params, mut roster: Roster) -> Roster {
-        roster.relays = roster::fill_in(params, &roster.relays, &self.records, &self.budgets);
+    pub fn plan(&self, params: &Params, roster: Roster) -> Roster {
+        self.plan_by(pulls::wanted, params, roster)
+    }
+
+    pub fn plan_by(&self, wanted: WantedPulls, params: &Params, mut roster: Roster) -> Roster {
+        roster.relays =
+            roster::fill_in(wanted, params, &roster.relays, &self.records, &self.budgets);
         for relay in &mut roster.relays {
             relay.scrutiny = self.scrutiny.level(relay.tag);
         }

@@ -25,12 +25,15 @@ const OVERDUE: u64 = 4;
 
 /// What a relay's history calls for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Wanted {
+pub(crate) enum Wanted {
     /// So many pulls, to settle a doubt about its rate.
     Check(u8),
     /// So many, without which it has no score or one that may be far too low.
     Urgent(u8),
 }
+
+/// A version's rule for ordering pulls, with the arguments of [`wanted`].
+pub(crate) type WantedPulls = fn(&Params, &ScoreHistory, Rate, Rate, Option<Rate>) -> Wanted;
 
 /// A leaky bucket for each IP prefix, which limits the pulls that the ledger orders there. A pull takes the
 /// links of all a prefix's relays, so neither a neighbour nor a new key may have a bucket of its own.
@@ -146,7 +149,7 @@ pub(super) fn settled_at(rate: Rate) -> ScoreHistory {
 }
 
 /// The rate that the relay sustains, or zero.
-pub(super) fn sustained(formula: &Formula, history: &ScoreHistory) -> Rate {
+pub(crate) fn sustained(formula: &Formula, history: &ScoreHistory) -> Rate {
     median(formula, history, |pull| pull.bps)
 }
 
@@ -194,7 +197,7 @@ pub(super) fn upper_bound(row: &Measurement) -> Option<Rate> {
 
 /// The pulls that a relay needs, given its history, its claim, the rate that it has just carried, and the
 /// [`upper_bound`] of its last short probes.
-pub(super) fn wanted(
+pub(crate) fn wanted(
     params: &Params,
     history: &ScoreHistory,
     claim: Rate,

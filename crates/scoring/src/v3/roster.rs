@@ -9,7 +9,7 @@ use tollgate_protocol::{
     parallel,
 };
 
-use super::pulls::{self, Budgets, Wanted};
+use super::pulls::{self, Budgets, Wanted, WantedPulls};
 use super::score::{self, Formula};
 
 /// Below this a short probe is too few packets to time. Only a relay's own claim takes it lower.
@@ -117,6 +117,7 @@ impl RelayRecord {
 }
 
 pub(super) fn fill_in(
+    wanted_pulls: WantedPulls,
     params: &Params,
     relays: &[RosterRelay],
     records: &BTreeMap<RelayId, RelayRecord>,
@@ -146,7 +147,7 @@ pub(super) fn fill_in(
         let wanted = if has_moved {
             Wanted::Urgent(pulls::QUORUM)
         } else {
-            pulls::wanted(params, history, relay.claim, record.carried, record.upper_bound)
+            wanted_pulls(params, history, relay.claim, record.carried, record.upper_bound)
         };
         let mut found = pulls::sustained(&Formula::THIRD, history);
         // One that still lacks a second pull has earned nothing, and would wait behind everyone who has.
