@@ -17,6 +17,7 @@ With an hour to spare, read [sustained scores](sustained-scores.md), [paths](pat
 | [census-attacks](census-attacks.md) | What can a ring do to the census as it was built, and what does an outage do? |
 | [score-attacks](score-attacks.md) | What did an attacker who had not written that get past it, and what was done about it? |
 | [partial-census](partial-census.md) | Can a census work with less than the peak rate? ([The model](subsets_model.py)) |
+| [reading-a-link](reading-a-link.md) | Why did distant probes miss a link's fall and rise, and what did a long pull lose? |
 | [honest-tail](honest-tail.md) | Why did honest relays read low behind NAT, far away and when busy? |
 | [first-scores](first-scores.md) | How is a whole network scored at its launch? |
 | [probing](probing.md) | How is a link probed, and how little of it is enough? **Largely superseded** by [sustained-scores](sustained-scores.md): short probes no longer raise a score. |

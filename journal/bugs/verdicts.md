@@ -597,6 +597,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | users 3 | One user marks a quiet relay as blocked | Fixed: [entry](../blocking.md) |
 | false rollback | After a clean restart, witnesses say that the disks have gone back | Fixed: [entry](../torn-disks.md#a-replay-is-not-a-rollback) |
 | outside chain | A gateway's 403 passes for a sent transaction, and a pending one is called refused | Fixed: [entry](bug-outside-chain-answers.md) |
+| record idle | A relay leaves its link idle after a probe | Fixed: [entry](../reading-a-link.md#a-probe-that-has-ended) |
 | record redeem | `wallet redeem`, run again, calls the wallet's own gift spent | Fixed: [entry](bug-record-redeem-twice.md) |
 | users 2 | `status` loses a node whose port was a flag | Fixed: [entry](bug-users-2-status-loses-a-node.md) |
 | users 1, 6; outside exFAT | A halt's error means nothing; `wallet invite` needs a client; no key on exFAT | Fixed: [entry](bug-users-small-wallet-faults.md) |
