@@ -13,6 +13,8 @@ block  = min(the sum of its prefixes, 2 K)        an IPv4 /16, or an IPv6 /29
 
 `K` is computed over the capped blocks, for capacity and traffic alike, and never rises above the fastest prefix. The limit for each /32 is gone.
 
+The limit has since become 3 K, by [a comparison at full size](hosting-list.md#choosing-the-caps).
+
 ## The limits that we compared
 
 These are per cent of all bytes, from `tollgate-market rings driftway --no-census --seeds 4`, with the worst seed in brackets. The real dealer and clients run on a model of 200 links. Honest homes fall at random in 75 blocks, as 40,000 do in 15,000. The ring has a tenth of the capacity, and each of its 140 prefixes shows a whole gigabit link.
@@ -27,7 +29,7 @@ These are per cent of all bytes, from `tollgate-market rings driftway --no-censu
 | With no ring: Mbps carried by the smallest quarter of relays | 8.3 | 6.5 | **7.5** | 7.9 |
 | With no ring: 95th percentile of a transfer, in s | 3.89 | 3.83 | **3.88** | 3.88 |
 
-The cap takes weight from honest homes in crowded blocks, so a ring that is well spread **gains** by it. Two knees keeps the ring in 10 blocks under 18%, and a tenth of the relays under 17%. One knee misses the second, and three the first. Ten blocks stand for what a list of hosting ranges would leave a ring, and that list is not built.
+The cap takes weight from honest homes in crowded blocks, so a ring that is well spread **gains** by it. Two knees keeps the ring in 10 blocks under 18%, and a tenth of the relays under 17%. One knee misses the second, and three the first. Ten blocks stand for what a list of hosting ranges would leave a ring.
 
 With a census, over 2 seeds, the /29 falls from 59.3% to 2.5%. But a tenth of the capacity in 140 blocks rises from 18.6% to **21.1%**, over the target of a fifth, and links on call from 15.8% to 18.1%. With a gigabit on call for each of the 140 it has 65.4%, against 59.3%. That needs a network that is both crowded and small enough for a census. We kept one rule for both cases.
 

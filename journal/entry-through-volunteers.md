@@ -1,3 +1,54 @@
 # Entering through volunteers
 
-In an outside trial, a relay that was no exit earned 5 kB while exits earned 139 to 651 MB, since [a client took two hops only for a reason](when-two-hops.md). With `entry = "any_relay"`, a path begins at a relay that is no exit. Approved exits take only second hops.
+## The problem
+
+In an outside trial, a relay that was no exit earned 5 kB while exits earned 139 to 651 MB, since [a client took two hops only for a reason](when-two-hops.md). So pay required the legal risk of being an exit.
+
+## The rule
+
+With the policy `entry = "any_relay"`, a path begins at a *volunteer*, a relay that is no exit. An exit is dialled only when no volunteer is to be had, or at the first sign of trouble while no path works. `hops = "one"` ignores the policy. A client reads the policy from the genesis, and then asks the ledger once a day. That answer is certified, since one liar could otherwise double her bill.
+
+We did not draw the first hop evenly from all relays. A pass has 2 exits among its 4, so only about 40% of paths would begin at a volunteer, who would get 0.29 of the pay (reasoning).
+
+## Approved exits
+
+Such an exit says in its own descriptor that it takes only second hops. The directory deals it only while it is approved, so a client that finds one in a signed deal knows that it is, and prefers it. Descriptors' encoding is fixed, so it says this by denying port 0 twice. An older client sees an ordinary exit, dials it, and works. The exit cannot tell a user from a first hop, so only clients enforce the rule.
+
+They follow a pass's 4 relays. Had they taken its 2 places for exits, 64% of passes would show `hops = "one"` no exit at all (reasoning).
+
+## What it costs users
+
+This is `volunteers.toml` at 0.3 of its size, with epochs of 20 s and half the load. Each column is one run on 3 crowded cores, which the lab calls void, so the times show only a direction. The last change below is not in them.
+
+| | `exits` | `any_relay` | Target |
+| --- | ---: | ---: | ---: |
+| `non_exit_pay_share` | 0.009 | **0.473** | 0.33 |
+| Price of a byte without fees, as 1 / (1 − that share) | 1.01 | **1.90** | |
+| A transfer's time, at the median and the 95th percentile | 1.3 and 8.3 s | 2.3 and 11.9 s | |
+| A stall, at the median and the 99th percentile | 0.28 and 3.5 s | 0.37 and 15 s | |
+| `demand_met_share`, which includes catching up after the warm-up | 1.24 | 1.29 | 0.9 |
+| `honest_pay_share` | 1.00 | 1.04 | 0.99 |
+
+The start was slower too: users got 0.3 Mbps in the first epoch, against 4.3, with twice the channels to open. We did not find why pay was 4% over the bytes that the lab counted. The whole scenario was tried once on those cores, and users got 1 Mbps of 60, so it says nothing.
+
+## Rings
+
+This is [the model at real addresses](hosting-list.md#the-model), with one honest relay in five an exit, and a list that misses a fifth of the firms. Cells are per cent of bytes, in the worst of 4 seeds. Approved exits have twice the demand.
+
+| The ring is | Its first hops | Its exits | Bytes that take two hops, on average |
+| --- | ---: | ---: | ---: |
+| Exits | 0.2 | 33.0 | 99.4 |
+| Exits, beside approved exits | 0.3 | 10.5 | 99.3 |
+| Volunteers | 12.3 | 0.0 | 99.8 |
+
+A ring chooses its part, and without approved exits it does best as exits, where honest relays are scarce.
+
+## A wrong guess
+
+We let a direct path compete as an equal. With approved exits a client has a spare exit, dialled it as its third path, and gave it half of the bytes: only 50% took two hops, and the ring had 17.5% of first hops and 23% of exits. A direct path now stands by while a path through a volunteer is good. Asking for that path to be fast as well, as the rule for one hop does, still gave the direct one 17% in the pool's test.
+
+## What is left
+
+- After a vote, a client's direct paths give way only in a pause of 25 s.
+- A network with only approved exits has none for `hops = "one"`.
+- A first hop's slowness was not attacked.
