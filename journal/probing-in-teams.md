@@ -176,12 +176,39 @@ The model, with the built rules. There is no second try with new partners. Seed 
 - Partners' false counts alone take under 5%, except from relays near the teams' limit. With leads that call probes failed as well, the ring takes 6 to 7%. Version 3 lost 5% and 14% in those two worlds.
 - **Busy partners are the weak point.** A liar always has room, so replacing those that decline raises its share of the seats. At 6 in 10, a cheat that also has a token bucket is just over both limits.
 
+### On real links
+
+One live run each, on 4 cores of a machine that was compiling on all the others. So the lab marks every one as void, and `fast-relays` itself could not be run with teams:
+version 3's program read a median of 0.90 there at first, and 0.45 an hour later. The other rows have half its rates, with probers of 10 and 40 Mbps, and the lab was behind for under 0.5% of their time.
+Their programs lack two later changes: the equal figures of a team that is too small, and a better estimate of a partner's latency.
+
+| Run | Relays, probers | 5th percentile | Median | Highest | Link-seconds |
+| --- | --- | ---: | ---: | ---: | ---: |
+| `fast-relays`, with no teams | 24, 36 | 0.40 | 0.90 | 0.95 | 5.5 |
+| Relays of 16 and 24 Mbps, nearly all measured by teams; epochs 2 and 3 | 8, 18 | 0.93 | 0.96 | 0.98 | 7.6 |
+| `fast-relays` at half its rates; epochs 1 and 2 | 12, 20 | 0.81 | 0.94 | | |
+| The same, epochs 3 to 5, when we had put compilers on its cores | 12, 20 | 0.66 | 0.90 | 0.95 | 8.0 |
+| `lying-partners`, cut down; its honest relays | 10, 30 | 0.90 | 0.96 | 0.99 | 8.0 |
+
+- In the third row the lowest relay was held at 0.81 by pulls of probers that were alone. In the fourth, such probers read low too.
+- **Teams read 2 to 4 points higher than a prober alone,** and so over the 0.955 that headers leave. We suppose that the sum of skewed curves is a little steeper than the link. Cheats get the same.
+- **Teams cost more bytes than the model said.** Their first try is often repeated. We did not separate that from what the higher scores cost.
+- In the second row's first epoch, 3 of the 5 pulls that needed two partners found only one with room.
+
+In `lying-partners`, 3 probers of 30 lied as leads and as partners, for 6 epochs. That is too short to meet the rare majorities on which the model's means depend.
+
+| Cheat | Honest leads' short probes that read over 1.15 of its link | The highest of those | Its score over its link |
+| --- | ---: | ---: | ---: |
+| It claims the most, and partners count for it | 5 of 94 | 1.71 | 0.995 |
+| It has 3 times its link on call, and partners tip it off | 15 of 96 | 3.45 | 0.991 |
+
+Honest relays of 24 Mbps, the ring's victims among them, scored 0.84 to 0.98 in the judged epochs, and 0.95 on average. There was no control run.
+
 ### What failed on the way
 
 - **A relay served a team's connections in strict order,** in virtual time with its own limit as the bottleneck. Pulls read 6.1 of 8 Mbps, and 0.1 of 2 when the lead was the one that starved, since partners count only in proportion to it.
   Now a team's pull claims priority at once, and claims of equal rank take turns. A cheat learns nothing new from that: it could always bring a claim by being slow for 0.6 s. The lead also connects last, which is whom an old relay serves first.
 - **Voiding a pull when a partner is lost** looked safe, since the relay is not on that path. But it can stall the partner's handshake until the lead gives up. A lost partner is now one that lags.
-- A program built at `opt-level=1` cannot move `fast-relays` on 4 cores. Even probers that were alone read 0.8 of the link.
 
 ## Leads
 
