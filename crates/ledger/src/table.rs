@@ -80,9 +80,13 @@ impl<R: Record> Table<R> {
 
     /// Where the record with this key is.
     pub fn find(&self, key: &R::Key) -> Option<Position> {
+        self.positions_of(key).next()
+    }
+
+    /// Where each record with this key is, in no fixed order. Only a run's table has several.
+    pub fn positions_of(&self, key: &R::Key) -> impl Iterator<Item = Position> {
         let index = self.index();
-        let hash = index.hash(key);
-        index.shards[shard(hash)].find(hash, |&position| self.at(position).key() == key).copied()
+        index.candidates(index.hash(key)).filter(move |&position| self.at(position).key() == key)
     }
 
     /// What `each` makes of the record with each item's key, if there is one. Several threads search, if the items are
@@ -105,7 +109,9 @@ impl<R: Record> Table<R> {
             // If no position may be a key's, there is no such key. Otherwise the first nearly always is.
             let first =
                 |(shard, hash): (&'_ HashTable<_>, _)| shard.iter_hash(hash).next().copied();
-            let guesses = Vec::from_iter(shards.into_iter().map(first));
+            let places = Vec::from_iter(shards.into_iter().map(first));
+            let position = |place: Option<_>| Some(index.pages.position(place?));
+            let guesses = Vec::from_iter(places.into_iter().map(position));
             let guessed = Vec::from_iter(guesses.into_iter().map(|guess| guess.map(with_record)));
             let confirm = |(guessed, key): (Option<(_, &R)>, _)| match guessed {
                 Some((_, record)) if record.key() != key => each(self.find(key).map(with_record)),
@@ -188,12 +194,13 @@ impl<R: Record> Table<R> {
         let (buckets, index) = self.parts();
         let bucket = buckets.0.get_mut(&position.deadline).expect(STALE);
         let last = Position { offset: bucket.last(), ..position };
-        index.entry(bucket.at(position.offset).key(), position).remove();
+        let (place, _) = index.entry(bucket.at(position.offset).key(), position).remove();
         let mut record = bucket.pop();
         if position != last {
-            *index.entry(record.key(), last).into_mut() = position;
+            *index.entry(record.key(), last).into_mut() = place;
             std::mem::swap(bucket.at_mut(position.offset), &mut record);
         }
+        index.pages.pop(last);
         if bucket.pages.is_empty() {
             buckets.0.remove(&position.deadline);
         }
@@ -300,7 +307,54 @@ impl<R: BorshDeserialize> BorshDeserialize for Bucket<R> {
 #[allow(clippy::disallowed_types, reason = "the index is never iterated")]
 struct Index {
     secret: std::hash::RandomState,
-    shards: Vec<HashTable<Position>>,
+    shards: Vec<HashTable<Place>>,
+    pages: PageNumbers,
+}
+
+/// A [`Position`] in half its bytes: `page's number * PAGE + offset in that page`.
+#[derive(Clone, Copy, Debug)]
+struct Place(u32);
+
+/// Numbers the pages of all buckets.
+#[derive(Default)]
+struct PageNumbers {
+    /// The position of each page's first record.
+    starts: Vec<Position>,
+    of_buckets: BTreeMap<Deadline, Vec<u32>>,
+    vacant: Vec<u32>,
+}
+
+impl PageNumbers {
+    fn position(&self, Place(place): Place) -> Position {
+        let start = self.starts[place as usize / PAGE];
+        Position { offset: start.offset + place % PAGE as u32, ..start }
+    }
+
+    /// The place of a record that has been added to the end of its bucket.
+    fn push(&mut self, position: Position) -> Place {
+        let numbers = self.of_buckets.entry(position.deadline).or_default();
+        let offset = position.offset as usize;
+        if offset.is_multiple_of(PAGE) {
+            let number = self.vacant.pop().unwrap_or_else(|| {
+                self.starts.push(position);
+                self.starts.len() as u32 - 1
+            });
+            self.starts[number as usize] = position;
+            numbers.push(number);
+        }
+        let place = numbers[offset / PAGE] as usize * PAGE + offset % PAGE;
+        Place(u32::try_from(place).expect("memory runs out before a table has 2^22 pages"))
+    }
+
+    /// Notes that the last record of a bucket has gone.
+    fn pop(&mut self, last: Position) {
+        if (last.offset as usize).is_multiple_of(PAGE) {
+            self.vacant.extend(self.of_buckets.get_mut(&last.deadline).expect(STALE).pop());
+        }
+        if last.offset == 0 {
+            self.of_buckets.remove(&last.deadline);
+        }
+    }
 }
 
 /// A shard that outgrows its room is rehashed alone: milliseconds, where all would take seconds.
@@ -318,7 +372,7 @@ impl Index {
         let mean = buckets.0.values().map(Bucket::len).sum::<usize>() / SHARDS;
         let room = |shard| mean * 2 * (SHARDS + shard) / (3 * SHARDS);
         let shards = (0..SHARDS).map(room).map(HashTable::with_capacity).collect();
-        let mut index = Self { secret: Default::default(), shards };
+        let mut index = Self { secret: Default::default(), shards, pages: PageNumbers::default() };
         for (&deadline, bucket) in &buckets.0 {
             for offset in 0..=bucket.last() {
                 index.insert(buckets, Position { deadline, offset });
@@ -331,19 +385,26 @@ impl Index {
         self.secret.hash_one(key)
     }
 
+    fn candidates(&self, hash: u64) -> impl Iterator<Item = Position> {
+        self.shards[shard(hash)].iter_hash(hash).map(|&place| self.pages.position(place))
+    }
+
     fn insert<R: Record>(&mut self, buckets: &Buckets<R>, position: Position) {
-        let hash_at = |position: &Position| self.secret.hash_one(buckets.at(*position).key());
-        let hash = hash_at(&position);
-        self.shards[shard(hash)].insert_unique(hash, position, hash_at);
+        let place = self.pages.push(position);
+        let hash_at =
+            |&place: &Place| self.secret.hash_one(buckets.at(self.pages.position(place)).key());
+        let hash = self.secret.hash_one(buckets.at(position).key());
+        self.shards[shard(hash)].insert_unique(hash, place, hash_at);
     }
 
     fn entry(
         &mut self,
         key: &impl Hash,
         position: Position,
-    ) -> hashbrown::hash_table::OccupiedEntry<'_, Position> {
+    ) -> hashbrown::hash_table::OccupiedEntry<'_, Place> {
         let hash = self.hash(key);
-        let entry = self.shards[shard(hash)].find_entry(hash, |&other| other == position);
+        let entry = self.shards[shard(hash)]
+            .find_entry(hash, |&other| self.pages.position(other) == position);
         entry.expect("every record is in the index")
     }
 }
