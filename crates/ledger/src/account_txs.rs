@@ -19,22 +19,37 @@ impl BlockRun<'_> {
         id: AccountId,
         tx: &AccountTx,
     ) -> Result<TxResult, Refusal> {
-        if !self.state.accounts.has_executed(name) {
-            self.state.accounts.check_nonce(self.now, id, tx)?;
-            if let Err(refusal) = self.act(id, &tx.action) {
-                let is_payment = tx.action.transfer().is_some()
-                    || matches!(
-                        tx.action,
-                        Action::Swap(SwapAction::Lock(_) | SwapAction::NamedLock(..))
-                    );
-                if is_payment && matches!(refusal, Refusal::InsufficientFunds { .. }) {
-                    self.state.accounts.use_nonce(self.now, id);
-                }
-                return Err(refusal);
-            }
-            self.state.accounts.record_executed(self.now, id, name, &tx.action);
+        let accounts = &self.state.accounts;
+        let is_named = tx.action.names().next().is_some();
+        let has_run = if is_named { accounts.has_name(name) } else { accounts.has_executed(name) };
+        if !has_run {
+            // This comes first, so that nobody can fill the memory by replaying old transactions.
+            self.now.check_life(tx.valid_through)?;
+            self.with_account(id, |run| run.new_account_tx(name, id, tx))?;
         }
         Ok(TxResult::Accounts(vec![self.state.account(id)]))
+    }
+
+    fn new_account_tx(
+        &mut self,
+        name: Digest,
+        id: AccountId,
+        tx: &AccountTx,
+    ) -> Result<(), Refusal> {
+        self.state.accounts.check_nonce(id, tx)?;
+        if let Err(refusal) = self.act(id, &tx.action) {
+            let is_payment = tx.action.transfer().is_some()
+                || matches!(
+                    tx.action,
+                    Action::Swap(SwapAction::Lock(_) | SwapAction::NamedLock(..))
+                );
+            if is_payment && matches!(refusal, Refusal::InsufficientFunds { .. }) {
+                self.state.accounts.use_nonce(self.now, id);
+            }
+            return Err(refusal);
+        }
+        self.state.accounts.record_executed(self.now, id, name, &tx.action);
+        Ok(())
     }
 
     /// Carries out the members' votes that a smaller committee has made a quorum.
@@ -60,19 +75,24 @@ impl BlockRun<'_> {
             }
             _ if action
                 .names()
-                .any(|name| state.accounts.has_executed(AccountTx::name_id(id, name))) =>
+                .any(|name| state.accounts.has_name(AccountTx::name_id(id, name))) =>
             {
                 Err(Refusal::NameUsed)
             }
             Action::Transfer { to, amount }
             | Action::NamedTransfer { to, amount, .. }
             | Action::AliasedTransfer { to, amount, .. } => {
-                state.fees += state.accounts.transfer(now, id, to, amount)?;
+                let fee =
+                    self.with_account(to, |run| run.state.accounts.transfer(now, id, to, amount))?;
+                self.state.fees += fee;
                 // A free one was paid for when the account was funded.
                 self.paid += now.params.transfer_fee();
                 Ok(())
             }
-            Action::Withdraw(ref asked) => self.withdraw(id, asked),
+            Action::Withdraw(ref asked) => match asked.gift {
+                Some((giver, _)) => self.with_account(giver, |run| run.withdraw(id, asked)),
+                None => self.withdraw(id, asked),
+            },
             Action::Deposit(ref deposit) => self.deposit(id, deposit),
             Action::Relay { stake, claim, tag } => {
                 self.bond(id, Entry::Relay { claim, tag }, stake)?;

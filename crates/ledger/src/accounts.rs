@@ -5,6 +5,7 @@
 //! and all: every transaction that it ever ran has expired. One that holds less than the smallest note
 //! is forgotten too, after lying untouched for that share of two weeks: otherwise single units
 //! would buy weeks of every validator's memory. One with a memo, an open channel or a batch's gift is kept.
+//! Those that are kept [move to disk](crate::dormancy) while nothing changes them.
 //!
 //! A restart moves every nonce on, so nothing that was signed for the old log runs on the new one. A wallet may have
 //! signed twice for one payment, on the word of blocks that were lost.
@@ -13,39 +14,59 @@
 //! for free, which whatever funded it has paid for; a free transfer does not pass that right on. So one fee
 //! never opens more than two accounts.
 
+use std::io::{self, Read, Write};
+
+use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::{
     AccountId, AccountState, AccountTx, Action, Amount, Denomination, Digest, Epoch, EraNumber,
     Memo, Params, Refusal,
 };
 
+use crate::archive::{Archive, Part, Subject};
+use crate::idle::Answers;
 use crate::purses::Payer;
 use crate::table::{AT_ONCE, Deadline, Position, Record, Table};
 
-state! {
-    /// Every account that is worth remembering.
-    #[derive(Default)]
-    pub struct Accounts {
-        accounts: Table<Account>,
-        /// Account transactions that ran and have not expired, so that a repeat is told from a rival.
-        /// A named transfer stays for ever, with its name and its terms.
-        executed: Table<Digest>,
-        total: Amount,
-        /// No account's next nonce is lower.
-        least_nonce: u64,
-    }
+/// Every account that is worth remembering. Unless a method says otherwise, it sees only what is in memory.
+#[derive(Clone, Debug, Default)]
+pub struct Accounts {
+    accounts: Table<Account>,
+    /// Account transactions that ran and have not expired, so that a repeat is told from a rival.
+    /// A named transfer stays until it is archived, with its name and its terms.
+    executed: Table<Digest>,
+    total: Amount,
+    /// No account's next nonce is lower.
+    least_nonce: u64,
+    pub(crate) archive: Archive,
+    /// The part of the total that is there.
+    archived: Amount,
+}
 
-    struct Account {
+state! {
+    pub(crate) struct Account {
         id: AccountId,
-        balance: Amount,
+        pub balance: Amount,
         next_nonce: u64,
         may_empty_for_free: bool,
-        /// Whether a batch of gifts has paid into it, and nothing has been taken out since.
-        has_gift: bool,
+        flags: u8,
         /// Its number, while it is a purse with open channels.
-        payer: Payer,
-        memo: Option<Box<Memo>>,
+        pub payer: Payer,
+        pub memo: Option<Box<Memo>>,
     }
 }
+
+/// A batch of gifts has paid into it, and nothing has been taken out since. Version 3 has no other flag.
+const HAS_GIFT: u8 = 1;
+/// Nothing has changed it since the last sweep.
+const IS_STALE: u8 = 2;
+/// It has only been paid into, and the archive may have the rest.
+const IS_PARTIAL: u8 = 4;
+
+/// What the archive keeps of an account: its balance, next nonce, right to a free transfer, number and memo.
+type Dormant = (Amount, u64, bool, Payer, Option<Box<Memo>>);
+
+/// Begins the encoding of accounts that have an archive. Version 3's begins with a count that is never this high.
+const WITH_ARCHIVE: [u8; 4] = [u8::MAX; 4];
 
 /// The rules and the epoch by which an account's deadline is set.
 #[derive(Clone, Copy)]
@@ -70,12 +91,13 @@ impl Accounts {
         self.total
     }
 
-    /// The same, counted afresh.
+    /// The same, counted afresh but for the archived ones.
     pub fn recount(&self) -> u128 {
-        self.accounts.iter().map(|account| u128::from(account.balance.0)).sum()
+        let active = self.accounts.iter().map(|account| u128::from(account.balance.0));
+        active.sum::<u128>() + u128::from(self.archived.0)
     }
 
-    /// How many are remembered.
+    /// How many are in memory.
     pub fn len(&self) -> usize {
         self.accounts.len()
     }
@@ -87,7 +109,12 @@ impl Accounts {
 
     /// The nonce that an account's next transaction must have.
     pub fn next_nonce(&self, id: AccountId) -> u64 {
-        self.accounts.get(&id).map_or(0, |account| account.next_nonce).max(self.least_nonce)
+        self.next_nonce_of(self.accounts.get(&id))
+    }
+
+    /// The same, given its record.
+    pub(crate) fn next_nonce_of(&self, account: Option<&Account>) -> u64 {
+        account.map_or(0, |account| account.next_nonce).max(self.least_nonce)
     }
 
     /// Voids every transaction that has not run, as a new log begins with this era.
@@ -149,12 +176,14 @@ impl Accounts {
     /// Adds a batch's gift to a balance.
     pub fn give(&mut self, now: Now, id: AccountId, amount: Amount) {
         self.credit(now, id, amount);
-        self.update(now, id, |account| account.has_gift = true);
+        self.update(now, id, |account| account.flags |= HAS_GIFT);
     }
 
     /// Whether such a gift is still whole.
     pub fn holds_gift(&self, id: AccountId, amount: Amount) -> bool {
-        self.accounts.get(&id).is_some_and(|account| account.has_gift && account.balance >= amount)
+        self.accounts
+            .get(&id)
+            .is_some_and(|account| account.has(HAS_GIFT) && account.balance >= amount)
     }
 
     /// The most that one transfer can move out of an account.
@@ -209,9 +238,13 @@ impl Accounts {
         self.executed.find(&transaction).is_some()
     }
 
-    /// Checks that a transaction has the account's next nonce, and has not expired.
-    pub fn check_nonce(&self, now: Now, id: AccountId, tx: &AccountTx) -> Result<(), Refusal> {
-        now.check_life(tx.valid_through)?;
+    /// Whether a named payment has left this digest, in memory or in the archive.
+    pub fn has_name(&self, digest: Digest) -> bool {
+        self.has_executed(digest) || self.archive.get::<()>(Subject::Name(digest)).is_some()
+    }
+
+    /// Checks that a transaction has the account's next nonce.
+    pub fn check_nonce(&self, id: AccountId, tx: &AccountTx) -> Result<(), Refusal> {
         let expected = self.next_nonce(id);
         if tx.nonce == expected { Ok(()) } else { Err(Refusal::WrongNonce { expected }) }
     }
@@ -264,6 +297,72 @@ impl Accounts {
     pub fn build_index(&self) {
         self.accounts.build_index();
         self.executed.build_index();
+        self.archive.build_index();
+    }
+
+    pub(crate) fn table(&self) -> &Table<Account> {
+        &self.accounts
+    }
+
+    pub(crate) fn executed(&self) -> &Table<Digest> {
+        &self.executed
+    }
+
+    /// Whether all of an account is in memory.
+    pub(crate) fn is_whole(&self, id: AccountId) -> bool {
+        self.accounts.get(&id).is_some_and(|account| !account.is_partial())
+    }
+
+    /// An account with what the archive has of it, unless that takes an answer which is not among these.
+    pub(crate) fn whole(
+        &self,
+        id: AccountId,
+        answers: &Answers<Digest, Part>,
+    ) -> Option<Option<Account>> {
+        let mut account = self.accounts.get(&id).cloned();
+        if account.as_ref().is_none_or(Account::is_partial)
+            && let Some(dormant) = self.archive.find(Subject::Account(id), answers)?
+        {
+            account.get_or_insert_with(|| Account::new(id)).absorb(dormant);
+        }
+        Some(account)
+    }
+
+    /// Makes an account whole, and returns it if the archive had any of it.
+    pub(crate) fn merge(&mut self, now: Now, id: AccountId) -> Option<Account> {
+        let is_partial = self.accounts.get(&id).map(Account::is_partial);
+        if is_partial == Some(false) {
+            return None;
+        }
+        let Some(dormant) = self.archive.take::<Dormant>(Subject::Account(id)) else {
+            if is_partial.is_some() {
+                self.update(now, id, |account| account.flags &= !IS_PARTIAL);
+            }
+            return None;
+        };
+        self.archived -= dormant.0;
+        self.update(now, id, |account| account.absorb(dormant));
+        self.accounts.get(&id).cloned()
+    }
+
+    pub(crate) fn mark_stale(&mut self, position: Position) {
+        self.accounts.at_mut(position).flags |= IS_STALE;
+    }
+
+    /// Moves a whole account to the archive, unless it will be forgotten, or its batch must see whether its gift is taken.
+    pub(crate) fn archive_if_lasting(&mut self, now: Now, id: AccountId) {
+        let position = self.accounts.find(&id).expect("it is being swept");
+        if position.deadline == Deadline::NEVER && !self.accounts.at(position).has(HAS_GIFT) {
+            let Account { balance, next_nonce, may_empty_for_free, payer, memo, .. } =
+                self.accounts.remove(position);
+            let dormant: Dormant = (balance, next_nonce, may_empty_for_free, payer, memo);
+            self.archive.put(now, Subject::Account(id), &dormant);
+            self.archived += balance;
+        }
+    }
+
+    pub(crate) fn archive_name(&mut self, now: Now, position: Position) {
+        self.archive.put(now, Subject::Name(self.executed.remove(position)), &());
     }
 
     fn add(
@@ -298,30 +397,85 @@ impl Accounts {
             let account = self.accounts.at_mut(place);
             let before = account.balance;
             change(account);
-            account.has_gift &= account.balance >= before;
+            account.flags &= !IS_STALE;
+            if account.balance < before {
+                account.flags &= !HAS_GIFT;
+            }
             let deadline = account.deadline(now);
             self.accounts.set_deadline(place, deadline);
         } else {
-            let mut account = Account {
-                id,
-                balance: Amount::ZERO,
-                next_nonce: 0,
-                may_empty_for_free: false,
-                has_gift: false,
-                payer: Payer::NONE,
-                memo: None,
-            };
+            let mut account = Account::new(id);
+            if self.archive.is_in_use() {
+                account.flags = IS_PARTIAL;
+            }
             change(&mut account);
             self.accounts.insert(account.deadline(now), account);
         }
     }
 }
 
+impl BorshSerialize for Accounts {
+    fn serialize<To: Write>(&self, to: &mut To) -> io::Result<()> {
+        if self.archive.is_in_use() {
+            (WITH_ARCHIVE, &self.archive, self.archived).serialize(to)?;
+        }
+        (&self.accounts, &self.executed, self.total, self.least_nonce).serialize(to)
+    }
+}
+
+impl BorshDeserialize for Accounts {
+    fn deserialize_reader<From: Read>(from: &mut From) -> io::Result<Self> {
+        let start = <[u8; 4]>::deserialize_reader(from)?;
+        let ((archive, archived), unread) = match start {
+            WITH_ARCHIVE => (BorshDeserialize::deserialize_reader(from)?, &[][..]),
+            _ => (Default::default(), &start[..]),
+        };
+        let (accounts, executed, total, least_nonce) =
+            BorshDeserialize::deserialize_reader(&mut unread.chain(from))?;
+        Ok(Self { accounts, executed, total, least_nonce, archive, archived })
+    }
+}
+
 impl Account {
+    fn new(id: AccountId) -> Self {
+        Self {
+            id,
+            balance: Amount::ZERO,
+            next_nonce: 0,
+            may_empty_for_free: false,
+            flags: 0,
+            payer: Payer::NONE,
+            memo: None,
+        }
+    }
+
+    pub fn is_stale(&self) -> bool {
+        self.has(IS_STALE)
+    }
+
+    pub fn is_partial(&self) -> bool {
+        self.has(IS_PARTIAL)
+    }
+
+    fn has(&self, flag: u8) -> bool {
+        self.flags & flag != 0
+    }
+
+    /// Adds the rest to a partial account. Only an account's owner sets its nonce, number or memo, so it has none yet.
+    fn absorb(&mut self, (balance, next_nonce, may_empty_for_free, payer, memo): Dormant) {
+        self.balance += balance;
+        self.next_nonce = next_nonce;
+        self.may_empty_for_free |= may_empty_for_free;
+        self.flags &= !IS_PARTIAL;
+        self.payer = payer;
+        self.memo = memo;
+    }
+
     fn deadline(&self, Now { params, epoch }: Now) -> Deadline {
         let note = Denomination::SMALLEST.value();
-        if self.balance >= note || self.payer != Payer::NONE || self.memo.is_some() || self.has_gift
-        {
+        let is_kept = self.payer != Payer::NONE || self.memo.is_some() || self.has(HAS_GIFT);
+        // Whether a partial account is dust shows only once the sweep has merged it.
+        if self.balance >= note || is_kept || self.is_partial() {
             return Deadline::NEVER;
         }
         let share = params.hold_epochs.saturating_mul(2 * self.balance.0) / note.0;

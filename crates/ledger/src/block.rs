@@ -6,7 +6,7 @@ use tollgate_protocol::{
     Role, Roster, Timestamp, Verified,
 };
 
-use crate::{IdleChannel, Lazy, Nullifier, Slot};
+use crate::{IdleRecord, Lazy, Nullifier, Slot};
 
 /// One finalized block of the log.
 #[derive(Clone, Copy, Debug)]
@@ -39,7 +39,7 @@ pub struct Executed {
     /// The nullifiers that its lookups found, on disk or in memory, in order.
     pub found: Vec<Nullifier>,
     /// The idle channels that it moved back to the active table, as they were before.
-    pub woken: Vec<(Slot, IdleChannel)>,
+    pub woken: Vec<(Slot, IdleRecord)>,
     /// Each key and role whose [stake](crate::Ledger::stake) may have changed, and what that is now.
     pub bonds: Vec<(PublicKey, Role, Option<Amount>)>,
 }

@@ -42,6 +42,10 @@ impl Board {
         self.0.iter().map(show).collect()
     }
 
+    pub fn lists(&self, account: AccountId) -> bool {
+        self.0.contains_key(&account)
+    }
+
     pub fn post(&mut self, to: AccountId, letter: &Letter) -> Result<TxResult, Refusal> {
         let listing = self.0.get_mut(&to).ok_or(Refusal::NoOffer)?;
         let mailbox = Arc::make_mut(&mut listing.mailbox);

@@ -4,15 +4,15 @@
 //! escrow to its relay's earnings. The channel closes when it is spent, when its relay says so, or when
 //! the last epoch of its claim window has settled; its client has no way to hasten that.
 //!
-//! An open channel that nothing changes for an hour moves out of the table, to the [idle](crate::idle) ones.
+//! An open channel that nothing changes for half an hour or more moves out of the table, to the [idle](crate::idle) ones.
 
 use tollgate_protocol::{
     Amount, ByteCount, ChannelId, ChannelState, ChannelTerms, Epoch, Params, Receipt, Refusal,
-    RelayId, Reports,
+    RelayId, Reports, Version,
 };
 
 use crate::earnings::{Earnings, RelayIndex};
-use crate::idle::{Idle, IdleAnswers};
+use crate::idle::{Answers, Idle};
 use crate::prefetch::Hint;
 use crate::probes::OpenChannel;
 use crate::purses::Payer;
@@ -114,7 +114,7 @@ impl Channels {
         &self,
         earnings: &Earnings,
         id: ChannelId,
-        answers: &IdleAnswers,
+        answers: &Answers<ChannelId, Channel>,
     ) -> Option<Option<ChannelState>> {
         let channel = match self.table.get(&id) {
             None => self.idle.find(&id, answers)?.map(|(_, channel)| channel),
@@ -142,8 +142,8 @@ impl Channels {
     }
 
     /// After them: moves some idle channels out of the table.
-    pub fn sweep(&mut self, claiming: Epoch, now: Epoch) {
-        self.idle.sweep(&mut self.table, claiming, now);
+    pub fn sweep(&mut self, version: Version, claiming: Epoch, now: Epoch) {
+        self.idle.sweep(&mut self.table, version, claiming, now);
     }
 
     /// Opens a channel whose id is not in use.
@@ -311,24 +311,27 @@ impl Channels {
 
     /// Forgets one channel whose time ran out with this epoch, while there is one. A closed channel stays
     /// through the last epoch in which it can be disclosed, which `last_call` gives for its relay and expiry.
-    /// Any channel stays, closed, while it `is_awaited`.
+    /// Any channel stays, closed, while it `is_awaited`. From version 4, neither holds of one that has been disclosed.
     pub fn expire(
         &mut self,
         earnings: &mut Earnings,
+        version: Version,
         settled: Epoch,
         last_call: impl Fn(RelayId, Epoch) -> Option<Epoch>,
         is_awaited: impl Fn(RelayId, Epoch) -> bool,
     ) -> Option<Change> {
         let channel = self.table.pop_due(settled)?;
         let change = channel.change();
+        let may_be_disclosed = !channel.named || version < Version::FOURTH;
         if channel.closed
+            && may_be_disclosed
             && let Some(last) = last_call(earnings.relay(channel.relay), channel.expires.into())
             && last > settled
         {
             self.table.insert(last.into(), channel);
             return Some(change);
         }
-        if is_awaited(earnings.relay(channel.relay), channel.expires.into()) {
+        if may_be_disclosed && is_awaited(earnings.relay(channel.relay), channel.expires.into()) {
             let next_look = settled.plus(Reports::LATE_EPOCHS);
             self.table.insert(next_look.into(), Channel { closed: true, ..channel });
         } else {

@@ -46,6 +46,7 @@ impl Ledger {
         let found = state.notes.nullifiers.found(&state.notes.keysets, &results);
         state.notes.nullifiers.set_results(results);
         state.channels.recall(claiming, now.epoch);
+        state.sweep_to_archive(now, claiming);
 
         let mut run = BlockRun {
             params,
@@ -86,10 +87,11 @@ impl Ledger {
 
         let BlockRun { state, events, .. } = run;
         state.notes.nullifiers.set_results(LookupResults::new());
+        state.accounts.archive.set_answers(Default::default());
         let woken = state.channels.idle_mut().end_block();
         // Payouts wait for the blocks of a grace, and for the one that ends it.
         if claiming == now.epoch {
-            state.channels.sweep(claiming, now.epoch);
+            state.channels.sweep(state.upgrades.version(), claiming, now.epoch);
         }
         assert_eq!(state.supply().total(), state.issued, "money is not conserved");
         let tree = Tree::new_parallel(&outcomes);
@@ -290,7 +292,7 @@ impl BlockRun<'_> {
             }
             Query::Purses(ids) => TxResult::Purses(ids.iter().map(|&id| state.purse(id)).collect()),
             Query::Executed(ids) => {
-                TxResult::Executed(ids.iter().map(|&id| state.accounts.has_executed(id)).collect())
+                TxResult::Executed(ids.iter().map(|&id| state.accounts.has_name(id)).collect())
             }
             Query::Generations => TxResult::Generations(state.notes.keysets.generations()),
             Query::Entry => TxResult::Entry(state.governance.in_force().policy.entry),

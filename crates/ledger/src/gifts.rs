@@ -7,12 +7,14 @@ use tollgate_protocol::{
     Transaction, TxResult,
 };
 
+use crate::accounts::Now;
+use crate::archive::Subject;
 use crate::execute::BlockRun;
 use crate::ledger::State;
-use crate::table::{Deadline, Record};
+use crate::table::{Deadline, Position, Record};
 
 state! {
-    /// It lasts until its last epoch while it is open, and for ever once it is closed.
+    /// It lasts until its last epoch while it is open, and until it is archived once it is closed.
     pub struct Batch {
         id: Digest,
         giver: AccountId,
@@ -28,7 +30,9 @@ impl BlockRun<'_> {
         self.now.check_life(tx.valid_through)?;
         let id = GiftTx::batch_id(giver, tx.serial);
         match (self.state.gifts.find(&id), &tx.batch) {
-            (None, Some(batch)) => self.open_batch(id, giver, batch)?,
+            (None, Some(batch)) if self.state.gift_batch(id).is_none() => {
+                self.with_account(giver, |run| run.open_batch(id, giver, batch))?;
+            }
             (Some(position), None) if self.state.gifts.at(position).state.closed.is_none() => {
                 let batch = self.state.gifts.remove(position);
                 // Each gift's fee has paid for emptying its account.
@@ -98,12 +102,21 @@ impl BlockRun<'_> {
 
 impl State {
     pub fn gift_batch(&self, id: Digest) -> Option<BatchState> {
-        let Batch { state, accounts, .. } = self.gifts.get(&id)?;
+        let Some(Batch { state, accounts, .. }) = self.gifts.get(&id) else {
+            return self.accounts.archive.get(Subject::Batch(id));
+        };
         if state.closed.is_some() {
             return Some(state.clone());
         }
         let is_taken = |account| !self.accounts.holds_gift(account, state.terms.amount);
         Some(BatchState { taken: bits(accounts, is_taken), ..*state })
+    }
+
+    pub fn archive_if_closed(&mut self, now: Now, position: Position) {
+        if self.gifts.at(position).state.closed.is_some() {
+            let Batch { id, state, .. } = self.gifts.remove(position);
+            self.accounts.archive.put(now, Subject::Batch(id), &state);
+        }
     }
 }
 

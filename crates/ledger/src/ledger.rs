@@ -8,8 +8,9 @@ use tollgate_protocol::{
     PurseState, RelayId, RelayRecord, Role, Supply, Timestamp, ValidatorId, Version,
 };
 
-use crate::accounts::{Accounts, Now};
+use crate::accounts::{Account, Accounts, Now};
 use crate::ahead::Ahead;
+use crate::archive::NOT_LOOKED_UP;
 use crate::awaited::Awaited;
 use crate::board::Board;
 use crate::census::{Census, CensusCount};
@@ -71,8 +72,10 @@ pub struct Ledger {
 /// How much a ledger holds, which is what its memory grows with.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct RecordCounts {
-    /// Accounts that are not forgotten.
+    /// Accounts that are neither forgotten nor archived.
     pub accounts: usize,
+    /// Records of the archive, which are on disk or soon to be.
+    pub archived: usize,
     /// Channels, open or lately closed.
     pub channels: usize,
     /// Those of them that are idle, and so on disk or soon to be.
@@ -266,9 +269,9 @@ impl Ledger {
         &self.state.governance
     }
 
-    /// An account's balance, nonce and bonds.
+    /// An account's balance, nonce and bonds. Whatever of it is [on disk](Self::view) is left out.
     pub fn account(&self, id: AccountId) -> AccountState {
-        self.state.account(id)
+        self.state.describe(id, self.state.account_in_memory(id).as_ref())
     }
 
     /// A key's stake in a role, unless it does not have that role or is leaving it.
@@ -281,7 +284,7 @@ impl Ledger {
         self.state.stakes.all_active(role).map(|(id, stake)| (id.key(), stake))
     }
 
-    /// Whether the transaction with this digest is an account transaction that ran, and has not expired.
+    /// Whether the transaction with this digest is an account transaction that ran, and has neither expired nor been archived.
     pub fn has_executed(&self, tx: Digest) -> bool {
         self.state.accounts.has_executed(tx)
     }
@@ -310,9 +313,9 @@ impl Ledger {
         &self.state.notes.keysets
     }
 
-    /// A purse's balance, and what it has in channels.
+    /// A purse's balance, and what it has in channels. The same is left out.
     pub fn purse(&self, id: AccountId) -> PurseState {
-        self.state.purse(id)
+        self.state.describe_purse(self.state.account_in_memory(id))
     }
 
     /// Lets go of the nullifiers from before this epoch, which a snapshot has flushed.
@@ -342,6 +345,7 @@ impl Ledger {
         let State { accounts, channels, notes, .. } = &self.state;
         RecordCounts {
             accounts: accounts.len(),
+            archived: accounts.archive.len(),
             channels: channels.len(),
             idle_channels: channels.idle().len(),
             nullifiers: notes.nullifiers.len(),
@@ -367,23 +371,41 @@ impl State {
     }
 
     pub fn account(&self, id: AccountId) -> AccountState {
+        self.describe(id, self.named_account(id).as_ref())
+    }
+
+    pub fn describe(&self, id: AccountId, account: Option<&Account>) -> AccountState {
         let roles = [Role::Relay, Role::Prober, Role::Validator];
         AccountState {
-            balance: self.accounts.balance(id),
-            next_nonce: self.accounts.next_nonce(id),
+            balance: account.map_or(Amount::ZERO, |account| account.balance),
+            next_nonce: self.accounts.next_nonce_of(account),
             bonds: roles.into_iter().filter_map(|role| self.stakes.bond(role, id)).collect(),
-            memo: self.accounts.memo(id),
+            memo: account.and_then(|account| account.memo.as_deref().copied()),
         }
     }
 
     pub fn purse(&self, id: AccountId) -> PurseState {
-        let record = self.purses.get(self.accounts.payer(id));
+        self.describe_purse(self.named_account(id))
+    }
+
+    fn describe_purse(&self, account: Option<Account>) -> PurseState {
+        let record = account.as_ref().and_then(|account| self.purses.get(account.payer));
         PurseState {
-            balance: self.accounts.balance(id),
+            balance: account.as_ref().map_or(Amount::ZERO, |account| account.balance),
             escrow: record.map_or(Amount::ZERO, |purse| purse.escrow),
             channels: record.map_or(0, |purse| purse.channels),
-            memo: self.accounts.memo(id),
+            memo: account.and_then(|account| account.memo.as_deref().copied()),
         }
+    }
+
+    fn account_in_memory(&self, id: AccountId) -> Option<Account> {
+        let whole = self.whole_account(id, &Default::default());
+        whole.unwrap_or_else(|| self.accounts.table().get(&id).cloned())
+    }
+
+    /// An account that the running block has looked up.
+    fn named_account(&self, id: AccountId) -> Option<Account> {
+        self.whole_account(id, self.accounts.archive.answers()).expect(NOT_LOOKED_UP)
     }
 
     pub fn channel(&self, id: ChannelId) -> Option<ChannelState> {

@@ -1,14 +1,15 @@
 //! The way of credit from an account to a channel and back: withdrawals, payments from purses, change and reclaims.
 
 use tollgate_protocol::{
-    AccountId, Amount, ByteCount, ChannelId, ChannelTerms, Denomination, Deposit, Keyset, Pay,
-    PublicKey, Purchase, Reclaim, Refusal, Role, TxResult, Withdrawal,
+    AccountId, Amount, ByteCount, ChannelId, ChannelTerms, Denomination, Deposit, Keyset, Opening,
+    Pay, PublicKey, Purchase, Reclaim, Refusal, Role, TxResult, Withdrawal,
 };
 
 use crate::accounts::Now;
 use crate::channels::{Change, Rise};
 use crate::execute::BlockRun;
 use crate::ledger::State;
+use crate::notes::Fresh;
 use crate::purses::{Payer, Payment};
 
 impl BlockRun<'_> {
@@ -52,24 +53,34 @@ impl BlockRun<'_> {
 
     pub fn reclaim(&mut self, Reclaim { to, notes }: &Reclaim) -> Result<TxResult, Refusal> {
         let reclaimed = self.state.notes.reclaimable(notes)?;
-        let available = reclaimed.value();
-        if available > Amount::ZERO {
-            // Otherwise one note would open accounts for ever. Format 1 left only so many.
-            let is_old = notes.iter().all(|note| matches!(note.keyset, Keyset::Generation(_)));
-            let is_free = is_old || self.state.accounts.knows(*to);
-            let fee = if is_free { Amount::ZERO } else { self.params.transfer_fee() };
-            if fee > available {
-                return Err(Refusal::InsufficientFunds { needed: fee, available });
-            }
-            self.state.notes.spend(self.now.epoch, reclaimed);
-            self.collect(fee);
-            if is_free && !is_old {
-                self.state.accounts.deposit(self.now, *to, available);
-            } else {
-                self.state.accounts.credit(self.now, *to, available - fee);
-            }
+        if reclaimed.value() > Amount::ZERO {
+            self.with_account(*to, |run| run.pay_reclaimed(*to, notes, reclaimed))?;
         }
         Ok(TxResult::Accounts(vec![self.state.account(*to)]))
+    }
+
+    fn pay_reclaimed(
+        &mut self,
+        to: AccountId,
+        notes: &[Opening],
+        reclaimed: Fresh,
+    ) -> Result<(), Refusal> {
+        let available = reclaimed.value();
+        // Otherwise one note would open accounts for ever. Format 1 left only so many.
+        let is_old = notes.iter().all(|note| matches!(note.keyset, Keyset::Generation(_)));
+        let is_free = is_old || self.state.accounts.knows(to);
+        let fee = if is_free { Amount::ZERO } else { self.params.transfer_fee() };
+        if fee > available {
+            return Err(Refusal::InsufficientFunds { needed: fee, available });
+        }
+        self.state.notes.spend(self.now.epoch, reclaimed);
+        self.collect(fee);
+        if is_free && !is_old {
+            self.state.accounts.deposit(self.now, to, available);
+        } else {
+            self.state.accounts.credit(self.now, to, available - fee);
+        }
+        Ok(())
     }
 
     pub fn pay(
@@ -91,7 +102,7 @@ impl BlockRun<'_> {
             self.now.check_life(pay.valid_through)?;
         }
         if !has_run? {
-            self.buy(purse, pay, key)?;
+            self.with_account(purse, |run| run.buy(purse, pay, key))?;
             self.state.purses.record(payment, last_answered);
         }
         Ok(match pay.purchase {

@@ -6,6 +6,7 @@
 
 use tollgate_protocol::{Body, ChannelId, Checked, Purchase, Query, Verified};
 
+use crate::archive::Subject;
 use crate::earnings::RelayIndex;
 use crate::ledger::State;
 use crate::purses::Payer;
@@ -36,7 +37,10 @@ impl Ledger {
     ) -> (Hints, IdleLookups) {
         let mut ids = Vec::new();
         let mut others = Vec::new();
-        for body in transactions.into_iter().flat_map(|checked| &checked.body) {
+        let mut named = Vec::new();
+        for checked in transactions {
+            let Ok(body) = &checked.body else { continue };
+            Subject::of_transaction(checked, &mut named);
             if let Body::Claims { receipts, .. } = body {
                 ids.extend(receipts.iter().flatten().map(|receipt| &receipt.channel));
             }
@@ -46,7 +50,7 @@ impl Ledger {
         ids.extend(&others);
         let mut found = self.state.channels.locate(&ids);
         let inactive = ids.iter().zip(&found).filter(|(_, hint)| hint.is_none());
-        let lookups = self.block_lookups(inactive.map(|(id, _)| **id));
+        let lookups = self.block_lookups(inactive.map(|(id, _)| **id), named);
         found.truncate(receipts);
         (Hints { receipts: found, taken: 0 }, lookups)
     }

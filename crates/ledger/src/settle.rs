@@ -152,6 +152,7 @@ impl BlockRun<'_> {
     pub fn forget(&mut self, settled: Epoch) {
         const AT_ONCE: usize = 8192;
         self.expire_locks(settled, AT_ONCE);
+        let version = self.state.upgrades.version();
         for _ in 0..AT_ONCE {
             let State { channels, earnings, probes, awaited, .. } = self.state;
             let is_awaited = |relay, expires| {
@@ -160,7 +161,8 @@ impl BlockRun<'_> {
                     && probes.is_awaited(self.params, awaited, relay, opened)
             };
             let last_call = |relay, expires| probes.last_call(relay, self.params.opening(expires));
-            let Some(change) = channels.expire(earnings, settled, last_call, is_awaited) else {
+            let Some(change) = channels.expire(earnings, version, settled, last_call, is_awaited)
+            else {
                 break;
             };
             self.refund(change);

@@ -51,11 +51,11 @@ impl Snapshot {
         self.0.upgrades.version()
     }
 
-    /// Gives up the nullifiers and idle channels of past epochs. What is left is then the same on every validator, however
+    /// Gives up the nullifiers and runs of past epochs. What is left is then the same on every validator, however
     /// many of them its ledger had forgotten before.
     pub fn flush_nullifiers(&mut self) -> FlushedNullifiers {
         let before = self.0.clock.running().epoch;
-        let runs = self.0.channels.idle_mut().flush(before);
+        let runs = self.0.flush_runs(before);
         let notes = &mut self.0.notes;
         FlushedNullifiers { runs, ..notes.nullifiers.flush(notes.keysets.clone(), before) }
     }

@@ -175,13 +175,22 @@ impl Transaction {
         (REQUEST + own) as u64
     }
 
-    /// The most that it may be charged. A question about a past era's note reads a page for each era since.
+    /// The most that it may be charged. A question about a past era's note reads a page for each era since, and one
+    /// about idle channels or the archive a page for each that it finds.
     pub fn max_cost_us(&self) -> u64 {
-        const PAST_SURCHARGE: u64 = 8;
+        const DISK_SURCHARGE: u64 = 8;
         let surcharge = match self {
-            Self::Reclaim(_) | Self::Query { query: Query::Notes(_) | Query::Issued(_), .. } => {
-                PAST_SURCHARGE
-            }
+            Self::Reclaim(_)
+            | Self::Query {
+                query:
+                    Query::Notes(_)
+                    | Query::Issued(_)
+                    | Query::Channels(_)
+                    | Query::Accounts(_)
+                    | Query::Purses(_)
+                    | Query::Executed(_),
+                ..
+            } => DISK_SURCHARGE,
             _ => self.forgery_surcharge(),
         };
         self.cost_us() * surcharge
@@ -226,9 +235,7 @@ fn reports_us(reports: &Reports) -> usize {
 mod tests {
     use super::*;
 
-    /// Open: journal/bugs/bug-j24-start-reads-idle-channels.md.
     #[test]
-    #[should_panic(expected = "it is priced as if they were in memory")]
     fn a_question_about_idle_channels_may_be_charged_for_their_pages() {
         let ids = vec![crate::ChannelId([1; 32]); Transaction::MAX_ITEMS];
         let pages_us = (LOOKUP_ON_DISK * ids.len()) as u64;

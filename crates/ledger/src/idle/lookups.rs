@@ -1,18 +1,21 @@
-//! What a ledger asks about the idle channels that it has flushed, and how it is answered.
+//! What a ledger asks about the runs that it has flushed, and how it is answered.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Deref, Range};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tollgate_protocol::{ChannelId, ChannelState, Checked, Epoch, Verified};
+use tollgate_protocol::{
+    AccountId, ChannelId, ChannelState, Checked, Digest, Epoch, Query, Transaction, Verified,
+};
 
-use crate::Ledger;
+use crate::archive::{Part, Subject};
 use crate::channels::Channel;
 use crate::table::Record;
+use crate::{ARCHIVE_RUNS, Ledger};
 
-/// A channel's record, as it is kept on disk.
+/// A record of a run, as it is kept on disk: an idle channel, or a part of the archive. It begins with its key.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub struct IdleChannel(pub(super) Channel);
+pub struct IdleRecord([u8; IdleRecord::ENCODED_BYTES]);
 
 /// Where a record is on disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -26,10 +29,12 @@ pub struct Slot {
 /// The records that a ledger needs from disk.
 #[derive(Clone, Debug, Default)]
 pub struct IdleLookups {
-    /// The runs to look in.
+    /// The runs to look in, in order.
     pub runs: Vec<Epoch>,
     /// Every record with one of these ids. A channel that has been idle before has several.
-    pub ids: BTreeSet<ChannelId>,
+    channels: BTreeSet<[u8; 32]>,
+    /// The same, in the archive's runs.
+    archived: BTreeSet<[u8; 32]>,
     /// And those at these places of these runs.
     pub due: Vec<(Epoch, Range<u32>)>,
 }
@@ -37,64 +42,86 @@ pub struct IdleLookups {
 /// What the disk had for some [`IdleLookups`].
 #[derive(Clone, Debug, Default)]
 pub struct IdleAnswers {
-    runs: Vec<Epoch>,
-    by_id: BTreeMap<ChannelId, Vec<(Slot, Channel)>>,
-    due: BTreeMap<Slot, Channel>,
+    channels: Answers<ChannelId, Channel>,
+    archive: Answers<Digest, Part>,
 }
 
-/// A ledger, and what is known of its channels on disk.
+/// The same, for one kind of run.
+#[derive(Clone, Debug)]
+pub(crate) struct Answers<K, R> {
+    runs: Vec<Epoch>,
+    by_key: BTreeMap<K, Vec<(Slot, R)>>,
+    due: BTreeMap<Slot, R>,
+}
+
+/// A ledger, and what is known of its records on disk.
 #[derive(Clone, Copy, Debug)]
 pub struct LedgerView<'a> {
     ledger: &'a Ledger,
     answers: &'a IdleAnswers,
 }
 
-impl IdleChannel {
-    /// The length of each.
-    pub const BYTES: usize = size_of::<Channel>();
+impl IdleRecord {
+    /// The room that each has in a file.
+    pub const BYTES: usize = 72;
+    pub(crate) const ENCODED_BYTES: usize = 68;
 
-    /// Whose it is.
-    pub fn id(&self) -> ChannelId {
-        *self.0.key()
+    pub(super) fn of(record: &impl BorshSerialize) -> Self {
+        let mut bytes = [0; Self::ENCODED_BYTES];
+        record.serialize(&mut &mut bytes[..]).expect("both kinds of record have this length");
+        Self(bytes)
+    }
+
+    pub(super) fn decode<R: BorshDeserialize>(&self) -> R {
+        R::try_from_slice(&self.0).expect("a run holds what was written")
+    }
+
+    /// What it is found by.
+    pub fn key(&self) -> &[u8; 32] {
+        self.0.first_chunk().expect("a record is longer than its key")
     }
 
     /// Its encoding.
     pub fn to_bytes(&self) -> [u8; Self::BYTES] {
         let mut bytes = [0; Self::BYTES];
-        self.0.serialize(&mut &mut bytes[..]).expect("an encoding is no longer than its record");
+        bytes[..Self::ENCODED_BYTES].copy_from_slice(&self.0);
         bytes
     }
 
     /// Reads one.
-    pub fn from_bytes(mut bytes: &[u8]) -> Option<Self> {
-        Channel::deserialize(&mut bytes).ok().map(Self)
+    pub fn from_bytes(bytes: &[u8]) -> Option<Self> {
+        bytes.first_chunk().copied().map(Self)
     }
 }
 
 impl IdleLookups {
     /// Whether there is nothing to read.
     pub fn is_empty(&self) -> bool {
-        self.ids.is_empty() && self.due.is_empty()
+        self.channels.is_empty() && self.archived.is_empty() && self.due.is_empty()
+    }
+
+    /// The keys to look for in one run.
+    pub fn keys(&self, run: Epoch) -> &BTreeSet<[u8; 32]> {
+        if run < ARCHIVE_RUNS { &self.channels } else { &self.archived }
     }
 
     /// Whether this is one of the records that are needed.
-    pub fn wants(&self, slot: Slot, record: &IdleChannel) -> bool {
-        self.is_due(slot) || self.ids.contains(&record.id())
+    pub fn wants(&self, slot: Slot, record: &IdleRecord) -> bool {
+        self.is_due(slot) || self.keys(slot.run).contains(record.key())
     }
 
     /// The answers, given all the records that are needed. One that is left out is taken not to exist.
-    pub fn answer(&self, records: impl IntoIterator<Item = (Slot, IdleChannel)>) -> IdleAnswers {
-        let mut by_id = BTreeMap::from_iter(self.ids.iter().map(|&id| (id, Vec::new())));
-        let mut due = BTreeMap::new();
-        for (slot, IdleChannel(channel)) in records {
-            if let Some(copies) = by_id.get_mut(channel.key()) {
-                copies.push((slot, channel.clone()));
-            }
-            if self.is_due(slot) {
-                due.insert(slot, channel);
+    pub fn answer(&self, records: impl IntoIterator<Item = (Slot, IdleRecord)>) -> IdleAnswers {
+        let mut channels = Answers::new(&self.runs, self.channels.iter().copied().map(ChannelId));
+        let mut archive = Answers::new(&self.runs, self.archived.iter().copied().map(Digest));
+        for (slot, record) in records {
+            if slot.run < ARCHIVE_RUNS {
+                channels.add(slot, record.decode(), self.is_due(slot));
+            } else {
+                archive.add(slot, record.decode(), self.is_due(slot));
             }
         }
-        IdleAnswers { runs: self.runs.clone(), by_id, due }
+        IdleAnswers { channels, archive }
     }
 
     fn is_due(&self, slot: Slot) -> bool {
@@ -102,19 +129,39 @@ impl IdleLookups {
     }
 }
 
-impl IdleAnswers {
-    /// A channel's records, if it was looked for in all of these runs.
+impl<K: Ord, R: Record<Key = K>> Answers<K, R> {
+    fn new(runs: &[Epoch], keys: impl Iterator<Item = K>) -> Self {
+        let by_key = keys.map(|key| (key, Vec::new())).collect();
+        Self { runs: runs.to_vec(), by_key, due: BTreeMap::new() }
+    }
+
+    fn add(&mut self, slot: Slot, record: R, is_due: bool) {
+        if let Some(copies) = self.by_key.get_mut(record.key()) {
+            copies.push((slot, record.clone()));
+        }
+        if is_due {
+            self.due.insert(slot, record);
+        }
+    }
+
+    /// The records with a key, if it was looked for in all of these runs.
     pub(super) fn copies(
         &self,
-        id: &ChannelId,
+        key: &K,
         mut runs: impl Iterator<Item = Epoch>,
-    ) -> Option<&[(Slot, Channel)]> {
-        let copies = self.by_id.get(id)?;
+    ) -> Option<&[(Slot, R)]> {
+        let copies = self.by_key.get(key)?;
         runs.all(|run| self.runs.binary_search(&run).is_ok()).then_some(copies)
     }
 
-    pub(super) fn at(&self, slot: Slot) -> Option<&Channel> {
+    pub(super) fn at(&self, slot: Slot) -> Option<&R> {
         self.due.get(&slot)
+    }
+}
+
+impl<K, R> Default for Answers<K, R> {
+    fn default() -> Self {
+        Self { runs: Vec::new(), by_key: BTreeMap::new(), due: BTreeMap::new() }
     }
 }
 
@@ -127,50 +174,90 @@ impl Ledger {
         self.locate(transactions).1
     }
 
-    /// The same, given those of its channels that are not in the active table.
-    pub(crate) fn block_lookups(&self, inactive: impl Iterator<Item = ChannelId>) -> IdleLookups {
+    /// The same, given those of its channels that are not in the active table, and all else that it names.
+    pub(crate) fn block_lookups(
+        &self,
+        inactive: impl Iterator<Item = ChannelId>,
+        named: Vec<Subject>,
+    ) -> IdleLookups {
+        let claiming = self.state.clock.claiming();
         let mut lookups = self.lookups_of(inactive, usize::MAX);
-        lookups.due = self.state.channels.idle().due(self.state.clock.claiming());
+        self.add_archived(&mut lookups, named.into_iter().chain(self.state.swept_next()));
+        lookups.due = self.state.channels.idle().runs.due(claiming);
+        lookups.due.extend(self.state.accounts.archive.due(claiming));
         lookups.due.retain(|(run, _)| lookups.runs.contains(run));
         lookups
     }
 
     /// What it needs from disk to know of these channels, or of the first so many that are not in memory.
     pub fn lookups_of(&self, ids: impl IntoIterator<Item = ChannelId>, most: usize) -> IdleLookups {
-        let runs = Vec::from_iter(self.state.channels.idle().on_disk());
+        let runs = Vec::from_iter(self.state.channels.idle().runs.flushed());
         if runs.is_empty() {
             return IdleLookups::default();
         }
-        let ids = ids.into_iter().filter(|&id| self.channel(id).is_none()).take(most).collect();
-        IdleLookups { runs, ids, due: Vec::new() }
+        let absent = ids.into_iter().filter(|&id| self.channel(id).is_none()).take(most);
+        IdleLookups { runs, channels: absent.map(|id| id.0).collect(), ..IdleLookups::default() }
+    }
+
+    /// What it needs from disk to run an account's transaction, or to answer a question.
+    pub fn lookups_for(&self, transaction: &Transaction) -> IdleLookups {
+        let mut lookups = IdleLookups::default();
+        let mut named = Vec::new();
+        match transaction {
+            Transaction::Query { query: Query::Channels(ids), .. } => {
+                return self.lookups_of(ids.iter().copied(), usize::MAX);
+            }
+            Transaction::Query { query, .. } => Subject::of_query(query, &mut named),
+            Transaction::Account(tx) => {
+                Subject::of_account_tx(
+                    transaction.digest(),
+                    tx.signer(),
+                    tx.unverified(),
+                    &mut named,
+                );
+            }
+            _ => {}
+        }
+        self.add_archived(&mut lookups, named.into_iter());
+        lookups
+    }
+
+    fn add_archived(&self, lookups: &mut IdleLookups, subjects: impl Iterator<Item = Subject>) {
+        let runs = Vec::from_iter(self.state.accounts.archive.flushed());
+        if !runs.is_empty() {
+            lookups.runs.extend(runs);
+            let absent = subjects.filter(|subject| self.state.may_be_archived(*subject));
+            lookups.archived = absent.map(|subject| subject.key().0).collect();
+        }
     }
 
     /// Whether any channel is on disk.
     pub fn has_flushed_channels(&self) -> bool {
-        self.state.channels.idle().on_disk().next().is_some()
+        self.state.channels.idle().runs.flushed().next().is_some()
     }
 
-    /// Whether these answers have every record that falls due in the next block.
+    /// Whether these answers have every channel that falls due in the next block.
     pub fn has_due_channels(&self, answers: &IdleAnswers) -> bool {
         let runs = &self.state.channels.idle().runs;
-        self.idle_lookups([]).due.into_iter().all(|(name, mut places)| {
-            let run = runs.iter().find(|run| run.name == name).expect("the run was just seen");
-            places
-                .all(|place| run.is_taken(place) || answers.at(Slot { run: name, place }).is_some())
+        let mut due = self.idle_lookups([]).due.into_iter();
+        due.all(|(run, places)| {
+            let mut slots = places.map(|place| Slot { run, place });
+            slots.all(|slot| !runs.has(slot) || answers.channels.at(slot).is_some())
         })
     }
 
     /// Gives the next block the answers to its [lookups](Self::idle_lookups).
     pub fn provide(&mut self, answers: IdleAnswers) {
-        self.state.channels.idle_mut().set_answers(answers);
+        self.state.channels.idle_mut().answers = answers.channels;
+        self.state.accounts.archive.set_answers(answers.archive);
     }
 
-    /// Lets go of the records that a snapshot in this epoch has flushed.
+    /// Lets go of the runs' records that a snapshot in this epoch has flushed.
     pub fn drop_idle_channels(&mut self, flushed: Epoch) {
-        self.state.channels.idle_mut().flush(flushed);
+        self.state.flush_runs(flushed);
     }
 
-    /// This ledger, with the channels that were looked up.
+    /// This ledger, with the records that were looked up.
     pub fn view<'a>(&'a self, answers: &'a IdleAnswers) -> LedgerView<'a> {
         LedgerView { ledger: self, answers }
     }
@@ -180,7 +267,7 @@ impl LedgerView<'_> {
     /// A channel or that there is none, unless it may be on disk and was not looked up.
     pub fn look_up(&self, id: ChannelId) -> Option<Option<ChannelState>> {
         let state = &self.ledger.state;
-        state.channels.state_given(&state.earnings, id, self.answers)
+        state.channels.state_given(&state.earnings, id, &self.answers.channels)
     }
 
     /// A channel, if it is in memory or was found on disk.
@@ -191,6 +278,26 @@ impl LedgerView<'_> {
     /// Whether a channel is known, and no prober has disclosed it yet.
     pub fn is_undisclosed(&self, id: ChannelId) -> bool {
         self.channel(id).is_some() && !self.ledger.state.channels.is_disclosed(id)
+    }
+
+    /// Whether an account is known to be unused. One that may be on disk and was not looked up is not.
+    pub fn is_unused(&self, id: AccountId) -> bool {
+        let state = &self.ledger.state;
+        let account = state.whole_account(id, &self.answers.archive);
+        account.is_some_and(|account| state.describe(id, account.as_ref()).is_unused())
+    }
+
+    /// Whether an account transaction has run and is remembered, or may be on disk and was not looked up.
+    pub fn may_have_executed(&self, transaction: &Transaction) -> bool {
+        let accounts = &self.ledger.state.accounts;
+        let digest = transaction.digest();
+        let is_named = matches!(transaction, Transaction::Account(tx) if tx.unverified().action.names().next().is_some());
+        accounts.has_executed(digest)
+            || is_named
+                && !matches!(
+                    accounts.archive.find::<()>(Subject::Name(digest), &self.answers.archive),
+                    Some(None)
+                )
     }
 }
 

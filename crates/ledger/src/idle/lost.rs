@@ -1,4 +1,4 @@
-//! Going on without runs whose files are lost for good, as a network is restarted.
+//! Going on without runs of channels whose files are lost for good, as a network is restarted.
 //!
 //! Their channels are closed. Each purse knows what it has in all its channels, so its change is that, less what it
 //! has in those that are left. What was saved on them has been paid for already.
@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use tollgate_protocol::{Amount, Epoch};
 
-use super::{Idle, IdleChannel, Slot};
+use super::{Idle, IdleRecord, Slot};
 use crate::Ledger;
 use crate::accounts::Now;
 use crate::channels::Channel;
@@ -27,7 +27,7 @@ impl Ledger {
     pub fn close_lost_runs(
         &mut self,
         lost: &[Epoch],
-        kept: impl Iterator<Item = (Slot, IdleChannel)>,
+        kept: impl Iterator<Item = (Slot, IdleRecord)>,
     ) {
         let now = Now { params: self.network.params(), epoch: self.state.clock.running().epoch };
         let State { accounts, burned, channels, earnings, purses, .. } = &mut self.state;
@@ -62,10 +62,10 @@ impl Idle {
     fn drop_runs(
         &mut self,
         lost: &[Epoch],
-        kept: impl Iterator<Item = (Slot, IdleChannel)>,
+        kept: impl Iterator<Item = (Slot, IdleRecord)>,
         tally: &mut Tally,
     ) -> Amount {
-        self.runs.retain(|run| !lost.contains(&run.name));
+        self.runs.0.retain(|run| !lost.contains(&run.name));
         let before = std::mem::take(&mut self.escrow);
         self.count = 0;
         let mut keep = |channel: &Channel| {
@@ -73,14 +73,14 @@ impl Idle {
             self.count += 1;
             self.escrow += channel.escrow();
         };
-        let flushed = self.runs.iter().filter(|run| run.records.is_none());
+        let flushed = self.runs.0.iter().filter(|run| run.records.is_none());
         let flushed = BTreeMap::from_iter(flushed.map(|run| (run.name, run)));
-        for (slot, IdleChannel(channel)) in kept {
+        for (slot, record) in kept {
             if flushed.get(&slot.run).is_some_and(|run| !run.is_taken(slot.place)) {
-                keep(&channel);
+                keep(&record.decode());
             }
         }
-        for run in &self.runs {
+        for run in &self.runs.0 {
             for (place, channel) in (0..).zip(run.records.iter().flat_map(|table| table.iter())) {
                 if !run.is_taken(place) {
                     keep(channel);

@@ -21,6 +21,7 @@ pub struct Channel {
     /// The last epoch after whose settlement it must be gone, and before which it must be there. A closed
     /// one stays beyond that while it can be disclosed.
     last_epoch: Epoch,
+    pub is_disclosed: bool,
 }
 
 #[derive(Default)]
@@ -41,7 +42,11 @@ impl Model {
     pub fn open(&mut self, params: &Params, terms: ChannelTerms) {
         let state = ChannelState { terms, saved: ByteCount::ZERO, closed: false };
         let last_epoch = terms.expires.plus(params.claim_epochs - 1);
-        assert!(self.channels.insert(terms.id, Channel { state, last_epoch }).is_none());
+        assert!(
+            self.channels
+                .insert(terms.id, Channel { state, last_epoch, is_disclosed: false })
+                .is_none()
+        );
     }
 
     pub fn renew(&mut self, id: ChannelId, amount: ByteCount) {
@@ -127,10 +132,11 @@ impl Model {
         assert_eq!(summary.supply.held, ByteCount(held).price());
         let drawn = measurements.iter().filter(|row| !row.committee.is_empty());
         self.probed.extend(drawn.map(|row| (row.relay, summary.epoch)));
-        self.channels.retain(|_, Channel { state, last_epoch }| {
+        self.channels.retain(|_, Channel { state, last_epoch, is_disclosed }| {
             let opened = params.opening(state.terms.expires);
             let may_be_disclosed = self.probed.contains(&(state.terms.relay, opened))
-                && opened.plus(Reports::LATE_EPOCHS) > summary.epoch;
+                && opened.plus(Reports::LATE_EPOCHS) > summary.epoch
+                && (!*is_disclosed || version < Version::FOURTH);
             *last_epoch > summary.epoch || state.closed && may_be_disclosed
         });
         self.votes.clear();

@@ -204,7 +204,9 @@ fn a_lost_run_of_idle_channels_gives_its_change_back_and_leaves_every_other_chan
         world.buy(&purse(0), &[], channel(mib));
     }
     let mut snapshot = world.ledger.snapshot();
-    let [first, second] = &snapshot.flush_nullifiers().runs[..] else { panic!("not two runs") };
+    let mut runs = snapshot.flush_nullifiers().runs;
+    runs.retain(|run| run.name < tollgate_ledger::ARCHIVE_RUNS);
+    let [first, second] = &runs[..] else { panic!("not two runs") };
     let mut bytes = Vec::new();
     snapshot.write(&mut bytes).unwrap();
     let restore = |bytes: &[u8]| tollgate_ledger::Ledger::restore(world.authority.network(), bytes);

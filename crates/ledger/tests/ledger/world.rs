@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use tollgate_ledger::{
-    Block, Event, Executed, Fingerprint, IdleChannel, Ledger, Lookup, Settlement, Slot,
+    Block, Event, Executed, Fingerprint, IdleRecord, Ledger, Lookup, Settlement, Slot,
 };
 use tollgate_protocol::testing::Authority;
 use tollgate_protocol::*;
@@ -65,7 +65,7 @@ pub struct World {
     /// Runs every block with no nullifiers or idle channels in memory but those of the present epoch, and must agree too.
     flusher: Ledger,
     flushed: BTreeMap<(Fingerprint, Epoch), Denomination>,
-    idle: Vec<(Slot, IdleChannel)>,
+    idle: Vec<(Slot, IdleRecord)>,
     height: u64,
     keys_made: u32,
 }
@@ -214,6 +214,11 @@ impl World {
     /// Whether a ledger that flushes has this channel on disk alone.
     pub fn is_on_disk(&self, id: ChannelId) -> bool {
         self.ledger.channel(id).is_some() && self.flusher.channel(id).is_none()
+    }
+
+    /// Whether a ledger that flushes would read the disk for this transaction.
+    pub fn would_read(&self, transaction: &Transaction) -> bool {
+        !self.flusher.lookups_for(transaction).is_empty()
     }
 
     /// The digests of the snapshots of a ledger that flushes, and of one that never has.

@@ -34,7 +34,7 @@ fn metric(node: &Node, name: &str) -> Option<u64> {
 }
 
 /// Leaves each validator only its key.
-fn destroy_validators(net: &Devnet) {
+pub fn destroy_validators(net: &Devnet) {
     let validators = net.all("validator");
     validators.iter().for_each(|validator| net.stop(validator, Signal::KILL));
     for validator in &validators {

@@ -66,9 +66,13 @@ pub struct Devnet {
 
 impl Devnet {
     pub fn start(flags: &[&str]) -> Self {
+        Self::with_epochs(EPOCH_S, flags)
+    }
+
+    pub fn with_epochs(seconds: u64, flags: &[&str]) -> Self {
         let folder = tempfile::tempdir().unwrap();
         let devnet = Command::new(env!("CARGO_BIN_EXE_tollgate"))
-            .args(["devnet", "--epoch", &format!("{EPOCH_S}s"), "--dir"])
+            .args(["devnet", "--epoch", &format!("{seconds}s"), "--dir"])
             .arg(folder.path())
             .args(flags)
             .stdout(Stdio::null())

@@ -34,10 +34,10 @@ pub fn precheck(ledger: LedgerView, transaction: &Transaction) -> Result<(), Ref
                     || ledger.has_executed(transaction.digest());
                 return may_vote.then_some(()).ok_or(Refusal::NotInCommittee);
             }
-            let is_unused = |id: AccountId| ledger.account(id).is_unused();
+            let is_unused = |id: AccountId| ledger.is_unused(id);
             let gift = transaction.withdrawal().and_then(|withdrawal| withdrawal.gift);
             let unused = is_unused(order.signer()) && gift.is_none_or(|(gift, _)| is_unused(gift));
-            if !unused || ledger.has_executed(transaction.digest()) {
+            if !unused || ledger.may_have_executed(transaction) {
                 return Ok(());
             }
             let needed = match &order.unverified().action {

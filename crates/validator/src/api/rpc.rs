@@ -316,8 +316,8 @@ impl Validator {
         list.members.iter().filter_map(locate).collect()
     }
 
-    /// Keeps a transaction out of the log while a page of a past era that it needs is not here. Returns whether
-    /// work paid for it.
+    /// Keeps a transaction out of the log while a page of a past era that it needs is not here, and charges
+    /// for the pages that it reads. Returns whether work paid for it.
     async fn read_the_past(
         &self,
         transaction: &Transaction,
@@ -325,13 +325,21 @@ impl Validator {
     ) -> Result<bool, RpcError> {
         /// One read, its checksum and its decoding.
         const PAGE_US: u64 = 5;
+        /// Of idle channels and the archive. A wallet of version 3 does no work for pages, and needs far fewer.
+        const FREE_PAGES: usize = 64;
+        /// A question about so many records costs more than this.
+        const LARGE_QUESTION_US: u64 = 4 * FREE_PAGES as u64;
         transaction.check_shape().map_err(RpcError::NotAdmitted)?;
         let lookups = Lookup::of_the_past(transaction);
-        let pages = self.nullifiers.cold_pages(&lookups) as u64;
-        if pages == 0 {
+        let mut pages_us = self.nullifiers.cold_pages(&lookups) as u64 * PAGE_US;
+        if transaction.cost_us() > LARGE_QUESTION_US {
+            let pages = self.idle.estimate_pages(transaction).await.saturating_sub(FREE_PAGES);
+            pages_us += pages as u64 * Note::LOOKUP_US;
+        }
+        if pages_us == 0 {
             return Ok(false);
         }
-        let cost_us = (transaction.cost_us() + pages * PAGE_US).min(transaction.max_cost_us());
+        let cost_us = (transaction.cost_us() + pages_us).min(transaction.max_cost_us());
         let payment = self.admission.charge(Category::OldNotes, origin, cost_us)?;
         if self.nullifiers.read_here(&lookups).await {
             Ok(payment == Payment::Work)

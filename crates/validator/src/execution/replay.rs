@@ -69,10 +69,14 @@ impl Replayer {
         }
     }
 
-    /// Goes on without a file of idle channels.
-    pub fn lose_run(&mut self, run: Segment) {
+    /// Goes on without a file of idle channels. One of the archive is as needed as the snapshot.
+    pub fn lose_run(&mut self, run: Segment) -> Result<(), Damaged> {
+        if run.span.is_archive() {
+            return Err(Damaged(run));
+        }
         self.carried.catalogue.segments.retain(|segment| *segment != run);
         self.lost_runs.push(run);
+        Ok(())
     }
 
     /// Closes and refunds the channels that are still in lost files.

@@ -350,8 +350,8 @@ impl Export<'_> {
         for segment in replayer.carried.catalogue.repair(&*disk) {
             // The new ledger would stop at the first lookup in a page that nobody has.
             if segment.span.is_run() {
+                replayer.lose_run(segment).map_err(ExportError::from)?;
                 self.lack(Shortfall::Channels(segment.span.file()))?;
-                replayer.lose_run(segment);
             } else if replayer.carried.catalogue.is_hot(&segment) {
                 self.lack(Shortfall::Notes(segment.span.file()))?;
                 lost_notes = Some(segment);

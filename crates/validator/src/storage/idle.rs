@@ -1,6 +1,6 @@
-//! Idle channels on disk: each of the ledger's runs is one [segment](super::segment), of records of a fixed length.
+//! Idle channels and the archive on disk: each of the ledger's runs is one [segment](super::segment), of records of a fixed length.
 //!
-//! A run is in order of deadline, so the channels that fall due are read in sequence. To find one by its id, each
+//! A run is in order of deadline, so the records that fall due are read in sequence. To find one by its key, each
 //! run has a hash table in memory, of 4.5 bytes a record, which says what pages to look on. That is no state: it is
 //! built from the file, under a secret of this validator's, and building it checks the file against its digest. A copy on
 //! disk spares the next start from reading the runs.
@@ -9,8 +9,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tollgate_ledger::{FlushedRun, IdleAnswers, IdleChannel, IdleLookups, Slot};
-use tollgate_protocol::{ChannelId, Epoch, codec};
+use tollgate_ledger::{FlushedRun, IdleAnswers, IdleLookups, IdleRecord, Slot};
+use tollgate_protocol::{Epoch, codec};
 
 use crate::storage::catalogue::Catalogue;
 use crate::storage::disk::{Disk, INDEXES_DIR, SYNC_BYTES};
@@ -18,7 +18,7 @@ use crate::storage::page::{CONTENT_BYTES, Counts};
 use crate::storage::segment::{Damaged, Segment};
 use crate::wire::message::Span;
 
-const RECORDS_PER_PAGE: usize = CONTENT_BYTES / IdleChannel::BYTES;
+const RECORDS_PER_PAGE: usize = CONTENT_BYTES / IdleRecord::BYTES;
 /// Half a cache line of entries, or up to twice that.
 const ENTRIES_PER_BUCKET: u64 = 8;
 /// Keys a saved index's checksum, so that one of another format is built again.
@@ -87,7 +87,7 @@ impl IdleFiles {
         let mut hashes = Vec::with_capacity(segment.counts.all as usize);
         for (number, content) in (0..).zip(segment.certified_pages(disk)) {
             let records = PageId { segment, number }.records(&content?);
-            hashes.extend(records.iter().map(|(_, record)| hash(self.secret, record.id())));
+            hashes.extend(records.iter().map(|(_, record)| hash(self.secret, record.key())));
         }
         Ok(RunIndex::of(segment, self.secret, &hashes))
     }
@@ -124,7 +124,7 @@ impl IdleFiles {
         for name in &lookups.runs {
             let index = self.runs.get(name)?;
             let mut numbers =
-                BTreeSet::from_iter(lookups.ids.iter().flat_map(|&id| index.pages(id)));
+                BTreeSet::from_iter(lookups.keys(*name).iter().flat_map(|key| index.pages(key)));
             for (_, places) in lookups.due.iter().filter(|(run, _)| run == name) {
                 numbers.extend(page(places.start)..=page(places.end - 1));
             }
@@ -135,13 +135,25 @@ impl IdleFiles {
         Some(pages)
     }
 
+    /// About how many pages one question's keys, which are all of one kind, are on. It goes by a sample that their sender cannot predict.
+    pub fn estimate_pages(&self, lookups: &IdleLookups) -> usize {
+        const SAMPLE: usize = 32;
+        let Some(keys) = lookups.runs.first().map(|run| lookups.keys(*run)) else { return 0 };
+        let stride = keys.len().div_ceil(SAMPLE);
+        let is_sampled =
+            |key: &&_| ((hash(self.secret, key) >> 32) as usize).is_multiple_of(stride);
+        let indexes = Vec::from_iter(lookups.runs.iter().filter_map(|run| self.runs.get(run)));
+        let copies = |key| indexes.iter().filter(|index| index.pages(key).next().is_some()).count();
+        stride * keys.iter().filter(is_sampled).map(copies).sum::<usize>()
+    }
+
     /// The records that are looked up in this catalogue's runs, from this disk alone. It blocks.
     pub fn find(
         &mut self,
         catalogue: &Catalogue,
         disk: &dyn Disk,
         lookups: &IdleLookups,
-    ) -> Result<Vec<(Slot, IdleChannel)>, Damaged> {
+    ) -> Result<Vec<(Slot, IdleRecord)>, Damaged> {
         for segment in self.follow(catalogue) {
             self.insert(self.index(disk, segment)?);
         }
@@ -150,12 +162,12 @@ impl IdleFiles {
     }
 }
 
-fn hash(secret: u64, id: ChannelId) -> u64 {
-    u64::from_le_bytes(std::array::from_fn(|place| id.0[place])).wrapping_mul(secret)
+fn hash(secret: u64, key: &[u8; 32]) -> u64 {
+    u64::from_le_bytes(std::array::from_fn(|place| key[place])).wrapping_mul(secret)
 }
 
 /// Every record of a run that has just been found whole. It blocks.
-pub fn records(disk: &dyn Disk, segment: Segment) -> impl Iterator<Item = (Slot, IdleChannel)> {
+pub fn records(disk: &dyn Disk, segment: Segment) -> impl Iterator<Item = (Slot, IdleRecord)> {
     (0..segment.pages).flat_map(move |number| {
         PageId { segment, number }.records(&segment.page(disk, number).expect("it was just read"))
     })
@@ -166,7 +178,7 @@ pub fn read(
     disk: &dyn Disk,
     pages: &[PageId],
     lookups: &IdleLookups,
-) -> Result<Vec<(Slot, IdleChannel)>, Damaged> {
+) -> Result<Vec<(Slot, IdleRecord)>, Damaged> {
     let mut found = Vec::new();
     for page in pages {
         found.extend(page.wanted(&page.segment.page(disk, page.number)?, lookups));
@@ -176,19 +188,19 @@ pub fn read(
 
 impl PageId {
     /// The records in its content that are looked up.
-    pub fn wanted(self, content: &[u8], lookups: &IdleLookups) -> Vec<(Slot, IdleChannel)> {
+    pub fn wanted(self, content: &[u8], lookups: &IdleLookups) -> Vec<(Slot, IdleRecord)> {
         let mut records = self.records(content);
         records.retain(|(slot, record)| lookups.wants(*slot, record));
         records
     }
 
-    fn records(self, content: &[u8]) -> Vec<(Slot, IdleChannel)> {
+    fn records(self, content: &[u8]) -> Vec<(Slot, IdleRecord)> {
         let places = self.number * RECORDS_PER_PAGE as u64..self.segment.counts.all;
         let record = |(place, bytes)| {
             let slot = Slot { run: self.segment.span.start, place: place as u32 };
-            (slot, IdleChannel::from_bytes(bytes).expect("a page holds what was written"))
+            (slot, IdleRecord::from_bytes(bytes).expect("a page holds what was written"))
         };
-        places.zip(content.chunks_exact(IdleChannel::BYTES)).map(record).collect()
+        places.zip(content.chunks_exact(IdleRecord::BYTES)).map(record).collect()
     }
 }
 
@@ -238,9 +250,9 @@ impl RunIndex {
         Self::try_from_slice(bytes).ok().filter(|index| index.segment == segment)
     }
 
-    /// The pages that an id may be on.
-    fn pages(&self, id: ChannelId) -> impl Iterator<Item = u64> {
-        let (bucket, tag) = self.split(hash(self.secret, id));
+    /// The pages that a key may be on.
+    fn pages(&self, key: &[u8; 32]) -> impl Iterator<Item = u64> + use<'_> {
+        let (bucket, tag) = self.split(hash(self.secret, key));
         let entries = &self.entries[self.starts[bucket] as usize..self.starts[bucket + 1] as usize];
         let pages = entries.iter().map(move |entry| u64::from(entry ^ tag));
         pages.filter(|page| page >> self.page_bits == 0)
@@ -293,7 +305,7 @@ mod tests {
     use tollgate_ledger::{Block, Ledger, Preload};
     use tollgate_protocol::testing::Authority;
     use tollgate_protocol::{
-        ByteCount, ChannelTerms, Digest, Genesis, Network, Params, RelayId, Timestamp,
+        ByteCount, ChannelId, ChannelTerms, Digest, Genesis, Network, Params, RelayId, Timestamp,
     };
 
     use super::*;
@@ -368,6 +380,20 @@ mod tests {
     }
 
     #[test]
+    fn a_question_is_priced_by_about_as_many_pages_as_it_reads() {
+        let world = World::new();
+        let pages = |numbers: std::ops::Range<u32>| {
+            world
+                .archive
+                .files
+                .estimate_pages(&world.ledger.lookups_of(numbers.map(id), usize::MAX))
+        };
+        assert!((512..2048).contains(&pages(0..1024)), "{}", pages(0..1024));
+        assert_eq!(pages(0..20), 20);
+        assert_eq!(pages(CHANNELS..CHANNELS + 1024), 0);
+    }
+
+    #[test]
     fn every_idle_channel_is_found_in_about_one_read_and_refunded_in_its_last_epoch() {
         let mut world = World::new();
         assert!(world.ledger.snapshot_bytes() < 1_000 && world.ledger.channel(id(0)).is_none());
@@ -411,7 +437,7 @@ mod tests {
         let segment = *world.archive.catalogue.runs().next().unwrap();
         let start = |secret| IdleFiles::new(secret).load_or_index(disk, segment);
         let pages = |index: RunIndex| {
-            Vec::from_iter((0..CHANNELS).flat_map(|number| index.pages(id(number))))
+            Vec::from_iter((0..CHANNELS).flat_map(|number| index.pages(&id(number).0)))
         };
         let secret = IdleFiles::default().secret;
         let expected = pages(start(secret).unwrap());

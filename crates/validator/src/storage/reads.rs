@@ -4,7 +4,7 @@
 //! come to the same ledger. A block that found nothing has none.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tollgate_ledger::{IdleChannel, Lookup, Nullifier, Slot};
+use tollgate_ledger::{IdleRecord, Lookup, Nullifier, Slot};
 use tollgate_protocol::{Digest, codec};
 
 use crate::storage::catalogue::Found;
@@ -15,7 +15,7 @@ pub struct BlockReads {
     /// All that the block looked up and found, in order.
     pub nullifiers: Vec<Nullifier>,
     /// Those that it moved back to the active table.
-    pub channels: Vec<(Slot, IdleChannel)>,
+    pub channels: Vec<(Slot, IdleRecord)>,
 }
 
 impl BlockReads {

@@ -23,7 +23,7 @@ use std::ops::Range;
 
 use blake3::OUT_LEN;
 use borsh::{BorshDeserialize, BorshSerialize};
-use tollgate_ledger::{Fingerprint, Keysets, Nullifier};
+use tollgate_ledger::{ARCHIVE_RUNS, Fingerprint, Keysets, Nullifier};
 use tollgate_protocol::{Digest, Epoch};
 
 use crate::storage::disk::{Disk, NOTES_DIR, SYNC_BYTES};
@@ -70,9 +70,19 @@ impl Span {
         Self { start: name, end: name }
     }
 
-    /// Whether it names a run of idle channels.
+    /// Whether it names a run, of idle channels or of the archive.
     pub(crate) fn is_run(self) -> bool {
         self.start == self.end
+    }
+
+    /// Whether it names a run of the archive. That holds balances, so no ledger can go on without it.
+    pub(crate) fn is_archive(self) -> bool {
+        self.start >= ARCHIVE_RUNS
+    }
+
+    /// Its first epoch, or the one in which its run began.
+    pub(crate) fn began(self) -> Epoch {
+        Epoch(self.start.0 % ARCHIVE_RUNS.0)
     }
 
     /// The span that holds an epoch once all before `flushed` are flushed.
@@ -99,7 +109,8 @@ impl Span {
 
     pub(crate) fn file(self) -> String {
         if self.is_run() {
-            return format!("{NOTES_DIR}/channels-{}", self.start.0);
+            let kind = if self.is_archive() { "accounts" } else { "channels" };
+            return format!("{NOTES_DIR}/{kind}-{}", self.began().0);
         }
         format!("{NOTES_DIR}/{}-{}", self.start.0, self.end.0)
     }
@@ -110,6 +121,8 @@ impl Span {
         let end = Epoch(end.parse().ok()?);
         if start == "channels" {
             return Some(Self::of_run(end));
+        } else if start == "accounts" {
+            return Some(Self::of_run(ARCHIVE_RUNS.plus(end.0)));
         }
         let start = Epoch(start.parse().ok()?);
         (start < end).then_some(Self { start, end })

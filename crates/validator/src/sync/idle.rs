@@ -1,4 +1,4 @@
-//! Reading [idle channels](crate::storage::idle) for a running validator.
+//! Reading [idle channels and the archive](crate::storage::idle) for a running validator.
 //!
 //! Their files are segments of the [store](NullifierStore), which writes them with each snapshot, scrubs them, and
 //! repairs or fetches them. A page that is missing here is read from a peer, with its proof, and the block waits for it.
@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use tollgate_engine::Watch;
-use tollgate_ledger::{IdleAnswers, IdleChannel, IdleLookups, Slot};
+use tollgate_ledger::{IdleAnswers, IdleLookups, IdleRecord, Slot};
 use tollgate_protocol::{ChannelId, Epoch, Transaction};
 
 use crate::context::Context;
@@ -50,7 +50,7 @@ impl IdleStore {
         self.answer(lookups).await
     }
 
-    /// The first few channels on disk that claims or reports name, if this disk has them at hand.
+    /// The first few channels on disk that claims or reports name, or an account's records, if this disk has them at hand.
     pub async fn for_admission(&self, transaction: &Transaction) -> IdleAnswers {
         let ids = match transaction {
             Transaction::Claims(claims) => {
@@ -61,13 +61,27 @@ impl IdleStore {
             Transaction::Reports(reports) => {
                 Vec::from_iter(reports.unverified().channels.iter().map(|it| it.receipt.channel))
             }
+            Transaction::Account(_) => {
+                let lookups = self.context.ledger.read().await.lookups_for(transaction);
+                return self.at_hand(lookups).await;
+            }
             _ => return IdleAnswers::default(),
         };
         let lookups = self.context.ledger.read().await.lookups_of(ids, LOOKUPS_TO_ADMIT);
+        self.at_hand(lookups).await
+    }
+
+    async fn at_hand(&self, lookups: IdleLookups) -> IdleAnswers {
         let lookups = Arc::new(lookups);
         let Some(pages) = self.files().pages(&lookups) else { return IdleAnswers::default() };
         let found = self.read_disk(&pages, &lookups).await;
         found.map(|found| lookups.answer(found)).unwrap_or_default()
+    }
+
+    /// About how many pages a question would read.
+    pub async fn estimate_pages(&self, question: &Transaction) -> usize {
+        let lookups = self.context.ledger.read().await.lookups_for(question);
+        self.files().estimate_pages(&lookups)
     }
 
     /// It takes as long as it must, and is safe to cancel.
@@ -97,7 +111,7 @@ impl IdleStore {
         &self,
         pages: &[PageId],
         lookups: &Arc<IdleLookups>,
-    ) -> Option<Vec<(Slot, IdleChannel)>> {
+    ) -> Option<Vec<(Slot, IdleRecord)>> {
         if let Ok(found) = self.read_disk(pages, lookups).await {
             return Some(found);
         }
@@ -112,7 +126,7 @@ impl IdleStore {
         &self,
         pages: &[PageId],
         lookups: &Arc<IdleLookups>,
-    ) -> Result<Vec<(Slot, IdleChannel)>, Damaged> {
+    ) -> Result<Vec<(Slot, IdleRecord)>, Damaged> {
         if pages.is_empty() {
             return Ok(Vec::new());
         }

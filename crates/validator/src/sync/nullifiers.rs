@@ -296,7 +296,7 @@ impl NullifierStore {
             let is_wanted = |span: &Span| match span.is_run() {
                 // A recent one may have come with a peer's snapshot that is still being fetched.
                 true => {
-                    span.start.plus(IDLE_EPOCHS) >= older
+                    span.began().plus(IDLE_EPOCHS) >= older
                         || kept.iter().flat_map(|it| it.runs()).any(|run| run.span == *span)
                 }
                 false => span.is_wanted(&catalogue.keysets, older),
