@@ -14,18 +14,17 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
-use curve25519_dalek::edwards::CompressedEdwardsY;
 use rayon::prelude::*;
 use tollgate_ledger::Block;
 use tollgate_protocol::{
     AccountTx, Action, AddressTag, Allocation, Amount, BlindedMessage, ByteCount, Checked, Claims,
     Denomination, Digest, Epoch, Network, Note, NoteRequest, Params, Pay, PublicKey, Purchase,
     Rate, RelayId, Signature, ThresholdSignature, Timestamp, Transaction, TxResult, Verified,
-    Withdrawal,
+    Version, Withdrawal,
 };
 
 use crate::stored_ledger::StoredLedger;
-use crate::traffic::unsigned;
+use crate::traffic::{key_of, unsigned};
 use crate::usage::{GIB, Usage};
 
 const EPOCH_S: u64 = 600;
@@ -65,7 +64,7 @@ impl Soak {
         let bank = Allocation { account: BANK.into(), amount: Amount(1 << 60) };
         let params = Params::for_epoch_ms(EPOCH_S * 1000);
         let (network, mut stored) =
-            StoredLedger::found(params, vec![bank], folder.path(), |preload| {
+            StoredLedger::found(params, Version::NEWEST, vec![bank], folder.path(), |preload| {
                 for relay in 0..self.relays {
                     preload.relay(self.relay(relay), Rate::mbps(100), AddressTag([0; 16]));
                 }
@@ -79,7 +78,7 @@ impl Soak {
         let mut out = io::stdout();
         writeln!(
             out,
-            "epoch,channels,accounts,nullifiers,resident_gib,peak_gib,idle,files_gib,snapshot_gib,longest_block_ms"
+            "epoch,channels,accounts,archived,nullifiers,resident_gib,peak_gib,idle,files_gib,snapshot_gib,longest_block_ms"
         )?;
         let mut longest_block = Duration::ZERO;
         for (second, transactions) in (0..).zip(blocks) {
@@ -107,7 +106,11 @@ impl Soak {
                 let usage = Usage::of(std::process::id()).context("cannot read the memory used")?;
                 let resident = usage.bytes as f64 / GIB;
                 let peak = usage.peak_bytes as f64 / GIB;
-                write!(out, "{epoch},{},{},", counts.channels, counts.accounts)?;
+                write!(
+                    out,
+                    "{epoch},{},{},{},",
+                    counts.channels, counts.accounts, counts.archived
+                )?;
                 write!(
                     out,
                     "{},{resident:.3},{peak:.3},{},",
@@ -146,7 +149,7 @@ impl Soak {
             let kind = number % (2 * self.abandon_one_in);
             let group =
                 number % self.channels_per_s / (2 * self.abandon_one_in * CHANNELS_TO_A_PURSE);
-            key(number / self.channels_per_s, (kind, group))
+            key_of(&(number / self.channels_per_s, kind, group))
         };
         let mut purses = BTreeSet::new();
         let openings = Vec::from_iter(opened(0).into_iter().map(|number: u64| {
@@ -192,12 +195,4 @@ impl Soak {
     fn relay(self, channel: u64) -> RelayId {
         RelayId(Digest::of("relay", &(channel % self.relays)).0)
     }
-}
-
-/// The key of one of a second's purses.
-fn key(second: u64, which: (u64, u64)) -> PublicKey {
-    let mut candidates =
-        (0u8..).map(|attempt| PublicKey(Digest::of("purse", &(second, which, attempt)).0));
-    let is_point = |key: &PublicKey| CompressedEdwardsY(key.0).decompress().is_some();
-    candidates.find(is_point).expect("half of all keys are points")
 }

@@ -8,7 +8,7 @@ use std::thread::{self, JoinHandle};
 use anyhow::Context;
 use tollgate_ledger::{Ledger, Lookup, LookupResults, Preload};
 use tollgate_protocol::testing::Authority;
-use tollgate_protocol::{Allocation, Checked, Epoch, Genesis, Network, Params, Verified};
+use tollgate_protocol::{Allocation, Checked, Epoch, Genesis, Network, Params, Verified, Version};
 use tollgate_validator::{Folder, IdleArchive};
 
 pub struct StoredLedger {
@@ -26,11 +26,12 @@ impl StoredLedger {
     /// Founds a network, and keeps its ledger's files in a folder.
     pub fn found(
         params: Params,
+        version: Version,
         accounts: Vec<Allocation>,
         folder: &Path,
         fill: impl FnOnce(&mut Preload),
     ) -> anyhow::Result<(Network, Self)> {
-        let authority = Authority::new(params, accounts);
+        let authority = Authority::new(params, accounts).founded_at(version);
         let mut preload = Preload::new(authority.network());
         fill(&mut preload);
         let mut bytes = Vec::new();

@@ -15,7 +15,7 @@ use std::time::Instant;
 
 use anyhow::{Context, ensure};
 use tollgate_ledger::{Block, Event, Executed, Settlement};
-use tollgate_protocol::{Checked, Timestamp, TxResult, Verified};
+use tollgate_protocol::{Checked, Timestamp, TxResult, Verified, Version};
 
 use self::costs::Costs;
 use self::timeline::{Timeline, Took};
@@ -38,6 +38,9 @@ pub struct Pace {
     /// How many epochs of traffic to run. From 3 hours on, the report says how memory has grown since the second.
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..=1000))]
     epochs: u64,
+    /// The protocol version whose rules the ledger follows.
+    #[arg(long, default_value_t = Version::NEWEST.0, value_parser = clap::value_parser!(u8).range(i64::from(Version::OLDEST.0)..=i64::from(Version::NEWEST.0)))]
+    rules: u8,
     /// Where the report, `epochs.csv` and the idle channels' files go.
     #[arg(long, value_name = "DIR")]
     out: PathBuf,
@@ -63,10 +66,13 @@ impl Pace {
         fs::create_dir_all(&self.out)
             .with_context(|| format!("cannot make {}", self.out.display()))?;
         let folder = tempfile::tempdir_in(&self.out)?;
-        let (network, mut stored) =
-            StoredLedger::found(params, Vec::new(), folder.path(), |preload| {
-                traffic.fill(preload)
-            })?;
+        let (network, mut stored) = StoredLedger::found(
+            params,
+            Version(self.rules),
+            Vec::new(),
+            folder.path(),
+            |preload| traffic.fill(preload),
+        )?;
         traffic::age(&mut stored.ledger, Timestamp(0), drop);
         stored.begin_snapshot();
         stored.end_snapshot()?;
@@ -78,7 +84,7 @@ impl Pace {
         let mut table = File::create(self.out.join("epochs.csv"))?;
         writeln!(
             table,
-            "epoch,channels,idle_channels,accounts,resident_gib,files_gib,settle_wait_s"
+            "epoch,channels,idle_channels,accounts,archived,resident_gib,files_gib,settle_wait_s"
         )?;
         let mut run = Run {
             stored,
@@ -201,8 +207,8 @@ impl Run {
         let epoch = settlement.summary.epoch;
         write!(
             self.table,
-            "{epoch},{},{},{},",
-            counts.channels, counts.idle_channels, counts.accounts
+            "{epoch},{},{},{},{},",
+            counts.channels, counts.idle_channels, counts.accounts, counts.archived
         )?;
         Ok(writeln!(self.table, "{resident_gib:.3},{files_gib:.3},{wait_s:.3}")?)
     }

@@ -22,7 +22,7 @@ const USERS_TO_A_BUYER: usize = 10;
 pub struct Members {
     keys: Keys,
     /// Whether the genesis's channels have keys.
-    can_sign: bool,
+    pub can_sign: bool,
     pub relays: Vec<RelayId>,
     pub probers: Vec<ProberId>,
     pub buyers: Vec<PublicKey>,

@@ -6,6 +6,7 @@
 mod books;
 mod members;
 mod probes;
+mod purses;
 mod trace;
 mod users;
 
@@ -23,6 +24,7 @@ pub use self::books::Books;
 pub use self::members::unsigned;
 use self::members::{ChannelKey, Members, Role};
 use self::probes::Probes;
+pub use self::purses::key_of;
 pub use self::trace::{Counts, Source, Trace, Work};
 use self::users::{Opening, Users};
 use crate::rig::Keys;
@@ -181,7 +183,7 @@ impl Traffic {
         let again = drafts.iter().filter(|_| users.prng.random_ratio(1, 100));
         let again = Vec::from_iter(again.map(Draft::copy));
         drafts.extend(again);
-        drafts.extend(users.payments(due, members, probes, network.era(), epoch));
+        drafts.extend(users.payments(due, members, probes, network, epoch));
         drafts.extend(users.withdrawals(due, members, network.era(), epoch));
         drafts.extend(probes.reports(due, members, books));
         drafts.extend(users.reads(due));

@@ -9,12 +9,13 @@ use rayon::prelude::*;
 use tollgate_ledger::Preload;
 use tollgate_protocol::{
     AccountId, AccountState, AccountTx, Action, BlindedMessage, ByteCount, ChannelId, ChannelTerms,
-    Claims, Denomination, Digest, Epoch, EraNumber, Note, NoteRequest, Params, Pay, PublicKey,
-    Purchase, Query, Receipt, ThresholdSignature, Transaction, Withdrawal,
+    Claims, Denomination, Digest, Epoch, EraNumber, Network, Note, NoteRequest, Params, Pay,
+    PublicKey, Purchase, Query, Receipt, ThresholdSignature, Transaction, Withdrawal,
 };
 
 use super::members::{ChannelKey, Members, NO_SIGNATURE, Role, USERS_TO_A_RELAY, unsigned};
 use super::probes::{PROBE_BYTES, Probes};
+use super::purses::Purses;
 use super::{Books, Counts, Draft, FIRST_EPOCH, Work, share};
 use crate::rng_seed::{Prng, RngSeed};
 use crate::scenario::lognormal;
@@ -37,6 +38,8 @@ pub struct Users {
     /// The genesis's idle channels, one for each user, have the first numbers.
     idle: u32,
     idle_claimed: u32,
+    /// They have no secret keys, so where transactions may be signed the buyers pay instead.
+    purses: Option<Purses>,
     /// Each buyer's next nonce for a withdrawal.
     nonces: Vec<u32>,
     /// While signing, buyers withdraw in turn, so that no withdrawal waits for another's nonce.
@@ -99,6 +102,7 @@ impl Users {
             relays: numbers.into_par_iter().map(in_use).collect(),
             idle: users as u32,
             idle_claimed: 0,
+            purses: (!members.can_sign).then(|| Purses::new(members.buyers.len())),
             nonces: vec![0; members.buyers.len()],
             last_withdrawer: 0,
             serial: 0,
@@ -147,6 +151,7 @@ impl Users {
         let channels: usize = self.relays.iter().map(|in_use| in_use.channels.capacity()).sum();
         (channels * size_of::<Channel>() + size_of_val(&*self.relays) + size_of_val(&*self.nonces))
             as u64
+            + self.purses.as_ref().map_or(0, Purses::bytes)
     }
 
     /// The log has been restarted. From now on no receipt can be overtaken by its channel's close, and no payment has a note.
@@ -225,7 +230,7 @@ impl Users {
         due: &mut Counts,
         members: &Members,
         probes: &mut Probes,
-        era: EraNumber,
+        network: &Network,
         epoch: Epoch,
     ) -> Vec<Draft> {
         let kinds = [Work::Openings, Work::Renewals, Work::Passes];
@@ -261,28 +266,40 @@ impl Users {
                 }
                 (
                     Work::Renewals,
-                    ChannelKey::Bought { buyer: owner, valid_through: bought, .. },
-                ) if u64::from(bought) > epoch.0 => {
+                    ChannelKey::Bought { buyer: owner, valid_through: bought, nonce: opened },
+                ) if u64::from(bought) > epoch.0
+                    && self.purses.as_ref().is_none_or(|purses| purses.has_paid(owner, opened)) =>
+                {
                     buyer = owner;
                     Purchase::Renewal { channel: newest.id, amount: DEPOSIT }
                 }
                 _ => Purchase::Pass,
             };
-            let note = |key| {
+            let mut payer = members.buyers[buyer as usize];
+            let mut filling = None;
+            let is_probe = matches!(opening, Some(Opening::Probe(_)));
+            if let Some(purses) = self.purses.as_mut().filter(|_| !is_probe) {
+                if matches!(purchase, Purchase::Channel { .. }) {
+                    purses.wear(buyer);
+                }
+                let needs_note;
+                (payer, needs_note) = purses.pay(buyer, nonce, purchase.price(network.params()));
+                filling = needs_note.then(|| Digest::of("filling", &nonce).0);
+                due[Work::NotesSpent] -= f64::from(needs_note);
+            }
+            let note = |key, denomination| {
                 let signature = ThresholdSignature([0; 48]);
                 (
-                    Note {
-                        key: PublicKey(key),
-                        era,
-                        denomination: Denomination::SMALLEST,
-                        signature,
-                    },
+                    Note { key: PublicKey(key), era: network.era(), denomination, signature },
                     NO_SIGNATURE,
                 )
             };
-            let notes = self.notes(due, Work::NotesSpent, left).map(note).collect();
+            let small = self
+                .notes(due, Work::NotesSpent, left)
+                .map(|key| note(key, Denomination::SMALLEST));
+            let notes = small.chain(filling.map(|key| note(key, Denomination::LARGEST))).collect();
             let pay = Pay { valid_through, nonce: nonce.into(), notes, purchase };
-            let pay = Transaction::Pay(unsigned(members.buyers[buyer as usize], pay));
+            let pay = Transaction::Pay(unsigned(payer, pay));
             drafts.push(Draft { opening, ..Draft::new(pay, (Role::Buyer, buyer as usize)) });
         }
         drafts
