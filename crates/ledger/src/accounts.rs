@@ -42,18 +42,21 @@ pub struct Accounts {
     archived: Amount,
 }
 
-state! {
-    pub(crate) struct Account {
-        id: AccountId,
-        pub balance: Amount,
-        next_nonce: u64,
-        may_empty_for_free: bool,
-        flags: u8,
-        /// Its number, while it is a purse with open channels.
-        pub payer: Payer,
-        pub memo: Option<Box<Memo>>,
-    }
+#[derive(Clone, Debug)]
+pub(crate) struct Account {
+    id: AccountId,
+    pub balance: Amount,
+    next_nonce: u64,
+    may_empty_for_free: bool,
+    flags: u8,
+    /// Its number, while it is a purse with open channels.
+    pub payer: Payer,
+    pub memo: Option<Box<Memo>>,
+    /// How many notes it has withdrawn from version 4 on, less those whose fee it has paid.
+    unpaid_notes: u16,
 }
+
+const _: () = assert!(size_of::<Account>() == 64, "there are millions");
 
 /// A batch of gifts has paid into it, and nothing has been taken out since. Version 3 has no other flag.
 const HAS_GIFT: u8 = 1;
@@ -61,9 +64,11 @@ const HAS_GIFT: u8 = 1;
 const IS_STALE: u8 = 2;
 /// It has only been paid into, and the archive may have the rest.
 const IS_PARTIAL: u8 = 4;
+/// Only in its encoding, which then ends with the count of unpaid notes.
+const HAS_UNPAID_NOTES: u8 = 8;
 
-/// What the archive keeps of an account: its balance, next nonce, right to a free transfer, number and memo.
-type Dormant = (Amount, u64, bool, Payer, Option<Box<Memo>>);
+/// What the archive keeps of an account: its balance, next nonce, right to a free transfer, number, memo and unpaid notes.
+type Dormant = (Amount, u64, bool, Payer, Option<Box<Memo>>, u16);
 
 /// Begins the encoding of accounts that have an archive. Version 3's begins with a count that is never this high.
 const WITH_ARCHIVE: [u8; 4] = [u8::MAX; 4];
@@ -222,6 +227,31 @@ impl Accounts {
         Ok(fee)
     }
 
+    /// The part of the fees for so many more notes that cannot be put off. An account may owe for as many as it
+    /// had prepaid, so that a wallet can withdraw all that it has.
+    pub fn least_note_fees(&self, now: Now, id: AccountId, notes: u16) -> Amount {
+        let unpaid = self.accounts.get(&id).map_or(0, |account| account.unpaid_notes) + notes;
+        Amount(
+            now.params.note_fee().0 * u64::from(unpaid.saturating_sub(2 * Params::PREPAID_NOTES)),
+        )
+    }
+
+    /// Counts notes that have been withdrawn. It takes the fees that are then owed, as far as the balance goes, and returns them.
+    pub fn charge_for_notes(&mut self, now: Now, id: AccountId, notes: u16) -> Amount {
+        let fee = now.params.note_fee();
+        let mut paid = Amount::ZERO;
+        self.update(now, id, |account| {
+            account.unpaid_notes += notes;
+            let owed = account.unpaid_notes.saturating_sub(Params::PREPAID_NOTES);
+            let count = account.balance.0.checked_div(fee.0).unwrap_or(u64::MAX).min(owed.into());
+            account.unpaid_notes -= count as u16;
+            paid = Amount(fee.0 * count);
+            account.balance -= paid;
+        });
+        self.total -= paid;
+        paid
+    }
+
     /// Takes from a balance, or changes nothing.
     pub fn debit(&mut self, now: Now, id: AccountId, needed: Amount) -> Result<(), Refusal> {
         let available = self.balance(id);
@@ -353,9 +383,11 @@ impl Accounts {
     pub(crate) fn archive_if_lasting(&mut self, now: Now, id: AccountId) {
         let position = self.accounts.find(&id).expect("it is being swept");
         if position.deadline == Deadline::NEVER && !self.accounts.at(position).has(HAS_GIFT) {
-            let Account { balance, next_nonce, may_empty_for_free, payer, memo, .. } =
-                self.accounts.remove(position);
-            let dormant: Dormant = (balance, next_nonce, may_empty_for_free, payer, memo);
+            let Account {
+                balance, next_nonce, may_empty_for_free, payer, memo, unpaid_notes, ..
+            } = self.accounts.remove(position);
+            let dormant: Dormant =
+                (balance, next_nonce, may_empty_for_free, payer, memo, unpaid_notes);
             self.archive.put(now, Subject::Account(id), &dormant);
             self.archived += balance;
         }
@@ -436,6 +468,27 @@ impl BorshDeserialize for Accounts {
     }
 }
 
+impl BorshSerialize for Account {
+    fn serialize<To: Write>(&self, to: &mut To) -> io::Result<()> {
+        let Self { id, balance, next_nonce, may_empty_for_free, payer, memo, unpaid_notes, .. } =
+            self;
+        let flags = if *unpaid_notes > 0 { self.flags | HAS_UNPAID_NOTES } else { self.flags };
+        (id, balance, next_nonce, may_empty_for_free, flags, payer, memo).serialize(to)?;
+        if *unpaid_notes > 0 { unpaid_notes.serialize(to) } else { Ok(()) }
+    }
+}
+
+impl BorshDeserialize for Account {
+    fn deserialize_reader<From: Read>(from: &mut From) -> io::Result<Self> {
+        let (id, balance, next_nonce, may_empty_for_free, flags, payer, memo) =
+            <(_, _, _, _, u8, _, _)>::deserialize_reader(from)?;
+        let unpaid_notes =
+            if flags & HAS_UNPAID_NOTES == 0 { 0 } else { u16::deserialize_reader(from)? };
+        let flags = flags & !HAS_UNPAID_NOTES;
+        Ok(Self { id, balance, next_nonce, may_empty_for_free, flags, payer, memo, unpaid_notes })
+    }
+}
+
 impl Account {
     fn new(id: AccountId) -> Self {
         Self {
@@ -446,6 +499,7 @@ impl Account {
             flags: 0,
             payer: Payer::NONE,
             memo: None,
+            unpaid_notes: 0,
         }
     }
 
@@ -461,14 +515,16 @@ impl Account {
         self.flags & flag != 0
     }
 
-    /// Adds the rest to a partial account. Only an account's owner sets its nonce, number or memo, so it has none yet.
-    fn absorb(&mut self, (balance, next_nonce, may_empty_for_free, payer, memo): Dormant) {
+    /// Adds the rest to a partial account. Only an account's owner sets its other fields, so it has none yet.
+    fn absorb(&mut self, dormant: Dormant) {
+        let (balance, next_nonce, may_empty_for_free, payer, memo, unpaid_notes) = dormant;
         self.balance += balance;
         self.next_nonce = next_nonce;
         self.may_empty_for_free |= may_empty_for_free;
         self.flags &= !IS_PARTIAL;
         self.payer = payer;
         self.memo = memo;
+        self.unpaid_notes = unpaid_notes;
     }
 
     fn deadline(&self, Now { params, epoch }: Now) -> Deadline {

@@ -2,7 +2,7 @@
 
 use tollgate_protocol::{
     AccountId, Amount, ByteCount, ChannelId, ChannelTerms, Denomination, Deposit, Keyset, Opening,
-    Pay, PublicKey, Purchase, Reclaim, Refusal, Role, TxResult, Withdrawal,
+    Pay, PublicKey, Purchase, Reclaim, Refusal, Role, TxResult, Version, Withdrawal,
 };
 
 use crate::accounts::Now;
@@ -14,14 +14,17 @@ use crate::purses::{Payer, Payment};
 
 impl BlockRun<'_> {
     pub fn withdraw(&mut self, id: AccountId, asked: &Withdrawal) -> Result<(), Refusal> {
-        let State { accounts, notes, fees, .. } = self.state;
+        let State { accounts, notes, fees, upgrades, .. } = self.state;
         let issued = notes.check_issuable(asked)?;
         let giver = asked.gift.map(|(giver, _)| giver).filter(|giver| *giver != id);
         let gift = giver.map_or(Amount::ZERO, |giver| accounts.transferable(self.now, giver));
         let available = accounts.balance(id) + gift;
         // A memo is kept for ever, so somebody must have paid for its account.
         let is_paid_for = accounts.knows(id) || gift > Amount::ZERO;
-        let needed = issued.value().max(Amount((!is_paid_for).into()));
+        let charged =
+            if upgrades.version() < Version::FOURTH { 0 } else { asked.notes.len() as u16 };
+        let price = issued.value() + accounts.least_note_fees(self.now, id, charged);
+        let needed = price.max(Amount((!is_paid_for).into()));
         if needed > available {
             return Err(Refusal::InsufficientFunds { needed, available });
         }
@@ -34,6 +37,8 @@ impl BlockRun<'_> {
         if let Some(memo) = asked.memo {
             accounts.set_memo(self.now, id, Some(memo));
         }
+        let fee = accounts.charge_for_notes(self.now, id, charged);
+        self.collect(fee);
         Ok(())
     }
 

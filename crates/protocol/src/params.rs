@@ -77,6 +77,9 @@ fn is_for_ever(generations: &u64) -> bool {
 }
 
 impl Params {
+    /// The fee that opened an account has paid for so many notes. One fee opens two accounts at most.
+    pub const PREPAID_NOTES: u16 = 256;
+
     /// The usual rules for epochs of this length. The comments assume ten minutes.
     pub fn for_epoch_ms(epoch_ms: u64) -> Self {
         let grace_ms = (epoch_ms / 8).min(1_000);
@@ -118,6 +121,11 @@ impl Params {
     /// What it costs to raise a channel's deposit. That takes no memory, and earns no new credit window.
     pub fn renewal_fee(&self) -> Amount {
         Amount(self.open_fee.0 / 16)
+    }
+
+    /// What a note's two permanent records cost from version 4, once its account has withdrawn [`Self::PREPAID_NOTES`].
+    pub fn note_fee(&self) -> Amount {
+        Amount(self.open_fee.0 / (2 * u64::from(Self::PREPAID_NOTES)))
     }
 
     /// How much of a relay's link probes take in an epoch, on average, when probers are far from it: a

@@ -1,5 +1,6 @@
 //! Withdrawing, spending and reclaiming notes.
 
+use tollgate_ledger::Ledger;
 use tollgate_protocol::*;
 
 use crate::world::*;
@@ -156,15 +157,55 @@ fn a_spent_note_is_forgotten_in_the_end() {
     assert_eq!(world.ledger.record_counts().nullifiers, 0, "its nullifier is still kept");
 }
 
-/// Open: see `journal/bugs/bug-n168-notes-are-kept-for-ever.md`.
+/// Withdraws as many of the smallest notes as one transaction can, and reclaims them.
+fn churn(world: &mut World, by: &SecretKey, round: u32) -> TxResult {
+    let era = world.ledger.era();
+    let count = Note::MAX_AT_ONCE as u32;
+    let keys = (0..count).map(|place| (era.into(), key("churned", round * count + place)));
+    let keys = Vec::from_iter(keys);
+    let request = |(_, key): &(_, _)| NoteRequest {
+        denomination: Denomination::SMALLEST,
+        blinded: BlindedNote::new(key, era).blind(world.id()),
+    };
+    let result = world.act(by, world.withdrawal(keys.iter().map(request).collect()));
+    world.submit(Transaction::Reclaim(Reclaim::new(world.id(), by.id(), &keys)));
+    result
+}
+
 #[test]
-#[should_panic(expected = "the record grew for free")]
 fn nobody_adds_to_the_permanent_record_for_free() {
-    let mut world = World::new();
-    let note = [world.note(size(5))];
-    world.submit(world.reclaim(&user(0), &note));
-    let has_grown = world.ledger.record_counts().nullifiers > 0;
-    assert!(!has_grown || world.balance(&user(0)) < RICH, "the record grew for free");
+    let fee = params().note_fee();
+    let exact = Amount(Note::MAX_AT_ONCE as u64 * Denomination::SMALLEST.value().0);
+    // With nothing to spare for fees, it can put off those of as many notes as it had prepaid.
+    for (funds, prepaid, rounds) in [(RICH - Amount(1 << 30), 256, 20), (exact, 512, 16)] {
+        let mut world = World::new();
+        world.act(&user(0), Action::Transfer { to: user(9).id(), amount: funds });
+        let mut done = 0;
+        for round in 0..20 {
+            done += u64::from(!matches!(churn(&mut world, &user(9), round), TxResult::Refused(_)));
+            let notes = done * Note::MAX_AT_ONCE as u64;
+            let paid = Amount(fee.0 * notes.saturating_sub(prepaid));
+            assert_eq!(world.balance(&user(9)), funds - paid, "the record grew for free");
+            assert_eq!(world.ledger.supply().fees, params().transfer_fee() + paid);
+            world.twin = Some(
+                Ledger::restore(world.authority.network(), &bytes_of(&world.ledger)[..]).unwrap().0,
+            );
+        }
+        assert_eq!(done, rounds);
+
+        // The count outlasts a stay in the archive.
+        world.skip(2 * tollgate_ledger::IDLE_EPOCHS + 2);
+        let before = world.balance(&user(9));
+        let result = churn(&mut world, &user(9), 20);
+        assert!(matches!(result, TxResult::Refused(_)) || world.balance(&user(9)) < before);
+    }
+}
+
+#[test]
+fn under_version_3_notes_have_no_fee() {
+    let mut world = World::founded_at(Version::THIRD, params());
+    (0..10).for_each(|round| drop(churn(&mut world, &user(0), round)));
+    assert_eq!(world.balance(&user(0)), RICH);
 }
 
 #[test]
