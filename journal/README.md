@@ -55,6 +55,7 @@ With an hour to spare, read [sustained scores](sustained-scores.md), [paths](pat
 | [tables-in-pieces](tables-in-pieces.md) | How are an epoch's tables and its draw stored and sent when they outgrow a message? |
 | [idle-channels](idle-channels.md) | How do 265 million channels fit in 8 GiB, with snapshots that do not rewrite them? |
 | [channel-state](channel-state.md) | Where are millions of channels kept? |
+| [archive](archive.md) | What makes a validator's memory grow, what moves to disk, and who pays for the permanent record? |
 | [bounded-state](bounded-state.md) | How does a validator's memory stay flat? **Partly superseded:** its files and figures by [years-of-notes](years-of-notes.md). |
 | [purses](purses.md) | How does a channel cost a tenth, and what does that reveal? ([The model](linkage_model.py)) |
 | [crowds](crowds.md) | Where do a newcomer's five seconds go, and why did a crowd multiply its own requests? |
@@ -733,7 +734,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [J13](bugs/bug-j13-late-payouts.md) | Payouts are late under overload, liars or slow disks | Open |
 | [J15, J16, manual 4.4](bugs/bug-j15-j16-restart-without-survivors.md) | What cannot be checked once the data is gone | Partly fixed |
 | [J17 to J19](bugs/bug-j17-to-j19-what-attackers-can-waste.md) | What an attacker can still forge or waste | Partly fixed |
-| [J24](bugs/bug-j24-start-reads-idle-channels.md) | A start reads every idle channel first | Partly fixed |
+| [J24](bugs/bug-j24-start-reads-idle-channels.md) | A start reads every idle channel first | Fixed |
 | [J84 to J86](bugs/bug-j84-to-j86-old-keys.md) | Founders and retired keys keep some power | Open |
 | [J96 to J98](bugs/bug-j96-to-j98-format-1.md) | What the upgrade from format 1 leaves | Partly fixed |
 | [J102](bugs/bug-j102-large-genesis.md) | A large genesis shuts invited users out | Partly fixed |
