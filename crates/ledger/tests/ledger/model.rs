@@ -21,7 +21,8 @@ pub struct Channel {
     /// The last epoch after whose settlement it must be gone, and before which it must be there. A closed
     /// one stays beyond that while it can be disclosed.
     last_epoch: Epoch,
-    pub is_disclosed: bool,
+    /// By the end of that epoch.
+    is_disclosed: bool,
 }
 
 #[derive(Default)]
@@ -80,6 +81,13 @@ impl Model {
         {
             channel.state.closed = true;
             channel.last_epoch = forgotten;
+        }
+    }
+
+    pub fn disclose(&mut self, id: ChannelId) {
+        let now = self.epoch();
+        if let Some(channel) = self.channels.get_mut(&id) {
+            channel.is_disclosed |= channel.last_epoch >= now;
         }
     }
 

@@ -291,10 +291,9 @@ impl Trial {
                 }
                 for ProbeChannel { receipt, .. } in &reports.unverified().channels {
                     model.claim(params, receipt).ok();
-                    if let Some(channel) = model.channels.get_mut(&receipt.channel) {
-                        let answers = Default::default();
-                        channel.is_disclosed =
-                            !self.world.ledger.view(&answers).is_undisclosed(receipt.channel);
+                    let answers = Default::default();
+                    if !self.world.ledger.view(&answers).is_undisclosed(receipt.channel) {
+                        model.disclose(receipt.channel);
                     }
                 }
             }
