@@ -72,7 +72,7 @@ The largest omission is notes. Valid ones need the mint, and the stand-in would 
 - **Costs come from blocks of one kind.** The ledger may not read a clock, and timers inside it would be product code. One block in 16 is split, and an empty block's time is taken off.
 - **Age is real.** The ledger runs 8 empty epochs, so its own sweep finds the idle channels. `solo` hands that state over as a restart does, dated a day ahead,
   and puts the clocks on once the log runs. A gap of 5 s would count as an outage, and double the grace.
-- **Buyers are a fixed set of purses,** one for each 10 users. So `pace` does not show the growth of new purses.
+- **Buyers are a fixed set of purses,** one for each 10 users. So `pace` did not show the growth of new purses. It has them [now](archive.md).
 
 ## What we guessed wrong
 

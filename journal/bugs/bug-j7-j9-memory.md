@@ -22,4 +22,4 @@
 - **A longer run.** With the fix, and reads only, a validator held 15.9 MB after 1,000 epochs. The first 200 epochs' rate would have made that 26. The largest cache fills at about 2,000 epochs, and the run was stopped before that, so a level was not seen.
 - **A run of the programs.** Four validators served one user for 1,800 epochs of 1 s. Each one's anonymous memory grew from 117 to 131 MB: by 10 kB an epoch until block 16,384, and by 4 kB an epoch after it. The largest cache was still filling, so again no level was seen.
 - **A run past the caches.** Four validators, one witness and an idle user ran for 4,200 epochs of 1 s. Each validator's anonymous memory was 115 MB at epoch 60, 136 at 1,200, 147 at 3,000 and 148 at 4,200. So the growth fell from 19 kB an epoch to 0.9, which is about what J9 explains.
-- **What is left (J9).** Summaries and roots take about 650 bytes an epoch, or 34 MB a year. The copy in memory is also what mends the file of summaries, so it cannot simply go. Memos and closed batches of gifts stay too. The leak is far too small to explain Driftway's 0.2 GiB an epoch. That run lasted 40 minutes, and channels leave the memory only after an hour's idleness, but nothing has run for longer at that size.
+- **What is left (J9).** Summaries and roots take about 650 bytes an epoch, or 34 MB a year. The copy in memory is also what mends the file of summaries, so it cannot simply go. From version 4, memos and closed batches of gifts move to [the archive](../archive.md), whose entry has six hours of `pace`. The leak is far too small to explain Driftway's 0.2 GiB an epoch. That run lasted 40 minutes, and channels leave the memory only after an hour's idleness, but nothing has run for longer at that size.

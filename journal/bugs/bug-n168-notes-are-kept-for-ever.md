@@ -1,6 +1,6 @@
 # N168: A validator's record of notes grows for ever
 
-**Partly fixed.** The record still grows, and adding to it is free. Expected to fail: `a_spent_note_is_forgotten_in_the_end`, `nobody_adds_to_the_permanent_record_for_free`. With [purses](../purses.md) the record grows by about 270 GB a year at Driftway's peak, not 6 TB. A past era is one file, so a lookup reads a page for each era since, and is priced by those pages: `a_question_about_an_old_note_is_priced_by_the_eras_that_it_reads`. `redeem_generations` is gone. The rest tells how it stood before.
+**Partly fixed.** The record still grows. Expected to fail: `a_spent_note_is_forgotten_in_the_end`. From version 4 [every note is paid for](../archive.md#who-pays-for-notes), by its account's opening or by a fee: `nobody_adds_to_the_permanent_record_for_free`. With [purses](../purses.md) the record grows by about 270 GB a year at Driftway's peak, not 6 TB. A past era is one file, so a lookup reads a page for each era since, and is priced by those pages: `a_question_about_an_old_note_is_priced_by_the_eras_that_it_reads`. `redeem_generations` is gone. The rest tells how it stood before.
 
 - **Found by** the review of [W14](bug-w14-notes-expire.md)'s fix, which caused it.
 - **How it showed.** With the default rules, no nullifier is ever dropped. The promise that disks stay bounded no longer holds.

@@ -254,9 +254,9 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | J4 | With no witnesses, the real log is not revived once relays follow a fork | Fixed: [witnesses are required](../witnesses-by-default.md). A test network that opts out promises nothing. |
 | J5 | A lost file of notes | Same as known 5 |
 | J6 | Disks lost in an era's first moments halt the log | Fixed: [entry](bug-j6-first-snapshot-of-an-era.md) |
-| J7 | A validator's memory was never seen to level off | Partly fixed: [entry](bug-j7-j9-memory.md). Left: J9, and no long run at Driftway's size. Expected to fail: `old_summaries_leave_the_memory` |
-| J8 | Free withdrawals grow the permanent record | Open ([entry](bug-n168-notes-are-kept-for-ever.md)). Expected to fail: `nobody_adds_to_the_permanent_record_for_free` |
-| J9 | Memos, batches and summaries stay in memory for ever | Open ([entry](bug-j7-j9-memory.md)). Expected to fail: `old_summaries_leave_the_memory` |
+| J7 | A validator's memory was never seen to level off | Partly fixed: [entry](bug-j7-j9-memory.md). Left: J9, and `pace` grows by 7% from its second hour to its sixth. Expected to fail: `old_summaries_leave_the_memory` |
+| J8 | Free withdrawals grow the permanent record | Fixed from version 4: [entry](bug-n168-notes-are-kept-for-ever.md) |
+| J9 | Memos, batches and summaries stay in memory for ever | Partly fixed: [entry](bug-j7-j9-memory.md). Left: summaries, 34 MB a year. Expected to fail: `old_summaries_leave_the_memory` |
 | J10 | One unexplained halt after a freeze | Open, not reproduced ([entry](bug-j10-j25-j103-not-reproduced.md)). Passes: `receipts_are_saved_and_epochs_settle_after_every_freeze_of_all_validators` |
 | J11 | Two lying validators make a relay's pay an epoch late | Partly fixed: [entry](bug-j11-j12-late-claims.md). Left: three in a row. Expected to fail: `claims_reach_an_honest_validator_within_the_grace_though_the_first_three_sit_on_them` |
 | J12 | Claims have no priority on a full link | Open ([entry](bug-j11-j12-late-claims.md)). Expected to fail: `claims_cross_a_crowded_link_that_has_just_shrunk` |
@@ -271,7 +271,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | J21 | The log waits for an absent member in three cases | The wait is needed, since the absent member may hold the only copy of a final block ([entry](bug-j20-to-j24-halts-and-clocks.md)). It says so, and loses nothing by [the way out](../recovery.md): `with_one_of_four_dead_and_anothers_disk_lost_the_log_halts_and_a_restart_loses_nothing` |
 | J22 | Wrong clocks leave the ledger's time wrong | Fixed: [entry](bug-j20-to-j24-halts-and-clocks.md) |
 | J23 | A backfill gives up an epoch whose holder is away | Fixed: [entry](bug-j20-to-j24-halts-and-clocks.md) |
-| J24 | A start reads every idle channel before some blocks can run | Partly fixed: [entry](bug-j24-start-reads-idle-channels.md). Left: reads of idle channels are priced as if in memory. Expected to fail: `a_question_about_idle_channels_may_be_charged_for_their_pages` |
+| J24 | A start reads every idle channel before some blocks can run | Fixed: [entry](bug-j24-start-reads-idle-channels.md). Left, as a limit: the first start after a restart of the network reads every run |
 | J25 | Unexplained alarms on starved cores | Open, not reproduced ([entry](bug-j10-j25-j103-not-reproduced.md)). Seed 7102 now holds on starved cores |
 | J26 | Probers with too little bandwidth void every census | Open ([entry](bug-n43-inflated-scores.md)). Expected to fail: `identities_in_different_prefixes_on_one_link_together_score_only_that_link` |
 | J27 | A ring keeps rented figures by voiding censuses | Open ([entry](bug-n270-rented-figures-last.md)). Expected to fail: `a_ring_that_rents_links_for_one_census_loses_their_figures_in_the_next_two` |
