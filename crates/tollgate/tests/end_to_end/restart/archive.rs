@@ -6,7 +6,10 @@ use std::path::PathBuf;
 use rustix::process::Signal;
 use tollgate_platform::files;
 
-use super::{DECLARE_LOSS, attempt, export, file, newest_snapshot, recruit, refound, succeed};
+use super::{
+    DECLARE_LOSS, attempt, export, file, newest_snapshot, recruit, refound, restart_witnesses,
+    succeed,
+};
 use crate::backups::{back_up, destroy_validators, run};
 use crate::devnet::{Devnet, Node, wait};
 
@@ -102,11 +105,14 @@ fn archived_credit_and_names_outlast_kills_a_lost_disk_a_restore_and_a_restart()
     let refusal = export(first, "lossy.bin", DECLARE_LOSS).unwrap_err();
     assert!(refusal.contains("notes/accounts-"), "{refusal}");
     hidden.iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
-    export(first, "handover.bin", &[]).unwrap();
+    for survivor in survivors {
+        export(survivor, "handover.bin", &[]).unwrap();
+    }
     let recruits = ["validator-5", "validator-6"].map(|name| recruit(&net, name, first));
     refound(&[survivors, &recruits].concat(), &file(first, "handover.bin"));
     survivors.iter().for_each(|survivor| net.restart(survivor));
     recruits.iter().for_each(|recruit| net.add(recruit.clone()));
+    restart_witnesses(&mut net, first);
     check("a restart");
 
     wallet(&payee_key, &["send", &payer.to_string(), "5MB"]);
