@@ -22,18 +22,17 @@ struct NoBackfill(AtomicBool);
 
 impl Interceptor for NoBackfill {
     fn outgoing(&self, topic: Topic, to: &[ValidatorId], body: Bytes, wire: &Arc<dyn Transport>) {
-        let is_backfill = matches!(
-            (topic, PeerMessage::decode(&body)),
-            (
-                Topic::Application,
-                Ok(PeerMessage::Ask(
-                    _,
-                    Fetch::Nullifiers { offset: 0, .. }
-                        | Fetch::Epoch { epoch: Epoch(0), .. }
-                        | Fetch::Summaries { first: Epoch(0), .. }
-                ))
-            )
-        );
+        let is_backfill = match (topic, PeerMessage::decode(&body)) {
+            (Topic::Application, Ok(PeerMessage::Ask(_, fetch))) => match fetch {
+                // An empty span names a run, such as the archive's, which comes with the snapshot.
+                Fetch::Nullifiers { span, offset: 0 } => span.start < span.end,
+                Fetch::Epoch { epoch: Epoch(0), .. } | Fetch::Summaries { first: Epoch(0), .. } => {
+                    true
+                }
+                _ => false,
+            },
+            _ => false,
+        };
         if !(is_backfill && self.0.load(Relaxed)) {
             wire.send(topic, to, body);
         }
