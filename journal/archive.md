@@ -34,7 +34,7 @@ Only the chosen design was built.
 | **Runs of their own, like the idle channels'** | Chosen. Checksums, parity, backfill, backups and handovers are the same code. |
 
 **The price is that a balance is no longer in the snapshot.** A file `notes/accounts-…` is as needed as the snapshot is. If every validator and every
-backup has lost it, the log halts at the first read of it, and an export is refused, even with a declared loss.
+backup has lost it, the log halts at the first read of it, and an export is refused, even with a declared loss. Under version 3, losing every copy of `data/notes` cost only notes and idle channels.
 
 - **Paying into an account reads no disk.** Nobody knows before a block whose channels it will expire. So change makes a *partial* account, which is
   added to the archived one on reading. A partial account is never burned as dust before it has been merged.
@@ -77,6 +77,10 @@ What each change gains by itself, in the sixth hour. The counts are the runs', a
 The cost is in lookups, which a validator does before it takes the ledger's lock. In `pace` they took 0.8% of a core, against 0.4%, and a read took 25 µs
 against 1.8, since half of its reads name an archived purse. The busy share at the peak was 0.033, against 0.036. The files were in memory, so no
 disk's latency is in those figures.
+
+One run of `soak --full-load-from 0 --channels-per-s 70 --relays 1600` was stopped after 210 epochs. Each of its purses keeps its change for ever.
+The accounts in memory stayed under 100,000, while 1.2 million went to the archive. Resident memory rose from 0.071 GiB in epoch 22 to 0.103,
+which is 13 bytes for each further idle channel or archived account. It did not reach the 288 epochs after which runs are rewritten, so only tests have done that.
 
 ## Who pays for notes
 
