@@ -48,10 +48,12 @@ Pulls sustained 1.00 of a TCP transfer. Short probes read 0.92 on the link of 20
 The traces run flat at 0.92 until the queue overflows, and a warm try reads 0.98. We take the difference for the relay's acknowledgements of an origin that sends everything at once, but captured no packets.
 A reading from 0.9 to 0.95 now gets the same small try. Reporting the expected rate for it would have been free, and would have published a figure that nobody measured.
 
+In one judged epoch of 45 s, links of 5, 20 and 50 Mbps scored 1.00, 0.93 and 0.96 before, and 0.96, 0.95 and 0.96 after. In the launch's epoch, where probes collide, the slower two scored 0.97 and 0.92 before, and 0.85 after.
+
 ## A probe that has ended
 
 A burst kept users at their reserve for its first 2 s, even if it had finished. A priority claim also outlived its stream by 2 s, and held the next probe at the reserve: traces show probes that get 512 bytes at a time until they claim too.
-A burst now ends with its connection's last stream.
+A burst now ends with its connection's last stream. The relay with one endless download was then idle for 0 s of 90, and carried 19.9 of its 20 Mbps, where it had carried 12.7.
 
 ## Long pulls
 
