@@ -124,7 +124,9 @@ impl Chain {
 
     /// The same at any pace.
     pub fn start_at(pace: Pace, params: Params, accounts: &[(AccountId, Amount)]) -> Arc<Self> {
-        let accounts = accounts.iter().map(|&(account, amount)| Allocation { account, amount });
+        // In a genesis, an account that gets nothing is a witness.
+        let funded = accounts.iter().filter(|(_, amount)| *amount > Amount::ZERO);
+        let accounts = funded.map(|&(account, amount)| Allocation { account, amount });
         let chain = Self::new(Authority::new(params, accounts.collect()), pace);
         chain.make_block(&mut chain.state.lock(), None);
         if pace != Pace::Manual {
