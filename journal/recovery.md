@@ -70,8 +70,13 @@ Ten tests on real processes moved to virtual time, in `way_out.rs`, where each t
 - **`/health` named a block where a file was lacking.** It now names the file for which the snapshot was passed over.
 - **`verify` called lost rows pruned.** Pruning leaves no hole, so a hole is now a loss. Lost rows with none before them still look pruned. To tell those apart takes a new request.
 
+## A second restart from the same files
+
+An outside test restarted a network, confirmed more payments, lost every validator, and restarted again from the same backup and files. The witnesses withheld their approval, but cosigned the rival log, and 53 of 191 payments were lost with no word. We had taken the approval for a guard, and it only decides whether nodes follow. A witness now refuses to run on a restart that passes over a log which it has cosigned, unless that restart declares a loss. A plan that names other witnesses is not stopped, though nodes do not follow it.
+
 ## What is left
 
+- Across a restart, only a member of the ended log can decrypt its copies. If all their keys are gone, its last epochs and notes must be declared lost.
 - A backup does not serve across two restarts, unless the log between them settled nothing, or its folder survives. That log's handover and founding file would have to be kept somewhere.
 - An export holds each replayed epoch in memory until its end, about 50 MB each at Driftway's size. Its time was not measured at that size.
 - A final block of which only the votes are left still halts the log. An operator can end that with no loss, but nothing ends it unaided.

@@ -120,6 +120,20 @@ impl Journal {
     }
 }
 
+/// The last entry in each of the files of the logs that are not `known`. It blocks.
+pub fn last_of_other_logs(folder: &Path, known: &[NetworkId]) -> Result<Vec<Entry>, FileError> {
+    let known = Vec::from_iter(known.iter().flat_map(|&log| paths(folder, log)));
+    let mut entries = Vec::new();
+    for file in fs::read_dir(folder).map_err(FileError::at(folder))? {
+        let file = file.map_err(FileError::at(folder))?;
+        if file.file_name().to_string_lossy().starts_with("heads-") && !known.contains(&file.path())
+        {
+            entries.extend(read(&file.path())?.0.pop());
+        }
+    }
+    Ok(entries)
+}
+
 fn paths(folder: &Path, log: NetworkId) -> [PathBuf; 2] {
     ["a", "b"].map(|half| folder.join(format!("heads-{log:.12}-{half}")))
 }

@@ -6,7 +6,7 @@ use tollgate_platform::files::{self, FileError};
 use tollgate_protocol::{Digest, Era, EraNumber, EraProof, Network, NetworkId, SecretKey};
 
 use crate::StartError;
-use crate::journal::Journal;
+use crate::journal::{self, Journal};
 
 /// Has the digests of the last era that it helped to end, and of the restart that it approved.
 const FILE: &str = "approved";
@@ -29,6 +29,9 @@ pub fn approve(
         return Err(StartError::EndedLog);
     }
     let Some((last, mut proof)) = last_restart(network) else { return Ok(None) };
+    if let Some(height) = rival_height(data, network)? {
+        return Err(StartError::RivalLog(height));
+    }
     let missing = proof.missing_approvals(network.id(), &last);
     if !last.witnesses.contains(key.id()) || missing.witnesses == 0 {
         return Ok(None);
@@ -59,6 +62,18 @@ fn last_restart(network: &Network) -> Option<(std::sync::Arc<Era>, EraProof)> {
     Some((last, proof))
 }
 
+/// How far it has cosigned a log that this network's restart passes over, if that restart declares no loss.
+fn rival_height(data: &Path, network: &Network) -> Result<Option<u64>, FileError> {
+    let origin = network.origin();
+    if origin.restart.is_none_or(|restart| restart.lost.is_some()) || !data.exists() {
+        return Ok(None);
+    }
+    let logs = std::iter::successors(Some(network.clone()), Network::before_restart);
+    let others = journal::last_of_other_logs(data, &Vec::from_iter(logs.map(|it| it.log())))?;
+    let rivals = others.iter().filter(|entry| entry.head.era() >= origin.number);
+    Ok(rivals.map(|entry| entry.height()).max())
+}
+
 fn hides_a_loss(data: &Path, network: &Network, era: &Era) -> Result<bool, FileError> {
     let earlier = (0..era.number.0).rev().filter_map(|number| network.era_at(EraNumber(number)));
     let mut restarts = earlier.filter(|earlier| earlier.restart.is_some());
@@ -71,7 +86,7 @@ fn hides_a_loss(data: &Path, network: &Network, era: &Era) -> Result<bool, FileE
 #[cfg(test)]
 mod tests {
     use tollgate_protocol::testing::Authority;
-    use tollgate_protocol::{Ancestry, Boundary, Head, Loss, Restart, Timestamp};
+    use tollgate_protocol::{Ancestry, Boundary, Certified, Head, Loss, Restart, Timestamp};
 
     use super::*;
     use crate::record::Entry;
@@ -126,5 +141,39 @@ mod tests {
         assert!(is_followed(data, &old, 99, lost), "it must say so again after a crash");
         assert!(!is_followed(data, &old, 100, None));
         assert!(matches!(approve(data, &old, &key(2)), Err(StartError::EndedLog)));
+    }
+
+    #[test]
+    fn a_witness_that_has_cosigned_one_restart_runs_on_a_rival_only_if_that_declares_a_loss() {
+        let folder = tempfile::tempdir().unwrap();
+        let data = folder.path();
+        let old = stopped(data);
+        let restarted = |handover, lost| {
+            let last = old.newest_era();
+            let era = Era {
+                number: last.number.next(),
+                previous: last.digest(),
+                start: Boundary { height: 100, ..Boundary::ORIGIN },
+                restart: Some(Restart { handover: Digest([handover; 32]), lost }),
+                ..Era::clone(&last)
+            };
+            let mut eras = old.saved_eras().proofs;
+            eras.push(EraProof { era, certificate: None, approvals: Vec::new() });
+            Network::with_eras(old.genesis().clone(), &eras).unwrap()
+        };
+        let [first, rival] = [1, 2].map(|handover| restarted(handover, None));
+        assert!(approve(data, &rival, &key(2)).is_ok());
+
+        let ancestry = Ancestry { height: 7, chain: Digest::ZERO };
+        let head =
+            Head { ancestry, time: Timestamp(0), settled: None, witnesses: Default::default() };
+        let signature = Authority::default().certify(head.clone()).signature();
+        let entry =
+            Entry { head: Certified::in_era(first.era(), head, signature), copies: Vec::new() };
+        Journal::open(data, first.log()).unwrap().0.append(&[entry]).unwrap();
+        assert!(approve(data, &first, &key(2)).is_ok());
+        assert!(matches!(approve(data, &rival, &key(2)), Err(StartError::RivalLog(7))));
+        let declared = restarted(2, Some(Loss::unknown(&Boundary::ORIGIN)));
+        assert!(approve(data, &declared, &key(2)).is_ok());
     }
 }

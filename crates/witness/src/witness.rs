@@ -63,6 +63,12 @@ pub enum StartError {
         .0.display()
     )]
     Exported(PathBuf),
+    #[error(
+        "this witness has cosigned {0} blocks after another restart, and this one would undo them; give it that \
+         restart's network file, export its copies again, and restart from there; only if that restart's files are \
+         lost, export with --declare-loss"
+    )]
+    RivalLog(u64),
 }
 
 pub(crate) struct Shared {

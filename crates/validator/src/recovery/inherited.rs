@@ -63,7 +63,12 @@ impl Export<'_> {
         let mut branches = Branches::default();
         let Replayer { ledger, carried, .. } = loop {
             let Some(mut replayer) = self.ended_log(ended)? else { return Ok(Vec::new()) };
-            let key = self.copy_key(ended)?;
+            let Ok(key) = self.copy_key(ended) else {
+                tracing::warn!(
+                    "only a member from before the restart can make its last files again"
+                );
+                return Ok(Vec::new());
+            };
             let replayed = self.with_tail(ended, key, last, |tail| {
                 tail.replay(&mut replayer, &mut branches, |_| {})
             });
