@@ -31,6 +31,8 @@ This is `volunteers.toml` at 0.3 of its size, with epochs of 20 s and half the l
 
 The start was slower too: users got 0.3 Mbps in the first epoch, against 4.3, with twice the channels to open. We did not find why pay was 4% over the bytes that the lab counted. The whole scenario was tried once on those cores, and users got 1 Mbps of 60, so it says nothing.
 
+One more run had half the size, the scenario's own epochs and load, and an optimised program. It was void for the same reason, and has no twin with `exits`. `non_exit_pay_share` was 0.457, `demand_met_share` 0.998 and `honest_pay_share` 1.03. No transfer failed, but they took 3.7 s at the median and **45 s** at the 95th percentile. We do not know how much of that was the CPU.
+
 ## Rings
 
 This is [the model at real addresses](hosting-list.md#the-model), with one honest relay in five an exit, and a list that misses a fifth of the firms. Cells are per cent of bytes, in the worst of 4 seeds. Approved exits have twice the demand.
