@@ -49,7 +49,7 @@
   An outside test showed two faults in the count. A stop succeeded though the site had reset the upload (stops 4): once its handle is gone, a stream that was reset cannot be told from one that was delivered. And it counted an answered GET when the exit fell silent before acknowledging it (stops 5).
 - **One rule for the count** fixed both: an upload whose application has closed is cut if the exit has not confirmed its end, and some of it may not have left the exit. How the wait ended no longer matters.
   For stops 4, the multiplexer remembers how a watched stream ended. Keeping the stream itself was rejected, since closing streams count towards a session's limit.
-  For stops 5, the cause was that an exit reported what it had passed on only when it was pinged. It now puts `Taken` in front of an answer, which costs about 5 bytes for each request. Taking any answer as proof was rejected: a site may speak first.
+  For stops 5, the cause was that an exit reported what it had passed on only when it was pinged. It now puts `Taken` in front of an answer, which costs about 5 bytes for each request. A census's chunks passed for answers to its tallies, which took a slow link's figure from 4.97 to 4.67 Mbps in simulation, so they bring no `Taken`. Taking any answer as proof was rejected: a site may speak first.
   A last record that may be TLS's `close_notify` is no upload. Other last words, such as HTTP/2's `GOAWAY`, are still counted if they did not arrive, and so is an answered request at an exit of version 3.
   An outside test then showed that a second signal within 0.2 s of the first cut an upload and counted nothing (stops 6), since the count began only after the proxies' last 0.2 s. A stop that is cut short now still looks, for up to 0.4 s, and an application's close is counted as it is seen.
   It also lost the count when an exit died just before the stop (stops 7): the task that counted was waiting for a pong when the application closed. It no longer waits for one.

@@ -243,6 +243,25 @@ impl Streams {
 
     /// Queues bytes, if the stream is open.
     pub fn write(&mut self, id: StreamId, bytes: Bytes) {
+        // An answer says how much of its request was passed on, in case nothing more gets through.
+        let is_answer = |stream: &Stream| {
+            stream.send.state == SendState::Open
+                && !stream.send.is_unordered
+                && stream.send.outstanding() <= THIN_BYTES
+                && stream.has_unreported_bytes()
+        };
+        if self.side == Side::Relay
+            && id != CONTROL
+            && !bytes.is_empty()
+            && self.all.get(&id).is_some_and(is_answer)
+        {
+            self.note(id, Note::Taken);
+        }
+        self.write_unprompted(id, bytes);
+    }
+
+    /// The same for bytes that answer nothing, and so need not say what has been read.
+    pub fn write_unprompted(&mut self, id: StreamId, bytes: Bytes) {
         if let Some(stream) = self.all.get_mut(&id)
             && stream.send.state == SendState::Open
             && !bytes.is_empty()
@@ -250,14 +269,6 @@ impl Streams {
             self.allowed.written += if id == CONTROL { 0 } else { bytes.len() as u64 };
             if id == CONTROL {
                 self.urgent_control_end = stream.send.written + bytes.len() as u64;
-            }
-            // An answer says how much of its request was passed on, in case nothing more gets through.
-            let is_answer = self.side == Side::Relay
-                && id != CONTROL
-                && !stream.send.is_unordered
-                && stream.send.outstanding() <= THIN_BYTES;
-            if is_answer && stream.has_unreported_bytes() {
-                self.note(id, Note::Taken);
             }
             self.change_send(id, |send| send.write(bytes));
             self.schedule(id);

@@ -54,7 +54,8 @@ pub(super) async fn serve(
                     chunk = nonce.repeat(size / nonce.len()).into();
                 }
                 peer.overhead.handle_census(size);
-                stream.write(chunk.clone());
+                // A report on each tally would take a packet more, and about 1/20 off a slow link's figure.
+                stream.write_unprompted(chunk.clone());
             }
         };
         tokio::select! {

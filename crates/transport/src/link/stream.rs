@@ -148,6 +148,11 @@ impl RawStream {
         self.change(|streams, entry| self.queue(bytes, streams, entry));
     }
 
+    /// The same for a stream of bytes that answer nothing. They bring no report of what has been read.
+    pub fn write_unprompted(&self, bytes: Bytes) {
+        self.change(|streams, _| streams.write_unprompted(self.id(), bytes));
+    }
+
     /// The same for the control stream, and bytes that may wait while the link [is frugal](Link::is_frugal).
     pub fn write_unhurried(&self, bytes: Bytes) {
         debug_assert_eq!(self.id(), Self::CONTROL);
