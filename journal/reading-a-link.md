@@ -88,4 +88,5 @@ Scores followed a drop in 1.6 epochs both times. Probes took 8.4 and 9.7 link-se
 - Pulls over UDP lanes. The lab's relays offer none.
 - Charging newcomers' first 32 KiB and all headers to the reserve, or larger quanta during a pull.
 - Holding the pull's own socket under the link. Behind a queue of 40 ms it offers up to 105% of the link, and the losses hit users too.
+- Ending a short probe when a census opens. In 1 of 6 simulated draws, a probe that had collided with another ran for 10 s, through the window, and the figure fell from 4.9 to 4.0 Mbps.
 - [J39](bugs/bug-j39-neighbours-delay-a-newcomer.md), and [a budget that a bad spell has spent](bugs/bug-relays-lead-1-score-stays-low.md).
