@@ -126,7 +126,9 @@ fn torn_backups_that_witnesses_cannot_mend_halt_and_say_so_until_the_files_are_f
     with_witnesses(async |cluster, clients, all| {
         assert_nothing_is_lost(cluster, clients, &cluster.hosts).await;
         // Until the first blocks are pruned, and both snapshots are past epoch 1.
-        while tollgate_engine::stored_blocks(&cluster.hosts[0].machine.disk()).contains(&1) {
+        let has_first =
+            |site: &Site| tollgate_engine::stored_blocks(&site.machine.disk()).contains(&1);
+        while cluster.hosts.iter().any(has_first) {
             next_snapshot(cluster, &cluster.hosts).await;
         }
         cluster.hosts.iter().for_each(|site| site.machine.kill());
