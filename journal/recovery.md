@@ -72,7 +72,7 @@ Ten tests on real processes moved to virtual time, in `way_out.rs`, where each t
 
 ## A second restart from the same files
 
-An outside test restarted a network, confirmed more payments, lost every validator, and restarted again from the same backup and files. The witnesses withheld their approval, but cosigned the rival log, and 53 of 191 payments were lost with no word. We had taken the approval for a guard, and it only decides whether nodes follow. A witness now refuses to run on a restart that passes over a log which it has cosigned, unless that restart declares a loss. A plan that names other witnesses is not stopped, though nodes do not follow it.
+An outside test restarted a network, confirmed more payments, lost every validator, and restarted again from the same backup and files. The witnesses withheld their approval, but cosigned the rival log, and 53 of 191 payments were lost with no word. We had taken the approval for a guard, and it only decides whether nodes follow. A witness now refuses to run on a restart that passes over a log which it has cosigned, unless that restart declares a loss. The same test exported old disks with no copies, and lost payments likewise, so a witness also refuses a restart that begins before its head. One that was only a block ahead of the others, and gave no file, must then be emptied. A plan that names other witnesses is not stopped, though nodes do not follow it.
 
 ## What is left
 

@@ -611,6 +611,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | backups 5 | `/health` blames a block when a file of notes is lacking | Fixed: [entry](../recovery.md#three-faults-that-an-outside-test-found-meanwhile) |
 | backups 6 | `verify` calls an epoch pruned whose rows were declared lost | Fixed, unless no earlier epoch has rows: [entry](../recovery.md#three-faults-that-an-outside-test-found-meanwhile) |
 | backups 7 | A second restart from the same backup and files undoes the first one's payments | Fixed: [entry](../recovery.md#a-second-restart-from-the-same-files) |
+| backups 9 | A restart from old disks undoes payments, though the witnesses have them | Fixed: [entry](../recovery.md#a-second-restart-from-the-same-files) |
 | backups 8 | Members that joined at a restart cannot use a backup from before it without a loss | Open, with no test: [entry](../recovery.md#what-is-left) |
 | no beacon | With no beacon, a relay that claims 0 is shown the wrong reason | Open, with no test: [entry](../scoring-crate.md). No score or pay is affected |
 | stops 4 | A stop succeeds though the site has reset the upload that it waited for | Fixed: [entry](bug-n202-a-stop-cuts-an-answered-upload.md) |

@@ -33,6 +33,12 @@ pub fn approve(
         return Err(StartError::RivalLog(height));
     }
     let missing = proof.missing_approvals(network.id(), &last);
+    // Once a quorum has approved or the new log runs, what only this witness has was never confirmed.
+    let is_approved = !last.witnesses.is_empty() && missing.witnesses == 0;
+    let is_short = hides_a_loss(data, network, &proof.era)?;
+    if is_short && !is_approved && Journal::open(data, network.log())?.1.head().is_none() {
+        return Err(StartError::ShortRestart(proof.era.start.height));
+    }
     if !last.witnesses.contains(key.id()) || missing.witnesses == 0 {
         return Ok(None);
     }
@@ -41,7 +47,7 @@ pub fn approve(
         "too few of the last validators have approved it"
     } else if approved.is_some_and(|earlier| earlier.0 == restart.0 && earlier != restart) {
         "it has approved another"
-    } else if hides_a_loss(data, network, &proof.era)? {
+    } else if is_short {
         "it begins before this witness's head, and declares no loss"
     } else {
         files::save(&path, FORMAT, &restart)?;
@@ -123,7 +129,12 @@ mod tests {
         let mut eras = old.saved_eras().proofs;
         eras.push(EraProof { era, certificate: None, approvals });
         let file = Network::with_eras(old.genesis().clone(), &eras).unwrap();
-        eras.extend(approve(data, &file, &key(2)).unwrap());
+        let approved = approve(data, &file, &key(2));
+        let is_refused = matches!(approved, Err(StartError::ShortRestart(_)));
+        assert_eq!(is_refused, height < 100 && lost.is_none(), "it would cosign a short restart");
+        if !is_refused {
+            eras.extend(approved.unwrap());
+        }
         let node = old.detached();
         node.follow(&eras);
         node.log() == file.log()

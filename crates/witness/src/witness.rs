@@ -69,6 +69,12 @@ pub enum StartError {
          lost, export with --declare-loss"
     )]
     RivalLog(u64),
+    #[error(
+        "this restart begins at block {0}, this witness has cosigned later ones, and no loss is declared; give it the \
+         old network file, export every witness's copies, and restart from those; only if the other witnesses run the \
+         new log already, empty this one's data folder"
+    )]
+    ShortRestart(u64),
 }
 
 pub(crate) struct Shared {
