@@ -180,7 +180,7 @@ The model, with the built rules. There is no second try with new partners. Seed 
 
 One live run each, on 4 cores of a machine that was compiling on all the others. So the lab marks every one as void, and `fast-relays` itself could not be run with teams:
 version 3's program read a median of 0.90 there at first, and 0.45 an hour later. The other rows have half its rates, with probers of 10 and 40 Mbps, and the lab was behind for under 0.5% of their time.
-Their programs lack two later changes: the equal figures of a team that is too small, and a better estimate of a partner's latency.
+But for one, their programs lack two later changes: the equal figures of a team that is too small, and a better estimate of a partner's latency.
 
 | Run | Relays, probers | 5th percentile | Median | Highest | Link-seconds |
 | --- | --- | ---: | ---: | ---: | ---: |
@@ -188,6 +188,7 @@ Their programs lack two later changes: the equal figures of a team that is too s
 | Relays of 16 and 24 Mbps, nearly all measured by teams; epochs 2 and 3 | 8, 18 | 0.93 | 0.96 | 0.98 | 7.6 |
 | `fast-relays` at half its rates; epochs 1 and 2 | 12, 20 | 0.81 | 0.94 | | |
 | The same, epochs 3 to 5, when we had put compilers on its cores | 12, 20 | 0.66 | 0.90 | 0.95 | 8.0 |
+| The same again, with the finished program and its cores to itself; epochs 3 to 5 | 12, 20 | 0.90 | 0.95 | 0.96 | 4.0 |
 | `lying-partners`, cut down; its honest relays | 10, 30 | 0.90 | 0.96 | 0.99 | 8.0 |
 
 - In the third row the lowest relay was held at 0.81 by pulls of probers that were alone. In the fourth, such probers read low too.
@@ -209,6 +210,16 @@ Honest relays of 24 Mbps, the ring's victims among them, scored 0.84 to 0.98 in 
 - **A relay served a team's connections in strict order,** in virtual time with its own limit as the bottleneck. Pulls read 6.1 of 8 Mbps, and 0.1 of 2 when the lead was the one that starved, since partners count only in proportion to it.
   Now a team's pull claims priority at once, and claims of equal rank take turns. A cheat learns nothing new from that: it could always bring a claim by being slow for 0.6 s. The lead also connects last, which is whom an old relay serves first.
 - **Voiding a pull when a partner is lost** looked safe, since the relay is not on that path. But it can stall the partner's handshake until the lead gives up. A lost partner is now one that lags.
+
+## Open: a liar can book every partner
+
+Found by an outside test, on shaped links. Invitations cost nothing, a partner books them as they come, and all 5 candidates accept. So a lying lead books its candidates for every prefix, at evenly spaced moments, and never fetches.
+With 1 such prober in 10, of 5 Mbps each, a relay of 12 Mbps scored 0.38 of its link in 2 epochs of 2, against 0.86 in the control. That is what it would score with no teams, and it breaks the limit of 5%.
+
+By reasoning, one short booking every 36 s bars every team's pull. The only partners left are then the ring's, and a lead that is alone drops a full pull, so a cheat with a token bucket can keep an old score.
+We had limited only routine pulls, and missed that short seats are enough.
+
+The likely fix is to check a loan only against the partner's own plan, and not against other loans. An invitation then reserves nothing, and a liar must really fetch, beyond its allowance. Honest teams would sometimes collide, which is not measured.
 
 ## Leads
 
