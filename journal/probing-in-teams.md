@@ -178,7 +178,7 @@ The model, with the built rules. There is no second try with new partners. Seed 
 
 ### On real links
 
-One live run each, on 4 cores of a machine that was compiling on all the others. So the lab marks every one as void, and `fast-relays` itself could not be run with teams:
+One live run each, on 4 cores of a machine that was compiling on all the others. So the lab marks all but the fifth row as void, and `fast-relays` itself could not be run with teams:
 version 3's program read a median of 0.90 there at first, and 0.45 an hour later. The other rows have half its rates, with probers of 10 and 40 Mbps, and the lab was behind for under 0.5% of their time.
 But for one, their programs lack two later changes: the equal figures of a team that is too small, and a better estimate of a partner's latency.
 
