@@ -21,9 +21,18 @@ use tollgate_testkit::{Fate, simulated};
 use tollgate_wallet::Invitation;
 
 use crate::exposure::command;
-use crate::world::{World, signed, until, watch_for};
+use crate::world::{Member, World, signed, until, watch_for};
 
 const USER: [u8; 4] = [127, 0, 0, 8];
+
+/// Only a client that is awake complains.
+async fn until_told(client: &Client, blocked: &Member) {
+    let is_told = || {
+        client.wake();
+        blocked.relay.overview().complaints > 0
+    };
+    until("the complaint", is_told).await;
+}
 
 /// A mirror, and how many requests it has been sent. One that is not honest drops the sealed ones.
 fn start_mirror(world: &World, is_honest: bool) -> (Mirror, Arc<AtomicUsize>) {
@@ -109,7 +118,7 @@ async fn a_mirror_is_used_only_once_every_relay_is_blocked_and_those_relays_are_
         world.client(Config { mirrors, source: Some(USER.into()), ..world.config() }, 1).await;
     world.fetch(&client, 100_000).await.unwrap();
     world.ledger_up.send_replace(false);
-    sleep(Duration::from_secs(90)).await;
+    watch_for(&client, Duration::from_secs(90)).await;
     world.ledger_up.send_replace(true);
     assert_eq!(requests.load(Relaxed), 0);
     assert!(world.relays.iter().all(|member| member.relay.overview().complaints == 0));
@@ -125,9 +134,9 @@ async fn a_mirror_is_used_only_once_every_relay_is_blocked_and_those_relays_are_
 
     // Other relays can reach the first again. The second stays dead, which is not blocked.
     world.relays[0].reachable.send_replace(true);
-    until("the complaint", || world.relays[0].relay.overview().complaints > 0).await;
+    until_told(&client, &world.relays[0]).await;
     let asked = requests.load(Relaxed);
-    sleep(Duration::from_secs(300)).await;
+    watch_for(&client, Duration::from_secs(300)).await;
     let complaints = world.relays.iter().map(|it| it.relay.overview().complaints);
     assert_eq!(Vec::from_iter(complaints), [1, 0, 0]);
     assert_eq!(world.relays[0].relay.overview().state(), "relaying", "one user is too few");
@@ -454,7 +463,7 @@ async fn a_user_signs_only_for_her_applications_bytes_though_a_relay_is_blocked(
     *blocked.wire.blackholed.lock() = Some(USER.into());
     let client = world.client(Config { source: Some(USER.into()), ..world.config() }, 1).await;
     let moved = world.fetch(&client, 100_000).await.unwrap();
-    until("the complaint", || blocked.relay.overview().complaints > 0).await;
+    until_told(&client, blocked).await;
     assert!(client.status().paths.iter().all(|path| path.hops.len() == 1));
     client.stop().await.unwrap();
     let signed = signed(&client, None);
