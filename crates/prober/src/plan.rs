@@ -48,24 +48,21 @@ pub struct SpareRoom {
 }
 
 impl SpareRoom {
-    /// Books as much as is free of what is `wanted`, if that is at least half. It returns how much, and for how long.
-    pub fn lend(
-        &mut self,
-        start_ms: u64,
-        has_pull: bool,
-        wanted: Rate,
-    ) -> Option<(Rate, Duration)> {
-        let LinkSchedule { link, start_ms: first_ms, booked } = &mut self.schedule;
+    /// Offers as much of what is `wanted` as the prober's own plan leaves, if that is at least half. It returns how much,
+    /// and for how long.
+    ///
+    /// Loans may overlap. An invitation costs nothing, so if one kept others out, a liar could book every partner.
+    pub fn lend(&self, start_ms: u64, has_pull: bool, wanted: Rate) -> Option<(Rate, Duration)> {
+        let LinkSchedule { link, start_ms: first_ms, booked } = &self.schedule;
         let length_ms = if has_pull { self.pull_ms } else { self.probe_ms };
         // The lead may have planned a little earlier.
         let slot = |ms: u64| (ms.saturating_sub(*first_ms) / LinkSchedule::SLOT_MS) as usize;
         let end = slot(start_ms.saturating_add(length_ms)).min(booked.len());
-        let slots = booked.get_mut(slot(start_ms)..end)?;
+        let slots = booked.get(slot(start_ms)..end)?;
         let room = wanted.min(*link - slots.iter().max().copied().unwrap_or_default());
         if room.0 < wanted.0.div_ceil(2).max(1) {
             return None;
         }
-        slots.iter_mut().for_each(|booked| *booked += room);
         Some((room, Duration::from_millis(length_ms)))
     }
 }
@@ -751,14 +748,13 @@ mod tests {
     }
 
     #[test]
-    fn a_prober_lends_only_what_its_own_probes_and_earlier_loans_leave() {
-        let mut plan = plan(&draw(1, 0, 50), 0);
+    fn a_prober_lends_only_what_its_own_probes_leave_and_no_loan_keeps_out_another() {
+        let plan = plan(&draw(1, 0, 50), 0);
         let start_ms = plan.probes[0].start_ms;
-        let mut lend =
-            |mbps| plan.spare.lend(start_ms, false, Rate::mbps(mbps)).map(|(room, _)| room);
+        let lend = |mbps| plan.spare.lend(start_ms, false, Rate::mbps(mbps)).map(|(room, _)| room);
         assert_eq!(
-            [60, 20, 20, 10].map(&mut lend),
-            [None, Some(Rate::mbps(20)), None, Some(Rate(7_500_000))]
+            [60, 20, 20, 40].map(lend),
+            [None, Some(Rate::mbps(20)), Some(Rate::mbps(20)), Some(Rate(27_500_000))]
         );
         assert_eq!(plan.spare.lend(u64::MAX, true, Rate::mbps(1)), None);
     }
