@@ -59,7 +59,8 @@ impl DiskFile {
     }
 
     pub(crate) fn real(path: &std::path::Path) -> Option<Self> {
-        let disk = Arc::new(Folder::new(path.parent()?));
+        // The parent of a bare name is the empty path, which cannot be opened.
+        let disk = Arc::new(Folder::new(std::path::absolute(path).ok()?.parent()?));
         Some(Self { disk, name: path.file_name()?.to_str()?.to_owned() })
     }
 
