@@ -89,3 +89,15 @@ These are one Xeon core's times, in µs, and their sum for each of 31 validators
 | Ask all, and call off the rest when a quorum has answered | None (reasoned) | Equal machines all work on the oldest round, so all finish it. |
 | A threshold of `f + 1` for the mint, and ask 13 | 125 and more, or a third (arithmetic) | Not built. It takes new keys, and so an era. |
 | Skip the subgroup check of spent notes, which the pairing ignores | 67, or 13% (arithmetic) | Not built. It changes which notes are valid, and needs a proof that we have not checked. |
+
+## Five times Driftway: no result
+
+We tried `fivefold.toml`, cut in the same way, at 8881269d. It had 31 validators and 24 hosts of load, each of 8 EPYC cores with IFMA. `solo` had not passed at that size, so this was to find what breaks first. **The lab did, 90 s into the first epoch,** and we stopped it.
+
+- **All seven witnesses ran out of files.** They share a process with the load, whose connections had taken its 20,000. Each stopped when it could not open its journal. The validators then halted and said why, as they should.
+- **The load's hosts were full:** 8% idle, with up to a third of some stolen. Their timers ran 2 to 6 s late.
+- **Validators were nearly full too,** before any epoch's end: 48% computing, 26% in the kernel, 8% stolen and 15% idle. All 200,000 relays were announcing themselves then. The log made 232 blocks in 88 s, or a third of its usual pace.
+- **They shed from the first half minute.** One refused 67,000 requests and answered 262,000 in 83 s. Whether that helped is not known.
+- **Batches are tiny.** That validator had executed 45,500 for 231,000 receipts and the users' work, and each is a message to 30 peers. Driftway at rest makes 800 a second too. Pacing them by the committee's size is the first thing to try against the kernel's share.
+
+Before the next run, witnesses need hosts of their own, and the load needs about 32. Founding takes 5 minutes at this size.
