@@ -98,6 +98,6 @@ We tried `fivefold.toml`, cut in the same way, at 8881269d. It had 31 validators
 - **The load's hosts were full:** 8% idle, with up to a third of some stolen. Their timers ran 2 to 6 s late.
 - **Validators were nearly full too,** before any epoch's end: 48% computing, 26% in the kernel, 8% stolen and 15% idle. All 200,000 relays were announcing themselves then. The log made 232 blocks in 88 s, or a third of its usual pace.
 - **They shed from the first half minute.** One refused 67,000 requests and answered 262,000 in 83 s. Whether that helped is not known.
-- **Batches are tiny.** That validator had executed 45,500 for 231,000 receipts and the users' work, and each is a message to 30 peers. Driftway at rest makes 800 a second too. Pacing them by the committee's size is the first thing to try against the kernel's share.
+- **Batches are tiny.** That validator had executed 45,500 for 231,000 receipts and the users' work, and each is a message to 30 peers. Driftway at rest makes 800 a second too. Each queue seals its own, so fewer queues' batches are the first thing to try against the kernel's share.
 
 Before the next run, witnesses need hosts of their own, and the load needs about 32. Founding takes 5 minutes at this size.
