@@ -23,7 +23,8 @@ Hanging up removes the packets. The wake-ups also needed seven timers to stop: t
 ## Costs
 
 - The first request after a rest takes two more round trips a hop, and new handshakes.
-- A resting client learns of a relay's new address only from its survey, every 15 to 40 minutes, and complains of no block. Three tests of an idle client's vigilance now keep theirs awake.
+- A resting client learns of a relay's new address only from its survey, every 15 to 40 minutes, and complains of no block. Tests of an idle client's vigilance now keep theirs awake.
+- A check for a block puts the rest off by 45 s. At first it did not, and since it takes longer than a short visit, such a user never complained: none in 6 visits.
 - Reading the status wakes it, or the page would show a guess. So an app that polls the status keeps it awake.
 - It wakes to renew a channel, so that it has one in a partition.
 

@@ -215,7 +215,7 @@ impl Client {
         access.detours.has_path.get_or_init(|| Box::new(has_path));
         let directory =
             Arc::new(Directory::new(treasury.clone(), paths.clone(), access.detours.clone()));
-        let complaints = crate::relays::complaints::run(access.clone(), paths.rest.clone());
+        let complaints = crate::relays::complaints::run(access.clone(), paths.clone());
         let supervisor = Supervisor {
             paths: paths.clone(),
             access: access.clone(),

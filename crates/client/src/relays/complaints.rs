@@ -19,7 +19,7 @@ use tollgate_transport::{Denial, TunnelError};
 use super::FailureReason;
 use super::access::Access;
 use super::roster::{Entry, Standing};
-use crate::rest::Rest;
+use crate::path::Paths;
 use crate::timers;
 
 const PAUSE: Duration = Duration::from_secs(30);
@@ -39,7 +39,7 @@ enum Verdict {
 }
 
 /// Looks into each relay that has stopped answering, while another works.
-pub(crate) fn run(access: Arc<Access>, rest: Rest) -> impl Future<Output = ()> {
+pub(crate) fn run(access: Arc<Access>, paths: Arc<Paths>) -> impl Future<Output = ()> {
     // The last run may have just complained of these. The first plan forgets their standing.
     let mut next_checks = BTreeMap::new();
     for (&relay, entry) in &access.roster.lock().known.relays {
@@ -47,18 +47,18 @@ pub(crate) fn run(access: Arc<Access>, rest: Rest) -> impl Future<Output = ()> {
             next_checks.insert(relay, Instant::now() + AGAIN_AFTER);
         }
     }
-    keep_checking(access, rest, next_checks)
+    keep_checking(access, paths, next_checks)
 }
 
 async fn keep_checking(
     access: Arc<Access>,
-    rest: Rest,
+    paths: Arc<Paths>,
     mut next_checks: BTreeMap<RelayId, Instant>,
 ) {
     let mut looked_at = Instant::now();
     loop {
         sleep_until(looked_at + PAUSE).await;
-        rest.end().await;
+        paths.rest.end().await;
         looked_at = Instant::now();
         next_checks.retain(|_, at| *at > looked_at);
         if access.first_hop().is_none() {
@@ -69,6 +69,10 @@ async fn keep_checking(
             !next_checks.contains_key(&contact.relay) && has_route(contact.address)
         });
         due.truncate(MOST_AT_ONCE);
+        if !due.is_empty() {
+            // A check can take two whole dials, and a rest would hang up its first hop.
+            paths.handle_attention();
+        }
         let check = async |contact: Contact| {
             let verdict =
                 timeout(2 * timers::CONNECT, complain_if_blocked(&access, &contact)).await;

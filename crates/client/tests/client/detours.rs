@@ -21,18 +21,9 @@ use tollgate_testkit::{Fate, simulated};
 use tollgate_wallet::Invitation;
 
 use crate::exposure::command;
-use crate::world::{Member, World, signed, until, watch_for};
+use crate::world::{World, signed, until, watch_for};
 
 const USER: [u8; 4] = [127, 0, 0, 8];
-
-/// Only a client that is awake complains.
-async fn until_told(client: &Client, blocked: &Member) {
-    let is_told = || {
-        client.wake();
-        blocked.relay.overview().complaints > 0
-    };
-    until("the complaint", is_told).await;
-}
 
 /// A mirror, and how many requests it has been sent. One that is not honest drops the sealed ones.
 fn start_mirror(world: &World, is_honest: bool) -> (Mirror, Arc<AtomicUsize>) {
@@ -134,7 +125,7 @@ async fn a_mirror_is_used_only_once_every_relay_is_blocked_and_those_relays_are_
 
     // Other relays can reach the first again. The second stays dead, which is not blocked.
     world.relays[0].reachable.send_replace(true);
-    until_told(&client, &world.relays[0]).await;
+    until("the complaint", || world.relays[0].relay.overview().complaints > 0).await;
     let asked = requests.load(Relaxed);
     watch_for(&client, Duration::from_secs(300)).await;
     let complaints = world.relays.iter().map(|it| it.relay.overview().complaints);
@@ -285,6 +276,24 @@ async fn a_relay_that_is_blocked_soon_after_an_outage_is_told_within_minutes() {
     relay.reachable.send_replace(true);
     watch_for(&client, Duration::from_secs(15 * 60)).await;
     assert!(relay.relay.overview().complaints > 0);
+}
+
+#[simulated]
+async fn a_user_who_rests_between_short_visits_tells_a_blocked_relay_too() {
+    let params = tollgate_protocol::Params::for_epoch_ms(600_000);
+    let world = World::under(params, &[true, true]).await;
+    let blocked = &world.relays[0];
+    *blocked.wire.blackholed.lock() = Some(USER.into());
+    let client = world.client(Config { source: Some(USER.into()), ..world.config() }, 1).await;
+    for _ in 0..6 {
+        world.fetch(&client, 1000).await.unwrap();
+        sleep(Duration::from_secs(300)).await;
+        assert!(
+            futures::FutureExt::now_or_never(client.rest().end()).is_none(),
+            "it has not rested"
+        );
+    }
+    assert_eq!(blocked.relay.overview().complaints, 1);
 }
 
 #[simulated]
@@ -463,7 +472,7 @@ async fn a_user_signs_only_for_her_applications_bytes_though_a_relay_is_blocked(
     *blocked.wire.blackholed.lock() = Some(USER.into());
     let client = world.client(Config { source: Some(USER.into()), ..world.config() }, 1).await;
     let moved = world.fetch(&client, 100_000).await.unwrap();
-    until_told(&client, blocked).await;
+    until("the complaint", || blocked.relay.overview().complaints > 0).await;
     assert!(client.status().paths.iter().all(|path| path.hops.len() == 1));
     client.stop().await.unwrap();
     let signed = signed(&client, None);
