@@ -128,11 +128,21 @@ fn make_busy(peer: &Site, laggard: &Site) {
 
 #[test]
 fn a_validator_that_lags_by_one_block_sheds_all_but_claims_and_a_trickle_unless_it_is_halted() {
+    assert_a_laggard_sheds(10, [0, 17, 17]);
+}
+
+#[test]
+fn a_validator_in_a_committee_of_four_sheds_nothing() {
+    assert_a_laggard_sheds(4, [0, 0, 0]);
+}
+
+/// So many of 20 claims, reads and withdrawals.
+fn assert_a_laggard_sheds(members: usize, expected: [usize; 3]) {
     Simulation::run(1, async |simulation| {
-        let mut cluster = Cluster::with(&simulation, 10, Params::for_epoch_ms(600_000), 1024);
-        let withheld = Arc::new(Withheld { from: key(9).id(), is_on: false.into() });
+        let mut cluster = Cluster::with(&simulation, members, Params::for_epoch_ms(600_000), 1024);
+        let withheld = Arc::new(Withheld { from: key(members - 1).id(), is_on: false.into() });
         cluster.interceptor = Some(withheld.clone());
-        (0..10).for_each(|number| cluster.add(number, false));
+        (0..members).for_each(|number| cluster.add(number, false));
         let [peer, .., laggard] = &cluster.hosts[..] else { unreachable!() };
         let well = || cluster.hosts.iter().all(|site| site.machine.is_well());
         simulation.expect("a start", IN_CALM, well).await;
@@ -155,7 +165,7 @@ fn a_validator_that_lags_by_one_block_sheds_all_but_claims_and_a_trickle_unless_
         withheld.is_on.store(true, Relaxed);
         assert!(peer.freshen().await);
         simulation.wait(Duration::from_secs(1)).await;
-        assert_eq!(shed().await, [0, 17, 17]);
+        assert_eq!(shed().await, expected);
         simulation.wait(Duration::from_secs(5)).await;
         assert_eq!(shed().await, [0, 0, 0], "shedding would not help it");
     });

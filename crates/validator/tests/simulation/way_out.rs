@@ -281,6 +281,24 @@ fn witnesses_that_a_restart_has_dropped_still_give_the_old_log() {
 }
 
 #[test]
+fn a_restored_disk_and_one_survivor_lose_nothing_with_the_witnesses_copies() {
+    with_witnesses(async |cluster, clients, all| {
+        let backup = outdated_backup(cluster, clients).await;
+        let (survivors, lost) = cluster.hosts.split_at(2);
+        destroy(cluster, lost);
+        cluster.simulation.wait(Duration::from_secs(15)).await;
+        destroy(cluster, &survivors[1..]);
+        restore_backup(cluster, &survivors[1], &backup);
+        survivors[1].machine.boot();
+        let is_level = || survivors[0].status().height == survivors[1].status().height;
+        cluster.simulation.expect("equal heights", IN_CALM, is_level).await;
+        cluster.simulation.wait(Duration::from_secs(15)).await;
+        take_the_way_out(cluster, survivors, None, (&all[..4], &all[..4]));
+        assert_nothing_is_lost(cluster, clients, &cluster.hosts).await;
+    });
+}
+
+#[test]
 fn blocks_that_a_restore_has_dropped_do_not_end_the_replay_of_the_log_before_a_restart() {
     let drop_blocks = async |cluster: &Cluster, all: &[Witness]| drop_a_branch(cluster, all).await;
     restore_from_before_a_restart(0..4, drop_blocks, |_, _| {});
@@ -332,9 +350,10 @@ fn a_backup_from_before_two_restarts_is_refused_and_a_later_one_serves() {
         restore_backup(cluster, &cluster.hosts[0], &too_old);
         cluster.hosts.iter().for_each(|site| site.machine.boot());
         assert_halt(cluster, &cluster.hosts).await;
+        assert!(cluster.hosts.iter().all(|site| !site.status().voting), "an old disk is voting");
         let copies = gather_copies(cluster, all);
         let sources = Sources { backup: Some(too_old), copies, declares_loss: false };
-        assert!(export(cluster, &cluster.hosts[0], &sources).is_err());
+        shortfall(export(cluster, &cluster.hosts[0], &sources));
         take_the_way_out(cluster, &cluster.hosts, Some(&later), (all, all));
         assert_nothing_is_lost(cluster, clients, &cluster.hosts).await;
     });
@@ -348,6 +367,8 @@ fn disks_that_are_torn_across_a_restarted_logs_first_snapshot_lose_no_epoch_afte
         restart_from_disks(cluster, all);
         let inherited = cluster.network.origin().start.unsettled;
         outdated_backup(cluster, clients).await;
+        let last = clients.last_epoch.get();
+        let first_certificates = certificates(&cluster.hosts[0], last).await;
         let images = Vec::from_iter(cluster.hosts.iter().map(|site| site.machine.image()));
         restart_from_disks(cluster, all);
         assert_nothing_is_lost(cluster, clients, &cluster.hosts).await;
@@ -363,6 +384,7 @@ fn disks_that_are_torn_across_a_restarted_logs_first_snapshot_lose_no_epoch_afte
         assert_halt(cluster, &cluster.hosts).await;
         restart_from_disks(cluster, all);
         assert_nothing_is_lost(cluster, clients, &cluster.hosts).await;
+        assert_eq!(certificates(&cluster.hosts[0], last).await, first_certificates);
     });
 }
 

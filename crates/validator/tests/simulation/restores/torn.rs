@@ -155,6 +155,35 @@ fn torn_backups_that_witnesses_cannot_mend_halt_and_say_so_until_the_files_are_f
 }
 
 #[test]
+fn one_disk_that_still_has_the_first_blocks_mends_torn_backups_that_witnesses_cannot() {
+    with_witnesses(async |cluster, clients, all| {
+        assert_nothing_is_lost(cluster, clients, &cluster.hosts).await;
+        let has_first =
+            |site: &Site| tollgate_engine::stored_blocks(&site.machine.disk()).contains(&1);
+        let keeper = &cluster.hosts[3];
+        let mut unpruned = keeper.machine.image();
+        while cluster.hosts.iter().any(has_first) {
+            if has_first(keeper) {
+                unpruned = keeper.machine.image();
+            }
+            cluster.simulation.wait(Duration::from_millis(100)).await;
+        }
+        cluster.hosts.iter().for_each(|site| site.machine.kill());
+        cluster.simulation.excuse(keeper.machine.id());
+        keeper.machine.restore(unpruned);
+        for witness in &all[..4] {
+            witness.journal.borrow_mut().drain(..10);
+        }
+        for site in &cluster.hosts {
+            site.machine.disk().remove("epochs/1");
+            site.machine.boot();
+        }
+        cluster.simulation.wait(Duration::from_secs(60)).await;
+        assert_nothing_is_lost(cluster, clients, &cluster.hosts).await;
+    });
+}
+
+#[test]
 fn validators_that_are_killed_again_and_again_as_they_replay_torn_backups_lose_nothing() {
     with_witnesses(async |cluster, clients, _| {
         restore_torn_backups(cluster, clients, 1, |name| !name.starts_with("snapshots/")).await;
