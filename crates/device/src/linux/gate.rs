@@ -18,7 +18,7 @@ use crate::dns::is_made_up;
 /// They come just before the rules that route into the interface.
 const PRIORITIES: RangeInclusive<u32> = EXEMPT..=END;
 const EXEMPT: u32 = 9090;
-const TIED: u32 = EXEMPT + 4;
+const TIED: u32 = EXEMPT + 5;
 const TIED_REFUSAL: u32 = TIED + 2;
 const END: u32 = EXEMPT + 9;
 /// The table for port 53, which has no exemptions.
@@ -34,8 +34,14 @@ const FAMILIES: [Family; 2] = [Family::V4, Family::V6];
 /// Dropping it leaves the rules.
 #[derive(Default)]
 pub(super) struct Gate {
-    /// What it was last set for, and how it was then listed.
-    set: Option<(Plan, [String; 2])>,
+    set: Option<Setting>,
+}
+
+/// What the gate was last set for, and how each family was then listed.
+struct Setting {
+    plan: Plan,
+    priorities: [Vec<u32>; 2],
+    routes: [String; 2],
 }
 
 #[derive(PartialEq)]
@@ -50,22 +56,33 @@ impl Gate {
     /// Sets the rules, unless they are right. `ports` are those of the TCP servers that may go on answering.
     pub fn keep(&mut self, ranges: &Ranges, ports: &BTreeSet<u16>) -> Result<(), SetupError> {
         let plan = Plan { ranges: ranges.clone(), ports: ports.clone(), addresses: addresses() };
-        if self.set.as_ref().is_some_and(|set| set.0 == plan && set.1 == FAMILIES.map(listing)) {
-            return Ok(());
+        // Rules that are whole are changed in place, since a kill could come between removing and adding them.
+        let whole = self.set.take().filter(|set| set.priorities == FAMILIES.map(own_priorities));
+        match &whole {
+            Some(set) if set.plan == plan && set.routes == FAMILIES.map(routes) => {
+                self.set = whole;
+                return Ok(());
+            }
+            Some(_) => {}
+            // The filter guards this gap.
+            None => remove(),
         }
-        self.set = None;
-        // The filter guards this gap.
-        remove();
+        let old = whole.map(|set| set.plan);
         run("ip", &["link", "set", NAME, "group", &GROUP.to_string(), "up"], "")?;
         for family in FAMILIES {
+            let changes = |commands: fn(&Plan, Family) -> String| {
+                let old = old.as_ref().map(|old| commands(old, family)).unwrap_or_default();
+                changes(&old, &commands(&plan, family))
+            };
             // A link may be down, or have no IPv6. What it lacks then fails closed.
-            batch(family, &plan.link_routes(family)).ok();
+            batch(family, &changes(Plan::link_routes)).ok();
             // A kernel may have no IPv6 at all.
             if family == Family::V4 || rules(family).is_ok() {
-                batch(family, &plan.routes_and_rules(family))?;
+                batch(family, &changes(Plan::routes_and_rules))?;
             }
         }
-        self.set = Some((plan, FAMILIES.map(listing)));
+        let priorities = FAMILIES.map(own_priorities);
+        self.set = Some(Setting { plan, priorities, routes: FAMILIES.map(routes) });
         Ok(())
     }
 }
@@ -135,11 +152,11 @@ impl Plan {
         }
         for link in self.links() {
             // A firewall's reverse-path check names a link too, but no port.
-            rule(EXEMPT, &format!("oif {link} dport 1-65534 goto {TIED}"));
+            rule(EXEMPT + 1, &format!("oif {link} dport 1-65534 goto {TIED}"));
         }
-        rule(EXEMPT + 1, &format!("dport 53 lookup {QUERIES} suppress_ifgroup {GROUP}"));
-        rule(EXEMPT + 2, &format!("lookup {OTHERS} suppress_ifgroup {GROUP}"));
-        rule(EXEMPT + 3, &format!("goto {END}"));
+        rule(EXEMPT + 2, &format!("dport 53 lookup {QUERIES} suppress_ifgroup {GROUP}"));
+        rule(EXEMPT + 3, &format!("lookup {OTHERS} suppress_ifgroup {GROUP}"));
+        rule(EXEMPT + 4, &format!("goto {END}"));
         rule(TIED, &format!("dport 53 goto {TIED_REFUSAL}"));
         for range in self.ranges.of(family) {
             rule(TIED + 1, &format!("to {range} goto {END}"));
@@ -148,6 +165,18 @@ impl Plan {
         rule(TIED_REFUSAL + 1, "unreachable");
         lines.join("\n") + "\n"
     }
+}
+
+/// The commands that lead from what `old` has set to what `new` would. They add before they delete, and replace every
+/// route, since the kernel drops those with their link.
+fn changes(old: &str, new: &str) -> String {
+    let [had, wanted] = [old, new].map(|commands| BTreeSet::from_iter(commands.lines()));
+    let added = new.lines().filter(|line| line.starts_with("route") || !had.contains(line));
+    let undo = |line: &&str| {
+        line.replacen("rule add", "rule del", 1).replacen("route replace", "route del", 1)
+    };
+    let lines = added.map(str::to_owned).chain(had.difference(&wanted).map(undo));
+    lines.map(|line| line + "\n").collect()
 }
 
 fn addresses() -> BTreeSet<(String, IpAddr)> {
@@ -188,9 +217,32 @@ fn own_priorities(family: Family) -> Vec<u32> {
     listing.lines().filter(|line| line.contains("proto kernel")).filter_map(priority).collect()
 }
 
-/// All that the gate depends on, as it is now.
-fn listing(family: Family) -> String {
+/// Its tables, and the interface's group, as they are now.
+fn routes(family: Family) -> String {
     let tables = TABLES.map(|table| format!("route show table {table}\n")).concat();
     let query = format!("{tables}link show group {GROUP}\n");
-    format!("{:?}\n{}", own_priorities(family), batch(family, &query).unwrap_or_default())
+    batch(family, &query).unwrap_or_default()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_change_of_servers_touches_no_other_rule() {
+        let commands = |port| {
+            let plan =
+                Plan { ranges: Ranges::now(&[]), ports: [port].into(), addresses: BTreeSet::new() };
+            plan.routes_and_rules(Family::V4)
+        };
+        let changes = changes(&commands(22), &commands(80));
+        let rules =
+            Vec::from_iter(changes.lines().filter(|line| !line.starts_with("route replace")));
+        let exemption = |verb, port| {
+            format!(
+                "rule {verb} priority {EXEMPT} protocol kernel iif lo ipproto tcp sport {port} goto {END}"
+            )
+        };
+        assert_eq!(rules, [exemption("add", 80), exemption("del", 22)]);
+    }
 }
