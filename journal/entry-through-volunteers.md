@@ -52,5 +52,6 @@ We let a direct path compete as an equal. With approved exits a client has a spa
 ## What is left
 
 - After a vote, a client's direct paths give way only in a pause of 25 s.
+- **An evicted exit keeps users** (an outside test, one run each). A client prefers any exit that takes only second hops, and drops one only when every pass shows 4 other relays. With 3, it sent all of 63 MB through the evicted exit for 12 epochs. With 6 it left in 2 or 3, but 2 of 3 clients built a path to it again after a restart. By reasoning, one lying validator can keep it listed. The preference should lapse with the deal that showed it.
 - A network with only approved exits has none for `hops = "one"`.
 - A first hop's slowness was not attacked.

@@ -211,15 +211,17 @@ Honest relays of 24 Mbps, the ring's victims among them, scored 0.84 to 0.98 in 
   Now a team's pull claims priority at once, and claims of equal rank take turns. A cheat learns nothing new from that: it could always bring a claim by being slow for 0.6 s. The lead also connects last, which is whom an old relay serves first.
 - **Voiding a pull when a partner is lost** looked safe, since the relay is not on that path. But it can stall the partner's handshake until the lead gives up. A lost partner is now one that lags.
 
-## Open: a liar can book every partner
+## A liar can book every partner
 
-Found by an outside test, on shaped links. Invitations cost nothing, a partner books them as they come, and all 5 candidates accept. So a lying lead books its candidates for every prefix, at evenly spaced moments, and never fetches.
-With 1 such prober in 10, of 5 Mbps each, a relay of 12 Mbps scored 0.38 of its link in 2 epochs of 2, against 0.86 in the control. That is what it would score with no teams, and it breaks the limit of 5%.
+Found by an outside test, on shaped links. Invitations cost nothing, a partner booked them as they came, and all 5 candidates accept. So a lying lead books its candidates for every prefix, at evenly spaced moments, and never fetches.
+With 1 such prober in 10, of 5 Mbps each, a relay of 12 Mbps scored 0.38 of its link in 5 epochs of 5, against 0.86 in the control. That is what it would score with no teams, and it breaks the limit of 5%.
 
 By reasoning, one short booking every 36 s bars every team's pull. The only partners left are then the ring's, and a lead that is alone drops a full pull, so a cheat with a token bucket can keep an old score.
 We had limited only routine pulls, and missed that short seats are enough.
 
-The likely fix is to check a loan only against the partner's own plan, and not against other loans. An invitation then reserves nothing, and a liar must really fetch, beyond its allowance. Honest teams would sometimes collide, which is not measured.
+A loan is now checked only against the partner's own plan, and not against other loans, so an invitation reserves nothing.
+
+**That is half a fix.** A liar that really fetches still shares its partners' links with honest teams, and honest teams can collide. Overlapping loans can also keep a partner's own probes waiting for room. None of those is measured. A quota for each lead, in bytes fetched, is the next thing to build.
 
 ## Leads
 

@@ -51,6 +51,8 @@ A running validator now takes a returned block by one rule with no timer: more w
 - Only one witness has some confirmed blocks, as after most were replaced and switched off.
 - Only witnesses that no known list names have some.
 
+An export from restored disks alone, which are level with each other, now records a loss. With the witnesses' copies it records none.
+
 ## What was kept
 
 - **Write-offs.** Version 3 needs every member's pledge, so they cannot go while it runs. They also heal the commonest restore of a quorum with no operator.
@@ -79,4 +81,7 @@ An outside test restarted a network, confirmed more payments, lost every validat
 - Across a restart, only a member of the ended log can decrypt its copies. If all their keys are gone, its last epochs and notes must be declared lost.
 - A backup does not serve across two restarts, unless the log between them settled nothing, or its folder survives. That log's handover and founding file would have to be kept somewhere.
 - An export holds each replayed epoch in memory until its end, about 50 MB each at Driftway's size. Its time was not measured at that size.
+- **Witnesses that have all lost their disks vouch that nothing is missing,** so an export or a restore then drops later payments with no word (an outside test, 5 of 5; as at 0452e6e3). That is beyond the bound of a third. An empty witness should say that it knows nothing. A plan that names new witnesses escapes the refusals above in the same way.
+- Nodes did not follow a restart, though the ceremony said that they would: on a first day with a witness replaced, and after a repeated ceremony. Giving them the network file worked.
+- A failed export bars its founder until `validator.key.lifecycle` is deleted. With witnesses still on a99c1319, only a backup's maker can export from it.
 - A final block of which only the votes are left still halts the log. An operator can end that with no loss, but nothing ends it unaided.

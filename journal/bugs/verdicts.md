@@ -622,3 +622,11 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | routes 1 | After a crash and a reload, a dial from an ended server's port, or a tied socket to port 65535, goes out directly | Open, with no test: [entry](../routes-fail-closed.md) |
 | leaving 1 | `unstake relay` does not wait for receipts that the relay has yet to claim | Fixed: [entry](../held-pay.md) |
 | counts 1 | A relay that is killed in a halt forgets up to a minute of what it carried, and its statement shows none of those receipts | Fixed: [entry](../receipt-log.md#the-count-of-what-was-carried) |
+| backups 10 | `restore` cannot put back a `handover.bin` that is named without a folder | Fixed, with no test. The empty parent of that path was opened as a folder. |
+| rest 1 | A client whose visits are short never reports a blocked relay | Fixed: a check keeps it awake ([entry](../idle-client.md)) |
+| teams 1 | A lying prober books every partner, so a fast relay scores one prober's link | Partly fixed: [entry](../probing-in-teams.md#a-liar-can-book-every-partner) |
+| exits 1 | An evicted exit keeps its users | Open, with no test: [entry](../entry-through-volunteers.md) |
+| redeem 2 | Two copies of a key that redeem one gift at the same moment can both report all of it | Open, with no test. It is paid once. |
+| backups 11 | Emptied witnesses vouch that no block is missing | Open, with no test: [entry](../recovery.md#what-is-left). It takes over a third of them. |
+| backups 12 | Nodes do not follow a restart after a repeated ceremony, or on a first day with a witness replaced | Open, with no test: [entry](../recovery.md#what-is-left) |
+| routes 2 | A kill while the gate is being set again leaves none | Fixed, except at a start: [entry](../routes-fail-closed.md) |
