@@ -134,7 +134,8 @@ impl FromStr for HostingList {
 
     fn from_str(text: &str) -> Result<Self, BadHostingList> {
         let mut ranges = Vec::new();
-        for (line, written) in (1..).zip(text.trim_start_matches('\u{feff}').lines()) {
+        let lines = text.trim_start_matches('\u{feff}').lines().flat_map(|line| line.split('\r'));
+        for (line, written) in (1..).zip(lines) {
             let written = written.split('#').next().unwrap_or_default().trim();
             if written.is_empty() {
                 continue;
@@ -186,6 +187,7 @@ mod tests {
         let messy = "\u{feff}# firms\r\n::/0\r\n\r\n 10.0.2.77 # one\r\n10.0.1.0/24\r\n10.0.0.128/25\r\n\
                      2a00::/29\r\n255.1.0.0/16\r\n255.0.0.0/8";
         assert_eq!(list(messy).digest(), clean.digest());
+        assert_eq!(list(&messy.replace('\n', "")).digest(), clean.digest());
         assert_eq!(clean.to_string(), "10.0.0.0/23\n10.0.2.0/24\n255.0.0.0/8\n::/0\n");
         let has = |address: &str| clean.contains(RoutedPrefix::of(address.parse().unwrap()));
         assert!(["10.0.0.0", "10.0.2.255", "255.255.255.255", "2a00::1"].into_iter().all(has));
