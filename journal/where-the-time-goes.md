@@ -90,6 +90,49 @@ These are one Xeon core's times, in µs, and their sum for each of 31 validators
 | A threshold of `f + 1` for the mint, and ask 13 | 125 and more, or a third (arithmetic) | Not built. It takes new keys, and so an era. |
 | Skip the subgroup check of spent notes, which the pairing ignores | 67, or 13% (arithmetic) | Not built. It changes which notes are valid, and needs a proof that we have not checked. |
 
+## Driftway, after it
+
+This is one run of the same scenario at 8881269d, which has the executor's pipeline, witnesses that fetch ahead, shedding and the cheaper combining. It too was stopped after the second end, with no checker. None of its 14 load hosts' timers was late.
+
+**It cannot be compared with the first.** These hosts had IFMA, so they were faster. But other tenants took 10% of the median validator, and up to 62% of one. So it shows where the time goes now, and not what each change gained.
+
+| Seconds after the end | Leader killed: half | 90% | The last | Ten cut off: half | 90% | The last |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: |
+| The first block past the end is executed | 0.68 | 0.74 | 1.13 | 0.72 | 0.75 | 0.78 |
+| The settling block is proposed | 1.93 | | | 1.35 | | |
+| It is final | 2.33 | 2.37 | 2.58 | 1.80 | 1.86 | 1.86 |
+| It is executed | 2.45 | 2.53 | 3.00 | 1.89 | 1.96 | 2.00 |
+| Witnesses have cosigned it | 2.62 | 2.71 | 2.83 | 2.19 | 2.21 | 2.21 |
+| Its payouts are certified | 2.77 | 2.81 | 2.95 | 2.31 | 2.36 | 2.37 |
+| **The 40,000 relays have verified theirs** | 2.81 | 2.87 | **3.11** | 2.40 | 2.48 | **2.68** |
+| The limit | | | 1.9 | | | 1.7 |
+
+In the first column's last two stages, one validator had not finished when the last relay was paid. The 99th percentiles were **2.93 and 2.58 s, and both miss 2.5.** They are 1.5 times the limit.
+
+| The median validator (and the busiest) | The first epoch | Its last 5 s | Until 90% are paid | The second's last 5 s | Until 90% are paid |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| Computing, % of 8 cores | 12 (15) | 19 (23) | 19 (23) | 25 (27) | 22 (24) |
+| In the kernel, % | 12 (14) | 16 (19) | 17 (19) | 17 (21) | 17 (20) |
+| Stolen, % | 10 (45) | 7 (59) | 8 (62) | 6 (29) | 5 (38) |
+| Idle, % | 66 (29) | 57 (14) | 55 (15) | 52 (25) | 56 (22) |
+| Executor occupied, % | 8 (26) | 14 (72) | 15 (84) | 17 (34) | 14 (32) |
+| Out, Mbit/s | 36 (42) | 116 (161) | 72 (99) | 170 (199) | 96 (127) |
+| Disk busy, % | 7 (23) | 7 (36) | 8 (37) | 6 (13) | 6 (21) |
+
+| Single requests, in seconds | Half | 95% | 99% | The slowest |
+| --- | ---: | ---: | ---: | ---: |
+| A claim is saved | 0.93 | 1.6 | 3.2 | 13.0 |
+| A newcomer's first byte (the target for 95% is 5) | 3.6 | **12.4** | 27 | 144 |
+
+- **The payout is waiting, and no longer work.** Validators were over half idle. With the leader killed, 96% of the receipts after the end were in blocks proposed by 0.76 s, and the settling block still came at 1.93.
+  The last two validators had 62% and 40% stolen. We think that the grace waited for their word, and did not confirm it.
+- **Witnesses still add 0.17 to 0.30 s,** against a target of 0.1.
+- **The crowd was served as fast as it came, but has a tail.** Validators were a fifth idle. The four with the most stolen time shed 2,200 to 4,200 requests each, and the median one 220. So the tail is probably their callers, whose pauses now reach 8 s.
+  Without witnesses or shedding, [an earlier run](whole-runs.md) had 2.9 s. Shedding has still not been compared with none at this size.
+- **The kernel takes as much as the program,** on about 700 batches a second.
+
+What stands in the way is coordination: the grace's wait for slow members, the witnesses' trips, and callers who pause when another validator has room.
+
 ## Five times Driftway: no result
 
 We tried `fivefold.toml`, cut in the same way, at 8881269d. It had 31 validators and 24 hosts of load, each of 8 EPYC cores with IFMA. `solo` had not passed at that size, so this was to find what breaks first. **The lab did, 90 s into the first epoch,** and we stopped it.
@@ -98,6 +141,6 @@ We tried `fivefold.toml`, cut in the same way, at 8881269d. It had 31 validators
 - **The load's hosts were full:** 8% idle, with up to a third of some stolen. Their timers ran 2 to 6 s late.
 - **Validators were nearly full too,** before any epoch's end: 48% computing, 26% in the kernel, 8% stolen and 15% idle. All 200,000 relays were announcing themselves then. The log made 232 blocks in 88 s, or a third of its usual pace.
 - **They shed from the first half minute.** One refused 67,000 requests and answered 262,000 in 83 s. Whether that helped is not known.
-- **Batches are tiny.** That validator had executed 45,500 for 231,000 receipts and the users' work, and each is a message to 30 peers. Driftway at rest makes 800 a second too. Each queue seals its own, so fewer queues' batches are the first thing to try against the kernel's share.
+- **Batches are tiny.** That validator had executed 45,500 for 231,000 receipts and the users' work, and each is a message to 30 peers. Driftway at rest makes about as many. Each queue seals its own, so fewer queues' batches are the first thing to try against the kernel's share.
 
 Before the next run, witnesses need hosts of their own, and the load needs about 32. Founding takes 5 minutes at this size.
