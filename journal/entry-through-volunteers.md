@@ -49,6 +49,11 @@ A ring chooses its part, and without approved exits it does best as exits, where
 
 We let a direct path compete as an equal. With approved exits a client has a spare exit, dialled it as its third path, and gave it half of the bytes: only 50% took two hops, and the ring had 17.5% of first hops and 23% of exits. A direct path now stands by while a path through a volunteer is good. Asking for that path to be fast as well, as the rule for one hop does, still gave the direct one 17% in the pool's test.
 
+## At full size
+
+`volunteers.toml` ran whole at 2105967e with `--tune policy.entry=any_relay`, once, on 11 cores and with no control run. It was not void, and met every target: relays that are no exit had **0.508** of honest pay, and 99.6% of the demand was met.
+Transfers took 2.4 s at the median and 16.7 s at the 95th percentile. Scores' 5th percentile was only 0.775. The old rule was not run beside it.
+
 ## What is left
 
 - After a vote, a client's direct paths give way only in a pause of 25 s.

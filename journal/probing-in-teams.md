@@ -229,6 +229,10 @@ The same attack then gave 0.93 to 0.96, against 0.83 to 0.96 in the control (one
 - **Victims of `lying-partners.toml` got 0.87 of their calm scores,** where the bound is 0.95. That was one seed at half the rates, and void for CPU, but ring relays on the same links read 0.97. One victim stayed at 0.5 for four epochs, probably since a newcomer's pull is reported even when its team is short.
 - By reasoning, a partner that answers just in time can delay its lead by 20 s, and a relay can starve one partner so that most of its bad pulls go unreported.
 
+## At full size
+
+`fast-relays.toml` ran whole at 2105967e, once, on 11 cores and with no control run. It was not void, and met every target: a 5th percentile of **0.903**, from 0.40, a median of 0.938 and a top of 0.980. Probes took 3.5 link-seconds. That is with loans that overlap.
+
 ## Leads
 
 - A partner could move its own short probes to make room for a pull, and so nearly always accept. That is the remedy for the weak point.

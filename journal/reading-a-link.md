@@ -90,3 +90,7 @@ Scores followed a drop in 1.6 epochs both times. Probes took 8.4 and 9.7 link-se
 - Holding the pull's own socket under the link. Behind a queue of 40 ms it offers up to 105% of the link, and the losses hit users too.
 - Ending a short probe when a census opens. In 1 of 6 simulated draws, a probe that had collided with another ran for 10 s, through the window, and the figure fell from 4.9 to 4.0 Mbps.
 - [J39](bugs/bug-j39-neighbours-delay-a-newcomer.md), and [a budget that a bad spell has spent](bugs/bug-relays-lead-1-score-stays-low.md).
+
+## At full size
+
+`links-come-back.toml` ran whole at 2105967e, once, on 10 cores and with no control run. That has teams too. It was not void, and met every target: a 5th percentile of **0.900**, from 0.43, and a top of 0.958. Probes took 6.2 link-seconds, and users' stalls 2.3 s at the 99th percentile.
