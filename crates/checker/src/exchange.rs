@@ -5,9 +5,9 @@ use crate::entry::Rows;
 use tollgate_protocol::census::{CensusReport, Findings, ProberTally, SinkState};
 use tollgate_protocol::rpc::{Request, Response};
 use tollgate_protocol::{
-    Action, Certified, Checkpoint, Digest, Epoch, EpochSummary, EraProof, LockId, LockState,
-    Network, Pay, Piece, ProbeDisclosure, ProberId, Query, Refusal, Report, Reports, Row,
-    SignatureBatch, Signed, SwapAction, SwapQuery, SwapTx, Timestamp, Transaction, TxResult,
+    Action, AllowanceAction, Certified, Checkpoint, Digest, Epoch, EpochSummary, EraProof, LockId,
+    LockState, Network, Pay, Piece, ProbeDisclosure, ProberId, Query, Refusal, Report, Reports,
+    Row, SignatureBatch, Signed, SwapAction, SwapQuery, SwapTx, Timestamp, Transaction, TxResult,
 };
 
 use crate::{Entry, Payment, QueryId, ReadSource};
@@ -50,6 +50,12 @@ pub(crate) fn sent(network: &Network, request: &Request) -> Vec<Entry> {
                 vec![Entry::Credited(to), Entry::Debited(signed.signer())]
             }
             Action::Deposit(_) => vec![Entry::Credited(signed.signer())],
+            Action::Allowance(AllowanceAction::Collect(period)) => {
+                vec![Entry::Credited(signed.signer()), Entry::Debited(period.giver)]
+            }
+            Action::Allowance(_) => {
+                vec![Entry::Credited(signed.signer()), Entry::Debited(signed.signer())]
+            }
             Action::Withdraw(ref asked) => {
                 let giver = asked.gift.map(|(giver, _)| giver);
                 giver.into_iter().chain([signed.signer()]).map(Entry::Debited).collect()

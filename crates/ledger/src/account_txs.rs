@@ -5,8 +5,8 @@
 //! later, until it expires or another transaction takes that nonce.
 
 use tollgate_protocol::{
-    AccountId, AccountTx, Action, Amount, Digest, Epoch, Refusal, Role, SwapAction, TxResult,
-    Voucher, Withdrawal,
+    AccountId, AccountTx, Action, AllowanceAction, Amount, Digest, Epoch, Refusal, Role,
+    SwapAction, TxResult, Version, Voucher, Withdrawal,
 };
 
 use crate::execute::BlockRun;
@@ -42,6 +42,7 @@ impl BlockRun<'_> {
                 || matches!(
                     tx.action,
                     Action::Swap(SwapAction::Lock(_) | SwapAction::NamedLock(..))
+                        | Action::Allowance(AllowanceAction::Collect(_))
                 );
             if is_payment && matches!(refusal, Refusal::InsufficientFunds { .. }) {
                 self.state.accounts.use_nonce(self.now, id);
@@ -79,12 +80,20 @@ impl BlockRun<'_> {
             {
                 Err(Refusal::NameUsed)
             }
+            // A program that names no payment cannot read a newer refusal.
+            _ if action.is_unnamed_payment()
+                && state.upgrades.version() >= Version::FOURTH
+                && state.accounts.has_name(AccountTx::name_id(id, AccountTx::NAMES_ONLY)) =>
+            {
+                Err(Refusal::Malformed)
+            }
             Action::Transfer { to, amount }
             | Action::NamedTransfer { to, amount, .. }
             | Action::AliasedTransfer { to, amount, .. } => {
                 let fee =
                     self.with_account(to, |run| run.state.accounts.transfer(now, id, to, amount))?;
                 self.state.fees += fee;
+                self.state.gifts.allowances.offer(id, to, self.time);
                 // A free one was paid for when the account was funded.
                 self.paid += now.params.transfer_fee();
                 Ok(())
@@ -132,6 +141,7 @@ impl BlockRun<'_> {
                 state.governance.vote(&state.validators, id.key().into(), motions)
             }
             Action::Swap(ref action) => self.swap_action(id, action),
+            Action::Allowance(ref action) => self.allowance_action(id, action),
             Action::Collect => match state.stakes.collect(id)? {
                 Amount::ZERO => Err(Refusal::Malformed),
                 earned => {

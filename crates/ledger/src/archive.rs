@@ -8,7 +8,8 @@ use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::{
-    AccountId, AccountTx, Action, Body, Checked, Digest, Epoch, GiftTx, Query, codec,
+    AccountId, AccountTx, Action, AllowanceAction, Body, Checked, Digest, Epoch, GiftTx, Query,
+    codec,
 };
 
 use crate::accounts::Now;
@@ -95,6 +96,12 @@ impl Subject {
         all.extend(tx.action.transfer().map(|(to, _)| Self::Account(to)));
         if let Action::Withdraw(withdrawal) = &tx.action {
             all.extend(withdrawal.gift.map(|(giver, _)| Self::Account(giver)));
+        }
+        if let Action::Allowance(AllowanceAction::Collect(period)) = tx.action {
+            all.push(Self::Account(period.giver));
+        }
+        if tx.action.is_unnamed_payment() {
+            all.push(Self::Name(AccountTx::name_id(account, AccountTx::NAMES_ONLY)));
         }
         for name in tx.action.names() {
             all.extend([digest, AccountTx::name_id(account, name)].map(Self::Name));

@@ -50,7 +50,7 @@ impl State {
         match subject {
             Subject::Account(id) => !self.accounts.is_whole(id),
             Subject::Name(digest) => !self.accounts.has_executed(digest),
-            Subject::Batch(id) => self.gifts.find(&id).is_none(),
+            Subject::Batch(id) => self.gifts.batches.find(&id).is_none(),
         }
     }
 
@@ -85,7 +85,7 @@ impl State {
                 left.map_or(Sweep::Batches(u32::MAX), Sweep::Names)
             }
             Some(Sweep::Batches(before)) => {
-                let (positions, left) = steps(&self.gifts, before);
+                let (positions, left) = steps(&self.gifts.batches, before);
                 positions.for_each(|position| self.archive_if_closed(now, position));
                 left.map_or(Sweep::OldRuns, Sweep::Batches)
             }

@@ -114,7 +114,7 @@ impl Ledger {
 pub(crate) struct BlockRun<'a> {
     pub params: &'a Params,
     pub now: Now<'a>,
-    time: Timestamp,
+    pub time: Timestamp,
     pub state: &'a mut State,
     pub ahead: &'a mut Ahead,
     pub events: Vec<Event>,
@@ -296,6 +296,7 @@ impl BlockRun<'_> {
             }
             Query::Generations => TxResult::Generations(state.notes.keysets.generations()),
             Query::Entry => TxResult::Entry(state.governance.in_force().policy.entry),
+            Query::Allowances(query) => state.gifts.allowances.answer(query),
         }
     }
 }

@@ -17,7 +17,7 @@ use crate::census::{Census, CensusCount};
 use crate::channels::Channels;
 use crate::clock::{Clock, Closing};
 use crate::earnings::Earnings;
-use crate::gifts::Batch;
+use crate::gifts::Gifts;
 use crate::governance::Governance;
 use crate::lapses::Absences;
 use crate::locks::Locks;
@@ -27,7 +27,6 @@ use crate::probes::Probes;
 use crate::purses::Purses;
 use crate::refunds::Refunds;
 use crate::stakes::{Entry, Stakes};
-use crate::table::Table;
 use crate::totals::Totals;
 use crate::upgrades::Upgrades;
 use crate::validators::Validators;
@@ -105,7 +104,7 @@ state! {
         pub roots: Vec<Digest>,
         pub totals: Totals,
         pub refunds: Refunds,
-        pub gifts: Table<Batch>,
+        pub gifts: Gifts,
         pub locks: Locks,
         pub board: Board,
         pub census: Census,
@@ -337,7 +336,8 @@ impl Ledger {
     pub fn snapshot_bytes(&self) -> u64 {
         const RECORD_BYTES: u64 = 64;
         let RecordCounts { accounts, channels, idle_channels, .. } = self.record_counts();
-        (accounts + channels - idle_channels) as u64 * RECORD_BYTES
+        (accounts + channels - idle_channels + self.state.gifts.allowances.len()) as u64
+            * RECORD_BYTES
     }
 
     /// How many records it holds.

@@ -29,6 +29,7 @@ macro_rules! state {
 mod account_txs;
 mod accounts;
 mod ahead;
+mod allowances;
 mod archive;
 mod awaited;
 mod block;

@@ -14,7 +14,7 @@ use crate::purses::{Payer, Payment};
 
 impl BlockRun<'_> {
     pub fn withdraw(&mut self, id: AccountId, asked: &Withdrawal) -> Result<(), Refusal> {
-        let State { accounts, notes, fees, upgrades, .. } = self.state;
+        let State { accounts, notes, fees, upgrades, gifts, .. } = self.state;
         let issued = notes.check_issuable(asked)?;
         let giver = asked.gift.map(|(giver, _)| giver).filter(|giver| *giver != id);
         let gift = giver.map_or(Amount::ZERO, |giver| accounts.transferable(self.now, giver));
@@ -31,6 +31,9 @@ impl BlockRun<'_> {
         if let Some(giver) = giver.filter(|_| gift > Amount::ZERO) {
             *fees += accounts.transfer(self.now, giver, id, gift)?;
             self.paid += self.params.transfer_fee();
+            gifts.allowances.offer(giver, id, self.time);
+            // Most gifts have no allowance. One for which there is no room stays on offer.
+            gifts.allowances.accept(id, giver).ok();
         }
         accounts.debit(self.now, id, issued.value())?;
         notes.issue(self.now.epoch, issued);

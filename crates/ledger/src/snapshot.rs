@@ -99,6 +99,7 @@ impl Ledger {
         state.accounts.build_index();
         state.notes.nullifiers.build_index();
         state.purses.build_index();
+        state.gifts.allowances.build_index();
         state.channels.build_index();
         Ok(Self { network: network.clone(), state, ahead: Default::default() })
     }

@@ -12,6 +12,7 @@ mod macros;
 
 mod account;
 mod address;
+mod allowance;
 mod amount_text;
 mod attestation;
 mod blocking;
@@ -59,6 +60,7 @@ mod work;
 
 pub use account::BadAccount;
 pub use address::*;
+pub use allowance::*;
 pub use amount_text::BadAmount;
 pub use attestation::*;
 pub use blocking::*;

@@ -102,6 +102,10 @@ message! {
         DatedPass(PublicKey, Epoch),
         /// Answers a query.
         Entry(crate::Entry),
+        /// Answers a holder's query.
+        HeldAllowances(crate::HeldAllowances),
+        /// Answers a giver's query, in the order asked. `None` does not renew.
+        GivenAllowances(Vec<Option<crate::GivenAllowances>>),
     }
 
     /// An outcome and the certificate that covers it: under a kilobyte for a channel.
@@ -203,6 +207,10 @@ document! {
         NoOffer,
         #[error("the account has already made a transfer of that name")]
         NameUsed,
+        #[error("there is no such allowance, or it has ended or reached its cap")]
+        NoAllowance,
+        #[error("that period of the allowance is not the one that is due")]
+        NotDue,
     }
 }
 

@@ -9,10 +9,11 @@ use std::sync::Arc;
 use crate::census::CensusReport;
 use crate::swap::{SwapAction, SwapQuery, SwapTx};
 use crate::{
-    AccountId, AddressTag, Amount, Beacon, BlindedMessage, Certified, ChannelId, Consent, Deposit,
-    Digest, Endpoint, Epoch, EraNumber, GiftTx, Keyset, Motion, Network, NetworkId, Note, Pay,
-    ProberId, PublicKey, Rate, Receipt, Reclaim, Refusal, RelayId, Reports, Signature,
-    SignatureBatch, Signed, Statement, ValidatorId, Verified, Version, Voucher, Withdrawal,
+    AccountId, AddressTag, AllowanceAction, AllowanceQuery, Amount, Beacon, BlindedMessage,
+    Certified, ChannelId, Consent, Deposit, Digest, Endpoint, Epoch, EraNumber, GiftTx, Keyset,
+    Motion, Network, NetworkId, Note, Pay, ProberId, PublicKey, Rate, Receipt, Reclaim, Refusal,
+    RelayId, Reports, Signature, SignatureBatch, Signed, Statement, ValidatorId, Verified, Version,
+    Voucher, Withdrawal,
 };
 
 message! {
@@ -144,6 +145,8 @@ message! {
         },
         /// A committee member's votes on the network's [`Policy`](crate::Policy).
         Vote(Vec<Motion>),
+        /// Gives, caps, revokes or collects allowances.
+        Allowance(AllowanceAction),
     }
 
     /// What can be asked of the ledger.
@@ -179,6 +182,8 @@ message! {
         Executed(Vec<Digest>),
         /// Where users' paths begin, by the policy in force.
         Entry,
+        /// Allowances, for their holder or their giver.
+        Allowances(AllowanceQuery),
     }
 }
 
@@ -226,15 +231,24 @@ impl Action {
                 [Some(name), None]
             }
             Self::AliasedTransfer { name, alias, .. } => [Some(name), Some(alias)],
+            Self::Allowance(AllowanceAction::Collect(period)) => [Some(period.name()), None],
             _ => [None, None],
         };
         names.into_iter().flatten()
+    }
+
+    /// Whether it is a payment that the ledger would forget.
+    pub fn is_unnamed_payment(&self) -> bool {
+        matches!(self, Self::Transfer { .. } | Self::Swap(SwapAction::Lock(_)))
     }
 }
 
 impl AccountTx {
     /// How far ahead `valid_through` may be.
     pub const LIFE_EPOCHS: u64 = 6;
+
+    /// From version 4, an account that has used this name can make no [unnamed payment](Action::is_unnamed_payment).
+    pub const NAMES_ONLY: Digest = Digest(*b"this account names its payments.");
 
     /// Stands for an account's use of a name.
     pub fn name_id(sender: AccountId, name: Digest) -> Digest {
@@ -333,6 +347,7 @@ impl Transaction {
                 Action::Deposit(deposit) => return fits_at_once(&deposit.notes),
                 Action::Validator { endpoint, .. } => endpoint.peers.len() + endpoint.api.len(),
                 Action::Vote(motions) => motions.len(),
+                Action::Allowance(action) => action.gifts().div_ceil(Self::MAX_BATCHES),
                 _ => 0,
             },
             Self::Reports(reports) => {
@@ -340,6 +355,7 @@ impl Transaction {
             }
             Self::Swap(tx) => return tx.check_shape(),
             Self::Query { query: Query::Swap(query), .. } => query.items(),
+            Self::Query { query: Query::Allowances(query), .. } => query.items(),
             Self::Census(report) => report.unverified().items(),
             Self::Gifts(tx) => tx.unverified().keys().len(),
             Self::Query { query: Query::Gifts(ids), .. } => {

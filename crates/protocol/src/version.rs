@@ -134,7 +134,7 @@ impl Transaction {
                 Action::NamedTransfer { .. }
                 | Action::AliasedTransfer { .. }
                 | Action::Swap(SwapAction::NamedLock(..)) => Version::THIRD,
-                Action::Vote(_) => Version::FOURTH,
+                Action::Vote(_) | Action::Allowance(_) => Version::FOURTH,
             },
             Self::Query { query, .. } => match query {
                 Query::Relay(_) | Query::Roots(_) | Query::Generations => Version::SECOND,
@@ -142,7 +142,7 @@ impl Transaction {
                 Query::Sink(..) | Query::Counted(..) | Query::Gifts(_) => Version::SECOND,
                 Query::Notes(_) | Query::Committee(..) | Query::Issued(_) => Version::SECOND,
                 Query::Executed(_) => Version::THIRD,
-                Query::Entry => Version::FOURTH,
+                Query::Entry | Query::Allowances(_) => Version::FOURTH,
                 Query::Swap(SwapQuery::Locks(_) | SwapQuery::Offers | SwapQuery::Letters(..)) => {
                     Version::SECOND
                 }

@@ -15,7 +15,7 @@ use std::time::Duration;
 use crate::census::CensusReport;
 use crate::rpc::Request;
 use crate::swap::{SwapAction, SwapTx};
-use crate::{Action, Body, Digest, Note, Query, Reports, Transaction};
+use crate::{Action, AllowanceAction, Body, Digest, Note, Query, Reports, Transaction};
 
 message! {
     /// A validator's demand for work.
@@ -146,6 +146,8 @@ impl Transaction {
                 Action::Swap(
                     SwapAction::Lock(_) | SwapAction::NamedLock(..) | SwapAction::Refund(_),
                 ) => TRANSFER,
+                Action::Allowance(AllowanceAction::Collect(_)) => TRANSFER,
+                Action::Allowance(action) => RECORD + action.gifts(),
                 _ => RECORD,
             },
             Self::Reports(reports) => reports_us(reports.unverified()),
@@ -153,6 +155,7 @@ impl Transaction {
             Self::Swap(SwapTx::Unlock(..)) => LOOKUP,
             Self::Swap(SwapTx::Post(..)) => LETTER,
             Self::Query { query: Query::Swap(query), .. } => LOOKUP * query.items(),
+            Self::Query { query: Query::Allowances(query), .. } => LOOKUP * query.items(),
             Self::Beacon(_) => PAIRING,
             Self::Gifts(tx) => {
                 TRANSFER + SIGNATURE * tx.unverified().keys().len().saturating_sub(1)

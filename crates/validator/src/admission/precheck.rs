@@ -54,6 +54,8 @@ pub fn precheck(ledger: LedgerView, transaction: &Transaction) -> Result<(), Ref
                 }
                 // An account that has locked all its credit is soon forgotten, and must still get its refund.
                 Action::Swap(_) => return Ok(()),
+                // So is a holder's that has run out, or a giver's, which must still be able to revoke.
+                Action::Allowance(_) => return Ok(()),
                 Action::Deposit(_) => return Err(Refusal::Malformed),
                 Action::Withdraw(asked) => {
                     asked.notes.iter().map(|note| note.denomination.value()).sum()

@@ -82,6 +82,7 @@ pub fn cost_us(transaction: &Transaction) -> u64 {
         Transaction::Account(order) => match &order.unverified().action {
             Action::Withdraw(withdrawal) => MARK * withdrawal.notes.len(),
             Action::Deposit(deposit) => NOTE * deposit.notes.len(),
+            Action::Allowance(action) => action.gifts() / 2,
             _ => 0,
         },
         Transaction::Reports(reports) => {
@@ -93,6 +94,7 @@ pub fn cost_us(transaction: &Transaction) -> u64 {
         }
         Transaction::Swap(_) => ITEM,
         Transaction::Query { query: Query::Swap(query), .. } => ITEM * query.items(),
+        Transaction::Query { query: Query::Allowances(query), .. } => ITEM * query.items(),
         Transaction::Beacon(_) => PAIRING,
         Transaction::Gifts(tx) => GIFT_BATCH + SIGNATURE * tx.unverified().keys().len(),
         Transaction::Query { query: Query::Gifts(ids), .. } => GIFT_BATCH * ids.len(),
