@@ -821,7 +821,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [checks 2](bugs/bug-checks-2-slow-uploads.md) | Two uploads outlast their application's timeout | Open |
 | [checks 3](bugs/bug-checks-3-credit-unaccounted-for.md) | One note is missing from the books after a restore | Not a bug |
 | [handover 2](bugs/bug-handover-2-restart-hides-a-restore.md) | After a restart of the network, a restored wallet pays a version 2 id again | Fixed |
-| [handover 3](bugs/bug-handover-3-old-device-pays-an-id.md) | An id that a device on c20f3a7e has paid is paid again | Partly fixed |
+| [handover 3](bugs/bug-handover-3-old-device-pays-an-id.md) | An id that a device on c20f3a7e has paid is paid again | Fixed |
 | [copies 3](bugs/bug-copies-3-restart-hides-an-old-device.md) | After a restart of the network, an id that a device on c20f3a7e paid is paid again | Fixed |
 | [record5 1](bugs/bug-record5-1-reclaimed-gift-jams-its-taker.md) | A gift that is reclaimed while it is being redeemed jams its taker's commands | Fixed |
 | [checks 3](bugs/bug-last-finds.md) | Five seeds of five break a promise | Partly fixed |
@@ -851,6 +851,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [note taken for change](bugs/bug-note-taken-for-change.md) | A note that another device spent was counted twice | Fixed |
 | [outside chain answers](bugs/bug-outside-chain-answers.md) | A chain's node was assumed to answer as geth does | Fixed |
 | [record redeem twice](bugs/bug-record-redeem-twice.md) | `wallet redeem`, run again, called the wallet's own gift spent | Fixed |
+| [redeem 2](bugs/bug-redeem-2-two-copies-report-one-gift.md) | Two copies of a key that redeem one gift together both report all of it | Fixed |
 | [relay misreads its machine](bugs/bug-relay-misreads-its-machine.md) | A relay misses a lost address, a dead resolver, and a second address | Fixed |
 | [users 2 status loses a node](bugs/bug-users-2-status-loses-a-node.md) | `status` lost a node whose port was given as a flag | Fixed |
 | [users small wallet faults](bugs/bug-users-small-wallet-faults.md) | Three small faults of the wallet's commands | Fixed |

@@ -38,7 +38,7 @@ Refusing them would stop a device that still runs c20f3a7e from paying an id aft
 - `Transfer` is the first action in the specification, so any program that signs its own transactions may use it.
 - a99c1319's own wallet uses it to empty a key's account (`call::empty`), and that release may stay one version behind.
 
-So the confirmation also covers "every device is upgraded", and its message says so. An owner who confirms, and then pays an id with c20f3a7e, can still pay it twice.
+So they are refused only for an account that has asked for that, which [the confirmation now does](bugs/bug-handover-3-old-device-pays-an-id.md). The run below came before that.
 
 ## On the real programs
 

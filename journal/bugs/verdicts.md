@@ -564,7 +564,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | checks 3 | One note is missing from the books after a restore | Not a bug: the check killed a client during a withdrawal, and the phrase finds the note ([entry](bug-checks-3-credit-unaccounted-for.md)) |
 | checks 3 | The same five seeds break other promises | Same as J113 (`STALE`), J52 (`FEES`) and checks 2 (an upload) |
 | handover 2 | After a restart of the network, a restored wallet pays a version 2 id again | Fixed: [entry](bug-handover-2-restart-hides-a-restore.md) |
-| handover 3 | An id that a device on c20f3a7e has paid is paid again | Partly fixed: the wallet refuses until its owner confirms, but an id that c20f3a7e pays after that is paid again ([entry](bug-handover-3-old-device-pays-an-id.md)). Expected to fail: `an_id_that_an_old_device_pays_after_the_confirmation_is_not_paid_again` |
+| handover 3 | An id that a device on c20f3a7e has paid is paid again | Fixed: [entry](bug-handover-3-old-device-pays-an-id.md) |
 | copies 3 | After a restart of the network, an id that a device on c20f3a7e paid is paid again | Fixed: [entry](bug-copies-3-restart-hides-an-old-device.md) |
 | record5 1 | A gift that is reclaimed while it is being redeemed jams its taker's commands | Fixed: [entry](bug-record5-1-reclaimed-gift-jams-its-taker.md) |
 | datagrams 9 | `send-list` skips wrong rows in silence | Fixed: [entry](bug-datagrams-9-rows-taken-for-comments.md) |
@@ -629,7 +629,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | teams 3 | Lying partners take 13% from an honest relay | Open, from a void run: [entry](../probing-in-teams.md#a-liar-can-book-every-partner) |
 | votes 1 | `approve exit` takes a prober's id, and the reverse; a non-member's vote is refused only after 20 s; an idle relay blames the hosting list though every relay is on it | Open, with no test |
 | exits 1 | An evicted exit keeps its users | Open, with no test: [entry](../entry-through-volunteers.md) |
-| redeem 2 | Two copies of a key that redeem one gift at the same moment can both report all of it | Open, with no test. It is paid once. |
+| redeem 2 | Two copies of a key that redeem one gift at the same moment can both report all of it | Fixed: [entry](bug-redeem-2-two-copies-report-one-gift.md) |
 | backups 11 | Emptied witnesses vouch that no block is missing | Open, with no test: [entry](../recovery.md#what-is-left). It takes over a third of them. |
 | backups 12 | Nodes do not follow a restart after a repeated ceremony, or on a first day with a witness replaced | Open, with no test: [entry](../recovery.md#what-is-left) |
 | routes 2 | A kill while the gate is being set again leaves none | Fixed, except at a start: [entry](../routes-fail-closed.md) |

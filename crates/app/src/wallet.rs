@@ -78,8 +78,8 @@ enum Command {
     },
     /// On a network from before protocol version 3, allow payments with ids and lists.
     ///
-    /// The ledger does not remember what was paid before that version. Run this once, when every device that has this
-    /// key is upgraded, and `wallet history` has each id and list from then that you may run again.
+    /// The ledger does not remember what was paid before that version. Run this once, when `wallet history` has each id
+    /// and list from then that you may run again. Releases from before that version can then no longer pay with this key.
     ConfirmHistory,
     /// Make a link that carries credit. Redeeming it yourself takes it back.
     Gift {

@@ -32,7 +32,8 @@ pub enum WalletError {
     #[error("the data folder belongs to another key or network; choose another folder")]
     ForeignFolder,
     #[error(
-        "the network still runs protocol version 2; its validators must switch to version 3 first"
+        "only protocol version 4 can keep an old release from paying with this key, so the network's validators must \
+         switch to it first; until then, pay without an id"
     )]
     OldNetwork,
     #[error("{}", explain(.0))]
@@ -58,8 +59,8 @@ pub enum PaymentError {
     ReusedId,
     #[error(
         "nothing was sent, because the ledger does not remember payments from before protocol version 3, and this \
-         wallet's history may lack some if it was restored or its key was used elsewhere. Upgrade every device that \
-         has the key, check that no id or list that you will run was paid then without being in `tollgate wallet \
+         wallet's history may lack some if it was restored or its key was used elsewhere. Check that no id or list \
+         that you will run was paid then without being in `tollgate wallet \
          history`, and run `tollgate wallet confirm-history` once"
     )]
     UnconfirmedHistory,

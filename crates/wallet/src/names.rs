@@ -28,7 +28,7 @@ pub(crate) enum Naming {
 }
 
 impl Driver {
-    /// Gives a transfer its name. `is_behind` says that its last name was in use.
+    /// Gives a transfer its name, unless it has one. `is_behind` says that its last name was in use.
     pub(crate) async fn name(
         &self,
         request: RequestId,
@@ -37,7 +37,11 @@ impl Driver {
         origin: Origin,
         is_behind: bool,
     ) -> Result<Naming, WalletError> {
-        let Some((to, amount)) = action.transfer() else {
+        let has_own_name = action.names().next().is_some();
+        if has_own_name && is_behind {
+            return Ok(Naming::Paid);
+        }
+        let Some((to, amount)) = action.transfer().filter(|_| !has_own_name) else {
             return Ok(Naming::Sign { action: action.clone(), serial: None });
         };
         let sign = |name, serial| Naming::Sign {
@@ -76,11 +80,8 @@ impl Driver {
         Digest(self.keys.account.derive("tollgate/redemption-name/1", &gift.account()))
     }
 
-    /// What any copy of this key has taken from a gift, going by the ledger. The account must have been read.
-    pub(crate) async fn redeemed_elsewhere(&self, gift: Gift) -> Result<Option<Amount>, CallError> {
-        if self.machine.lock().has_key_joined_with(gift.account()) {
-            return Ok(Some(gift.amount()));
-        }
+    /// What any copy of this key has taken from a gift by a transfer, going by the ledger.
+    pub(crate) async fn transferred(&self, gift: Gift) -> Result<Option<Amount>, CallError> {
         let name_id = AccountTx::name_id(gift.account(), self.redemption_name(gift));
         let fee = self.ways.account.network().params().transfer_fee();
         let amounts = [gift.amount(), gift.amount().saturating_sub(fee)];

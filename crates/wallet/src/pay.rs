@@ -51,10 +51,10 @@ impl Wallet {
 
     /// Moves a gift into the account, in one request with a newcomer's first [expected](Self::expect) notes, and
     /// returns what arrived. Taking the same one again does nothing, and returns zero. If the ledger does not
-    /// answer, the wallet goes on trying by itself.
+    /// answer, the wallet goes on trying by itself. A [new key](Self::assume_new_key) is taken to have no copy yet.
     pub async fn redeem(&self, gift: Gift) -> Result<Amount, WalletError> {
         let payment = self.payment(RequestId::of_gift(gift.account()));
-        let arrived = payment.redeem(gift).await?;
+        let arrived = payment.take(gift, self.driver.is_new_key.load(Relaxed)).await?;
         payment.acknowledge().await.ok();
         Ok(arrived)
     }
@@ -144,7 +144,11 @@ impl Payment<'_> {
     /// Like [`Wallet::redeem`], for [the gift's own request](RequestId::of_gift). It goes on returning what
     /// arrived until that is [acknowledged](Self::acknowledge).
     pub async fn redeem(&self, gift: Gift) -> Result<Amount, WalletError> {
-        let arrived = self.driver.redeem(gift).await?;
+        self.take(gift, false).await
+    }
+
+    async fn take(&self, gift: Gift, is_only_copy: bool) -> Result<Amount, WalletError> {
+        let arrived = self.driver.redeem(gift, is_only_copy).await?;
         Ok(if self.is_only_waiter { arrived } else { Amount::ZERO })
     }
 
@@ -157,7 +161,7 @@ impl Payment<'_> {
         self.driver.save_outbox().await.inspect_err(|_| set(true))
     }
 
-    async fn pay(
+    pub(crate) async fn pay(
         &self,
         action: Action,
         event: Event,

@@ -4,7 +4,6 @@
 //! ledger has certified that, and from then on the phrase alone finds it.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 
 use tollgate_platform::clock;
 use tollgate_protocol::{Action, Amount, Digest, Refusal, Timestamp, Transaction};
@@ -18,8 +17,12 @@ use crate::outbox::{self, Confirmation, Entry, Event, Outcome, RequestId};
 
 impl Driver {
     /// Takes a gift, and returns what arrived unless that has been reported. If the ledger does not answer,
-    /// the wallet goes on with it.
-    pub(crate) async fn redeem(self: &Arc<Self>, gift: Gift) -> Result<Amount, WalletError> {
+    /// the wallet goes on with it. A key that `is_only_copy` is spared asking what its other copies have done.
+    pub(crate) async fn redeem(
+        self: &Arc<Self>,
+        gift: Gift,
+        is_only_copy: bool,
+    ) -> Result<Amount, WalletError> {
         let _gifts = self.gift_lock.lock().await;
         self.follow_losses();
         let entry = self.entry_of(gift).unwrap_or_else(|| Entry::of_gift(gift, self.now()));
@@ -32,7 +35,7 @@ impl Driver {
         self.has_leftovers.notify_one();
         // The caller may give up waiting, and forget the link.
         self.save_outbox().await?;
-        self.take(gift).await
+        self.take(gift, is_only_copy).await
     }
 
     /// Goes on with each gift whose taking was cut short.
@@ -40,7 +43,7 @@ impl Driver {
         let _gifts = self.gift_lock.lock().await;
         let gifts: Vec<_> = self.outbox.lock().pending().filter_map(|it| it.gift).collect();
         for gift in gifts {
-            match self.take(gift).await {
+            match self.take(gift, false).await {
                 Ok(Amount::ZERO) => {}
                 Ok(arrived) => tracing::info!("a gift of {arrived} has arrived"),
                 Err(error) if error.is_empty_gift() => tracing::warn!("{error}"),
@@ -57,7 +60,7 @@ impl Driver {
             let _gifts = self.gift_lock.lock().await;
             if self.entry_of(gift).is_some_and(|entry| entry.outcome == Outcome::Pending)
                 && self.read_account(gift.account()).await?.0.balance == Amount::ZERO
-                && let Err(error) = self.take(gift).await
+                && let Err(error) = self.take(gift, false).await
                 && !error.is_empty_gift()
             {
                 return Err(error);
@@ -66,7 +69,7 @@ impl Driver {
         Ok(())
     }
 
-    async fn take(self: &Arc<Self>, gift: Gift) -> Result<Amount, WalletError> {
+    async fn take(self: &Arc<Self>, gift: Gift, is_only_copy: bool) -> Result<Amount, WalletError> {
         let lost = self.entry_of(gift).filter(|entry| entry.is_lost).map(|entry| entry.event);
         let joined = || {
             let amount = self.machine.lock().joined_with(gift.account())?;
@@ -88,11 +91,19 @@ impl Driver {
             // Even an empty gift may have gone there, by a transaction whose answer was lost.
             self.read_account(self.keys.id()).await?;
         }
-        let moved = joined().unwrap_or(moved);
-        // This key may have taken it on another device, or before a restore.
+        // This key may have taken it on another device, or before a restore. A first withdrawal then runs all the
+        // same, if that device's transfer has just paid for it.
         let mut earlier = None;
-        if moved == Amount::ZERO && !self.is_new_key.load(Relaxed) {
-            earlier = self.redeemed_elsewhere(gift).await?;
+        if moved == Amount::ZERO {
+            if !is_only_copy {
+                earlier = self.transferred(gift).await?;
+            }
+            if earlier.is_none() {
+                moved = joined().unwrap_or_default();
+            }
+            if moved == Amount::ZERO && self.machine.lock().has_key_joined_with(gift.account()) {
+                earlier = earlier.or(Some(gift.amount()));
+            }
         }
         let (outcome, result) = if moved > Amount::ZERO || earlier.is_some() {
             (Outcome::Done, Ok(moved))
@@ -124,7 +135,8 @@ impl Driver {
     /// before it is sent, so that a repeat can tell its own taking from someone else's.
     async fn transfer(self: &Arc<Self>, gift: Gift) -> Result<(Amount, Amount), WalletError> {
         let network = self.ways.anonymous.network();
-        let key = gift.key();
+        // Otherwise two copies of this key would sign the same bytes, and the ledger would tell both that theirs ran.
+        let key = gift.key().hedged(tollgate_runtime::random());
         let mut sent = self.entry_of(gift);
         // Only a refusal shows that an account may not be emptied for free.
         let mut charged_balance = None;

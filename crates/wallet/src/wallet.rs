@@ -134,7 +134,7 @@ impl Wallet {
 
     /// Says that the key has just been made, which spares it every question about its past.
     pub fn assume_new_key(&self) {
-        self.driver.confirm_history();
+        self.driver.confirm_history(None);
         self.assume_no_old_notes();
     }
 

@@ -282,6 +282,7 @@ impl Machine {
         let total = self.record.in_account() + self.record.in_notes();
         if let Some((gift, taken @ None)) = &mut self.record.first_gift
             && outline.gift == Digest(gift.0).prefix()
+            && own.is_some()
         {
             *taken = Some(total);
         }

@@ -10,7 +10,7 @@ use tollgate_protocol::*;
 use tollgate_testkit::Fate;
 use tollgate_uplink::Uplink;
 use tollgate_wallet::Outcome::Done;
-use tollgate_wallet::{ChannelSize, Event, Gift, Movement, WalletError};
+use tollgate_wallet::{ChannelSize, Event, Gift, Movement, RequestId, Usage, WalletError};
 
 use crate::accounting::{CLIENT, EPOCH, World};
 
@@ -72,6 +72,34 @@ async fn a_newcomer_whose_first_answer_is_lost_is_told_of_her_gift_after_any_abs
         assert_eq!(wallet.redeem(world.gift).await.unwrap(), world.gift.amount());
         assert!(matches!(wallet.history(&[])[..], [Movement { outcome: Done, .. }]));
         assert_eq!(world.audit(&wallet).await, Amount::ZERO);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn of_two_copies_of_a_key_that_redeem_one_gift_together_only_one_reports_it() {
+    const LATENCY: Duration = Duration::from_millis(100);
+    // A client takes it with its first withdrawal, and a command with a transfer.
+    for usages in [[Usage::Idle; 2], [CLIENT; 2], [CLIENT, Usage::Idle], [Usage::Idle, CLIENT]] {
+        for half_steps in 0..8 {
+            let world = World::new(Amount::ZERO).await;
+            let folders = [(); 2].map(|()| tempfile::tempdir().unwrap());
+            let mut wallets = Vec::new();
+            for (folder, usage) in folders.iter().zip(usages) {
+                let wallet = world.wallet_in(folder.path(), world.chain.uplink()).await;
+                wallet.expect(usage);
+                wallet.catch_up().await.unwrap();
+                wallets.push(wallet);
+            }
+            *world.chain.latency.lock() = LATENCY;
+            let redeem = async |device: usize, delay| {
+                sleep(delay).await;
+                let payment = wallets[device].payment(RequestId::of_gift(world.gift.account()));
+                payment.redeem(world.gift).await.unwrap()
+            };
+            let (one, other) =
+                tokio::join!(redeem(0, Duration::ZERO), redeem(1, LATENCY / 2 * half_steps));
+            assert_eq!(one + other, world.gift.amount(), "{usages:?}, {half_steps} apart");
+        }
     }
 }
 

@@ -151,18 +151,36 @@ async fn a_nonce_that_an_old_device_has_used_raises_a_question_after_a_week_too(
     world.assert_rent_is_refused_until_confirmed().await;
 }
 
-/// Open: see `journal/bugs/bug-handover-3-old-device-pays-an-id.md`.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it was paid again, unasked")]
 async fn an_id_that_an_old_device_pays_after_the_confirmation_is_not_paid_again() {
     let world = World::upgraded(0);
     world.send(Fate::Answered, OTHER, AMOUNT).await.unwrap();
     world.command(Fate::Answered, Request::ConfirmHistory).await.unwrap();
     world.pay_rent_and_lose_the_record();
-    assert_eq!(world.times_paid(FRIEND), 1, "the old device has not paid");
-    // A refusal would do, and so would a report that it is paid.
-    world.command(Fate::Answered, rent(AMOUNT)).await.ok();
+    assert_eq!(world.times_paid(FRIEND), 0, "the ledger has taken a payment that it will forget");
+    world.command(Fate::Answered, rent(AMOUNT)).await.unwrap();
+    world.pay_rent_and_lose_the_record();
     assert_eq!(world.times_paid(FRIEND), 1, "it was paid again, unasked");
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_history_is_confirmed_while_the_ledger_would_still_take_an_old_devices_payment() {
+    let world = World::founded(days_ago(0), |it| it.founded_at(Version::THIRD).with_predecessor());
+    let refused = world.command(Fate::Answered, Request::ConfirmHistory).await.err().unwrap();
+    assert!(refused.to_string().contains("version 4"), "{refused}");
+    world.pay_rent_and_lose_the_record();
+    assert!(world.command(Fate::Answered, rent(AMOUNT)).await.is_err());
+    assert_eq!(world.times_paid(FRIEND), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restart_that_undoes_the_confirmation_has_it_asked_for_again() {
+    let world = World::upgraded(0);
+    let backup = world.chain.backup();
+    world.command(Fate::Answered, Request::ConfirmHistory).await.unwrap();
+    world.chain.restart_from(&backup);
+    world.pay_rent_and_lose_the_record();
+    world.assert_rent_is_refused_until_confirmed().await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -212,8 +230,8 @@ async fn an_id_with_no_name_that_a_restart_undid_is_paid_with_no_question() {
     let backup = world.chain.backup();
     world.pay_unnamed(RequestId::named("rent"));
     world.command(Fate::Answered, rent(AMOUNT)).await.unwrap();
-    world.command(Fate::Answered, Request::ConfirmHistory).await.unwrap();
     world.chain.restart_from(&backup);
+    world.command(Fate::Answered, Request::ConfirmHistory).await.unwrap();
     world.command(Fate::Answered, rent(AMOUNT)).await.unwrap();
     assert_eq!(world.times_paid(FRIEND), 1);
 }
