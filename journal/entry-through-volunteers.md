@@ -16,6 +16,17 @@ Such an exit says in its own descriptor that it takes only second hops. The dire
 
 They follow a pass's 4 relays. Had they taken its 2 places for exits, 64% of passes would show `hops = "one"` no exit at all (reasoning).
 
+### An evicted exit kept its users
+
+An outside test sent all of 63 MB through an evicted exit for 12 epochs, in a network of 3 relays. With 6 the client left it, but 2 of 3 went back after a restart. There were three causes:
+
+- A client dropped a relay only when every pass showed 4 others. Approved exits take none of those places, so they are now judged apart: one stays only while several answers agree on it, or a signed deal shows it. One liar can then neither keep it nor bring it back.
+- The planner preferred any exit that takes only second hops. One that is no longer dealt now comes last.
+- A light user pays no fee to leave a relay that is no longer dealt. Her path through such an exit now counts as not working, so she does.
+
+We did not ask for a signed deal at every survey, which would double a client's requests at 31 validators (arithmetic). A client cannot tell an eviction from a deal that has changed, so both cost her a fee.
+With `hops = "two"`, and no other exit that has not seen her address, she still uses the evicted one. Our first test showed that by accident.
+
 ## What it costs users
 
 This is `volunteers.toml` at 0.3 of its size, with epochs of 20 s and half the load. Each column is one run on 3 crowded cores, which the lab calls void, so the times show only a direction. The last change below is not in them.
@@ -57,6 +68,5 @@ Transfers took 2.4 s at the median and 16.7 s at the 95th percentile. Scores' 5t
 ## What is left
 
 - After a vote, a client's direct paths give way only in a pause of 25 s.
-- **An evicted exit keeps users** (an outside test, one run each). A client prefers any exit that takes only second hops, and drops one only when every pass shows 4 other relays. With 3, it sent all of 63 MB through the evicted exit for 12 epochs. With 6 it left in 2 or 3, but 2 of 3 clients built a path to it again after a restart. By reasoning, one lying validator can keep it listed. The preference should lapse with the deal that showed it.
 - A network with only approved exits has none for `hops = "one"`.
 - A first hop's slowness was not attacked.

@@ -13,6 +13,7 @@ use tollgate_session::paths::{Discovery, PassPolicy};
 use tollgate_uplink::CallError;
 use tollgate_wallet::{Lane, Pass, Wallet};
 
+use super::roster::Entry;
 use crate::detour::Detours;
 use crate::error::ConnectError;
 use crate::path::Paths;
@@ -187,6 +188,7 @@ impl Directory {
         let passes = self.paths.roster.lock().known.passes.clone();
         let known = self.known_relays();
         let mut shown = BTreeSet::new();
+        let mut approved = Some(BTreeSet::new());
         let mut is_whole = true;
         for (place, pass) in passes.iter().enumerate() {
             let is_in_force = pass.is_in_force(self.params(), self.now());
@@ -204,21 +206,46 @@ impl Directory {
             }
             is_whole &=
                 !is_in_force || answers.iter().any(|answer| places(answer) >= Discover::RELAYS);
-            if answers.iter().any(|answer| self.has_strangers(answer)) {
-                self.confirm(pass).await;
+            let mut exits = agreed_exits(&answers);
+            if answers.iter().any(|answer| self.has_strangers(answer))
+                || exits.is_none() && Self::adds_an_exit(&answers, approved.as_ref())
+            {
+                let dealt = self.deal_in_time(pass).await;
+                dealt.iter().for_each(|dealt| _ = self.learn(pass, dealt));
+                exits = dealt.as_deref().map(approved_exits);
+            } else if !answers.is_empty() || !is_in_force {
+                exits.get_or_insert_default();
             }
+            approved = approved.zip(exits).map(|(earlier, more)| &earlier | &more);
             for listings in answers {
                 self.update(pass, &listings);
                 shown.extend(listings.iter().map(|it| it.descriptor.unverified().contact.relay));
             }
         }
-        if is_whole && !shown.is_empty() {
+        if shown.is_empty() {
+            return;
+        }
+        // Approved exits take none of a pass's places, so a short answer can show that one is gone.
+        let is_gone = |entry: &Entry| {
+            let relay = &entry.contact.relay;
+            let is_missing = if entry.is_second_hop_only() {
+                approved.as_ref().is_some_and(|approved| !approved.contains(relay))
+            } else {
+                is_whole && !shown.contains(relay)
+            };
             // A pass may have been bought meanwhile.
-            shown.extend(self.known_relays().difference(&known));
-            self.paths.roster.lock().displace_all_but(&shown);
+            is_missing && known.contains(relay)
+        };
+        if self.paths.roster.lock().displace(is_gone) || is_whole {
             self.paths.roster_changed.notify_one();
             self.paths.wake();
         }
+    }
+
+    /// Whether these answers show an approved exit that is not yet known to be dealt.
+    fn adds_an_exit(answers: &[Vec<Listing>], dealt: Option<&BTreeSet<RelayId>>) -> bool {
+        let mut exits = answers.iter().map(|answer| approved_exits(answer));
+        dealt.is_some_and(|dealt| exits.any(|exits| !exits.is_subset(dealt)))
     }
 
     /// Locks the policy, and tells it if a relay has turned up since its last fruitless pass.
@@ -324,8 +351,11 @@ impl Directory {
 
     /// Learns of those relays, and says whether any is new or has a new address.
     async fn confirm(&self, pass: &Pass) -> bool {
-        let dealt = timeout(timers::DIRECTORY_REFRESH, self.deal(pass)).await;
-        dealt.is_ok_and(|dealt| dealt.is_ok_and(|dealt| self.learn(pass, &dealt)))
+        self.deal_in_time(pass).await.is_some_and(|dealt| self.learn(pass, &dealt))
+    }
+
+    async fn deal_in_time(&self, pass: &Pass) -> Option<Vec<Listing>> {
+        timeout(timers::DIRECTORY_REFRESH, self.deal(pass)).await.ok()?.ok()
     }
 
     /// Takes one validator's word for where known relays are, and says whether any has moved. For others that is
@@ -338,12 +368,14 @@ impl Directory {
         !shown.iter().all(|listing| self.is_known(listing))
     }
 
-    /// An exit that takes only second hops is preferred for being approved, so a relay that becomes one is a stranger again.
+    /// An exit that takes only second hops is preferred for being approved, so a relay that becomes one is a stranger again,
+    /// and so is one that is no longer dealt.
     fn is_known(&self, Listing { descriptor, .. }: &Listing) -> bool {
         let roster = self.paths.roster.lock();
         let known = roster.known.relays.get(&descriptor.signer());
         known.is_some_and(|known| {
-            known.is_second_hop_only() || !descriptor.unverified().is_second_hop_only()
+            known.is_second_hop_only() && !known.is_displaced()
+                || !descriptor.unverified().is_second_hop_only()
         })
     }
 
@@ -403,4 +435,15 @@ impl Directory {
 /// How many of a pass's places these fill. Approved exits take none.
 fn places(shown: &[Listing]) -> usize {
     shown.iter().filter(|listing| !listing.descriptor.unverified().is_second_hop_only()).count()
+}
+
+fn approved_exits(shown: &[Listing]) -> BTreeSet<RelayId> {
+    let descriptors = shown.iter().map(|listing| listing.descriptor.unverified());
+    descriptors.filter(|it| it.is_second_hop_only()).map(|it| it.contact.relay).collect()
+}
+
+/// The approved exits that a pass shows, if several answers agree on them. One liar can then neither keep nor hide any.
+fn agreed_exits(answers: &[Vec<Listing>]) -> Option<BTreeSet<RelayId>> {
+    let mut versions: BTreeSet<_> = answers.iter().map(|answer| approved_exits(answer)).collect();
+    versions.pop_first().filter(|_| answers.len() > 1 && versions.is_empty())
 }

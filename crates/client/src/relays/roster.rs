@@ -289,13 +289,16 @@ impl RelayTable {
         is_new
     }
 
-    /// Takes all the relays that the client's passes show now.
-    pub fn displace_all_but(&mut self, shown: &BTreeSet<RelayId>) {
-        for (_, entry) in self.known.relays.iter_mut().filter(|(id, _)| !shown.contains(id)) {
+    /// Notes which relays the client's passes have stopped showing, and says whether that is news.
+    pub fn displace(&mut self, is_gone: impl Fn(&Entry) -> bool) -> bool {
+        let mut is_news = false;
+        for entry in self.known.relays.values_mut().filter(|entry| is_gone(entry)) {
             if let Listed::Still(sightings) = entry.listed {
                 entry.listed = Listed::Formerly(sightings);
+                is_news = true;
             }
         }
+        is_news
     }
 
     /// Takes a relay's word that it is no exit, over any descriptor but a newer one.
@@ -505,7 +508,7 @@ mod tests {
         see(&mut table, 0, 0, 1);
         see(&mut table, 1, 0, 1);
         table.introduce(introduction(2, true));
-        table.displace_all_but(&[RelayId([0; 32])].into());
+        table.displace(|entry| entry.contact.relay != RelayId([0; 32]));
         let saved = borsh::to_vec(&table.known.to_save(Epoch(0))).unwrap();
         let Known { relays, .. } = borsh::from_slice(&saved).unwrap();
         assert_eq!(Vec::from_iter(relays.values().map(Entry::is_displaced)), [false, true, false]);

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tollgate_client::{Client, ConnectError, Health};
-use tollgate_protocol::RelayId;
+use tollgate_client::{Client, Config, ConnectError, Health, Hops};
+use tollgate_protocol::{Policy, RelayId};
 use tollgate_testkit::simulated;
 use tollgate_transport::Denial;
 
@@ -174,4 +174,44 @@ async fn an_honest_exit_is_not_left_for_dead_sites_or_for_one_that_keeps_sending
         }
     }
     world.assert_nobody_is_blamed(&client);
+}
+
+#[simulated]
+async fn an_evicted_exit_loses_its_users_in_a_small_network_and_a_restart_brings_none_back() {
+    let epoch = Duration::from_secs(20);
+    let mut world = World::new(&[false, false, true]).await;
+    world.second_hop_only = true;
+    world.add_wired(3, true).await;
+    let exit = world.relays[3].id();
+    let vote = async |is_approved: bool| {
+        let approved_exits = is_approved.then_some(exit).into_iter().collect();
+        world.chain.deal_by(Policy { approved_exits, ..Policy::default() });
+        tokio::time::sleep(2 * epoch).await;
+    };
+    let share_over = async |client: &Client, epochs| {
+        let signed = || [Some(exit), None].map(|relay| crate::world::signed(client, relay));
+        let before = signed();
+        for _ in 0..4 * epochs {
+            world.fetch(client, 1_000_000).await.unwrap();
+            tokio::time::sleep(epoch / 4).await;
+        }
+        let after = signed();
+        // Each byte is paid at two hops.
+        2.0 * after[0].saturating_sub(before[0]) as f64 / (after[1] - before[1]) as f64
+    };
+    vote(true).await;
+    let mut config = Config { hops: Hops::Two, ..world.config() };
+    config.invite.as_mut().unwrap().relays.truncate(2);
+    let client = world.client(config.clone(), 1).await;
+    let approved = share_over(&client, 3).await;
+    assert!(approved > 0.9, "{approved}");
+
+    vote(false).await;
+    share_over(&client, 6).await;
+    let evicted = share_over(&client, 2).await;
+    assert!(evicted < 0.01, "{evicted}");
+    client.stop().await.unwrap();
+    drop(client);
+    let restarted = share_over(&world.client(config, 1).await, 2).await;
+    assert!(restarted < 0.01, "{restarted}");
 }

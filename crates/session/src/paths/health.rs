@@ -116,6 +116,7 @@ impl Pool {
 
     pub(super) fn is_reliable(&self, path: SessionId) -> bool {
         self.relay_of(path).reputation.is_reliable()
+            && !self.relay_of(path).candidate.may_be_evicted()
             && !self.is_credit_blocked(path)
             && !self.has_frozen_hop(path)
     }

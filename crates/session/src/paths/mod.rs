@@ -181,6 +181,11 @@ impl Candidate {
     fn is_second_hop_only(&self) -> bool {
         self.exit.as_ref().is_some_and(ExitPolicy::is_second_hop_only)
     }
+
+    /// Whether it was dealt as an approved exit, and is no longer. Even a light user then pays a fee to leave it.
+    fn may_be_evicted(&self) -> bool {
+        self.is_second_hop_only() && self.is_displaced
+    }
 }
 
 /// What the client has learnt of a relay at first hand, and keeps across restarts.

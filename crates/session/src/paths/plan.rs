@@ -417,10 +417,12 @@ impl Pool {
         let oldest = steps.iter().map(failed).min()?;
         steps.retain(|step| failed(step) == oldest);
         // The directory deals such an exit only if it is approved, and only as often as it has room.
-        let is_approved = |step: &Step| self.relays[&step.relay].candidate.is_second_hop_only();
-        if steps.iter().any(is_approved) {
-            steps.retain(is_approved);
-        }
+        let rank = |step: &Step| {
+            let candidate = &self.relays[&step.relay].candidate;
+            (!candidate.may_be_evicted(), candidate.is_second_hop_only())
+        };
+        let best = steps.iter().map(rank).max()?;
+        steps.retain(|step| rank(step) == best);
         steps.choose_weighted(&mut self.random, |step| step.weight).ok().copied()
     }
 

@@ -21,8 +21,8 @@ use tollgate_ledger::{Block, Event, Executed, Ledger, Settlement};
 use tollgate_protocol::testing::Authority;
 use tollgate_protocol::{
     AccountId, Allocation, Amount, Certified, Checkpoint, DrawProof, Epoch, EpochSummary, Era,
-    EraProof, Network, Params, Proof, Query, RelayId, Restart, Role, RoutedPrefix, Timestamp,
-    Transaction,
+    EraProof, Network, Params, Policy, Proof, Query, RelayId, Restart, Role, RoutedPrefix,
+    Timestamp, Transaction,
 };
 
 pub use self::routes::Fate;
@@ -66,6 +66,8 @@ struct State {
     has_quorum: bool,
     ledger: Ledger,
     directory: Directory,
+    /// What the directory deals by, in place of the ledger's.
+    policy: Option<Arc<Policy>>,
     probers: tollgate_directory::ProberDirectory,
     /// How far the test has put the ledger's clock forward.
     skipped_ms: u64,
@@ -95,6 +97,7 @@ impl Chain {
             has_quorum: true,
             ledger: Ledger::new(authority.network()),
             directory,
+            policy: None,
             probers: Default::default(),
             skipped_ms: 0,
             mempool: Vec::new(),
@@ -205,6 +208,11 @@ impl Chain {
         self.make_block(state, None);
     }
 
+    /// Has the directory deal by this policy from the next epoch. The founders have no keys, so they cannot vote for it.
+    pub fn deal_by(&self, policy: Policy) {
+        self.state.lock().policy = Some(policy.into());
+    }
+
     /// The ledger as it is now, to [restart from](Self::restart_from).
     pub fn backup(&self) -> Vec<u8> {
         let mut backup = Vec::new();
@@ -309,7 +317,7 @@ impl Chain {
         let length_ms = tables.summary.end_ms.ms_since(tables.summary.start_ms);
         let roster = state.draws.get(&epoch).map(|draw| &draw.roster);
         let terms = state.ledger.governance().in_force().clone();
-        state.directory.set_terms(terms.policy, terms.hosting_list);
+        state.directory.set_terms(state.policy.clone().unwrap_or(terms.policy), terms.hosting_list);
         state.directory.note_census(&tables.measurements);
         state.directory.settle(&tables.payouts, roster, length_ms, is_bonded, now);
         state.settled.insert(epoch, Arc::new(Settled { summary: Default::default(), tables }));
