@@ -36,6 +36,9 @@ pub struct Hosts {
     /// This host's place in `--hosts`, from 0.
     #[arg(long, requires = "hosts")]
     host_index: Option<usize>,
+    /// In the full form, how many hosts after the load's run only witnesses.
+    #[arg(long, default_value_t = 0, value_name = "COUNT", requires = "hosts")]
+    pub witness_hosts: usize,
     /// The first of the ports on which the hosts talk.
     #[arg(long, default_value_t = 7400)]
     port: u16,

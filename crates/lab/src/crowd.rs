@@ -139,6 +139,7 @@ impl Crowd {
         let size = self.size;
         ensure!(size.seconds > 0, "a crowd arrives for at least a second");
         let job = format!("{size:?}");
+        ensure!(self.hosts.witness_hosts == 0, "only the full form takes --witness-hosts");
         let cluster = Cluster::join(&self.hosts, &self.placement, size.validators, &job)?;
         let keys = cluster.placement.keys();
         let params = Params::for_epoch_ms(EPOCH.as_millis() as u64);

@@ -1,4 +1,4 @@
-//! A run's witnesses. They are the real ones, in the processes that make the load, and no event hits them.
+//! A run's witnesses. They are the real ones, in the processes that follow the run, and no event hits them.
 
 use std::path::{Path, PathBuf};
 

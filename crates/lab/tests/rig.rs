@@ -76,9 +76,9 @@ fn a_small_swarm_is_listed_and_gets_payouts_though_the_leader_is_killed() {
 }
 
 #[test]
-fn three_generators_and_a_host_for_each_validator_make_one_world() {
+fn three_generators_and_hosts_for_witnesses_and_validators_make_one_world() {
     let scenario = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios/small-spread.toml");
-    let report = lab_on_hosts(7, &["run", scenario, "--form", "full"]);
+    let report = lab_on_hosts(8, &["run", scenario, "--form", "full", "--witness-hosts", "1"]);
     let measure = |name| report.measures.get(name).unwrap();
     assert!(measure("honest_pay_share") >= 0.99);
     // Two thirds of a relay's probers are on other hosts.

@@ -46,8 +46,8 @@ impl Mail {
         let here = cluster.here;
         let (inbox, arrivals) = mpsc::unbounded_channel();
         let failure = Arc::new(OnceLock::new());
-        let addresses = cluster.generator_addresses();
-        let mut outboxes = vec![inbox.clone(); cluster.generators];
+        let addresses = cluster.follower_addresses();
+        let mut outboxes = vec![inbox.clone(); cluster.followers];
         for (host, &address) in addresses.iter().enumerate().filter(|(host, _)| *host != here) {
             let (outbox, letters) = mpsc::unbounded_channel();
             outboxes[host] = outbox;

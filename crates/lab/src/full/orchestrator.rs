@@ -132,9 +132,9 @@ async fn create(
         });
         connections.own_uplink(&reach)
     };
-    // Each takes in the whole log, so one host could not carry them all.
     let witnesses = setup.keys.witnesses(size.witnesses);
-    let witnesses = witnesses.only(|place| setup.cluster.host_of(place) == setup.cluster.here);
+    let witnesses =
+        witnesses.only(|place| setup.cluster.host_of_witness(place) == setup.cluster.here);
     spawner.run_witnesses(|| witnesses.start(&rig.network_file(), witness_uplink))?;
     let first = faults::begin(&setup, rig).await?;
     let member_faults = Arc::new(MemberFaults::new(&setup, first, &mut report.not_run));

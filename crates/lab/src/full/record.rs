@@ -28,7 +28,7 @@ struct Sorter {
 /// A handle on this host's record that sends on whatever belongs on another's.
 pub fn share(own: &Recorder, setup: &Setup, mail: &Mail) -> Recorder {
     let here = setup.cluster.here;
-    let hosts = setup.cluster.generators;
+    let hosts = setup.cluster.followers;
     if hosts == 1 {
         return own.clone();
     }

@@ -119,7 +119,10 @@ pub async fn announce(world: Arc<World>, index: usize) {
     let me = &world.relays[index];
     let member = Member::Relay(index);
     let pause = || tollgate_relay::announce_pause(&world.setup.params);
-    world.sleep_until(Instant::now() + pause().mul_f64(rand::random())).await;
+    // A running network's relays did not all join in one minute. `swarm` is the test of that.
+    let founding =
+        if index < world.setup.scenario.size.relays { world.epochs(0.5) } else { pause() };
+    world.sleep_until(Instant::now() + founding.mul_f64(rand::random())).await;
     let mut homes = tollgate_uplink::Homes::default();
     loop {
         let identity = me.state.lock().identity.clone();

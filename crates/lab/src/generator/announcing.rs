@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use tokio::sync::OnceCell;
+use tokio::sync::{OnceCell, Semaphore};
 use tollgate_protocol::{
     BridgeSecret, Certified, Contact, Descriptor, Digest, RoutedPrefix, SecretKey, Signed,
 };
@@ -11,9 +11,16 @@ use tollgate_uplink::{CallError, Homes, Uplink};
 use crate::libc_shim::true_time;
 
 /// Announces one host's relays. They all give an address in that host's IP prefix, where nothing listens.
-#[derive(Default)]
 pub struct Announcer {
     prefix: OnceCell<Certified<RoutedPrefix>>,
+    /// A relay that tells every validator takes a file for each, and the host's relays share one limit on files.
+    telling_all: Semaphore,
+}
+
+impl Default for Announcer {
+    fn default() -> Self {
+        Self { prefix: OnceCell::new(), telling_all: Semaphore::new(128) }
+    }
 }
 
 impl Announcer {
@@ -42,6 +49,7 @@ impl Announcer {
         };
         let signed = Signed::new(uplink.network().id(), key, descriptor.clone());
         if homes.heartbeat(uplink, signed.clone()).await.is_none() {
+            let _turn = self.telling_all.acquire().await;
             let sightings = uplink.sightings(key.id()).await?;
             uplink.announce(signed).await?;
             let seen = sightings.iter().map(|(sighting, _)| sighting.unverified().address);

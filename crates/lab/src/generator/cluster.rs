@@ -1,4 +1,4 @@
-//! The hosts of a run. The first ones generate the load, and each of the rest runs one validator.
+//! The hosts of a run. The first ones generate the load, some may run only witnesses, and each of the rest runs one validator.
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -25,6 +25,8 @@ pub struct Cluster {
     pub here: usize,
     /// How many hosts generate load.
     pub generators: usize,
+    /// How many follow the run and keep a record of it: those, and then any that run only witnesses.
+    pub followers: usize,
     /// Where the validators are.
     pub placement: Placement,
     hosts: Arc<[SocketAddr]>,
@@ -42,31 +44,33 @@ impl Cluster {
         let (_, most_files) = getrlimit(Resource::RLIMIT_NOFILE)?;
         setrlimit(Resource::RLIMIT_NOFILE, most_files, most_files)?;
         let here = hosts.here();
+        let witness_hosts = hosts.witness_hosts;
         // The last validator's port must exist too.
         hosts.addresses(3 * RUNS)?;
         let hosts: Arc<[_]> = hosts.addresses(0)?.into();
         let mut placement = placement.clone();
         if hosts.is_empty() {
             let coordinator = Arc::new(Coordinator::open(&[], 0)?);
-            return Ok(Self { here, generators: 1, placement, hosts, coordinator });
+            return Ok(Self { here, generators: 1, followers: 1, placement, hosts, coordinator });
         }
         ensure!(placement.validators_at.is_empty(), "give --hosts or --validators-at, not both");
         ensure!(
-            hosts.len() > validators,
-            "--hosts must name at least one host for the load, and then one for each of the \
-             {validators} validators"
+            hosts.len().saturating_sub(validators) > witness_hosts,
+            "--hosts must name at least one host for the load, {witness_hosts} for witnesses, and \
+             then one for each of the {validators} validators"
         );
-        let generators = hosts.len() - validators;
+        let followers = hosts.len() - validators;
+        let generators = followers - witness_hosts;
         let coordinator = Arc::new(Coordinator::open(&hosts, here)?);
         coordinator.set_clock()?;
-        let job = format!("{job} {}", hosts.len());
+        let job = format!("{job} {} {witness_hosts}", hosts.len());
         let fresh = || Ok((job.clone(), format!("{:032x}", rand::random::<u128>())));
         let (agreed, secret) = coordinator.agree("job", fresh)?;
         ensure!(agreed == job, "the first host was given another scenario, or other options");
         placement.secret = Some(secret);
         placement.validators_at =
-            hosts[generators..].iter().map(|host| host.ip().to_string()).collect();
-        placement.serve = here.checked_sub(generators);
+            hosts[followers..].iter().map(|host| host.ip().to_string()).collect();
+        placement.serve = here.checked_sub(followers);
         placement.first_port = Some(hosts[0].port() + 1 + RUNS);
         if here > 0 {
             let coordinator = coordinator.clone();
@@ -76,7 +80,7 @@ impl Cluster {
                 }
             });
         }
-        Ok(Self { here, generators, placement, hosts, coordinator })
+        Ok(Self { here, generators, followers, placement, hosts, coordinator })
     }
 
     /// The same hosts, for a control run.
@@ -99,11 +103,19 @@ impl Cluster {
         number % self.generators
     }
 
-    /// Where each generator listens to the others, if there are any.
-    pub fn generator_addresses(&self) -> Vec<SocketAddr> {
+    /// The host of the witness at this place. Each takes in the whole log, so one host could not carry them all.
+    pub fn host_of_witness(&self, place: usize) -> usize {
+        match self.followers - self.generators {
+            0 => self.host_of(place),
+            witness_hosts => self.generators + place % witness_hosts,
+        }
+    }
+
+    /// Where each follower listens to the others, if there are any.
+    pub fn follower_addresses(&self) -> Vec<SocketAddr> {
         let offset = 1 + self.placement.beside;
-        let generators = self.hosts.iter().take(self.generators);
-        generators.map(|host| SocketAddr::new(host.ip(), host.port() + offset)).collect()
+        let followers = self.hosts.iter().take(self.followers);
+        followers.map(|host| SocketAddr::new(host.ip(), host.port() + offset)).collect()
     }
 
     /// Waits until every host has got this far.
@@ -127,21 +139,21 @@ impl Cluster {
         self.with_store(name, |coordinator, name| coordinator.agree(name, decision)).await
     }
 
-    /// Hands a value to the first host, which gets every generator's. The others get none.
+    /// Hands a value to the first host, which gets every follower's. The others get none.
     pub async fn gather<T: Serialize + DeserializeOwned + Send + 'static>(
         &self,
         name: &str,
         own: T,
     ) -> anyhow::Result<Vec<T>> {
-        let Self { here, generators, .. } = *self;
+        let Self { here, followers, .. } = *self;
         let gather = move |coordinator: &Coordinator, name: &str| {
             if here > 0 {
                 return coordinator.post(&on_host(name, here), &own).map(|()| Vec::new());
             }
             coordinator.reach(name, here)?;
-            let lost = coordinator.missing_hosts(generators, |host| on_host(name, host), SILENCE);
+            let lost = coordinator.missing_hosts(followers, |host| on_host(name, host), SILENCE);
             ensure!(lost.is_empty(), "hosts {lost:?} were lost, with their share of the load");
-            let others = (1..generators).map(|host| coordinator.read(&on_host(name, host)));
+            let others = (1..followers).map(|host| coordinator.read(&on_host(name, host)));
             std::iter::once(Ok(own)).chain(others).collect()
         };
         self.with_store(name, gather).await

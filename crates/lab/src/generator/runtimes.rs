@@ -40,7 +40,8 @@ impl Runtimes {
         };
         let members =
             (0..cores.div_ceil(Self::THREADS_EACH)).map(runtime).collect::<Result<_, _>>()?;
-        let witnesses = Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
+        let witnesses =
+            Builder::new_multi_thread().worker_threads((cores / 2).max(2)).enable_all().build()?;
         Ok(Self { members, attackers: Some(Runtime::new()?), witnesses: Some(witnesses) })
     }
 

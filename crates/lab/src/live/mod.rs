@@ -91,6 +91,7 @@ pub fn run(
     hosts: &Hosts,
     out: &Path,
 ) -> anyhow::Result<ExitCode> {
+    anyhow::ensure!(hosts.witness_hosts == 0, "only the full form takes --witness-hosts");
     let spec = Spec { text, changes, tuning: options.tune.clone(), control: options.control };
     let scenario = spec.scenario()?;
     check_tools(&scenario)?;
