@@ -30,6 +30,8 @@ That was the first form, with no check of sizes. The worst case meets three sile
 
 Wrong guesses: that a link's count of bytes heard was the wire's (it counts TLS twice, so a freeze at 32 kB looked like none), and that the planner would dial a first hop for a frozen exit (it did so only once one was open).
 
+An outside test found where this still loses (one run each, on crowded cores). With two hops and 4 of 6 relays frozen, 3 of 12 users who asked at once lost their first page, against 4 of 12 at a99c1319. In an overloaded run it was 14 of 16, against 7. With `hops = "one"`, the first download on a frozen exit crawls for over 40 s.
+
 Left: the verdict is not saved, so each start and each half hour meets the freeze again. A limit over 40 kB is left to the old rule.
 
 ## Pacing
@@ -52,6 +54,7 @@ Each spare lane now needs a calm moment of its own, which a lossy link seldom ha
 A connection could change its exit only until the exit had reached the site. A hello that was waiting for the site's answer was then lost with the exit: 17 of 104 such requests failed.
 
 - **A connection may now move until it has received a byte, or sent more than a TLS hello.** The old stream is kept until another exit has reached the site, and wins if it answers first. So nothing is reset sooner than before. The application is not read during the race, or a request could go to both. Of 104 early requests none failed, and the slowest took 3.35 s. No site saw any of 3,973 requests twice.
+- Our first test of a hello looked only at its record's length. An outside test put other bytes in that record, and the site got them twice. The message's own length now counts too.
 - **A quiet session's first request takes a ping along.** Silence is then noticed after 1 s, where it was 2 (on virtual time).
 - **At a quiet exit, a request that is no hello waits for the exit's answer,** if another path is open. A quiet client knows nothing of its exits for up to 25 s, so such requests were lost long after a fault, where a busy client loses them for 2 s. It costs them one round trip. Pinging idle sessions more often was rejected: see [the idle client](idle-client.md).
 

@@ -633,3 +633,5 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | backups 11 | Emptied witnesses vouch that no block is missing | Open, with no test: [entry](../recovery.md#what-is-left). It takes over a third of them. |
 | backups 12 | Nodes do not follow a restart after a repeated ceremony, or on a first day with a witness replaced | Open, with no test: [entry](../recovery.md#what-is-left) |
 | routes 2 | A kill while the gate is being set again leaves none | Fixed, except at a start: [entry](../routes-fail-closed.md) |
+| hello 1 | Bytes that follow a hello inside its record reach the site twice when the connection moves | Fixed: [entry](../firewall-rules.md#a-silent-exit) |
+| freezes 1 | With most relays frozen, a first page over two hops or a first download over one can be lost, and `status` says "connected" | Open, with no test: [entry](../firewall-rules.md#a-connection-that-freezes-after-16-kb) |

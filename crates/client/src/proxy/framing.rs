@@ -119,8 +119,14 @@ impl Records {
 
 /// Whether these bytes are a TLS hello, or part of one, with no early data after it.
 pub(crate) fn is_only_a_hello(bytes: &[u8]) -> bool {
+    /// A handshake message begins with its type, and 3 bytes of length.
+    const BODY: usize = HEADER + 4;
+    let message_end = match bytes.get(HEADER + 1..BODY) {
+        Some(&[high, middle, low]) => BODY + u32::from_be_bytes([0, high, middle, low]) as usize,
+        _ => BODY,
+    };
     let length = bytes.first_chunk().and_then(record_length);
-    is_hello(bytes) && length.is_some_and(|length| bytes.len() <= HEADER + length)
+    is_hello(bytes) && length.is_some_and(|length| bytes.len() <= message_end.min(HEADER + length))
 }
 
 pub(crate) fn is_hello(bytes: &[u8]) -> bool {
@@ -201,6 +207,8 @@ mod tests {
     fn only_a_bare_hello_is_safe_to_send_twice() {
         assert!(is_only_a_hello(HELLO));
         assert!(!is_only_a_hello(&[HELLO, &[23]].concat()));
+        assert!(is_only_a_hello(b"\x16\x03\x01\0\x06\x01\0\0\x02hi"));
+        assert!(!is_only_a_hello(b"\x16\x03\x01\0\x09\x01\0\0\x02hipay"), "more in its record");
         assert!(!is_only_a_hello(b"POST /pay HTTP/1.1"));
     }
 
