@@ -74,14 +74,13 @@ Ten tests on real processes moved to virtual time, in `way_out.rs`, where each t
 
 ## A second restart from the same files
 
-An outside test restarted a network, confirmed more payments, lost every validator, and restarted again from the same backup and files. The witnesses withheld their approval, but cosigned the rival log, and 53 of 191 payments were lost with no word. We had taken the approval for a guard, and it only decides whether nodes follow. A witness now refuses to run on a restart that passes over a log which it has cosigned, unless that restart declares a loss. The same test exported old disks with no copies, and lost payments likewise, so a witness also refuses a restart that begins before its head. One that was only a block ahead of the others, and gave no file, must then be emptied. A plan that names other witnesses is not stopped, though nodes do not follow it.
+An outside test restarted a network, confirmed more payments, lost every validator, and restarted again from the same backup and files. The witnesses withheld their approval, but cosigned the rival log, and 53 of 191 payments were lost with no word. We had taken the approval for a guard, and it only decides whether nodes follow. A witness now refuses to run on a restart that passes over a log which it has cosigned, unless that restart declares a loss. The same test exported old disks with no copies, and lost payments likewise, so a witness also refuses a restart that begins before its head. One that was only a block ahead of the others, and gave no file, must then be emptied. A plan that names other witnesses is stopped [by the validators](forgetful-witnesses.md).
 
 ## What is left
 
 - Across a restart, only a member of the ended log can decrypt its copies. If all their keys are gone, its last epochs and notes must be declared lost.
 - A backup does not serve across two restarts, unless the log between them settled nothing, or its folder survives. That log's handover and founding file would have to be kept somewhere.
 - An export holds each replayed epoch in memory until its end, about 50 MB each at Driftway's size. Its time was not measured at that size.
-- **Witnesses that have all lost their disks vouch that nothing is missing,** so an export or a restore then drops later payments with no word (an outside test, 5 of 5; as at 0452e6e3). That is beyond the bound of a third. An empty witness should say that it knows nothing. A plan that names new witnesses escapes the refusals above in the same way.
 - Nodes did not follow a restart, though the ceremony said that they would: on a first day with a witness replaced, and after a repeated ceremony. Giving them the network file worked.
 - A failed export bars its founder until `validator.key.lifecycle` is deleted. With witnesses still on a99c1319, only a backup's maker can export from it.
 - A final block of which only the votes are left still halts the log. An operator can end that with no loss, but nothing ends it unaided.

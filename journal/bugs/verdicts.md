@@ -630,7 +630,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | votes 1 | `approve exit` takes a prober's id, and the reverse; a non-member's vote is refused only after 20 s; an idle relay blames the hosting list though every relay is on it | Open, with no test |
 | exits 1 | An evicted exit keeps its users | Fixed: [entry](../entry-through-volunteers.md#an-evicted-exit-kept-its-users) |
 | redeem 2 | Two copies of a key that redeem one gift at the same moment can both report all of it | Fixed: [entry](bug-redeem-2-two-copies-report-one-gift.md) |
-| backups 11 | Emptied witnesses vouch that no block is missing | Open, with no test: [entry](../recovery.md#what-is-left). It takes over a third of them. |
+| backups 11 | Emptied witnesses vouch that no block is missing | Fixed: [entry](../forgetful-witnesses.md) |
 | backups 12 | Nodes do not follow a restart after a repeated ceremony, or on a first day with a witness replaced | Open, with no test: [entry](../recovery.md#what-is-left) |
 | routes 2 | A kill while the gate is being set again leaves none | Fixed, except at a start: [entry](../routes-fail-closed.md) |
 | hello 1 | Bytes that follow a hello inside its record reach the site twice when the connection moves | Fixed: [entry](../firewall-rules.md#a-silent-exit) |

@@ -20,6 +20,8 @@ message! {
         pub log: NetworkId,
         /// `None` if it has cosigned nothing.
         pub head: Option<Certified<Head>>,
+        /// Its disk was emptied, so it has no head and does not know what it has cosigned.
+        pub has_forgotten: bool,
     }
 
     /// All of a witness's file but the copies.

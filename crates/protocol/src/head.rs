@@ -56,7 +56,8 @@ message! {
         pub nonce: u128,
         /// How far the log has come.
         pub remembered: Remembered,
-        /// A witness's, on the head that it remembers.
+        /// A witness's, on the head that it remembers, or on [`Ancestry::ORIGIN`] if it has never cosigned this log. One
+        /// whose disk was emptied gives none.
         pub cosignature: Option<Signed<Ancestry>>,
         /// The [copies](Extension::copies) that the validator has asked to have back, oldest first.
         pub copies: Vec<Vec<u8>>,

@@ -75,7 +75,12 @@ pub fn run(Arguments { command }: Arguments, output: Output) -> anyhow::Result<(
                 api: Some(([127, 0, 0, 1], 8083).into()),
                 ..Config::default()
             };
-            let id: WitnessId = files::read_or_create_key(&path.with_file_name(&config.key))?.id();
+            let key = path.with_file_name(&config.key);
+            let is_new = !key.exists();
+            let id: WitnessId = files::read_or_create_key(&key)?.id();
+            if is_new {
+                tollgate_witness::create_data(&path.with_file_name(&config.data), id)?;
+            }
             tollgate_config::save(&path, &config)?;
             if !output.json {
                 // Standard output has the id alone, for scripts.
@@ -90,12 +95,15 @@ pub fn run(Arguments { command }: Arguments, output: Output) -> anyhow::Result<(
         Command::ExportCopies { file, config, after } => {
             ensure!(!file.exists(), "{} exists, and would be replaced", file.display());
             let exported = tollgate_witness::export_copies(&Config::load(&config)?, &file, after)?;
+            let content = if exported.has_forgotten {
+                "which says only that this witness's data is empty".to_owned()
+            } else {
+                format!("with the last {} blocks up to block {}", exported.blocks, exported.height)
+            };
             let text = format!(
-                "Wrote {}, with the last {} blocks up to block {}.\n\
+                "Wrote {}, {content}.\n\
                  Give it to the validators. Start this witness again only with the restart's network file.",
                 file.display(),
-                exported.blocks,
-                exported.height
             );
             output.show(&exported, text)
         }

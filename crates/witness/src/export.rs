@@ -12,7 +12,7 @@ use tollgate_protocol::{
 
 use crate::journal::{self, Journal};
 use crate::record::{Entry, Record};
-use crate::{Config, StartError, keys};
+use crate::{Config, StartError, keys, memory};
 
 /// Names the log whose copies were exported.
 const FILE: &str = "exported";
@@ -37,6 +37,8 @@ pub struct ExportedCopies {
     pub height: u64,
     /// How many blocks it has copies of, counted back from there with no gap.
     pub blocks: u64,
+    /// Its disk was emptied, so the file does not show how far the log has come.
+    pub has_forgotten: bool,
 }
 
 /// Writes a stopped witness's copies to the file `to`: of its log, and of those before its restarts. If a
@@ -50,7 +52,9 @@ pub fn export_copies(
     let network = tollgate_uplink::local_network_warily(&config.network, &config.data)?.network;
     // Otherwise a mistyped folder would say that this witness has cosigned nothing.
     std::fs::read_dir(&config.data).map_err(FileError::at(&config.data))?;
-    let (journal, record) = Journal::open(&config.data, network.log())?;
+    let (journal, mut record) = Journal::open(&config.data, network.log())?;
+    let has_forgotten = record.head().is_none() && memory::has_forgotten(&config.data, key.id())?;
+    record.has_forgotten = has_forgotten;
     let height = record.head().map_or(0, Head::height);
     let blocks = journal.restorable_blocks().min(height.saturating_sub(after.unwrap_or(0)));
     let kept = |log, mut record: Record, first| {
@@ -70,7 +74,7 @@ pub fn export_copies(
         write_copies(&network, &key, logs, BufWriter::new(file))?;
         note().map_err(io::Error::other)
     })?;
-    Ok(ExportedCopies { witness: key.id(), height, blocks })
+    Ok(ExportedCopies { witness: key.id(), height, blocks, has_forgotten })
 }
 
 /// Writes a file of copies. The first of the `logs` is the network's present one.
@@ -81,12 +85,13 @@ pub fn write_copies(
     to: impl Write,
 ) -> io::Result<()> {
     let head = logs.first().and_then(|present| present.record.certified_head().cloned());
+    let has_forgotten = logs.first().is_none_or(|present| present.record.has_forgotten);
     let mut keys = Vec::new();
     for KeptLog { log, record, .. } in &logs {
         keys.extend(record.keys.iter().map(|(&owner, sealed)| (*log, owner, sealed.clone())));
     }
     let header = CopiesHeader {
-        last: Signed::new(network.id(), key, FinalHead { log: network.log(), head }),
+        last: Signed::new(network.id(), key, FinalHead { log: network.log(), head, has_forgotten }),
         eras: network.saved_eras().proofs,
         keys,
     };

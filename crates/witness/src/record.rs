@@ -21,6 +21,8 @@ pub struct Record {
     offers: BTreeMap<ValidatorId, Offer>,
     /// They must be on disk before the next head is cosigned.
     pub(crate) keys: SealedKeys,
+    /// Its disk was emptied, and it has had no head since.
+    pub(crate) has_forgotten: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -45,6 +47,16 @@ impl Entry {
 }
 
 impl Record {
+    /// That of a witness whose disk was emptied.
+    pub fn forgotten() -> Self {
+        Self { has_forgotten: true, ..Self::default() }
+    }
+
+    /// Whether it may have cosigned blocks that it knows nothing of.
+    pub fn has_forgotten(&self) -> bool {
+        self.has_forgotten
+    }
+
     /// Judges a validator's offer, after which another head may be [backed](Self::backed).
     pub fn offer(
         &mut self,
@@ -139,6 +151,7 @@ impl Record {
             self.accept(entry);
         }
         self.saved = Some(entry.head.clone());
+        self.has_forgotten = false;
     }
 
     /// The head that it cosigns.
@@ -163,11 +176,12 @@ impl Record {
             room = room.checked_sub(size_of::<u32>() + copy.len())?;
             Some(copy)
         });
+        let own = self.head().map_or(Ancestry::ORIGIN, |head| head.ancestry);
         let testimony = Testimony {
             to,
             nonce,
             remembered: Remembered { head: self.saved.clone(), checkpoint: None },
-            cosignature: self.head().map(|head| Signed::new(network, key, head.ancestry)),
+            cosignature: (!self.has_forgotten).then(|| Signed::new(network, key, own)),
             copies: copies.collect(),
         };
         rpc::Request::Testify(Signed::new(network, key, testimony).into())

@@ -29,16 +29,11 @@ pub fn approve(
         return Err(StartError::EndedLog);
     }
     let Some((last, mut proof)) = last_restart(network) else { return Ok(None) };
-    if let Some(height) = rival_height(data, network)? {
-        return Err(StartError::RivalLog(height));
+    let has_cosigned = Journal::open(data, network.log())?.1.head().is_some();
+    for restarted in network.lossless_restarts() {
+        ensure_nothing_is_undone(data, network, &restarted, has_cosigned)?;
     }
     let missing = proof.missing_approvals(network.id(), &last);
-    // Once a quorum has approved or the new log runs, what only this witness has was never confirmed.
-    let is_approved = !last.witnesses.is_empty() && missing.witnesses == 0;
-    let is_short = hides_a_loss(data, network, &proof.era)?;
-    if is_short && !is_approved && Journal::open(data, network.log())?.1.head().is_none() {
-        return Err(StartError::ShortRestart(proof.era.start.height));
-    }
     if !last.witnesses.contains(key.id()) || missing.witnesses == 0 {
         return Ok(None);
     }
@@ -47,7 +42,7 @@ pub fn approve(
         "too few of the last validators have approved it"
     } else if approved.is_some_and(|earlier| earlier.0 == restart.0 && earlier != restart) {
         "it has approved another"
-    } else if is_short {
+    } else if hides_a_loss(data, network, &proof.era)? {
         "it begins before this witness's head, and declares no loss"
     } else {
         files::save(&path, FORMAT, &restart)?;
@@ -61,6 +56,26 @@ pub fn approve(
     Ok(None)
 }
 
+/// Fails if the restart that began a log undoes blocks that this witness has cosigned, and that may have been confirmed.
+fn ensure_nothing_is_undone(
+    data: &Path,
+    network: &Network,
+    restarted: &Network,
+    has_cosigned_since: bool,
+) -> Result<(), StartError> {
+    let Some((last, proof)) = last_restart(restarted) else { return Ok(()) };
+    if let Some(height) = rival_height(data, network, restarted.origin().number)? {
+        return Err(StartError::RivalLog(height));
+    }
+    // Once a quorum has approved or the new log runs, what only this witness has was never confirmed.
+    let missing = proof.missing_approvals(restarted.id(), &last);
+    let is_approved = !last.witnesses.is_empty() && missing.witnesses == 0;
+    if !is_approved && !has_cosigned_since && hides_a_loss(data, restarted, &proof.era)? {
+        return Err(StartError::ShortRestart(proof.era.start.height));
+    }
+    Ok(())
+}
+
 /// The era before the present log, and that log's first.
 fn last_restart(network: &Network) -> Option<(std::sync::Arc<Era>, EraProof)> {
     let last = network.era_at(EraNumber(network.origin().number.0.checked_sub(1)?))?;
@@ -68,15 +83,15 @@ fn last_restart(network: &Network) -> Option<(std::sync::Arc<Era>, EraProof)> {
     Some((last, proof))
 }
 
-/// How far it has cosigned a log that this network's restart passes over, if that restart declares no loss.
-fn rival_height(data: &Path, network: &Network) -> Result<Option<u64>, FileError> {
-    let origin = network.origin();
-    if origin.restart.is_none_or(|restart| restart.lost.is_some()) || !data.exists() {
-        return Ok(None);
-    }
+/// How far it has cosigned a log that this network passes over, from the era `first` on.
+fn rival_height(
+    data: &Path,
+    network: &Network,
+    first: EraNumber,
+) -> Result<Option<u64>, FileError> {
     let logs = std::iter::successors(Some(network.clone()), Network::before_restart);
     let others = journal::last_of_other_logs(data, &Vec::from_iter(logs.map(|it| it.log())))?;
-    let rivals = others.iter().filter(|entry| entry.head.era() >= origin.number);
+    let rivals = others.iter().filter(|entry| entry.head.era() >= first);
     Ok(rivals.map(|entry| entry.height()).max())
 }
 
@@ -152,6 +167,27 @@ mod tests {
         assert!(is_followed(data, &old, 99, lost), "it must say so again after a crash");
         assert!(!is_followed(data, &old, 100, None));
         assert!(matches!(approve(data, &old, &key(2)), Err(StartError::EndedLog)));
+    }
+
+    #[test]
+    fn a_short_restart_is_still_refused_behind_a_second_restart_from_its_unused_log() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut network = stopped(folder.path());
+        for height in [99, 0] {
+            let last = network.newest_era();
+            let era = Era {
+                number: last.number.next(),
+                previous: last.digest(),
+                start: Boundary { height, ..Boundary::ORIGIN },
+                restart: Some(Restart { handover: Digest::ZERO, lost: None }),
+                ..Era::clone(&last)
+            };
+            let mut eras = network.saved_eras().proofs;
+            eras.push(EraProof { era, certificate: None, approvals: Vec::new() });
+            network = Network::with_eras(network.genesis().clone(), &eras).unwrap();
+            let refusal = approve(folder.path(), &network, &key(2));
+            assert!(matches!(refusal, Err(StartError::ShortRestart(99))));
+        }
     }
 
     #[test]

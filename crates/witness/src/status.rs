@@ -145,7 +145,7 @@ impl Status {
         let is_idle = events.cosigned.is_none_or(|at| at.elapsed() > LATELY);
         View {
             id,
-            problem: is_idle.then(|| events.why_idle().into()),
+            problem: is_idle.then(|| events.why_idle(record).into()),
             height: record.head().map(Head::height),
             time_ms: record.head().map(|head| head.time),
             restorable_blocks,
@@ -155,7 +155,7 @@ impl Status {
 }
 
 impl Events {
-    fn why_idle(&self) -> &'static str {
+    fn why_idle(&self, record: &Record) -> &'static str {
         let most_say = |said| {
             2 * self.answers.values().filter(|(answer, _)| *answer == said).count()
                 > self.answers.len()
@@ -172,6 +172,8 @@ impl Events {
             "The validators' log ends before a block that they certified: their disks have gone back."
         } else if most_say(Answer::Refused(BadExtension::Unlinked)) {
             "The validators' log does not lead on from this witness's head, so it refuses to cosign."
+        } else if record.has_forgotten {
+            "This witness's data is empty, so it vouches for nothing until the others have shown where the log ends."
         } else {
             "No new head has come lately."
         }

@@ -24,7 +24,7 @@ use crate::journal::{self, Journal};
 use crate::prefetch::Prefetcher;
 use crate::record::{Entry, Record};
 use crate::status::{Answer, Status, View};
-use crate::{Config, export, keys, page, restart};
+use crate::{Config, export, keys, memory, page, restart};
 
 /// How many requests a witness keeps waiting at each validator. So many heads, and lists of coming parts, can be on their
 /// way within one round trip.
@@ -108,6 +108,8 @@ pub fn start_with(config: &Config, uplink: Uplink) -> Result<Witness, StartError
     let (journal, mut record) = Journal::open(&config.data, log)?;
     export::ensure_unexported(&config.data, log)?;
     record.keys = keys::load(&config.data, log)?;
+    record.has_forgotten =
+        record.head().is_none() && memory::has_forgotten(&config.data, key.id())?;
     let journal = journal.keeping(config.retention());
     let api = config.api.map(tollgate_web::listen).transpose()?;
     let api_address = api.as_ref().and_then(|api| api.local_addr().ok());

@@ -121,7 +121,9 @@ impl Layout {
             api: Some(api),
             ..Default::default()
         };
-        Ok(self.add("witness", &config, &config.key, api, Amount::ZERO)?.id.into())
+        let node = self.add("witness", &config, &config.key, api, Amount::ZERO)?;
+        tollgate_witness::create_data(&node.data, node.id.into())?;
+        Ok(node.id.into())
     }
 
     fn relay(

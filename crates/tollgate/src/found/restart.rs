@@ -65,6 +65,13 @@ pub fn conclude(restart: &Restart, founded: &Founded) -> (Vec<EraProof>, String)
         ),
         _ => "Other nodes follow by themselves.".to_owned(),
     };
+    let last = restart.network().newest_era().witnesses.clone();
+    if !last.is_empty() && proof.era.restart.is_some_and(|restart| restart.lost.is_none()) {
+        advice += &format!(
+            "\nThe new log begins once {} of the last witnesses run with that file, even if the plan names others.",
+            last.quorum()
+        );
+    }
     if let Some(lost) = proof.era.restart.and_then(|restart| restart.lost) {
         advice += &format!("\n{}", lost.describe(&proof.era.start));
     }

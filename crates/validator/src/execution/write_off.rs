@@ -24,7 +24,6 @@ use tollgate_protocol::{Digest, Network, Signed, Statement, ValidatorId, codec};
 
 use crate::context::Context;
 use crate::head::notices::Notices;
-use crate::recovery::hearing::Heard;
 use crate::recovery::machine::View;
 use crate::storage::batches::BatchStore;
 use crate::storage::disk::Disk;
@@ -222,9 +221,8 @@ impl WriteOffs {
     /// Whether the log stands at this height, and witnesses may know that it went on.
     fn may_be_behind_witnesses(&self, height: u64) -> bool {
         self.context.recover(|recovery, View { engine, chain, .. }| {
-            let may_know_more = recovery.hearing.of_witnesses(&chain.tip().witnesses)
-                != Heard::Enough
-                || recovery.known_height() > height;
+            let may_know_more =
+                !recovery.has_heard_appointed(chain) || recovery.known_height() > height;
             !engine.has_rejoined && engine.finalized <= height && may_know_more
         })
     }
@@ -273,8 +271,8 @@ impl WriteOffs {
     fn is_unconfirmed(&self, height: u64) -> bool {
         self.context.recover(|recovery, View { engine, chain, .. }| {
             let witnesses = &chain.tip().witnesses;
-            let is_unknown_to_witnesses = recovery.hearing.of_witnesses(witnesses) == Heard::Enough
-                && recovery.known_height() < height;
+            let is_unknown_to_witnesses =
+                recovery.has_heard_appointed(chain) && recovery.known_height() < height;
             !witnesses.is_empty() && (engine.has_rejoined || is_unknown_to_witnesses)
         })
     }

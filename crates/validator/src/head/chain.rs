@@ -172,12 +172,26 @@ impl Chain {
 
     /// Whether the witnesses in force have testified, or else those that its operator would replace them with.
     pub fn witnesses_heard(&self, me: ValidatorId, hearing: &Hearing) -> Heard {
-        match hearing.of_witnesses(self.in_force()) {
+        let in_force = self.in_force();
+        // Only a founder's own record lets it vote for a first block, so no witness has anything to remember then.
+        let heard = if self.tip().height() == 0 {
+            hearing.of_new_witnesses(in_force, |_| true)
+        } else {
+            hearing.of_witnesses(in_force, self.cosigned_by(in_force))
+        };
+        let is_new = |witness| !in_force.contains(witness);
+        match heard {
             Heard::Enough => Heard::Enough,
             // The log has its operator's choice, and has not followed it.
             Heard::Nobody if self.to_name(me).is_none() => Heard::Nobody,
-            Heard::Nobody | Heard::TooFew => hearing.of_witnesses(self.wanted()),
+            Heard::TooFew if self.wanted() == in_force => Heard::TooFew,
+            Heard::Nobody | Heard::TooFew => hearing.of_new_witnesses(self.wanted(), is_new),
         }
+    }
+
+    /// The highest block that a quorum of this very list is known to have cosigned, or 0.
+    pub fn cosigned_by(&self, witnesses: &Witnesses) -> u64 {
+        self.head(self.cosigned).filter(|head| head.witnesses == *witnesses).map_or(0, Head::height)
     }
 
     /// Whether the log's time must stand still, so that no deadline passes while nothing can be acknowledged.
@@ -257,7 +271,7 @@ impl Chain {
     }
 
     /// Who must cosign the tip. The founders' witnesses must cosign the blocks before their appointment too.
-    fn in_force(&self) -> &Witnesses {
+    pub fn in_force(&self) -> &Witnesses {
         self.state.appointed.as_ref().unwrap_or(&self.choice.founding)
     }
 

@@ -219,18 +219,20 @@ impl Heads {
         if !has_rejoined && !context.recover(is_too_late) {
             // An old disk does not know who has bonded or been appointed since.
             self.note(theirs)?;
-            if self.takes_copies_from(key.into()) {
-                context.recovery.lock().hearing.heard.insert(key.into(), theirs.height());
-                if context.tip().height < theirs.height() {
-                    let lacking = self.restore(key.into(), testimony.copies.clone()).await;
-                    return Ok(Response::Behind(lacking));
-                }
+            context.recover(|recovery, view| recovery.hear(key.into(), testimony, view.chain));
+            if self.takes_copies_from(key.into()) && context.tip().height < theirs.height() {
+                let lacking = self.restore(key.into(), testimony.copies.clone()).await;
+                return Ok(Response::Behind(lacking));
             }
         }
         if !is_witness {
             return if is_known { Ok(Response::Shown) } else { Err(RpcError::Forbidden) };
         }
+        if !has_rejoined && !context.recover(|it, view| it.may_offer(key.into(), testimony, view)) {
+            return Ok(Response::Shown);
+        }
         let own = testimony.cosignature.as_ref().map(|own| *own.unverified());
+        let own = own.filter(|own| *own != Ancestry::ORIGIN);
         Ok(self.offer(key.into(), own).await)
     }
 

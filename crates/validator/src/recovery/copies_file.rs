@@ -12,6 +12,7 @@ use tollgate_protocol::{
 };
 
 use crate::recovery::export::{ExportError, Shortfall};
+use crate::recovery::testimony::{Memory, Tally};
 use crate::storage::secrets;
 
 trait Source: Read + Seek + Send {}
@@ -27,12 +28,17 @@ pub struct CopiesFile {
 
 /// The final heads that witnesses have of the present log.
 #[derive(Default)]
-pub struct FinalHeads(BTreeMap<WitnessId, Option<Certified<Head>>>);
+pub struct FinalHeads {
+    said: BTreeMap<WitnessId, Memory>,
+    heads: BTreeMap<WitnessId, Certified<Head>>,
+}
 
 /// What a replay has come to.
 pub struct Reached {
     /// The height of the certified state that it began from.
     pub base: u64,
+    /// Whether the `witnesses` were appointed by then, and so have cosigned that state.
+    pub is_base_theirs: bool,
     /// Those of the [`FinalHeads`] that it has passed.
     pub passed: BTreeSet<(u64, tollgate_protocol::Digest)>,
     pub height: u64,
@@ -97,16 +103,23 @@ impl FinalHeads {
             if !last.head.as_ref().is_none_or(is_genuine) {
                 return Err(ExportError::NotCopies(name.clone()));
             }
-            let kept = heads.0.entry(header.last.signer()).or_default();
-            if height_of(&last.head) > height_of(kept) {
-                kept.clone_from(&last.head);
-            }
+            heads.add(header.last.signer(), last.head.clone(), last.has_forgotten);
         }
         Ok(heads)
     }
 
+    /// Keeps the highest that a witness has given.
+    fn add(&mut self, witness: WitnessId, head: Option<Certified<Head>>, has_forgotten: bool) {
+        let height = head.as_ref().map_or(0, |head| head.unverified().height());
+        let memory = if has_forgotten { Memory::Lost } else { Memory::UpTo(height) };
+        if self.said.get(&witness) < Some(&memory) {
+            self.said.insert(witness, memory);
+            self.heads.extend(head.map(|head| (witness, head)));
+        }
+    }
+
     pub fn highest(&self) -> Option<&Certified<Head>> {
-        self.0.values().max_by_key(|head| height_of(head))?.as_ref()
+        self.heads.values().max_by_key(|head| head.unverified().height())
     }
 
     pub fn has(&self, ancestry: Ancestry) -> bool {
@@ -115,14 +128,15 @@ impl FinalHeads {
 
     /// Why a replay may lack confirmed blocks, unless it has them all.
     pub fn shortfall(&self, reached: &Reached) -> Option<Shortfall> {
-        let Reached { base, passed, height, time, witnesses } = reached;
+        let Reached { base, is_base_theirs, passed, height, time, witnesses } = reached;
         let is_passed = |head: &Head| passed.contains(&(head.height(), head.ancestry.chain));
-        let vouches = |witness: &WitnessId| match self.0.get(witness) {
-            Some(Some(head)) => head.unverified().height() <= *base || is_passed(head.unverified()),
-            last => last.is_some(),
+        let tally = Tally::new(witnesses, &self.said, if *is_base_theirs { *base } else { 0 });
+        let vouches = |witness: &WitnessId| {
+            let head = self.heads.get(witness).map(Certified::unverified);
+            tally.knowing.get(witness).is_some_and(|at| at <= base || head.is_some_and(is_passed))
         };
-        let absent = Vec::from_iter(witnesses.iter().filter(|witness| !vouches(witness)));
-        let has_quorum = !witnesses.is_empty() && absent.len() <= witnesses.max_faults();
+        let count = witnesses.iter().filter(vouches).count();
+        let has_quorum = tally.suffices(count);
         // Other witnesses may have been appointed in the blocks that are lacking.
         let is_unexplained = |head: &&Head| {
             head.height() > *height
@@ -132,23 +146,25 @@ impl FinalHeads {
             Some(Shortfall::Copies { lacking: height + 1, cosigned: ahead })
         } else if witnesses.is_empty() {
             Some(Shortfall::NoWitnesses)
-        } else if !has_quorum {
-            Some(Shortfall::Witnesses { more: absent.len() - witnesses.max_faults(), absent })
-        } else if *base > 0 && passed.is_empty() {
+        } else if *base > 0
+            && passed.is_empty()
+            && (has_quorum || self.heads.len() >= witnesses.quorum())
+        {
             // A quorum cosigned the base, so these files are older than it.
             Some(Shortfall::OldCopies(*base))
+        } else if !has_quorum && !tally.forgetful.is_empty() {
+            Some(Shortfall::Forgotten(tally.forgetful.into_iter().collect()))
+        } else if !has_quorum {
+            let absent = Vec::from_iter(witnesses.iter().filter(|witness| !vouches(witness)));
+            Some(Shortfall::Witnesses { more: witnesses.quorum() - count, absent })
         } else {
             None
         }
     }
 
     fn heads(&self) -> impl Iterator<Item = &Head> {
-        self.0.values().flatten().map(Certified::unverified)
+        self.heads.values().map(Certified::unverified)
     }
-}
-
-fn height_of(head: &Option<Certified<Head>>) -> u64 {
-    head.as_ref().map_or(0, |head| head.unverified().height())
 }
 
 #[cfg(test)]
@@ -176,11 +192,21 @@ mod tests {
     fn shortfall(of_first: &[(u64, u8)], other: Option<Certified<Head>>) -> Option<Shortfall> {
         let witnesses = ids(0..4);
         let own = |&(height, branch)| head(height, branch, ids(0..4)).filter(|_| height > 0);
-        let mut heads = FinalHeads(witnesses.iter().zip(of_first.iter().map(own)).collect());
-        heads.0.extend(ids(4..5).iter().zip([other]));
+        let mut heads = FinalHeads::default();
+        let own = witnesses.iter().zip(of_first.iter().map(own));
+        for (witness, head) in own.chain(ids(4..5).iter().zip([other])) {
+            heads.add(witness, head, false);
+        }
         let passed = (10..=20).map(|height| Ancestry { height, chain: Digest([TRUE; 32]) });
         let passed = passed.filter(|it| heads.has(*it)).map(|it| (it.height, it.chain)).collect();
-        heads.shortfall(&Reached { base: 10, passed, height: 20, time: Timestamp(20), witnesses })
+        heads.shortfall(&Reached {
+            base: 10,
+            is_base_theirs: true,
+            passed,
+            height: 20,
+            time: Timestamp(20),
+            witnesses,
+        })
     }
 
     #[test]

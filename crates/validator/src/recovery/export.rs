@@ -164,15 +164,24 @@ pub enum Shortfall {
     Copies { lacking: u64, cosigned: u64 },
     #[error(
         "only a quorum of witnesses can show where the log ends, which takes {more} more of these: {}",
-        Vec::from_iter(.absent.iter().map(|id| format!("{id:.12}"))).join(", ")
+        listed(.absent)
     )]
     Witnesses { more: usize, absent: Vec<WitnessId> },
+    #[error(
+        "too few witnesses can show where the log ends, since the data or the files of these are empty or old: {}",
+        listed(.0)
+    )]
+    Forgotten(Vec<WitnessId>),
     #[error("every witness's file ends before block {0}, which a quorum of witnesses has cosigned")]
     OldCopies(u64),
     #[error(
         "no witnesses are appointed at the end of the log, so their files cannot show where it ends"
     )]
     NoWitnesses,
+}
+
+fn listed(witnesses: &[WitnessId]) -> String {
+    Vec::from_iter(witnesses.iter().map(|id| format!("{id:.12}"))).join(", ")
 }
 
 impl Shortfall {
@@ -188,6 +197,7 @@ impl Shortfall {
                 "use a later --backup, or add the files of the other witnesses, also of former ones; only if there are none"
             }
             Self::Witnesses { .. } => "add their files; only if those are lost",
+            Self::Forgotten(_) => "add a fresh file from every witness; only if that is not enough",
             Self::OldCopies(_) => "have the witnesses export again; only if their data is lost",
             Self::NoWitnesses => {
                 "export from the survivors' disks without --copies; only if those are lost"
@@ -307,6 +317,7 @@ impl Export<'_> {
         loop {
             let (mut replayer, lost_notes) = self.begin(base)?;
             let base = replayer.head_state.ancestry.height;
+            let appointed_at_base = replayer.head_state.appointed.clone();
             let mut passed = BTreeSet::new();
             let mut pass = |replayer: &Replayer| {
                 let ancestry = replayer.head_state.ancestry;
@@ -323,7 +334,15 @@ impl Export<'_> {
             let tip = tip_of(&replayer.ledger);
             let appointed = replayer.head_state.appointed.as_ref();
             let witnesses = appointed.unwrap_or(&self.exporter.witnesses.founding).clone();
-            let reached = Reached { base, passed, height: tip.height, time: tip.time, witnesses };
+            let is_base_theirs = appointed_at_base.as_ref() == Some(&witnesses);
+            let reached = Reached {
+                base,
+                is_base_theirs,
+                passed,
+                height: tip.height,
+                time: tip.time,
+                witnesses,
+            };
             if heads.shortfall(&reached).is_none() || !branches.try_another() {
                 return Ok(((replayer, lost_notes), reached));
             }

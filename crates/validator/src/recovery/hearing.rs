@@ -9,6 +9,7 @@ use tollgate_protocol::{
     Boundary, Certified, Network, Remembered, ValidatorList, WitnessId, Witnesses, codec,
 };
 
+use crate::recovery::testimony::{Memory, Tally};
 use crate::storage::disk::{Disk, LIST_FILE};
 
 /// The furthest certificates that it has been shown and has not reached. Whoever showed them may be away next time.
@@ -42,8 +43,8 @@ pub struct Hearing {
     pub remembered: Remembered,
     /// [`REMEMBERED_FILE`] is there, and cannot be read or checked.
     pub has_forgotten: bool,
-    /// The witnesses that have testified, and the height of each one's head.
-    pub heard: BTreeMap<WitnessId, u64>,
+    /// The witnesses that have testified, and what each remembers.
+    pub heard: BTreeMap<WitnessId, Memory>,
 }
 
 /// The end of the last era, if that was on the present log. The log has come so far.
@@ -105,14 +106,33 @@ impl Hearing {
         self.prior.is_list_damaged = false;
     }
 
-    pub fn of_witnesses(&self, witnesses: &Witnesses) -> Heard {
-        let heard = witnesses.iter().filter(|witness| self.heard.contains_key(witness));
+    /// Whether those who know, of a list whose quorum has cosigned the block `cosigned`, are enough.
+    pub fn of_witnesses(&self, witnesses: &Witnesses, cosigned: u64) -> Heard {
+        let tally = Tally::new(witnesses, &self.heard, cosigned);
+        Heard::of(witnesses, tally.suffices(tally.knowing.len()))
+    }
+
+    /// Whether a quorum of a list has testified. Those that are `new` have nothing to remember, and count even if empty.
+    pub fn of_new_witnesses(
+        &self,
+        witnesses: &Witnesses,
+        new: impl Fn(WitnessId) -> bool,
+    ) -> Heard {
+        let counts = |witness: &WitnessId| {
+            self.heard.get(witness).is_some_and(|memory| *memory != Memory::Lost || new(*witness))
+        };
+        Heard::of(witnesses, witnesses.iter().filter(counts).count() >= witnesses.quorum())
+    }
+}
+
+impl Heard {
+    fn of(witnesses: &Witnesses, is_enough: bool) -> Self {
         if witnesses.is_empty() {
-            Heard::Nobody
-        } else if heard.count() < witnesses.quorum() {
-            Heard::TooFew
+            Self::Nobody
+        } else if is_enough {
+            Self::Enough
         } else {
-            Heard::Enough
+            Self::TooFew
         }
     }
 }

@@ -7,13 +7,16 @@
 use std::time::Duration;
 
 use tollgate_engine::{BlockCopy, CopiedBlock, Standstill, Status};
-use tollgate_protocol::{Certified, EraNumber, Head, Network, Remembered, ValidatorId, WitnessId};
+use tollgate_protocol::{
+    Certified, EraNumber, Head, Network, Remembered, Testimony, ValidatorId, WitnessId, Witnesses,
+};
 
 use crate::head::appointment::had_to_choose_witnesses;
 use crate::head::chain::Chain;
 use crate::recovery::hearing::{Heard, Hearing};
 use crate::recovery::phase::{Awaited, Duty, Phase, Reason, Source, Standing};
 use crate::recovery::returns::{Jury, Returns};
+use crate::recovery::testimony::{Memory, Tally};
 use crate::storage::disk::EPOCHS_DIR;
 use crate::sync::torn::Lost;
 use crate::timers;
@@ -26,6 +29,8 @@ pub struct Recovery {
     /// What its newest snapshot lacks, if it has started from an earlier state for that reason.
     passed_over: Option<String>,
     network: Network,
+    /// The witnesses of the logs that this one was restarted from, with no loss declared.
+    last_witnesses: Vec<Witnesses>,
     me: ValidatorId,
     started: Duration,
     /// The block that witnesses were last asked for, and when they were first asked for it.
@@ -61,7 +66,19 @@ impl Recovery {
         now: Duration,
     ) -> Self {
         let returns = Returns::default();
-        Self { hearing, lost: None, passed_over, network, me, started: now, asked: None, returns }
+        let ended = network.lossless_restarts().filter_map(|it| it.before_restart());
+        let last_witnesses = ended.map(|it| it.newest_era().witnesses.clone()).collect();
+        Self {
+            hearing,
+            lost: None,
+            passed_over,
+            network,
+            last_witnesses,
+            me,
+            started: now,
+            asked: None,
+            returns,
+        }
     }
 
     /// What is wrong in this phase, if anything is.
@@ -99,6 +116,33 @@ impl Recovery {
         self.dead_end(phase, view, files).map_or(phase, Phase::NeedsOperator)
     }
 
+    /// Takes a witness's word on how far this log has come, if it has any say.
+    pub fn hear(&mut self, witness: WitnessId, testimony: &Testimony, chain: &Chain) {
+        let head = testimony.remembered.head.as_ref();
+        let has_say = self.takes_copies_from(witness, chain)
+            || self.last_witnesses.iter().any(|last| last.contains(witness));
+        if has_say && head.is_none_or(|head| head.era() >= self.network.origin().number) {
+            self.hearing.heard.insert(witness, Memory::of(testimony));
+        }
+    }
+
+    /// Whether enough of the appointed witnesses have said how far the log has come.
+    pub fn has_heard_appointed(&self, chain: &Chain) -> bool {
+        let appointed = &chain.tip().witnesses;
+        self.hearing.of_witnesses(appointed, chain.cosigned_by(appointed)) == Heard::Enough
+    }
+
+    /// Whether a witness may be offered this disk's head, before the log is seen to run. One that has forgotten would
+    /// vouch for that head from then on.
+    pub fn may_offer(&self, witness: WitnessId, testimony: &Testimony, view: View) -> bool {
+        let View { chain, engine, .. } = view;
+        let may_have_forgotten = chain.in_force().contains(witness)
+            && Memory::of(testimony) < Memory::UpTo(chain.cosigned());
+        let is_at_end =
+            self.has_heard_appointed(chain) && chain.tip().height() >= self.known_height();
+        !may_have_forgotten || engine.voting || is_at_end
+    }
+
     /// Whether this disk names a witness, or else the furthest head of all does.
     pub fn takes_copies_from(&self, witness: WitnessId, chain: &Chain) -> bool {
         chain.knows(witness)
@@ -115,7 +159,7 @@ impl Recovery {
             && appointed.contains(witness)
             // A head with another list shows that the quorum may have been dismissed.
             && theirs.head.as_ref().is_some_and(|head| head.unverified().witnesses == *appointed)
-            && self.hearing.of_witnesses(appointed) == Heard::Enough
+            && self.has_heard_appointed(view.chain)
             && !self.hearing.heard.contains_key(&witness)
     }
 
@@ -145,7 +189,8 @@ impl Recovery {
         let of_tip = &chain.tip().witnesses;
         let latest = self.furthest_head().map_or(of_tip, |head| &head.witnesses).clone();
         let max_faults = latest.max_faults().max(of_tip.max_faults());
-        let jury = Jury { witnesses: &latest, heard: &self.hearing.heard, max_faults };
+        let tally = Tally::new(&latest, &self.hearing.heard, chain.cosigned_by(&latest));
+        let jury = Jury { tally, max_faults };
         self.returns.choose(witness, copies, &jury)
     }
 
@@ -230,14 +275,26 @@ impl Recovery {
             Duration::ZERO
         };
         if witnesses == Heard::TooFew && !(joins_voters && self.is_newcomer()) {
-            Some(Awaited::Witnesses)
+            let in_force = chain.in_force();
+            let tally = Tally::new(in_force, &self.hearing.heard, chain.cosigned_by(in_force));
+            let has_begun = engine.acknowledged > 0;
+            let are_forgetful = has_begun && !tally.forgetful.is_empty();
+            Some(if are_forgetful { Awaited::WitnessesThatKnow } else { Awaited::Witnesses })
         } else if joins_voters {
             None
+        } else if engine.acknowledged == 0 && self.awaits_last_witnesses() {
+            Some(Awaited::LastWitnesses)
         } else if would_dismiss && witnesses != Heard::Enough && !standstill.has_everyone {
             Some(Awaited::Members)
         } else {
             (standstill.lasted < time_for_objections).then_some(Awaited::Objections)
         }
+    }
+
+    /// A witness refuses to run on a restart that undoes what it has cosigned. So the last witnesses must be heard before
+    /// the first block, whomever the plan has named.
+    fn awaits_last_witnesses(&self) -> bool {
+        self.last_witnesses.iter().any(|last| self.hearing.of_witnesses(last, 0) == Heard::TooFew)
     }
 
     /// Why no source is left, if none is. The validator still takes whatever comes.
@@ -255,6 +312,10 @@ impl Recovery {
             (Phase::Fetching(Source::Witnesses), Some((lacking, _))) => {
                 Some(Reason::NoCopy(lacking))
             }
+            (
+                Phase::Gathering(awaited @ (Awaited::WitnessesThatKnow | Awaited::LastWitnesses)),
+                _,
+            ) => view.is_hopeless().then_some(Reason::Awaits(awaited)),
             (Phase::Fetching(Source::Witnesses), None) if self.awaits_peers(view) => None,
             (
                 Phase::Fetching(Source::Peers | Source::Witnesses)
@@ -310,7 +371,7 @@ impl View<'_> {
 mod tests {
     use tollgate_engine::Committee;
     use tollgate_protocol::testing::Authority;
-    use tollgate_protocol::{Digest, Genesis, SecretKey, Timestamp, Version, Witnesses};
+    use tollgate_protocol::{Digest, Genesis, SecretKey, Timestamp, Version};
 
     use super::*;
     use crate::head::appointment::{HeadState, WitnessChoice};
@@ -372,7 +433,7 @@ mod tests {
         }
 
         fn hear(&mut self, witnesses: &Witnesses) {
-            self.recovery.hearing.heard.extend(witnesses.iter().map(|witness| (witness, 0)));
+            self.recovery.hearing.heard.extend(witnesses.iter().map(|it| (it, Memory::UpTo(0))));
         }
 
         fn run(&mut self) {

@@ -13,3 +13,4 @@ pub mod machine;
 pub mod phase;
 mod returns;
 mod tail;
+pub mod testimony;

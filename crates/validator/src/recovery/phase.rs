@@ -33,6 +33,10 @@ pub enum Awaited {
     /// Every one of them.
     Members,
     Witnesses,
+    /// Some of those that have answered have lost their data.
+    WitnessesThatKnow,
+    /// Those of the log that a restart has ended.
+    LastWitnesses,
     /// A later certificate, which anyone may show.
     Objections,
 }
@@ -64,6 +68,8 @@ pub enum Reason {
     /// Too few witnesses give back this block.
     NoCopy(u64),
     NoKey,
+    /// It has waited for a long time.
+    Awaits(Awaited),
     /// No block has come for a long time, in this standing.
     Stuck(Standing),
 }
@@ -124,7 +130,9 @@ impl Phase {
             Self::Gathering(Awaited::Admission) => Standing::Unadmitted,
             Self::Gathering(Awaited::Quorum) => Standing::Halted,
             Self::Gathering(Awaited::Members) => Standing::AwaitingMembers,
-            Self::Gathering(Awaited::Witnesses) => Standing::AwaitingWitnesses,
+            Self::Gathering(
+                Awaited::Witnesses | Awaited::WitnessesThatKnow | Awaited::LastWitnesses,
+            ) => Standing::AwaitingWitnesses,
             Self::Gathering(Awaited::Objections) | Self::Fetching(Source::Peers) => {
                 Standing::CatchingUp
             }
@@ -141,6 +149,7 @@ impl Phase {
             Self::NeedsOperator(Reason::NoWitnesses) => Standing::NeedsWitnesses,
             Self::NeedsOperator(Reason::Lost(_)) => Standing::Incomplete,
             Self::NeedsOperator(Reason::NoCopy(_) | Reason::NoKey) => Standing::RolledBack,
+            Self::NeedsOperator(Reason::Awaits(awaited)) => Self::Gathering(awaited).standing(),
             Self::NeedsOperator(Reason::Stuck(standing)) => standing,
         }
     }
@@ -163,6 +172,17 @@ impl Phase {
                 "no block has come for over a minute; start any absent members and witnesses, and check that they can \
                  reach this one; if the log still stands on every validator, {WAY_OUT}"
             ),
+            Self::NeedsOperator(Reason::Awaits(awaited)) => return Self::Gathering(awaited).problem(),
+            Self::Gathering(Awaited::WitnessesThatKnow) => "some witnesses have empty or old disks, and too few of the \
+                others have said how far the log has come; start every witness; if too many have lost their data, nothing \
+                shows that this disk has every confirmed payment: appoint witnesses with new keys only if no validator's \
+                disk was restored, and otherwise restart the network with `tollgate validator export --declare-loss`"
+                .into(),
+            Self::Gathering(Awaited::LastWitnesses) => "this restart declares no loss, and too few of the witnesses from \
+                before it have confirmed that; start each of those with the new network file, even if the plan names \
+                others, and heed any that refuses; only if their data is lost, restart again with `tollgate validator \
+                export --declare-loss`"
+                .into(),
             _ if standing.serves(Service::Reads) => return None,
             _ => standing.to_string(),
         })

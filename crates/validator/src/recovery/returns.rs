@@ -7,7 +7,9 @@
 use std::collections::BTreeMap;
 
 use tollgate_engine::{BlockCopy, CopiedBlock};
-use tollgate_protocol::{WitnessId, Witnesses};
+use tollgate_protocol::WitnessId;
+
+use crate::recovery::testimony::Tally;
 
 /// The blocks that each witness gave last.
 #[derive(Default)]
@@ -15,10 +17,8 @@ pub struct Returns(BTreeMap<WitnessId, Vec<CopiedBlock>>);
 
 /// Whose word counts.
 pub struct Jury<'a> {
-    /// The newest list that is known.
-    pub witnesses: &'a Witnesses,
-    /// The height that each witness has testified to.
-    pub heard: &'a BTreeMap<WitnessId, u64>,
+    /// Of the newest list that is known.
+    pub tally: Tally<'a>,
     pub max_faults: usize,
 }
 
@@ -36,10 +36,8 @@ impl Returns {
         let is_taken = |block: CopiedBlock| {
             let holders =
                 self.0.values().filter(|given| given.binary_search(&block).is_ok()).count();
-            let is_behind =
-                |it: &WitnessId| jury.heard.get(it).is_some_and(|&at| at < block.height);
-            let behind = jury.witnesses.iter().filter(is_behind).count();
-            holders > jury.max_faults || holders + behind >= jury.witnesses.quorum().max(1)
+            let behind = jury.tally.knowing.values().filter(|&&at| at < block.height).count();
+            holders > jury.max_faults || jury.tally.suffices(holders + behind)
         };
         // Votes without a block can only prove one that is taken.
         let taken = copies.into_iter().filter(|(block, _)| block.is_none_or(is_taken));

@@ -122,6 +122,16 @@ pub fn gather_copies(cluster: &Cluster, witnesses: &[Witness]) -> Vec<Vec<u8>> {
 
 /// Holds the ceremony, which must declare no loss, and starts the founders and the witnesses on the new log.
 pub fn restart(cluster: &Cluster, file: &[u8], founders: &[Site], witnesses: &[Witness]) {
+    restart_without(cluster, file, founders, (&[], witnesses));
+}
+
+/// The same, where the `dropped` witnesses are started with the new network file too.
+pub fn restart_without(
+    cluster: &Cluster,
+    file: &[u8],
+    founders: &[Site],
+    (dropped, witnesses): (&[Witness], &[Witness]),
+) {
     let mut rest = file;
     let handover = Handover::read(&mut rest).unwrap();
     let restart = Restart::new(&handover, rest, ids(witnesses)).unwrap();
@@ -140,7 +150,9 @@ pub fn restart(cluster: &Cluster, file: &[u8], founders: &[Site], witnesses: &[W
     let approve = |(site, own): &(&Site, _)| restart.approve(&era, own, &site.key).unwrap();
     let mut approvals = Vec::from_iter(survivors.iter().flatten().map(approve));
     let ended = cluster.network.log();
-    approvals.extend(witnesses.iter().filter_map(|it| it.follow_restart(&cluster.network, &era)));
+    approvals.extend(
+        dropped.iter().chain(witnesses).filter_map(|it| it.follow_restart(&cluster.network, &era)),
+    );
 
     let mut eras = restart.network().saved_eras().proofs;
     eras.push(EraProof { era, certificate: None, approvals });

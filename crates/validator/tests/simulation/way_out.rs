@@ -18,7 +18,7 @@ use crate::witnesses::{Witness, ids, witnessed, witnesses};
 use crate::{IN_CALM, soon};
 
 /// A backup, and then payments, spent notes and epochs that it lacks.
-async fn outdated_backup(cluster: &Cluster, clients: &Clients<'_>) -> BackupFolder {
+pub async fn outdated_backup(cluster: &Cluster, clients: &Clients<'_>) -> BackupFolder {
     let backup = make_backup(cluster, &cluster.hosts[0]).await;
     soon(&cluster.simulation, "a channel", clients.open_channel()).await;
     for _ in 0..2 {
@@ -33,7 +33,7 @@ fn restart_from_disks(cluster: &Cluster, witnesses: &[Witness]) {
     take_the_way_out(cluster, &cluster.hosts, None, (witnesses, witnesses));
 }
 
-fn shortfall(outcome: Result<Vec<u8>, StartError>) -> Shortfall {
+pub fn shortfall(outcome: Result<Vec<u8>, StartError>) -> Shortfall {
     match outcome.map(drop) {
         Err(StartError::Export(ExportError::Undeclared(shortfall))) => shortfall,
         other => panic!("{other:?}"),

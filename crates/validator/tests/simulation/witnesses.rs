@@ -90,6 +90,13 @@ impl Witness {
         self.record.borrow().head().map_or(0, Head::height)
     }
 
+    /// It keeps only its key.
+    pub fn lose_disk(&self) {
+        self.record.replace(Record::forgotten());
+        self.journal.take();
+        self.ended.take();
+    }
+
     /// Stops it, and returns its file of copies.
     pub fn export_copies(&self, network: &Network) -> Vec<u8> {
         self.is_down.set(true);
@@ -115,7 +122,10 @@ impl Witness {
     /// Starts it on a restart's log, and returns its approval, unless it has cosigned beyond the handover.
     pub fn follow_restart(&self, ended: &Network, era: &Era) -> Option<Approval> {
         let approves = self.height() <= era.start.height;
-        self.ended.borrow_mut().push((ended.log(), self.record.take(), self.journal.take()));
+        let is_empty = self.record.borrow().has_forgotten();
+        let record =
+            self.record.replace(if is_empty { Record::forgotten() } else { Record::default() });
+        self.ended.borrow_mut().push((ended.log(), record, self.journal.take()));
         self.resume();
         approves.then(|| era.approve(ended.id(), &self.key))
     }
