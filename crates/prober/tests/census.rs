@@ -2,32 +2,27 @@
 
 #![allow(clippy::unwrap_used, reason = "helpers of tests")]
 
+mod shaped;
+
 use std::future::pending;
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use async_trait::async_trait;
-use bytes::Bytes;
-use parking_lot::Mutex;
-use tempfile::TempDir;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, timeout};
 use tollgate_prober::{
-    Conduct, Config, Hooks, Host, HostConfig, MeasurerConfig, RemoteMeasurer, SinkCredentials,
-    host_key,
+    Conduct, Config, Host, HostConfig, MeasurerConfig, RemoteMeasurer, SinkCredentials, host_key,
 };
 use tollgate_protocol::census::{Findings, FromSink, SinkTicket, Timing, VoidCause};
-use tollgate_protocol::testing::Authority;
 use tollgate_protocol::*;
 use tollgate_relay::{CensusPlan, RelayHooks};
 use tollgate_runtime::net::TcpStream;
-use tollgate_testkit::libc_overrides::{self, now};
-use tollgate_testkit::machine::Machine;
-use tollgate_testkit::net::{self, Access, Filter, MachineId, Shape, SharedNetwork};
-use tollgate_testkit::{Chain, Pace};
+use tollgate_testkit::libc_overrides::now;
+use tollgate_testkit::net::{Filter, MachineId};
 use tollgate_transport::{MessageSender, RelayConnection, TunnelError, wire};
-use tollgate_uplink::Route;
+
+use self::shaped::{TICK, World, key};
 
 const EPOCH_MS: u64 = 90_000;
 const LINK_MBPS: f64 = 5.0;
@@ -309,7 +304,7 @@ fn probers_with_a_dead_host_each_count_with_their_other_machines() {
                 measurer: MeasurerConfig { link_mbps: 20.0, ..MeasurerConfig::default() },
                 ..Config::default()
             };
-            world.start_prober(LIAR + index, 20.0, config, Witness::Honest);
+            world.start_prober(LIAR + index, 20.0, config, Arc::new(Witness::Honest));
         }
         let rows = world.census();
         assert_eq!(rows[0].census.status.void, None);
@@ -350,120 +345,19 @@ fn links(rows: &[Measurement], relays: &[RelayId], rate: fn(&Measurement) -> Opt
     sum.0 as f64 / 1e6 / LINK_MBPS
 }
 
-fn key(id: u8) -> SecretKey {
-    SecretKey::from_seed([id; 32])
-}
-
+/// Every link loses 1 packet in 400 each way.
 fn simulate(test: fn(&mut World)) {
-    let run = move || {
-        let folder = tempfile::tempdir().unwrap();
-        let seed = std::env::var("TOLLGATE_SEED").map_or(0, |seed| seed.parse().unwrap());
-        libc_overrides::take_over(seed);
-        test(&mut World::new(folder, seed));
-    };
-    std::thread::Builder::new()
-        .stack_size(16 << 20)
-        .spawn(run)
-        .unwrap()
-        .join()
-        .unwrap_or_else(|panic| std::panic::resume_unwind(panic));
-}
-
-const TICK: Duration = Duration::from_millis(2);
-
-struct World {
-    machines: Vec<Machine>,
-    network: SharedNetwork,
-    chain: Arc<Chain>,
-    are_relays_cut_off: Arc<AtomicBool>,
-    folder: TempDir,
-}
-
-/// A way to the ledger from one address.
-struct Way {
-    chain: Arc<Chain>,
-    from: IpAddr,
-    is_cut: Arc<AtomicBool>,
-}
-
-#[async_trait]
-impl Route for Way {
-    async fn exchange(&self, request: Bytes) -> Result<Bytes, rpc::RpcError> {
-        sleep(Duration::from_millis(20)).await;
-        if self.is_cut.load(Relaxed) {
-            return Err(rpc::RpcError::Unreachable);
-        }
-        Ok(rpc::encode(&self.chain.reply(rpc::decode_request(&request).unwrap(), self.from).await)
-            .into())
-    }
+    shaped::simulate(Params::for_epoch_ms(EPOCH_MS), 0.0025, test);
 }
 
 impl World {
-    fn new(folder: TempDir, seed: u64) -> Self {
-        let funds = |id| Allocation { account: key(id).id(), amount: Amount(1 << 40) };
-        let authority =
-            Authority::new(Params::for_epoch_ms(EPOCH_MS), (0..150).map(funds).collect());
-        let chain = Chain::new(authority, Pace::Batched);
-        let network = Arc::new(Mutex::new(net::Network::new(seed)));
-        let mut world = Self {
-            machines: Vec::new(),
-            network,
-            chain: chain.clone(),
-            are_relays_cut_off: Arc::default(),
-            folder,
-        };
-        world.machine(100.0).0.start(async move { chain.run().await });
-        world.machine(20.0);
-        world
-    }
-
-    /// Adds a machine 10 to 50 ms from the core, which loses 1 packet in 400 each way.
-    fn machine(&mut self, mbps: f64) -> (&mut Machine, IpAddr) {
-        let shape = Shape { mbps, queue: Duration::from_millis(100), loss: 0.0025 };
-        let number = self.machines.len() as u64;
-        let delay = Duration::from_millis(10 + number % 5 * 10);
-        let access = Access { up: shape, down: shape, delay, caps_backoff: true };
-        let machine = Machine::new(&self.network, access, number);
-        let address = self.network.lock().address(machine.id);
-        self.machines.push(machine);
-        (self.machines.last_mut().unwrap(), address)
-    }
-
     fn honest_relays(&mut self, count: u8) -> Vec<RelayId> {
         (10..10 + count).flat_map(|id| self.link(&[id], &RelayHooks::default())).collect()
     }
 
     /// Starts these relays on one link, each in an IP prefix of its own.
     fn link(&mut self, ids: &[u8], hooks: &RelayHooks) -> Vec<RelayId> {
-        let machine = self.machine(LINK_MBPS).0.id;
-        let mut parts = Vec::new();
-        for (prefix, &id) in (0..).zip(ids) {
-            let from = self.network.lock().add_address(machine, prefix << 8);
-            let config = tollgate_relay::Config {
-                data: self.folder.path().join(id.to_string()),
-                listen: SocketAddr::new(from, 443 + prefix as u16),
-                public_address: Some(format!("{from}:{}", 443 + prefix)),
-                map_port: false,
-                claim_mbps: LINK_MBPS,
-                ..Default::default()
-            };
-            let way =
-                Way { chain: self.chain.clone(), from, is_cut: self.are_relays_cut_off.clone() };
-            parts.push((
-                config,
-                key(id),
-                self.chain.uplink_over(vec![Arc::new(way)]),
-                hooks.clone(),
-            ));
-        }
-        self.machines.last_mut().unwrap().start(async move {
-            let mut relays = Vec::new();
-            for (config, key, uplink, hooks) in parts {
-                relays.push(tollgate_relay::start_with(config, key, uplink, hooks).unwrap());
-            }
-            pending().await
-        });
-        ids.iter().map(|&id| key(id).id()).collect()
+        self.relays(ids, LINK_MBPS, LINK_MBPS, hooks)
     }
 
     fn probers(&mut self, indices: std::ops::Range<u8>, mbps: f64) -> Vec<MachineId> {
@@ -472,7 +366,7 @@ impl World {
 
     fn prober(&mut self, id: u8, link_mbps: f64, witness: Witness) -> MachineId {
         let measurer = MeasurerConfig { link_mbps, ..MeasurerConfig::default() };
-        self.start_prober(id, link_mbps, Config { measurer, ..Config::default() }, witness)
+        self.start_prober(id, link_mbps, Config { measurer, ..Config::default() }, Arc::new(witness))
     }
 
     /// Starts a prober that only directs two other machines.
@@ -491,41 +385,7 @@ impl World {
             });
             hosts.push(RemoteMeasurer { address: listen, link_mbps });
         }
-        self.start_prober(id, 10.0, Config { hosts, ..Config::default() }, Witness::Honest);
-    }
-
-    fn start_prober(&mut self, id: u8, mbps: f64, config: Config, witness: Witness) -> MachineId {
-        let data = self.folder.path().join(id.to_string());
-        let uplink = self.chain.uplink();
-        let (machine, address) = self.machine(mbps);
-        let config = Config { data, listen: Some(SocketAddr::new(address, 443)), ..config };
-        let hooks = Hooks { conduct: Some(Arc::new(witness)), ..Hooks::default() };
-        machine.start(async move {
-            let _prober = tollgate_prober::start(&config, key(id), uplink, hooks).unwrap();
-            pending().await
-        });
-        machine.id
-    }
-
-    fn run_until<T>(&mut self, mut find: impl FnMut(&Chain) -> Option<T>) -> T {
-        const QUIET_TICK: Duration = Duration::from_millis(20);
-        loop {
-            if let Some(found) = find(&self.chain) {
-                return found;
-            }
-            let time = now() + TICK;
-            assert!(time < Duration::from_secs(900), "it never happened");
-            libc_overrides::set_now(time);
-            self.network.lock().advance_to(time);
-            let runs_everyone = time.as_millis().is_multiple_of(QUIET_TICK.as_millis());
-            for machine in &mut self.machines {
-                if runs_everyone
-                    || self.network.lock().last_woken(machine.id) + 10 * QUIET_TICK > time
-                {
-                    machine.step();
-                }
-            }
-        }
+        self.start_prober(id, 10.0, Config { hosts, ..Config::default() }, Arc::new(Witness::Honest));
     }
 
     /// Runs until the ledger's clock says this.
@@ -536,13 +396,6 @@ impl World {
         });
         let end = now() + Duration::from_millis(time.ms_since(fresh.time));
         self.run_until(|_| (now() >= end).then_some(()));
-    }
-
-    /// Runs a task on the machine that is kept for that.
-    fn call<T: Send + 'static>(&mut self, task: impl Future<Output = T> + Send + 'static) -> T {
-        let (answer, answered) = std::sync::mpsc::channel();
-        self.machines[1].start(async move { answer.send(tokio::spawn(task).await).unwrap() });
-        self.run_until(|_| answered.try_recv().ok()).unwrap()
     }
 
     fn timing(&self) -> Timing {
@@ -558,13 +411,7 @@ impl World {
 
     /// An epoch's measurements, once it has settled. Its payout rows must agree with them.
     fn rows(&mut self, epoch: Epoch) -> Vec<Measurement> {
-        self.run_until(|chain| {
-            chain.ledger(|ledger| ledger.checkpoint()).filter(|tip| tip.settled >= Some(epoch))
-        });
-        let uplink = self.chain.uplink();
-        let ((rows, _), (payouts, _)) = self.call(async move {
-            tokio::try_join!(uplink.measurements(epoch), uplink.payouts(epoch)).unwrap()
-        });
+        let (rows, payouts) = self.tables(epoch);
         let dealt = payouts.iter().filter_map(|payout| payout.dealt_bps);
         assert!(dealt.eq(rows.iter().filter_map(dealt_bps)));
         rows
