@@ -31,6 +31,7 @@ With an hour to spare, read [sustained scores](sustained-scores.md), [paths](pat
 | [entry-through-volunteers](entry-through-volunteers.md) | How does a relay that is no exit earn, and what does that cost users? |
 | [address-blocks](address-blocks.md) | How much may one IPv4 /16 or IPv6 /29 weigh, and what does that cost crowded homes? |
 | [probing-in-teams](probing-in-teams.md) | How can probers measure a relay that is faster than they are? ([The model](teams_model.py)) |
+| [lying-partners](lying-partners.md) | What can a lying lead or partner do to a team? |
 | [scoring-crate](scoring-crate.md) | Where does the scoring rule live, and how can it change without changing a public format? |
 
 ## Money and the ledger

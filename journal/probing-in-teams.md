@@ -223,7 +223,7 @@ A loan is now checked only against the partner's own plan, and not against other
 
 The same attack then gave 0.93 to 0.96, against 0.83 to 0.96 in the control (one run each). Honest teams can now collide, which is not measured.
 
-**That is half a fix.** The same outside test found these, which are open:
+**That is half a fix.** The same outside test found these, which [a later entry](lying-partners.md) fixes:
 
 - **A lying lead stalls honest partners for nothing.** A fetch with no channel attached makes a partner hold its link for 11.5 s, where the seat is 1.4. Scores were withheld in 10 of 150 relay-epochs, against 0 of 75, and 60% of reports were `prober_limited`, against 6%. Epochs of 48 s overstate the first. A partner should hold room only while paid bytes arrive, and each lead needs a quota.
 - **Victims of `lying-partners.toml` got 0.87 of their calm scores,** where the bound is 0.95. That was one seed at half the rates, and void for CPU, but ring relays on the same links read 0.97. One victim stayed at 0.5 for four epochs, probably since a newcomer's pull is reported even when its team is short.

@@ -11,7 +11,7 @@ import os
 import random
 import sys
 from collections.abc import Iterable
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from enum import Enum, auto
 from math import exp, inf, log
 from multiprocessing import Pool
@@ -60,6 +60,10 @@ class Option:
     is_built: bool = False  # The rules of crates/prober/src/team, in place of the first design's.
     excused: float = 2 / 3  # The share of short-handed pulls that are not reported.
     free: float = 1  # The chance that an honest partner has room. A liar always has.
+    starves: bool = False  # A cheat starves an honest partner whenever that gains it something.
+    drops: bool = False  # A full lead leaves a partner that lags out of the team.
+    takes_over: bool = False  # The others fetch what a partner leaves of its share of a pull.
+    forgives: bool = False  # Version 4's charge for failures.
 
 
 OPTIONS = [
@@ -78,6 +82,13 @@ OPTIONS = [
     Option("Built, no pull excused", 0, members=3, is_built=True, excused=0),
     Option("Built, every pull excused", 0, members=3, is_built=True, excused=1),
     Option("Built, 6 partners in 10 free", 0, members=3, is_built=True, free=0.6),
+    FIRST := Option("Starving cheats: as first built", 0, members=3, is_built=True, starves=True),
+    replace(FIRST, name="Starving cheats: every pull reported", excused=0),
+    replace(FIRST, name="Starving cheats: a laggard left out", drops=True),
+    replace(FIRST, name="Starving cheats: left out and taken over", drops=True, takes_over=True),
+    replace(FIRST, name="Starving cheats: 4 failures forgiven", forgives=True),
+    ALL := replace(FIRST, name="Starving cheats: all four", excused=0, drops=True, takes_over=True, forgives=True),
+    replace(ALL, name="Starving cheats: all four, 6 in 10 free", free=0.6),
 ]
 
 
@@ -210,16 +221,26 @@ class Probers:
         sent = speed * (PAYLOAD if self.lie in CHEATING else min(PAYLOAD, self.rng.gauss(READING, NOISE)))
         got = min(sent, PAYLOAD * (size - liars))
         if is_pull:
-            got = min(got, min(self.claim, 4 * expected) * (1 - liars / size))
+            takes_over = self.option.takes_over and self.lie in SMEARING
+            got = min(got, min(self.claim, 4 * expected) * (1 if takes_over else 1 - liars / size))
         megabits, connections = got * seconds, 1 + len(partners)
         if self.lie in CHEATING:
             bps = min(got / max(0.01, 1 - 9 / 8 * liars / size), got + liars, self.claim)
-            return Reading(bps, bps >= 0.8 * size, megabits, connections)
+            honest = [min(lead, link) for link in partners if link < inf]
+            is_hidden = False
+            if self.option.starves and honest:
+                alone = min(got, PAYLOAD * lead)
+                if self.option.drops and liars and alone > 0.8 * lead:
+                    bps = max(bps, min(alone / (1 - 9 / 16), alone + lead, self.claim))
+                confirms = got / (1 - max(honest) / size) >= 0.9 * expected
+                is_hidden = is_pull and confirms and self.rng.random() < self.option.excused
+            return Reading(bps, bps >= 0.8 * size or is_hidden, megabits, connections)
         if liars and not is_pull:
             got = min(got, sent * (1 - liars / size))
         is_short_handed = partners.count(inf) == 1 and got / (1 - liars / size) >= 0.9 * expected
         is_excused = is_short_handed and (not is_pull or self.rng.random() < self.option.excused)
-        if liars and len(partners) > partners.count(inf):
+        is_left_out = self.option.drops and got > 0.8 * (size - liars)
+        if liars and len(partners) > partners.count(inf) and not is_left_out:
             # The honest partner still counts for no more than its share of the figure.
             got = min(got, got * lead / (size - liars) / (1 - 9 / 8 * (size - liars - lead) / size))
         return Reading(got, got >= 0.8 * size or is_excused, megabits, connections)
@@ -270,6 +291,7 @@ class Record:
     """What the ledger remembers of one relay that has its prefix to itself."""
 
     claim: float
+    forgives: bool
     pulls: list[tuple[float, float]] = field(default_factory=list)  # With what short probes read then.
     probed: float = 0
     failures: tuple[int, int] = (0, 0)
@@ -314,7 +336,9 @@ class Record:
         score = min(self.sustained, self.probed, self.claim)
         if score > 0:
             failed = sum(read.bps < score / 2 and not read.is_full for read in probes.readings)
-            score *= 1 - max(0, failed + sum(self.failures) - 2) / (3 * PLACES)
+            failures = failed + sum(self.failures)
+            charged = min(failures - 2, 2 * (failures - 4)) if self.forgives else failures - 2
+            score *= 1 - max(0, charged) / (3 * PLACES)
             self.failures = (failed, self.failures[0])
         if self.routine < 0.8 * score:
             self.scrutiny = 3
@@ -329,7 +353,7 @@ class Life:
 
 
 def live(probers: Probers, epochs: int) -> Life:
-    record = Record(probers.claim)
+    record = Record(probers.claim, probers.option.forgives)
     life = Life()
     for epoch in range(epochs):
         # Until it is lifted, a cheat signs receipts to itself, and so has pulls ordered as often as it can.

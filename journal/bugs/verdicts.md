@@ -624,9 +624,9 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | counts 1 | A relay that is killed in a halt forgets up to a minute of what it carried, and its statement shows none of those receipts | Fixed: [entry](../receipt-log.md#the-count-of-what-was-carried) |
 | backups 10 | `restore` cannot put back a `handover.bin` that is named without a folder | Fixed, with no test. The empty parent of that path was opened as a folder. |
 | rest 1 | A client whose visits are short never reports a blocked relay | Fixed: a check keeps it awake ([entry](../idle-client.md)) |
-| teams 1 | A lying prober books every partner, so a fast relay scores one prober's link | Partly fixed: [entry](../probing-in-teams.md#a-liar-can-book-every-partner) |
-| teams 2 | A lying lead's unpaid fetches stall honest partners, and scores are withheld | Open, with no test: [entry](../probing-in-teams.md#a-liar-can-book-every-partner) |
-| teams 3 | Lying partners take 13% from an honest relay | Open, from a void run: [entry](../probing-in-teams.md#a-liar-can-book-every-partner) |
+| teams 1 | A lying prober books every partner, so a fast relay scores one prober's link | Fixed: [entry](../probing-in-teams.md#a-liar-can-book-every-partner) |
+| teams 2 | A lying lead's unpaid fetches stall honest partners, and scores are withheld | Fixed: [entry](../lying-partners.md#a-lying-lead) |
+| teams 3 | Lying partners take 13% from an honest relay | Fixed, except near the limit of a team: [entry](../lying-partners.md#lying-partners) |
 | votes 1 | `approve exit` takes a prober's id, and the reverse; a non-member's vote is refused only after 20 s; an idle relay blames the hosting list though every relay is on it | Open, with no test |
 | exits 1 | An evicted exit keeps its users | Fixed: [entry](../entry-through-volunteers.md#an-evicted-exit-kept-its-users) |
 | redeem 2 | Two copies of a key that redeem one gift at the same moment can both report all of it | Fixed: [entry](bug-redeem-2-two-copies-report-one-gift.md) |

@@ -75,7 +75,7 @@ async fn pass(
     let census_ms = in_plan(census.start)..in_plan(census.end);
     let plan = Plan::around(census_ms, network.params(), draw, &prober.key, now_ms, wanted);
     prober.status.planned(tip.epoch, network.params().epoch_ms, &plan);
-    prober.partnering.open(draw.clone(), start, plan.spare.clone());
+    prober.partnering.open(prober, draw.clone(), start, plan.spare.clone());
     let has_teams = tip.version >= Version::FOURTH;
     let round =
         Arc::new(ProbeRound::new(prober.clone(), draw.clone(), start..ends, &plan, has_teams));

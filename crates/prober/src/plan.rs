@@ -48,22 +48,31 @@ pub struct SpareRoom {
 }
 
 impl SpareRoom {
-    /// Offers as much of what is `wanted` as the prober's own plan leaves, if that is at least half. It returns how much,
-    /// and for how long.
-    ///
-    /// Loans may overlap. An invitation costs nothing, so if one kept others out, a liar could book every partner.
-    pub fn lend(&self, start_ms: u64, has_pull: bool, wanted: Rate) -> Option<(Rate, Duration)> {
-        let LinkSchedule { link, start_ms: first_ms, booked } = &self.schedule;
+    /// Offers as much of what is `wanted` as is not booked, if that is at least half. It returns how much, and for how long.
+    pub fn offer(&self, start_ms: u64, has_pull: bool, wanted: Rate) -> Option<(Rate, Duration)> {
+        let LinkSchedule { link, booked, .. } = &self.schedule;
         let length_ms = if has_pull { self.pull_ms } else { self.probe_ms };
-        // The lead may have planned a little earlier.
-        let slot = |ms: u64| (ms.saturating_sub(*first_ms) / LinkSchedule::SLOT_MS) as usize;
-        let end = slot(start_ms.saturating_add(length_ms)).min(booked.len());
-        let slots = booked.get(slot(start_ms)..end)?;
+        let slots = booked.get(self.slots(start_ms, length_ms))?;
         let room = wanted.min(*link - slots.iter().max().copied().unwrap_or_default());
         if room.0 < wanted.0.div_ceil(2).max(1) {
             return None;
         }
         Some((room, Duration::from_millis(length_ms)))
+    }
+
+    /// Books what it has just offered for a pull.
+    pub fn book_pull(&mut self, start_ms: u64, room: Rate) {
+        let slots = self.slots(start_ms, self.pull_ms);
+        for booked in &mut self.schedule.booked[slots] {
+            *booked += room;
+        }
+    }
+
+    fn slots(&self, start_ms: u64, length_ms: u64) -> Range<usize> {
+        let LinkSchedule { start_ms: first_ms, booked, .. } = &self.schedule;
+        // The lead may have planned a little earlier.
+        let slot = |ms: u64| (ms.saturating_sub(*first_ms) / LinkSchedule::SLOT_MS) as usize;
+        slot(start_ms)..slot(start_ms.saturating_add(length_ms)).min(booked.len())
     }
 }
 
@@ -748,15 +757,18 @@ mod tests {
     }
 
     #[test]
-    fn a_prober_lends_only_what_its_own_probes_leave_and_no_loan_keeps_out_another() {
-        let plan = plan(&draw(1, 0, 50), 0);
+    fn a_prober_lends_only_what_its_own_probes_leave_and_only_a_booked_pull_keeps_out_other_loans()
+    {
+        let mut plan = plan(&draw(1, 0, 50), 0);
         let start_ms = plan.probes[0].start_ms;
-        let lend = |mbps| plan.spare.lend(start_ms, false, Rate::mbps(mbps)).map(|(room, _)| room);
+        let lend = |mbps| plan.spare.offer(start_ms, false, Rate::mbps(mbps)).map(|(room, _)| room);
         assert_eq!(
             [60, 20, 20, 40].map(lend),
             [None, Some(Rate::mbps(20)), Some(Rate::mbps(20)), Some(Rate(27_500_000))]
         );
-        assert_eq!(plan.spare.lend(u64::MAX, true, Rate::mbps(1)), None);
+        assert_eq!(plan.spare.offer(u64::MAX, true, Rate::mbps(1)), None);
+        plan.spare.book_pull(start_ms, Rate::mbps(20));
+        assert_eq!(plan.spare.offer(start_ms, true, Rate::mbps(20)), None);
     }
 
     #[test]

@@ -1,16 +1,18 @@
 //! A prober's measurers, and how much of each one's link is in use.
 //!
 //! The [`Plan`](crate::Plan) books the link ahead, but fetches overrun. So each also takes its room
-//! here before it starts, and waits if there is none.
+//! here before it starts, and waits if there is none. A fetch for another prober's team holds no room. It counts only
+//! for the bytes that are arriving, and is stopped if it keeps one of this prober's own waiting.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
 
 use futures::future::join_all;
 use rand::seq::SliceRandom;
-use tokio::sync::{Semaphore, SemaphorePermit};
-use tokio::time::sleep;
-use tollgate_protocol::{Rate, Reports};
+use tokio::sync::{Notify, Semaphore, SemaphorePermit, watch};
+use tokio::time::{sleep, timeout};
+use tollgate_protocol::{ByteCount, Rate, Reports};
 
 use crate::measurer::Measurer;
 use crate::timers;
@@ -25,7 +27,30 @@ pub struct Machine {
     pub measurer: Arc<dyn Measurer>,
     /// In kilobits a second.
     free: Semaphore,
+    /// What is arriving for other probers' teams.
+    lent: watch::Sender<Rate>,
+    /// Stops their fetches.
+    recall: Notify,
     is_up: AtomicBool,
+}
+
+/// One fetch's part of [`Machine::lent`].
+struct Loan<'a> {
+    lent: &'a watch::Sender<Rate>,
+    rate: Rate,
+}
+
+impl Loan<'_> {
+    fn set(&mut self, rate: Rate) {
+        self.lent.send_modify(|lent| *lent = *lent - self.rate + rate);
+        self.rate = rate;
+    }
+}
+
+impl Drop for Loan<'_> {
+    fn drop(&mut self) {
+        self.set(Rate::ZERO);
+    }
 }
 
 /// The machines that make one probe, in the pool's order.
@@ -107,7 +132,16 @@ impl Machine {
 
     pub fn new(name: String, link: Rate, measurer: Arc<dyn Measurer>) -> Self {
         let free = Semaphore::new(kbps(link) as usize);
-        Self { name, link, measurer, free, is_up: AtomicBool::new(true) }
+        let lent = watch::Sender::new(Rate::ZERO);
+        Self {
+            name,
+            link,
+            measurer,
+            free,
+            lent,
+            recall: Notify::new(),
+            is_up: AtomicBool::new(true),
+        }
     }
 
     pub fn is_up(&self) -> bool {
@@ -131,9 +165,46 @@ impl Machine {
         std::future::pending().await
     }
 
+    /// Counts a fetch for another's team at the rate at which its `total` grows, up to the `room` that it was lent. It
+    /// returns when that fetch must stop.
+    pub async fn lend(&self, room: Rate, total: impl Fn() -> ByteCount) {
+        const TICK_MS: u64 = 200;
+        let mut loan = Loan { lent: &self.lent, rate: Rate::ZERO };
+        let count = async {
+            loop {
+                let before = total();
+                sleep(Duration::from_millis(TICK_MS)).await;
+                loan.set(Rate((total() - before).0.saturating_mul(8_000) / TICK_MS).min(room));
+            }
+        };
+        tokio::select! {
+            biased;
+            () = self.recall.notified() => {}
+            () = count => {}
+        }
+    }
+
+    /// Waits a little for loans to fit beside the prober's own fetches, and then stops them.
+    async fn clear_loans(&self) {
+        let mut lent = self.lent.subscribe();
+        // A trickle takes too little to be worth a wait.
+        let fits = |lent: &Rate| *lent <= self.unreserved() + Rate(self.link.0 / 32);
+        if !fits(&lent.borrow())
+            && timeout(timers::PARTNER_LATE, lent.wait_for(fits)).await.is_err()
+        {
+            self.recall.notify_waiters();
+            timeout(timers::STALL, lent.wait_for(fits)).await.ok();
+        }
+    }
+
+    fn unreserved(&self) -> Rate {
+        Rate(self.free.available_permits() as u64 * 1000)
+    }
+
     /// What fetches have taken of its link just now.
     pub fn busy(&self) -> Rate {
-        Rate((u64::from(kbps(self.link)) - self.free.available_permits() as u64) * 1000)
+        let free = self.unreserved().saturating_sub(*self.lent.borrow());
+        Rate(u64::from(kbps(self.link)) * 1000) - free
     }
 }
 
@@ -151,6 +222,7 @@ impl<'a> SelectedMeasurers<'a> {
         for machine in &self.0 {
             let share = machine.link.part(taken, self.link());
             permits.extend(machine.free.acquire_many(kbps(share)).await);
+            machine.clear_loans().await;
         }
         let spare = self.0.iter().map(|machine| machine.link - machine.busy());
         Reservation { ceiling: taken + spare.sum(), _permits: permits }
@@ -217,5 +289,28 @@ mod tests {
         assert!(selection.reserve(wanted).now_or_never().is_none());
         drop(room);
         assert!(selection.reserve(wanted).now_or_never().is_some());
+    }
+
+    /// How long a probe that needs the whole link waits beside a loan at this rate, and whether the loan was stopped.
+    async fn wait_beside(arriving: Rate) -> (Duration, bool) {
+        let pool = pool(&[100]);
+        let link = pool.link();
+        let began = tokio::time::Instant::now();
+        let total = || arriving.over_ms(began.elapsed().as_millis() as u64);
+        let loan = timeout(Duration::from_secs(60), pool.machines()[0].lend(link, total));
+        let probe = async {
+            sleep(Duration::from_secs(1)).await;
+            assert_eq!(pool.choose(link).reserve(link).await.ceiling, link);
+            began.elapsed() - Duration::from_secs(1)
+        };
+        let (loan, waited) = tokio::join!(loan, probe);
+        (waited, loan.is_ok())
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_loan_holds_room_only_while_bytes_arrive_and_gives_way_to_the_probers_own_probe() {
+        assert_eq!(wait_beside(Rate::ZERO).await, (Duration::ZERO, false));
+        assert_eq!(wait_beside(Rate::mbps(1)).await, (Duration::ZERO, false));
+        assert_eq!(wait_beside(Rate::mbps(50)).await, (timers::PARTNER_LATE, true));
     }
 }

@@ -1,10 +1,11 @@
 //! One relay's part in a probe: the channels to it, and the fetches through it.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tollgate_protocol::{
     ByteCount, ChannelId, Contact, Descriptor, Params, PriorityClaim, ProbeStatus, Rate, Report,
     Reports, RosterRelay, Signed,
@@ -18,7 +19,7 @@ use crate::pool::{Machine, SelectedMeasurers};
 use crate::round::ProbeRound;
 use crate::short_probe::{self, ShortProbe};
 use crate::state::ChannelUse;
-use crate::team::{Partner, Reading, Tally, Team};
+use crate::team::{Account, Partner, Takeover, Tally, Team};
 use crate::timers;
 use crate::trace::pull_window;
 use crate::{PlannedProbe, ProbeNotice, Trace, plan};
@@ -29,7 +30,9 @@ pub struct ProbeTarget<'a> {
     flows: Vec<PaidFlow<'a>>,
     /// The weights of all that should have a flow.
     whole: Rate,
-    /// Those of the partners that have none.
+    /// The same without the heaviest partner. Each flow has money for its share of a pull by so few.
+    reduced: Rate,
+    /// The weights of the partners that have none.
     absent: Vec<Rate>,
     /// The largest fetch of the probe, for one flow to take its share of.
     largest: ByteCount,
@@ -41,8 +44,7 @@ pub struct ProbeTarget<'a> {
 
 struct PaidFlow<'a> {
     flow: Box<dyn Flow>,
-    /// A partner's flow has none.
-    machine: Option<&'a Machine>,
+    member: Member<'a>,
     /// Its share of each fetch is in proportion to this.
     weight: Rate,
     contact: Contact,
@@ -55,6 +57,12 @@ struct PaidFlow<'a> {
     top_up: Option<RelayChannel>,
     /// The shortest round trip so far, or why it is not connected.
     round_trip: Result<Duration, Fault>,
+}
+
+/// Who makes a flow.
+enum Member<'a> {
+    Own(&'a Machine),
+    Partner(Arc<Account>),
 }
 
 impl<'a> ProbeTarget<'a> {
@@ -73,13 +81,16 @@ impl<'a> ProbeTarget<'a> {
         };
         let own_weight = team.own_weight(selection.link());
         let whole = own_weight + team.partners_link();
+        let heaviest = team.partners.iter().map(|partner| partner.weight).max();
+        let reduced = whole - heaviest.unwrap_or_default();
         // Of one prober's claims, a relay of version 3 serves the last connection first. That must be the lead's,
         // since partners count only in proportion to it.
         let has_partners_connected = watch::Sender::new(false);
         let own = selection.0.iter().map(|&machine| {
             let weight = machine.link.part(own_weight, selection.link());
             let turn = has_partners_connected.subscribe();
-            Self::open_flow(round, probe, &relay, &descriptor, machine, [weight, whole], turn)
+            let weights = [weight, whole, reduced];
+            Self::open_flow(round, probe, &relay, &descriptor, machine, weights, turn)
         });
         let partners = team.partners.iter().map(|partner| {
             Self::open_partners_flow(round, probe, &relay, &descriptor, partner, whole)
@@ -95,7 +106,7 @@ impl<'a> ProbeTarget<'a> {
         let absent = team.partners.iter().zip(&partners).filter(|(_, flow)| flow.is_none());
         let absent = absent.map(|(partner, _)| partner.weight).collect();
         flows.extend(partners.into_iter().flatten());
-        Self { relay, flows, whole, absent, largest, lacks_money: false, lacks_flow }
+        Self { relay, flows, whole, reduced, absent, largest, lacks_money: false, lacks_flow }
     }
 
     async fn open_partners_flow(
@@ -111,22 +122,28 @@ impl<'a> ProbeTarget<'a> {
         let (payment, funds, claim) = first_channel(round, descriptor, need(false)).await?;
         let channel = ChannelUsage::new(payment.key.clone());
         let most = need(probe.pull.is_some());
-        let Some(mut flow) = partner.begin(&round.prober, descriptor, payment, claim, most).await
+        let due = round.at(probe.open_ms).max(Instant::now());
+        let Some((flow, account)) =
+            partner.begin(&round.prober, descriptor, payment, claim, most).await
         else {
             channel.disclose(&round.undisclosed);
             return None;
         };
-        Some(PaidFlow {
-            round_trip: flow.connect(None).await,
+        let mut paid = PaidFlow {
+            round_trip: Err(Fault::Partner),
             flow,
-            machine: None,
+            member: Member::Partner(account.clone()),
             weight,
             contact: descriptor.contact.clone(),
             channels: vec![channel],
             hop_channel: None,
             funds,
             top_up: None,
-        })
+        };
+        // The wait for its answer counts too.
+        account.patience.spend(due.elapsed());
+        account.patience.wait(sleep_until(due), paid.connect()).await;
+        Some(paid)
     }
 
     async fn open_flow(
@@ -135,16 +152,17 @@ impl<'a> ProbeTarget<'a> {
         relay: &RosterRelay,
         descriptor: &Descriptor,
         machine: &'a Machine,
-        [weight, whole]: [Rate; 2],
+        [weight, whole, reduced]: [Rate; 3],
         mut may_connect: watch::Receiver<bool>,
     ) -> Option<PaidFlow<'a>> {
         let prober = &round.prober;
-        let need = |with_pull| share(relay.allowance(round.params(), with_pull), weight, whole);
-        let (payment, funds, claim) = first_channel(round, descriptor, need(false)).await?;
+        let need =
+            |with_pull, team| share(relay.allowance(round.params(), with_pull), weight, team);
+        let (payment, funds, claim) = first_channel(round, descriptor, need(false, whole)).await?;
         let channel = ChannelUsage::new(payment.key.clone());
         let mut job =
             ProbeJob { relay: payment, exit: descriptor.exit.is_some(), first_hop: None, claim };
-        let hop_bytes = need(probe.pull.is_some());
+        let hop_bytes = need(probe.pull.is_some(), reduced);
         may_connect.wait_for(|&may| may).await.ok();
         let mut begun = begin(round, machine, &job, hop_bytes).await;
         if let Some(failed) = &mut begun
@@ -165,7 +183,7 @@ impl<'a> ProbeTarget<'a> {
         };
         Some(PaidFlow {
             flow,
-            machine: Some(machine),
+            member: Member::Own(machine),
             weight,
             contact: job.relay.contact,
             channels: vec![channel],
@@ -185,7 +203,9 @@ impl<'a> ProbeTarget<'a> {
         // A partner may yet be let in, once it can show the claim.
         let flows = self.flows.iter_mut().filter(|paid| paid.round_trip.is_ok() || !paid.is_own());
         let funded = flows.map(async |paid| {
-            let missing = share(allowance, paid.weight, self.whole).saturating_sub(paid.funds);
+            let missing = share(allowance, paid.weight, self.reduced)
+                .min(allowance)
+                .saturating_sub(paid.funds);
             if missing > ByteCount::ZERO {
                 let (payment, funds) =
                     pay(round, &paid.contact, missing, ChannelUse::Probe).await?;
@@ -208,24 +228,30 @@ impl<'a> ProbeTarget<'a> {
 
     /// Connects each flow, unless it is connected, and times its round trip.
     pub async fn connect(&mut self) {
-        join_all(self.flows.iter_mut().map(PaidFlow::connect)).await;
+        let step = self.step();
+        let connecting = self.flows.iter_mut().map(async |paid| {
+            if step.take(paid.account(), paid.connect()).await.is_none() {
+                paid.round_trip = Err(Fault::Partner);
+            }
+        });
+        join_all(connecting).await;
+    }
+
+    fn step(&self) -> Step {
+        Step(watch::Sender::new(self.flows.iter().filter(|paid| paid.is_own()).count()))
     }
 
     /// Opens each flow's stream to its origin. A flow that cannot counts as not connected.
     pub async fn open_stream(&mut self) {
+        let step = self.step();
         let opening = self.flows.iter_mut().map(async |paid| {
             let largest = share(self.largest, paid.weight, self.whole);
             let timeout = if paid.is_own() { timers::PROBE } else { timers::MEASURER_ANSWER };
             let timeout_ms = timeout.as_millis() as u64;
-            let opened = paid
-                .fetch(Limits {
-                    size: ByteCount::ZERO,
-                    largest,
-                    timeout_ms,
-                    claim: ClaimWhen::Never,
-                })
-                .await;
-            if let Some(fault) = opened.fault {
+            let limits =
+                Limits { size: ByteCount::ZERO, largest, timeout_ms, claim: ClaimWhen::Never };
+            let opened = step.take(paid.account(), paid.fetch(limits)).await;
+            if let Some(fault) = opened.map_or(Some(Fault::Partner), |opened| opened.fault) {
                 paid.round_trip = Err(fault);
             }
         });
@@ -308,14 +334,10 @@ impl<'a> ProbeTarget<'a> {
         } else {
             self.claim_if_slow(params)
         };
-        let fetched = self.fetch(round, size, [pull_window(params); 2], claim).await;
-        let Reading { bps, is_short_handed } =
-            fetched.tally.sustained(params, size, self.relay.expected);
-        // A relay can starve a partner too, and could hide a fall for good if such pulls never counted.
-        let is_excused = is_short_handed && tollgate_runtime::random_range(0..3) > 0;
+        let fetched = self.fetch_pull(round, size, claim).await;
+        // A partner that lagged is no excuse, since a relay can starve one.
         match fetched.fault {
-            None if is_excused && !self.relay.newcomer => None,
-            None => Some(bps),
+            None => Some(fetched.tally.sustained(params, size, self.relay.expected).bps),
             Some(Fault::Relay(_)) => Some(Rate::ZERO),
             Some(_) => None,
         }
@@ -343,9 +365,9 @@ impl<'a> ProbeTarget<'a> {
 
     /// The largest pull whose every share its flow can pay for, after a short probe and the origin's framing.
     fn affordable(&self) -> ByteCount {
-        let whole = |paid: &PaidFlow| share(paid.funds, self.whole, paid.weight);
+        let whole = |paid: &PaidFlow| share(paid.payload_funds(), self.whole, paid.weight);
         let funds = self.flows.iter().map(whole).min().unwrap_or_default();
-        ByteCount(funds.0 - funds.0 / 128).saturating_sub(self.relay.probe_bytes())
+        funds.saturating_sub(self.relay.probe_bytes())
     }
 
     /// How long partners get for a try of this size. One that stalls must not hold up the team.
@@ -365,27 +387,67 @@ impl<'a> ProbeTarget<'a> {
         [own_timeout, partners_timeout]: [Duration; 2],
         claim: ClaimWhen,
     ) -> TeamFetch {
-        let latency = self.flows.iter().map(|paid| paid.flow.latency()).max().unwrap_or_default();
+        let latency = self.latency();
+        let step = self.step();
         let fetches = self.flows.iter_mut().map(async |paid| {
-            let claim = match claim {
-                ClaimWhen::Under { rate, period_ms } => {
-                    ClaimWhen::Under { rate: rate.part(paid.weight, self.whole), period_ms }
-                }
-                other => other,
-            };
             let timeout = if paid.is_own() { own_timeout } else { partners_timeout };
-            let limits = Limits {
-                claim,
-                size: share(size, paid.weight, self.whole),
-                largest: share(self.largest, paid.weight, self.whole),
-                timeout_ms: timeout.as_millis() as u64,
-            };
-            if latency > paid.flow.latency() {
-                sleep(latency - paid.flow.latency()).await;
-            }
-            paid.fetch(limits).await
+            let limits = paid.part_of(self.whole, [size, self.largest], timeout, claim);
+            let fetched = step.take(paid.account(), paid.fetch_in(latency, limits)).await;
+            fetched.unwrap_or(Fetched::nothing(Fault::Partner))
         });
         let fetched = join_all(fetches).await;
+        self.add_up(round, size, fetched)
+    }
+
+    /// The same for a pull. A flow that has finished its share goes on with what a partner is not fetching.
+    async fn fetch_pull(
+        &mut self,
+        round: &ProbeRound,
+        size: ByteCount,
+        claim: ClaimWhen,
+    ) -> TeamFetch {
+        let window = pull_window(round.params());
+        let latency = self.latency();
+        let mut takeover = Takeover::default();
+        for paid in self.flows.iter().filter(|paid| !paid.is_own()) {
+            takeover.add(share(size, paid.weight, self.whole), paid.account());
+        }
+        for &weight in &self.absent {
+            takeover.add(share(size, weight, self.whole), None);
+        }
+        let began = Instant::now() + latency;
+        let fetches = self.flows.iter_mut().map(async |paid| {
+            let limits = paid.part_of(self.whole, [size, self.largest], window, claim);
+            let first = paid.fetch_in(latency, limits).await;
+            // Earlier than this, paces are not known, and only a liar can have finished.
+            let elapsed = began.elapsed();
+            if !first.is_whole || elapsed < window / 3 {
+                return first;
+            }
+            let delay = elapsed + paid.flow.latency();
+            let timeout_ms = window.saturating_sub(delay).as_millis() as u64;
+            let spent = share(size + self.relay.probe_bytes(), paid.weight, self.whole);
+            let affordable = paid.payload_funds().saturating_sub(spent);
+            let wanted = paid.weight.over_ms(timeout_ms).min(affordable).min(limits.size);
+            let size = takeover.take(wanted, elapsed, window);
+            if size == ByteCount::ZERO {
+                return first;
+            }
+            paid.account().inspect(|account| account.raise(size));
+            let second = paid.fetch(Limits { size, timeout_ms, ..limits }).await;
+            Fetched { trace: Trace::sum([&first.trace, &second.trace.delayed(delay)]), ..first }
+        });
+        let fetched = join_all(fetches).await;
+        self.add_up(round, size, fetched)
+    }
+
+    /// That of the flow whose fetches take longest to begin.
+    fn latency(&self) -> Duration {
+        self.flows.iter().map(|paid| paid.flow.latency()).max().unwrap_or_default()
+    }
+
+    /// `fetched` is in the order of the flows.
+    fn add_up(&self, round: &ProbeRound, size: ByteCount, fetched: Vec<Fetched>) -> TeamFetch {
         let (own, partners): (Vec<_>, Vec<_>) =
             self.flows.iter().zip(fetched).partition(|(paid, _)| paid.is_own());
         let trace = Trace::sum(own.iter().map(|(_, flow)| &flow.trace));
@@ -433,13 +495,73 @@ struct TeamFetch {
     is_whole: bool,
 }
 
+/// One thing that all of a target's flows do at once. It counts the prober's own machines that are not done.
+struct Step(watch::Sender<usize>);
+
+impl Step {
+    /// Does one flow's part. A partner, which has an `account`, is late once the prober's own machines are done.
+    async fn take<T>(
+        &self,
+        account: Option<Arc<Account>>,
+        work: impl Future<Output = T>,
+    ) -> Option<T> {
+        let Some(account) = account else {
+            let done = work.await;
+            self.0.send_modify(|left| *left -= 1);
+            return Some(done);
+        };
+        let due = async { self.0.subscribe().wait_for(|&left| left == 0).await.is_ok() };
+        account.patience.wait(due, work).await
+    }
+}
+
 impl PaidFlow<'_> {
     fn is_own(&self) -> bool {
-        self.machine.is_some()
+        matches!(self.member, Member::Own(_))
+    }
+
+    fn account(&self) -> Option<Arc<Account>> {
+        match &self.member {
+            Member::Own(_) => None,
+            Member::Partner(account) => Some(account.clone()),
+        }
     }
 
     fn note_lost(&self) {
-        self.machine.inspect(|machine| machine.note_lost());
+        if let Member::Own(machine) = self.member {
+            machine.note_lost();
+        }
+    }
+
+    /// What its channels can pay for, less the origin's framing.
+    fn payload_funds(&self) -> ByteCount {
+        ByteCount(self.funds.0 - self.funds.0 / 128)
+    }
+
+    /// Its part of a fetch by a team with this `whole` weight.
+    fn part_of(
+        &self,
+        whole: Rate,
+        sizes: [ByteCount; 2],
+        timeout: Duration,
+        claim: ClaimWhen,
+    ) -> Limits {
+        let [size, largest] = sizes.map(|bytes| share(bytes, self.weight, whole));
+        let claim = match claim {
+            ClaimWhen::Under { rate, period_ms } => {
+                ClaimWhen::Under { rate: rate.part(self.weight, whole), period_ms }
+            }
+            other => other,
+        };
+        Limits { size, largest, timeout_ms: timeout.as_millis() as u64, claim }
+    }
+
+    /// Fetches so that its trace begins after this `delay`.
+    async fn fetch_in(&mut self, delay: Duration, limits: Limits) -> Fetched {
+        if delay > self.flow.latency() {
+            sleep(delay - self.flow.latency()).await;
+        }
+        self.fetch(limits).await
     }
 
     async fn connect(&mut self) {

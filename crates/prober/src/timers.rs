@@ -40,6 +40,8 @@ const _: () = assert!(GREETING.as_millis() > PROBE.as_millis());
 
 /// For how long a team waits for a partner that is late. A relay takes a pause of 2 s for the end of a download.
 pub const PARTNER_LATE: Duration = Duration::from_millis(1_500);
+/// For all that one partner delays a probe before its pull. From 300 ms away, an honest one takes about half of this.
+pub const PARTNER_DELAYS: Duration = Duration::from_secs(4);
 
 // The ledger.
 

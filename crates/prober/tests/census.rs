@@ -366,7 +366,12 @@ impl World {
 
     fn prober(&mut self, id: u8, link_mbps: f64, witness: Witness) -> MachineId {
         let measurer = MeasurerConfig { link_mbps, ..MeasurerConfig::default() };
-        self.start_prober(id, link_mbps, Config { measurer, ..Config::default() }, Arc::new(witness))
+        self.start_prober(
+            id,
+            link_mbps,
+            Config { measurer, ..Config::default() },
+            Arc::new(witness),
+        )
     }
 
     /// Starts a prober that only directs two other machines.
@@ -385,7 +390,12 @@ impl World {
             });
             hosts.push(RemoteMeasurer { address: listen, link_mbps });
         }
-        self.start_prober(id, 10.0, Config { hosts, ..Config::default() }, Arc::new(Witness::Honest));
+        self.start_prober(
+            id,
+            10.0,
+            Config { hosts, ..Config::default() },
+            Arc::new(Witness::Honest),
+        );
     }
 
     /// Runs until the ledger's clock says this.

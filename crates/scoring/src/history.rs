@@ -59,7 +59,7 @@ impl History {
                 (rows, Self(Form::Third(next)))
             }
             Form::Fourth(history) => {
-                let (rows, next) = history.settle(params, round);
+                let (rows, next) = history.settle_by(&v4::FORMULA, params, round);
                 (rows, Self(Form::Fourth(next)))
             }
         }

@@ -1,8 +1,8 @@
-//! Version 4's rule, which differs from version 3's in its roster.
+//! Version 4's rule, which differs from version 3's in its roster and in what failed probes cost.
 //!
 //! To change a part, define it here in place of its `use`, and leave `v3` alone.
 //!
-//! - **The formula** is `History::settle`, the roster is [`plan`], and dealing weights are `census`.
+//! - **The formula** is [`FORMULA`], the roster is [`plan`], and dealing weights are `census`.
 //! - **The history** can be any type. Snapshots store it behind its version, and [`upgrade`] converts the last one.
 //!   Rows publish only its [`ScoreHistory`](tollgate_protocol::ScoreHistory), whose encoding is fixed. An auditor
 //!   rebuilds the rest by running `settle`, but after pruned epochs has only what `History::shown_by` reads from rows.
@@ -16,6 +16,16 @@ use crate::v3;
 use crate::v3::pulls::{self, Wanted};
 use crate::v3::score::Formula;
 pub(crate) use crate::v3::{History, census};
+
+pub(crate) const FORMULA: Formula = Formula { charged_failures, ..Formula::THIRD };
+
+/// Version 3's charge from 6 failures on, and less below that.
+///
+/// A tenth of the stake can call 2.7 of 27 probes failed on average, and 3 or 4 in two spells of five. Charging for
+/// those took 3.7% off an honest relay's score.
+fn charged_failures(failures: u64) -> u64 {
+    (Formula::THIRD.charged_failures)(failures).min(2 * failures.saturating_sub(4))
+}
 
 /// The history at the switch from version 3.
 pub(crate) fn upgrade(old: &v3::History) -> History {
@@ -51,5 +61,17 @@ fn wanted(
     match pulls::wanted(params, history, claim, carried, upper_bound) {
         Wanted::Check(0) if is_in_doubt && is_calm => Wanted::Check(1),
         wanted => wanted,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_lying_tenths_usual_failures_cost_nothing_and_six_cost_as_much_as_before() {
+        let charges = |formula: Formula| [0, 3, 4, 5, 6, 12].map(formula.charged_failures);
+        assert_eq!(charges(Formula::THIRD), [0, 1, 2, 3, 4, 10]);
+        assert_eq!(charges(FORMULA), [0, 0, 0, 2, 4, 10]);
     }
 }

@@ -15,6 +15,7 @@ use tollgate_transport::ReceiptObserver;
 use tollgate_transport::wire::{Attach, Binding};
 
 use super::Partner;
+use super::patience::Patience;
 use super::wire::{self, Answer, Granted, Order};
 use crate::fault::{Fault, MeasurerLost};
 use crate::measurer::{ChannelUsage, Fetched, Flow, Limits, RelayChannel};
@@ -36,7 +37,7 @@ impl Partner {
         channel: RelayChannel,
         claim: Signed<PriorityClaim>,
         most: ByteCount,
-    ) -> Option<Box<dyn Flow>> {
+    ) -> Option<(Box<dyn Flow>, Arc<Account>)> {
         let reach = async {
             let mut granted =
                 wire::invite(&self.contact, lead.source, || self.invitation.clone()).await?;
@@ -53,28 +54,59 @@ impl Partner {
             most,
         };
         payer.add(channel);
-        let payer = Arc::new(Mutex::new(payer));
+        let account = Arc::new(Account { payer: Mutex::new(payer), patience: Patience::default() });
         let (orders, outgoing) = mpsc::channel(8);
         let (incoming, heard) = mpsc::channel(1);
         let (answered, answers) = mpsc::channel(1);
         let mut tasks = JoinSet::new();
         tasks.spawn(wire::carry(connection, outgoing, incoming));
-        tasks.spawn(pay(payer.clone(), heard, orders.clone(), answered));
-        Some(Box::new(PartnerFlow {
+        tasks.spawn(pay(account.clone(), heard, orders.clone(), answered));
+        let flow = PartnerFlow {
             line: Some(Line { orders, answers, _tasks: tasks }),
-            payer,
+            account: account.clone(),
             claim,
             connects: 0,
             attached: 0,
             latency: round_trip.min(LONGEST_ROUND_TRIP) / 2,
-        }))
+        };
+        Some((Box::new(flow), account))
     }
+}
+
+/// The money and the time that a partner has at one relay.
+pub struct Account {
+    payer: Mutex<Payer>,
+    pub patience: Patience,
+}
+
+impl Account {
+    /// All that has been signed for it.
+    pub fn signed(&self) -> ByteCount {
+        self.payer.lock().signed
+    }
+
+    /// Pays for so much less, even of a fetch that is under way.
+    pub fn lower(&self, payload: ByteCount) {
+        let mut payer = self.payer.lock();
+        payer.permitted = payer.permitted.saturating_sub(framed(payload));
+        payer.most = payer.most.saturating_sub(framed(payload));
+    }
+
+    /// Lets it be asked for so much more.
+    pub fn raise(&self, payload: ByteCount) {
+        self.payer.lock().most += framed(payload);
+    }
+}
+
+/// With the origin's TLS record headers.
+fn framed(payload: ByteCount) -> ByteCount {
+    payload + ByteCount(payload.0 / 64)
 }
 
 struct PartnerFlow {
     /// Until the partner has failed to answer.
     line: Option<Line>,
-    payer: Arc<Mutex<Payer>>,
+    account: Arc<Account>,
     claim: Signed<PriorityClaim>,
     connects: usize,
     /// How many of the channels are attached to the partner's present connection.
@@ -103,7 +135,7 @@ struct Payer {
 
 /// Answers each count with receipts, and hands on all else that the partner says.
 async fn pay(
-    payer: Arc<Mutex<Payer>>,
+    account: Arc<Account>,
     mut heard: mpsc::Receiver<Answer>,
     orders: mpsc::Sender<Order>,
     answers: mpsc::Sender<Answer>,
@@ -115,7 +147,7 @@ async fn pay(
             let _ = answers.send(answer).await;
             continue;
         };
-        let receipts = payer.lock().sign_up_to(total);
+        let receipts = account.payer.lock().sign_up_to(total);
         if !receipts.is_empty() {
             let _ = orders.send(Order::Pay(receipts)).await;
         }
@@ -158,7 +190,7 @@ impl Payer {
 
     /// Lets the partner be paid for one more fetch, and returns what has been signed before it.
     fn permit(&mut self, size: ByteCount) -> ByteCount {
-        self.permitted = (self.signed + size + ByteCount(size.0 / 64) + HANDSHAKE).min(self.most);
+        self.permitted = (self.signed + framed(size) + HANDSHAKE).min(self.most);
         self.signed
     }
 }
@@ -182,7 +214,7 @@ impl PartnerFlow {
         };
         let (binding, is_new) = connected.ok_or(Fault::Partner)?;
         let credentials = {
-            let payer = self.payer.lock();
+            let payer = self.account.payer.lock();
             let attach = |(RelayChannel { key, proof, .. }, terms): &(_, ChannelTerms)| Attach {
                 channel: terms.id,
                 proof: proof.clone(),
@@ -206,7 +238,7 @@ impl PartnerFlow {
 impl Flow for PartnerFlow {
     async fn connect(&mut self, top_up: Option<RelayChannel>) -> Result<Duration, Fault> {
         if let Some(channel) = top_up {
-            self.payer.lock().add(channel);
+            self.account.payer.lock().add(channel);
         }
         self.connects += 1;
         // A partner that is slow must not make the whole team late.
@@ -215,7 +247,7 @@ impl Flow for PartnerFlow {
 
     async fn fetch(&mut self, limits: Limits) -> Fetched {
         let began = Instant::now();
-        let before = self.payer.lock().permit(limits.size);
+        let before = self.account.payer.lock().permit(limits.size);
         let window = Duration::from_millis(limits.timeout_ms);
         let fetched = match self.ask(Order::Fetch(limits), window + timers::PARTNER_LATE).await {
             Ok(Answer::Fetched(fetched)) => fetched,
@@ -223,7 +255,7 @@ impl Flow for PartnerFlow {
         };
         let took = began.elapsed().min(window);
         let trace = fetched.trace.within(limits.size, window);
-        let paid = self.payer.lock().signed - before;
+        let paid = self.account.signed() - before;
         let admitted = ByteCount(paid.0 - paid.0 / 64).saturating_sub(HANDSHAKE).min(limits.size);
         Fetched {
             trace: trace.raised_to(admitted, took),
@@ -237,7 +269,7 @@ impl Flow for PartnerFlow {
             Ok(Answer::Finished(deliveries)) => deliveries,
             _ => Vec::new(),
         };
-        let mut payer = self.payer.lock();
+        let mut payer = self.account.payer.lock();
         payer.permitted = ByteCount::ZERO;
         let usage = |((channel, terms), signed): (&(RelayChannel, ChannelTerms), _)| {
             let delivery = deliveries.iter().find(|it| it.unverified().channel == terms.id);

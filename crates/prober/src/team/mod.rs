@@ -11,14 +11,19 @@
 
 mod lead;
 mod partner;
+mod patience;
+mod quota;
 mod recruit;
+mod takeover;
 mod tally;
 mod wire;
 
 use tollgate_protocol::{Rate, RosterRelay};
 
+pub(crate) use self::lead::Account;
 pub(crate) use self::partner::{Partnering, announce, serve};
 pub(crate) use self::recruit::{Contacts, Partner, Team};
+pub(crate) use self::takeover::Takeover;
 pub use self::tally::{Reading, Tally};
 
 /// The links that a team should have together, to measure these relays.

@@ -1,8 +1,9 @@
 //! A prober's part in others' teams. It lends what its own plan leaves of this machine's link, to leads that the draw
 //! has given it, and only for fetching from the prefix that they are drawn for.
+//!
+//! A lead may lie, so it gets no more than its [quota](Quotas), and never keeps this prober's own probes waiting.
 
 use std::collections::BTreeMap;
-use std::future::pending;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,12 +14,13 @@ use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use tollgate_protocol::rpc::Request;
 use tollgate_protocol::{
-    AddressTag, ByteCount, ChannelId, Contact, Descriptor, Draw, Epoch, Params, PrefixGroup,
-    PriorityClaim, ProberContact, ProberId, Rate, RelayId, Signed, TeamInvite, Version,
+    AddressTag, ByteCount, ChannelId, Contact, Descriptor, Draw, Epoch, PriorityClaim,
+    ProberContact, ProberId, Rate, RelayId, Signed, TeamInvite, Version,
 };
 use tollgate_transport::wire::{Attach, Rejection};
 use tollgate_transport::{Transport, Tunnel, TunnelError};
 
+use super::quota::Quotas;
 use super::wire::{self, Answer, Order};
 use crate::fault::Fault;
 use crate::measurer::{Fetched, Flow, Limits, Local};
@@ -31,8 +33,7 @@ use crate::{ProbeNotice, TeamNotice, probe, timers};
 #[derive(Default)]
 pub struct Partnering {
     epoch: watch::Sender<Option<EpochBookings>>,
-    /// For each lead, how far its claims to routine pulls have run ahead of its other invitations.
-    routine_pulls: Mutex<BTreeMap<ProberId, u64>>,
+    quotas: Mutex<Quotas>,
 }
 
 struct EpochBookings {
@@ -44,20 +45,25 @@ struct EpochBookings {
     seats: BTreeMap<(ProberId, AddressTag), Option<Booking>>,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 struct Booking {
+    lead: ProberId,
     room: Rate,
     starts: Instant,
     ends: Instant,
     /// How many more relays it may be given.
     flows: usize,
+    /// What still fits in it, for all its relays together.
+    bytes_left: Arc<Mutex<ByteCount>>,
+    /// Whether it keeps other loans out. Then the lead's quota has paid for all of it, used or not.
+    is_reserved: bool,
 }
 
 impl Partnering {
     /// Takes invitations for the room that a new plan leaves.
-    pub fn open(&self, draw: Arc<Draw>, start: Instant, spare: SpareRoom) {
-        let probers = draw.roster();
-        self.routine_pulls.lock().retain(|&lead, _| probers.prober_place(lead).is_some());
+    pub fn open(&self, prober: &ProberState, draw: Arc<Draw>, start: Instant, spare: SpareRoom) {
+        let link = prober.pool.own().map(|machine| machine.link).unwrap_or_default();
+        self.quotas.lock().renew(prober.uplink.network().params(), draw.roster(), prober.id, link);
         self.epoch.send_replace(Some(EpochBookings { draw, start, spare, seats: BTreeMap::new() }));
     }
 
@@ -96,20 +102,20 @@ impl Partnering {
         if let Some(answered) = seats.get_mut(&(lead, invite.tag)) {
             let booking = answered.as_mut()?;
             booking.flows = booking.flows.checked_sub(1)?;
-            return Some(*booking);
+            return Some(booking.clone());
         }
         let group = draw.group(invite.tag)?;
         let place = draw.committee(group).position(|drawn| drawn == lead)?;
         draw.partners(lead, invite.tag).iter().find(|partner| partner.id == prober.id)?;
         let lead_link = draw.roster().probers[group.committee[place] as usize].link;
         let wanted = invite.room.min(lead_link).min(prober.pool.own()?.link);
-        let params = prober.uplink.network().params();
-        let is_routine = invite.has_pull && !group.orders_pull(place);
         let start_ms = starts.saturating_duration_since(*start).as_millis() as u64;
-        let lent = self
-            .is_plausible(params, lead, group, is_routine)
-            .then(|| spare.lend(start_ms, invite.has_pull, wanted))
-            .flatten();
+        let bytes = |room: Rate, length: Duration| {
+            room.over_ms((length + timers::PARTNER_LATE).as_millis() as u64)
+        };
+        let lent = spare.offer(start_ms, invite.has_pull, wanted);
+        let lent =
+            lent.filter(|&(room, length)| bytes(room, length) <= self.quotas.lock().left(lead));
         let booking = lent.map(|(room, length)| {
             prober.conduct.before_partnering(&TeamNotice {
                 epoch: invite.epoch,
@@ -117,30 +123,37 @@ impl Partnering {
                 starts_in: starts.saturating_duration_since(Instant::now()),
                 length,
             });
-            Booking { room, starts, ends: starts + length, flows: group.members.len() }
+            // Ordered pulls come in crowds, at the same few moments. Other invitations cannot be checked, so if they
+            // kept anyone out, a liar could book every partner.
+            let is_reserved = invite.has_pull && group.orders_pull(place);
+            if is_reserved {
+                spare.book_pull(start_ms, room);
+                self.quotas.lock().take(lead, bytes(room, length));
+            }
+            let bytes_left = Arc::new(Mutex::new(bytes(room, length)));
+            let flows = group.members.len();
+            Booking { lead, room, starts, ends: starts + length, flows, bytes_left, is_reserved }
         });
-        seats.insert((lead, invite.tag), booking);
+        seats.insert((lead, invite.tag), booking.clone());
         booking
     }
 
-    /// Only its lead knows whether the lottery has picked a pull. So a lead may ask for 2 at once, and after that
-    /// for 4 times its due. Otherwise a ring could book all of every honest partner's time.
-    fn is_plausible(
-        &self,
-        params: &Params,
-        lead: ProberId,
-        group: &PrefixGroup,
-        is_routine: bool,
-    ) -> bool {
-        let odds = params.pull_epochs.saturating_mul(params.committee_size.into());
-        let mut leads = self.routine_pulls.lock();
-        let ahead = leads.entry(lead).or_default();
-        *ahead = ahead.saturating_sub(4 << group.scrutiny.min(16));
-        let is_plausible = !is_routine || *ahead <= odds;
-        if is_routine && is_plausible {
-            *ahead = ahead.saturating_add(odds);
+    /// Sets aside as much of what is `wanted` as both the booking and its lead's quota have left.
+    fn take(&self, booking: &Booking, wanted: ByteCount) -> ByteCount {
+        let mut left = booking.bytes_left.lock();
+        let mut taken = wanted.min(*left);
+        if !booking.is_reserved {
+            taken = self.quotas.lock().take(booking.lead, taken);
         }
-        is_plausible
+        *left -= taken;
+        taken
+    }
+
+    fn refund(&self, booking: &Booking, unused: ByteCount) {
+        *booking.bytes_left.lock() += unused;
+        if !booking.is_reserved {
+            self.quotas.lock().refund(booking.lead, unused);
+        }
     }
 }
 
@@ -207,10 +220,7 @@ pub async fn serve(
         prober,
         local,
         epoch: invite.epoch,
-        booking: Booking { room: Rate(booking.room.0 / members), ..booking },
-        bytes_left: booking
-            .room
-            .over_ms((booking.ends - booking.starts + timers::PARTNER_LATE).as_millis() as u64),
+        booking: Booking { room: Rate(booking.room.0 / members), ..booking.clone() },
         descriptor,
         answers,
         tunnel: None,
@@ -234,8 +244,6 @@ struct Job<'a> {
     local: &'a Local,
     epoch: Epoch,
     booking: Booking,
-    /// Of what fits in the booking.
-    bytes_left: ByteCount,
     descriptor: Descriptor,
     answers: mpsc::Sender<Answer>,
     tunnel: Option<Tunnel>,
@@ -312,7 +320,7 @@ impl Job<'_> {
         mut limits: Limits,
         orders: &mut mpsc::Receiver<Order>,
     ) -> Option<Fetched> {
-        let Some(tunnel) = self.tunnel.clone() else {
+        let Some(tunnel) = self.tunnel.clone().filter(|_| !self.channels.is_empty()) else {
             return Some(Fetched::nothing(Fault::Partner));
         };
         let asked = limits.size;
@@ -324,16 +332,13 @@ impl Job<'_> {
         limits.timeout_ms = limits.timeout_ms.min(left.as_millis() as u64);
         let relay = self.relay();
         let conduct = &self.prober.conduct;
-        limits.size = conduct.partner_fetch(self.epoch, relay, asked).min(self.bytes_left);
+        let machine = self.prober.pool.own()?;
+        let wanted = conduct.partner_fetch(self.epoch, relay, asked);
+        limits.size = self.prober.partnering.take(&self.booking, wanted);
+        let before = tunnel.counted();
         let flow = self.flow.get_or_insert_with(|| {
             self.local.flow_on(tunnel.clone(), &self.descriptor, self.claim.take())
         });
-        let hold = async {
-            if let Some(machine) = self.prober.pool.own().filter(|_| asked > ByteCount::ZERO) {
-                machine.occupy(self.booking.room).await;
-            }
-            pending::<()>().await;
-        };
         let pay = async {
             while let Some(Order::Pay(receipts)) = orders.recv().await {
                 tunnel.pay_with(receipts).ok();
@@ -344,10 +349,11 @@ impl Job<'_> {
             fetched = flow.fetch(limits) => fetched,
             () = pay => return None,
             () = count(&tunnel, &self.answers).map(drop) => return None,
-            () = hold => return None,
+            () = machine.lend(self.booking.room, || tunnel.counted()) => Fetched::nothing(Fault::Partner),
         };
         self.answers.send(Answer::Owes(tunnel.counted())).await.ok()?;
-        self.bytes_left = self.bytes_left.saturating_sub(fetched.trace.bytes());
+        let unused = limits.size.saturating_sub(tunnel.counted() - before);
+        self.prober.partnering.refund(&self.booking, unused);
         self.prober.status.fetched(self.epoch, fetched.trace.bytes());
         fetched.trace = conduct.partner_count(self.epoch, relay, asked, fetched.trace);
         Some(fetched)
@@ -386,22 +392,5 @@ async fn count(tunnel: &Tunnel, answers: &mpsc::Sender<Answer>) -> Option<()> {
             told = total;
             told_at = Instant::now();
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_lead_that_always_asks_for_a_routine_pull_gets_four_times_its_due() {
-        let params = Params::for_epoch_ms(600_000);
-        let tag = AddressTag([0; 16]);
-        let group = PrefixGroup { tag, members: vec![], committee: vec![], pulls: 0, scrutiny: 0 };
-        let partnering = Partnering::default();
-        let ask = |_: &u32| partnering.is_plausible(&params, ProberId([1; 32]), &group, true);
-        assert_eq!((0..2_160).filter(ask).count(), 41);
-        assert!(partnering.is_plausible(&params, ProberId([1; 32]), &group, false));
-        assert!(partnering.is_plausible(&params, ProberId([2; 32]), &group, true));
     }
 }

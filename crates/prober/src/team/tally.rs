@@ -2,6 +2,7 @@
 //!
 //! A partner may lie either way. So the figure is worked out for the team without each set of its partners.
 //! Those who are left bound it from above, since no partner counts for over 9/8 of its share, and from below.
+//! A lead whose own link was full may also leave one partner out of the team, so that it does not hold down the other.
 
 use tollgate_protocol::{ByteCount, Params, Rate};
 
@@ -70,16 +71,27 @@ impl Tally {
             let parts = subsets.iter().filter(|(_, part)| whole.absent & !part.absent == 0);
             parts.map(|(rate, part)| shown(*rate, part, whole)).max().unwrap_or_default()
         };
+        let capped = |team: &Subset| {
+            let mut bps = floor(team);
+            for (_, rest) in subsets.iter().filter(|(_, rest)| team.absent & !rest.absent == 0) {
+                let rate = floor(rest);
+                let absent = team.weight - rest.weight;
+                let least_part = team.weight.0.saturating_sub(absent.0 + absent.0 / 8).max(1);
+                let cap = Rate(scale(rate.0, team.weight.0, least_part));
+                bps = bps.min(cap).min(rate.saturating_add(absent));
+            }
+            bps
+        };
         let (_, team) = &subsets[0];
-        let mut bps = floor(team);
+        let (lead_rate, lead) = &subsets[subsets.len() - 1];
+        let mut bps = capped(team);
         let mut has_laggard = false;
         for (_, rest) in &subsets[1..] {
+            if fills(*lead_rate, lead.weight) {
+                bps = bps.max(capped(rest));
+            }
             let rate = floor(rest);
             let absent = team.weight - rest.weight;
-            let least_part = team.weight.0.saturating_sub(absent.0 + absent.0 / 8).max(1);
-            let cap = Rate(scale(rate.0, team.weight.0, least_part));
-            bps = bps.min(cap).min(rate.saturating_add(absent));
-
             let bytes = rest.trace.bytes();
             let due = scale(bytes.0, absent.0, rest.weight.0);
             let lags = (team.trace.bytes_by_end_of(&rest.trace) - bytes).0 < due / 8 * 7;
@@ -93,7 +105,7 @@ impl Tally {
         self.partners.iter().map(|&(_, weight)| weight).fold(self.lead.1, Rate::saturating_add)
     }
 
-    /// The whole team comes first.
+    /// The whole team comes first, and the lead alone last.
     fn subsets(&self) -> impl Iterator<Item = Subset> {
         (0..1u32 << self.partners.len()).map(|absent| {
             let present = (0..).zip(&self.partners).filter(|(place, _)| absent >> place & 1 == 0);
@@ -164,6 +176,12 @@ mod tests {
     #[test]
     fn a_relay_gains_no_more_by_starving_the_honest_partner_beside_its_friend() {
         assert_eq!(pulled(&even(10, [0, 10_000])).0, 16);
+    }
+
+    #[test]
+    fn a_partner_that_fetches_nothing_does_not_hold_down_the_other_beside_a_full_lead() {
+        assert_eq!(pulled(&even(19, [19, 0])).0, 39);
+        assert_eq!(pulled(&even(19, [10_000, 0])).0, 40);
     }
 
     #[test]

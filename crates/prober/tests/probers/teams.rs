@@ -155,6 +155,16 @@ async fn a_partner_that_hides_its_bytes_takes_nothing_off_a_pull() {
 }
 
 #[simulated]
+async fn the_rest_of_a_team_fill_their_links_in_place_of_a_partner_that_fetches_nothing() {
+    let world = world();
+    let _relay = world.relay(10, true).await;
+    let _probers = start(&world, 1, Some(Liar::new(0, 0)));
+    let pulls = pulls(&rows(&world, 1).await);
+    assert!(pulls.iter().any(|&pull| pull < Rate::mbps(7)), "nobody lied in {pulls:?}");
+    assert!(pulls.len() == 3 && pulls.iter().all(|pull| pull.0 > LINK.0 / 10 * 18), "{pulls:?}");
+}
+
+#[simulated]
 async fn partners_that_take_all_they_can_cost_their_lead_no_money_and_fail_no_probe() {
     let world = world();
     let _relay = world.relay(10, true).await;

@@ -74,8 +74,7 @@ impl Route for Way {
 impl World {
     fn new(folder: TempDir, seed: u64, params: Params, loss: f64) -> Self {
         let funds = |id| Allocation { account: key(id).id(), amount: Amount(1 << 40) };
-        let authority =
-            Authority::new(params, (0..150).map(funds).collect());
+        let authority = Authority::new(params, (0..150).map(funds).collect());
         let chain = Chain::new(authority, Pace::Batched);
         let network = Arc::new(Mutex::new(net::Network::new(seed)));
         let mut world = Self {
@@ -104,7 +103,13 @@ impl World {
     }
 
     /// Starts these relays on one link, each in an IP prefix of its own.
-    pub fn relays(&mut self, ids: &[u8], link_mbps: f64, claim_mbps: f64, hooks: &RelayHooks) -> Vec<RelayId> {
+    pub fn relays(
+        &mut self,
+        ids: &[u8],
+        link_mbps: f64,
+        claim_mbps: f64,
+        hooks: &RelayHooks,
+    ) -> Vec<RelayId> {
         let machine = self.machine(link_mbps).0.id;
         let mut parts = Vec::new();
         for (prefix, &id) in (0..).zip(ids) {
@@ -136,7 +141,13 @@ impl World {
         ids.iter().map(|&id| key(id).id()).collect()
     }
 
-    pub fn start_prober(&mut self, id: u8, mbps: f64, config: Config, conduct: Arc<dyn Conduct>) -> MachineId {
+    pub fn start_prober(
+        &mut self,
+        id: u8,
+        mbps: f64,
+        config: Config,
+        conduct: Arc<dyn Conduct>,
+    ) -> MachineId {
         let data = self.folder.path().join(id.to_string());
         let uplink = self.chain.uplink();
         let (machine, address) = self.machine(mbps);

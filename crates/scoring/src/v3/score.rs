@@ -24,7 +24,7 @@ use crate::Evidence;
 /// A tenth of the probers may lie, which is 2.7 of the 27 probes in three epochs.
 const FORGIVEN_FAILURES: u64 = 2;
 
-/// The steps in which earlier versions differed. Only the audit has other values than [`Self::THIRD`].
+/// The steps in which other versions differ.
 pub(crate) struct Formula {
     /// While a relay has fewer pulls than this, one can set its rate. At a launch, probers have no room for three of each.
     pub few_pulls: usize,
@@ -32,6 +32,8 @@ pub(crate) struct Formula {
     pub probe_limit: fn(Rate) -> Rate,
     /// The reason to give, if a relay is barred or has no committee.
     pub why_unprobed: fn(&RosterRelay) -> Reason,
+    /// How many probes come off the score, given how many failed in three epochs.
+    pub charged_failures: fn(u64) -> u64,
 }
 
 impl Formula {
@@ -42,6 +44,7 @@ impl Formula {
         why_unprobed: |relay| {
             if relay.claim == Rate::ZERO { Reason::NoQuorum } else { why_unprobed(relay) }
         },
+        charged_failures: |failures| failures.saturating_sub(FORGIVEN_FAILURES),
     };
 }
 
@@ -192,9 +195,9 @@ fn score(
     let failures = u8::try_from(row.reports_by_place().filter(failed).count()).unwrap_or(u8::MAX);
     let [last, earlier] = history.failures;
     history.failures = [failures, last];
-    let charged = [failures, last, earlier].map(u64::from).iter().sum::<u64>();
+    let failed = [failures, last, earlier].map(u64::from).iter().sum::<u64>();
     let probes = 3 * places as u64;
-    let good = probes.saturating_sub(charged.saturating_sub(FORGIVEN_FAILURES));
+    let good = probes.saturating_sub((formula.charged_failures)(failed));
     lower(&mut row, figure.part(Rate(good), Rate(probes)), Reason::Unreliable);
     (row, history)
 }
