@@ -144,3 +144,12 @@ We tried `fivefold.toml`, cut in the same way, at 8881269d. It had 31 validators
 - **Batches are tiny.** That validator had executed 45,500 for 231,000 receipts and the users' work, and each is a message to 30 peers. Driftway at rest makes about as many. Each queue seals its own, so fewer queues' batches are the first thing to try against the kernel's share.
 
 Before the next run, witnesses need hosts of their own, and the load needs about 32. Founding takes 5 minutes at this size.
+
+## The questions for a whole run
+
+One machine holds one real validator at this size, beside a stand-in with no mint. So only a cluster can say:
+
+1. With the mint, 200,000 relays and 30 real peers, what multiple of Driftway do 31 validators and 7 witnesses settle within 2.5 s?
+2. Does the checker find every promise kept on a whole run with witnesses?
+
+We rehearse on 7 small hosts first, to see that witnesses run on a host of their own, and how much disk a host has.

@@ -53,6 +53,8 @@ impl WitnessKeys {
                 key: network.with_file_name(format!("witness-{place}.key")),
                 data: Self::data(network, place),
                 api: None,
+                // No run restores from them, and five times Driftway would fill a host's disk.
+                max_copy_bytes: Some(4_000_000_000),
                 ..Default::default()
             };
             // An earlier run may have used the same folder.
