@@ -2,7 +2,7 @@
 
 use std::mem::replace;
 use std::net::SocketAddr;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -66,6 +66,10 @@ pub struct Arguments {
     /// Start nothing, and put the machine back online without Tollgate, after a client was killed with its TUN on.
     #[arg(long, conflicts_with_all = ["tun", "bypass", "invite", "link"])]
     go_direct: bool,
+    /// For an app that runs this program: take TUNs and resolvers from its Unix socket, and stop when that closes. No
+    /// proxy listens, and the page answers nothing without its key.
+    #[arg(long, value_name = "SOCKET", conflicts_with_all = ["tun", "go_direct", "socks", "http", "api"])]
+    app: Option<PathBuf>,
     /// A mirror (https://…) or another tool's proxy (socks5://…, http://…), for when no relay answers. It is kept.
     #[arg(long, value_name = "ADDRESS")]
     detour: Vec<tollgate_client::Detour>,
@@ -123,13 +127,14 @@ async fn serve(
         accept_lost_dials,
         tun,
         bypass,
+        app,
         detour,
         no_browser,
         ..
     } = arguments;
     let mut stop = std::pin::pin!(process::stop_signal()?);
     let (folder, mut kept) = home.read()?;
-    let is_attended = !no_browser && !output.json && home.config.is_none();
+    let is_attended = !no_browser && app.is_none() && !output.json && home.config.is_none();
     let invite = invite.or(link.filter(|word| word != "run"));
     let mut invite = invite.map(|link| link.parse()).transpose()?;
     let is_given = invite.is_some();
@@ -144,9 +149,13 @@ async fn serve(
     config.socks = socks.or(config.socks);
     config.http = http.or(config.http);
     config.api = api.or(config.api);
+    if app.is_some() {
+        // Every app on a phone can reach loopback.
+        (config.socks, config.http, config.api) = (None, None, None);
+    }
     config.accept_lost_dials |= accept_lost_dials;
     config.tun |= tun;
-    anyhow::ensure!(config.tun || bypass.is_empty(), "--bypass needs --tun");
+    anyhow::ensure!(config.tun || app.is_some() || bypass.is_empty(), "--bypass needs --tun");
     config.bypass.extend(bypass.into_iter().flat_map(|list| list.0));
     config.hops = match hops {
         Some(HopsFlag::Auto) => Hops::Auto,
@@ -154,9 +163,10 @@ async fn serve(
         Some(HopsFlag::Two) => Hops::Two,
         None => config.hops,
     };
-    let device = match device {
-        Some(device) => device,
-        None => device.insert(Device::prepare(&config)?),
+    let device = match (device, &app) {
+        (Some(device), _) => device,
+        (none, Some(socket)) => none.insert(Device::in_app(socket, &config)?),
+        (none, None) => none.insert(Device::prepare(&config)?),
     };
     let switch = device.switch();
     let ownership = &match owner::take_over(&config.home()).await {
@@ -169,9 +179,13 @@ async fn serve(
         detour.save_in(&config.data)?;
     }
     let owner = Owner::start(ownership);
-    let listen = |address| Server::listen(address, &config, owner.service(), switch.clone());
-    let mut server = config.api.map(listen).transpose()?;
-    api_address::record(&config.key, &config.data, server.as_ref().map(Server::address));
+    let listen = || Server::listen(&config, owner.service(), switch.clone());
+    let mut server = (config.api.is_some() || app.is_some()).then(listen).transpose()?;
+    api_address::record(
+        &config.key,
+        &config.data,
+        config.api.and(server.as_ref().map(Server::address)),
+    );
 
     let needs_invitation = config.invite.is_none()
         && config.network.is_none()
@@ -385,7 +399,7 @@ async fn announce(client: &Client, server: Option<&Server>, tun: &Switch, output
         Some(balance) => format!("Connected, with {} of credit.", balance.total()),
         None => format!("Connected. Your credit is {UNKNOWN_CREDIT}."),
     }];
-    if is_covering {
+    if is_covering && !tun.is_in_app() {
         lines.push("  Every program on this machine now goes through Tollgate.".into());
         lines.push(format!("  If Tollgate is killed, the machine stays offline. Then {WAY_BACK}"));
     }

@@ -1,4 +1,5 @@
-//! Sends the whole device through the client, from its start (`--tun`) or by the page's switch.
+//! Sends the whole device through the client, from its start (`--tun`), by the page's switch, or by the TUNs
+//! that an app gives (`--app`).
 
 use std::path::Path;
 use std::str::FromStr;
@@ -14,9 +15,9 @@ use tollgate_platform::files;
 use tollgate_protocol::{BadHostRule, HostRule};
 
 #[cfg(target_os = "linux")]
-use self::linux::Cover;
+use self::linux::{Cover, Parent, call_parent};
 #[cfg(not(target_os = "linux"))]
-use self::unsupported::Cover;
+use self::unsupported::{Cover, Parent, call_parent};
 
 /// How to get back online after a client has ended with its TUN on.
 pub(crate) const WAY_BACK: &str = "start it again, or run: sudo tollgate client --go-direct";
@@ -51,12 +52,16 @@ pub(crate) enum SwitchError {
     // Replacing the routes would let traffic out directly for a moment.
     #[error("the TUN is on with another bypass list; turn it off first")]
     OtherBypass,
+    #[error("the app that started this client turns the TUN on and off")]
+    InApp,
 }
 
 /// Owns the TUN. It outlives each run of the client, so that nothing leaks between them.
 pub(crate) struct Device {
     cover: Option<Cover>,
     carrying: Option<Carrying>,
+    /// The app that owns the TUN and the routes, in place of those two.
+    parent: Option<Parent>,
     /// Programs have been using the TUN, in this run or in one that crashed.
     is_relied_on: bool,
     switch: Switch,
@@ -73,6 +78,7 @@ struct Carrying {
 pub(crate) struct Switch {
     setting: watch::Sender<Setting>,
     requests: mpsc::Sender<Request>,
+    is_in_app: bool,
 }
 
 impl Device {
@@ -85,6 +91,17 @@ impl Device {
                 tracing::warn!("an earlier client has left this machine offline; {WAY_BACK}");
             }
         })
+    }
+
+    /// Takes its TUNs from the app that listens on this socket, and changes nothing on the machine.
+    pub fn in_app(socket: &Path, config: &Config) -> anyhow::Result<Self> {
+        let parent = call_parent(socket, config)
+            .with_context(|| format!("the app's socket {} cannot be used", socket.display()))?;
+        let setting = watch::Sender::new(Setting { enabled: false, bypass: config.bypass.clone() });
+        let (sender, requests) = mpsc::channel(1);
+        let switch = Switch { setting, requests: sender, is_in_app: true };
+        let parent = Some(parent);
+        Ok(Self { cover: None, carrying: None, parent, is_relied_on: false, switch, requests })
     }
 
     /// Puts a machine back online, without Tollgate, after a client has ended with its TUN on.
@@ -108,8 +125,9 @@ impl Device {
             cover = Some(Cover::prepare(config, &setting.bypass)?);
         }
         let (sender, requests) = mpsc::channel(1);
-        let switch = Switch { setting: watch::Sender::new(setting), requests: sender };
-        let device = Self { cover, carrying: None, is_relied_on, switch, requests };
+        let switch =
+            Switch { setting: watch::Sender::new(setting), requests: sender, is_in_app: false };
+        let device = Self { cover, carrying: None, parent: None, is_relied_on, switch, requests };
         // A switch that was left on stays on, with the list that was last in force.
         if config.tun
             && matches!(load_switch(&file), Ok(Some(saved)) if saved != config.bypass)
@@ -139,6 +157,9 @@ impl Device {
 
     /// Hands the packets to this client, if the TUN is on.
     pub fn carry(&mut self, client: &Arc<Client>) -> anyhow::Result<()> {
+        if let Some(parent) = &mut self.parent {
+            self.switch.show(parent.carry(client)?);
+        }
         self.carrying = self.cover.as_mut().map(|cover| cover.carry(client.clone())).transpose()?;
         self.is_relied_on = true;
         Ok(())
@@ -150,6 +171,9 @@ impl Device {
             tokio::select! {
                 Some(lost) = async { (&mut self.carrying.as_mut()?.task).await.ok() } => {
                     return lost.context("the device is no longer covered, since its interface failed");
+                }
+                Some(is_on) = async { Some(self.parent.as_mut()?.follow(client).await) } => {
+                    self.switch.show(is_on?);
                 }
                 Some((setting, outcome)) = self.requests.recv() => {
                     outcome.send(self.apply(setting, client, config).await).ok();
@@ -212,8 +236,18 @@ impl Switch {
         self.setting.borrow().clone()
     }
 
+    /// Whether an app has the TUN. Other users of the device are then served nothing.
+    pub fn is_in_app(&self) -> bool {
+        self.is_in_app
+    }
+
+    fn show(&self, is_on: bool) {
+        self.setting.send_modify(|setting| setting.enabled = is_on);
+    }
+
     /// Returns once the routes have changed. After an error they are as they were.
     pub async fn set(&self, setting: Setting) -> anyhow::Result<()> {
+        anyhow::ensure!(!self.is_in_app, SwitchError::InApp);
         let (sender, outcome) = oneshot::channel();
         self.requests.send((setting, sender)).await.ok();
         outcome.await.context("the client is stopping")?
@@ -232,13 +266,24 @@ impl FromStr for BypassList {
 
 #[cfg(target_os = "linux")]
 mod linux {
+    use std::path::Path;
     use std::sync::Arc;
 
     use tollgate_client::{Client, Config};
-    use tollgate_device::{Interface, Settings, SetupError};
+    pub(super) use tollgate_device::Parent;
+    use tollgate_device::{GivenResolvers, Interface, Settings, SetupError};
     use tollgate_protocol::HostRule;
 
     use super::{AbortOnDropHandle, CancellationToken, Carrying, SwitchError};
+
+    pub(super) fn call_parent(socket: &Path, config: &Config) -> anyhow::Result<Parent> {
+        Ok(Parent::connect(socket, settings(config, &config.bypass))?)
+    }
+
+    fn settings(config: &Config, bypass: &[HostRule]) -> Settings {
+        let given_resolvers = GivenResolvers::default();
+        Settings { bypass: bypass.to_vec(), resolver: config.resolver, given_resolvers }
+    }
 
     /// Dropping it leaves the machine offline.
     pub(super) struct Cover {
@@ -270,11 +315,7 @@ mod linux {
         }
 
         pub fn prepare(config: &Config, bypass: &[HostRule]) -> anyhow::Result<Self> {
-            let settings = Settings {
-                bypass: bypass.to_vec(),
-                resolver: config.resolver,
-                local_resolver: None,
-            };
+            let settings = settings(config, bypass);
             let interface = Interface::open(&settings).map_err(|error| match error {
                 SetupError::NotRoot => SwitchError::NotRoot(error.into()).into(),
                 SetupError::InUse => SwitchError::InUse(error.into()).into(),
@@ -307,6 +348,21 @@ mod unsupported {
     use tollgate_protocol::HostRule;
 
     pub(super) enum Cover {}
+    pub(super) enum Parent {}
+
+    pub(super) fn call_parent(_: &std::path::Path, _: &Config) -> anyhow::Result<Parent> {
+        Err(super::SwitchError::Unsupported.into())
+    }
+
+    impl Parent {
+        pub fn carry(&mut self, _: &Arc<Client>) -> std::io::Result<bool> {
+            match *self {}
+        }
+
+        pub async fn follow(&mut self, _: &Arc<Client>) -> std::io::Result<bool> {
+            match *self {}
+        }
+    }
 
     impl Cover {
         pub fn exempt_own_sockets() {}

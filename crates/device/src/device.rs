@@ -15,7 +15,7 @@ use tollgate_client::{Client, Flow, Flows, Recipient, Uploads};
 use tollgate_protocol::HostRule;
 
 use crate::direct::{self, Direct};
-use crate::dns::{DNS_PORT, Dns, Resolvers, Transport, is_made_up};
+use crate::dns::{DNS_PORT, Dns, GivenResolvers, Resolvers, Transport, is_made_up};
 use crate::tcp::Connection;
 use crate::tun::{Ends, MTU, Packet, Tun};
 
@@ -34,8 +34,8 @@ pub struct Settings {
     /// Is asked, through an exit, for records other than addresses. If the network has no known resolver, it is
     /// also asked directly about bypassed names and mirrors.
     pub resolver: IpAddr,
-    /// The network's own resolver, for bypassed and local names, on a system that has no `resolv.conf`.
-    pub local_resolver: Option<IpAddr>,
+    /// The network's own resolvers, for bypassed and local names and for mirrors, on a system that has no `resolv.conf`.
+    pub given_resolvers: GivenResolvers,
 }
 
 /// Carries the IP packets of a TUN descriptor until it fails or is `replaced`. It then reads no more, and passes on the

@@ -13,12 +13,14 @@ mod linux;
 mod machine;
 mod tcp;
 mod tun;
+mod tuns;
 
 pub use device::{Settings, carry, carry_until};
-pub use dns::{OWN_ADDRESS, RESOLVER_ADDRESS};
+pub use dns::{GivenResolvers, OWN_ADDRESS, RESOLVER_ADDRESS};
 #[cfg(target_os = "linux")]
-pub use linux::{Interface, SetupError};
+pub use linux::{Interface, Parent, SetupError};
 pub use tun::MTU;
+pub use tuns::Tuns;
 
 /// What reads a device's packets, for fuzzing.
 #[doc(hidden)]

@@ -61,13 +61,7 @@ impl Lookups {
         self.search.extend(domains.map(|domain| domain.trim_matches('.').to_ascii_lowercase()));
         self.search.retain(|domain| !domain.is_empty());
         for resolver in &file.nameservers {
-            let address = match resolver {
-                ScopedIp::V4(address) => SocketAddr::from((*address, DNS_PORT)),
-                ScopedIp::V6(address, link) => {
-                    let link = link.as_deref().and_then(link_number).unwrap_or(0);
-                    SocketAddrV6::new(*address, DNS_PORT, 0, link).into()
-                }
-            };
+            let address = resolver_address(resolver);
             let ip = address.ip();
             if !(ip.is_loopback()
                 || ip.is_unspecified()
@@ -104,6 +98,17 @@ pub(crate) fn listed_addresses(name: &str) -> Vec<IpAddr> {
         words.any(|word| word.eq_ignore_ascii_case(name)).then_some(address)
     };
     String::from_utf8_lossy(&hosts).lines().filter_map(address).collect()
+}
+
+/// Where a resolver takes queries.
+pub(crate) fn resolver_address(resolver: &ScopedIp) -> SocketAddr {
+    match resolver {
+        ScopedIp::V4(address) => SocketAddr::from((*address, DNS_PORT)),
+        ScopedIp::V6(address, link) => {
+            let link = link.as_deref().and_then(link_number).unwrap_or(0);
+            SocketAddrV6::new(*address, DNS_PORT, 0, link).into()
+        }
+    }
 }
 
 fn link_number(link: &str) -> Option<u32> {

@@ -8,7 +8,7 @@ mod error;
 #[cfg(test)]
 mod tests;
 
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
 use std::os::fd::{AsRawFd, BorrowedFd};
 use std::str::FromStr;
 use std::sync::Arc;
@@ -16,11 +16,10 @@ use std::sync::Arc;
 use futures::FutureExt;
 use parking_lot::{MappedRwLockReadGuard, Mutex, RwLock, RwLockReadGuard};
 use tokio::runtime::Runtime;
-use tokio::task::{AbortHandle, JoinSet};
-use tokio_util::sync::{CancellationToken, DropGuard};
+use tokio_util::sync::CancellationToken;
 use tollgate_app::Embedded;
 use tollgate_client::{Config, Hops};
-use tollgate_device::Settings;
+use tollgate_device::{GivenResolvers, Settings, Tuns};
 use tollgate_protocol::Amount;
 use tollgate_runtime::protect::{Protector, protect_with, resolve_with};
 
@@ -91,14 +90,6 @@ pub struct Tollgate {
     runtime: Runtime,
 }
 
-#[derive(Default)]
-struct Tuns {
-    /// Those of replaced TUNs go on until their uploads have been passed on.
-    tasks: JoinSet<std::io::Result<()>>,
-    /// Dropping it tells that task that its TUN is replaced.
-    current: Option<(AbortHandle, DropGuard)>,
-}
-
 #[uniffi::export]
 impl Tollgate {
     /// Returns once any gift has been taken. One protector serves the whole process.
@@ -123,10 +114,12 @@ impl Tollgate {
     /// Carries a TUN's IP packets, in place of any earlier one's. It works on a copy of the descriptor, which
     /// it makes non-blocking. The app keeps its own, and closes it.
     pub fn carry(&self, tun: i32, options: TunOptions) -> Result<(), TollgateError> {
+        let given_resolvers = GivenResolvers::default();
+        given_resolvers.set(options.local_resolver.as_slice()).map_err(TollgateError::bad_input)?;
         let settings = Settings {
             bypass: options.bypass.iter().map(|rule| parse(rule)).collect::<Result<_, _>>()?,
             resolver: Config::default().resolver,
-            local_resolver: options.local_resolver.as_deref().map(parse::<IpAddr>).transpose()?,
+            given_resolvers,
         };
         if tun < 0 {
             return Err(TollgateError::bad_input("a descriptor is not negative"));
@@ -136,19 +129,14 @@ impl Tollgate {
         let tun = unsafe { BorrowedFd::borrow_raw(tun) }.try_clone_to_owned();
         let tun = tun.map_err(TollgateError::bad_input)?;
         let client = self.running()?.client().clone();
-        let replaced = CancellationToken::new();
-        let carrying =
-            tollgate_device::carry(client, tun, settings, replaced.clone().cancelled_owned());
-        let mut tuns = self.tuns.lock();
-        while tuns.tasks.try_join_next().is_some() {}
-        let task = tuns.tasks.spawn_on(carrying, self.runtime.handle());
-        tuns.current = Some((task, replaced.drop_guard()));
+        let _context = self.runtime.enter();
+        self.tuns.lock().replace(client, tun, settings);
         Ok(())
     }
 
     /// Whether it has a TUN, which has not failed.
     pub fn is_carrying(&self) -> bool {
-        self.tuns.lock().current.as_ref().is_some_and(|(task, _)| !task.is_finished())
+        self.tuns.lock().is_carrying()
     }
 
     /// Whether the network has moved to a new log. If so, stop this client and make another.
@@ -227,8 +215,8 @@ impl Tollgate {
         let Some(running) = self.running.write().take() else { return Ok(()) };
         let stopped = self.runtime.block_on(async move {
             let stopped = running.client().stop().await.map_err(anyhow::Error::from);
-            let mut tuns = std::mem::take(&mut *self.tuns.lock());
-            tuns.tasks.shutdown().await;
+            let tuns = std::mem::take(&mut *self.tuns.lock());
+            tuns.shutdown().await;
             resolve_with(None);
             stopped.and(running.client().check_uploads().map_err(anyhow::Error::from))
         });

@@ -2,10 +2,11 @@
 
 use std::fmt::Write;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use axum::extract::State;
+use axum::extract::{Query, State};
 use axum::response::Html;
 use qrcode::{Color, EcLevel, QrCode};
 use serde::{Deserialize, Serialize};
@@ -148,6 +149,22 @@ pub async fn try_to_join(site: &Arc<Site>, link: &str, phrase: Option<&str>) -> 
         Err(error) if account.is_some() && is_empty_gift(&error) => Ok(()),
         taken => taken,
     }
+}
+
+/// Shows a link that the user has tapped, in the form that takes it. Any site or app can send one, so it takes nothing.
+pub async fn open_page(
+    State(site): State<Arc<Site>>,
+    owner: Owner,
+    Query(Redeem { link }): Query<Redeem>,
+    mut join: Shown<JoinForm>,
+    mut redeem: Shown<Redeem>,
+) -> Page {
+    let Some(client) = site.client.get() else {
+        join.typed = Some(JoinForm { link, phrase: String::new() });
+        return join_page(&owner.0, &join, site.is_joining.load(Relaxed));
+    };
+    redeem.typed = Some(Redeem { link });
+    redeem_page(owner, Running(client.clone()), redeem).await
 }
 
 pub async fn redeem_page(

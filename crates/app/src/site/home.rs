@@ -27,6 +27,7 @@ pub fn render(visitor: &Visitor, client: &Client, has_tun: bool) -> Html<String>
     let titled = |title, hint, body| section(&visitor.text(title), &visitor.text(hint), body);
     let prices = [("open", &params.open_fee as _), ("pass", &params.pass_fee as _)];
     let failures = [("failed", &status.failed_connections as _), ("all", &status.connections as _)];
+    let coverage = html! { p #tun { strong { (super::tun::describe(visitor, has_tun)) } } };
     let tiles = [
         match status.balance.map(|balance| balance.total()) {
             Some(credit) => (
@@ -66,10 +67,11 @@ pub fn render(visitor: &Visitor, client: &Client, has_tun: bool) -> Html<String>
         (two_hops(visitor, client, &status))
         (page::tiles(tiles.map(|(label, value, remark)| (visitor.text(label), value, text(remark)))))
         (actions(visitor))
-        (titled("use-title", "use-hint", html! {
-            (proxies(visitor, client))
-            p #tun { strong { (super::tun::describe(visitor, has_tun)) } }
-        }))
+        @if !visitor.is_in_app {
+            (titled("use-title", "use-hint", html! { (proxies(visitor, client)) (coverage) }))
+        } @else if has_tun {
+            (coverage)
+        }
         (section(&visitor.text("spending-title"), &visitor.format("spending-hint", &prices), match spending {
             Some(Spending { labels, bytes, .. }) => {
                 chart(&labels, &[Series::bars(&visitor.text("spending-series"), bytes)], |bytes| ByteCount(bytes).to_string())
@@ -202,7 +204,9 @@ fn actions(visitor: &Visitor) -> Markup {
     html! {
         nav {
             @for (path, title) in actions {
-                a.button.main href=(visitor.link(path)) { (visitor.text(title)) }
+                @if !(visitor.is_in_app && path == "/tun") {
+                    a.button.main href=(visitor.link(path)) { (visitor.text(title)) }
+                }
             }
         }
     }

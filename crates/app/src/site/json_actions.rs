@@ -82,7 +82,7 @@ pub fn routes(site: Arc<Site>) -> Router {
         .with_state(site)
 }
 
-async fn require_key(visitor: Visitor, request: Request, next: Next) -> Response {
+pub async fn require_key(visitor: Visitor, request: Request, next: Next) -> Response {
     if visitor.is_owner() {
         return next.run(request).await;
     }
@@ -179,6 +179,7 @@ impl From<anyhow::Error> for Failure {
                 SwitchError::NotRoot(_) => (StatusCode::FORBIDDEN, json!("not_root")),
                 SwitchError::InUse(_)
                 | SwitchError::SearchesFirst(_)
+                | SwitchError::InApp
                 | SwitchError::OtherBypass => (StatusCode::CONFLICT, json!(Cause::Conflict)),
             };
             return Self(status, cause, error.to_string());

@@ -22,7 +22,7 @@ use std::sync::{Arc, OnceLock};
 
 use axum::Router;
 use axum::extract::State;
-use axum::middleware::from_extractor_with_state;
+use axum::middleware::{from_extractor_with_state, from_fn_with_state};
 use axum::response::Html;
 use axum::routing::get;
 use tokio::sync::mpsc;
@@ -51,18 +51,14 @@ pub(crate) struct Server {
 }
 
 impl Server {
-    pub fn listen(
-        address: SocketAddr,
-        config: &Config,
-        service: Arc<Service>,
-        tun: Switch,
-    ) -> anyhow::Result<Self> {
-        let listener = tollgate_web::listen(address)?;
+    /// With no `api` address, it listens only where its link leads.
+    pub fn listen(config: &Config, service: Arc<Service>, tun: Switch) -> anyhow::Result<Self> {
+        let listener = config.api.map(tollgate_web::listen).transpose()?;
         let owners_listener = listen_at_new_origin()?;
         files::create_folder(&config.data)?;
         let (sender, joins) = mpsc::channel(1);
         let site = Arc::new(Site {
-            address: listener.local_addr()?,
+            address: listener.as_ref().unwrap_or(&owners_listener).local_addr()?,
             owners_address: owners_listener.local_addr()?,
             key: page_key(config),
             wallet_key: config.key.clone(),
@@ -75,7 +71,7 @@ impl Server {
             is_joining: false.into(),
             forms: Forms::open(&config.data),
         });
-        let listeners = vec![listener, owners_listener];
+        let listeners = listener.into_iter().chain([owners_listener]).collect();
         Ok(Self { site, joins, listeners, stop: CancellationToken::new() })
     }
 
@@ -131,8 +127,9 @@ fn routes(site: &Arc<Site>) -> Router {
         .merge(form::route::<tun::Fields>())
         .merge(gifts::forms())
         .route_layer(from_extractor_with_state::<Owner, _>(site.clone()));
-    Router::new()
+    let routes = Router::new()
         .route("/", get(main_page))
+        .route("/open", get(actions::open_page))
         .route("/redeem", get(actions::redeem_page))
         .route("/buy", get(buy::page))
         .route("/purchases", get(buy::purchases))
@@ -144,7 +141,13 @@ fn routes(site: &Arc<Site>) -> Router {
         .merge(forms)
         .with_state(site.clone())
         .merge(api::routes(site.clone()))
-        .merge(json_actions::routes(site.clone()))
+        .merge(json_actions::routes(site.clone()));
+    if !site.tun.is_in_app() {
+        return routes;
+    }
+    // On a phone, a visitor without the key is another app.
+    let locked = routes.layer(from_fn_with_state(site.clone(), json_actions::require_key));
+    tollgate_web::assets().fallback_service(locked)
 }
 
 async fn main_page(
@@ -193,7 +196,8 @@ mod tests {
         tokio::task::yield_now().await;
         let owner = Owner::start(&take_over(&config.home()).await?);
         let tun = crate::device::Device::prepare(config)?.switch();
-        Server::listen(([127, 0, 0, 1], 0).into(), config, owner.service(), tun)
+        let config = &Config { api: Some(([127, 0, 0, 1], 0).into()), ..config.clone() };
+        Server::listen(config, owner.service(), tun)
     }
 
     #[tokio::test]

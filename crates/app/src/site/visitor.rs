@@ -28,6 +28,8 @@ pub struct Visitor {
     /// An address at which the visitor can reach the page, even after a restart.
     pub host: Authority,
     path: String,
+    /// An app shows the page, so there is no proxy to set and no switch to turn.
+    pub is_in_app: bool,
 }
 
 /// A visitor who has the page's key. Any other is sent to the main page, which says what to do.
@@ -130,6 +132,7 @@ impl FromRequestParts<Arc<Site>> for Visitor {
             language: Language::choose(lang.as_deref().or(accepted).unwrap_or_default()),
             key: key.filter(|key| key.as_bytes().ct_eq(site.key.as_bytes()).into()),
             path: request.uri.path().to_owned(),
+            is_in_app: site.tun.is_in_app(),
         })
     }
 }

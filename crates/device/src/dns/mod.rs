@@ -21,6 +21,7 @@ use tokio::time::{Instant, timeout};
 use tollgate_client::{Client, Flow};
 
 use self::recent::RecentSites;
+pub use self::resolvers::GivenResolvers;
 pub(crate) use self::resolvers::Resolvers;
 use self::scope::Scope;
 use crate::machine::{self, Lookups};

@@ -25,6 +25,27 @@ const QUERY_TIMEOUT: Duration = Duration::from_millis(1500);
 /// How long one resolver has before the next is asked too.
 const HEAD_START: Duration = Duration::from_millis(400);
 
+/// The resolvers that an app has named. Clones share them, so a change of network cuts no connection.
+#[derive(Clone, Debug, Default)]
+pub struct GivenResolvers(Arc<Mutex<Vec<SocketAddr>>>);
+
+impl GivenResolvers {
+    /// Replaces them, unless one is not an IP address. A link-local one names its link after a `%`.
+    pub fn set(&self, resolvers: &[String]) -> io::Result<()> {
+        let read = |text: &String| match text.parse() {
+            Ok(resolver) => Ok(machine::resolver_address(&resolver)),
+            Err(_) => Err(io::Error::other("a resolver must be an IP address")),
+        };
+        *self.0.lock() = resolvers.iter().map(read).collect::<io::Result<_>>()?;
+        Ok(())
+    }
+
+    /// Without the interface's own, which a system lists too while the interface is up.
+    pub(crate) fn get(&self) -> Vec<SocketAddr> {
+        self.0.lock().iter().copied().filter(|resolver| !is_made_up(resolver.ip())).collect()
+    }
+}
+
 pub(crate) struct Resolvers {
     pub settings: Settings,
     /// Where an application last sent a query. Behind a stub, that may be the only sign of the network's resolver.
@@ -50,6 +71,7 @@ impl Resolvers {
     /// Those that are on the local network, beginning with the one that the application `asked`.
     pub fn local(&self, asked: IpAddr) -> Vec<SocketAddr> {
         let ranges = machine::local_ranges();
+        let given = self.settings.given_resolvers.get();
         let mut resolvers = self.known();
         if is_reachable(asked) && resolvers.iter().all(|resolver| resolver.ip() != asked) {
             resolvers.push((asked, DNS_PORT).into());
@@ -57,7 +79,7 @@ impl Resolvers {
         resolvers.sort_by_key(|resolver| resolver.ip() != asked);
         resolvers.retain(|resolver| {
             let address = resolver.ip();
-            self.settings.local_resolver == Some(address)
+            given.contains(resolver)
                 || ranges.iter().any(|range| range.contains(&address))
                 || self.settings.bypass.iter().any(|rule| rule.covers(address))
         });
@@ -77,7 +99,7 @@ impl Resolvers {
 
     fn known(&self) -> Vec<SocketAddr> {
         let on_port = |address| SocketAddr::new(address, DNS_PORT);
-        let mut known = Vec::from_iter(self.settings.local_resolver.map(on_port));
+        let mut known = self.settings.given_resolvers.get();
         known.extend(Lookups::read().resolvers);
         if known.is_empty() {
             known.extend(self.last_asked.lock().map(on_port));
@@ -88,7 +110,8 @@ impl Resolvers {
     async fn look_up_own(self: Arc<Self>, name: String) -> io::Result<Vec<IpAddr>> {
         let mut found = machine::listed_addresses(&name);
         let Lookups { resolvers, search, .. } = Lookups::read();
-        if found.is_empty() && resolvers.is_empty() {
+        let is_given = !self.settings.given_resolvers.get().is_empty();
+        if found.is_empty() && resolvers.is_empty() && !is_given {
             // A stub either knows the name, or shows whom it asks.
             let name = name.clone();
             let by_system =

@@ -4,6 +4,7 @@ mod command;
 mod gate;
 mod held;
 mod link_local;
+mod parent;
 mod rules;
 mod servers;
 mod upkeep;
@@ -17,6 +18,7 @@ use tollgate_runtime::protect::{protect_with, resolve_with};
 
 use self::command::run;
 use self::link_local::Forwarder;
+pub use self::parent::Parent;
 use self::rules::{MARK, NAME};
 use self::upkeep::{Upkeep, has_filter};
 use crate::device::Settings;

@@ -27,6 +27,11 @@ fn a_whole_device_with_chromium_is_covered_leaks_nothing_and_gets_its_routes_bac
 }
 
 #[test]
+fn an_app_runs_the_client_unprivileged_and_within_androids_system_calls() {
+    run("phone.sh", None);
+}
+
+#[test]
 fn a_fake_ip_of_an_earlier_run_is_given_to_no_other_name() {
     run("device_cases.sh", Some("kept_addresses"));
 }
