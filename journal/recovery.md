@@ -76,11 +76,30 @@ Ten tests on real processes moved to virtual time, in `way_out.rs`, where each t
 
 An outside test restarted a network, confirmed more payments, lost every validator, and restarted again from the same backup and files. The witnesses withheld their approval, but cosigned the rival log, and 53 of 191 payments were lost with no word. We had taken the approval for a guard, and it only decides whether nodes follow. A witness now refuses to run on a restart that passes over a log which it has cosigned, unless that restart declares a loss. The same test exported old disks with no copies, and lost payments likewise, so a witness also refuses a restart that begins before its head. One that was only a block ahead of the others, and gave no file, must then be emptied. A plan that names other witnesses is stopped [by the validators](forgetful-witnesses.md).
 
+## The ended log's key, for those who join
+
+A backup from before a restart needs the ended log's copies, and only that log's members could decrypt them. Once their keys were gone, its last epochs and notes had to be declared lost.
+
+| Option | Verdict |
+| --- | --- |
+| Put the key in the handover | That file holds no secret, and is passed around. |
+| Put it in a notice, inside the new log's first copies | A witness keeps the copies of only `f + 1` members, which may never include a lone survivor's. |
+| **An exporter keeps it, and leaves it with the witnesses under the new log's key** | **Kept.** It follows the member's own sealed key, in 120 of the 128 bytes that witnesses already store. |
+
+A lying member can leave a false key, so an export takes the one that opens the most copies. A witness keeps the longer entry when a member that has lost its disk sends the shorter.
+
+## Restarts that nodes did not follow
+
+Nodes follow a restart only if the witnesses that the last era names approve it.
+
+- **A witness was replaced on the first day.** Era 0 waited a day before it named new witnesses, from the time when a genesis could name none. An era 0 that names some now ends as soon as they change.
+- **The ceremony was repeated.** A witness approves one restart of an era, since a node that has followed the first cannot go back. It is now bound only once it has shown that approval to a validator. And a survivor that has been started on the first restart refuses a second ceremony, and says to export from the first, which nodes do follow. A founder that was given the handover and never exported cannot tell.
+
+An export that fails for a missing file, an empty disk or want of the key has learnt nothing against another's handover, so it no longer bars its founder. One that finds a shortfall, or is killed, still does.
+
 ## What is left
 
-- Across a restart, only a member of the ended log can decrypt its copies. If all their keys are gone, its last epochs and notes must be declared lost.
 - A backup does not serve across two restarts, unless the log between them settled nothing, or its folder survives. That log's handover and founding file would have to be kept somewhere.
 - An export holds each replayed epoch in memory until its end, about 50 MB each at Driftway's size. Its time was not measured at that size.
-- Nodes did not follow a restart, though the ceremony said that they would: on a first day with a witness replaced, and after a repeated ceremony. Giving them the network file worked.
-- A failed export bars its founder until `validator.key.lifecycle` is deleted. With witnesses still on a99c1319, only a backup's maker can export from it.
+- With witnesses still on a99c1319, only a backup's maker can export from it.
 - A final block of which only the votes are left still halts the log. An operator can end that with no loss, but nothing ends it unaided.

@@ -612,7 +612,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | backups 6 | `verify` calls an epoch pruned whose rows were declared lost | Fixed, unless no earlier epoch has rows: [entry](../recovery.md#three-faults-that-an-outside-test-found-meanwhile) |
 | backups 7 | A second restart from the same backup and files undoes the first one's payments | Fixed: [entry](../recovery.md#a-second-restart-from-the-same-files) |
 | backups 9 | A restart from old disks undoes payments, though the witnesses have them | Fixed: [entry](../recovery.md#a-second-restart-from-the-same-files) |
-| backups 8 | Members that joined at a restart cannot use a backup from before it without a loss | Open, with no test: [entry](../recovery.md#what-is-left) |
+| backups 8 | Members that joined at a restart cannot use a backup from before it without a loss | Fixed: [entry](../recovery.md#the-ended-logs-key-for-those-who-join) |
 | no beacon | With no beacon, a relay that claims 0 is shown the wrong reason | Open, with no test: [entry](../scoring-crate.md). No score or pay is affected |
 | stops 4 | A stop succeeds though the site has reset the upload that it waited for | Fixed: [entry](bug-n202-a-stop-cuts-an-answered-upload.md) |
 | stops 5 | A stop counts an answered request as cut, if its exit falls silent just then | Fixed: [entry](bug-n202-a-stop-cuts-an-answered-upload.md) |
@@ -631,7 +631,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | exits 1 | An evicted exit keeps its users | Fixed: [entry](../entry-through-volunteers.md#an-evicted-exit-kept-its-users) |
 | redeem 2 | Two copies of a key that redeem one gift at the same moment can both report all of it | Fixed: [entry](bug-redeem-2-two-copies-report-one-gift.md) |
 | backups 11 | Emptied witnesses vouch that no block is missing | Fixed: [entry](../forgetful-witnesses.md) |
-| backups 12 | Nodes do not follow a restart after a repeated ceremony, or on a first day with a witness replaced | Open, with no test: [entry](../recovery.md#what-is-left) |
+| backups 12 | Nodes do not follow a restart after a repeated ceremony, or on a first day with a witness replaced | Fixed: [entry](../recovery.md#restarts-that-nodes-did-not-follow) |
 | routes 2 | A kill while the gate is being set again leaves none | Fixed, except at a start: [entry](../routes-fail-closed.md) |
 | hello 1 | Bytes that follow a hello inside its record reach the site twice when the connection moves | Fixed: [entry](../firewall-rules.md#a-silent-exit) |
 | freezes 1 | With most relays frozen, a first page over two hops or a first download over one can be lost, and `status` says "connected" | Open, with no test: [entry](../firewall-rules.md#a-connection-that-freezes-after-16-kb) |

@@ -117,12 +117,18 @@ fn export(
     ensure!(!out.exists(), "{} exists, and would be replaced", out.display());
     tollgate_validator::check_release(config)?;
     let lifecycle = LifecycleFile::beside(&config.key);
+    let before = lifecycle.load()?;
     lifecycle.update(|record| record.exporting())?;
     // The file gets its name last, so an export that is killed can simply be run again.
     let draft = out.with_added_extension("draft");
     fs::remove_file(&draft).ok();
-    let Exported { handover, declaration, .. } =
-        tollgate_validator::export(config, &draft, options)?;
+    let exported = tollgate_validator::export(config, &draft, options);
+    if exported.as_ref().is_err_and(says_nothing_of_the_log) {
+        // It may still be given a handover, as a newcomer is. A start may have changed the record meanwhile.
+        lifecycle
+            .update(|now| if *now == before.exporting() { before.clone() } else { now.clone() })?;
+    }
+    let Exported { handover, declaration, .. } = exported?;
     let digest = handover.digest();
     let is_witnessed = declaration.evidence == Evidence::Witnesses;
     // A start that has the folder by now may have read the record already.
@@ -169,6 +175,18 @@ async fn serve(config: Config) -> anyhow::Result<ControlFlow<()>> {
     };
     handle.stop().await;
     Ok(next)
+}
+
+/// Whether an export failed before it could find anything against another's handover.
+fn says_nothing_of_the_log(error: &tollgate_validator::StartError) -> bool {
+    use tollgate_validator::{ExportError, StartError};
+    match error {
+        StartError::Export(error) => {
+            matches!(error, ExportError::NoKey | ExportError::Empty | ExportError::NotCopies(_))
+        }
+        StartError::File(error) => error.is_missing(),
+        _ => false,
+    }
 }
 
 /// Starts the validator, which voids its last export: it may now get blocks that the export lacks.

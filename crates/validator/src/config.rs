@@ -268,7 +268,8 @@ pub fn export(config: &Config, to: &Path, options: &ExportOptions) -> Result<Exp
     }
     let backup = options.backup.as_ref().map(|folder| Backup::open(Arc::new(Folder::new(folder))));
     let backup = backup.transpose()?;
-    let key = (!copies.is_empty()).then(|| files::read_key(&config.key)).transpose()?;
+    let key = files::read_key(&config.key);
+    let key = if copies.is_empty() { key.ok() } else { Some(key?) };
     let exporter = Exporter {
         network,
         founding: &config.founding()?,

@@ -68,7 +68,12 @@ impl Record {
         let is_key = |(of, key): &&(u64, Vec<u8>)| {
             *of == Extension::KEY_HEIGHT && key.len() <= Extension::MAX_KEY_BYTES
         };
-        self.keys.extend(extension.copies.iter().find(is_key).map(|(_, key)| (from, key.clone())));
+        if let Some((_, key)) = extension.copies.iter().find(is_key) {
+            // A validator that has lost its disk leaves out the key to the log before.
+            if self.keys.get(&from).is_none_or(|kept| !kept.starts_with(key)) {
+                self.keys.insert(from, key.clone());
+            }
+        }
         let own = self.accepted.as_ref();
         let height = extension.head.unverified().height();
         if height <= own.map_or(0, Head::height) {

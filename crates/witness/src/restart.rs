@@ -10,6 +10,10 @@ use crate::journal::{self, Journal};
 
 /// Has the digests of the last era that it helped to end, and of the restart that it approved.
 const FILE: &str = "approved";
+/// Is there until a validator is shown that approval. Until then the witness may approve another restart instead.
+const UNSHOWN: &str = "approved-unshown";
+/// Its next name. Unlike a deletion, a renaming is synced.
+const SHOWN: &str = "approved-shown";
 const FORMAT: u32 = 1;
 
 /// The restart that its network file names, with this witness's approval, if that is needed and deserved.
@@ -38,6 +42,8 @@ pub fn approve(
         return Ok(None);
     }
     let restart = (proof.era.previous, proof.era.digest());
+    let unshown = data.join(UNSHOWN);
+    let approved = approved.filter(|earlier| *earlier == restart || !unshown.exists());
     let objection = if missing.members > 0 {
         "too few of the last validators have approved it"
     } else if approved.is_some_and(|earlier| earlier.0 == restart.0 && earlier != restart) {
@@ -46,6 +52,9 @@ pub fn approve(
         "it begins before this witness's head, and declares no loss"
     } else {
         files::save(&path, FORMAT, &restart)?;
+        if approved != Some(restart) {
+            files::write(&unshown, &[])?;
+        }
         proof.approvals.push(proof.era.approve(network.id(), key));
         tracing::info!(era = %proof.era.number, "approving the restart");
         return Ok(Some(proof));
@@ -54,6 +63,14 @@ pub fn approve(
         "this witness does not approve the restart, since {objection}; nodes may need its network file"
     );
     Ok(None)
+}
+
+/// Binds the witness to its approval, which must come before anyone is shown that. It blocks.
+pub fn commit(data: &Path) -> std::io::Result<()> {
+    match files::rename(&data.join(UNSHOWN), &data.join(SHOWN)) {
+        Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(()),
+        renamed => renamed,
+    }
 }
 
 /// Fails if the restart that began a log undoes blocks that this witness has cosigned, and that may have been confirmed.
@@ -130,8 +147,8 @@ mod tests {
         Network::with_eras(validators.network().genesis().clone(), &[first]).unwrap()
     }
 
-    /// Whether a node of the old network follows a restart from this height, once the witness has seen its file.
-    fn is_followed(data: &Path, old: &Network, height: u64, lost: Option<Loss>) -> bool {
+    /// The network file of a restart from this height, which the member has approved.
+    fn restarted(old: &Network, height: u64, lost: Option<Loss>) -> Network {
         let last = old.newest_era();
         let era = Era {
             number: last.number.next(),
@@ -143,12 +160,19 @@ mod tests {
         let approvals = vec![era.approve(old.id(), &key(1))];
         let mut eras = old.saved_eras().proofs;
         eras.push(EraProof { era, certificate: None, approvals });
-        let file = Network::with_eras(old.genesis().clone(), &eras).unwrap();
+        Network::with_eras(old.genesis().clone(), &eras).unwrap()
+    }
+
+    /// Whether a node of the old network follows such a restart, once the witness has seen its file and a validator.
+    fn is_followed(data: &Path, old: &Network, height: u64, lost: Option<Loss>) -> bool {
+        let file = restarted(old, height, lost);
+        let mut eras = file.saved_eras().proofs;
         let approved = approve(data, &file, &key(2));
         let is_refused = matches!(approved, Err(StartError::ShortRestart(_)));
         assert_eq!(is_refused, height < 100 && lost.is_none(), "it would cosign a short restart");
         if !is_refused {
             eras.extend(approved.unwrap());
+            commit(data).unwrap();
         }
         let node = old.detached();
         node.follow(&eras);
@@ -167,6 +191,17 @@ mod tests {
         assert!(is_followed(data, &old, 99, lost), "it must say so again after a crash");
         assert!(!is_followed(data, &old, 100, None));
         assert!(matches!(approve(data, &old, &key(2)), Err(StartError::EndedLog)));
+    }
+
+    #[test]
+    fn an_approval_that_no_validator_was_shown_gives_way_to_a_repeated_ceremony() {
+        let folder = tempfile::tempdir().unwrap();
+        let data = folder.path();
+        let old = stopped(data);
+        assert!(approve(data, &restarted(&old, 101, None), &key(2)).unwrap().is_some());
+        assert!(is_followed(data, &old, 100, None));
+        assert!(approve(data, &restarted(&old, 100, None), &key(2)).unwrap().is_some());
+        assert!(!is_followed(data, &old, 101, None));
     }
 
     #[test]

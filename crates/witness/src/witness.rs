@@ -222,7 +222,11 @@ impl Shared {
             let request =
                 self.record.lock().testify(network, &self.key, (validator, nonce), copies);
             let next = tokio::time::Instant::now() + PAUSE;
-            if let Some(restart) = self.approved.as_ref().filter(|_| shown != Some(nonce)) {
+            // A validator that has given its nonce is there to be shown the approval.
+            if let Some(restart) =
+                self.approved.as_ref().filter(|_| nonce != 0 && shown != Some(nonce))
+                && self.commit_approval().await
+            {
                 let show = rpc::encode(&Request::ShowEras(vec![restart.clone()]));
                 shown = exchange(&*route, show.into()).await.ok().map(|_| nonce);
             }
@@ -263,6 +267,12 @@ impl Shared {
             return Vec::new();
         }
         copies
+    }
+
+    async fn commit_approval(&self) -> bool {
+        let data = self.data.clone();
+        let committed = tokio::task::spawn_blocking(move || restart::commit(&data));
+        committed.await.expect("it does not panic").is_ok()
     }
 
     async fn read_copies(&self, first: u64) -> Vec<Vec<u8>> {

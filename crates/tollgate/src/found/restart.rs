@@ -34,6 +34,12 @@ pub fn own_declaration(
          from, delete {}",
         lifecycle.path().display()
     );
+    ensure!(
+        !record.has_restarted(),
+        "this validator has already been started on an earlier ceremony's files, and witnesses and nodes that follow that \
+         restart would not follow a rival; keep those files in its configuration, and take the runbook's steps again from \
+         the witnesses' export. Only if no witness was ever started with them, export again with the old configuration"
+    );
     Ok(record.export().map(|own| own.declaration.clone()))
 }
 

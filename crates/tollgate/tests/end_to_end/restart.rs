@@ -754,6 +754,24 @@ fn a_refused_export_leaves_the_last_in_force_unless_the_validator_has_run_since(
 }
 
 #[test]
+fn an_export_with_nothing_to_read_bars_no_founder_and_a_start_on_a_restart_bars_a_rival_ceremony() {
+    let (mut net, _, handover) = halted();
+    let validators = net.all("validator");
+    let emptied = &validators[3];
+    fs::remove_dir_all(&emptied.data).unwrap();
+    fs::remove_file(file(emptied, RECORD)).ok();
+    export(emptied, "nothing.bin", &["--copies", &file(emptied, "mistyped")]).unwrap_err();
+    assert!(export(emptied, "nothing.bin", &[]).unwrap_err().contains("executed no block"));
+    refound(&validators, handover.to_str().unwrap());
+
+    net.restart(&validators[0]);
+    wait("it to run", || validators[0].get("/v1/status"));
+    net.stop(&net.all("validator")[0], Signal::TERM);
+    let error = found_alone(&net, &validators[0], &handover);
+    assert!(error.contains("would not follow a rival"), "{error}");
+}
+
+#[test]
 fn a_survivor_whose_old_log_has_gone_on_since_the_ceremony_does_not_begin_the_new_one() {
     let (mut net, _, handover) = halted();
     let validators = net.all("validator");

@@ -1,19 +1,24 @@
 //! When an era ends, and what the next one says of the ledger.
 
-use tollgate_protocol::{Epoch, Era, EraNumber, Params, Witnesses};
+use tollgate_protocol::{Epoch, Era, EraNumber, Genesis, Witnesses};
 
 use crate::context::Context;
+use crate::head::appointment::had_to_choose_witnesses;
 use crate::head::service::Heads;
 use crate::timers;
 
 /// Whether a committee that has not changed needs new keys all the same, in this epoch.
 ///
 /// An era names its witnesses, who must approve a restart. So an appointment of others ends it.
-/// In era 0 that waits for a day, so that a new network's first users do not all change their notes at once.
-pub fn is_over(params: &Params, era: &Era, epoch: Epoch, appointed: Option<&Witnesses>) -> bool {
+/// In an era 0 that could not name its witnesses, that waits for a day, so that the network's first users do not all
+/// change their notes at once.
+pub fn is_over(genesis: &Genesis, era: &Era, epoch: Epoch, appointed: Option<&Witnesses>) -> bool {
+    let params = &genesis.params;
     let age = epoch.0.saturating_sub(era.start.epoch.0);
     let has_other_witnesses = appointed.is_some_and(|appointed| *appointed != era.witnesses);
-    let is_new_network = era.number == EraNumber::GENESIS && age < params.channel_epochs;
+    let names_witnesses = had_to_choose_witnesses(genesis) && !era.witnesses.is_empty();
+    let is_new_network =
+        era.number == EraNumber::GENESIS && age < params.channel_epochs && !names_witnesses;
     age >= params.era_epochs() || (has_other_witnesses && !is_new_network)
 }
 
@@ -47,7 +52,7 @@ pub async fn complete(context: &Context, heads: &Heads, draft: Era) -> Era {
 #[cfg(test)]
 mod tests {
     use tollgate_protocol::testing::Authority;
-    use tollgate_protocol::{Boundary, WitnessId};
+    use tollgate_protocol::{Boundary, Params, Version, WitnessId};
 
     use super::*;
 
@@ -55,14 +60,22 @@ mod tests {
     fn an_era_lasts_thirteen_weeks_or_until_other_witnesses_are_appointed() {
         const DAY: u64 = 144;
         let params = Params::for_epoch_ms(600_000);
+        let rules = Genesis { params, ..Authority::default().network().genesis().clone() };
         let genesis = Authority::default().network().newest_era();
         let later =
             Authority::default().next_era(Boundary { epoch: Epoch(5), ..Boundary::ORIGIN }).era;
         let others = Witnesses::try_from(vec![WitnessId([1; 32])]).unwrap();
-        let end = |era, appointed| (5..).find(|&it| is_over(&params, era, Epoch(it), appointed));
+        let end = |era, appointed| (5..).find(|&it| is_over(&rules, era, Epoch(it), appointed));
         assert_eq!(end(&later, None), Some(5 + 91 * DAY));
         assert_eq!(end(&later, Some(&later.witnesses)), Some(5 + 91 * DAY));
         assert_eq!(end(&later, Some(&others)), Some(5));
         assert_eq!(end(&genesis, Some(&others)), Some(DAY));
+
+        // Nodes follow a restart only if the witnesses that the era names approve it.
+        let witnesses = vec![tollgate_protocol::SecretKey::generate().id()].try_into().unwrap();
+        let witnessed = Era { witnesses, ..Era::clone(&genesis) };
+        assert_eq!(end(&witnessed, Some(&others)), Some(5));
+        let older = Genesis { version: Version::THIRD, ..rules.clone() };
+        assert!(!is_over(&older, &witnessed, Epoch(5), Some(&others)));
     }
 }

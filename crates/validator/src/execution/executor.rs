@@ -14,7 +14,7 @@ use tokio::sync::Semaphore;
 use tollgate_engine::{Block, EngineState, Log, Priority, Stop};
 use tollgate_ledger::{Event, Executed, Ledger, LookupResults, Membership};
 use tollgate_protocol::{
-    Amount, Body, Checked, Checkpoint, Digest, Epoch, Params, RelayId, Role, Timestamp,
+    Amount, Body, Checked, Checkpoint, Digest, Epoch, Genesis, RelayId, Role, Timestamp,
     ValidatorId, ValidatorList, Verified,
 };
 
@@ -146,14 +146,14 @@ pub fn apply(
 
 /// Whether the era is over after the block that follows `before`, which has been executed.
 pub fn wants_new_keys(
-    params: &Params,
+    genesis: &Genesis,
     ledger: &Ledger,
     before: &EngineState,
     head: &HeadState,
 ) -> bool {
     let era = before.era();
     era.number == ledger.era()
-        && era::is_over(params, era, tip_of(ledger).epoch, head.appointed.as_ref())
+        && era::is_over(genesis, era, tip_of(ledger).epoch, head.appointed.as_ref())
 }
 
 impl Executor {
@@ -289,7 +289,7 @@ impl Cursor<'_> {
         }
         let engine_state = self.log.engine_state();
         let wants_new_keys = context.chain.read(|chain| {
-            wants_new_keys(context.network.params(), &ledger, &engine_state, chain.state())
+            wants_new_keys(context.network.genesis(), &ledger, &engine_state, chain.state())
         });
         self.log.acknowledge(&ledger.nominees(wants_new_keys), wants_new_keys);
         let begins_era = engine_state.era().number != ledger.era();

@@ -156,7 +156,8 @@ impl Replayer {
         let before = log.engine_state();
         let named = payload.witnesses.map(|named| (block.proposer, named));
         head_state.advance(link, named, before.committee());
-        let wants_new_keys = executor::wants_new_keys(network.params(), ledger, before, head_state);
+        let wants_new_keys =
+            executor::wants_new_keys(network.genesis(), ledger, before, head_state);
         log.acknowledge(&ledger.nominees(wants_new_keys), wants_new_keys);
         Ok(Step::Executed)
     }

@@ -43,6 +43,8 @@ pub struct Copies {
     mempool: Arc<Mempool>,
     /// It follows from the directory's secret, which every committee has.
     key: Watch<Option<[u8; 32]>>,
+    /// That of the log before the last restart, which members that have joined since cannot make.
+    ended_key: Option<[u8; 32]>,
     recent: Mutex<BTreeMap<u64, Arc<Recent>>>,
     /// The parts of the last large blocks that were proposed, oldest first.
     proposed: Mutex<VecDeque<Arc<Parts>>>,
@@ -81,6 +83,7 @@ struct Parts {
 impl Copies {
     pub fn start(context: Arc<Context>, mempool: Arc<Mempool>) -> Arc<Self> {
         let copies = Arc::new(Self {
+            ended_key: secrets::inherited_copy_key(&context),
             context,
             mempool,
             key: Watch::default(),
@@ -127,9 +130,15 @@ impl Copies {
         self.name(&parts).await
     }
 
-    /// The key, encrypted for this validator alone. It is the same at every call.
+    /// The key, encrypted for this validator alone, and then any ended log's, encrypted for every member. It is the
+    /// same at every call.
     pub fn sealed_key(&self) -> Option<Vec<u8>> {
-        Some(secrets::seal_copy_key(&self.context.key, self.context.network.log(), self.key.get()?))
+        let key = self.key.get()?;
+        let mut sealed = secrets::seal_copy_key(&self.context.key, self.context.network.log(), key);
+        if let Some(ended) = self.ended_key {
+            sealed.extend(secrets::seal_ended_key(key, ended));
+        }
+        Some(sealed)
     }
 
     /// Takes note of a block that has been executed.
@@ -306,6 +315,10 @@ fn divide(payload: &Payload) -> Vec<Vec<Digest>> {
 
 pub fn key_of(secret: &Certified<DirectorySecret>) -> [u8; 32] {
     Digest::of("tollgate/copy-key/1", secret).0
+}
+
+pub fn opens(key: [u8; 32], sealed: &[u8]) -> bool {
+    secrets::open::<Content>(key, sealed).is_some()
 }
 
 /// The blocks and the batches in these copies. It takes back their notices too. It blocks.

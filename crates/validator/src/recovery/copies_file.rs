@@ -69,6 +69,16 @@ impl CopiesFile {
         secrets::open_copy_key(identity, log, sealed)
     }
 
+    /// What members of the `next` log have left as the key to the log before it. A lying one may have left a false key.
+    pub(super) fn ended_keys(
+        &self,
+        next: NetworkId,
+        next_key: [u8; 32],
+    ) -> impl Iterator<Item = [u8; 32]> {
+        let of_next = self.header.keys.iter().filter(move |(log, ..)| *log == next);
+        of_next.filter_map(move |(.., sealed)| secrets::open_ended_key(next_key, sealed))
+    }
+
     /// Its copies of a log, oldest first. They end early if the file is damaged, and another may have the rest.
     pub(super) fn copies(&mut self, log: NetworkId) -> impl Iterator<Item = FiledCopy> {
         let Self { name, source, first_copy, .. } = self;

@@ -241,6 +241,9 @@ impl Exporter<'_> {
             export.lack(Shortfall::Behind { height, known })?;
         }
         let (handover, ledger) = export.seal(begun)?;
+        if let (Some(identity), Ok(key)) = (export.exporter.key, export.copy_key(network)) {
+            secrets::bequeath_copy_key(&*disk, identity, network.log(), key);
+        }
         let declaration = Declaration {
             loss: declares_loss.then_some(hearing.remembered),
             evidence,

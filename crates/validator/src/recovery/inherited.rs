@@ -3,6 +3,8 @@
 //! The handover names epochs and nullifiers that the ended log's last blocks made. So that log is replayed from the
 //! backup. An epoch is kept only if the handover has its root, and a segment only if the handover has its digest.
 
+use std::collections::BTreeSet;
+
 use tollgate_engine::{Founding, Replay};
 use tollgate_ledger::Ledger;
 use tollgate_protocol::{Epoch, Network};
@@ -12,11 +14,15 @@ use crate::execution::executor::tip_of;
 use crate::execution::replay::Replayer;
 use crate::execution::restart::InitialState;
 use crate::execution::uncertified::Uncertified;
+use crate::head::copies;
 use crate::recovery::export::{Base, Export, ExportError};
 use crate::recovery::tail::Branches;
 use crate::storage::data::DiskFile;
 use crate::storage::disk::{FOUNDING_FILE, INITIAL_STATE_FILE};
 use crate::storage::epoch_files::{self, EpochFiles};
+
+/// How many of each witness's copies a key is tried on.
+const KEY_SAMPLES: usize = 64;
 
 impl Export<'_> {
     /// Writes the segments that the log's `initial` state lacks, and adds the epochs that it lacks to those that it
@@ -26,8 +32,10 @@ impl Export<'_> {
         initial: &mut InitialState,
     ) -> Result<(), StartError> {
         let mut later = self.exporter.network.clone();
+        let mut key = self.copy_key(&later).ok();
         while let Some(ended) = later.before_restart() {
-            let epochs = self.remake_from(&ended, later.origin().start.height, initial)?;
+            key = self.copy_key(&ended).ok().or_else(|| self.handed_on_key(&ended, &later, key?));
+            let epochs = self.remake_from(&ended, key, later.origin().start.height, initial)?;
             initial.carried.uncertified.extend(epochs);
             initial.carried.uncertified.sort_by_key(Uncertified::epoch);
             later = ended;
@@ -35,10 +43,30 @@ impl Export<'_> {
         Ok(())
     }
 
+    /// The key to an ended log's copies, as its exporters have left it for the members of the `next`.
+    fn handed_on_key(
+        &mut self,
+        ended: &Network,
+        next: &Network,
+        next_key: [u8; 32],
+    ) -> Option<[u8; 32]> {
+        let files = &mut self.exporter.copies;
+        let left =
+            BTreeSet::from_iter(files.iter().flat_map(|it| it.ended_keys(next.log(), next_key)));
+        // A lying member can have sealed some of the copies with its false key, but not most.
+        let samples = Vec::from_iter(
+            files.iter_mut().flat_map(|it| it.copies(ended.log()).take(KEY_SAMPLES)),
+        );
+        left.into_iter().max_by_key(|&key| {
+            samples.iter().filter(|copy| copies::opens(key, &copy.sealed)).count()
+        })
+    }
+
     /// Replays an ended log up to its `last` block, if anything is lacking, and returns the epochs that it has made.
     fn remake_from(
         &mut self,
         ended: &Network,
+        key: Option<[u8; 32]>,
         last: u64,
         initial: &InitialState,
     ) -> Result<Vec<Uncertified>, StartError> {
@@ -63,9 +91,9 @@ impl Export<'_> {
         let mut branches = Branches::default();
         let Replayer { ledger, carried, .. } = loop {
             let Some(mut replayer) = self.ended_log(ended)? else { return Ok(Vec::new()) };
-            let Ok(key) = self.copy_key(ended) else {
+            let Some(key) = key else {
                 tracing::warn!(
-                    "only a member from before the restart can make its last files again"
+                    "no witness has the key to the log before the restart; export on a member from then"
                 );
                 return Ok(Vec::new());
             };

@@ -43,6 +43,13 @@ pub enum Lifecycle {
         /// `None` if it has run on the old log since, and must export again.
         export: Option<OwnExport>,
     },
+    /// It has been started on a restart's log, which has no block yet. Nodes may follow that restart already.
+    Restarted {
+        /// As in `Founding`.
+        ceremony: Digest,
+        /// What that log begins from.
+        export: OwnExport,
+    },
 }
 
 /// An export that a validator has made.
@@ -77,7 +84,9 @@ impl Lifecycle {
     /// The export that it holds.
     pub fn export(&self) -> Option<&OwnExport> {
         match self {
-            Self::Exported(export) | Self::Restarting { export: Some(export), .. } => Some(export),
+            Self::Exported(export)
+            | Self::Restarting { export: Some(export), .. }
+            | Self::Restarted { export, .. } => Some(export),
             _ => None,
         }
     }
@@ -87,6 +96,11 @@ impl Lifecycle {
         self.export().map_or(!self.is_survivor(), |own| own.handover == handover)
     }
 
+    /// Whether another ceremony on its export would found a rival to a restart that it has announced.
+    pub fn has_restarted(&self) -> bool {
+        matches!(self, Self::Restarted { .. })
+    }
+
     /// Whether it may begin this ceremony's log.
     pub fn may_begin(&self, ceremony: Digest) -> bool {
         self.ceremony().is_some_and(|own| own == ceremony || own == ANY_CEREMONY)
@@ -94,6 +108,9 @@ impl Lifecycle {
 
     /// Before an export, which may be cut off. An earlier one holds until this one succeeds.
     pub fn exporting(&self) -> Self {
+        if self.has_restarted() {
+            return self.clone();
+        }
         Self::of(self.ceremony(), true, self.export().cloned())
     }
 
@@ -120,7 +137,12 @@ impl Lifecycle {
             return Err(Overtaken(handover));
         }
         let export = self.export().filter(|own| Some(own.handover) == began_from);
-        Ok(Self::of(self.ceremony(), self.is_survivor(), export.cloned()))
+        Ok(match (self.ceremony(), export.cloned()) {
+            (Some(own), Some(export)) if self.may_begin(ceremony) => {
+                Self::Restarted { ceremony: own, export }
+            }
+            (own, export) => Self::of(own, self.is_survivor(), export),
+        })
     }
 
     /// Once that log has a block. Another ceremony's is for a restart that has yet to run.
@@ -139,7 +161,9 @@ impl Lifecycle {
 
     fn ceremony(&self) -> Option<Digest> {
         match self {
-            Self::Founding { ceremony } | Self::Restarting { ceremony, .. } => Some(*ceremony),
+            Self::Founding { ceremony }
+            | Self::Restarting { ceremony, .. }
+            | Self::Restarted { ceremony, .. } => Some(*ceremony),
             _ => None,
         }
     }
@@ -179,6 +203,15 @@ mod tests {
         let exported = cut_off.exported(export(HANDOVER)).exporting();
         assert!(exported.may_take(HANDOVER) && !exported.may_take(OLD));
         assert!(!exported.starting(OLD, None).unwrap().may_take(HANDOVER));
+    }
+
+    #[test]
+    fn a_survivor_that_has_started_on_a_restart_holds_no_rival_ceremony_until_it_exports_again() {
+        let restarting = Lifecycle::default().exported(export(HANDOVER)).founded(NEW);
+        let started = restarting.starting(NEW, Some(HANDOVER)).unwrap();
+        assert!(!restarting.has_restarted() && started.exporting().has_restarted());
+        assert_eq!(started.starting(NEW, Some(HANDOVER)).as_ref(), Ok(&started));
+        assert!(started.may_begin(NEW) && !started.exported(export(OLD)).has_restarted());
     }
 
     #[test]

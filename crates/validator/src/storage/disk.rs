@@ -18,6 +18,8 @@ use crate::wire::message::CHUNK_BYTES;
 
 pub const EPOCHS_DIR: &str = "epochs";
 pub const NOTES_DIR: &str = "notes";
+/// What an export leaves for the log that follows.
+pub const INHERITED_DIR: &str = "inherited";
 pub const SNAPSHOTS_DIR: &str = "snapshots";
 pub const BATCHES_DIR: &str = "batches";
 pub const READS_DIR: &str = "reads";
@@ -128,7 +130,8 @@ impl Folder {
 
     /// Where a directory or a file is.
     pub(crate) fn path(&self, name: &str) -> PathBuf {
-        let is_history = name.starts_with(EPOCHS_DIR) || name.starts_with(NOTES_DIR);
+        let is_history =
+            [EPOCHS_DIR, NOTES_DIR, INHERITED_DIR].iter().any(|dir| name.starts_with(dir));
         if is_history { self.history.join(name) } else { self.log.join(name) }
     }
 

@@ -6,10 +6,10 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use chacha20poly1305::aead::Aead;
 use chacha20poly1305::{ChaCha20Poly1305, KeyInit, Nonce};
-use tollgate_protocol::{NetworkId, SecretKey, codec};
+use tollgate_protocol::{Digest, NetworkId, SecretKey, codec};
 
 use crate::context::Context;
-use crate::storage::disk::Disk;
+use crate::storage::disk::{Disk, INHERITED_DIR};
 
 pub const DIRECTORY: &str = "secrets/directory";
 pub const GATEWAY: &str = "secrets/gateway";
@@ -18,6 +18,8 @@ pub const GATEWAY: &str = "secrets/gateway";
 const COPY_KEY: &str = "witnesses/copy-key";
 
 const NONCE_BYTES: usize = 12;
+/// A nonce, a key and a tag.
+const SEALED_KEY_BYTES: usize = NONCE_BYTES + 32 + 16;
 
 /// It blocks.
 pub fn load<T: BorshDeserialize>(context: &Context, file: &str) -> Option<T> {
@@ -47,7 +49,40 @@ pub fn seal_copy_key(identity: &SecretKey, log: NetworkId, copy_key: [u8; 32]) -
 }
 
 pub fn open_copy_key(identity: &SecretKey, log: NetworkId, sealed: &[u8]) -> Option<[u8; 32]> {
-    open(key(identity, log, COPY_KEY), sealed)
+    open(key(identity, log, COPY_KEY), sealed.get(..SEALED_KEY_BYTES)?)
+}
+
+/// Keeps the key to the copies of a log that has been exported, for the log that follows. It blocks.
+pub fn bequeath_copy_key(
+    disk: &dyn Disk,
+    identity: &SecretKey,
+    log: NetworkId,
+    copy_key: [u8; 32],
+) {
+    disk.write(&bequest_file(log), &seal_copy_key(identity, log, copy_key));
+}
+
+/// The key to the copies of the log before the last restart, if this validator exported that log. It blocks.
+pub fn inherited_copy_key(context: &Context) -> Option<[u8; 32]> {
+    let ended = context.network.before_restart()?.log();
+    open_copy_key(&context.key, ended, &context.disk.read(&bequest_file(ended), 0, usize::MAX)?)
+}
+
+/// Encrypts the key to an ended log's copies for whoever has the `next` log's. It follows what [`seal_copy_key`] gives.
+pub fn seal_ended_key(next: [u8; 32], ended: [u8; 32]) -> Vec<u8> {
+    seal(key_for_ended(next), Digest::of("tollgate/ended-key-nonce/1", &(next, ended)).0, &ended)
+}
+
+pub fn open_ended_key(next: [u8; 32], sealed: &[u8]) -> Option<[u8; 32]> {
+    open(key_for_ended(next), sealed.get(SEALED_KEY_BYTES..)?)
+}
+
+fn key_for_ended(next: [u8; 32]) -> [u8; 32] {
+    Digest::of("tollgate/ended-key/1", &next).0
+}
+
+fn bequest_file(log: NetworkId) -> String {
+    format!("{INHERITED_DIR}/copy-key-{log:.12}")
 }
 
 pub fn seal(key: [u8; 32], random: [u8; 32], secret: &impl BorshSerialize) -> Vec<u8> {

@@ -142,6 +142,38 @@ fn a_backup_serves_members_that_joined_after_it_though_every_other_key_is_lost()
 }
 
 #[test]
+fn a_backup_from_before_a_restart_serves_members_that_joined_at_it_though_every_old_key_is_lost() {
+    Simulation::run(0, async |simulation| {
+        let all = witnesses([0, 1, 2, 3]);
+        let mut cluster = Cluster::new(&simulation, 4);
+        cluster.witnesses = ids(&all);
+        (0..7).for_each(|number| cluster.add(number, false));
+        let hosts = &cluster.hosts;
+        hosts[4..].iter().for_each(|site| site.machine.kill());
+        let story = async {
+            let clients = customers(&cluster).await;
+            let backup = Some(outdated_backup(&cluster, &clients).await);
+            let copies = gather_copies(&cluster, &all);
+            destroy(&cluster, hosts);
+            let sources = Sources { backup: backup.clone(), copies, declares_loss: false };
+            let file = export(&cluster, &hosts[2], &sources).unwrap();
+            export(&cluster, &hosts[3], &sources).unwrap();
+            restart(&cluster, &file, &hosts[2..6], &all);
+            assert_nothing_is_lost(&cluster, &clients, &hosts[2..6]).await;
+
+            let copies = gather_copies(&cluster, &all);
+            destroy(&cluster, hosts);
+            let sources = Sources { backup, copies, declares_loss: false };
+            let file = export(&cluster, &hosts[4], &sources).unwrap();
+            assert!(export(&cluster, &hosts[5], &sources).unwrap() == file);
+            restart(&cluster, &file, &hosts[3..], &all);
+            assert_nothing_is_lost(&cluster, &clients, &hosts[3..]).await;
+        };
+        witnessed(&cluster, &all, story).await;
+    });
+}
+
+#[test]
 fn an_export_is_refused_unless_a_quorums_fresh_files_reach_back_to_the_backup() {
     with_witnesses(async |cluster, clients, all| {
         let all = &all[..4];
