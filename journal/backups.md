@@ -56,6 +56,6 @@ One run on the real programs let the copies roll over by themselves. It had 5 s 
 
 - Each run loads the ledger, to read the epochs' roots. That is as much memory as the validator's own. It was not measured at Driftway's size.
 - An outside test restored each `validator.toml` from before a change of witnesses, which silently appointed the old ones again. A restore now leaves that setting out.
-- A plain run trusts the size of files that it copied earlier. `--check` reads them.
+- A plain run used to trust the size of files that it had copied, and an outside test found it reporting success over a rotten one. It now reads a sample of 512 MiB, which is all of a small backup. In one of 50 GB, rot lasts 16 hours on average (a model). `--check` reads everything.
 - The systemd units were only parsed by `systemd-analyze verify`, and never run.
 - With too few keys left for a quorum, restored validators must run for 10 minutes before witnesses give their blocks back, and can export only then. An export straight from a backup and the witnesses' files has [since replaced that](recovery.md), and any member can now decrypt the copies.

@@ -21,8 +21,8 @@ pub struct Backup {
     /// Its data folder, if it runs with another than the configuration's.
     #[arg(long, value_name = "FOLDER")]
     data: Option<PathBuf>,
-    /// Also read the files that earlier runs copied, and replace any that are damaged.
-    // Off by default, since it reads up to 50 GB, where a plain run reads only what is new. Give it about once a week.
+    /// Read every file that earlier runs copied, and not only 512 MiB of them. Damaged ones are replaced.
+    // Off by default, since it reads up to 50 GB, where a plain run reads a sample. Give it if the disk is in doubt.
     // See journal/backups.md.
     #[arg(long)]
     check: bool,

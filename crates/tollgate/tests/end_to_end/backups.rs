@@ -194,10 +194,12 @@ fn a_backup_survives_kills_copies_only_new_files_and_is_refused_if_any_file_is_d
         let mut content = fs::read(&path).unwrap();
         let middle = content.len() / 2;
         content[middle] ^= 1;
-        fs::write(&path, content).unwrap();
-        let refusal = check().unwrap_err();
-        assert!(refusal.contains(path.file_name().unwrap().to_str().unwrap()), "{refusal}");
-        run("backup", validator, &backup, &["--check"]).unwrap();
-        check().unwrap();
+        for flags in [&["--check"][..], &[]] {
+            fs::write(&path, &content).unwrap();
+            let refusal = check().unwrap_err();
+            assert!(refusal.contains(path.file_name().unwrap().to_str().unwrap()), "{refusal}");
+            run("backup", validator, &backup, flags).unwrap();
+            check().unwrap();
+        }
     }
 }

@@ -104,7 +104,8 @@ pub enum BackupError {
     )]
     NoSnapshot,
     #[error(
-        "this validator lacks a sound copy of {0}, so the backup is left as it was; try again once it has caught up"
+        "this validator lacks a sound copy of {0}, so the backup is left as it was; try again once it has caught up, or, \
+         if it has, restart it, so that it checks its files and fetches the damaged ones"
     )]
     Incomplete(String),
     #[error(

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use tollgate_protocol::{Network, Version};
+use tollgate_protocol::{Digest, Network, Version};
 
 use super::{
     Backup, BackupError, BackupReport, Contents, PARTS_DIR, Papers, Part, RECORDS, is_own,
@@ -17,6 +17,9 @@ use crate::sync::epochs::History;
 
 /// The validator may prune a snapshot while it is being copied. A later attempt has less left to copy.
 const ATTEMPTS: usize = 3;
+/// A plain run reads about this much of what earlier runs copied, to find files that have rotted since. Every 10
+/// minutes, that comes to a backup of 70 GB in a day.
+const RECHECKED_BYTES: u64 = 512 << 20;
 
 /// A validator that is to be backed up.
 pub struct Source<'a> {
@@ -40,14 +43,16 @@ struct Attempt<'a> {
     backup: &'a Arc<dyn Disk>,
     former: Option<&'a Contents>,
     rechecks: bool,
+    /// Of all the former backup's parts.
+    former_bytes: u64,
     /// The sizes of the parts that the new backup has so far.
     parts: BTreeMap<String, u64>,
     copied: Vec<u64>,
 }
 
 impl Source<'_> {
-    /// Brings a backup up to the newest snapshot. If it `rechecks`, it also reads the files that earlier backups
-    /// copied, and replaces the damaged ones. It blocks.
+    /// Brings a backup up to the newest snapshot. If it `rechecks`, it reads every file that earlier backups
+    /// copied, and otherwise a sample. It replaces the damaged ones. It blocks.
     pub fn back_up(
         &self,
         backup: Arc<dyn Disk>,
@@ -71,6 +76,7 @@ impl Source<'_> {
                 backup: &backup,
                 former: former.as_ref(),
                 rechecks,
+                former_bytes: former.iter().flat_map(|former| former.parts.values()).sum(),
                 parts: BTreeMap::new(),
                 copied: Vec::new(),
             };
@@ -192,12 +198,18 @@ impl Attempt<'_> {
         kept.into_values().collect()
     }
 
+    /// Whether this run reads a part again. Each snapshot has another sample, and a small backup's has every part.
+    fn is_sampled(&self, name: &str) -> bool {
+        let draw = Digest::of("tollgate/backup-sample/1", &(name, self.former.map(|it| it.height)));
+        u64::from_le_bytes(draw.prefix()) % self.former_bytes.max(1) < RECHECKED_BYTES
+    }
+
     /// Copies a part unless the backup has it, and returns its size. `None` if neither has a sound copy.
     fn add(&mut self, part: Part) -> Option<u64> {
         let kept = part.within(self.backup);
         let mut size = kept.len();
         let listed = self.checked().and_then(|former| former.parts.get(&part.name()).copied());
-        let is_trusted = size.is_some() && size == listed;
+        let is_trusted = size.is_some() && size == listed && !self.is_sampled(&part.name());
         if !is_trusted && !part.is_sound(self.network, &kept) {
             let original = match part {
                 Part::Handover(_) => self.source.handover?.clone(),
