@@ -93,6 +93,39 @@ groups:
         annotations:
           summary: "Over half of the relays have left the directory within an hour."
 
+  - name: tollgate-users
+    rules:
+      # Relays report every 30 s. One liar can hide a fall in the sum of their traffic, but not in their number.
+      - record: tollgate:usage
+        expr: max(tollgate_validator_user_traffic_bps)
+        labels: { of: traffic }
+      - record: tollgate:usage
+        expr: max(tollgate_validator_relays_with_users)
+        labels: { of: relays }
+      - record: tollgate:users
+        expr: max by (country) (tollgate_validator_users)
+      - alert: UsersCutOff
+        # Against the lower quartile, so that neither a burst's end nor a night fires it. The day's keeps it firing.
+        expr: >-
+          count(
+            tollgate:usage < 0.25 * quantile_over_time(0.25, tollgate:usage[30m] offset 3m)
+            or tollgate:usage < 0.25 * quantile_over_time(0.25, tollgate:usage[1d] offset 3m)
+          )
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: >-
+            Users' traffic has fallen by over three quarters. See the explorer for the countries and the blocked relays,
+            and check that the mirrors can be reached.
+      - alert: CountryCutOff
+        expr: >-
+          quantile_over_time(0.25, tollgate:users[1d]) >= 200
+          unless tollgate:users >= 0.25 * quantile_over_time(0.25, tollgate:users[1d])
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "Over three quarters of the users in {{ $labels.country }} are gone. Their relays may be blocked."
+
   - name: tollgate-relays
     rules:
       - alert: RelayNotEarning

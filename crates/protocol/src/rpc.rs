@@ -111,6 +111,8 @@ message! {
         AnnounceProber(Box<Signed<crate::ProberContact>>),
         /// Where the probers on the roster are. From version 4.
         LocateProbers(Signed<crate::LocateProbers>),
+        /// Says how much a relay is used. It is answered like `Announce`. From version 4.
+        ReportUsage(Signed<crate::UsageReport>),
     }
 
     /// What a validator answers. The variants follow those of [`Request`].

@@ -70,6 +70,11 @@ pub struct Config {
     pub cover: Option<CoverSite>,
     /// Where that site is, as `host:port`, if not where its name leads: for the operator's own server.
     pub cover_address: Option<String>,
+    /// Files that give each address's country: one, or one for each IP family.
+    // Off by default, since no such file comes with the program. With one, operators see which country's users are cut
+    // off, and it takes 24 bytes of memory for each line. See journal/blackouts.md.
+    #[serde(deserialize_with = "one_or_more", skip_serializing_if = "Vec::is_empty")]
+    pub geoip: Vec<PathBuf>,
     /// Whose TLS hello users send.
     pub browser: Browser,
     /// Raising this changes the bridge secret, the TLS key, and the port if that is a random one.
@@ -78,6 +83,19 @@ pub struct Config {
     pub padding: Padding,
     /// Where it will connect.
     pub exit: ExitConfig,
+}
+
+fn one_or_more<'de, D: serde::Deserializer<'de>>(from: D) -> Result<Vec<PathBuf>, D::Error> {
+    #[derive(Deserialize)]
+    #[serde(untagged, expecting = "write a path in quotes, or a list of them")]
+    enum Paths {
+        One(PathBuf),
+        More(Vec<PathBuf>),
+    }
+    Ok(match Paths::deserialize(from)? {
+        Paths::One(path) => vec![path],
+        Paths::More(paths) => paths,
+    })
 }
 
 impl Default for Config {
@@ -104,6 +122,7 @@ impl Default for Config {
             drain_seconds: 10,
             cover: None,
             cover_address: None,
+            geoip: Vec::new(),
             browser: Browser::default(),
             secret_generation: 0,
             padding: Padding::default(),
@@ -121,8 +140,8 @@ impl Config {
     /// Reads a configuration. Its paths count from its own folder.
     pub fn load(path: &Path) -> Result<Self, FileError> {
         let mut config: Self = tollgate_config::load(path)?;
-        let Self { network, key, data, .. } = &mut config;
-        anchor(path, [network, key, data]);
+        let Self { network, key, data, geoip, .. } = &mut config;
+        anchor(path, [network, key, data].into_iter().chain(geoip));
         Ok(config)
     }
 

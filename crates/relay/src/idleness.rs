@@ -5,13 +5,10 @@ use std::time::Duration;
 
 use tokio::time::sleep;
 use tollgate_protocol::rpc::{Request, Response};
-use tollgate_protocol::{Entry, Payout, Prospects, Version};
+use tollgate_protocol::{Entry, Prospects, Version};
 
 use crate::overview::Sources;
 use crate::{ExitConfig, Notice};
-
-/// A relay is idle if users took under one part in this many of its score. At the design's peak they take one in 10.
-const IDLE_PARTS: u64 = 100;
 
 /// Asks a validator how the relay is dealt, about once an epoch.
 pub(crate) async fn follow_prospects(relay: Arc<Sources>) {
@@ -29,12 +26,6 @@ pub(crate) async fn follow_prospects(relay: Arc<Sources>) {
         }
         sleep(epoch.mul_f32(tollgate_runtime::random_range(0.5..1.5))).await;
     }
-}
-
-/// Whether it had a score in that epoch, and next to no users' bytes.
-pub(crate) fn was_idle(row: &Payout, epoch_ms: u64) -> bool {
-    let carried = row.signed_bytes.saturating_sub(row.probe_bytes);
-    row.capacity_bps.is_some_and(|score| carried.0 < score.over_ms(epoch_ms).0 / IDLE_PARTS)
 }
 
 /// The gravest reason. Without `prospects`, only what holds under version 3 is known.
@@ -87,15 +78,15 @@ pub(crate) fn explain(
 #[cfg(test)]
 mod tests {
     use tollgate_protocol::testing::payout;
-    use tollgate_protocol::{ByteCount, Rate, RelayId};
+    use tollgate_protocol::{ByteCount, Payout, Rate, RelayId};
 
     use super::*;
 
     #[test]
     fn probes_do_not_make_a_relay_busy() {
         let row = payout(RelayId([1; 32]), Some(Rate::mbps(50)), ByteCount(640_000_000));
-        assert!(!was_idle(&row, 600_000));
-        assert!(was_idle(&Payout { probe_bytes: ByteCount(639_995_000), ..row }, 600_000));
+        assert!(!row.was_idle(600_000));
+        assert!(Payout { probe_bytes: ByteCount(639_995_000), ..row }.was_idle(600_000));
     }
 
     #[test]

@@ -244,9 +244,7 @@ impl Overview {
         let row = overview.latest.as_ref().and_then(|record| record.payout);
         let is_idle = overview.resting.is_none()
             && overview.blocked.is_none()
-            && row.is_some_and(|row| {
-                idleness::was_idle(&row, relay.uplink.network().params().epoch_ms)
-            });
+            && row.is_some_and(|row| row.was_idle(relay.uplink.network().params().epoch_ms));
         overview.notices.extend(idleness::explain(&config.exit, *relay.prospects.lock(), is_idle));
         overview.add_settings_notices(relay);
         overview.notices.sort_by_key(|notice| !notice.is_fault);

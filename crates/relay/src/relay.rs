@@ -23,6 +23,7 @@ use crate::carry::{
     Priority, RendezvousService, Server, Services, Tickets, UdpService,
 };
 use crate::census::{Census, CensusPlanner};
+use crate::geoip::GeoIp;
 use crate::identity::{AddressProofs, RotatingIdentity};
 use crate::overview::Sources;
 use crate::reachability::{CheckLimit, Host, PortMapper, last_prefix, port_mapper};
@@ -38,6 +39,7 @@ use crate::settle::store::Store;
 use crate::status::{self, Status};
 use crate::tasks::Tasks;
 use crate::timers;
+use crate::usage::Usage;
 use crate::{
     Config, Dial, DrainReason, Internet, Overview, PendingClaims, SettledEpoch, maintenance, port,
     registration,
@@ -96,6 +98,7 @@ pub fn start_with(
     if let Some(error) = config.validation_error() {
         return Err(StartError::Config(error));
     }
+    let geoip = GeoIp::load(&config.geoip)?;
     let (listener, udp) = port::listen(&config, &key)?;
     let api = config.api.map(tollgate_web::listen).transpose()?;
     let address =
@@ -122,10 +125,12 @@ pub fn start_with(
     let current = watch::Sender::new(config.clone());
     let unreached = Arc::new(Notify::new());
     let claim = watch::Sender::new(config.claim_within_quota(params));
+    let usage = Arc::new(Usage::new(params, geoip, tokio::time::Instant::now()));
     let server =
-        assemble_server(&config, &key, &uplink, &hooks, &sessions, &earnings, &status, udp);
+        assemble_server(&config, &key, &uplink, &hooks, &sessions, &earnings, &status, &usage, udp);
     let Server { tasks, scheduler, identity, .. } = &*server;
     tasks.spawn(server.services.blocking.clone().report(key.clone()));
+    tasks.spawn(usage.report(key.clone(), uplink.clone()));
     let sources = Arc::new(Sources {
         id,
         blocking: server.services.blocking.clone(),
@@ -383,6 +388,7 @@ fn assemble_server(
     sessions: &SessionTable,
     earnings: &Earnings,
     status: &watch::Sender<Status>,
+    usage: &Arc<Usage>,
     udp: Option<Arc<UdpPort>>,
 ) -> Arc<Server> {
     let tasks = Tasks::default();
@@ -402,6 +408,7 @@ fn assemble_server(
         scheduler: scheduler.clone(),
         lookups: Arc::new(lookups),
         priority: Priority::new(key.id(), uplink.clone()),
+        usage: usage.clone(),
         pairings: Arc::new(Semaphore::new(2)),
         on_receipt: hooks.on_receipt.clone(),
         is_congested: hooks.is_congested.clone(),

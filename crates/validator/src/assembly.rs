@@ -48,6 +48,7 @@ use crate::sync::idle::IdleStore;
 use crate::sync::nullifiers::NullifierStore;
 use crate::sync::peers::Peers;
 use crate::sync::snapshots::Snapshots;
+use crate::usage::Usage;
 use crate::validator::Validator;
 
 /// Who a validator is, and where it runs.
@@ -201,6 +202,7 @@ impl Validator {
             mint: Mint::start(context.clone(), nullifiers.clone()),
             barrier: ReadBarrier::start(context.clone(), admission.clone()),
             blocking: Blocking::start(context.clone(), peers.clone(), mirrors),
+            usage: Usage::start(context.clone(), peers.clone()),
             limits: ReadLimits::new(rate_limits),
             context: context.clone(),
             endpoints,

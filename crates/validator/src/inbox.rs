@@ -168,6 +168,7 @@ async fn serve(validator: &Validator, want: Fetch) -> Option<Vec<u8>> {
         Fetch::WriteOff(block) => Some(validator.write_offs.serve(block)),
         Fetch::Pledges => Some(validator.write_offs.serve_all()),
         Fetch::Blocked(after) => Some(validator.blocking.serve(after)),
+        Fetch::Usage => Some(validator.usage.serve()),
         Fetch::Manifest => validator.offer_snapshot(),
         Fetch::Snapshot { height, chunk } => validator.snapshots.serve_chunk(height, chunk).await,
         Fetch::Epoch { epoch, chunk } => validator.archive.serve(epoch, chunk).await,

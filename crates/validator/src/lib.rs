@@ -43,6 +43,7 @@ mod storage;
 mod sync;
 mod timers;
 mod upgrade;
+mod usage;
 mod validator;
 pub mod wire;
 

@@ -54,6 +54,7 @@ pub struct Validator {
     pub(crate) draws: Arc<Draws>,
     pub(crate) directory: Arc<DirectoryService>,
     pub(crate) blocking: Arc<Blocking>,
+    pub(crate) usage: Arc<crate::usage::Usage>,
     pub(crate) gateway: Arc<GatewayKeys>,
     pub(crate) list_signer: Arc<ListSigner>,
     pub(crate) mint: Arc<Mint>,

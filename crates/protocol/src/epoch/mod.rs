@@ -115,6 +115,23 @@ impl EpochSummary {
     }
 }
 
+impl Payout {
+    /// A relay is idle if users took under one part in this many of its score. At the design's peak they take one in 10.
+    const IDLE_PARTS: u64 = 100;
+
+    /// What it carried for users, as against probers.
+    pub fn user_bytes(&self) -> ByteCount {
+        self.signed_bytes.saturating_sub(self.probe_bytes)
+    }
+
+    /// Whether it had a score in that epoch, and next to no users' bytes.
+    pub fn was_idle(&self, epoch_ms: u64) -> bool {
+        let is_idle =
+            |score: Rate| self.user_bytes().0 < score.over_ms(epoch_ms).0 / Self::IDLE_PARTS;
+        self.capacity_bps.is_some_and(is_idle)
+    }
+}
+
 impl Supply {
     /// The sum of the parts.
     pub fn total(&self) -> Amount {

@@ -46,7 +46,7 @@ pub use meter::PayingClient;
 pub(crate) use overhead::Overhead;
 pub(crate) use own_network::{AddressGuard, record_public_address, recorded_public_address};
 pub(crate) use pipe::Pipes;
-pub(crate) use priority::Priority;
+pub(crate) use priority::{Priority, probe_window};
 pub(crate) use rendezvous::RendezvousService;
 pub(crate) use server::{Server, Services};
 pub(crate) use udp::UdpService;

@@ -55,7 +55,7 @@ impl Priority {
             return None;
         }
         let began = *member.first_claim.get_or_insert_with(Instant::now);
-        Some(began..began + window_length(self.uplink.network().params()))
+        Some(began..began + probe_window(self.uplink.network().params()))
     }
 
     /// Whether this claim lets a connection into a full relay. It starts no window: the probe may come much later.
@@ -93,6 +93,6 @@ impl Priority {
 }
 
 /// A pull, and time for the prefix's short probes, which come before it.
-fn window_length(params: &Params) -> Duration {
+pub(crate) fn probe_window(params: &Params) -> Duration {
     Duration::from_millis(params.pull_ms + (params.epoch_ms / 5).min(15_000))
 }

@@ -85,6 +85,8 @@ pub(crate) struct Services {
 /// The other end of one session, as its requests see it.
 pub(super) struct Peer {
     pub address: IpAddr,
+    /// It did not come through a first hop.
+    pub is_direct: bool,
     pub binding: Binding,
     pub meter: Meter,
     pub slot: Arc<Slot>,
@@ -191,18 +193,24 @@ impl Server {
             timeout(self.cover.handshake_timeout(), handshake).await.ok()?.ok()?;
         let received = Box::pin(async {
             let join = Join::read(&mut stream).await?;
-            if !stream.has_peer_padded() {
+            let is_direct = stream.has_peer_padded();
+            if !is_direct {
                 stream.get_mut().get_ref().tune(timers::UNACKNOWLEDGED_BY_FIRST_HOP);
             }
-            self.tickets.receive(stream, join, binding, overhead.clone(), joined).await
+            Some((
+                self.tickets.receive(stream, join, binding, overhead.clone(), joined).await?,
+                is_direct,
+            ))
         });
-        let (link, driver, _ticket) = timeout(timers::HANDSHAKE, received).await.ok()??;
+        let ((link, driver, _ticket), is_direct) =
+            timeout(timers::HANDSHAKE, received).await.ok()??;
         let peer = Peer {
             meter: Meter::open(&self.sessions, overhead.clone()),
             overhead,
             link,
             connected: Instant::now(),
             address,
+            is_direct,
             binding,
             slot,
             cpu,

@@ -188,6 +188,11 @@ impl Examples {
         self.sign(&Authority::validator_key(), MirrorList { epoch: Epoch(3), mirrors })
     }
 
+    pub fn usage_report(&self) -> Signed<tollgate_protocol::UsageReport> {
+        let users = vec![(tollgate_protocol::Country::parse("IR").unwrap(), 8)];
+        self.sign(&self.relay, tollgate_protocol::UsageReport { traffic: Rate::mbps(2), users })
+    }
+
     pub fn blocking_report(&self) -> Signed<BlockingReport> {
         let blocked = Some(Blocked { since: Timestamp(1), complaints: 2 });
         self.sign(&self.relay, BlockingReport { time: Timestamp(3), blocked })

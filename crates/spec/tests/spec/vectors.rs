@@ -356,6 +356,7 @@ fn requests(examples: &Examples) -> Vec<Request> {
         Request::ReturnEndedLog(None),
         Request::Prospects(RelayId([7; 32])),
         Request::ReportBlocking(examples.blocking_report()),
+        Request::ReportUsage(examples.usage_report()),
         Request::CopyPart(Digest([17; 32])),
         Request::ReturnCopies(examples.sign(&examples.relay, returned_copies(examples)).into()),
     ]

@@ -121,6 +121,25 @@ fn each_alert_fires_for_its_own_fault() {
 }
 
 #[test]
+fn a_blackout_is_noticed_within_three_minutes_of_its_reports_and_a_normal_day_is_not() {
+    let traffic = "tollgate_validator_user_traffic_bps";
+    assert_firing(&[(traffic, "9000x47 900x12")], &["UsersCutOff"]);
+    assert_firing(&[(traffic, "9000x38 0x21")], &["UsersCutOff"]);
+    let one_liar = [(traffic, "9000x60"), ("tollgate_validator_relays_with_users", "90x46 9x13")];
+    assert_firing(&one_liar, &["UsersCutOff"]);
+    let evening = "9000-140x60";
+    let burst = "900x30 90000x14 900x14";
+    let two_users = "0x9 900x9 0x9 900x14 0x14";
+    let gap = "9000x48 0 9000x10";
+    for values in [evening, burst, two_users, gap, "0x60"] {
+        assert_firing(&[(traffic, values)], &[]);
+    }
+    let users = |country| format!("tollgate_validator_users{{country={country:?}}}");
+    assert_firing(&[(users("IR"), "800x40 stale"), (users("RU"), "800x60")], &["CountryCutOff"]);
+    assert_firing(&[(users("IR"), "800x40 400x19"), (users("FO"), "8x40 stale")], &[]);
+}
+
+#[test]
 fn nodes_export_what_the_alerts_read_and_a_dead_validator_is_noticed_by_the_others() {
     let mut net = Devnet::start(&["--relays", "1", "--probers", "1"]);
     let mut nodes = ["validator", "witness", "relay", "prober"].map(|role| net.all(role)).concat();
@@ -134,7 +153,10 @@ fn nodes_export_what_the_alerts_read_and_a_dead_validator_is_noticed_by_the_othe
     let rules = std::fs::read_to_string(format!("{DEPLOY}/alerts.yml")).unwrap();
     let words = rules.split(|letter: char| !letter.is_alphanumeric() && letter != '_');
     for metric in words.filter(|word| word.starts_with("tollgate_")) {
-        assert!(names.contains(metric), "no node exports {metric}");
+        // A family with no series has only its description.
+        let is_described =
+            nodes[0].text("/metrics").unwrap().contains(&format!("# TYPE {metric} "));
+        assert!(names.contains(metric) || is_described, "no node exports {metric}");
     }
 
     // What they say now, held for an hour in which the log goes on.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use tollgate_protocol::{Amount, ByteCount, Epoch, Rate, Timestamp};
+use tollgate_protocol::{Amount, ByteCount, Epoch, EpochSummary, Rate, Timestamp};
 
 use crate::storage::epoch::Settled;
 use crate::validator::Validator;
@@ -21,11 +21,17 @@ pub struct Totals {
     pub end: Timestamp,
     pub relays: usize,
     pub scored: usize,
+    /// Those that had a score, and next to no users.
+    pub idle: usize,
     pub capacity: Rate,
     pub signed: ByteCount,
     pub probes: ByteCount,
+    /// For users, as against probers.
+    pub carried: ByteCount,
     pub paid: ByteCount,
     pub held: ByteCount,
+    /// What relays got, after the fees.
+    pub pay: Amount,
     pub fees: Amount,
 }
 
@@ -53,6 +59,10 @@ impl RecentTotals {
         history
     }
 
+    pub fn newest(&self) -> Option<Totals> {
+        self.0.lock().values().next_back().copied()
+    }
+
     /// Oldest first.
     pub fn epochs(&self) -> Vec<(Epoch, Totals)> {
         self.0.lock().iter().map(|(epoch, totals)| (*epoch, *totals)).collect()
@@ -61,16 +71,19 @@ impl RecentTotals {
 
 impl Totals {
     pub fn of(settled: &Settled) -> Self {
-        let end = settled.summary.unverified().end_ms;
+        let EpochSummary { start_ms, end_ms: end, .. } = *settled.summary.unverified();
         settled.payouts.rows().iter().fold(Self { end, ..Self::default() }, |sum, row| Self {
             end,
             relays: sum.relays + 1,
             scored: sum.scored + usize::from(row.capacity_bps.is_some()),
+            idle: sum.idle + usize::from(row.was_idle(end.ms_since(start_ms))),
             capacity: sum.capacity.saturating_add(row.capacity_bps.unwrap_or_default()),
             signed: sum.signed + row.signed_bytes,
             probes: sum.probes + row.probe_bytes,
+            carried: sum.carried + row.user_bytes(),
             paid: sum.paid + row.paid_bytes,
             held: sum.held + row.held_bytes,
+            pay: sum.pay + row.amount,
             fees: sum.fees + row.fee,
         })
     }

@@ -28,6 +28,7 @@ pub fn routes() -> Router<ApiState> {
         .route("/v1/channels/{id}", get(channel))
         .route("/v1/relays/{id}", get(relay))
         .route("/v1/blocked", get(blocked))
+        .route("/v1/usage", get(async |api: State<ApiState>| Json(api.validator.usage.totals())))
         .route("/v1/supply", get(supply))
         .route("/v1/validators", get(validators))
         .route("/v1/policy", get(policy))

@@ -9,3 +9,4 @@ pub mod server;
 pub mod state;
 mod status_metrics;
 pub mod tables;
+mod usage_metrics;

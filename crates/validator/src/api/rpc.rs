@@ -239,6 +239,14 @@ impl Validator {
                 self.blocking.hear(&report)?;
                 Response::Announced
             }
+            Request::ReportUsage(report) => {
+                self.charge_lookup(from)?;
+                if !self.check_bond(report.signer()).await? {
+                    return Err(RpcError::Forbidden);
+                }
+                self.usage.hear(&report)?;
+                Response::Announced
+            }
             Request::Discover(request) => {
                 self.charge_lookup(from)?;
                 Response::Listings(Box::pin(self.directory.discover(request)).await?)
@@ -474,6 +482,7 @@ fn service(request: &Request) -> Service {
         | Request::Heartbeat(_)
         | Request::Inquire(_)
         | Request::Locate(_)
+        | Request::ReportUsage(_)
         | Request::Sealed(_) => Service::Directory,
         _ => Service::Ledger,
     }

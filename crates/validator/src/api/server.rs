@@ -55,6 +55,7 @@ use crate::api::history::RecentTotals;
 use crate::api::json;
 use crate::api::state::{ApiState, REQUEST_BYTES};
 use crate::api::status_metrics::StatusMetrics;
+use crate::api::usage_metrics::UsageMetrics;
 use crate::timers;
 use crate::validator::{Status, Validator};
 
@@ -176,8 +177,9 @@ pub fn routes(validator: &Arc<Validator>) -> Router {
     };
     let mut metrics = validator.context.metrics.registry();
     metrics.register_collector(Box::new(StatusMetrics(validator.clone())));
-    let common = tollgate_web::common_routes(metrics, health);
     let history = RecentTotals::follow(validator);
+    metrics.register_collector(Box::new(UsageMetrics(validator.clone(), history.clone())));
+    let common = tollgate_web::common_routes(metrics, health);
     let memory = Quota::new(IN_FLIGHT_BYTES);
     let api = ApiState { validator: validator.clone(), history, memory };
     let pages = json::routes().merge(explorer::routes()).with_state(api.clone()).merge(common);

@@ -74,6 +74,8 @@ pub enum Fetch {
     Blocked(ReportNumber),
     /// Every pledge to write off a block that it has. From version 3.
     Pledges,
+    /// The sum of the relays' reports of usage that it has taken. From version 4.
+    Usage,
 }
 
 /// A report's place among those that one validator has taken.

@@ -24,12 +24,16 @@ pub async fn show(api: State<ApiState>) -> (StatusCode, Html<String>) {
             frame(validator, html! { (notice) (validators(&status, None)) (witnesses(&status)) }),
         );
     }
+    let blocked = validator.blocking.table();
+    let usage =
+        super::usage::show(&validator.usage.totals(), api.history.newest().as_ref(), blocked.len());
     let figures = |ledger: &Ledger| {
         let status = validator.status();
         let epochs = api.history.epochs();
         html! {
             @if let Some(notice) = status.upgrade { (page::upgrade_notice(notice)) }
             (summary(&status, ledger.record_counts().channels, epochs.last()))
+            (usage)
             (charts(&epochs))
             (recent(&epochs))
             (supply(ledger.issued(), ledger.supply()))
@@ -38,7 +42,7 @@ pub async fn show(api: State<ApiState>) -> (StatusCode, Html<String>) {
         }
     };
     if let Ok(body) = validator.read_ledger(figures).await {
-        let blocked = super::blocked::show(&validator.blocking.table());
+        let blocked = super::blocked::show(&blocked);
         return (StatusCode::OK, frame(validator, html! { (body) (blocked) }));
     }
     let status = validator.status();

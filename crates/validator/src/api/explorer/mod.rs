@@ -6,6 +6,7 @@
 mod blocked;
 mod epoch;
 mod home;
+mod usage;
 
 use axum::Router;
 use axum::http::StatusCode;

@@ -1,0 +1,205 @@
+//! Counts what users pay for, and where they are, and reports that to a validator.
+//!
+//! A probe looks like a user until its epoch has settled, but is over within a minute. So a channel's bytes count only
+//! once the channel or its connection has outlasted any probe. No address leaves the relay.
+
+use std::collections::{BTreeMap, HashMap};
+use std::hash::{BuildHasher, RandomState};
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, timeout};
+use tollgate_protocol::rpc::{self, Request};
+use tollgate_protocol::{
+    ByteCount, ChannelId, Country, Params, Rate, SecretKey, Signed, UsageReport, Version,
+};
+use tollgate_uplink::{Uplink, exchange};
+
+use crate::carry::probe_window;
+use crate::geoip::{self, GeoIp};
+
+/// Of channels, and of addresses in one epoch. It is 16 times the default `max_clients`.
+const MAX_REMEMBERED: usize = 1 << 16;
+/// A channel that has not been paid on for so many epochs must outlast a probe again.
+const QUIET_EPOCHS: u32 = 6;
+
+pub(crate) struct Usage {
+    longest_probe: Duration,
+    epoch: Duration,
+    geoip: Option<GeoIp>,
+    hasher: RandomState,
+    counts: Mutex<Counts>,
+}
+
+/// A connection that pays.
+#[derive(Clone, Copy)]
+pub(crate) struct Payer {
+    /// Unless it comes through another relay.
+    pub address: Option<IpAddr>,
+    pub age: Duration,
+}
+
+struct Counts {
+    channels: HashMap<ChannelId, Channel>,
+    /// Since `reported`.
+    bytes: ByteCount,
+    reported: Instant,
+    /// By a keyed hash of the address, since `epoch_began`.
+    users: HashMap<u64, Country>,
+    epoch_began: Instant,
+    last_epochs_users: Vec<(Country, u32)>,
+}
+
+struct Channel {
+    first_paid: Instant,
+    last_paid: Instant,
+    uncounted: ByteCount,
+}
+
+impl Usage {
+    pub fn new(params: &Params, geoip: Option<GeoIp>, now: Instant) -> Self {
+        let counts = Counts {
+            channels: HashMap::new(),
+            bytes: ByteCount::ZERO,
+            reported: now,
+            users: HashMap::new(),
+            epoch_began: now,
+            last_epochs_users: Vec::new(),
+        };
+        Self {
+            longest_probe: 2 * probe_window(params),
+            epoch: Duration::from_millis(params.epoch_ms),
+            geoip,
+            hasher: RandomState::new(),
+            counts: Mutex::new(counts),
+        }
+    }
+
+    pub fn handle_receipt(&self, channel: ChannelId, more: ByteCount, payer: Payer, now: Instant) {
+        let Counts { channels, bytes, users, .. } = &mut *self.counts.lock();
+        if channels.len() >= MAX_REMEMBERED && !channels.contains_key(&channel) {
+            return;
+        }
+        let new = Channel { first_paid: now, last_paid: now, uncounted: ByteCount::ZERO };
+        let channel = channels.entry(channel).or_insert(new);
+        channel.last_paid = now;
+        channel.uncounted = channel.uncounted.saturating_add(more);
+        if payer.age.max(now - channel.first_paid) <= self.longest_probe {
+            return;
+        }
+        *bytes = bytes.saturating_add(std::mem::take(&mut channel.uncounted));
+        if let Some((geoip, address)) = self.geoip.as_ref().zip(payer.address)
+            && users.len() < MAX_REMEMBERED
+        {
+            let user = self.hasher.hash_one(geoip::locate(address));
+            users.entry(user).or_insert_with(|| geoip.country(address));
+        }
+    }
+
+    /// Sends a report in each period, except while it has had nothing to say.
+    pub async fn report(self: Arc<Self>, key: SecretKey, uplink: Uplink) {
+        let period = Duration::from_millis(UsageReport::period_ms(uplink.network().params()));
+        let mut was_unused = true;
+        let mut due = Instant::now();
+        loop {
+            due = (due + period).max(Instant::now());
+            sleep(due - Instant::now()).await;
+            let report = self.take_report(Instant::now());
+            let is_unused = report == UsageReport::default();
+            let is_understood = uplink.latest().is_some_and(|tip| tip.version >= Version::FOURTH);
+            if is_understood && !(is_unused && was_unused) {
+                send(&uplink, Signed::new(uplink.network().id(), &key, report), period).await;
+            }
+            was_unused = is_unused;
+        }
+    }
+
+    fn take_report(&self, now: Instant) -> UsageReport {
+        let counts = &mut *self.counts.lock();
+        if now - counts.epoch_began >= self.epoch {
+            counts.epoch_began = now;
+            counts
+                .channels
+                .retain(|_, channel| now - channel.last_paid < QUIET_EPOCHS * self.epoch);
+            let mut by_country = BTreeMap::<_, u32>::new();
+            for country in std::mem::take(&mut counts.users).into_values() {
+                *by_country.entry(country).or_default() += 1;
+            }
+            let rounded =
+                |(country, count): (_, u32)| (country, count.next_multiple_of(UsageReport::BIN));
+            counts.last_epochs_users =
+                by_country.into_iter().map(rounded).take(UsageReport::MAX_COUNTRIES).collect();
+        }
+        let elapsed = now - std::mem::replace(&mut counts.reported, now);
+        let bits = std::mem::take(&mut counts.bytes).0.saturating_mul(8);
+        let traffic = Rate(bits.saturating_mul(1000) / (elapsed.as_millis() as u64).max(1));
+        UsageReport { traffic, users: counts.last_epochs_users.clone() }
+    }
+}
+
+/// Always to the same validator while that answers, so that no relay is counted twice.
+async fn send(uplink: &Uplink, report: Signed<UsageReport>, period: Duration) {
+    let routes = uplink.home_routes(report.signer(), 0);
+    let request = bytes::Bytes::from(rpc::encode(&Request::ReportUsage(report)));
+    for route in routes.into_iter().take(uplink.max_liars() + 1) {
+        if let Ok(Ok(_)) = timeout(period / 4, exchange(&*route, request.clone())).await {
+            return;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MB: ByteCount = ByteCount(1_000_000);
+
+    fn seconds(count: u64) -> Duration {
+        Duration::from_secs(count)
+    }
+
+    #[test]
+    fn a_pull_is_never_counted_and_a_user_is_in_full_though_she_reconnects() {
+        let start = Instant::now();
+        let usage = Usage::new(&Params::for_epoch_ms(600_000), None, start);
+        let [probe, user] = [1, 2].map(|byte| ChannelId([byte; 32]));
+        for second in 0..50 {
+            let payer = Payer { address: None, age: seconds(second) };
+            usage.handle_receipt(probe, MB, payer, start + seconds(second));
+        }
+        for second in (0..200).step_by(10) {
+            let payer = Payer { address: None, age: seconds(1) };
+            usage.handle_receipt(user, MB, payer, start + seconds(second));
+        }
+        assert_eq!(usage.take_report(start + seconds(200)).traffic, Rate(800_000));
+        assert_eq!(usage.take_report(start + seconds(230)), UsageReport::default());
+    }
+
+    #[test]
+    fn direct_users_are_counted_once_an_epoch_and_rounded_up() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, "10.0.0.0,10.0.0.255,IR\n10.0.1.0,10.0.1.255,RU").unwrap();
+        let geoip = GeoIp::load(&[file.path().to_owned()]).unwrap();
+        let start = Instant::now();
+        let usage = Usage::new(&Params::for_epoch_ms(600_000), geoip, start);
+        let in_iran = (0..9).map(|host| Some(IpAddr::from([10, 0, 0, host])));
+        let in_russia = [Some([10, 0, 1, 1].into()); 20];
+        for address in in_iran.chain(in_russia).chain([None]) {
+            usage.handle_receipt(
+                ChannelId([1; 32]),
+                MB,
+                Payer { address, age: seconds(200) },
+                start,
+            );
+        }
+        let users_at = |second| {
+            let users = usage.take_report(start + seconds(second)).users.into_iter();
+            Vec::from_iter(users.map(|(country, count)| format!("{country} {count}")))
+        };
+        assert!(users_at(570).is_empty());
+        assert_eq!([users_at(600), users_at(1170)], [["IR 16", "RU 8"]; 2]);
+        assert!(users_at(1200).is_empty());
+    }
+}
