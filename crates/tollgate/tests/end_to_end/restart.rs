@@ -764,10 +764,11 @@ fn an_export_with_nothing_to_read_bars_no_founder_and_a_start_on_a_restart_bars_
     assert!(export(emptied, "nothing.bin", &[]).unwrap_err().contains("executed no block"));
     refound(&validators, handover.to_str().unwrap());
 
-    net.restart(&validators[0]);
-    wait("it to run", || validators[0].get("/v1/status"));
-    net.stop(&net.all("validator")[0], Signal::TERM);
-    let error = found_alone(&net, &validators[0], &handover);
+    let exporter = &validators[1];
+    net.restart(exporter);
+    wait("it to run", || exporter.get("/v1/status"));
+    net.stop(&net.all("validator")[1], Signal::TERM);
+    let error = found_alone(&net, exporter, &handover);
     assert!(error.contains("would not follow a rival"), "{error}");
 }
 

@@ -58,6 +58,9 @@ fn archived_credit_and_names_outlast_kills_a_lost_disk_a_restore_and_a_restart()
     };
     pay();
     net.settle(1);
+    let is_manifest = |file: fs::DirEntry| file.path().extension() == Some("manifest".as_ref());
+    let snapshots = || fs::read_dir(first.data.join("snapshots")).into_iter().flatten().flatten();
+    wait("a first snapshot", || snapshots().any(is_manifest).then_some(()));
     wait("a snapshot with the account", || (!snapshot_lacks(first, &payee.0)).then_some(()));
     // That takes two sweeps, and then both of the snapshots that are kept.
     for _ in 0..14 {
