@@ -99,6 +99,7 @@ With an hour to spare, read [sustained scores](sustained-scores.md), [paths](pat
 | [backups](backups.md) | A certified snapshot and its files, whole or absent, as the base for the witnesses' copies. |
 | [retiring-version-2](retiring-version-2.md) | Export, convert and restart; migrations go from bytes to bytes |
 | [recovery](recovery.md) | A validator heals only the plain case. Every other halt ends in an export from a backup and the witnesses' copies. |
+| [blackouts](blackouts.md) | Relays report their users' traffic and countries beside the log, since receipts come too late for an alert. |
 | [forgetful-witnesses](forgetful-witnesses.md) | Only a witness that knows what it has cosigned shows where the log ends, and a restart waits for the last witnesses. |
 | [torn-disks](torn-disks.md) | A validator passes over a snapshot whose files no member has, or halts. |
 | [witnesses-by-default](witnesses-by-default.md) | Why a plan must name witnesses, how an older network is refused, and what replaced the guards |

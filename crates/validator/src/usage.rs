@@ -57,7 +57,7 @@ impl Usage {
             return Err(RpcError::Malformed("too many countries".into()));
         }
         let report = signed.verify(self.context.network.id()).or(Err(RpcError::Forbidden))?;
-        let report = UsageReport::clone(&report);
+        let report = report.clone();
         self.reports.lock().insert(signed.signer(), (self.context.now(), report));
         Ok(())
     }

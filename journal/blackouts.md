@@ -1,0 +1,38 @@
+# Seeing a blackout
+
+## The problem
+
+An outside test cut every user off for 7 minutes, and no alert fired. No validator's metric counted bytes, pay or blocked relays, and nothing told countries apart.
+
+## Where the signal comes from
+
+| Option | Verdict |
+| --- | --- |
+| The bytes of settled epochs | They are exact, and are now metrics. But they come up to 20 minutes late. |
+| Receipts as they reach the log | Most come in an epoch's last 40 s. And relays submit channels that have gone quiet, so a blackout begins with more receipts. |
+| A field in the heartbeat | That is the descriptor, which users are dealt. It comes every 2 minutes, and every validator verifies it. |
+| Scraping the relays | Volunteers' metrics are on their own loopback. |
+| **Each relay reports to one validator every 30 s, and validators exchange their sums** | **Kept.** With 40,000 relays and 31 validators, each verifies 43 reports a second (a model). Only one sees a relay's countries. |
+
+A relay with no users sends nothing. If its validator fails, it reports to the next, and may count twice or not at all for a minute.
+
+## Probes
+
+We first meant to leave out connections that had claimed a prober's priority. But a prober shows that claim only if it reads low, and otherwise looks like a user until its epoch settles. Probes go on in a blackout, and on a small network they are most of the traffic.
+
+So a channel counts only once it, or its connection, has lasted twice a probe's window, which is 98 s. Its earlier bytes then count too, so a relay's first report is too high. Users whose channel and connection both last less than that are missed.
+
+## The alert
+
+`UsersCutOff` fires when the traffic, or the number of relays with users, has been under a quarter of its lower quartile for 2 minutes. A mean would fire after each burst, and a fixed floor fits one size of network. The quartile of the last 30 minutes follows the hour of the day, and that of the last day keeps the alert firing through a long blackout.
+
+Nothing checks a report. One relay can hide a fall in the sum, but not in the number of relays. It can cause a false alert by reporting too much for 23 minutes and then stopping. A validator can do both. A network with a handful of users also fires it when those stop together.
+
+## Countries
+
+A relay with a GeoIP file counts the distinct addresses that paid it directly in each epoch, and rounds each country up to a multiple of 8, as Tor's bridges do. Tor's period is a day, which would be too late to act on. It keeps keyed hashes in memory for that epoch. The totals count a user at each relay that she dials, and rounding adds up to 7 for each relay, so they show a change and are no head count.
+
+## What is left
+
+- Mirrors report nothing. They have no key, and most see only a CDN's address.
+- MaxMind's binary files are refused, and nothing is counted by ISP.
