@@ -157,6 +157,7 @@ With an hour to spare, read [sustained scores](sustained-scores.md), [paths](pat
 | [relay-sessions](relay-sessions.md) | Where does a relay keep a channel's total, and how does it take a channel back? |
 | [clones](clones.md) | What if one wallet runs on two devices? **Partly superseded:** how a channel changes hands by [relay-sessions](relay-sessions.md). |
 | [exit-policies](exit-policies.md) | Routing by exits' policies, scoring narrow exits, and guarding the operator's own network |
+| [bypass-in-proxies](bypass-in-proxies.md) | One bypass list for the proxies, the PAC file and the TUN, with no name resolved to test a range |
 | [client-page](client-page.md) | Who may act on a page that can spend money, and how does a link survive a messenger? |
 | [udp](udp.md) | How are datagrams carried and paid for, without making an exit a weapon? |
 | [prepaid-paths](prepaid-paths.md) | Why two-hop clients were stuck without a quorum. **Superseded** by [paths](paths.md). |

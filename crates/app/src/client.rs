@@ -60,9 +60,12 @@ pub struct Arguments {
     /// Send all of this machine's traffic through Tollgate. It needs Linux, and root.
     #[arg(long)]
     tun: bool,
-    /// With --tun, domains and ranges of addresses to reach directly, parted by commas.
+    /// Domains and ranges of addresses to reach directly, parted by commas. They cost nothing, and your network sees them.
     #[arg(long, value_name = "DOMAIN|RANGE")]
     bypass: Vec<BypassList>,
+    /// A file of more of those, one on each line.
+    #[arg(long, value_name = "FILE")]
+    bypass_file: Vec<PathBuf>,
     /// Start nothing, and put the machine back online without Tollgate, after a client was killed with its TUN on.
     #[arg(long, conflicts_with_all = ["tun", "bypass", "invite", "link"])]
     go_direct: bool,
@@ -126,6 +129,7 @@ async fn serve(
         hops,
         accept_lost_dials,
         tun,
+        bypass_file,
         bypass,
         app,
         detour,
@@ -155,8 +159,10 @@ async fn serve(
     }
     config.accept_lost_dials |= accept_lost_dials;
     config.tun |= tun;
-    anyhow::ensure!(config.tun || app.is_some() || bypass.is_empty(), "--bypass needs --tun");
     config.bypass.extend(bypass.into_iter().flat_map(|list| list.0));
+    for file in config.bypass_files.iter().chain(&bypass_file) {
+        config.bypass.extend(crate::bypass_file::read(file)?);
+    }
     config.hops = match hops {
         Some(HopsFlag::Auto) => Hops::Auto,
         Some(HopsFlag::One) => Hops::One,
@@ -169,6 +175,12 @@ async fn serve(
         (none, None) => none.insert(Device::prepare(&config)?),
     };
     let switch = device.switch();
+    let listed = replace(&mut config.bypass, switch.setting().bypass);
+    if !listed.is_empty() && listed != config.bypass {
+        tracing::warn!(
+            "the bypass list is the one that Whole device was turned on with; turn that off, and start again, to use another"
+        );
+    }
     let ownership = &match owner::take_over(&config.home()).await {
         Err(error) if error.is_in_use() => {
             anyhow::bail!("{error}; stop that client first, or make the change on its page")

@@ -210,6 +210,7 @@ impl Device {
         } else {
             return Err(SwitchError::OtherBypass.into());
         }
+        client.set_bypass(tollgate_client::Bypass::new(&setting.bypass));
         self.switch.setting.send_replace(setting);
         Ok(())
     }

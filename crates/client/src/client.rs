@@ -15,6 +15,7 @@ use tollgate_session::paths::Hops;
 use tollgate_transport::TunnelOptions;
 use tollgate_wallet::{Invitation, Wallet, WalletError};
 
+use crate::bypass::Bypass;
 use crate::config::{Config, Hooks};
 use crate::connection::Connection;
 use crate::detour::Detour;
@@ -271,6 +272,7 @@ impl Client {
             tasks,
             is_optimistic,
             password: config.proxy_password.clone(),
+            bypass: Arc::new(Bypass::new(&config.bypass)).into(),
             udp_flows: proxy::flow_limit::FlowLimit::default(),
             stand_ins: StandIns::new(&config.data),
             is_serving: AtomicBool::new(socks.is_some() || http.is_some()),
@@ -309,12 +311,22 @@ impl Client {
     }
 
     fn all_uploads(&self) -> Uploads {
-        Uploads { dialer: self.dialer.clone(), tasks: self.dialer.tasks.clone() }
+        Uploads::all(&self.dialer)
     }
 
     /// The addresses that a TUN gives for names. A connection or flow to one goes to its name.
     pub fn stand_ins(&self) -> &StandIns {
         &self.dialer.stand_ins
+    }
+
+    /// What the proxies reach directly.
+    pub fn bypass(&self) -> Arc<Bypass> {
+        self.dialer.bypass.lock().clone()
+    }
+
+    /// Replaces that, for new connections and flows.
+    pub fn set_bypass(&self, bypass: Bypass) {
+        *self.dialer.bypass.lock() = Arc::new(bypass);
     }
 
     /// An empty table of UDP flows.

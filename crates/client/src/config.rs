@@ -44,8 +44,10 @@ pub struct Config {
     // Off by default, since it needs root and every byte is paid for. Turn it on for programs that take no
     // proxy, and for calls. See journal/whole-device.md.
     pub tun: bool,
-    /// With `tun`, the domains and ranges that are reached directly.
+    /// The domains and ranges that the proxies and the TUN reach directly.
     pub bypass: Vec<HostRule>,
+    /// Files of more of those, which the `tollgate` program reads when it starts.
+    pub bypass_files: Vec<PathBuf>,
     /// With `tun`, who is asked through an exit for DNS records other than addresses.
     pub resolver: IpAddr,
     /// The address to connect from, on a machine that has several.
@@ -85,6 +87,7 @@ impl Default for Config {
             api: None,
             tun: false,
             bypass: Vec::new(),
+            bypass_files: Vec::new(),
             resolver: [9, 9, 9, 9].into(),
             source: None,
             relays_at_once: 3,
@@ -110,6 +113,7 @@ impl Config {
             key: folder.join(&self.key),
             data: folder.join(&self.data),
             network: self.network.as_ref().map(|network| folder.join(network)),
+            bypass_files: self.bypass_files.iter().map(|file| folder.join(file)).collect(),
             ..self
         }
     }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tokio::io::{AsyncBufReadExt, AsyncRead};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
@@ -14,7 +15,9 @@ use tollgate_transport::{Denial, Target, TunnelError, waking_timeout};
 use tollgate_wallet::Wallet;
 use tracing::{Instrument, debug, debug_span};
 
+use crate::bypass::Bypass;
 use crate::connection::Connection;
+use crate::direct::Bypassed;
 use crate::early_data::EarlyData;
 use crate::error::ConnectError;
 use crate::path::{Paths, Slot};
@@ -39,6 +42,7 @@ pub(crate) struct Dialer {
     /// See [`Config::optimistic`](crate::Config::optimistic).
     pub is_optimistic: bool,
     pub password: Option<ProxyPassword>,
+    pub bypass: Mutex<Arc<Bypass>>,
     pub udp_flows: FlowLimit,
     pub stand_ins: StandIns,
     /// Applications have been served, whose sockets may hold uploads.
@@ -142,6 +146,28 @@ impl Dialer {
         let named = self.named(target);
         let tries = self.try_paths(named.as_ref().unwrap_or(target), early_data);
         waking_timeout(timers::CONNECT, tries).await.unwrap_or(Err(TunnelError::Silent.into()))
+    }
+
+    /// Where a proxy goes instead of to an exit, if the target is on the bypass list.
+    pub fn bypassed(
+        &self,
+        target: &Target,
+        is_for_guest: impl FnOnce() -> bool,
+    ) -> Option<Bypassed> {
+        let bypass = Some(self.bypass.lock().clone()).filter(|bypass| !bypass.is_empty())?;
+        let named = self.named(target);
+        let (Target::Host { host, port } | Target::Datagrams { host, port }) =
+            named.as_ref().unwrap_or(target)
+        else {
+            return None;
+        };
+        let host = host.trim_matches(['[', ']']);
+        let is_listed = host.parse().map_or_else(|_| bypass.names(host), |ip| bypass.covers(ip));
+        is_listed.then(|| Bypassed {
+            host: host.to_owned(),
+            port: *port,
+            is_for_guest: is_for_guest(),
+        })
     }
 
     /// Under a TUN, an application that resolves names itself gives a proxy their stand-ins.

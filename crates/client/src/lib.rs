@@ -21,11 +21,13 @@
 
 #![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
 
+mod bypass;
 mod client;
 mod config;
 mod connection;
 mod detour;
 mod dial;
+pub mod direct;
 mod early_data;
 mod error;
 mod path;
@@ -39,6 +41,7 @@ mod tasks;
 mod timers;
 mod treasury;
 
+pub use bypass::Bypass;
 pub use client::{Addresses, Client};
 pub use config::{Config, ConnectionHook, FailureHook, Hooks, RouteHook};
 pub use connection::Connection;

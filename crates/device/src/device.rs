@@ -11,12 +11,12 @@ use smoltcp::wire::TcpRepr;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
-use tollgate_client::{Client, Flow, Flows, Recipient, Uploads};
+use tollgate_client::{Client, Flow, Flows, Recipient, Uploads, direct};
 use tollgate_protocol::HostRule;
 
-use crate::direct::{self, Direct};
 use crate::dns::{DNS_PORT, Dns, GivenResolvers, Resolvers, Transport, is_made_up};
-use crate::tcp::Connection;
+use crate::direct::Direct;
+use crate::tcp::{Connection, PAUSED_READER};
 use crate::tun::{Ends, MTU, Packet, Tun};
 
 /// Connections, queries and direct flows. Beyond it, new ones are refused.
@@ -216,7 +216,7 @@ impl Device {
             return Some(Way::Dns(self.dns.clone(), address));
         }
         if !is_made_up(address) {
-            if resolvers.settings.bypass.iter().any(|rule| rule.covers(address)) {
+            if resolvers.bypass.covers(address) {
                 return Some(Way::Direct(Direct::Address(destination)));
             }
             return Some(Way::Tollgate(address.to_string(), port));
@@ -256,7 +256,7 @@ async fn serve(uploads: &Uploads, application: &Connection, way: Way) -> io::Res
             if uploads.is_finishing() {
                 return Err(io::ErrorKind::ConnectionRefused.into());
             }
-            application.serve(direct::copy(application, site, uploads)).await
+            application.serve(direct::copy(application, site, uploads, PAUSED_READER)).await
         }
         Way::Dns(dns, asked) => application.serve(dns.serve(application, asked)).await,
     }

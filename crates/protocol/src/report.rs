@@ -218,7 +218,9 @@ impl ProbeStatus {
             Self::NotListed => "Check that the relay is running and can reach the validators.",
             Self::WrongAddress => "Restart the relay, so that it registers its new address.",
             Self::Unreachable => "Check that the relay's port is open in your firewall and router.",
-            Self::Refused => "Check the relay's hours, quota and exit policy.",
+            Self::Refused => {
+                "A relay refuses probes while it is paused, resting or at `max_clients`, and is measured again afterwards."
+            }
             Self::Corrupt => "Look for a filter or proxy that rewrites the relay's traffic.",
             Self::Measured | Self::ProberLimited | Self::Stalled => {
                 "Check that the connection is steady, and that nothing else fills it."

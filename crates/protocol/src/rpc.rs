@@ -172,7 +172,7 @@ message! {
         CatchingUp,
         #[error("too many requests; try again shortly")]
         Busy,
-        #[error("that has not happened yet")]
+        #[error("the ledger did not get that far in time; if this goes on, the network may have halted")]
         NotYet,
         #[error("there is no such thing")]
         NotFound,

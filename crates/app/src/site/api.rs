@@ -41,7 +41,7 @@ pub fn routes(site: Arc<Site>) -> Router {
         status => Err(status.trouble.unwrap_or_else(|| ConnectError::NoRelay.to_string())),
     };
     let pac = async |visitor: Visitor, Running(client)| {
-        let script = proxy_script(client.addresses(), &visitor);
+        let script = super::pac::script(&proxies(client.addresses(), &visitor), &client.bypass());
         ([(CONTENT_TYPE, "application/x-ns-proxy-autoconfig")], script)
     };
     let status = async |State(site): State<Arc<Site>>, Running(client)| {
@@ -62,14 +62,13 @@ pub fn routes(site: Arc<Site>) -> Router {
         .merge(tollgate_web::common_routes(registry, health))
 }
 
-/// A proxy auto-configuration script. It never falls back on a direct connection, and looks up no
-/// name, since either would show the user's firewall where she goes.
-fn proxy_script(addresses: Addresses, visitor: &Visitor) -> String {
+/// The proxies, as a PAC file lists them.
+fn proxies(addresses: Addresses, visitor: &Visitor) -> String {
     let proxy = |kind, address: SocketAddr| format!("{kind} {}", visitor.address_of(address));
     let socks = addresses.socks.map(|address| proxy("SOCKS5", address));
     let http = addresses.http.map(|address| proxy("PROXY", address));
     let proxies: Vec<_> = http.into_iter().chain(socks).collect();
-    include_str!("proxy.pac").replace("PROXIES", &proxies.join("; "))
+    proxies.join("; ")
 }
 
 struct Metrics(Arc<Site>);

@@ -12,6 +12,7 @@ mod home;
 mod invite;
 mod json_actions;
 mod language;
+mod pac;
 mod state;
 mod tun;
 mod visitor;

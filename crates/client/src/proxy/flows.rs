@@ -9,6 +9,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::{StreamExt, stream};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
@@ -18,6 +19,7 @@ use tollgate_transport::{Target, wire};
 use super::flow_limit::Place;
 use super::recipient::Recipient;
 use crate::dial::Dialer;
+use crate::direct::{self, Bypassed};
 use crate::early_data::EarlyData;
 use crate::timers;
 
@@ -72,6 +74,16 @@ impl<Key: Ord> Flows<Key> {
         payload: &[u8],
         open: impl FnOnce() -> Flow<Deliver>,
     ) {
+        self.send_or_bypass(key, payload, || (open(), None));
+    }
+
+    /// The same, where `open` may give a way that takes no exit.
+    pub(super) fn send_or_bypass<Deliver: Fn(&[u8]) + Send + Sync + 'static>(
+        &mut self,
+        key: Key,
+        payload: &[u8],
+        open: impl FnOnce() -> (Flow<Deliver>, Option<Bypassed>),
+    ) {
         let frame = wire::datagram(payload);
         if let Some(queue) = self.queues.get(&key).filter(|queue| !queue.is_closed()) {
             let _ = queue.try_send(frame);
@@ -79,13 +91,18 @@ impl<Key: Ord> Flows<Key> {
         }
         while self.tasks.try_join_next().is_some() {}
         self.queues.retain(|_, queue| !queue.is_closed());
-        let flow = open();
+        let (flow, bypassed) = open();
         let place = self.dialer.udp_flows.enter(flow.association);
         let (queue, frames) = mpsc::channel(QUEUE);
         let evicted = place.evicted.clone();
-        let carried =
-            flow.carry(self.dialer.clone(), place, frame, frames, self.is_paused.subscribe());
-        self.tasks.spawn(evicted.run_until_cancelled_owned(carried));
+        if let Some(bypassed) = bypassed {
+            let carried = flow.carry_directly(bypassed, place, frame, frames);
+            self.tasks.spawn(evicted.run_until_cancelled_owned(carried));
+        } else {
+            let carried =
+                flow.carry(self.dialer.clone(), place, frame, frames, self.is_paused.subscribe());
+            self.tasks.spawn(evicted.run_until_cancelled_owned(carried));
+        }
         self.queues.insert(key, queue);
     }
 
@@ -96,6 +113,28 @@ impl<Key: Ord> Flows<Key> {
 }
 
 impl<Deliver: Fn(&[u8])> Flow<Deliver> {
+    async fn carry_directly(
+        self,
+        bypassed: Bypassed,
+        place: Arc<Place>,
+        first: Bytes,
+        mut frames: mpsc::Receiver<Bytes>,
+    ) {
+        let recipient = Recipient::new(self.application, self.port);
+        let Ok(addresses) = bypassed.addresses().await else { return };
+        let frames = stream::iter([first]).chain(stream::poll_fn(|cx| frames.poll_recv(cx)));
+        let sent = frames.map(|frame| {
+            place.handle_datagram();
+            frame.slice(size_of::<u16>()..)
+        });
+        let deliver = |answer: &[u8]| {
+            place.handle_datagram();
+            (self.deliver)(answer);
+        };
+        let longest = wire::MAX_DATAGRAM_BYTES;
+        direct::carry_flow(addresses, sent, longest, &recipient, deliver).await.ok();
+    }
+
     async fn carry(
         self,
         dialer: Arc<Dialer>,

@@ -1,4 +1,4 @@
-//! The local proxies. They pass names on unresolved, and never log a destination.
+//! The local proxies. They pass names on unresolved, unless they are to be bypassed, and never log a destination.
 
 mod accepted;
 mod address;
@@ -22,6 +22,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::Semaphore;
 use tokio::task::coop::unconstrained;
 use tokio::task::yield_now;
@@ -30,8 +31,9 @@ use tollgate_platform::files::is_out_of_files;
 use tollgate_runtime::net::{TcpListener, TcpStream};
 
 pub use self::accepted::Accepted;
+use self::uploads::Uploads;
 use crate::dial::Dialer;
-use crate::timers;
+use crate::{direct, timers};
 
 /// For each of the two proxies.
 const MAX_CONNECTIONS: usize = 4096;
@@ -95,9 +97,29 @@ pub(crate) async fn serve<F>(
 
 /// Another device can vanish without closing its connections.
 fn watch_if_remote(application: &TcpStream) {
-    if let (Ok(peer), Ok(local)) = (application.peer_addr(), application.local_addr())
-        && peer.ip() != local.ip()
-    {
+    if is_remote(application) {
         application.probe_when_idle(timers::DEVICE_PROBE, timers::SILENT_DEVICE);
     }
+}
+
+/// Whether an application is on another device. One that has gone counts as such.
+fn is_remote(application: &TcpStream) -> bool {
+    match (application.peer_addr(), application.local_addr()) {
+        (Ok(peer), Ok(local)) => peer.ip() != local.ip(),
+        _ => true,
+    }
+}
+
+/// Tells an application that it is connected to a bypassed site, and carries that. `early` came with its request.
+async fn reply_and_copy(
+    mut application: TcpStream,
+    early: &[u8],
+    reply: &[u8],
+    site: TcpStream,
+    dialer: &Arc<Dialer>,
+) -> io::Result<()> {
+    application.reset_unless_shut_down()?;
+    application.write_all(reply).await?;
+    let (reader, writer) = application.split();
+    direct::copy(tokio::io::join(early.chain(reader), writer), site, &Uploads::all(dialer), timers::PAUSED_APPLICATION).await
 }

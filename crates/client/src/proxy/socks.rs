@@ -10,7 +10,7 @@ use tollgate_transport::{Denial, Target, TunnelError};
 
 use super::address::{encode_address, read_address, read_counted};
 use super::password::ProxyPassword;
-use super::{Accepted, socks4, udp};
+use super::{Accepted, is_remote, reply_and_copy, socks4, udp};
 use crate::dial::Dialer;
 use crate::error::ConnectError;
 use crate::timers;
@@ -58,14 +58,21 @@ pub(crate) async fn serve(application: TcpStream, dialer: Arc<Dialer>) -> io::Re
             Ok(Request::Socks4(None)) => return application.write_all(&socks4::REJECTED).await,
             Err(refusal) => return application.write_all(&refusal.encode()).await,
         };
-    let accepted = match Accepted::new(&dialer, target).await {
-        Ok(accepted) => accepted,
-        Err(_) if is_socks4 => return application.write_all(&socks4::REJECTED).await,
-        Err(error) => return application.write_all(&Reply::to(&error).encode()).await,
-    };
     let granted: &[u8] = if is_socks4 { &socks4::GRANTED } else { &Reply::Succeeded.encode() };
     let early = application.buffer().to_vec();
-    accepted.reply_and_carry(application.into_inner(), &early, granted).await
+    let mut application = application.into_inner();
+    let refusal = match dialer.bypassed(&target, || is_remote(&application)) {
+        Some(bypassed) => match bypassed.connect().await {
+            Ok(site) => return reply_and_copy(application, &early, granted, site, &dialer).await,
+            Err(error) => Reply::to_direct(&error),
+        },
+        None => match Accepted::new(&dialer, target).await {
+            Ok(accepted) => return accepted.reply_and_carry(application, &early, granted).await,
+            Err(error) => Reply::to(&error),
+        },
+    };
+    let refusal: &[u8] = if is_socks4 { &socks4::REJECTED } else { &refusal.encode() };
+    application.write_all(refusal).await
 }
 
 /// Where a SOCKS request wants to go, if it is one that the proxy would act on.
@@ -133,7 +140,9 @@ async fn negotiate(
 }
 
 async fn associate(mut application: TcpStream, dialer: Arc<Dialer>) -> io::Result<()> {
-    if let Err(error) = dialer.ready().await {
+    // Bypassed destinations need neither a path nor credit.
+    let needs_path = dialer.bypass.lock().is_empty();
+    if needs_path && let Err(error) = dialer.ready().await {
         return application.write_all(&Reply::to(&error).encode()).await;
     }
     let socket = net::bind_udp((application.local_addr()?.ip(), 0).into()).await?;
@@ -145,6 +154,15 @@ async fn associate(mut application: TcpStream, dialer: Arc<Dialer>) -> io::Resul
 impl Reply {
     fn encode(self) -> [u8; 10] {
         [VERSION, self as u8, 0, 1, 0, 0, 0, 0, 0, 0]
+    }
+
+    fn to_direct(error: &io::Error) -> Self {
+        match error.kind() {
+            io::ErrorKind::PermissionDenied => Self::NotAllowed,
+            io::ErrorKind::ConnectionRefused => Self::Refused,
+            io::ErrorKind::TimedOut => Self::TimedOut,
+            _ => Self::HostUnreachable,
+        }
     }
 
     fn to(error: &ConnectError) -> Self {

@@ -7,7 +7,7 @@ use tokio::io::AsyncReadExt;
 use tokio::net::UdpSocket;
 use tokio::time::{Instant, interval};
 use tollgate_runtime::net::TcpStream;
-use tollgate_transport::wire;
+use tollgate_transport::{Target, wire};
 
 use super::address::read_address;
 use super::flows::{Flow, Flows};
@@ -46,7 +46,7 @@ pub(super) async fn associate(
     let is_remote = owner != control.local_addr()?.ip();
     let association = socket.local_addr()?.port();
     let socket = Arc::new(socket);
-    let mut flows = Flows::new(dialer);
+    let mut flows = Flows::new(dialer.clone());
     let mut buffer = vec![0; wire::MAX_DATAGRAM_BYTES];
     let mut looks = interval(timers::DEVICE_PROBE / 15);
     let mut heard = Instant::now();
@@ -72,13 +72,15 @@ pub(super) async fn associate(
         else {
             continue;
         };
-        flows.send((application, header.to_vec()), payload, || {
+        flows.send_or_bypass((application, header.to_vec()), payload, || {
             let socket = socket.clone();
             let header = header.to_vec();
             let deliver = move |answer: &[u8]| {
                 let _ = socket.try_send_to(&[&header, answer].concat(), application);
             };
-            Flow { host, port, association, application: Some(application), deliver }
+            let target = Target::Datagrams { host: host.clone(), port };
+            let bypassed = dialer.bypassed(&target, || is_remote);
+            (Flow { host, port, association, application: Some(application), deliver }, bypassed)
         });
     }
 }

@@ -21,6 +21,10 @@ pub struct Uploads {
 }
 
 impl Uploads {
+    pub(crate) fn all(dialer: &Arc<Dialer>) -> Self {
+        Self { dialer: dialer.clone(), tasks: dialer.tasks.clone() }
+    }
+
     /// Takes an application's request for a connection, as the proxies do.
     pub async fn accept(&self, host: &str, port: u16) -> Result<Accepted, ConnectError> {
         self.dialer.is_serving.store(true, Relaxed);

@@ -23,7 +23,7 @@ pub async fn socks(client: &Client, port: u16, early: &[u8]) -> (u8, TcpStream) 
     (replies[3], stream)
 }
 
-async fn exchange(address: Option<SocketAddr>, request: &[u8]) -> Vec<u8> {
+pub async fn exchange(address: Option<SocketAddr>, request: &[u8]) -> Vec<u8> {
     let mut stream = connect(address.unwrap()).await.unwrap();
     let mut answer = Vec::new();
     stream.write_all(request).await.unwrap();
@@ -31,7 +31,7 @@ async fn exchange(address: Option<SocketAddr>, request: &[u8]) -> Vec<u8> {
     answer
 }
 
-async fn get(address: Option<SocketAddr>, what: &str) -> String {
+pub async fn get(address: Option<SocketAddr>, what: &str) -> String {
     let request = format!("GET {what} HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n");
     String::from_utf8(exchange(address, request.as_bytes()).await).unwrap()
 }
@@ -272,7 +272,7 @@ async fn a_port_in_use_is_named_before_the_gift_is_touched() {
     );
 }
 
-async fn read_head(stream: &mut (impl AsyncRead + Unpin)) -> String {
+pub async fn read_head(stream: &mut (impl AsyncRead + Unpin)) -> String {
     let mut head = Vec::new();
     while !head.ends_with(b"\r\n\r\n") {
         head.push(stream.read_u8().await.unwrap());

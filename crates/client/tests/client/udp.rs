@@ -13,7 +13,7 @@ use tollgate_transport::Denial;
 use crate::world::{Act, World, content, signed, until};
 
 /// The connection that holds an association open, and a socket that is connected to its port.
-async fn associate(client: &Client) -> (TcpStream, UdpSocket) {
+pub async fn associate(client: &Client) -> (TcpStream, UdpSocket) {
     let mut control = TcpStream::connect(client.addresses().socks.unwrap()).await.unwrap();
     control.write_all(b"\x05\x01\x00\x05\x03\x00\x01\0\0\0\0\0\0").await.unwrap();
     let mut replies = [0; 12];
@@ -26,7 +26,7 @@ async fn associate(client: &Client) -> (TcpStream, UdpSocket) {
 
 /// The same from another device.
 #[cfg(target_os = "linux")]
-async fn associate_device(client: &Client) -> (TcpStream, UdpSocket) {
+pub async fn associate_device(client: &Client) -> (TcpStream, UdpSocket) {
     let device = SocketAddr::from(([127, 0, 0, 2], 0));
     let control = tokio::net::TcpSocket::new_v4().unwrap();
     control.bind(device).unwrap();
@@ -38,11 +38,11 @@ async fn associate_device(client: &Client) -> (TcpStream, UdpSocket) {
     (control, socket)
 }
 
-fn datagram(to: SocketAddr, payload: &[u8]) -> Vec<u8> {
+pub fn datagram(to: SocketAddr, payload: &[u8]) -> Vec<u8> {
     [b"\0\0\0\x01\x7f\0\0\x01", &to.port().to_be_bytes()[..], payload].concat()
 }
 
-async fn echo() -> SocketAddr {
+pub async fn echo() -> SocketAddr {
     let socket = UdpSocket::bind("127.0.0.1:0").await.unwrap();
     let address = socket.local_addr().unwrap();
     tokio::spawn(async move {
@@ -54,7 +54,7 @@ async fn echo() -> SocketAddr {
     address
 }
 
-async fn round_trip(socket: &UdpSocket, sent: &[u8]) {
+pub async fn round_trip(socket: &UdpSocket, sent: &[u8]) {
     let mut answer = vec![0; 1 << 16];
     socket.send(sent).await.unwrap();
     let size = timeout(Duration::from_secs(30), socket.recv(&mut answer)).await.unwrap().unwrap();

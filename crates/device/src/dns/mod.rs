@@ -68,7 +68,7 @@ pub(crate) fn is_made_up(address: IpAddr) -> bool {
 
 impl Dns {
     pub fn is_bypassed(&self, name: &str) -> bool {
-        !self.resolvers.settings.bypass.is_empty() && self.scope(name) == Scope::Bypassed
+        !self.resolvers.bypass.is_empty() && self.scope(name) == Scope::Bypassed
     }
 
     /// Anything but a query with one question has no answer.
@@ -167,7 +167,7 @@ impl Dns {
     }
 
     fn scope(&self, name: &str) -> Scope {
-        Scope::of(name, &Lookups::read().search, &self.resolvers.settings.bypass)
+        Scope::of(name, &Lookups::read().search, &self.resolvers.bypass)
     }
 
     async fn ask_exit(&self, query: &[u8], transport: Transport) -> Option<Vec<u8>> {

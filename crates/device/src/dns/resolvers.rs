@@ -11,12 +11,13 @@ use parking_lot::Mutex;
 use simple_dns::rdata::RData;
 use simple_dns::{CLASS, Name, Packet, PacketFlag, Question, RCODE, TYPE, header_buffer};
 use tokio::time::{sleep, timeout};
+use tollgate_client::Bypass;
+use tollgate_client::direct::connected_udp;
 use tollgate_runtime::net::{self, TcpStream};
 use tollgate_runtime::protect::resolve_with;
 
 use super::{DNS_PORT, Transport, ask_over, is_made_up};
 use crate::device::Settings;
-use crate::direct::connected_udp;
 use crate::machine::{self, Lookups};
 use crate::tun::MTU;
 
@@ -48,6 +49,7 @@ impl GivenResolvers {
 
 pub(crate) struct Resolvers {
     pub settings: Settings,
+    pub bypass: Bypass,
     /// Where an application last sent a query. Behind a stub, that may be the only sign of the network's resolver.
     last_asked: Mutex<Option<IpAddr>>,
 }
@@ -56,7 +58,8 @@ impl Resolvers {
     /// From now on they also find the hosts that this process dials, such as mirrors. The system would give it a
     /// stand-in, and the interface could not tell its connection from an application's.
     pub fn install(settings: Settings) -> Arc<Self> {
-        let resolvers = Arc::new(Self { settings, last_asked: Mutex::default() });
+        let bypass = Bypass::new(&settings.bypass);
+        let resolvers = Arc::new(Self { settings, bypass, last_asked: Mutex::default() });
         let own = resolvers.clone();
         resolve_with(Some(Arc::new(move |name| Box::pin(own.clone().look_up_own(name)))));
         resolvers
@@ -81,7 +84,7 @@ impl Resolvers {
             let address = resolver.ip();
             given.contains(resolver)
                 || ranges.iter().any(|range| range.contains(&address))
-                || self.settings.bypass.iter().any(|rule| rule.covers(address))
+                || self.bypass.covers(address)
         });
         resolvers
     }

@@ -2,7 +2,7 @@
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
-use tollgate_protocol::HostRule;
+use tollgate_client::Bypass;
 
 /// Domains that only private networks have (RFC 6762 and its appendix G, RFC 8375).
 const PRIVATE_DOMAINS: [&str; 9] =
@@ -29,7 +29,7 @@ pub(crate) enum Scope {
 }
 
 impl Scope {
-    pub fn of(name: &str, search: &[String], bypass: &[HostRule]) -> Self {
+    pub fn of(name: &str, search: &[String], bypass: &Bypass) -> Self {
         let searched = || search.iter().filter_map(|domain| Some((domain, under(name, domain)?)));
         let private = PRIVATE_DOMAINS.iter().find_map(|domain| under(name, domain));
         if searched().any(|(_, host)| holds_site(host)) {
@@ -38,7 +38,7 @@ impl Scope {
             || private.is_some_and(|host| !holds_site(host) || searched().next().is_some())
         {
             Self::Private
-        } else if bypass.iter().any(|rule| rule.names(name)) {
+        } else if bypass.names(name) {
             Self::Bypassed
         } else if private.is_some() {
             Self::Void
@@ -88,7 +88,11 @@ mod tests {
 
     fn scope(name: &str, search: &str) -> Scope {
         let search = Vec::from_iter(search.split_whitespace().map(String::from));
-        Scope::of(name, &search, &["ir".parse().unwrap(), "prod.internal".parse().unwrap()])
+        Scope::of(
+            name,
+            &search,
+            &Bypass::new(&["ir".parse().unwrap(), "prod.internal".parse().unwrap()]),
+        )
     }
 
     #[test]

@@ -21,11 +21,15 @@ use self::plain::Exchange;
 use super::password::ProxyPassword;
 use super::read_ahead::Waiting;
 use super::upload::Opening;
-use super::{Accepted, deadlock, pipe};
+use super::uploads::Uploads;
+use super::{Accepted, deadlock, is_remote, pipe, reply_and_copy};
 use crate::dial::Dialer;
+use crate::direct::{self, Bypassed};
 use crate::early_data::EarlyData;
 use crate::error::ConnectError;
 use crate::timers;
+
+const GRANTED: &[u8] = b"HTTP/1.1 200 OK\r\n\r\n";
 
 /// The proxy's own answer to a request.
 #[derive(Debug)]
@@ -55,18 +59,28 @@ async fn answer(
         () = too_late => return Ok(()),
     };
     let opening = matches!(request, Ok((Asked::Plain(..), _))).then_some(opening);
-    let outcome = match request {
-        Ok((Asked::Tunnel(target), early)) => match Accepted::new(&dialer, target).await {
-            Ok(accepted) => {
-                let granted = b"HTTP/1.1 200 OK\r\n\r\n";
-                return accepted.reply_and_carry(application, &early, granted).await;
-            }
+    let bypassed = match &request {
+        Ok((Asked::Tunnel(target) | Asked::Plain(target, _), _)) => {
+            dialer.bypassed(target, || is_remote(&application))
+        }
+        Err(_) => None,
+    };
+    let outcome = match (request, bypassed) {
+        (Ok((Asked::Tunnel(target), early)), None) => match Accepted::new(&dialer, target).await {
+            Ok(accepted) => return accepted.reply_and_carry(application, &early, GRANTED).await,
             Err(error) => Err(error.into()),
         },
-        Ok((Asked::Plain(target, request), early)) => {
+        (Ok((Asked::Tunnel(_), early)), Some(bypassed)) => match bypassed.connect().await {
+            Ok(site) => return reply_and_copy(application, &early, GRANTED, site, &dialer).await,
+            Err(error) => Err(Refusal::direct(&error)),
+        },
+        (Ok((Asked::Plain(target, request), early)), None) => {
             forward(&mut application, &target, request, early, &dialer, opening).await?
         }
-        Err(refusal) => Err(refusal),
+        (Ok((Asked::Plain(_, request), early)), Some(bypassed)) => {
+            forward_directly(&mut application, bypassed, request, early, &dialer, opening).await?
+        }
+        (Err(refusal), _) => Err(refusal),
     };
     if let Err(refusal) = outcome {
         application.write_all(refusal.encode().as_bytes()).await?;
@@ -134,7 +148,41 @@ async fn forward(
     }
 }
 
+/// The same for a site on the bypass list.
+async fn forward_directly(
+    application: &mut TcpStream,
+    bypassed: Bypassed,
+    request: Request,
+    early: Vec<u8>,
+    dialer: &Arc<Dialer>,
+    opening: Option<Opening>,
+) -> io::Result<Result<(), Refusal>> {
+    application.reset_unless_shut_down()?;
+    let site = match bypassed.connect().await {
+        Ok(site) => site,
+        Err(error) => return Ok(Err(Refusal::direct(&error))),
+    };
+    drop(opening);
+    let mut exchange = Exchange::new(application, request, early);
+    match direct::copy(&mut exchange, site, &Uploads::all(dialer), timers::PAUSED_APPLICATION).await {
+        Err(error) if !exchange.is_answered() => Ok(Err(Refusal::direct(&error))),
+        copied => copied.map(Ok),
+    }
+}
+
 impl Refusal {
+    fn direct(error: &io::Error) -> Self {
+        let status = match error.kind() {
+            io::ErrorKind::PermissionDenied => StatusCode::FORBIDDEN,
+            io::ErrorKind::TimedOut => StatusCode::GATEWAY_TIMEOUT,
+            _ => StatusCode::BAD_GATEWAY,
+        };
+        Self(
+            status,
+            format!("the site is on the bypass list, and was not reached directly: {error}"),
+        )
+    }
+
     fn bad_request(reason: impl ToString) -> Self {
         Self(StatusCode::BAD_REQUEST, reason.to_string())
     }
