@@ -35,3 +35,18 @@ The router's public address is the one that validators see. It is kept on disk, 
 
 Forwarding to another *relay* on the same link is still allowed. No user's byte is passed on until the far end has proved to be a relay, and
 refusing would part relays that share a hosting provider's subnet.
+
+## Changing the rules while the relay runs
+
+An outside trial found that rules needed a restart, that the page had no exit controls, and that earnings were on another page.
+
+| Question | Chosen | Rejected |
+| --- | --- | --- |
+| Open connections to a host that is now denied | They end. Each has a flag that its reads and writes check, and a change judges each once. The cost was not measured. | Letting them run: an owner who answers a complaint must be able to say that it has stopped. A restart cuts everyone. |
+| How users learn | The relay announces a new descriptor at once. A client that is refused already reads its passes again. | A message to connected clients, which older ones would not know. |
+| The preset | A list that is written into `allow_ports`. | A name in the file: a later release could then open ports that the owner never saw. |
+| `--exit` alone | Still every port but 25, since scripts rely on it. The guide and the page recommend the preset. | |
+| One page | The owner's page includes the charts. The page without a key stays, for monitoring. | Controls on the fixed port, where another local user could listen first and take the key. |
+
+The preset's ports are a judgement, and no messenger was tried through it. Calls that use random ports need another exit, or fall back on TURN.
+`second_hop_only` and `allow_private` still need a restart. A lane to another relay is not ended when its address is denied.

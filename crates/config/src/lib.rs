@@ -93,6 +93,8 @@ pub fn save_changes<T: Serialize + Default>(
 }
 
 /// A file's text, with these settings set or removed. It keeps the owner's comments, and the paths as they were written.
+///
+/// A key that is set may be dotted, if the file has nothing but a table under its first part.
 pub fn edited(
     path: &Path,
     changes: impl IntoIterator<Item = (&'static str, Option<impl Into<Item>>)>,
@@ -100,11 +102,20 @@ pub fn edited(
     let mut document: DocumentMut = text::read(path)?.parse().map_err(invalid(path))?;
     for (key, item) in changes {
         if let Some(mut item) = item.map(Into::into) {
-            let old = document.get(key).and_then(Item::as_value);
+            let mut place = document.as_item_mut();
+            for part in key.split('.') {
+                if place.is_none() {
+                    let mut table = toml_edit::Table::new();
+                    table.set_dotted(true);
+                    *place = table.into();
+                }
+                place = &mut place[part];
+            }
+            let old = place.as_value();
             if let (Some(new), Some(old)) = (item.as_value_mut(), old) {
                 new.decor_mut().clone_from(old.decor());
             }
-            document[key] = item;
+            *place = item;
         } else if let Some((key, _)) = document.remove_entry(key) {
             // All the comments since the setting before count as this one's.
             let comments = key.leaf_decor().prefix().and_then(|it| it.as_str()).unwrap_or_default();

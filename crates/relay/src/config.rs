@@ -182,11 +182,13 @@ impl Config {
         probe_rate_at(self.claim_within_quota(params), params)
     }
 
-    /// The same with another's speed, quota, hours and pause, which are what can change while a relay runs.
+    /// The same with another's speed, quota, hours, pause and exit rules, which are what can change while a relay runs.
     pub fn with_limits_of(&self, other: &Self) -> Self {
         let &Self { claim_mbps, limit_mbps, monthly_quota_gb, paused, .. } = other;
         let hours = other.hours.clone();
-        Self { claim_mbps, limit_mbps, monthly_quota_gb, hours, paused, ..self.clone() }
+        let ExitConfig { second_hop_only, allow_private, .. } = self.exit;
+        let exit = ExitConfig { second_hop_only, allow_private, ..other.exit.clone() };
+        Self { claim_mbps, limit_mbps, monthly_quota_gb, hours, paused, exit, ..self.clone() }
     }
 
     pub(crate) fn quota(&self) -> Option<ByteCount> {

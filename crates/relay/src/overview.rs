@@ -323,7 +323,7 @@ impl Overview {
             );
         }
         if let Some(what) = config.exit.idle_allowance() {
-            self.add_notice(false, what, "Change one of those settings, and restart the relay.");
+            self.add_notice(false, what, "Change one of those settings.");
         }
         if let Some(source) = config.source.filter(|&source| net::has_lost_address(source)) {
             let what = format!("`source` is {source}, which is not an address of this machine.");

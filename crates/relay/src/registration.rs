@@ -290,7 +290,7 @@ impl Listing {
             _ => return false,
         };
         let serial = self.serial.next(ledger_time(uplink).now).await;
-        let exit = config.exit.published();
+        let exit = host.server.guard.rules().published();
         let descriptor = Descriptor { contact, exit, prefix: Some(prefix), serial };
         let signed = Signed::new(uplink.network().id(), key, descriptor);
         let Some(answers) = self.homes.heartbeat(uplink, signed).await else { return false };
@@ -346,7 +346,7 @@ impl Listing {
             }
             registration.contact = Some(contact.clone());
         });
-        let exit = config.exit.published();
+        let exit = host.server.guard.rules().published();
         let serial = self.serial.next(ledger_time(uplink).now).await;
         let descriptor = Descriptor { contact, exit, prefix, serial };
         let announce =

@@ -277,12 +277,18 @@ impl Relay {
         Overview::of(&self.sources)
     }
 
+    /// The parts of its page, for another page to show.
+    pub fn dashboard(&self) -> crate::Dashboard {
+        crate::Dashboard(Arc::downgrade(&self.sources))
+    }
+
     /// Whether it has seen its owner unstake it.
     pub fn has_left(&self) -> bool {
         self.sources.registration.borrow().has_left
     }
 
-    /// Takes on the [limits](Config::with_limits_of) of another configuration. Open streams go on within them.
+    /// Takes on the [limits](Config::with_limits_of) of another configuration. Open streams go on within them,
+    /// unless its exit rules forbid them.
     pub fn change_limits(&self, other: &Config) -> Result<(), StartError> {
         let config = self.config.borrow().with_limits_of(other);
         if let Some(error) = config.validation_error() {
@@ -297,6 +303,9 @@ impl Relay {
         backlog.set_limit(limit);
         cover.set_limit(limit);
         services.pipes.set_limit(limit);
+        self.server.guard.set_rules(&config.exit);
+        services.pipes.dial.set_rules(&config.exit);
+        // This also has it announce itself at once, with the new rules.
         self.set_claim(config.claim_within_quota(params));
         self.config.send_replace(Arc::new(config));
         Ok(())

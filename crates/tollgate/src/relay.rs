@@ -3,6 +3,7 @@
 mod cover;
 mod earnings;
 mod entrance;
+mod exit_rules;
 mod init;
 mod invite;
 mod limits;
@@ -93,11 +94,13 @@ pub fn run(Arguments { command, config: path }: Arguments, output: Output) -> an
         let mut settings = Settings::new(path.clone(), config()?, overrides);
         let mut unserved = Some(path.clone());
         let mut current = None;
+        let dashboard = watch::Sender::default();
         let mut has_registered = false;
         return restarts::run_across(runtime, async || {
             let config = Config { has_registered, ..settings.update(config()?) };
             let stop = process::stop_signal()?;
             let relay = start(config.clone())?;
+            dashboard.send_replace(relay.dashboard());
             let customer = trade(&config, relay.uplink())?;
             let current = current.get_or_insert_with(|| watch::Sender::new(customer.clone()));
             current.send_replace(customer.clone());
@@ -109,6 +112,7 @@ pub fn run(Arguments { command, config: path }: Arguments, output: Output) -> an
                     network,
                     settings.saved.clone(),
                     current.subscribe(),
+                    dashboard.subscribe(),
                 ) {
                     // A log must not have the key.
                     Ok(link) if std::io::stdout().is_terminal() => output

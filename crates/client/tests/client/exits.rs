@@ -43,6 +43,29 @@ async fn a_destination_that_no_exit_allows_is_refused_without_being_shown_to_any
 }
 
 #[simulated]
+async fn a_user_learns_of_an_exits_new_rules_and_blames_nobody() {
+    let world = World::new(&[true]).await;
+    let client = world.client(world.config(), 1).await;
+    let exit = &world.relays[0];
+    let allow = async |allow_ports| {
+        let rules = tollgate_relay::ExitConfig { enabled: true, allow_ports, ..Default::default() };
+        let config = tollgate_relay::Config { claim_mbps: 10_000.0, exit: rules, ..Default::default() };
+        exit.relay.change_limits(&config).unwrap();
+        tokio::time::sleep(Duration::from_secs(15)).await;
+    };
+    world.fetch(&client, 1000).await.unwrap();
+    allow(vec![443]).await;
+    for _ in 0..3 {
+        let refused = client.connect("localhost", world.origin.port()).await;
+        assert!(matches!(refused, Err(ConnectError::NoExit)));
+    }
+    assert_eq!(exit.conduct.targets.lock().len(), 2);
+    allow(Vec::new()).await;
+    world.fetch(&client, 1000).await.unwrap();
+    assert_eq!(*world.departures.lock(), []);
+}
+
+#[simulated]
 async fn a_destination_is_reached_by_whichever_one_open_path_can() {
     let world = World::new(&[true; 3]).await;
     let client = world.client(world.config(), 2).await;

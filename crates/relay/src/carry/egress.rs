@@ -14,6 +14,7 @@ use tollgate_transport::{Denial, RelayConnection, Target, Transport, tcp, tls};
 use tollgate_uplink::Uplink;
 
 use super::datagram::UdpFlow;
+use super::open_exits::OpenExits;
 use super::own_network::AddressGuard;
 use super::resolver::Resolver;
 use super::site::SiteStream;
@@ -38,6 +39,9 @@ pub trait Dial: Send + Sync + 'static {
     /// The relay's speed limit has changed.
     fn set_limit(&self, _limit: Rate) {}
 
+    /// The relay's exit rules have changed. Open streams that they forbid must end.
+    fn set_rules(&self, _rules: &ExitConfig) {}
+
     /// Whether it takes UDP flows now.
     fn serves_udp(&self) -> bool {
         true
@@ -54,8 +58,8 @@ pub trait Dial: Send + Sync + 'static {
 
 /// The [`Dial`] of an honest relay: wherever its [`ExitConfig`] allows.
 pub struct Internet {
-    policy: ExitConfig,
     guard: AddressGuard,
+    open: OpenExits,
     source: Option<IpAddr>,
     /// See [`Config::hides_own_addresses`].
     is_source_only: bool,
@@ -77,7 +81,7 @@ impl Internet {
     /// Dials as this configuration says, for the relay that has this uplink.
     pub fn new(config: &Config, uplink: &Uplink) -> Self {
         Self {
-            policy: config.exit.clone(),
+            open: OpenExits::default(),
             guard: AddressGuard::new(config),
             source: config.source,
             is_source_only: config.hides_own_addresses(),
@@ -111,9 +115,10 @@ impl Internet {
         host: &str,
         port: u16,
     ) -> Result<Vec<SocketAddr>, Denial> {
-        if !self.policy.enabled {
+        let rules = self.guard.rules();
+        if !rules.enabled {
             return Err(Denial::NotAnExit);
-        } else if !self.policy.may_resolve(host, port) {
+        } else if !rules.may_resolve(host, port) {
             return Err(Denial::Forbidden);
         }
         let mut addresses = self.resolver.resolve(asker, host, port).await?;
@@ -127,7 +132,7 @@ impl Internet {
             if allowed.first().is_some_and(is_of_source) && !is_of_source(&address) {
                 break;
             }
-            if self.policy.may_exit(host, address)
+            if rules.may_exit(host, address)
                 && !self.bypasses_source(&address)
                 && allowed.len() < Budget::FILES_PER_DIAL
             {
@@ -144,9 +149,10 @@ impl Internet {
         Ok(allowed)
     }
 
-    async fn exit_udp(&self, asker: ChannelId, host: &str, port: u16) -> Result<UdpFlow, Denial> {
+    async fn exit_udp(&self, asker: ChannelId, host: &str, port: u16) -> Result<impl Transport + use<>, Denial> {
         let allowed = self.allowed(asker, host, port).await?;
-        UdpFlow::open(&self.udp_ports, asker, allowed, self.source).ok_or(Denial::Refused)
+        let flow = UdpFlow::open(&self.udp_ports, asker, allowed.clone(), self.source);
+        Ok(self.open.add(flow.ok_or(Denial::Refused)?, host, allowed, &self.guard))
     }
 
     async fn exit(
@@ -156,7 +162,7 @@ impl Internet {
         port: u16,
     ) -> Result<impl Transport + use<>, Denial> {
         let allowed = self.allowed(asker, host, port).await?;
-        let stream = TcpStream::connect_to_any(allowed, self.source).await;
+        let stream = TcpStream::connect_to_any(allowed.clone(), self.source).await;
         let mut stream = stream.map_err(|_| Denial::Refused)?;
         stream.reset_unless_shut_down().map_err(|_| Denial::Refused)?;
         // Or megabytes of an upload would wait here, paid for and out of the scheduler's reach.
@@ -167,11 +173,11 @@ impl Internet {
         // A site may vanish without a word, and so may a NAT's mapping.
         stream.keep_alive(timers::SILENT_SITE / 5, timers::SILENT_SITE);
         let source = stream.local_addr().map_err(|_| Denial::Refused)?.ip();
-        Ok(self.sources.tie(
-            SiteStream::new(stream, timers::SILENT_SITE),
-            source,
-            net::has_lost_address,
-        ))
+        // A site that has already reset the connection has no address, and may have answered first.
+        let site = stream.peer_addr().map_or(allowed, |site| vec![site]);
+        let stream = SiteStream::new(stream, timers::SILENT_SITE);
+        let stream = self.sources.tie(stream, source, net::has_lost_address);
+        Ok(self.open.add(stream, host, site, &self.guard))
     }
 
     /// The relay shakes hands with the next hop itself, before it passes on a byte of the client's.
@@ -234,6 +240,11 @@ impl Dial for Internet {
 
     fn set_limit(&self, limit: Rate) {
         *self.limit.lock() = limit;
+    }
+
+    fn set_rules(&self, rules: &ExitConfig) {
+        self.guard.set_rules(rules);
+        self.open.enforce(rules);
     }
 
     fn serves_udp(&self) -> bool {

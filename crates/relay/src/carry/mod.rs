@@ -15,6 +15,7 @@ mod hellos;
 mod lanes;
 mod ledger;
 mod meter;
+mod open_exits;
 mod overhead;
 mod own_network;
 mod pipe;

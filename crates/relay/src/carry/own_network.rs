@@ -35,18 +35,27 @@ pub(crate) fn recorded_public_address(data: &Path) -> Option<IpPrefix> {
 /// hop, a rendezvous, a caller, or a port to call back.
 #[derive(Debug)]
 pub(crate) struct AddressGuard {
-    policy: ExitConfig,
+    rules: parking_lot::RwLock<Arc<ExitConfig>>,
     own_network: OwnNetworkCache,
 }
 
 impl AddressGuard {
     pub fn new(config: &Config) -> Self {
-        Self { policy: config.exit.clone(), own_network: OwnNetworkCache::new(&config.data) }
+        Self { rules: Arc::new(config.exit.clone()).into(), own_network: OwnNetworkCache::new(&config.data) }
+    }
+
+    /// The rules in force.
+    pub fn rules(&self) -> Arc<ExitConfig> {
+        self.rules.read().clone()
+    }
+
+    pub fn set_rules(&self, rules: &ExitConfig) {
+        *self.rules.write() = Arc::new(rules.clone());
     }
 
     /// It gives `Busy` while it cannot tell which addresses are the operator's.
     pub async fn check(&self, address: IpAddr) -> Result<(), Denial> {
-        if !self.policy.may_contact(address) {
+        if !self.rules().may_contact(address) {
             return Err(Denial::Forbidden);
         }
         self.check_outside(address).await
@@ -54,7 +63,7 @@ impl AddressGuard {
 
     /// The same check without `deny_hosts`: it refuses only private addresses and the operator's own.
     pub async fn check_outside(&self, address: IpAddr) -> Result<(), Denial> {
-        let is_allowed = self.policy.allow_private
+        let is_allowed = self.rules().allow_private
             || is_public(address)
                 && !self.own_network.get().await.ok_or(Denial::Busy)?.contains(address);
         if is_allowed { Ok(()) } else { Err(Denial::Forbidden) }

@@ -16,6 +16,7 @@ use axum::extract::State;
 use axum::routing::get;
 use axum::{Json, Router};
 
+pub use self::page::Dashboard;
 use crate::Overview;
 use crate::overview::Sources;
 

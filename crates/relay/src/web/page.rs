@@ -1,5 +1,7 @@
 //! The relay's page.
 
+use std::sync::Weak;
+
 use axum::response::Html;
 use tollgate_protocol::{Amount, ByteCount, Measurement, Payout, ProbeStatus, Rate, Timestamp};
 use tollgate_web::chart::{Series, chart, time_chart};
@@ -11,7 +13,30 @@ use crate::{EpochRecord, Overview, Statement};
 const CHARTED_EPOCHS: usize = 48;
 const LISTED_EPOCHS: usize = 12;
 
+/// Draws a relay's state and earnings into its owner's page. It does not keep the relay alive.
+#[derive(Clone, Default)]
+pub struct Dashboard(pub(crate) Weak<Sources>);
+
+impl Dashboard {
+    /// The state and main figures, then `controls`, then the charts and tables.
+    pub fn around(&self, controls: Markup) -> Markup {
+        let Some(relay) = self.0.upgrade() else {
+            return html! { p.empty { "The relay is restarting." } (controls) };
+        };
+        let (status, body) = status_and_body(&relay, controls);
+        html! { p { (status) } (body) }
+    }
+}
+
 pub(super) fn render(relay: &Sources) -> Html<String> {
+    let hint = html! {
+        p.hint { "For this page with its controls, open the link that " code { "tollgate relay status" } " prints." }
+    };
+    let (status, body) = status_and_body(relay, hint);
+    page::page("relay", relay.uplink.network(), status, body)
+}
+
+fn status_and_body(relay: &Sources, controls: Markup) -> (Markup, Markup) {
     let overview = Overview::of(relay);
     let epochs: Vec<_> = {
         let accounts = relay.earnings.accounts.lock();
@@ -36,7 +61,7 @@ pub(super) fn render(relay: &Sources) -> Html<String> {
             }
         }
         (tiles(&overview))
-        p.hint { "To invite your family, pause, or change your limits, open the link that " code { "tollgate relay status" } " prints." }
+        (controls)
         (page::section("Traffic", "Payload in both directions over the last two minutes, with probes, which earn nothing.", traffic(&overview)))
         (page::section("Earnings", "What was paid in each epoch, before the network's fee. Probes earn nothing.", earnings(&epochs)))
         (page::section("Claim and score", "The score caps the pay. It is what a committee of probers measured, and never more than the claim.", scores(&epochs)))
@@ -54,7 +79,7 @@ pub(super) fn render(relay: &Sources) -> Html<String> {
         (page::section("Recent epochs", "Each row was checked against the network's certificate.", recent(&epochs)))
         p.hint { "This relay's id is " (page::id(overview.id)) ", and its account is " (page::account(overview.id.account())) "." @if let Some(reachability) = overview.reachability { " Users reach it " (reachability) "." } }
     };
-    page::page("relay", relay.uplink.network(), status, body)
+    (status, body)
 }
 
 /// A relay with no record may be new, or may have lost its disk. Only the ledger can tell.

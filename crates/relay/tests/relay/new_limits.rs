@@ -5,8 +5,9 @@ use std::time::Duration;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::Instant;
 use tollgate_protocol::Rate;
-use tollgate_relay::{Config, DrainReason};
+use tollgate_relay::{Config, DrainReason, ExitConfig};
 use tollgate_testkit::simulated;
+use tollgate_transport::{Denial, Target};
 
 use crate::world::*;
 
@@ -64,4 +65,30 @@ async fn a_download_that_outlasts_its_channel_can_finish_while_a_paused_relay_dr
         tunnel.attach(world.network(), world.channel(relay.id(), 3 * MB)).await.unwrap();
     };
     tokio::join!(world.download(&tunnel, 3 * MB), pause);
+}
+
+#[simulated]
+async fn new_exit_rules_end_only_the_streams_that_they_forbid_and_can_be_lifted() {
+    let world = World::new().await;
+    let relay = world.relay().await;
+    let (tunnel, _) = world.user(&relay, 3 * MB).await;
+    let named = Target::Host { host: "localhost".into(), port: world.origin.port() };
+    let mut denied = tunnel.open(&named).await.unwrap();
+    let mut allowed = tunnel.open(&world.target()).await.unwrap();
+    let change = |change: fn(&mut ExitConfig)| {
+        let mut config = world.config(0);
+        change(&mut config.exit);
+        relay.change_limits(&config).unwrap();
+    };
+    change(|exit| exit.deny_hosts = vec!["localhost".parse().unwrap()]);
+    let cut = tokio::time::timeout(Duration::from_secs(1), denied.read_u8()).await;
+    assert!(cut.unwrap().is_err());
+    assert_eq!(tunnel.open(&named).await.unwrap_err(), Denial::Forbidden.into());
+    allowed.write_u64(MB).await.unwrap();
+    allowed.read_exact(&mut vec![0; MB as usize]).await.unwrap();
+
+    change(|exit| exit.enabled = false);
+    assert_eq!(tunnel.open(&world.target()).await.unwrap_err(), Denial::NotAnExit.into());
+    change(|_| {});
+    tunnel.open(&named).await.unwrap();
 }

@@ -46,6 +46,11 @@ pub struct Arguments {
     // when to turn it on. See journal/exit-policies.md.
     #[arg(long)]
     exit: bool,
+    /// With --exit: allow only the ports of the web and of messengers, which draw fewer complaints.
+    // Off by default, since `--exit` has always opened every port but mail's. Turn it on at home. See
+    // journal/exit-policies.md.
+    #[arg(long, requires = "exit")]
+    web_and_messaging: bool,
     /// With --exit: take users only through other relays. The validators must approve such an exit.
     // Off by default. It sets `ExitConfig::second_hop_only`, which says what that gains, why it is off and
     // when to turn it on. See journal/entry-through-volunteers.md.
@@ -96,6 +101,11 @@ pub async fn run(arguments: Arguments, path: &Path, output: Output) -> anyhow::R
         exit: ExitConfig {
             enabled: arguments.exit,
             second_hop_only: arguments.second_hop_only,
+            allow_ports: if arguments.web_and_messaging {
+                ExitConfig::WEB_AND_MESSAGING.into()
+            } else {
+                Vec::new()
+            },
             ..ExitConfig::default()
         },
         ..Config::default()

@@ -1,4 +1,4 @@
-//! The page on which a relay's owner acts: she invites her family, and sets her limits.
+//! The page on which a relay's owner sees her earnings, invites her family, and sets her limits and exit rules.
 //!
 //! As with a client's, its address and its key are new at each start. It has a thread of its own, so it outlives a
 //! restart of the relay.
@@ -15,16 +15,17 @@ use axum::{Json, Router};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use subtle::ConstantTimeEq;
-use tokio::sync::{Mutex, Notify};
+use tokio::sync::{Mutex, Notify, watch};
 use tollgate_app::site::{self, Failure};
 use tollgate_platform::files;
 use tollgate_protocol::Amount;
-use tollgate_relay::Config;
+use tollgate_relay::{Config, Dashboard};
 use tollgate_swap::Customer;
 use tollgate_wallet::{Invitation, Origin, RequestId};
 use tollgate_web::form::{self, Form, Forms, Outcome, Shown};
 use tollgate_web::page::{self, Frame, Markup, Tone, html, section};
 
+use super::exit_rules::{self, ExitForm, ExitRules};
 use super::limits::{BadSetting, Limits};
 use super::{earnings, invite};
 
@@ -37,6 +38,7 @@ pub struct Site {
     /// What a visitor must know.
     key: String,
     customer: earnings::Current,
+    dashboard: watch::Receiver<Dashboard>,
     forms: Forms,
     /// One invitation at a time.
     inviting: Mutex<()>,
@@ -84,6 +86,7 @@ pub fn start(
     network: String,
     saved: Arc<Notify>,
     customer: earnings::Current,
+    dashboard: watch::Receiver<Dashboard>,
 ) -> anyhow::Result<String> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let handle = runtime.handle().clone();
@@ -98,6 +101,7 @@ pub fn start(
         network,
         key,
         customer,
+        dashboard,
         forms: Forms::open(&config.data),
         inviting: Mutex::default(),
         limits: RunningLimits { running: Mutex::new(Limits::of(config)), saved },
@@ -108,6 +112,7 @@ pub fn start(
         .merge(form::route::<LimitsForm>())
         .route("/v1/invite", post(invite_by_json))
         .route("/v1/limits", get(limits_as_json).post(limit_by_json))
+        .merge(exit_rules::routes())
         .merge(earnings::routes())
         .with_state(site.clone())
         .route_layer(from_fn_with_state(site, require_key))
@@ -252,7 +257,15 @@ impl Site {
         frame.around(body)
     }
 
-    fn load(&self) -> anyhow::Result<Config> {
+    /// It shares the limits' turn, since both rewrite one file.
+    pub async fn set_exit_rules(&self, rules: &ExitRules) -> anyhow::Result<()> {
+        let _turn = self.limits.running.lock().await;
+        rules.save(&self.config)?;
+        self.limits.saved.notify_one();
+        Ok(())
+    }
+
+    pub fn load(&self) -> anyhow::Result<Config> {
         Ok(Config::load(&self.config)?)
     }
 
@@ -285,6 +298,7 @@ async fn home(
     site: Shared,
     invite: Shown<InviteForm>,
     mut limits: Shown<LimitsForm>,
+    mut exit: Shown<ExitForm>,
 ) -> Html<String> {
     let config = match site.load() {
         Ok(config) => config,
@@ -310,15 +324,7 @@ async fn home(
         }
         button.main { "Save" }
     };
-    site.page(html! {
-        @if limits.done().is_some() {
-            (page::notice(Tone::Good, "Saved.", "If the relay must now rest, open connections get a few seconds to finish."))
-        }
-        (outcome(&limits))
-        (outcome(&invite))
-        @if let Some(made) = invite.done() {
-            (section("Your invitation", "Whoever uses it first gets its credit. Whoever sees it can block your relay.", show(made)))
-        }
+    let controls = html! {
         (section("Invite your family", "The link leads to this relay. A newcomer needs credit, which comes from your earnings.", html! {
             (invite.around(invite_fields))
             @if let (None, Some(last)) = (invite.done(), site.forms.results::<InviteForm>().first()) {
@@ -326,10 +332,26 @@ async fn home(
             }
         }))
         (section("Limits", "Leave the quota or the hours empty for no limit.", limits.around(limits_fields)))
+        (exit_rules::controls(&mut exit, &config))
         nav {
             a.button href=(site.link("/earnings")) { "Sell or pass on earnings" }
-            @if let Some(api) = config.api { a.button href={ "http://" (api) } { "Traffic and earnings" } }
         }
+    };
+    let dashboard = site.dashboard.borrow().clone();
+    site.page(html! {
+        @if limits.done().is_some() {
+            (page::notice(Tone::Good, "Saved.", "If the relay must now rest, open connections get a few seconds to finish."))
+        }
+        @if exit.done().is_some() {
+            (page::notice(Tone::Good, "Saved.", "The rules hold at once, also for open connections."))
+        }
+        (outcome(&exit))
+        (outcome(&limits))
+        (outcome(&invite))
+        @if let Some(made) = invite.done() {
+            (section("Your invitation", "Whoever uses it first gets its credit. Whoever sees it can block your relay.", show(made)))
+        }
+        (dashboard.around(controls))
     })
 }
 

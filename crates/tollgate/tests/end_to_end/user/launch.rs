@@ -175,6 +175,20 @@ fn a_volunteer_starts_from_one_link_invites_her_family_and_pauses_from_her_page(
     Origin::start().download(&mother.node, Proxy::Socks, 100_000);
     drop(mother);
 
+    browser.open(&url("/"));
+    assert!(browser.text(".tiles").contains("Earned"));
+    let rules = || serde_json::from_str::<serde_json::Value>(&call(&url("/v1/exit"), None).1).unwrap();
+    let before = rules();
+    browser.click("option[value=web]");
+    browser.follow("[action^='/exit'] button");
+    assert!(rules()["allow_ports"].as_array().unwrap().contains(&json!(443)));
+    wait("the exit", || node.get("/v1/status").filter(|status| status["exit"] == true));
+    assert_eq!(call(&url("/v1/exit"), Some(json!({ "enabled": true }))).0, 400);
+    assert_eq!(call(&url("/v1/exit"), Some(before.clone())).0, 200);
+    // The form is from before that change, and must not undo it.
+    browser.follow("[action^='/exit'] button");
+    assert!(browser.text(".notice").contains("settings have changed") && rules() == before);
+
     assert_eq!(call(&url("/v1/limits"), Some(json!({ "claim_mbps": 0 }))).0, 400);
     assert_eq!(call(&url("/v1/limits"), Some(json!({ "claim_mbps": 50, "paused": true }))).0, 200);
     wait("the pause", || node.get("/v1/status").filter(|status| status["resting"] == "paused"));
