@@ -627,7 +627,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | teams 1 | A lying prober books every partner, so a fast relay scores one prober's link | Fixed: [entry](../probing-in-teams.md#a-liar-can-book-every-partner) |
 | teams 2 | A lying lead's unpaid fetches stall honest partners, and scores are withheld | Fixed: [entry](../lying-partners.md#a-lying-lead) |
 | teams 3 | Lying partners take 13% from an honest relay | Fixed, except near the limit of a team: [entry](../lying-partners.md#lying-partners) |
-| votes 1 | `approve exit` takes a prober's id, and the reverse; a non-member's vote is refused only after 20 s; an idle relay blames the hosting list though every relay is on it | Open, with no test |
+| votes 1 | `approve exit` takes a prober's id, and the reverse; a non-member's vote is refused only after 20 s; an idle relay blames the hosting list though every relay is on it | Fixed: `the_hosting_list_is_not_blamed_where_every_relay_is_on_it`, and the start of `a_relay_goes_on_claiming_when_the_only_validator_in_its_file_has_left`. An id with no stake yet can still be approved in the wrong role |
 | exits 1 | An evicted exit keeps its users | Fixed: [entry](../entry-through-volunteers.md#an-evicted-exit-kept-its-users) |
 | redeem 2 | Two copies of a key that redeem one gift at the same moment can both report all of it | Fixed: [entry](bug-redeem-2-two-copies-report-one-gift.md) |
 | backups 11 | Emptied witnesses vouch that no block is missing | Fixed: [entry](../forgetful-witnesses.md) |

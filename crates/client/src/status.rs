@@ -31,6 +31,9 @@ pub struct Status {
     /// `trouble` names what else is in the way.
     #[serde(skip)]
     pub have_relays_failed: bool,
+    /// Whether its relays answer, and the ledger behind them does not.
+    #[serde(skip)]
+    pub may_have_halted: bool,
     /// Whether this program is out of date.
     pub upgrade: Option<UpgradeNotice>,
     /// What the ledger has lost, if the client has lately seen it go back.

@@ -58,6 +58,13 @@ pub(crate) struct RelayLoad {
     pub traffic: Rate,
 }
 
+impl RelayLoad {
+    /// Hosted relays are limited only beside such a relay.
+    pub fn is_counted_home(&self) -> bool {
+        !self.is_hosted && self.capacity.is_some()
+    }
+}
+
 /// The rate beyond which more capacity brings no more users.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Knee {
@@ -164,7 +171,7 @@ impl Prefixes {
     fn of_homes(members: &[RelayLoad]) -> Option<Self> {
         let homes = members.iter().filter(|member| !member.is_hosted);
         let is_mixed = members.iter().any(|member| member.is_hosted)
-            && homes.clone().any(|member| member.capacity.is_some());
+            && members.iter().any(RelayLoad::is_counted_home);
         is_mixed.then(|| Self::of(homes))
     }
 

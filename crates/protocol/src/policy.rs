@@ -74,7 +74,7 @@ message! {
         pub entry: Entry,
         /// Whether the relay is an approved exit.
         pub is_approved: bool,
-        /// Whether its address is on the hosting list.
+        /// Whether the hosting list holds it back.
         pub is_hosted: bool,
         /// Whether its block of addresses has so many relays that it is dealt under half as often as it would be alone.
         pub is_crowded: bool,

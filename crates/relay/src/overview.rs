@@ -176,7 +176,7 @@ impl Overview {
             overview.add_notice(true, rivals, Rivals::ADVICE);
         }
         if status.has_heard_ledger && !status.is_ledger_reachable {
-            let advice = "Users are still served, and their receipts are kept until it is back.";
+            let advice = "The network may have halted. Users are still served, and their receipts are kept until it is back.";
             overview.add_notice(true, "The ledger is not answering.", advice);
         } else if let Some(error) = &registration.error {
             overview.add_notice(true, error, error.remedy());

@@ -56,7 +56,8 @@ impl Default for ExitConfig {
 impl ExitConfig {
     /// A preset for `allow_ports`: DNS, HTTP, HTTPS and QUIC, DNS over TLS, STUN and TURN, XMPP, and phones' push
     /// notifications. It leaves out what draws most complaints: mail, SSH, remote desktops and file sharing.
-    pub const WEB_AND_MESSAGING: [u16; 10] = [53, 80, 443, 853, 3478, 5222, 5223, 5228, 5349, 19302];
+    pub const WEB_AND_MESSAGING: [u16; 10] =
+        [53, 80, 443, 853, 3478, 5222, 5223, 5228, 5349, 19302];
 
     /// What its descriptor tells users, if it is an exit. Denied hosts stay private.
     pub fn published(&self) -> Option<ExitPolicy> {

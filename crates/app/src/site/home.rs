@@ -169,6 +169,10 @@ fn warning(visitor: &Visitor, client: &Client, status: &Status) -> Markup {
     } else if !status.ready && status.have_relays_failed {
         (Tone::Bad, "no-relay", "no-relay-advice")
     } else if let Some(trouble) = status.trouble.as_ref().filter(|_| !status.ready) {
+        if status.may_have_halted {
+            let advice = format!("{} ({trouble})", visitor.text("halted-advice"));
+            return page::notice(Tone::Bad, visitor.text("halted"), advice);
+        }
         return page::notice(Tone::Bad, visitor.text("not-connected"), format_args!("({trouble})"));
     } else if client.wallet().is_running_low() {
         (Tone::Warning, "low-credit", "credit-advice")

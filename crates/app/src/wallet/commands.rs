@@ -41,7 +41,7 @@ pub struct Files {
 /// A key, and the ways to its owner and to the ledger.
 pub struct Session {
     pub files: Files,
-    key: SecretKey,
+    pub key: SecretKey,
     pub owner: Arc<Caller>,
     /// The owner of the client's relays.
     client: Arc<Caller>,

@@ -2,13 +2,14 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use clap::{Subcommand, ValueEnum};
 use serde_json::json;
 use tollgate_protocol::{
-    Action, Entry, HostingList, Motion, ProberAdmission, ProberId, RelayId, Transaction,
-    ValidatorId, Version,
+    AccountState, Action, Entry, HostingList, Motion, ProberAdmission, ProberId, Query, Refusal,
+    RelayId, Role, Transaction, TxResult, ValidatorId, Version,
 };
+use tollgate_uplink::CallError;
 use tollgate_wallet::retry;
 
 use super::commands::Session;
@@ -78,6 +79,9 @@ pub enum ProbersFlag {
 
 impl Session {
     pub async fn decide(&self, subject: Subject, is_for: bool) -> anyhow::Result<()> {
+        if is_for {
+            self.check_roles(&subject).await?;
+        }
         let motions = match subject {
             Subject::Validator { id } => return self.decide_on_validator(id, is_for).await,
             Subject::Exit { ids } => ids.into_iter().map(|id| Motion::Exit(id, is_for)).collect(),
@@ -109,9 +113,51 @@ impl Session {
         self.cast(vec![motion], "Voted.").await
     }
 
+    /// Ids all look alike. One with no stake yet may be approved ahead.
+    async fn check_roles(&self, subject: &Subject) -> anyhow::Result<()> {
+        let (accounts, role, other, advice): (Vec<_>, _, _, _) = match subject {
+            Subject::Validator { .. } => return Ok(()),
+            Subject::Exit { ids } => {
+                let accounts = ids.iter().map(|id| id.account()).collect();
+                (accounts, Role::Relay, Role::Prober, "a prober; use `approve prober`")
+            }
+            Subject::Prober { ids } => {
+                let accounts = ids.iter().map(|id| id.account()).collect();
+                (accounts, Role::Prober, Role::Relay, "a relay; use `approve exit`")
+            }
+        };
+        let most = Transaction::MAX_ITEMS;
+        ensure!(accounts.len() <= most, "give at most {most} ids at once");
+        let read = || self.uplink.submit(Transaction::query(Query::Accounts(accounts.clone())));
+        let TxResult::Accounts(states) = retry(read).await?.result else {
+            bail!(CallError::Forged)
+        };
+        let is_other = |state| has_bond(state, other) && !has_bond(state, role);
+        if let Some(index) = states.iter().position(is_other) {
+            bail!("id number {} is {advice}. No vote was cast", index + 1);
+        }
+        Ok(())
+    }
+
+    /// Validators' refusal of a vote is not certified, so the wallet would go on trying until its time was up.
+    async fn check_membership(&self) -> anyhow::Result<()> {
+        let id = self.key.id::<ValidatorId>();
+        if !self.uplink.validators().contains(&id) {
+            // That list may be older than this key's seat.
+            let account = retry(|| self.uplink.account(id.account())).await?;
+            ensure!(
+                has_bond(&account, Role::Validator),
+                "{}; give a sitting validator's key with --key",
+                Refusal::NotInCommittee
+            );
+        }
+        Ok(())
+    }
+
     async fn decide_on_validator(&self, id: ValidatorId, is_for: bool) -> anyhow::Result<()> {
         let (action, verb) =
             if is_for { (Action::Approve(id), "approve") } else { (Action::Evict(id), "evict") };
+        self.check_membership().await?;
         self.act(action).await?;
         let text = format!(
             "Voted to {verb} validator {id:.12}. Any validator's /v1/validators has the count."
@@ -127,6 +173,7 @@ impl Session {
             version >= Version::FOURTH,
             "the network runs protocol version {version}, and this vote needs version 4; upgrade the validators first"
         );
+        self.check_membership().await?;
         let votes = Vec::from_iter(motions.iter().map(Motion::vote));
         self.act(Action::Vote(motions)).await?;
         let text = format!(
@@ -136,8 +183,12 @@ impl Session {
     }
 }
 
+fn has_bond(account: &AccountState, role: Role) -> bool {
+    account.bonds.iter().any(|bond| bond.role == role)
+}
+
 fn read_list(file: &Path) -> anyhow::Result<HostingList> {
-    let list: HostingList = std::fs::read_to_string(file)?.parse()?;
+    let list: HostingList = tollgate_platform::text::read(file)?.parse()?;
     ensure!(!list.is_empty(), "it has no ranges; to vote for no list, use --none");
     Ok(list)
 }

@@ -426,6 +426,7 @@ impl Paths {
             locked: None,
             is_restarted: false,
             have_relays_failed,
+            may_have_halted: trouble.as_ref().is_some_and(ConnectError::is_ledger_unreachable),
             upgrade: wallet.uplink().upgrade_notice(),
             went_back: wallet.uplink().went_back(),
             era: wallet.network().era(),

@@ -121,5 +121,11 @@ async fn reply_and_copy(
     application.reset_unless_shut_down()?;
     application.write_all(reply).await?;
     let (reader, writer) = application.split();
-    direct::copy(tokio::io::join(early.chain(reader), writer), site, &Uploads::all(dialer), timers::PAUSED_APPLICATION).await
+    direct::copy(
+        tokio::io::join(early.chain(reader), writer),
+        site,
+        &Uploads::all(dialer),
+        timers::PAUSED_APPLICATION,
+    )
+    .await
 }

@@ -49,7 +49,8 @@ async fn a_user_learns_of_an_exits_new_rules_and_blames_nobody() {
     let exit = &world.relays[0];
     let allow = async |allow_ports| {
         let rules = tollgate_relay::ExitConfig { enabled: true, allow_ports, ..Default::default() };
-        let config = tollgate_relay::Config { claim_mbps: 10_000.0, exit: rules, ..Default::default() };
+        let config =
+            tollgate_relay::Config { claim_mbps: 10_000.0, exit: rules, ..Default::default() };
         exit.relay.change_limits(&config).unwrap();
         tokio::time::sleep(Duration::from_secs(15)).await;
     };

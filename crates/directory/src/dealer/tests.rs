@@ -391,6 +391,14 @@ impl Network {
 }
 
 #[test]
+fn the_hosting_list_is_not_blamed_where_every_relay_is_on_it() {
+    let mut network = Network { dealer: Dealer::new(Digest::ZERO), rows: Vec::new() };
+    network.vote(Policy::default());
+    network.add(HOSTED, own_prefix, Some(100), 0);
+    assert!(!network.dealer.prospects(id(1_000), own_prefix(1_000)).is_hosted);
+}
+
+#[test]
 fn hosted_relays_share_one_part_in_32_however_many_they_are_and_whatever_they_pay_themselves() {
     for (score, mbps) in [(Some(1_000), 0), (Some(1_000), 1_000), (None, 0)] {
         let mut network = Network::carrying(5, 5);

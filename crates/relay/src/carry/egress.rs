@@ -149,7 +149,12 @@ impl Internet {
         Ok(allowed)
     }
 
-    async fn exit_udp(&self, asker: ChannelId, host: &str, port: u16) -> Result<impl Transport + use<>, Denial> {
+    async fn exit_udp(
+        &self,
+        asker: ChannelId,
+        host: &str,
+        port: u16,
+    ) -> Result<impl Transport + use<>, Denial> {
         let allowed = self.allowed(asker, host, port).await?;
         let flow = UdpFlow::open(&self.udp_ports, asker, allowed.clone(), self.source);
         Ok(self.open.add(flow.ok_or(Denial::Refused)?, host, allowed, &self.guard))

@@ -41,7 +41,10 @@ pub(crate) struct AddressGuard {
 
 impl AddressGuard {
     pub fn new(config: &Config) -> Self {
-        Self { rules: Arc::new(config.exit.clone()).into(), own_network: OwnNetworkCache::new(&config.data) }
+        Self {
+            rules: Arc::new(config.exit.clone()).into(),
+            own_network: OwnNetworkCache::new(&config.data),
+        }
     }
 
     /// The rules in force.

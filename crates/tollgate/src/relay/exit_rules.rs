@@ -66,7 +66,8 @@ impl ExitRules {
 
     fn settings(&self) -> [(&'static str, toml_edit::Item); 5] {
         let ports = |ports: &[u16]| value(Array::from_iter(ports.iter().copied().map(i64::from)));
-        let hosts = |hosts: &[HostRule]| value(Array::from_iter(hosts.iter().map(HostRule::to_string)));
+        let hosts =
+            |hosts: &[HostRule]| value(Array::from_iter(hosts.iter().map(HostRule::to_string)));
         [
             ("exit.enabled", value(self.enabled)),
             ("exit.allow_ports", ports(&self.allow_ports)),
@@ -121,7 +122,9 @@ impl ExitForm {
                 return Err(BadSetting("list at least one port to allow".into()));
             }
             Reach::Web | Reach::All if is_edited => {
-                return Err(BadSetting("to use your own ports, choose “Only the listed ports”".into()));
+                return Err(BadSetting(
+                    "to use your own ports, choose “Only the listed ports”".into(),
+                ));
             }
             Reach::None | Reach::Listed => listed,
             Reach::Web => ExitConfig::WEB_AND_MESSAGING.into(),

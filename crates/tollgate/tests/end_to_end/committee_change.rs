@@ -8,6 +8,7 @@ use tollgate_platform::testing::spare_address;
 
 use crate::devnet::{Devnet, Node, list, tollgate, total, wait};
 use crate::origin::{Origin, Proxy};
+use crate::user::failure;
 
 fn succeed(arguments: &[&str]) -> String {
     let output = tollgate(arguments);
@@ -41,6 +42,13 @@ fn a_relay_goes_on_claiming_when_the_only_validator_in_its_file_has_left() {
     let wallet = |key: &str, arguments: &[&str]| {
         succeed(&[&["wallet", "--network", &network, "--key", key], arguments].concat())
     };
+
+    let refusal = |key: &str, arguments: &[&str]| {
+        failure(&[&["wallet", "--network", &network, "--key", key], arguments].concat())
+    };
+    let prober = succeed(&["found", "--key", &rich_key]);
+    assert!(refusal(&leaver_key, &["approve", "exit", &prober]).contains("use `approve prober`"));
+    assert!(refusal(&rich_key, &["vote", "census", "off"]).contains("a sitting validator's key"));
 
     let peers = spare_address();
     let api = spare_address();

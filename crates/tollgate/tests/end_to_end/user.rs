@@ -522,7 +522,10 @@ fn in_a_halt_the_page_blames_the_ledger_and_not_the_relay() {
     assert!(post_link(&node, "/", &link).starts_with("HTTP/1.0 303"));
     wait("the page to name the validators", || {
         let page = request(&node, "GET", "/", "");
-        (page.contains("no validator could be reached") && !page.contains("No relay")).then_some(())
+        (page.contains("no validator could be reached")
+            && page.contains("may have halted")
+            && !page.contains("No relay"))
+        .then_some(())
     });
 }
 
@@ -1145,7 +1148,7 @@ pub fn wallet(home: &Home, arguments: &[&str]) -> Value {
     serde_json::from_slice(&done.stdout).unwrap()
 }
 
-fn failure(arguments: &[&str]) -> String {
+pub fn failure(arguments: &[&str]) -> String {
     let done = tollgate(arguments);
     assert_eq!(done.status.code(), Some(1), "{arguments:?}");
     String::from_utf8(done.stderr).unwrap()

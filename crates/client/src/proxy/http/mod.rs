@@ -164,7 +164,8 @@ async fn forward_directly(
     };
     drop(opening);
     let mut exchange = Exchange::new(application, request, early);
-    match direct::copy(&mut exchange, site, &Uploads::all(dialer), timers::PAUSED_APPLICATION).await {
+    match direct::copy(&mut exchange, site, &Uploads::all(dialer), timers::PAUSED_APPLICATION).await
+    {
         Err(error) if !exchange.is_answered() => Ok(Err(Refusal::direct(&error))),
         copied => copied.map(Ok),
     }

@@ -177,7 +177,8 @@ fn a_volunteer_starts_from_one_link_invites_her_family_and_pauses_from_her_page(
 
     browser.open(&url("/"));
     assert!(browser.text(".tiles").contains("Earned"));
-    let rules = || serde_json::from_str::<serde_json::Value>(&call(&url("/v1/exit"), None).1).unwrap();
+    let rules =
+        || serde_json::from_str::<serde_json::Value>(&call(&url("/v1/exit"), None).1).unwrap();
     let before = rules();
     browser.click("option[value=web]");
     browser.follow("[action^='/exit'] button");
