@@ -9,6 +9,7 @@ mod exchange;
 mod found;
 mod hosting_list;
 mod mirror;
+mod mirror_health;
 mod prober;
 mod relay;
 mod status;

@@ -10,6 +10,8 @@ use tollgate_platform::{files, process};
 use tollgate_relay::{MirrorCertificate, serve_mirror};
 use tollgate_uplink::Uplink;
 
+pub const DATA: &str = "mirror-data";
+
 /// Forward users' sealed requests to the ledger, so that those whose relays are blocked can get new ones.
 ///
 /// It needs no key or stake, learns of no relay, and carries no traffic.
@@ -24,6 +26,9 @@ pub struct Arguments {
     /// Where to listen.
     #[arg(long, default_value = "127.0.0.1:8084", value_name = "ADDRESS")]
     listen: SocketAddr,
+    /// Where to serve /health and /metrics. Keep it private.
+    #[arg(long, value_name = "ADDRESS")]
+    api: Option<SocketAddr>,
     /// Speak HTTPS, with this chain of certificates in PEM.
     #[arg(long, requires = "key", value_name = "FILE")]
     certificate: Option<PathBuf>,
@@ -31,7 +36,7 @@ pub struct Arguments {
     #[arg(long, requires = "certificate", value_name = "FILE")]
     key: Option<PathBuf>,
     /// Where it keeps the newest list of validators.
-    #[arg(long, default_value = "mirror-data", value_name = "FOLDER")]
+    #[arg(long, default_value = DATA, value_name = "FOLDER")]
     data: PathBuf,
 }
 
@@ -46,6 +51,9 @@ async fn serve(arguments: &Arguments) -> anyhow::Result<Ended> {
     let listener = tollgate_web::listen(arguments.listen)?;
     let uplink = Uplink::following(&arguments.network, None, &arguments.data)?;
     files::create_folder(&arguments.data)?;
+    if let Some(api) = arguments.api {
+        crate::mirror_health::serve(api, &arguments.data, uplink.clone())?;
+    }
     tracing::info!(address = %listener.local_addr()?, "mirror started");
     if let Some(MirrorCertificate { pin, .. }) = &certificate {
         tracing::info!("if no authority has signed its certificate, end its address with #{pin}");

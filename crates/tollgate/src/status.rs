@@ -14,6 +14,7 @@ use tollgate_protocol::{
 use tollgate_uplink::WentBack;
 
 use crate::relay::report;
+use crate::{mirror, mirror_health};
 
 /// What is shown of a prober's `/v1/status`.
 #[derive(Deserialize)]
@@ -78,6 +79,8 @@ pub async fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
         show("witness", describe_witness, output).await
     } else if is_here("exchange.toml") {
         show("exchange", describe_exchange, output).await
+    } else if is_here(mirror::DATA) && !is_here("client.toml") {
+        mirror_health::show(Path::new(mirror::DATA), output).await
     } else {
         status::of_client(arguments, output).await
     }

@@ -205,3 +205,39 @@ fn a_volunteer_starts_from_one_link_invites_her_family_and_pauses_from_her_page(
             .filter(|status| status["claim_bps"] == 20_000_000 && node.is_healthy())
     });
 }
+
+#[test]
+fn a_mirror_tells_its_operator_whether_it_reaches_the_ledger() {
+    let mut net = Devnet::without_validators(2);
+    let network = fs::read_to_string(net.path("network.toml")).unwrap();
+    let mut cut_off: tollgate_config::network_file::Contents = toml::from_str(&network).unwrap();
+    for endpoint in &mut cut_off.endpoints {
+        endpoint.api = spare_address().to_string();
+    }
+    fs::create_dir(net.path("cut-off")).unwrap();
+    tollgate_config::save(&net.path("cut-off/network.toml"), &cut_off).unwrap();
+    for (folder, is_healthy, told) in
+        [(".", true, "forwarding"), ("cut-off", false, "no validator")]
+    {
+        let folder = net.path(folder);
+        let [network, data] =
+            ["network.toml", "mirror-data"].map(|it| folder.join(it).display().to_string());
+        let [listen, api] = [(); 2].map(|()| spare_address().to_string());
+        let program = env!("CARGO_BIN_EXE_tollgate");
+        let flags = ["--network", &network, "--data", &data, "--listen", &listen, "--api", &api];
+        let node = Node {
+            name: told.into(),
+            command: [program, "mirror"].into_iter().chain(flags).map(String::from).collect(),
+            log: folder.join("mirror.log"),
+            api: format!("http://{api}"),
+            ..Node::default()
+        };
+        net.add(node.clone());
+        let gauge = format!("tollgate_mirror_reaches_ledger {}", u8::from(is_healthy));
+        wait("the mirror", || node.text("/metrics").filter(|text| text.contains(&gauge)));
+        assert_eq!(node.is_healthy(), is_healthy);
+        assert_eq!(call(&format!("http://{listen}/health"), None), (404, String::new()));
+        let status = Command::new(program).arg("status").current_dir(&folder).output().unwrap();
+        assert!(String::from_utf8(status.stdout).unwrap().contains(told));
+    }
+}
