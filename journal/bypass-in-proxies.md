@@ -21,3 +21,7 @@ An outside trial found that `--bypass` was refused without `--tun`, and that the
 - The Linux TUN adds a policy rule for each range, and its page shows the whole list in one form. Neither was tried with a country's list.
 - Files are read only at the start, and no country's list is shipped.
 - Direct UDP flows share the proxy's limit of 128 with paid ones.
+
+## One run
+
+A devnet, and a file of 20,003 rules with a byte order mark and CRLF. 24 downloads of 20 MB, 8 at once by each of SOCKS5, `CONNECT` and plain HTTP, all arrived whole, and 0 bytes were signed for. The same file by an address that was not listed cost 20,000,286. The PAC file had 450 kB, and Node.js routed 9 hosts correctly by it.

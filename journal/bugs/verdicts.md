@@ -599,7 +599,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | outside chain | A gateway's 403 passes for a sent transaction, and a pending one is called refused | Fixed: [entry](bug-outside-chain-answers.md) |
 | record idle | A relay leaves its link idle after a probe | Fixed: [entry](../reading-a-link.md#a-probe-that-has-ended) |
 | record redeem | `wallet redeem`, run again, calls the wallet's own gift spent | Fixed: [entry](bug-record-redeem-twice.md) |
-| users 4 | A spent invitation is slow to say so | Open, with no test |
+| users 4 | A spent invitation is slow to say so | Open where its relays are blocked, with no test. With open relays it took 0.5 s in one run |
 | users 5 | Mirrors cannot be monitored | Fixed by `mirror --api`: `a_mirror_tells_its_operator_whether_it_reaches_the_ledger` |
 | users 2 | `status` loses a node whose port was a flag | Fixed: [entry](bug-users-2-status-loses-a-node.md) |
 | users 1, 6; outside exFAT | A halt's error means nothing; `wallet invite` needs a client; no key on exFAT | Fixed: [entry](bug-users-small-wallet-faults.md) |

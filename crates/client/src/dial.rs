@@ -161,13 +161,9 @@ impl Dialer {
         else {
             return None;
         };
-        let host = host.trim_matches(['[', ']']);
-        let is_listed = host.parse().map_or_else(|_| bypass.names(host), |ip| bypass.covers(ip));
-        is_listed.then(|| Bypassed {
-            host: host.to_owned(),
-            port: *port,
-            is_for_guest: is_for_guest(),
-        })
+        let host = host.trim_matches(['[', ']']).to_ascii_lowercase();
+        let is_listed = host.parse().map_or_else(|_| bypass.names(&host), |ip| bypass.covers(ip));
+        is_listed.then(|| Bypassed { host, port: *port, is_for_guest: is_for_guest() })
     }
 
     /// Under a TUN, an application that resolves names itself gives a proxy their stand-ins.

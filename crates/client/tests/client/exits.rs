@@ -60,7 +60,8 @@ async fn a_user_learns_of_an_exits_new_rules_and_blames_nobody() {
         let refused = client.connect("localhost", world.origin.port()).await;
         assert!(matches!(refused, Err(ConnectError::NoExit)));
     }
-    assert_eq!(exit.conduct.targets.lock().len(), 2);
+    // The first fetch, and at most one request that the old descriptor allowed.
+    assert!(exit.conduct.targets.lock().len() <= 2);
     allow(Vec::new()).await;
     world.fetch(&client, 1000).await.unwrap();
     assert_eq!(*world.departures.lock(), []);

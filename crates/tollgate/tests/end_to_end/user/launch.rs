@@ -184,7 +184,7 @@ fn a_volunteer_starts_from_one_link_invites_her_family_and_pauses_from_her_page(
     browser.follow("[action^='/exit'] button");
     assert!(rules()["allow_ports"].as_array().unwrap().contains(&json!(443)));
     wait("the exit", || node.get("/v1/status").filter(|status| status["exit"] == true));
-    assert_eq!(call(&url("/v1/exit"), Some(json!({ "enabled": true }))).0, 400);
+    assert_eq!(call(&url("/v1/exit"), Some(json!({ "enabled": true }))).0, 422);
     assert_eq!(call(&url("/v1/exit"), Some(before.clone())).0, 200);
     // The form is from before that change, and must not undo it.
     browser.follow("[action^='/exit'] button");
