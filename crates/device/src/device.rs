@@ -14,8 +14,8 @@ use tokio::time::{sleep, timeout};
 use tollgate_client::{Client, Flow, Flows, Recipient, Uploads, direct};
 use tollgate_protocol::HostRule;
 
-use crate::dns::{DNS_PORT, Dns, GivenResolvers, Resolvers, Transport, is_made_up};
 use crate::direct::Direct;
+use crate::dns::{DNS_PORT, Dns, GivenResolvers, Resolvers, Transport, is_made_up};
 use crate::tcp::{Connection, PAUSED_READER};
 use crate::tun::{Ends, MTU, Packet, Tun};
 
