@@ -22,7 +22,6 @@ mod memory;
 mod mirrors;
 mod oblivious;
 mod pacing;
-mod pushback;
 mod remember;
 mod roll_call;
 mod seeds;

@@ -499,24 +499,6 @@ async fn a_busy_route_does_not_hasten_the_next_hedge_while_another_may_answer() 
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_hundred_calls_ask_busy_validators_as_seldom_as_one_does() {
-    let asked = Arc::new(AtomicUsize::new(0));
-    let uplink = uplink(&[]);
-    let route = |_| Arc::new(Counted(Validator::Busy, asked.clone())) as _;
-    uplink.set_routes((0..4).map(route).collect());
-    let insist = async |_| {
-        while read(&uplink).await.is_err() {
-            tokio::time::sleep(Duration::from_millis(100)).await;
-        }
-    };
-    let mut calls = Box::pin(futures::future::join_all((0..100).map(insist)));
-    assert!(tokio::time::timeout(Duration::from_secs(30), &mut calls).await.is_err());
-    assert!(asked.load(Relaxed) <= 15, "{asked:?}");
-    uplink.set_routes(vec![Arc::new(Validator::Honest)]);
-    assert!(read(&uplink).await.is_ok());
-}
-
-#[tokio::test(start_paused = true)]
 async fn those_who_used_a_failed_validator_do_not_all_turn_to_the_same_one() {
     use Validator::*;
     let counts = [(); 4].map(|()| Arc::new(AtomicUsize::new(0)));

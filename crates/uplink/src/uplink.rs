@@ -24,7 +24,6 @@ use tollgate_protocol::{
 use crate::clock::LedgerClock;
 use crate::hedging::Hedging;
 use crate::pacing::Pacing;
-use crate::pushback::Pushback;
 use crate::remember::Keeper;
 use crate::roll_call::Roll;
 use crate::{Answer, Backoff, CallError, Direct, work};
@@ -69,8 +68,6 @@ struct Inner {
     /// Where the next call starts: the route that last answered, wrapping around.
     preferred: AtomicUsize,
     hedging: Mutex<Hedging>,
-    /// For reads, which validators shed first, and for the rest of users' work.
-    pushback: [Mutex<Pushback>; 2],
     roll: watch::Sender<Roll>,
     clock: Arc<Mutex<Option<LedgerClock>>>,
     keeper: Arc<Keeper>,
@@ -231,7 +228,6 @@ impl Uplink {
             hedge_delay = self.inner.hedging.lock().first_delay(usual, Instant::now());
         }
         let setter = if let Request::Sealed(sealed) = request { sealed.setter } else { None };
-        let pushback = self.pushback_for(request);
         let request = Bytes::from(rpc::encode(request));
         let routes = self.routes();
         let mut roll = self.inner.roll.subscribe();
@@ -263,13 +259,6 @@ impl Uplink {
                 if is_adaptive && reply.is_ok() {
                     self.inner.hedging.lock().handle_answer(began.elapsed(), Instant::now());
                 }
-                match (pushback, &reply) {
-                    (Some(pushback), Ok(_)) => pushback.lock().handle_answer(),
-                    (Some(pushback), Err(CallError::Unanswered(RpcError::Busy))) => {
-                        pushback.lock().handle_busy(Instant::now());
-                    }
-                    _ => {}
-                }
                 (index, reply)
             }
         };
@@ -283,12 +272,6 @@ impl Uplink {
         let mut deadline = None;
         let mut is_pushed_back = false;
         loop {
-            if let Some(pushback) = pushback.filter(|_| asked.is_empty() && !untried.is_empty()) {
-                // An answer to another call may end the pause.
-                while let Err(next) = { pushback.lock().take_turn(Instant::now()) } {
-                    tokio::time::sleep_until(next.min(Instant::now() + Self::RETRY_DELAY)).await;
-                }
-            }
             // Asking the next at once would spread one validator's overload to all.
             if !std::mem::take(&mut is_pushed_back) || asked.is_empty() {
                 let is_backup = !asked.is_empty();
@@ -374,16 +357,6 @@ impl Uplink {
                 Err(CallError::Forged) if !failure.is_unreachable() => {}
                 Err(error) => failure = error,
             }
-        }
-    }
-
-    /// Validators never shed claims or reports.
-    fn pushback_for(&self, request: &Request) -> Option<&Mutex<Pushback>> {
-        let [reads, others] = &self.inner.pushback;
-        match request {
-            Request::Submit(Transaction::Query { .. }) => Some(reads),
-            Request::Submit(Transaction::Pay(_)) | Request::Sealed(_) => Some(others),
-            _ => None,
         }
     }
 
@@ -544,18 +517,7 @@ impl Uplink {
         let validators = Mutex::new(network.newest_era().members.clone());
         let roll = watch::Sender::default();
         let hedging = Mutex::default();
-        let pushback = Default::default();
-        let inner = Inner {
-            network,
-            routes,
-            validators,
-            preferred,
-            hedging,
-            pushback,
-            roll,
-            clock,
-            keeper,
-        };
+        let inner = Inner { network, routes, validators, preferred, hedging, roll, clock, keeper };
         Self {
             inner: Arc::new(inner),
             hedge_delay: Self::HEDGE_DELAY,

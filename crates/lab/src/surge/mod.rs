@@ -193,7 +193,8 @@ impl Surge {
 
         let measures = &mut report.measures;
         last.report(&first, measures);
-        measures.set("shed_requests", last.count_since(&first, "shed_requests_total"));
+        measures.set("full_windows", last.count_since(&first, "full_windows_total"));
+        measures.set("replies", last.count_since(&first, "replies_total"));
         let claimed = relays.receipts_sent() as f64;
         measures.set("logged_twice_share", rig.meter.read().await.logged_twice_share(claimed));
         let mut carried = 0;

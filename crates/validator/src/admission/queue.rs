@@ -12,7 +12,6 @@ use std::time::Duration;
 use tollgate_protocol::{Digest, IpPrefix, PublicKey, Transaction};
 
 use crate::admission::fair_queue::FairQueue;
-use crate::admission::shedding::Work;
 use crate::mempool::pace::{Pace, SHORTEST_LINGER};
 use crate::mempool::validity::{BATCH_COST_US, cost_us};
 use crate::wire::batch::Batch;
@@ -98,15 +97,6 @@ impl Class {
         if self == Self::Staked { pace.claims } else { pace.linger }
     }
 
-    /// What its batches give way to claims as. Those that wait then do so where senders take turns.
-    pub fn work(self) -> Option<Work> {
-        match self {
-            Self::Staked | Self::Penalised => None,
-            Self::Open => Some(Work::Openings),
-            Self::Reads => Some(Work::Reads),
-        }
-    }
-
     fn capacity_bytes(self) -> usize {
         match self {
             // Every channel's last receipt at once, for two million channels.
@@ -172,9 +162,9 @@ impl Queue {
         self.queue.len()
     }
 
-    /// How long one thread would take to check all that waits.
-    pub fn cost(&self) -> Duration {
-        Duration::from_micros(self.cost_us)
+    /// What all that waits would cost each validator.
+    pub fn cost_us(&self) -> u64 {
+        self.cost_us
     }
 
     /// How long until a batch should be taken, if there is anything to take.

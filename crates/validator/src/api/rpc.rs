@@ -14,7 +14,6 @@ use tollgate_protocol::{
 };
 
 use crate::admission::charges::{Category, Payment, Requester};
-use crate::admission::shedding::Work;
 use crate::recovery::phase::Service;
 use crate::signing::deals;
 use crate::storage::epoch::Listed;
@@ -65,17 +64,11 @@ impl Validator {
 
     async fn answer_if(&self, can_serve: bool, request: Request, from: Requester) -> Reply {
         let context = &self.context;
-        let began = context.now();
-        let admitted = match Work::of(&request).filter(|_| can_serve) {
-            Some(work) => Box::pin(self.admission.shedder.admit(work, from.address)).await,
-            None => Ok(()),
-        };
-        let limit = Duration::from_millis(rpc::WAIT_MS).saturating_sub(context.now() - began);
+        let limit = Duration::from_millis(rpc::WAIT_MS);
         // Every relay has a request waiting at an epoch's end, so the larger, rarer kinds are boxed.
         let reply = match request {
             Request::ShowValidators(list) => Some(self.list_signer.see(&list)),
             _ if !can_serve => Some(Err(RpcError::CatchingUp)),
-            _ if admitted.is_err() => admitted.err().map(Err),
             Request::Sealed(sealed) => {
                 context.host.within(limit, Box::pin(self.open(sealed, from))).await
             }
@@ -117,9 +110,6 @@ impl Validator {
         let dispatch = async |request, proof| {
             if !self.standing().serves(service(&request)) {
                 return Err(RpcError::CatchingUp);
-            }
-            if let Some(work) = Work::of(&request).filter(|work| *work < Work::Openings) {
-                self.admission.shedder.admit(work, from.address).await?;
             }
             self.dispatch(request, Requester { proof, ..from }).await
         };

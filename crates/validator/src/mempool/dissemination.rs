@@ -127,33 +127,11 @@ impl Mempool {
         self.pool.lock().is_busy()
     }
 
-    /// How many transactions wait in its batches.
-    pub fn transactions(&self) -> usize {
-        self.pool.lock().transactions()
-    }
-
     /// How long the oldest of this validator's batches has been waiting for a quorum to hold it.
     pub fn unavailable_for(&self) -> Duration {
         let committee = self.context.committee();
         let oldest = self.pool.lock().oldest_unavailable(&committee);
         oldest.map_or(Duration::ZERO, |sealed| self.context.now().saturating_sub(sealed))
-    }
-
-    /// How much longer this validator's batches wait than they would in a log that keeps up.
-    pub fn lag(&self) -> Duration {
-        /// Three trips across the world, with a round of checks and a sync.
-        const USUALLY_HELD_WITHIN: Duration = Duration::from_millis(750);
-        /// Four trips more, and a turn to be proposed.
-        const USUALLY_EXECUTED_WITHIN: Duration = Duration::from_millis(1_500);
-        let now = self.context.now();
-        // While blocks have room, it is dead leaders that make batches wait for one, and shedding would not help.
-        let oldest = {
-            let pool = self.pool.lock();
-            pool.oldest_own().filter(|_| pool.fills_blocks())
-        };
-        let waited = now.saturating_sub(oldest.unwrap_or(now));
-        let unheld = self.unavailable_for().saturating_sub(USUALLY_HELD_WITHIN);
-        unheld.max(waited.saturating_sub(USUALLY_EXECUTED_WITHIN))
     }
 
     /// Waits until this validator may seal another batch.

@@ -408,11 +408,6 @@ impl<T> Pool<T> {
         self.weight >= BUSY_BYTES
     }
 
-    /// Whether more waits than the blocks that are on their way, and the next, can hold.
-    pub fn fills_blocks(&self) -> bool {
-        self.weight > 4 * Payload::MAX_BYTES
-    }
-
     pub fn transactions(&self) -> usize {
         self.transactions
     }

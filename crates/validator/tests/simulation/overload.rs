@@ -1,5 +1,8 @@
 //! What a stall leaves behind must not outlast it.
 
+use std::collections::BTreeSet;
+use std::net::Ipv4Addr;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
@@ -12,8 +15,8 @@ use tollgate_engine::simulation::{NetworkFaults, Simulation};
 use tollgate_engine::wire::{Interceptor, Topic, Transport};
 use tollgate_protocol::rpc::{Request, RpcError};
 use tollgate_protocol::{
-    AccountTx, Action, Amount, Claims, Epoch, Params, Query, Signed, Transaction, TxResult,
-    ValidatorId, codec,
+    AccountTx, Action, Amount, Digest, Epoch, IpPrefix, Params, Query, Signed, Transaction,
+    TxResult, ValidatorId, codec,
 };
 use tollgate_validator::wire::{Batch, PeerMessage};
 
@@ -126,48 +129,55 @@ fn make_busy(peer: &Site, laggard: &Site) {
     }
 }
 
-#[test]
-fn a_validator_that_lags_by_one_block_sheds_all_but_claims_and_a_trickle_unless_it_is_halted() {
-    assert_a_laggard_sheds(10, [0, 17, 17]);
+/// Notes every transaction that a validator seals.
+#[derive(Default)]
+struct Sealed(Mutex<BTreeSet<Digest>>);
+
+impl Interceptor for Sealed {
+    fn outgoing(&self, topic: Topic, to: &[ValidatorId], body: Bytes, wire: &Arc<dyn Transport>) {
+        if let (Topic::Application, Ok(PeerMessage::Batch { bytes, .. })) =
+            (topic, PeerMessage::decode(&body))
+        {
+            self.0.lock().extend(Batch::parse(bytes.into()).unwrap().contents());
+        }
+        wire.send(topic, to, body);
+    }
 }
 
 #[test]
-fn a_validator_in_a_committee_of_four_sheds_nothing() {
-    assert_a_laggard_sheds(4, [0, 0, 0]);
-}
-
-/// So many of 20 claims, reads and withdrawals.
-fn assert_a_laggard_sheds(members: usize, expected: [usize; 3]) {
+fn users_work_beyond_the_window_waits_unrefused_and_is_never_logged_if_its_caller_goes() {
     Simulation::run(1, async |simulation| {
-        let mut cluster = Cluster::with(&simulation, members, Params::for_epoch_ms(600_000), 1024);
-        let withheld = Arc::new(Withheld { from: key(members - 1).id(), is_on: false.into() });
-        cluster.interceptor = Some(withheld.clone());
-        (0..members).for_each(|number| cluster.add(number, false));
-        let [peer, .., laggard] = &cluster.hosts[..] else { unreachable!() };
+        let mut cluster = Cluster::with(&simulation, 4, Params::for_epoch_ms(600_000), 1024);
+        let sealed = Arc::new(Sealed::default());
+        cluster.interceptor = Some(sealed.clone());
+        (0..4).for_each(|number| cluster.add(number, false));
         let well = || cluster.hosts.iter().all(|site| site.machine.is_well());
         simulation.expect("a start", IN_CALM, well).await;
-        // None of these needs the log, so each is answered at once unless it is shed.
-        let claims = Claims { receipts: Vec::new(), close: Vec::new() };
-        let claims = Transaction::Claims(Signed::new(cluster.network.id(), &key(RELAY), claims));
-        let query = Query::Accounts(vec![key(USER).id(); Transaction::MAX_ITEMS + 1]);
-        let read = Request::Submit(Transaction::Query { nonce: 0, query });
-        let kinds = [Request::Submit(claims), read, Request::Mint(cluster.network.era(), vec![])];
-        let shed = async || {
-            let requests = kinds.iter().flat_map(|request| vec![request.clone(); 20]).collect();
-            let replies = laggard.ask_together(requests).await.unwrap();
-            let is_shed = |reply: &&_| matches!(reply, Err(RpcError::Busy | RpcError::MintBehind));
-            Vec::from_iter(replies.chunks(20).map(|kind| kind.iter().filter(is_shed).count()))
+        let site = &cluster.hosts[0];
+        // Each costs 4.1 ms, and reads have 500 ms of this validator's share.
+        let read = |nonce| Transaction::Query { nonce, query: Query::Roots(Epoch(0)) };
+        let ask = |nonce: u128, patience_s| {
+            let from = IpPrefix::of(Ipv4Addr::from_bits((1 + nonce as u32) << 16).into());
+            site.ask_from(from, Request::Submit(read(nonce)), Duration::from_secs(patience_s))
+        };
+        let count_sealed = |nonces: Range<u128>| {
+            nonces.filter(|nonce| sealed.0.lock().contains(&read(*nonce).digest())).count()
         };
 
-        make_busy(peer, laggard);
+        let machines = simulation.machines();
+        simulation.partition(&machines[..1], &machines[1..]);
+        let patient = join_all((0..300).map(|nonce| ask(nonce, 10)));
+        let others = async {
+            simulation.wait(Duration::from_secs(2)).await;
+            let gone = join_all((300..400).map(|nonce| ask(nonce, 1))).await;
+            assert!(gone.iter().all(Option::is_none));
+            assert!((120..130).contains(&count_sealed(0..400)), "{}", count_sealed(0..400));
+            simulation.heal();
+        };
+        let (replies, ()) = futures::join!(patient, others);
+        assert!(replies.iter().all(|reply| matches!(reply, Some(Ok(_)))));
         simulation.wait(Duration::from_secs(2)).await;
-        assert_eq!(shed().await, [0, 0, 0], "it is busy, and keeps up");
-        withheld.is_on.store(true, Relaxed);
-        assert!(peer.freshen().await);
-        simulation.wait(Duration::from_secs(1)).await;
-        assert_eq!(shed().await, expected);
-        simulation.wait(Duration::from_secs(5)).await;
-        assert_eq!(shed().await, [0, 0, 0], "shedding would not help it");
+        assert_eq!(count_sealed(300..400), 0);
     });
 }
 
