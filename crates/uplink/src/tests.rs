@@ -769,6 +769,26 @@ async fn a_relay_sends_few_copies_while_all_validators_are_slow_and_still_leaves
     assert!(validators.iter().map(|it| it.2.load(Relaxed)).sum::<usize>() < 120);
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_hundred_calls_send_swamped_validators_few_copies_and_all_soon_leave_a_silent_one() {
+    const SWAMPED: Duration = Duration::from_secs(9);
+    let (sealed, _) = first_gateway().key().seal(&[], 0).unwrap();
+    let crowd = async |uplink: &Uplink| {
+        let began = tokio::time::Instant::now();
+        let calls = (0..100).map(|_| uplink.forward(sealed.clone()));
+        assert!(futures::future::join_all(calls).await.iter().all(Result::is_ok));
+        began.elapsed()
+    };
+    let (uplink, validators) = Slow::committee([SWAMPED; 31]);
+    crowd(&uplink).await;
+    assert!(validators.iter().map(|it| it.2.load(Relaxed)).sum::<usize>() <= 107);
+
+    let prompt = Duration::from_secs(1);
+    let (uplink, _) = Slow::committee([100 * SWAMPED, prompt, prompt, prompt]);
+    let took = crowd(&uplink).await;
+    assert!(took <= Duration::from_secs(5), "{took:?}");
+}
+
 /// Demands work in the name of validator 2, and then forwards.
 struct TurningRelay(Uplink);
 

@@ -58,6 +58,8 @@ pub struct Uplink {
     pub(crate) hedge_delay: Duration,
     /// The longest pause between the second route that is asked to take claims and the third.
     second_hedge_delay: Duration,
+    /// Whether its claims have time to wait for validators that are all slow.
+    is_unhurried: bool,
     pacing: Option<Arc<Pacing>>,
 }
 
@@ -67,7 +69,8 @@ struct Inner {
     validators: Mutex<Vec<ValidatorId>>,
     /// Where the next call starts: the route that last answered, wrapping around.
     preferred: AtomicUsize,
-    hedging: Mutex<Hedging>,
+    /// For claims, and for the rest. A relay's users must not slow its claims' copies.
+    hedging: [Mutex<Hedging>; 2],
     roll: watch::Sender<Roll>,
     clock: Arc<Mutex<Option<LedgerClock>>>,
     keeper: Arc<Keeper>,
@@ -81,6 +84,9 @@ impl Uplink {
 
     /// For routes that were not ready, while another keeps silent.
     const RETRY_DELAY: Duration = Duration::from_secs(1);
+
+    /// How soon a call notices that an answer to another has filled the budget for copies.
+    const BUDGET_POLL: Duration = Duration::from_millis(250);
 
     /// An uplink over these routes.
     pub fn new(network: Network, routes: Vec<Arc<dyn Route>>) -> Self {
@@ -114,6 +120,11 @@ impl Uplink {
     /// The same uplink, but claims go to a third route at most this long after the second.
     pub fn with_second_hedge_delay(&self, second_hedge_delay: Duration) -> Self {
         Self { second_hedge_delay, ..self.clone() }
+    }
+
+    /// The same uplink, for claims that no epoch's end is near. Their copies are held back while all validators are slow.
+    pub fn unhurried(&self) -> Self {
+        Self { is_unhurried: true, ..self.clone() }
     }
 
     /// Replaces the routes. Calls under way keep the old ones.
@@ -219,13 +230,14 @@ impl Uplink {
         let growth = if is_claims { 2 } else { 1 };
         let may_be_logged =
             request.transaction().is_some() || matches!(request, Request::Sealed(_));
-        let is_adaptive = may_be_logged && !is_claims;
+        let is_adaptive = may_be_logged && (!is_claims || self.is_unhurried);
+        let hedging = &self.inner.hedging[usize::from(!is_claims)];
         // A withdrawal waits for the mint too, and a sealed request may be one.
         let may_mint = matches!(request, Request::Withdraw(_) | Request::Sealed(_));
         let usual = if may_mint { self.hedge_delay * 3 / 2 } else { self.hedge_delay };
         let mut hedge_delay = usual;
         if is_adaptive {
-            hedge_delay = self.inner.hedging.lock().first_delay(usual, Instant::now());
+            hedge_delay = hedging.lock().first_delay(usual, Instant::now());
         }
         let setter = if let Request::Sealed(sealed) = request { sealed.setter } else { None };
         let request = Bytes::from(rpc::encode(request));
@@ -257,9 +269,20 @@ impl Uplink {
                     pacing.handle_reply(index, began, &reply);
                 }
                 if is_adaptive && reply.is_ok() {
-                    self.inner.hedging.lock().handle_answer(began.elapsed(), Instant::now());
+                    hedging.lock().handle_answer(usual, began.elapsed(), Instant::now());
                 }
                 (index, reply)
+            }
+        };
+        let next_copy = |delay| async move {
+            // An honest validator has answered by then, if only that it is behind.
+            let latest = Instant::now() + Duration::from_millis(rpc::WAIT_MS);
+            tokio::time::sleep(delay).await;
+            while is_adaptive
+                && Instant::now() < latest
+                && !hedging.lock().may_copy(usual, Instant::now())
+            {
+                tokio::time::sleep(Self::BUDGET_POLL).await;
             }
         };
         let mut asked = FuturesUnordered::new();
@@ -291,7 +314,7 @@ impl Uplink {
                     untried.make_contiguous().sort_by_key(|&index| !roll.has(&routes[index]));
                     continue;
                 }
-                () = tokio::time::sleep(hedge_delay.min(longest)), if !untried.is_empty() => {
+                () = next_copy(hedge_delay.min(longest)), if !untried.is_empty() => {
                     hedge_delay = if is_adaptive {
                         Hedging::next_delay(usual, hedge_delay)
                     } else {
@@ -516,12 +539,13 @@ impl Uplink {
         let routes = Mutex::new(shuffled(routes));
         let validators = Mutex::new(network.newest_era().members.clone());
         let roll = watch::Sender::default();
-        let hedging = Mutex::default();
+        let hedging = Default::default();
         let inner = Inner { network, routes, validators, preferred, hedging, roll, clock, keeper };
         Self {
             inner: Arc::new(inner),
             hedge_delay: Self::HEDGE_DELAY,
             second_hedge_delay: Duration::MAX,
+            is_unhurried: false,
             pacing: None,
         }
     }
