@@ -17,6 +17,7 @@ mod lagrange;
 mod lane;
 mod parts;
 mod recent;
+mod shortlist;
 
 use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
@@ -33,6 +34,7 @@ use self::job::{Job, Reply};
 use self::lane::{Kind, Lane};
 use self::parts::OwnParts;
 use self::recent::Recent;
+use self::shortlist::Shortlist;
 use crate::keys::KeyRing;
 use crate::net::{Inbound, Mux, Topic};
 use crate::{Application, Host, Subject, Watch};
@@ -46,6 +48,8 @@ const REMEMBERED_STATEMENTS: usize = 16_384;
 const EARLY_PARTS_PER_PEER: usize = 1024;
 /// For each [`Kind`] of subject. Any peer can ask for old ones again and again.
 const THREADS_PER_PEER: usize = 3;
+/// Fewer notes are asked of every member, which is a little quicker. A mint that is busy has larger rounds.
+const MANY_NOTES: usize = 8;
 
 /// Who wants a signature.
 pub(crate) enum Demand {
@@ -72,6 +76,7 @@ pub(crate) struct Signer {
     ring: Watch<Option<Arc<KeyRing>>>,
     state: Mutex<State>,
     parts: Arc<OwnParts>,
+    shortlist: Mutex<Shortlist>,
     /// One for each [`Kind`].
     lanes: [Lane; 3],
 }
@@ -126,7 +131,8 @@ impl Signer {
         });
         let ring = Watch::default();
         let lanes = Kind::ALL.map(|kind| Lane::new(host.clone(), kind));
-        Self { me, host, mux, application, ring, state, parts: Arc::default(), lanes }
+        let shortlist = Mutex::default();
+        Self { me, host, mux, application, ring, state, parts: Arc::default(), shortlist, lanes }
     }
 
     /// Signs with no earlier era's shares from now on.
@@ -233,10 +239,18 @@ impl Signer {
             });
             self.mux.send(Topic::Signing, &rest, ask.clone());
         };
-        if audience == Audience::Nobody {
+        let began = self.host.uptime();
+        let mut pause = FIRST_RETRY;
+        let mut first_asked = None;
+        if audience != Audience::Nobody {
+            self.mux.show_request(ring.holders.members(), ask);
+        } else if job.names.len() < MANY_NOTES {
             ask_the_rest();
         } else {
-            self.mux.show_request(ring.holders.members(), ask);
+            let mut shortlist = self.shortlist.lock();
+            pause = shortlist.patience().clamp(FIRST_RETRY, LAST_RETRY);
+            let asked = first_asked.insert(shortlist.pick(&ring.holders, self.me));
+            self.mux.send(Topic::Signing, asked, ask.clone());
         }
         if let Some(reply) = self.part(lane, job, ring).await {
             match audience {
@@ -246,12 +260,23 @@ impl Signer {
             }
             replies.update(|got| got.insert(self.me, reply));
         }
-        let mut pause = FIRST_RETRY;
-        loop {
-            self.host.sleep(pause).await;
-            pause = LAST_RETRY.min(2 * pause);
-            ask_the_rest();
-        }
+        let rank = async {
+            let Some(asked) = first_asked else { return };
+            let has_quorum = |got: &BTreeMap<_, _>| got.len() >= ring.holders.quorum();
+            let answered = replies
+                .find(|got| has_quorum(got).then(|| Vec::from_iter(got.keys().copied())))
+                .await;
+            let took = self.host.uptime() - began;
+            self.shortlist.lock().handle_round(&asked, |member| answered.contains(&member), took);
+        };
+        let repeat = async {
+            loop {
+                self.host.sleep(pause).await;
+                pause = LAST_RETRY.min(2 * pause);
+                ask_the_rest();
+            }
+        };
+        futures::future::join(rank, repeat).await;
     }
 
     /// Tries whenever there is enough to try with, and then hears no more from those who lied.
