@@ -119,9 +119,10 @@ impl Engine {
         Some(self.sign(statement).await)
     }
 
-    /// Agrees to such a statement without collecting its signature, and so helps any other validator that does.
-    pub fn agree<T: Statement>(&self, statement: &T) {
-        self.0.signer.declines(&Subject::of(self.0.network.id(), statement));
+    /// Has the others sign a statement for this validator alone, if their [`endorse`](crate::Application::endorse)
+    /// agrees. So put a time limit on it. They do a tenth of the work of collecting it.
+    pub async fn collect<T: Statement>(&self, statement: T) -> Certified<T> {
+        self.0.sign_for(statement, Demand::Mine { evidence: Vec::new() }).await
     }
 
     /// Has the mint sign notes that this validator knows to be paid for. The others sign if their

@@ -136,8 +136,12 @@ impl Shared {
 
     /// Signs a statement that every validator signs of its own accord.
     pub async fn sign<T: Statement>(&self, statement: T) -> Certified<T> {
+        self.sign_for(statement, Demand::Common).await
+    }
+
+    pub async fn sign_for<T: Statement>(&self, statement: T, demand: Demand) -> Certified<T> {
         let subject = Subject::of(self.network.id(), &statement);
-        let signed = self.signer.sign(subject, Demand::Common).await;
+        let signed = self.signer.sign(subject, demand).await;
         let (era, signatures) = signed.expect("every statement hashes to a point");
         Certified::in_era(if T::IS_LASTING { self.origin } else { era }, statement, signatures[0])
     }

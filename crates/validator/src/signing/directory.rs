@@ -22,7 +22,7 @@ use tollgate_protocol::{
 
 use crate::context::Context;
 use crate::signing::heartbeats::{self, Heartbeats};
-use crate::signing::joins::Joins;
+use crate::signing::joins::{self, Joins, Turn};
 use crate::signing::prefixes::Prefixes;
 use crate::storage::epoch::Settled;
 use crate::storage::secrets;
@@ -35,6 +35,10 @@ const SAVES_PER_EPOCH: u64 = 20;
 const SAVED_BYTES_PER_S: f64 = (128 << 10) as f64;
 /// The pause after weighing the directory, for each relay in it: 20 s with 200,000.
 const WEIGHING_PAUSE: Duration = Duration::from_micros(100);
+/// Certificates that this validator collects alone at one time. Where cores are short, the rest wait their turn.
+const COLLECTIONS: usize = 64;
+/// Peers are asked twice in this time. A caller who has reached too few of them holds a place for no longer.
+const COLLECTED_WITHIN: Duration = Duration::from_secs(2);
 
 pub struct DirectoryService {
     context: Arc<Context>,
@@ -52,6 +56,7 @@ pub struct DirectoryService {
     heartbeats: Arc<Heartbeats>,
     signings: Limit<IpPrefix>,
     joins: Mutex<Joins>,
+    collections: Semaphore,
     /// Claims wait for the same workers, and must not do so behind a crowd of pairings.
     listers: Semaphore,
 }
@@ -73,8 +78,9 @@ impl DirectoryService {
             unweighed: Notify::new(),
             heard_anew: Mutex::default(),
             standings: Mutex::default(),
-            signings: Limit::new(10, 500),
+            signings: Limit::new(10, 20_000),
             joins: Mutex::default(),
+            collections: Semaphore::new(COLLECTIONS),
             listers: Semaphore::new(workers.div_ceil(2)),
             context,
         });
@@ -106,19 +112,31 @@ impl DirectoryService {
         let committee = self.context.committee();
         let seat = (self.context.me, committee.members());
         let log_time = self.context.tip().time;
-        if !self.joins.lock().admit(prefix, seat, log_time, self.context.now()) {
-            self.context.engine.agree(&prefix);
-            return Err(RpcError::Busy);
-        }
-        let certified = self.context.engine.sign_unless_busy(prefix).await.ok_or(RpcError::Busy)?;
+        self.prefixes.lock().handle_request(prefix);
+        let turn = self.joins.lock().admit(prefix, seat, log_time, self.context.now());
+        let certified = match turn.ok_or(RpcError::Busy)? {
+            Turn::WithAll => self.context.engine.sign_unless_busy(prefix).await,
+            Turn::Alone(wait) => self.collect(prefix, wait).await,
+        };
+        let certified = certified.ok_or(RpcError::Busy)?;
         self.prefixes.lock().insert(&certified);
         Ok(certified)
     }
 
-    /// Whether to sign a prefix for a peer, which has lost the certificate by restarting. Only one that
-    /// a request from there has already had signed, so the peer learns of no other.
+    async fn collect(
+        &self,
+        prefix: RoutedPrefix,
+        wait: Duration,
+    ) -> Option<Certified<RoutedPrefix>> {
+        let Context { host, engine, .. } = &*self.context;
+        host.sleep(wait).await;
+        let _place = host.within(joins::LONGEST_WAIT - wait, self.collections.acquire()).await?;
+        host.within(COLLECTED_WITHIN, engine.collect(prefix)).await
+    }
+
+    /// Whether to sign a prefix for a peer. Only one that a request from there has asked for, so the peer learns of no other.
     pub fn endorses(&self, prefix: RoutedPrefix) -> bool {
-        self.prefixes.lock().get(prefix).is_some()
+        self.prefixes.lock().has_asked(prefix)
     }
 
     pub fn is_bonded(&self, relay: RelayId) -> bool {

@@ -2,7 +2,8 @@
 //!
 //! A relay asks every validator. Giving a part of the signature costs a tenth of collecting the whole, so in a crowd
 //! each prefix has one collector, and the others only give their parts when it asks. Each collector has a fixed
-//! share of the committee's rate. A relay that is turned away asks again later, and may then have another collector.
+//! share of the committee's rate, and its relays wait for their turns. One that would wait too long asks again later,
+//! and may then have another collector.
 
 use std::time::Duration;
 
@@ -11,8 +12,9 @@ use tollgate_protocol::{Digest, RoutedPrefix, Timestamp, ValidatorId};
 
 /// For the whole committee: 40,000 relays in 80 s, for about half a core of each member.
 const JOINS_PER_S: f64 = 500.0;
-const BURST_S: f64 = 2.0;
-/// Up to this rate every member collects, which spares the relay 500 ms. A network of 200,000 relays needs 3 a second.
+/// It leaves time to collect the certificate before the request expires.
+pub const LONGEST_WAIT: Duration = Duration::from_secs(5);
+/// Up to this rate every member collects, so that no dead or lying one delays a relay. A network of 200,000 relays needs 3 a second.
 const QUICK_JOINS_PER_S: f64 = 10.0;
 const QUICK_BURST: f64 = 100.0;
 /// A prefix keeps its collector for this long by the log's time, on which members agree.
@@ -23,34 +25,45 @@ pub struct Joins {
     own: Bucket,
 }
 
+/// What a member does about a prefix's certificate.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Turn {
+    /// It collects it now, as the others do.
+    WithAll,
+    /// It alone collects it, after so long.
+    Alone(Duration),
+}
+
 impl Default for Joins {
     fn default() -> Self {
         Self {
             quick: Bucket::full(QUICK_JOINS_PER_S, QUICK_BURST, Duration::ZERO),
-            own: Bucket::full(JOINS_PER_S, JOINS_PER_S * BURST_S, Duration::ZERO),
+            own: Bucket::full(JOINS_PER_S, JOINS_PER_S, Duration::ZERO),
         }
     }
 }
 
 impl Joins {
-    /// Whether this member is to collect a prefix's certificate.
+    /// Whether and when this member is to collect a prefix's certificate.
     pub fn admit(
         &mut self,
         prefix: RoutedPrefix,
         (me, members): (ValidatorId, &[ValidatorId]),
         log_time: Timestamp,
         now: Duration,
-    ) -> bool {
+    ) -> Option<Turn> {
+        if self.quick.is_open(now) {
+            self.quick.charge(1.0);
+            return Some(Turn::WithAll);
+        }
         let roll = Digest::of("tollgate/collector/1", &(prefix, log_time.0 / TURN_MS)).prefix();
         let collector = u64::from_le_bytes(roll) as usize % members.len().max(1);
-        if members.get(collector) == Some(&me) && self.own.is_open(now) {
-            self.own.charge(members.len() as f64);
-        } else if self.quick.is_open(now) {
-            self.quick.charge(1.0);
-        } else {
-            return false;
+        let wait = self.own.wait(now);
+        if members.get(collector) != Some(&me) || wait > LONGEST_WAIT {
+            return None;
         }
-        true
+        self.own.charge(members.len() as f64);
+        Some(Turn::Alone(wait))
     }
 }
 
@@ -62,7 +75,7 @@ mod tests {
 
     /// How many relays a second join, and how many certificates one member collects, when so many a second ask.
     fn rates(members: u8, asking_per_s: u32) -> [u32; 2] {
-        const SECONDS: u32 = 20;
+        const SECONDS: u32 = 60;
         let members = Vec::from_iter((0..members).map(|member| ValidatorId([member; 32])));
         let mut joins = Vec::from_iter(members.iter().map(|_| Joins::default()));
         let mut counts = [0, 0];
@@ -70,13 +83,32 @@ mod tests {
             let prefix = RoutedPrefix::of(Ipv4Addr::from_bits(relay << 8).into());
             let now = Duration::from_secs(1) * relay / asking_per_s;
             let time = Timestamp(now.as_millis() as u64);
-            let admit =
-                |(joins, &me): (&mut Joins, _)| joins.admit(prefix, (me, &members), time, now);
+            let admit = |(joins, &me): (&mut Joins, _)| {
+                joins.admit(prefix, (me, &members), time, now).is_some()
+            };
             let collects = Vec::from_iter(joins.iter_mut().zip(&members).map(admit));
             counts[0] += u32::from(collects.contains(&true));
             counts[1] += u32::from(collects[0]);
         }
         counts.map(|count| count / SECONDS)
+    }
+
+    #[test]
+    fn relays_that_come_at_once_are_given_turns_and_not_sent_away() {
+        let members = [1, 2, 3, 4].map(|member| ValidatorId([member; 32]));
+        let mut joins = members.map(|_| Joins::default());
+        let mut longest = Duration::ZERO;
+        for relay in 0..2_000 {
+            let prefix = RoutedPrefix::of(Ipv4Addr::from_bits(relay << 8).into());
+            let admit = |(joins, me): (&mut Joins, _)| {
+                joins.admit(prefix, (me, &members), Timestamp(0), Duration::ZERO)
+            };
+            match Vec::from_iter(joins.iter_mut().zip(members).filter_map(admit))[..] {
+                [Turn::Alone(wait)] => longest = longest.max(wait),
+                ref turns => assert_eq!(turns, [Turn::WithAll; 4]),
+            }
+        }
+        assert!((2_500..3_500).contains(&longest.as_millis()), "{longest:?}");
     }
 
     #[test]

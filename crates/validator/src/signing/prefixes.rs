@@ -1,6 +1,6 @@
 //! The IP prefixes' certificates that are known to be genuine, each of which would cost a quorum's signatures or a pairing.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tollgate_protocol::{Certified, RoutedPrefix};
 
@@ -15,6 +15,8 @@ pub struct Prefixes {
     listed: Certificates,
     newer: Certificates,
     older: Certificates,
+    /// Two generations of those from which a request for a certificate has come.
+    asking: [BTreeSet<RoutedPrefix>; 2],
 }
 
 impl Prefixes {
@@ -30,6 +32,19 @@ impl Prefixes {
             self.older = std::mem::take(&mut self.newer);
         }
         self.newer.insert(*genuine.unverified(), genuine.clone());
+    }
+
+    /// A request from this prefix has asked for its certificate.
+    pub fn handle_request(&mut self, prefix: RoutedPrefix) {
+        if self.asking[0].len() >= UNLISTED {
+            self.asking[1] = std::mem::take(&mut self.asking[0]);
+        }
+        self.asking[0].insert(prefix);
+    }
+
+    /// Whether a request from this prefix has asked for its certificate, here lately or of a quorum before.
+    pub fn has_asked(&self, prefix: RoutedPrefix) -> bool {
+        self.asking.iter().any(|asking| asking.contains(&prefix)) || self.get(prefix).is_some()
     }
 
     pub fn set_listed<'a>(&mut self, listed: impl Iterator<Item = &'a Certified<RoutedPrefix>>) {
