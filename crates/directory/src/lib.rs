@@ -17,9 +17,9 @@ use std::sync::Arc;
 
 use tollgate_protocol::rpc::RpcError;
 use tollgate_protocol::{
-    AddressTag, Certified, Descriptor, Digest, Discover, Epoch, ExitPolicy, FindRendezvous,
-    HostingList, Locate, Measurement, Network, Payout, Policy, ProberId, Prospects, PublicKey,
-    RelayId, Roster, RoutedPrefix, Signed, Statement, Timestamp, Transaction, TxResult,
+    AddressTag, BadListing, Certified, Descriptor, Digest, Discover, Epoch, ExitPolicy,
+    FindRendezvous, HostingList, Locate, Measurement, Network, Payout, Policy, ProberId, Prospects,
+    PublicKey, RelayId, Roster, RoutedPrefix, Signed, Statement, Timestamp, Transaction, TxResult,
 };
 
 pub use crate::dealer::Dealer;
@@ -104,9 +104,19 @@ impl News {
 
     /// Checks the descriptor. A certificate that is new takes a pairing.
     pub fn verify(self, network: &Network) -> Result<VerifiedNews, RpcError> {
-        let verified = self.descriptor.verify_descriptor_given(network, self.genuine.as_ref());
-        verified.map_err(|error| RpcError::Malformed(error.to_string()))?;
-        Ok(VerifiedNews(self.descriptor))
+        Self::verify_all(network, vec![self]).remove(0)
+    }
+
+    /// The same for many, which share that pairing.
+    pub fn verify_all(network: &Network, all: Vec<Self>) -> Vec<Result<VerifiedNews, RpcError>> {
+        let given =
+            Vec::from_iter(all.iter().map(|news| (&news.descriptor, news.genuine.as_ref())));
+        let verdicts = Signed::verify_descriptors(network, &given);
+        let conclude = |(news, verdict): (Self, Result<(), BadListing>)| match verdict {
+            Ok(()) => Ok(VerifiedNews(news.descriptor)),
+            Err(error) => Err(RpcError::Malformed(error.to_string())),
+        };
+        all.into_iter().zip(verdicts).map(conclude).collect()
     }
 }
 

@@ -5,7 +5,7 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 
 use crate::{
     Certified, Digest, Disguise, Epoch, EraNumber, ExitPolicy, Network, NetworkId, Payout, Proof,
-    RelayId, RowProof, Signed, Statement, ValidatorId, is_public,
+    RelayId, RowProof, SignatureBatch, Signed, Statement, ValidatorId, is_public,
 };
 
 byte_string! {
@@ -195,16 +195,52 @@ impl Signed<Descriptor> {
     /// The descriptor, if the relay that it names signed it, its address is in its prefix if it has one,
     /// and its rendezvous is public if it is.
     pub fn verify_descriptor(&self, network: &Network) -> Result<&Descriptor, BadListing> {
-        self.verify_descriptor_given(network, None)
+        let descriptor = self.verify(network.id()).map_err(|_| BadListing::Descriptor)?;
+        self.check_fields()?;
+        match &descriptor.prefix {
+            Some(prefix) if prefix.verify(network).is_err() => Err(BadListing::RoutedPrefix),
+            _ => Ok(descriptor),
+        }
     }
 
-    /// The same, without a pairing if its prefix's certificate is one that is known to be `genuine`.
-    pub fn verify_descriptor_given(
-        &self,
+    /// The same verdicts for many, at a fraction of the cost. Each comes with a certificate that is known to be
+    /// genuine, if there is one for its prefix. That one is not checked again.
+    pub fn verify_descriptors(
         network: &Network,
-        genuine: Option<&Certified<RoutedPrefix>>,
-    ) -> Result<&Descriptor, BadListing> {
-        let descriptor = self.verify(network.id()).map_err(|_| BadListing::Descriptor)?;
+        all: &[(&Self, Option<&Certified<RoutedPrefix>>)],
+    ) -> Vec<Result<(), BadListing>> {
+        let mut batch = SignatureBatch::new(network.id());
+        for (descriptor, _) in all {
+            descriptor.verify_in(&mut batch);
+        }
+        let mut verdicts = Vec::new();
+        let mut places = Vec::new();
+        let mut certificates = Vec::new();
+        for (&(descriptor, genuine), is_signed) in all.iter().zip(batch.verify()) {
+            let verdict =
+                if is_signed { descriptor.check_fields() } else { Err(BadListing::Descriptor) };
+            if let Some(prefix) = &descriptor.unverified().prefix
+                && verdict.is_ok()
+                && genuine != Some(prefix)
+            {
+                places.push(verdicts.len());
+                certificates.push(prefix);
+            }
+            verdicts.push(verdict);
+        }
+        for (place, is_genuine) in
+            places.into_iter().zip(Certified::verify_all(network, &certificates))
+        {
+            if !is_genuine {
+                verdicts[place] = Err(BadListing::RoutedPrefix);
+            }
+        }
+        verdicts
+    }
+
+    /// All but its signatures.
+    fn check_fields(&self) -> Result<(), BadListing> {
+        let descriptor = self.unverified();
         if descriptor.contact.relay != self.signer() {
             return Err(BadListing::Descriptor);
         }
@@ -216,12 +252,11 @@ impl Signed<Descriptor> {
             return Err(BadListing::Rendezvous);
         }
         if let Some(prefix) = &descriptor.prefix
-            && (*prefix.unverified() != RoutedPrefix::of(address.ip())
-                || (genuine != Some(prefix) && prefix.verify(network).is_err()))
+            && *prefix.unverified() != RoutedPrefix::of(address.ip())
         {
             return Err(BadListing::RoutedPrefix);
         }
-        Ok(descriptor)
+        Ok(())
     }
 }
 

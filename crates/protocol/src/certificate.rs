@@ -9,8 +9,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use commonware_codec::{DecodeFixed, EncodeFixed};
 use commonware_cryptography::bls12381::primitives::group::{G1, G2};
 use commonware_cryptography::bls12381::primitives::ops;
-use commonware_cryptography::bls12381::primitives::variant::MinSig;
+use commonware_cryptography::bls12381::primitives::variant::{MinSig, Variant};
 
+use crate::bls_batch::{Candidate, verify_batch};
 use crate::merkle::Path;
 use crate::{Digest, EraNumber, Network, NetworkId, Statement};
 
@@ -112,9 +113,7 @@ impl<T: Statement> Certified<T> {
     /// The statement, if the sitting validators vouch for it. A retired key is good only for what a later era confirms.
     pub fn verify(&self, network: &Network) -> Result<&T, BadCertificate> {
         let era = self.era();
-        let is_in_force =
-            if T::IS_LASTING { era == network.origin().number } else { era == network.era() };
-        if is_in_force {
+        if era == Self::era_in_force(network) {
             return self.verify_in_own_era(network);
         }
         if self.newest_era() > network.era() {
@@ -129,6 +128,36 @@ impl<T: Statement> Certified<T> {
             }
             _ => Err(BadCertificate::Retired),
         }
+    }
+
+    /// Whether each would [verify](Self::verify). Those of the era in force share one pairing.
+    pub fn verify_all(network: &Network, all: &[&Self]) -> Vec<bool> {
+        let era = Self::era_in_force(network);
+        let mut valid = vec![false; all.len()];
+        if all.len() > 1
+            && let Some(key) = network.key_for::<T>(era)
+        {
+            let candidate = |(place, certified): (usize, &&Self)| {
+                let signature = certified.seal.signature.point()?;
+                let said = certified.statement.message(network.id());
+                let message = ops::hash_with_namespace::<MinSig>(
+                    MinSig::MESSAGE,
+                    T::DOMAIN.as_bytes(),
+                    &said,
+                );
+                Some(Candidate { place, signer: era, key, message, signature })
+            };
+            let in_force = all.iter().enumerate().filter(|(_, certified)| certified.era() == era);
+            verify_batch(&Vec::from_iter(in_force.filter_map(candidate)), &mut valid);
+        }
+        let verdicts = all.iter().zip(valid);
+        verdicts
+            .map(|(certified, is_valid)| is_valid || certified.verify(network).is_ok())
+            .collect()
+    }
+
+    fn era_in_force(network: &Network) -> EraNumber {
+        if T::IS_LASTING { network.origin().number } else { network.era() }
     }
 
     /// The statement, if its era's key signed it, at any time. That key may be retired, so the caller needs

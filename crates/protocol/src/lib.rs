@@ -16,6 +16,7 @@ mod allowance;
 mod amount_text;
 mod attestation;
 mod blocking;
+mod bls_batch;
 pub mod census;
 mod certificate;
 mod chain_address;

@@ -14,14 +14,12 @@ use std::io;
 
 use borsh::BorshDeserialize;
 use commonware_codec::{Copying, Decode, EncodeFixed};
-use commonware_cryptography::bls12381::primitives::group::{
-    G1, G2, Scalar, ScalarReadCfg, SmallScalar,
-};
+use commonware_cryptography::bls12381::primitives::group::{G1, Scalar, ScalarReadCfg};
 use commonware_cryptography::bls12381::primitives::ops;
 use commonware_cryptography::bls12381::primitives::variant::{MinSig, Variant};
-use commonware_math::algebra::{Field, Space};
-use commonware_parallel::Sequential;
+use commonware_math::algebra::Field;
 
+use crate::bls_batch::{Candidate, verify_batch};
 use crate::{
     AccountId, Amount, BadCertificate, Consent, Digest, EraNumber, Network, NetworkId, PublicKey,
     SecretKey, Signature, ThresholdSignature, codec,
@@ -329,10 +327,10 @@ impl Note {
             let Entry::Vacant(verdict) = verdicts.entry(&names[place]) else { continue };
             verdict.insert(false);
             let Some(signature) = note.signature.point() else { continue };
-            let Some(mint_key) = network.mint_key(note.era, note.denomination) else { continue };
-            let serial = Keyset::Era(note.era).serial(network.id(), note.key);
+            let Some(key) = network.mint_key(note.era, note.denomination) else { continue };
+            let message = Keyset::Era(note.era).serial(network.id(), note.key);
             let signer = (note.era, note.denomination);
-            candidates.push(Candidate { place, signer, mint_key, serial, signature });
+            candidates.push(Candidate { place, signer, key, message, signature });
         }
         candidates.sort_by_key(|candidate| candidate.signer);
         let mut valid = vec![false; notes.len()];
@@ -341,45 +339,6 @@ impl Note {
         network.checked_notes().extend(genuine.clone());
         verdicts.extend(genuine.map(|name| (name, true)));
         names.iter().map(|name| verdicts[name]).collect()
-    }
-}
-
-struct Candidate {
-    place: usize,
-    signer: (EraNumber, Denomination),
-    mint_key: G2,
-    serial: G1,
-    signature: G1,
-}
-
-/// Checks notes that are sorted by signer, and bisects them if any is forged.
-fn verify_batch(notes: &[Candidate], valid: &mut [bool]) {
-    let mut keys = Vec::new();
-    let mut serials = Vec::new();
-    let mut signatures = Vec::new();
-    for alike in notes.chunk_by(|a, b| a.signer == b.signer) {
-        // Without secret weights, two forgeries could cancel each other out.
-        let weights: Vec<_> = alike.iter().map(|_| SmallScalar::random(rand::rng())).collect();
-        let sum = |part: fn(&Candidate) -> G1| {
-            G1::msm(&alike.iter().map(part).collect::<Vec<_>>(), &weights, &Sequential)
-        };
-        keys.push(alike[0].mint_key);
-        serials.push(sum(|note| note.serial));
-        signatures.push(sum(|note| note.signature));
-    }
-    let verdict = match keys[..] {
-        [] => return,
-        [key] => MinSig::verify(&key, &serials[0], &signatures[0]),
-        _ => MinSig::batch_verify(&mut rand::rng(), &keys, &serials, &signatures, &Sequential),
-    };
-    if verdict.is_ok() {
-        for note in notes {
-            valid[note.place] = true;
-        }
-    } else if notes.len() > 1 {
-        for half in notes.chunks(notes.len().div_ceil(2)) {
-            verify_batch(half, valid);
-        }
     }
 }
 

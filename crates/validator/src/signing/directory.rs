@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::{Notify, RwLock, Semaphore};
-use tollgate_directory::{Directory, DirectorySecret, News, ProberDirectory};
+use tollgate_directory::{Directory, DirectorySecret, News, ProberDirectory, VerifiedNews};
 use tollgate_engine::Priority;
 use tollgate_limit::rate::Limit;
 use tollgate_protocol::rpc::RpcError;
@@ -21,6 +21,7 @@ use tollgate_protocol::{
 };
 
 use crate::context::Context;
+use crate::signing::descriptors::{DescriptorQueue, Sender};
 use crate::signing::heartbeats::{self, Heartbeats};
 use crate::signing::joins::{self, Joins, Turn};
 use crate::signing::prefixes::Prefixes;
@@ -54,6 +55,7 @@ pub struct DirectoryService {
     standings: Mutex<Option<Arc<Settled>>>,
     prefixes: Mutex<Prefixes>,
     heartbeats: Arc<Heartbeats>,
+    unverified: DescriptorQueue,
     signings: Limit<IpPrefix>,
     joins: Mutex<Joins>,
     collections: Semaphore,
@@ -71,6 +73,7 @@ impl DirectoryService {
         let this = Arc::new(Self {
             prefixes: Mutex::new(prefixes),
             heartbeats: Heartbeats::start(context.clone()),
+            unverified: DescriptorQueue::new(context.clone()),
             directory: Arc::new(RwLock::new(directory)),
             archive,
             probers: Mutex::default(),
@@ -94,6 +97,9 @@ impl DirectoryService {
         this.context.spawn(this.clone().follow_terms());
         this.context.spawn(this.clone().save());
         this.context.spawn(this.clone().weigh());
+        for _ in 0..workers.div_ceil(2) {
+            this.context.spawn(this.clone().take_rounds());
+        }
         this
     }
 
@@ -205,18 +211,40 @@ impl DirectoryService {
             let prefixes = self.prefixes.lock();
             news.into_iter().map(|news| news.given(|prefix| prefixes.get(prefix))).collect()
         };
-        // At a launch hundreds come each second, and their pairings would fill the lock's one core.
-        let verified: Vec<_> = {
-            let _permit = self.listers.acquire().await;
-            let network = self.context.network.clone();
-            let verify = move || -> Result<_, _> {
-                news.into_iter().map(|news| news.verify(&network)).collect()
+        self.unverified.submit(news, is_firsthand).await
+    }
+
+    async fn take_rounds(self: Arc<Self>) {
+        loop {
+            let round = self.unverified.verify_round().await;
+            let mut directory = self.directory.clone().write_owned().await;
+            let this = self.clone();
+            // Now and then a new relay has all weighed again.
+            let list = move || {
+                let list = |(verdict, Sender { is_firsthand, reply })| {
+                    let listed = Result::map(verdict, |news| {
+                        this.accept(&mut directory, news, is_firsthand)
+                    });
+                    (listed, reply)
+                };
+                (Vec::from_iter(round.into_iter().map(list)), directory.is_weighed())
             };
-            self.context.host.compute_at(Priority::Background, verify).await?
-        };
+            let (replies, is_weighed) = self.context.host.compute(list).await;
+            if !is_weighed {
+                self.unweighed.notify_one();
+            }
+            if replies.iter().any(|(listed, _)| listed.is_ok()) {
+                self.unsaved.notify_one();
+            }
+            for (listed, reply) in replies {
+                reply.send(listed).ok();
+            }
+        }
+    }
+
+    fn accept(&self, directory: &mut Directory, verified: Vec<VerifiedNews>, is_firsthand: bool) {
         let now = self.context.tip().time;
         let is_caught_up = self.context.engine.status().caught_up;
-        let mut directory = self.directory.write().await;
         for news in verified {
             let Descriptor { contact, prefix, serial, .. } = news.descriptor().unverified();
             prefix.as_ref().inspect(|prefix| self.prefixes.lock().insert(prefix));
@@ -226,11 +254,6 @@ impl DirectoryService {
             let heard = if is_firsthand { now } else { now.min(Timestamp(*serial)) };
             directory.accept(news, heard);
         }
-        if !directory.is_weighed() {
-            self.unweighed.notify_one();
-        }
-        self.unsaved.notify_one();
-        Ok(())
     }
 
     /// This validator's signature on what it deals to a pass, for the peer that was shown the pass.

@@ -3,6 +3,7 @@
 pub mod blocking;
 pub mod checkpoints;
 pub mod deals;
+mod descriptors;
 pub mod directory;
 pub mod gateway;
 pub mod heartbeats;
