@@ -88,6 +88,9 @@ impl Uplink {
     /// How soon a call notices that an answer to another has filled the budget for copies.
     const BUDGET_POLL: Duration = Duration::from_millis(250);
 
+    /// By then an honest validator has answered, if only that it is behind.
+    const LONGEST_BUDGET_WAIT: Duration = Duration::from_millis(rpc::WAIT_MS + 2_000);
+
     /// An uplink over these routes.
     pub fn new(network: Network, routes: Vec<Arc<dyn Route>>) -> Self {
         Self::with_clock(network, routes, Arc::default(), Arc::default())
@@ -275,8 +278,7 @@ impl Uplink {
             }
         };
         let next_copy = |delay| async move {
-            // An honest validator has answered by then, if only that it is behind.
-            let latest = Instant::now() + Duration::from_millis(rpc::WAIT_MS);
+            let latest = Instant::now() + Self::LONGEST_BUDGET_WAIT;
             tokio::time::sleep(delay).await;
             while is_adaptive
                 && Instant::now() < latest
@@ -294,7 +296,12 @@ impl Uplink {
         let mut pruned = 0;
         let mut deadline = None;
         let mut is_pushed_back = false;
+        // A relay repeats its claims at a pace of their own, which gets them in soon after an outage.
+        let is_repeat_budgeted = is_adaptive && !is_claims;
         loop {
+            if is_pushed_back && is_repeat_budgeted && asked.is_empty() && !untried.is_empty() {
+                next_copy(Duration::ZERO).await;
+            }
             // Asking the next at once would spread one validator's overload to all.
             if !std::mem::take(&mut is_pushed_back) || asked.is_empty() {
                 let is_backup = !asked.is_empty();
@@ -338,7 +345,11 @@ impl Uplink {
                 self.prefer_another_route();
                 return Err(RpcError::MintBehind.into());
             }
-            is_pushed_back = matches!(reply, Err(CallError::Unanswered(RpcError::Busy)));
+            is_pushed_back = match reply {
+                Err(CallError::Unanswered(RpcError::Busy)) => true,
+                Err(CallError::Unanswered(RpcError::NotYet)) => is_repeat_budgeted,
+                _ => false,
+            };
             if reply.as_ref().is_err_and(is_transient) {
                 unready.push(index);
             }

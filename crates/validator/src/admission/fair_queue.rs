@@ -18,6 +18,7 @@ pub struct FairQueue<Sender, T> {
 struct Item<Sender, T> {
     sender: Sender,
     size: usize,
+    cost: u64,
     value: T,
 }
 
@@ -44,20 +45,34 @@ impl<Sender: Ord + Copy, T> FairQueue<Sender, T> {
         self.senders.insert(sender, Share { bytes: share.bytes + size, finishes });
         self.free_bytes -= size;
         self.arrivals += 1;
-        self.items.insert((finishes, self.arrivals), Item { sender, size, value });
+        self.items.insert((finishes, self.arrivals), Item { sender, size, cost, value });
         Ok(())
     }
 
     pub fn pop(&mut self) -> Option<T> {
-        let ((finishes, _), Item { sender, size, value }) = self.items.pop_first()?;
+        let ((finishes, _), item) = self.items.pop_first()?;
         self.virtual_now = finishes;
+        Some(self.release(item))
+    }
+
+    /// Takes these out, wherever they are.
+    pub fn remove_if(&mut self, is_removed: impl Fn(&T) -> bool) -> Vec<T> {
+        let removed = Vec::from_iter(self.items.extract_if(.., |_, item| is_removed(&item.value)));
+        // A sender is not charged for turns that it never got, or its later ones would never come.
+        for (_, Item { sender, cost, .. }) in &removed {
+            self.senders.entry(*sender).and_modify(|share| share.finishes -= cost);
+        }
+        removed.into_iter().map(|(_, item)| self.release(item)).collect()
+    }
+
+    fn release(&mut self, Item { sender, size, value, .. }: Item<Sender, T>) -> T {
         self.free_bytes += size;
         let share = self.senders.get_mut(&sender).expect("a sender with an item has a share");
         share.bytes -= size;
         if share.bytes == 0 {
             self.senders.remove(&sender);
         }
-        Some(value)
+        value
     }
 
     pub fn len(&self) -> usize {
@@ -77,6 +92,16 @@ mod tests {
         queue.pop();
         queue.push("newcomer", 100, 7, "news").unwrap();
         assert!([queue.pop(), queue.pop()].contains(&Some("news")));
+    }
+
+    #[test]
+    fn a_sender_whose_items_were_removed_unserved_is_not_put_behind_for_them() {
+        let mut queue = FairQueue::new(10_000);
+        (0..100).for_each(|place| queue.push('a', 1, 10, ('a', place)).unwrap());
+        assert_eq!(queue.remove_if(|(_, place)| *place < 99).len(), 99);
+        (0..3).for_each(|place| queue.push('b', 1, 15, ('b', place)).unwrap());
+        queue.push('a', 1, 10, ('a', 100)).unwrap();
+        assert_eq!([queue.pop(), queue.pop()], [Some(('b', 0)), Some(('a', 100))]);
     }
 
     #[test]

@@ -1,25 +1,37 @@
 //! How much of users' work this validator may have in the log at once. It does no I/O.
 //!
 //! Every member checks and executes whatever any has sealed, in order, and a sealed batch cannot be taken back. So
-//! users' work is sealed only while it fits in this member's share of a window, of which claims take what they need
-//! first. The rest waits in its queue, where senders take turns and what nobody awaits any more is dropped unchecked.
+//! users' work is sealed only while it fits in this member's window, of which claims take what they need first. The
+//! rest waits in its queue, where senders take turns and what could not be answered in time is dropped unchecked.
 //!
-//! Nothing is refused, since a refusal brings the request back sooner. Nor is anything measured: a log that is slow
-//! for want of leaders keeps its window. `journal/overload-by-waiting.md` has the runs.
+//! As in TCP, the window halves when the log is slow, and grows with what the log gets through promptly.
+//! `journal/overload-by-waiting.md` has the runs.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
 use crate::admission::queue::Class;
 
-/// The whole committee's window, as [`cost_us`](crate::mempool::validity::cost_us) for each core. Work stays in it for
-/// about 1 s, and takes half of what that reckons. So a full window keeps the cores busy, and delays a claim by 1 s.
-const WINDOW_US_PER_CORE: u64 = 2_000_000;
+/// All members' windows together, as [`cost_us`](crate::mempool::validity::cost_us) for each core. Work stays in the log
+/// for about 1 s, and on good cores takes half of what that reckons.
+const LARGEST_US_PER_CORE: u64 = 2_000_000;
+/// The window never shrinks below this part of that.
+const SMALLEST_PART: u64 = 16;
 /// Reads have this part of the window, and so has the rest of users' work however many claims there are.
-const LEAST_PART: u64 = 8;
+const USERS_PART: u64 = 8;
+/// From sealing to execution. With a third of the leaders dead, that seldom takes 2 s.
+const SLOW: Duration = Duration::from_millis(2_500);
+/// A window that is not in use grows back in this time.
+const RECOVERY: Duration = Duration::from_secs(60);
 
 pub struct Headroom {
+    cores: u64,
+    /// The window, unless the largest is less.
     window_us: u64,
+    /// What was sealed before then was let in by a larger window.
+    shrunk: Duration,
+    changed: Duration,
     /// What each of [`Class::ALL`] has in the log.
     in_log_us: [Arc<AtomicU64>; 4],
 }
@@ -28,32 +40,59 @@ pub struct Headroom {
 pub struct InLog {
     total_us: Arc<AtomicU64>,
     cost_us: u64,
+    sealed: Duration,
 }
 
 impl Headroom {
     pub fn new(cores: usize) -> Self {
-        Self { window_us: cores as u64 * WINDOW_US_PER_CORE, in_log_us: Default::default() }
+        Self {
+            cores: cores as u64,
+            window_us: u64::MAX,
+            shrunk: Duration::ZERO,
+            changed: Duration::ZERO,
+            in_log_us: Default::default(),
+        }
     }
 
-    /// Whether a queue's next batch may be sealed, while claims of this cost are still queued.
-    pub fn admits(&self, class: Class, queued_claims_us: u64, members: usize) -> bool {
+    /// How much more a queue may seal, while claims of this cost are still queued.
+    pub fn room_us(&self, class: Class, queued_claims_us: u64, members: usize) -> u64 {
         let in_log_us = |class: Class| self.in_log_us[class as usize].load(Relaxed);
-        let share_us = self.window_us / members.max(1) as u64;
+        let window_us = self.window_us.min(self.largest_us(members));
         let claims_us = in_log_us(Class::Staked) + queued_claims_us;
         let most_us = match class {
             // Claims are bounded by the channels, and the penalised queue has a slow pace of its own.
-            Class::Staked | Class::Penalised => return true,
-            Class::Open => share_us.saturating_sub(claims_us).max(share_us / LEAST_PART),
-            Class::Reads => share_us / LEAST_PART,
+            Class::Staked | Class::Penalised => u64::MAX,
+            Class::Open => window_us.saturating_sub(claims_us).max(window_us / USERS_PART),
+            Class::Reads => window_us / USERS_PART,
         };
-        in_log_us(class) <= most_us
+        most_us.saturating_sub(in_log_us(class))
     }
 
     /// Counts a transaction that is being sealed.
-    pub fn enter(&self, class: Class, cost_us: u64) -> InLog {
+    pub fn enter(&self, class: Class, cost_us: u64, now: Duration) -> InLog {
         let total_us = self.in_log_us[class as usize].clone();
         total_us.fetch_add(cost_us, Relaxed);
-        InLog { total_us, cost_us }
+        InLog { total_us, cost_us, sealed: now }
+    }
+
+    /// A block had these. It is slow only if the quickest was, since one batch may be late by chance.
+    pub fn handle_block(&mut self, executed: Vec<InLog>, members: usize, now: Duration) {
+        let Some(sealed) = executed.iter().map(|it| it.sealed).max() else { return };
+        let elapsed = now.saturating_sub(std::mem::replace(&mut self.changed, now));
+        let largest_us = self.largest_us(members);
+        let mut window_us = self.window_us.min(largest_us);
+        if now.saturating_sub(sealed) <= SLOW {
+            window_us += executed.iter().map(|it| it.cost_us).sum::<u64>() / 2;
+            window_us += (largest_us as f64 * elapsed.div_duration_f64(RECOVERY)) as u64;
+        } else if sealed >= self.shrunk {
+            window_us = window_us.min(self.in_log_us.iter().map(|it| it.load(Relaxed)).sum()) / 2;
+            self.shrunk = now;
+        }
+        self.window_us = window_us.max(largest_us / SMALLEST_PART);
+    }
+
+    fn largest_us(&self, members: usize) -> u64 {
+        self.cores * LARGEST_US_PER_CORE / members.max(1) as u64
     }
 }
 
@@ -65,24 +104,49 @@ impl Drop for InLog {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::VecDeque;
+
     use super::*;
 
-    /// How many transactions of 1 ms one of 31 members with 8 cores seals, beside these claims.
-    fn sealed(headroom: &Headroom, class: Class, queued_claims_us: u64) -> Vec<InLog> {
-        let admits = || headroom.admits(class, queued_claims_us, 31);
-        std::iter::from_fn(|| admits().then(|| headroom.enter(class, 1_000))).collect()
+    /// The transactions of 1 ms that one of 31 members seals, beside these claims.
+    fn sealed(headroom: &Headroom, class: Class, claims_us: u64, now: Duration) -> Vec<InLog> {
+        let has_room = || headroom.room_us(class, claims_us, 31) > 0;
+        std::iter::from_fn(|| has_room().then(|| headroom.enter(class, 1_000, now))).collect()
     }
 
     #[test]
     fn claims_take_the_window_first_and_neither_they_nor_reads_shut_openings_out() {
         let headroom = Headroom::new(8);
-        let reads = sealed(&headroom, Class::Reads, 0);
-        assert_eq!((reads.len(), sealed(&headroom, Class::Open, 0).len()), (65, 517));
-        let claims = headroom.enter(Class::Staked, 200_000);
-        assert_eq!(sealed(&headroom, Class::Open, 100_000).len(), 217);
-        assert_eq!(sealed(&headroom, Class::Open, 9_000_000).len(), 65);
-        assert!(headroom.admits(Class::Staked, 9_000_000, 31));
+        let sealed = |class, claims_us| sealed(&headroom, class, claims_us, Duration::ZERO);
+        let reads = sealed(Class::Reads, 0);
+        assert_eq!((reads.len(), sealed(Class::Open, 0).len()), (65, 517));
+        let claims = headroom.enter(Class::Staked, 200_000, Duration::ZERO);
+        assert_eq!(sealed(Class::Open, 100_000).len(), 217);
+        assert_eq!(sealed(Class::Open, 9_000_000).len(), 65);
+        assert!(headroom.room_us(Class::Staked, 9_000_000, 31) > 1 << 60);
         drop(claims);
-        assert_eq!(sealed(&headroom, Class::Open, 0).len(), 517);
+        assert_eq!(sealed(Class::Open, 0).len(), 517);
+    }
+
+    #[test]
+    fn an_endless_crowd_keeps_a_log_of_any_speed_nine_tenths_busy_and_under_5_s_behind() {
+        const BLOCK: Duration = Duration::from_millis(250);
+        for per_block in [5, 20, 100] {
+            let mut headroom = Headroom::new(8);
+            let mut log = VecDeque::new();
+            let mut waits = Vec::new();
+            for now in (0..800).map(|block| BLOCK * block) {
+                log.extend(sealed(&headroom, Class::Open, 0, now));
+                let next = || log.pop_front_if(|it| it.sealed + 4 * BLOCK <= now);
+                let block = Vec::from_iter(std::iter::from_fn(next).take(per_block));
+                if now >= 400 * BLOCK {
+                    waits.extend(block.iter().map(|it| now - it.sealed));
+                }
+                headroom.handle_block(block, 31, now);
+            }
+            assert!(waits.len() >= 360 * per_block, "{} at {per_block}", waits.len());
+            let longest = waits.into_iter().max().unwrap();
+            assert!(longest <= 20 * BLOCK, "{longest:?} at {per_block}");
+        }
     }
 }

@@ -173,11 +173,19 @@ impl Queue {
         (self.len() > 0).then(|| due.saturating_sub(now))
     }
 
-    /// The next batch's worth of those that `sift` gives back.
+    /// Takes out those that came before this time.
+    pub fn expire(&mut self, before: Duration) -> Vec<Waiting> {
+        let expired = self.queue.remove_if(|waiting| waiting.arrived < before);
+        self.cost_us -= expired.iter().map(|waiting| waiting.cost_us).sum::<u64>();
+        expired
+    }
+
+    /// The next batch's worth of those that `sift` gives back. It ends once it has filled `room_us`.
     pub fn take(
         &mut self,
         now: Duration,
         linger: Duration,
+        room_us: u64,
         mut sift: impl FnMut(Waiting) -> Option<Waiting>,
     ) -> Vec<Waiting> {
         self.next_partial = now + linger;
@@ -185,7 +193,7 @@ impl Queue {
         let mut bytes = 0;
         let mut cost = 0;
         while bytes < Batch::TARGET_BYTES
-            && cost < BATCH_COST_US
+            && cost < BATCH_COST_US.min(room_us)
             && taken.len() < Batch::MAX_TRANSACTIONS
             && let Some(waiting) = self.queue.pop()
         {
@@ -220,7 +228,7 @@ mod tests {
             }
             Vec::from_iter(
                 queue
-                    .take(Duration::ZERO, Duration::ZERO, Some)
+                    .take(Duration::ZERO, Duration::ZERO, u64::MAX, Some)
                     .iter()
                     .map(|waiting| waiting.digest),
             )
