@@ -14,11 +14,11 @@ use std::time::Duration;
 use crate::admission::queue::Class;
 
 /// All members' windows together, as [`cost_us`](crate::mempool::validity::cost_us) for each core. Work stays in the log
-/// for about 1 s, and on good cores takes half of what that reckons.
-const LARGEST_US_PER_CORE: u64 = 2_000_000;
+/// for about 1 s, and on good cores takes half of what that reckons. So this is about twice what keeps them busy.
+const LARGEST_US_PER_CORE: u64 = 4_000_000;
 /// The window never shrinks below this part of that.
-const SMALLEST_PART: u64 = 16;
-/// Reads have this part of the window, and so has the rest of users' work however many claims there are.
+const SMALLEST_PART: u64 = 32;
+/// Reads and the rest of users' work are counted apart. Each keeps this part of the window, however many claims there are.
 const USERS_PART: u64 = 8;
 /// From sealing to execution. With a third of the leaders dead, that seldom takes 2 s.
 const SLOW: Duration = Duration::from_millis(2_500);
@@ -62,8 +62,9 @@ impl Headroom {
         let most_us = match class {
             // Claims are bounded by the channels, and the penalised queue has a slow pace of its own.
             Class::Staked | Class::Penalised => u64::MAX,
-            Class::Open => window_us.saturating_sub(claims_us).max(window_us / USERS_PART),
-            Class::Reads => window_us / USERS_PART,
+            Class::Open | Class::Reads => {
+                window_us.saturating_sub(claims_us).max(window_us / USERS_PART)
+            }
         };
         most_us.saturating_sub(in_log_us(class))
     }
@@ -119,13 +120,13 @@ mod tests {
         let headroom = Headroom::new(8);
         let sealed = |class, claims_us| sealed(&headroom, class, claims_us, Duration::ZERO);
         let reads = sealed(Class::Reads, 0);
-        assert_eq!((reads.len(), sealed(Class::Open, 0).len()), (65, 517));
+        assert_eq!((reads.len(), sealed(Class::Open, 0).len()), (1_033, 1_033));
         let claims = headroom.enter(Class::Staked, 200_000, Duration::ZERO);
-        assert_eq!(sealed(Class::Open, 100_000).len(), 217);
-        assert_eq!(sealed(Class::Open, 9_000_000).len(), 65);
+        assert_eq!(sealed(Class::Open, 100_000).len(), 733);
+        assert_eq!(sealed(Class::Open, 9_000_000).len(), 130);
         assert!(headroom.room_us(Class::Staked, 9_000_000, 31) > 1 << 60);
         drop(claims);
-        assert_eq!(sealed(Class::Open, 0).len(), 517);
+        assert_eq!(sealed(Class::Open, 0).len(), 1_033);
     }
 
     #[test]

@@ -5,6 +5,7 @@
 //! learn whose tag is whose.
 
 use std::collections::BTreeSet;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -37,9 +38,9 @@ const SAVED_BYTES_PER_S: f64 = (128 << 10) as f64;
 /// The pause after weighing the directory, for each relay in it: 20 s with 200,000.
 const WEIGHING_PAUSE: Duration = Duration::from_micros(100);
 /// Certificates that this validator collects alone at one time. Where cores are short, the rest wait their turn.
-const COLLECTIONS: usize = 64;
+const COLLECTIONS: usize = 32;
 /// Peers are asked twice in this time. A caller who has reached too few of them holds a place for no longer.
-const COLLECTED_WITHIN: Duration = Duration::from_secs(2);
+const PLACE_HELD_FOR: Duration = Duration::from_secs(2);
 
 pub struct DirectoryService {
     context: Arc<Context>,
@@ -136,8 +137,13 @@ impl DirectoryService {
     ) -> Option<Certified<RoutedPrefix>> {
         let Context { host, engine, .. } = &*self.context;
         host.sleep(wait).await;
-        let _place = host.within(joins::LONGEST_WAIT - wait, self.collections.acquire()).await?;
-        host.within(COLLECTED_WITHIN, engine.collect(prefix)).await
+        let place = host.within(joins::LONGEST_WAIT - wait, self.collections.acquire()).await?;
+        let mut collecting = pin!(engine.collect(prefix));
+        if let Some(certified) = host.within(PLACE_HELD_FOR, &mut collecting).await {
+            return Some(certified);
+        }
+        drop(place);
+        Some(collecting.await)
     }
 
     /// Whether to sign a prefix for a peer. Only one that a request from there has asked for, so the peer learns of no other.

@@ -145,7 +145,7 @@ impl Interceptor for Sealed {
 }
 
 #[test]
-fn users_work_beyond_the_window_waits_unrefused_and_is_never_logged_if_its_caller_goes() {
+fn while_the_log_is_slow_users_work_waits_unrefused_and_is_never_logged_if_its_caller_goes() {
     Simulation::run(1, async |simulation| {
         let mut cluster = Cluster::with(&simulation, 4, Params::for_epoch_ms(600_000), 1024);
         let sealed = Arc::new(Sealed::default());
@@ -154,7 +154,7 @@ fn users_work_beyond_the_window_waits_unrefused_and_is_never_logged_if_its_calle
         let well = || cluster.hosts.iter().all(|site| site.machine.is_well());
         simulation.expect("a start", IN_CALM, well).await;
         let site = &cluster.hosts[0];
-        // Each costs 4.1 ms, and reads have 500 ms of this validator's share.
+        // Each costs 4.1 ms, and the smallest window is 250 ms.
         let read = |nonce| Transaction::Query { nonce, query: Query::Roots(Epoch(0)) };
         let ask = |nonce: u128, patience_s| {
             let from = IpPrefix::of(Ipv4Addr::from_bits((1 + nonce as u32) << 16).into());
@@ -166,12 +166,20 @@ fn users_work_beyond_the_window_waits_unrefused_and_is_never_logged_if_its_calle
 
         let machines = simulation.machines();
         simulation.partition(&machines[..1], &machines[1..]);
-        let patient = join_all((0..300).map(|nonce| ask(nonce, 10)));
+        let heal = async {
+            simulation.wait(Duration::from_secs(3)).await;
+            simulation.heal();
+        };
+        let (slow, ()) = futures::join!(ask(400, 10), heal);
+        assert!(matches!(slow, Some(Ok(_))));
+
+        simulation.partition(&machines[..1], &machines[1..]);
+        let patient = join_all((0..100).map(|nonce| ask(nonce, 10)));
         let others = async {
-            simulation.wait(Duration::from_secs(2)).await;
+            simulation.wait(Duration::from_millis(500)).await;
             let gone = join_all((300..400).map(|nonce| ask(nonce, 1))).await;
             assert!(gone.iter().all(Option::is_none));
-            assert!((120..130).contains(&count_sealed(0..400)), "{}", count_sealed(0..400));
+            assert_eq!(count_sealed(0..400), 61);
             simulation.heal();
         };
         let (replies, ()) = futures::join!(patient, others);
