@@ -28,6 +28,8 @@ pub(crate) struct Hedging {
     requests: u32,
     /// When the budget will be full again.
     refilled: Option<Instant>,
+    /// When the last prompt answer came.
+    prompt: Option<Instant>,
 }
 
 impl Hedging {
@@ -36,11 +38,15 @@ impl Hedging {
         self.slowest = Some((took.max(self.slowest(now) * 9 / 10), now));
         if took <= usual {
             self.refilled = None;
+            self.prompt = Some(now);
         }
     }
 
-    /// Takes a copy out of the budget, if it has one.
-    pub fn may_copy(&mut self, usual: Duration, now: Instant) -> bool {
+    /// Takes a copy out of the budget, if it has one. It is free if a prompt answer has come since its call began to wait.
+    pub fn may_copy(&mut self, usual: Duration, since: Instant, now: Instant) -> bool {
+        if self.prompt > Some(since) {
+            return true;
+        }
         let refilled = self.refilled.map_or(now, |at| at.max(now)) + LONGEST * usual;
         let is_within = refilled <= now + BUDGET * LONGEST * usual;
         if is_within {

@@ -278,11 +278,11 @@ impl Uplink {
             }
         };
         let next_copy = |delay| async move {
-            let latest = Instant::now() + Self::LONGEST_BUDGET_WAIT;
+            let since = Instant::now();
             tokio::time::sleep(delay).await;
             while is_adaptive
-                && Instant::now() < latest
-                && !hedging.lock().may_copy(usual, Instant::now())
+                && since.elapsed() < Self::LONGEST_BUDGET_WAIT
+                && !hedging.lock().may_copy(usual, since, Instant::now())
             {
                 tokio::time::sleep(Self::BUDGET_POLL).await;
             }

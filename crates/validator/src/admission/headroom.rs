@@ -82,11 +82,14 @@ impl Headroom {
         let elapsed = now.saturating_sub(std::mem::replace(&mut self.changed, now));
         let largest_us = self.largest_us(members);
         let mut window_us = self.window_us.min(largest_us);
+        let used_us = self.in_log_us.iter().map(|it| it.load(Relaxed)).sum::<u64>();
         if now.saturating_sub(sealed) <= SLOW {
+            if used_us < window_us / 2 {
+                window_us += (largest_us as f64 * elapsed.div_duration_f64(RECOVERY)) as u64;
+            }
             window_us += executed.iter().map(|it| it.cost_us).sum::<u64>() / 2;
-            window_us += (largest_us as f64 * elapsed.div_duration_f64(RECOVERY)) as u64;
         } else if sealed >= self.shrunk {
-            window_us = window_us.min(self.in_log_us.iter().map(|it| it.load(Relaxed)).sum()) / 2;
+            window_us = window_us.min(used_us) / 2;
             self.shrunk = now;
         }
         self.window_us = window_us.max(largest_us / SMALLEST_PART);
