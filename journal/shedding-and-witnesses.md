@@ -5,7 +5,7 @@ of a machine whose load average was 150 to 600. None was repeated three times, s
 
 ## Shedding
 
-[The manual](../docs/design/validators.md#overload) has the rule. **No run shows that it helps. It harmed a committee of 4, so it acts only from 10 members, on a model's word.**
+It has since been [replaced](overload-by-waiting.md). **No run shows that it helps. It harmed a committee of 4, so it acts only from 10 members, on a model's word.**
 `tollgate-lab surge` is the measure. `solo --surge` cannot be: its stand-in sheds nothing, and its relays never merge receipts.
 
     tollgate-lab surge --rate 4000 --usual-rate 400 --after-s 35 --relays 2500 --witnesses 0 --validator-cpus 0 --out /tmp/surge
