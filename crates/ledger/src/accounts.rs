@@ -167,6 +167,8 @@ impl Accounts {
             for account in guesses.iter().flatten().filter_map(|&it| self.accounts.peek(it)) {
                 std::hint::black_box((account.id.0[0], account.balance));
             }
+            let new = items.iter().zip(guesses).filter(|(_, guess)| guess.is_none());
+            self.accounts.find_together(new.map(|(item, _)| due(item).0));
             for ((id, amount), &guess) in items.iter().map(&due).zip(guesses) {
                 self.add(now, id, guess, amount, true);
             }

@@ -69,6 +69,10 @@ impl Subject {
         Digest::of("tollgate/archive/1", &self)
     }
 
+    pub fn account(&self) -> Option<AccountId> {
+        if let Self::Account(id) = self { Some(*id) } else { None }
+    }
+
     /// Adds all that a transaction may read.
     pub fn of_transaction(Checked { digest, body, .. }: &Checked, all: &mut Vec<Self>) {
         let Ok(body) = body else { return };

@@ -10,15 +10,15 @@ use crate::{IdleRecord, Lazy, Nullifier, Slot};
 
 /// One finalized block of the log.
 #[derive(Clone, Copy, Debug)]
-pub struct Block<'a> {
+pub struct Block<'a, T = Verified<Checked>> {
     /// Its place in the log, which must be above the last one executed.
     pub height: u64,
     /// The time that the validators agreed on.
     pub time: Timestamp,
     /// Whether it carries a quorum's word that the [closing](crate::Ledger::closing) epoch's claims are in.
     pub drained: bool,
-    /// In the order of the log.
-    pub transactions: &'a [Verified<Checked>],
+    /// In the order of the log. They may be references, so that batches need not be copied.
+    pub transactions: &'a [T],
 }
 
 /// What came of a block.

@@ -252,6 +252,11 @@ impl Channels {
         )
     }
 
+    /// Who paid for those of a few channels that are in the table. They are then in the cache.
+    pub fn payers(&self, ids: Vec<ChannelId>) -> Vec<Payer> {
+        self.table.find_together(ids).into_iter().flatten().map(|(_, it)| it.payer).collect()
+    }
+
     /// Brings the channels that are at these positions into the cache.
     pub fn prefetch(&self, positions: impl Iterator<Item = Position>) {
         for channel in Vec::from_iter(positions.filter_map(|position| self.table.peek(position))) {

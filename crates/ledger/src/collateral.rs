@@ -10,6 +10,7 @@ use tollgate_protocol::{Amount, Bond, ByteCount, Epoch, Payout, RelayId, Role, p
 
 use crate::execute::BlockRun;
 use crate::ledger::State;
+use crate::table::AT_ONCE;
 
 /// A ring can run up debts on purpose, so it must earn less by them than by leaving the same stake bonded.
 const LOANS_PER_GUARANTEE: u64 = 32;
@@ -27,9 +28,8 @@ impl BlockRun<'_> {
     /// Moves the pay in relays' bonds to their accounts, where debts are collected, and returns each one's.
     pub fn release_collateral(&mut self) -> BTreeMap<RelayId, Amount> {
         let released = self.state.stakes.take_relays_pay();
-        for (relay, &pay) in &released {
-            self.state.accounts.credit(self.now, relay.account(), pay);
-        }
+        let due = Vec::from_iter(&released);
+        self.state.accounts.credit_all(self.now, &due, |(relay, pay)| (relay.account(), **pay));
         released
     }
 
@@ -54,10 +54,14 @@ impl BlockRun<'_> {
             let covered = bond.stake.saturating_sub(bond.lent) + guarantee(&bond);
             Some((relay.account(), at_risk.saturating_sub(covered).min(pay)))
         });
-        for (account, needed) in needed.into_iter().flatten() {
-            let taken = needed.min(accounts.balance(account));
-            if taken > Amount::ZERO && stakes.earn(Role::Relay, account, taken) {
-                accounts.debit(self.now, account, taken).expect("no more than it has is taken");
+        let needed = needed.into_iter().flatten().filter(|(_, needed)| *needed > Amount::ZERO);
+        for needed in Vec::from_iter(needed).chunks(AT_ONCE) {
+            accounts.table().find_together(needed.iter().map(|(account, _)| *account));
+            for &(account, needed) in needed {
+                let taken = needed.min(accounts.balance(account));
+                if taken > Amount::ZERO && stakes.earn(Role::Relay, account, taken) {
+                    accounts.debit(self.now, account, taken).expect("no more than it has is taken");
+                }
             }
         }
     }

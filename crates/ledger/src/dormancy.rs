@@ -7,7 +7,7 @@
 //! *partial* account in memory, which is added to the archived one when either is read, and merged with it when a
 //! transaction changes it or the sweep takes it. Accounts whose balances are read in the same way never leave the memory.
 
-use tollgate_protocol::{AccountId, Digest, Epoch, Role, Version};
+use tollgate_protocol::{AccountId, Digest, Epoch, Role, Version, parallel};
 
 use crate::FlushedRun;
 use crate::accounts::{Account, Now};
@@ -16,7 +16,7 @@ use crate::execute::BlockRun;
 use crate::idle::Answers;
 use crate::ledger::State;
 use crate::purses::Payer;
-use crate::table::{Deadline, Position, Record, Table};
+use crate::table::{AT_ONCE, Deadline, Position, Record, Table};
 
 /// A few milliseconds' work. At 7 blocks a second, a sweep gets through 17 million accounts in an epoch.
 const SWEPT_AT_ONCE: u32 = 4096;
@@ -45,24 +45,33 @@ impl State {
         Some(account)
     }
 
-    /// Whether a read of this would go to the archive.
-    pub fn may_be_archived(&self, subject: Subject) -> bool {
-        match subject {
+    /// The keys of those of these whose reading would go to the archive's files.
+    pub fn archive_keys(&self, subjects: &[Subject]) -> Vec<Digest> {
+        if self.accounts.archive.flushed().next().is_none() {
+            return Vec::new();
+        }
+        let may_be_archived = |subject: &&Subject| match **subject {
             Subject::Account(id) => !self.accounts.is_whole(id),
             Subject::Name(digest) => !self.accounts.has_executed(digest),
             Subject::Batch(id) => self.gifts.batches.find(&id).is_none(),
-        }
+        };
+        parallel::flat_map_chunks(subjects, AT_ONCE, |subjects| {
+            self.accounts.table().find_together(subjects.iter().filter_map(Subject::account));
+            subjects.iter().filter(may_be_archived).map(|subject| subject.key()).collect()
+        })
     }
 
     /// The accounts that the next block's sweep may merge.
-    pub fn swept_next(&self) -> impl Iterator<Item = Subject> {
+    pub fn swept_next(&self) -> Vec<Subject> {
         let table = self.accounts.table();
+        let is_in_grace = self.clock.claiming() != self.clock.running().epoch;
         let before = match self.accounts.archive.sweep {
-            Some(Sweep::Accounts(before)) => before,
+            Some(Sweep::Accounts(before)) if !is_in_grace => before,
             _ => 0,
         };
         let coming = steps(table, before).0.map(|position| table.at(position));
-        coming.filter(|it| it.is_stale() && it.is_partial()).map(|it| Subject::Account(*it.key()))
+        let merged = coming.filter(|it| it.is_stale() && it.is_partial());
+        merged.map(|it| Subject::Account(*it.key())).collect()
     }
 
     /// Goes on with the sweep, or begins one if it is time. It comes before all else that changes an account in its block.

@@ -4,6 +4,8 @@
 //! claims of the block that settles an epoch still count in it. A transaction is checked in full
 //! before it changes anything. One that has run before changes nothing, and is answered as it was.
 
+use std::borrow::Borrow;
+
 use tollgate_protocol::census::CensusReport;
 use tollgate_protocol::merkle::Tree;
 use tollgate_protocol::{
@@ -15,11 +17,13 @@ use tollgate_protocol::{
 use crate::accounts::Now;
 use crate::ahead::Ahead;
 use crate::ledger::State;
-use crate::table::Position;
+use crate::table::{AT_ONCE, Position};
 use crate::{Block, Event, Executed, Hints, Ledger, Lookup, LookupResults};
 
 /// Most probes' channels are closed by then, and the settling block is spared looking them up.
 const TIDY_BEFORE_END_MS: u64 = 2_000;
+/// A transaction names up to twice as many records as a receipt does.
+const PREFETCHED_AT_ONCE: usize = AT_ONCE / 2;
 
 impl Ledger {
     /// Runs the next block of the log, for a ledger that has flushed no nullifiers.
@@ -33,8 +37,19 @@ impl Ledger {
     /// # Panics
     ///
     /// If its height is not above the last, an answer is missing, or money has appeared or vanished.
-    pub fn execute_with(&mut self, block: &Block, results: LookupResults) -> Executed {
-        let hints = self.ahead.hints.take().unwrap_or_else(|| self.locate(block.transactions).0);
+    pub fn execute_with(
+        &mut self,
+        block: &Block<impl Borrow<Verified<Checked>>>,
+        results: LookupResults,
+    ) -> Executed {
+        let Block { height, time, drained, transactions } = *block;
+        let transactions = &Vec::from_iter(transactions.iter().map(Borrow::borrow));
+        self.run(&Block { height, time, drained, transactions }, results)
+    }
+
+    fn run(&mut self, block: &Block<&Verified<Checked>>, results: LookupResults) -> Executed {
+        let hints = self.ahead.hints.take();
+        let hints = hints.unwrap_or_else(|| self.locate(block.transactions.iter().copied()).0);
         let params = self.network.params();
         let state = &mut self.state;
         let last = state.checkpoint;
@@ -62,7 +77,11 @@ impl Ledger {
         let mut outcomes = Vec::with_capacity(block.transactions.len());
         let mut paid = Vec::with_capacity(block.transactions.len());
         let mut new_claims = Vec::with_capacity(block.transactions.len());
-        for transaction in block.transactions {
+        for (place, transaction) in block.transactions.iter().enumerate() {
+            if place.is_multiple_of(PREFETCHED_AT_ONCE) {
+                let coming = &block.transactions[place..];
+                run.state.prefetch(&coming[..coming.len().min(PREFETCHED_AT_ONCE)]);
+            }
             let escrow = run.state.channels.escrow();
             outcomes.push(run.transaction(transaction));
             // Each rise and each close takes something out of escrow.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tollgate_protocol::{ByteCount, Params, Payout, Rate, RelayId, Role, Version};
+use tollgate_protocol::{ByteCount, Params, Payout, Rate, RelayId, Role, Version, parallel};
 
 use crate::earnings::Score;
 use crate::execute::BlockRun;
@@ -49,7 +49,9 @@ impl BlockRun<'_> {
             absences.0.keys().copied().filter(|&relay| absences.has_lapsed(self.params, relay));
         let count =
             |relay| (relay, absences.0.get(&relay).map_or(1, |epochs| epochs.saturating_add(1)));
-        absences.0 = stakes.sponsored().filter(is_absent).chain(lapsed).map(count).collect();
+        let sponsored = Vec::from_iter(stakes.sponsored());
+        let absent = parallel::map(&sponsored, |relay| is_absent(relay).then_some(*relay));
+        absences.0 = absent.into_iter().flatten().chain(lapsed).map(count).collect();
         absences.0.retain(|relay, epochs| {
             if *epochs < longest {
                 return true;

@@ -16,7 +16,7 @@ use tollgate_protocol::{
 };
 
 use crate::Keysets;
-use crate::table::{Deadline, Record, Table};
+use crate::table::{AT_ONCE, Deadline, Record, Table};
 
 state! {
     /// Stands for a note. To block somebody's, one would need a second preimage.
@@ -184,7 +184,14 @@ impl Nullifiers {
             let denomination = flushed.or_else(|| self.find_recent(keysets, lookup))?;
             Some(Nullifier { fingerprint: lookup.fingerprint, denomination })
         };
-        results.iter().filter_map(find).collect()
+        let mut found = Vec::new();
+        for results in Vec::from_iter(results).chunks(AT_ONCE) {
+            for table in self.recent.values().rev().take(2) {
+                table.find_together(results.iter().map(|(lookup, _)| lookup.fingerprint));
+            }
+            found.extend(results.iter().copied().filter_map(find));
+        }
+        found
     }
 
     pub fn set_results(&mut self, results: LookupResults) {

@@ -53,6 +53,12 @@ impl Payment {
         Self { key: Digest(key.0).prefix(), content }
     }
 
+    /// The keys of all the records that a payment leaves.
+    pub fn keys(purse: AccountId, key: PublicKey, pay: &Pay) -> impl Iterator<Item = [u8; 16]> {
+        let notes = pay.notes.iter().map(move |(note, _)| Self::of_note(purse, note).key);
+        notes.chain([Digest(key.0).prefix()])
+    }
+
     /// That a payment has put this note into this purse.
     pub fn of_note(purse: AccountId, note: &Note) -> Self {
         let key = Digest::of("tollgate/payments-note/1", &(purse, note.era, note.key)).prefix();
@@ -96,6 +102,11 @@ impl Purses {
     /// What all purses have in channels, counted afresh.
     pub fn recount(&self) -> u128 {
         self.pages.iter().flat_map(Page::iter).map(|purse| u128::from(purse.escrow.0)).sum()
+    }
+
+    /// Brings the places of a few [keys](Payment::keys) into the cache.
+    pub fn prefetch(&self, keys: Vec<[u8; 16]>) {
+        self.payments.find_together(keys);
     }
 
     /// Whether this payment has run. Another one with its key is refused.

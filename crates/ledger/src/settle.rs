@@ -104,7 +104,9 @@ impl BlockRun<'_> {
             let listed = self.list_open_probe_channels(span.epoch, &mut measurements);
             tree.replace(&measurements, listed);
         };
-        let (rows, ()) = parallel::join(relays, || Arc::<[Payout]>::from(&*payouts), list);
+        // Most of a copy's time is its pages' faults, which several threads can take.
+        let copy = || Arc::new(parallel::map(&payouts, Payout::clone));
+        let (rows, ()) = parallel::join(relays, copy, list);
         let measurement_tree = tree;
         let summary = EpochSummary {
             epoch: span.epoch,

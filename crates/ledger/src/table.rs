@@ -8,7 +8,7 @@
 //! - a clone shares the [pages](crate::page).
 //!
 //! The index from key to position is not state. It is hashed under a secret of this process, so chosen
-//! keys cannot pile up in it, and it is never iterated, so that secret cannot reach an outcome.
+//! keys cannot pile up in it, and it is iterated only to rebuild it, so that secret cannot reach an outcome.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -27,7 +27,7 @@ pub const AT_ONCE: usize = 128;
 /// Something that a [`Table`] can hold.
 pub trait Record: Clone {
     /// What it is found by.
-    type Key: Hash + Eq;
+    type Key: Hash + Eq + Copy;
 
     /// Its key, which never changes.
     fn key(&self) -> &Self::Key;
@@ -100,25 +100,35 @@ impl<R: Record> Table<R> {
     where
         R: Send + Sync,
     {
+        parallel::flat_map_chunks(items, AT_ONCE, |items| {
+            self.find_together(items.iter().map(&key)).into_iter().map(&each).collect()
+        })
+    }
+
+    /// The record with each of a few keys, if there is one. Those records, and the keys' parts of the index, are then in
+    /// this thread's cache.
+    pub fn find_together(
+        &self,
+        keys: impl IntoIterator<Item = R::Key>,
+    ) -> Vec<Option<(Position, &R)>> {
         let index = self.index();
         let with_record = |position| (position, self.at(position));
-        parallel::flat_map_chunks(items, AT_ONCE, |items| {
-            let keys = Vec::from_iter(items.iter().map(&key));
-            let hashes = keys.iter().map(|key| index.hash(key));
-            let shards = Vec::from_iter(hashes.map(|hash| (&index.shards[shard(hash)], hash)));
-            // If no position may be a key's, there is no such key. Otherwise the first nearly always is.
-            let first =
-                |(shard, hash): (&'_ HashTable<_>, _)| shard.iter_hash(hash).next().copied();
-            let places = Vec::from_iter(shards.into_iter().map(first));
-            let position = |place: Option<_>| Some(index.pages.position(place?));
-            let guesses = Vec::from_iter(places.into_iter().map(position));
-            let guessed = Vec::from_iter(guesses.into_iter().map(|guess| guess.map(with_record)));
-            let confirm = |(guessed, key): (Option<(_, &R)>, _)| match guessed {
-                Some((_, record)) if record.key() != key => each(self.find(key).map(with_record)),
-                guessed => each(guessed),
-            };
-            guessed.into_iter().zip(&keys).map(confirm).collect()
-        })
+        let keys = Vec::from_iter(keys);
+        let hashes = keys.iter().map(|key| index.hash(key));
+        let shards = Vec::from_iter(hashes.map(|hash| (&index.shards[shard(hash)], hash)));
+        // If no position may be a key's, there is no such key. Otherwise the first nearly always is.
+        let slots =
+            Vec::from_iter(shards.iter().map(|(shard, hash)| shard.iter_hash(*hash).next()));
+        let places = Vec::from_iter(slots.into_iter().map(Option::<&Place>::copied));
+        let position = |place: Option<_>| Some(index.pages.position(place?));
+        let guesses = Vec::from_iter(places.into_iter().map(position));
+        let mut found = Vec::from_iter(guesses.into_iter().map(|guess| guess.map(with_record)));
+        for (found, key) in found.iter_mut().zip(&keys) {
+            if found.is_some_and(|(_, record)| record.key() != key) {
+                *found = self.find(key).map(with_record);
+            }
+        }
+        found
     }
 
     /// What [`Self::find`] gives, and sooner if the guess is right. It may be wrong or stale.
@@ -304,7 +314,7 @@ impl<R: BorshDeserialize> BorshDeserialize for Bucket<R> {
     }
 }
 
-#[allow(clippy::disallowed_types, reason = "the index is never iterated")]
+#[allow(clippy::disallowed_types, reason = "no outcome depends on the order of the index")]
 struct Index {
     secret: std::hash::RandomState,
     shards: Vec<HashTable<Place>>,
@@ -394,7 +404,20 @@ impl Index {
         let hash_at =
             |&place: &Place| self.secret.hash_one(buckets.at(self.pages.position(place)).key());
         let hash = self.secret.hash_one(buckets.at(position).key());
-        self.shards[shard(hash)].insert_unique(hash, place, hash_at);
+        let shard = &mut self.shards[shard(hash)];
+        // Left to itself, a full shard would wait for each of its records in turn, and hold up a block for 0.1 s.
+        if shard.len() == shard.capacity() {
+            let room = shard.len() + shard.len() / 4 + 1;
+            let places = Vec::from_iter(std::mem::replace(shard, HashTable::with_capacity(room)));
+            for places in places.chunks(AT_ONCE) {
+                let records = places.iter().map(|&place| buckets.at(self.pages.position(place)));
+                let keys = Vec::from_iter(Vec::from_iter(records).into_iter().map(|it| *it.key()));
+                for (key, &place) in keys.iter().zip(places) {
+                    shard.insert_unique(self.secret.hash_one(key), place, hash_at);
+                }
+            }
+        }
+        shard.insert_unique(hash, place, hash_at);
     }
 
     fn entry(

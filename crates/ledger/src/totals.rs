@@ -57,7 +57,7 @@ impl Totals {
         &mut self,
         params: &Params,
         summary: &EpochSummary,
-        rows: Arc<[Payout]>,
+        rows: Arc<Vec<Payout>>,
         gone: Vec<RelayId>,
     ) -> Chore {
         // An outage stretches an epoch, and most of its bytes may then be of the later month.
@@ -136,7 +136,7 @@ mod tests {
             totals.add(
                 &params,
                 &summary,
-                [testing::payout(RELAY, None, ByteCount(1))].into(),
+                vec![testing::payout(RELAY, None, ByteCount(1))].into(),
                 Vec::new(),
             );
         }

@@ -174,15 +174,15 @@ impl Ledger {
         self.locate(transactions).1
     }
 
-    /// The same, given those of its channels that are not in the active table, and all else that it names.
+    /// The same, given its channels that are not in memory, and its keys in the archive.
     pub(crate) fn block_lookups(
         &self,
-        inactive: impl Iterator<Item = ChannelId>,
-        named: Vec<Subject>,
+        absent: Vec<ChannelId>,
+        archived: Vec<Digest>,
     ) -> IdleLookups {
         let claiming = self.state.clock.claiming();
-        let mut lookups = self.lookups_of(inactive, usize::MAX);
-        self.add_archived(&mut lookups, named.into_iter().chain(self.state.swept_next()));
+        let mut lookups = self.lookups_of_absent(absent.into_iter());
+        self.add_archived(&mut lookups, archived);
         lookups.due = self.state.channels.idle().runs.due(claiming);
         lookups.due.extend(self.state.accounts.archive.due(claiming));
         lookups.due.retain(|(run, _)| lookups.runs.contains(run));
@@ -191,11 +191,14 @@ impl Ledger {
 
     /// What it needs from disk to know of these channels, or of the first so many that are not in memory.
     pub fn lookups_of(&self, ids: impl IntoIterator<Item = ChannelId>, most: usize) -> IdleLookups {
+        self.lookups_of_absent(ids.into_iter().filter(|&id| self.channel(id).is_none()).take(most))
+    }
+
+    fn lookups_of_absent(&self, absent: impl Iterator<Item = ChannelId>) -> IdleLookups {
         let runs = Vec::from_iter(self.state.channels.idle().runs.flushed());
         if runs.is_empty() {
             return IdleLookups::default();
         }
-        let absent = ids.into_iter().filter(|&id| self.channel(id).is_none()).take(most);
         IdleLookups { runs, channels: absent.map(|id| id.0).collect(), ..IdleLookups::default() }
     }
 
@@ -218,17 +221,13 @@ impl Ledger {
             }
             _ => {}
         }
-        self.add_archived(&mut lookups, named.into_iter());
+        self.add_archived(&mut lookups, self.state.archive_keys(&named));
         lookups
     }
 
-    fn add_archived(&self, lookups: &mut IdleLookups, subjects: impl Iterator<Item = Subject>) {
-        let runs = Vec::from_iter(self.state.accounts.archive.flushed());
-        if !runs.is_empty() {
-            lookups.runs.extend(runs);
-            let absent = subjects.filter(|subject| self.state.may_be_archived(*subject));
-            lookups.archived = absent.map(|subject| subject.key().0).collect();
-        }
+    fn add_archived(&self, lookups: &mut IdleLookups, keys: Vec<Digest>) {
+        lookups.runs.extend(self.state.accounts.archive.flushed());
+        lookups.archived = keys.into_iter().map(|key| key.0).collect();
     }
 
     /// Whether any channel is on disk.

@@ -67,6 +67,6 @@ impl Ledger {
     pub fn recall_rows(&mut self, summary: &EpochSummary, rows: &[Payout]) {
         let State { totals, earnings, .. } = &mut self.state;
         let gone = totals.relays().filter(|&relay| !earnings.has(relay)).collect();
-        totals.add(self.network.params(), summary, rows.into(), gone).run();
+        totals.add(self.network.params(), summary, rows.to_vec().into(), gone).run();
     }
 }
