@@ -48,6 +48,12 @@ pub trait Disk: Send + Sync + 'static {
     /// Up to `limit` bytes from `offset` on, unless the file is missing or unreadable.
     fn read(&self, name: &str, offset: u64, limit: usize) -> Option<Vec<u8>>;
 
+    /// So many bytes from each of these offsets on, unless any read fails or is short.
+    fn read_each(&self, name: &str, offsets: &[u64], length: usize) -> Option<Vec<Vec<u8>>> {
+        let read = |&offset| self.read(name, offset, length).filter(|bytes| bytes.len() == length);
+        offsets.iter().map(read).collect()
+    }
+
     /// Whether there is such a file, even if it cannot be read.
     fn exists(&self, name: &str) -> bool;
 
@@ -173,6 +179,18 @@ impl Disk for Folder {
         file.seek(SeekFrom::Start(offset)).ok()?;
         file.read_exact(&mut bytes).ok()?;
         Some(bytes)
+    }
+
+    /// Opening a file takes longer than reading a page of it from the cache.
+    fn read_each(&self, name: &str, offsets: &[u64], length: usize) -> Option<Vec<Vec<u8>>> {
+        let mut file = File::open(self.path(name)).ok()?;
+        let read = |&offset| {
+            let mut bytes = vec![0; length];
+            file.seek(SeekFrom::Start(offset)).ok()?;
+            file.read_exact(&mut bytes).ok()?;
+            Some(bytes)
+        };
+        offsets.iter().map(read).collect()
     }
 
     fn exists(&self, name: &str) -> bool {

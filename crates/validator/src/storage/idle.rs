@@ -5,12 +5,12 @@
 //! built from the file, under a secret of this validator's, and building it checks the file against its digest. A copy on
 //! disk spares the next start from reading the runs.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_ledger::{FlushedRun, IdleAnswers, IdleLookups, IdleRecord, Slot};
-use tollgate_protocol::{Epoch, codec};
+use tollgate_protocol::{Epoch, codec, parallel};
 
 use crate::storage::catalogue::Catalogue;
 use crate::storage::disk::{Disk, INDEXES_DIR, SYNC_BYTES};
@@ -19,6 +19,8 @@ use crate::storage::segment::{Damaged, Segment};
 use crate::wire::message::Span;
 
 const RECORDS_PER_PAGE: usize = CONTENT_BYTES / IdleRecord::BYTES;
+/// So many are read from one opening of their file.
+const PAGES_AT_ONCE: usize = 32;
 /// Half a cache line of entries, or up to twice that.
 const ENTRIES_PER_BUCKET: u64 = 8;
 /// Keys a saved index's checksum, so that one of another format is built again.
@@ -37,6 +39,8 @@ pub struct IdleFiles {
 pub struct PageId {
     pub segment: Segment,
     pub number: u64,
+    /// A Bloom filter of the keys that are looked for on it. It spares most of its records a search.
+    filter: u64,
 }
 
 /// An id's hash is `bucket, tag`, and an entry is `tag, page`. In a run of 5 million a tag has 15 bits, so 1 lookup in
@@ -86,8 +90,9 @@ impl IdleFiles {
     pub fn index(&self, disk: &dyn Disk, segment: Segment) -> Result<RunIndex, Damaged> {
         let mut hashes = Vec::with_capacity(segment.counts.all as usize);
         for (number, content) in (0..).zip(segment.certified_pages(disk)) {
-            let records = PageId { segment, number }.records(&content?);
-            hashes.extend(records.iter().map(|(_, record)| hash(self.secret, record.key())));
+            let content = content?;
+            let records = page_records(segment, number, &content);
+            hashes.extend(records.map(|(_, record)| hash(self.secret, record.key())));
         }
         Ok(RunIndex::of(segment, self.secret, &hashes))
     }
@@ -123,14 +128,22 @@ impl IdleFiles {
         let mut pages = Vec::new();
         for name in &lookups.runs {
             let index = self.runs.get(name)?;
-            let mut numbers =
-                BTreeSet::from_iter(lookups.keys(*name).iter().flat_map(|key| index.pages(key)));
-            for (_, places) in lookups.due.iter().filter(|(run, _)| run == name) {
-                numbers.extend(page(places.start)..=page(places.end - 1));
+            let mut filters = BTreeMap::<u64, u64>::new();
+            for key in lookups.keys(*name) {
+                for number in index.pages(key) {
+                    *filters.entry(number).or_default() |= filter_bit(key);
+                }
             }
-            pages.extend(
-                numbers.into_iter().map(|number| PageId { segment: index.segment, number }),
-            );
+            for (_, places) in lookups.due.iter().filter(|(run, _)| run == name) {
+                let numbers = page(places.start)..=page(places.end - 1);
+                filters.extend(numbers.map(|number| (number, u64::MAX)));
+            }
+            let segment = index.segment;
+            pages.extend(filters.into_iter().map(|(number, filter)| PageId {
+                segment,
+                number,
+                filter,
+            }));
         }
         Some(pages)
     }
@@ -158,7 +171,9 @@ impl IdleFiles {
             self.insert(self.index(disk, segment)?);
         }
         let pages = self.pages(lookups).expect("a ledger's runs are in its catalogue");
-        read(disk, &pages, lookups)
+        let read = |pages: &[PageId]| vec![read(disk, pages, lookups)];
+        let found = parallel::flat_map_chunks(&pages, PAGES_AT_ONCE, read);
+        Ok(found.into_iter().collect::<Result<Vec<_>, _>>()?.concat())
     }
 }
 
@@ -169,7 +184,8 @@ fn hash(secret: u64, key: &[u8; 32]) -> u64 {
 /// Every record of a run that has just been found whole. It blocks.
 pub fn records(disk: &dyn Disk, segment: Segment) -> impl Iterator<Item = (Slot, IdleRecord)> {
     (0..segment.pages).flat_map(move |number| {
-        PageId { segment, number }.records(&segment.page(disk, number).expect("it was just read"))
+        let content = segment.page(disk, number).expect("it was just read");
+        Vec::from_iter(page_records(segment, number, &content))
     })
 }
 
@@ -180,8 +196,12 @@ pub fn read(
     lookups: &IdleLookups,
 ) -> Result<Vec<(Slot, IdleRecord)>, Damaged> {
     let mut found = Vec::new();
-    for page in pages {
-        found.extend(page.wanted(&page.segment.page(disk, page.number)?, lookups));
+    let of_runs = pages.chunk_by(|one, other| one.segment.span == other.segment.span);
+    for pages in of_runs.flat_map(|pages| pages.chunks(PAGES_AT_ONCE)) {
+        let numbers = Vec::from_iter(pages.iter().map(|page| page.number));
+        for (page, content) in pages.iter().zip(pages[0].segment.each_page(disk, &numbers)?) {
+            found.extend(page.wanted(&content, lookups));
+        }
     }
     Ok(found)
 }
@@ -189,19 +209,28 @@ pub fn read(
 impl PageId {
     /// The records in its content that are looked up.
     pub fn wanted(self, content: &[u8], lookups: &IdleLookups) -> Vec<(Slot, IdleRecord)> {
-        let mut records = self.records(content);
-        records.retain(|(slot, record)| lookups.wants(*slot, record));
-        records
-    }
-
-    fn records(self, content: &[u8]) -> Vec<(Slot, IdleRecord)> {
-        let places = self.number * RECORDS_PER_PAGE as u64..self.segment.counts.all;
-        let record = |(place, bytes)| {
-            let slot = Slot { run: self.segment.span.start, place: place as u32 };
-            (slot, IdleRecord::from_bytes(bytes).expect("a page holds what was written"))
+        let is_wanted = |(slot, record): &(Slot, IdleRecord)| {
+            self.filter & filter_bit(record.key()) != 0 && lookups.wants(*slot, record)
         };
-        places.zip(content.chunks_exact(IdleRecord::BYTES)).map(record).collect()
+        page_records(self.segment, self.number, content).filter(is_wanted).collect()
     }
+}
+
+fn filter_bit(key: &[u8; 32]) -> u64 {
+    1 << (u32::from(key[0]) % u64::BITS)
+}
+
+fn page_records(
+    segment: Segment,
+    number: u64,
+    content: &[u8],
+) -> impl Iterator<Item = (Slot, IdleRecord)> {
+    let places = number * RECORDS_PER_PAGE as u64..segment.counts.all;
+    let record = move |(place, bytes)| {
+        let slot = Slot { run: segment.span.start, place: place as u32 };
+        (slot, IdleRecord::from_bytes(bytes).expect("a page holds what was written"))
+    };
+    places.zip(content.chunks_exact(IdleRecord::BYTES)).map(record)
 }
 
 impl RunIndex {

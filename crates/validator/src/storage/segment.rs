@@ -171,6 +171,17 @@ impl Segment {
         Ok(self.read_bytes(disk, number..number + 1)?.split_off(OUT_LEN))
     }
 
+    /// The same for each of a few pages.
+    pub fn each_page(&self, disk: &dyn Disk, numbers: &[u64]) -> Result<Vec<Vec<u8>>, Damaged> {
+        let offsets = Vec::from_iter(numbers.iter().copied().map(offset));
+        let pages =
+            disk.read_each(&self.span.file(), &offsets, PAGE_BYTES).ok_or(Damaged(*self))?;
+        let content = |(&number, mut page): (&u64, Vec<u8>)| {
+            self.are_sound(number..number + 1, &page).then(|| page.split_off(OUT_LEN))
+        };
+        numbers.iter().zip(pages).map(content).collect::<Option<_>>().ok_or(Damaged(*self))
+    }
+
     /// Every page's content, checked against the digest. They are read as they are asked for, which blocks.
     pub fn certified_pages(
         self,
