@@ -16,10 +16,16 @@ pub const MAX_VALIDATORS: usize = Genesis::MAX_VALIDATORS;
 pub(crate) const MAX_PEERS: usize = 2 * MAX_VALIDATORS;
 
 /// At least one validator, each with a real key, in the order of their keys.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Eq)]
 pub struct Committee {
     members: Arc<[ValidatorId]>,
     keys: Arc<Set<ed25519::PublicKey>>,
+}
+
+impl PartialEq for Committee {
+    fn eq(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.members, &other.members) || self.members == other.members
+    }
 }
 
 impl Committee {

@@ -148,6 +148,11 @@ impl Engine {
         self.0.mux.send(Topic::Application, to, body);
     }
 
+    /// The same for a broadcast that may wait so long, if it is small, to share a write with the next one.
+    pub fn send_within(&self, wait: std::time::Duration, to: &[ValidatorId], body: Bytes) {
+        self.0.mux.send_within(wait, to, body);
+    }
+
     /// Says where validators and candidates are, over what was configured. They may all connect,
     /// follow the log and send messages. Only so many are admitted, the committee first.
     pub fn locate(&self, endpoints: Vec<Endpoint>) {

@@ -78,7 +78,8 @@ pub(crate) fn cores() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)
 }
 
-fn ledger_pool() -> rayon::ThreadPool {
+/// The threads that [`Priority::Ledger`] runs on.
+pub fn ledger_pool() -> rayon::ThreadPool {
     let pool = rayon::ThreadPoolBuilder::new().num_threads(cores().min(MAX_LEDGER_THREADS));
     pool.thread_name(|_| "ledger".into()).build().expect("threads can be started")
 }

@@ -5,6 +5,7 @@
 //! [`Transport`]: Commonware's authenticated TCP connections, or a simulated network.
 
 mod adapter;
+mod coalescing;
 mod mux;
 mod preauth;
 mod queue;

@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use tollgate_limit::rate::Limit;
 use tollgate_protocol::{Endpoint, ValidatorId};
 
+use super::coalescing::{Coalescer, Message};
 use super::tcp::Addresses;
 use super::whereabouts::Whereabouts;
 use super::{Interceptor, Queue, Topic, Transport};
@@ -36,6 +37,7 @@ pub(crate) struct Mux {
     interceptor: Option<Arc<dyn Interceptor>>,
     queues: [Arc<Queue>; Topic::ALL.len()],
     state: Mutex<State>,
+    coalescer: Mutex<Coalescer>,
     /// Commonware serves blocks on the task that votes also wait for, and has no limit of its own.
     backfilled: Limit<ValidatorId>,
     pub addresses: Watch<Addresses>,
@@ -87,6 +89,7 @@ impl Mux {
             interceptor: config.interceptor.clone(),
             queues: Topic::ALL.map(|topic| Arc::new(Queue::new(topic.budget_bytes()))),
             state: Mutex::new(State { configured: config.endpoints.clone(), ..State::default() }),
+            coalescer: Mutex::default(),
             backfilled: Limit::new(BACKFILL_BYTES_PER_S, u32::MAX),
             addresses: Watch::default(),
             listen: OnceLock::new(),
@@ -179,15 +182,46 @@ impl Mux {
             tracing::error!(?topic, bytes = body.len(), "a message is too big for its topic");
             return;
         }
-        let Some(wire) = self.state.lock().transport.clone() else { return };
-        let to: Vec<_> = to.iter().copied().filter(|&peer| peer != self.me).collect();
+        let message = self.message(topic, to, body);
         if topic == Topic::Backfill {
-            to.iter()
-                .for_each(|&peer| self.backfilled.charge(peer, body.len(), self.host.uptime()));
+            for &peer in &message.to {
+                self.backfilled.charge(peer, message.body.len(), self.host.uptime());
+            }
         }
-        match &self.interceptor {
-            Some(interceptor) => interceptor.outgoing(topic, &to, body, &wire),
-            None => wire.send(topic, &to, body),
+        let messages = self.coalescer.lock().send(message);
+        self.transmit(messages);
+    }
+
+    /// Sends an application's message with the next broadcast, or after so long.
+    pub fn send_within(self: &Arc<Self>, wait: Duration, to: &[ValidatorId], body: Bytes) {
+        if wait.is_zero() {
+            return self.send(Topic::Application, to, body);
+        }
+        let held = self.coalescer.lock().hold(self.message(Topic::Application, to, body));
+        match held {
+            Err(Message { topic, to, body }) => self.send(topic, &to, body),
+            Ok(round) => {
+                let this = self.clone();
+                self.host.spawn(Box::pin(async move {
+                    this.host.sleep(wait).await;
+                    let messages = this.coalescer.lock().end(round);
+                    this.transmit(messages);
+                }));
+            }
+        }
+    }
+
+    fn message(&self, topic: Topic, to: &[ValidatorId], body: Bytes) -> Message {
+        Message { topic, to: to.iter().copied().filter(|&peer| peer != self.me).collect(), body }
+    }
+
+    fn transmit(&self, messages: Vec<Message>) {
+        let Some(wire) = self.state.lock().transport.clone() else { return };
+        for Message { topic, to, body } in messages {
+            match &self.interceptor {
+                Some(interceptor) => interceptor.outgoing(topic, &to, body, &wire),
+                None => wire.send(topic, &to, body),
+            }
         }
     }
 
