@@ -32,7 +32,7 @@ impl Statement for ReturnedCopies {
 
 impl ReturnedCopies {
     /// The most in all the pieces: three of the largest blocks, and room to spare.
-    pub const MAX_BYTES: usize = 64 << 20;
+    pub const MAX_BYTES: usize = 128 << 20;
 }
 
 impl OfferedCopy {

@@ -12,7 +12,7 @@ use tollgate_protocol::{
 use crate::prefetch::Prefetcher;
 use crate::record::Entry;
 
-/// About 32 MiB in flight: two full blocks.
+/// About 32 MiB in flight: a full block.
 pub(crate) const CONCURRENT_PARTS: usize = 96;
 /// A part that has not come is asked of one more validator this often.
 const HEDGE_AFTER: Duration = Duration::from_secs(1);
@@ -20,6 +20,10 @@ const HEDGE_AFTER: Duration = Duration::from_secs(1);
 const RUN_BYTES: usize = 1 << 20;
 /// A block that became final through a later one can only be taken back with it.
 const RUN_BLOCKS: u64 = 16;
+/// No block of version 3 is longer, with its votes and framing.
+const OLD_BLOCK_BYTES: usize = 20 << 20;
+/// The most that a validator of version 3 takes back at once.
+const OLD_RUN_BYTES: usize = 64 << 20;
 
 /// A head that enough validators have offered, and what is still to be fetched of its blocks.
 pub struct Backed {
@@ -83,14 +87,19 @@ pub(crate) async fn fetch_part<Reply: Future<Output = Option<Response>>>(
 pub fn copies_from(entries: impl IntoIterator<Item = Entry>, first: u64) -> Vec<Vec<u8>> {
     let mut run = Vec::new();
     let mut bytes = size_of::<u32>();
+    let mut most = OLD_RUN_BYTES;
     let mut next = first;
     for entry in entries {
         for block in entry.copies.chunk_by(|one, other| one.0 == other.0) {
             if block[0].0 < next {
                 continue;
             }
-            bytes += block.iter().map(|(_, copy)| size_of::<u32>() + copy.len()).sum::<usize>();
-            if block[0].0 > next || bytes > ReturnedCopies::MAX_BYTES {
+            let length: usize = block.iter().map(|(_, copy)| size_of::<u32>() + copy.len()).sum();
+            bytes += length;
+            if length > OLD_BLOCK_BYTES {
+                most = ReturnedCopies::MAX_BYTES;
+            }
+            if block[0].0 > next || bytes > most {
                 return run;
             }
             run.extend(block.iter().map(|(_, copy)| copy.clone()));

@@ -221,6 +221,14 @@ mod tests {
     }
 
     #[test]
+    fn three_full_blocks_are_given_back_together_in_no_more_than_their_version_takes() {
+        for mib in [16, 32] {
+            let full = (1..=5).map(|height| entry(height, (mib << 20) + 1_000));
+            assert_eq!(copies_from(full, 1).len(), 3);
+        }
+    }
+
+    #[test]
     fn the_files_take_turns_and_stay_bounded_and_every_copy_in_them_is_given_back() {
         const COPY: usize = FILE_BYTES / 4;
         let folder = tempfile::tempdir().unwrap();

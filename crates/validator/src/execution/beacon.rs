@@ -7,7 +7,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tollgate_engine::Watch;
+use tollgate_engine::{Priority, Watch};
 use tollgate_ledger::Lazy;
 use tollgate_protocol::{Beacon, DrawProof, Epoch, Transaction};
 
@@ -74,7 +74,7 @@ impl Draws {
             // The ledger takes a beacon only in the era that signed it.
             let era = context.progress.read(|progress| progress.era);
             let submit = async {
-                let beacon = context.host.compute(move || *coming).await;
+                let beacon = context.host.compute_at(Priority::Checks, move || *coming).await;
                 self.state.update(|state| {
                     if state.changes == changes {
                         state.awaited = Some(beacon);
@@ -87,7 +87,8 @@ impl Draws {
                 let certified = context.sign(beacon).await;
                 let chore = context.ledger.read().await.draw_ahead(&certified);
                 if let Some(chore) = chore {
-                    context.host.compute(move || chore.run()).await;
+                    // It takes every core for a second, just as the payouts are being served.
+                    context.host.compute_at(Priority::Checks, move || chore.run()).await;
                 }
                 while admission.submit_own(Transaction::Beacon(certified.clone())).await.is_err() {
                     context.host.sleep(RETRY).await;

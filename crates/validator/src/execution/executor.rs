@@ -7,6 +7,8 @@
 //! Nothing here waits for a signature or a file of its own making. The log is durable, so whatever
 //! a crash interrupts is done again when the blocks since the last snapshot are replayed.
 
+use std::borrow::Borrow;
+use std::iter::repeat_n;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,7 +17,7 @@ use tollgate_engine::{Block, EngineState, Log, Priority, Stop};
 use tollgate_ledger::{Event, Executed, Ledger, LookupResults, Membership};
 use tollgate_protocol::{
     Amount, Body, Checked, Checkpoint, Digest, Epoch, Genesis, RelayId, Role, Timestamp,
-    ValidatorId, ValidatorList, Verified,
+    ValidatorId, ValidatorList, Verified, parallel,
 };
 
 use crate::admission::grace::Grace;
@@ -24,7 +26,7 @@ use crate::context::{Context, Progress};
 use crate::execution::beacon::Draws;
 use crate::execution::bonds::Bonds;
 use crate::execution::era;
-use crate::execution::prepared::Prepared;
+use crate::execution::prepared::{Prepared, in_order};
 use crate::execution::uncertified::Uncertified;
 use crate::execution::write_off::{self, WriteOffs};
 use crate::head::appointment::HeadState;
@@ -123,7 +125,7 @@ pub fn apply(
     before: &EngineState,
     block: &Block,
     payload: &Payload,
-    transactions: &[Verified<Checked>],
+    transactions: &[impl Borrow<Verified<Checked>>],
     lookup_results: LookupResults,
 ) -> Executed {
     if before.next_block_era() != ledger.era() {
@@ -185,8 +187,12 @@ impl Cursor<'_> {
             executor.context.require(executor.context.tip().version).await;
             let next = async {
                 let block = self.log.next().await?;
+                let began = executor.context.now();
                 let (digest, payload, batches) = gather(executor, &block, self.log.digest()).await;
+                let gathering = executor.context.now() - began;
                 let prepared = Prepared::of(executor, &batches).await;
+                let preparing = executor.context.now() - began - gathering;
+                tracing::trace!(block.height, bytes = payload.size(), ?gathering, ?preparing);
                 Ok((block, digest, payload, batches, prepared))
             };
             tokio::select! {
@@ -235,7 +241,7 @@ impl Cursor<'_> {
         digest: Digest,
         payload: Payload,
         batches: Vec<Transactions>,
-        Prepared { transactions, hints, nullifiers, idle_channels }: Prepared,
+        Prepared { hints, nullifiers, idle_channels }: Prepared,
     ) {
         let Executor { context, mempool, admission, certifier, snapshots, .. } = self.executor;
         let before = context.tip();
@@ -245,8 +251,8 @@ impl Cursor<'_> {
         let flushed = self.executor.nullifiers.flushed();
         let indexed = self.executor.idle.flushed();
         log_grace(context, &before, &block, &payload);
-        context.metrics.count_receipts(transactions.iter());
-        self.executor.mint.expect(height, transactions.iter());
+        context.metrics.count_receipts(in_order(&batches));
+        self.executor.mint.expect(height, in_order(&batches));
         let idle = self.beside.clone().try_acquire_owned().ok();
         let is_idle = idle.is_some();
         let bonds = context.bonds.clone();
@@ -257,31 +263,33 @@ impl Cursor<'_> {
         let execute = move || {
             ledger.provide(idle_channels);
             ledger.hint(hints);
+            let transactions = Vec::from_iter(in_order(&batches));
             let executed =
                 apply(&mut ledger, &engine_state, &block, &payload, &transactions, nullifiers);
             bonds.update(&executed.bonds);
             ledger.drop_nullifiers(flushed);
             ledger.drop_idle_channels(indexed);
+            let claimants = is_in_grace.then(|| bonded_claimants(&bonds, &transactions, &executed));
             let chore = is_idle.then(|| ledger.next_chore()).flatten();
-            (executed, ledger.downgrade(), payload, transactions, chore)
+            (executed, ledger.downgrade(), payload, batches, claimants, chore)
         };
-        let (executed, ledger, payload, transactions, chore) =
+        let (executed, ledger, payload, batches, claimants, chore) =
             context.host.compute_at(Priority::Ledger, execute).await;
-        let Executed { outcomes, paid, tree, checkpoint, events, found, woken, new_claims, .. } =
-            executed;
-        context.metrics.executed(&ledger, &checkpoint, outcomes.len(), context.now() - began);
+        let Executed { outcomes, paid, tree, checkpoint, events, found, woken, .. } = executed;
+        let applying = context.now() - began;
+        context.metrics.executed(&ledger, &checkpoint, outcomes.len(), applying);
 
         self.extend_chain(digest, proposer, &payload, &ledger);
         let digests = outcomes.iter().map(|outcome| outcome.transaction);
         admission.refund(digests.clone().zip(paid.iter().copied()));
         let replies = admission.claim(digests);
         certifier.certify(&before, checkpoint, outcomes, tree, replies);
-        let claimants = if is_in_grace {
-            let arrivals = payload.batches.iter().map(|entry| mempool.arrived(entry.digest));
-            bonded_claimants(&context.bonds, batches.iter().zip(arrivals), new_claims)
-        } else {
-            Vec::new()
-        };
+        let arrivals = payload.batches.iter().zip(&batches);
+        let arrivals = arrivals
+            .flat_map(|(entry, batch)| repeat_n(mempool.arrived(entry.digest), batch.len()));
+        let claimants = claimants.into_iter().flatten().zip(arrivals);
+        let claimants =
+            Vec::from_iter(claimants.filter_map(|(relay, arrived)| Some((relay?, arrived))));
         let lost = mempool.executed(height, proposer, &payload.batches);
         drop(admission.claim(lost.into_iter()));
         for event in events {
@@ -309,7 +317,8 @@ impl Cursor<'_> {
         log_upgrade(context, &before, &checkpoint);
         admission.backlog(|backlog| backlog.served(&claimants, context.now()));
         self.save_reads(height, digest, BlockReads { nullifiers: found, channels: woken }).await;
-        self.charge(transactions, paid, checkpoint.time, batches).await;
+        self.charge(paid, checkpoint.time, batches).await;
+        tracing::trace!(height, ?applying, after = ?(context.now() - began - applying));
 
         self.unsaved_bytes += payload.size() as u64;
         // A retired key is not enough for a peer to take a snapshot.
@@ -334,14 +343,8 @@ impl Cursor<'_> {
     }
 
     /// Charges a block's senders, after those of the block before. Freeing its batches takes about as long.
-    async fn charge(
-        &self,
-        transactions: Vec<Verified<Checked>>,
-        paid: Vec<Amount>,
-        time: Timestamp,
-        batches: Vec<Transactions>,
-    ) {
-        if transactions.is_empty() {
+    async fn charge(&self, paid: Vec<Amount>, time: Timestamp, batches: Vec<Transactions>) {
+        if batches.is_empty() {
             return;
         }
         let turn = self.charging.clone().acquire_owned().await;
@@ -350,8 +353,8 @@ impl Cursor<'_> {
         let network = context.network.clone();
         let bonds = context.bonds.clone();
         context.host.spawn_blocking(Box::new(move || {
-            charges.settle(network.params(), &bonds, transactions.iter().zip(paid), time);
-            drop((turn, transactions, batches));
+            charges.settle(network.params(), &bonds, in_order(&batches).zip(paid), time);
+            drop((turn, batches));
         }));
     }
 
@@ -514,19 +517,18 @@ async fn gather(
     }
 }
 
-/// Each bonded relay with new claims in these batches, and when that batch arrived. A lying validator
+/// For each of a block's transactions, the bonded relay whose new claims it holds. A lying validator
 /// could time replays so as to make any crowd that it liked.
-fn bonded_claimants<'a>(
+fn bonded_claimants(
     bonds: &Bonds,
-    batches: impl Iterator<Item = (&'a Transactions, Duration)>,
-    new_claims: Vec<bool>,
-) -> Vec<(RelayId, Duration)> {
-    let dated = batches.flat_map(|(batch, arrived)| batch.iter().map(move |it| (it, arrived)));
-    let claimant = |((checked, arrived), is_new): ((&Verified<Checked>, Duration), bool)| {
+    transactions: &[&Verified<Checked>],
+    executed: &Executed,
+) -> Vec<Option<RelayId>> {
+    let claimant = |&(checked, &is_new): &(&&Verified<Checked>, &bool)| {
         let Ok(Body::Claims { sender, .. }) = checked.body else { return None };
-        (is_new && bonds.stake(sender.key(), Role::Relay).is_some()).then_some((sender, arrived))
+        (is_new && bonds.stake(sender.key(), Role::Relay).is_some()).then_some(sender)
     };
-    dated.zip(new_claims).filter_map(claimant).collect()
+    parallel::map(&Vec::from_iter(transactions.iter().zip(&executed.new_claims)), claimant)
 }
 
 /// Ends with a peer's snapshot, if the log alone cannot take this validator further.

@@ -9,8 +9,6 @@ use crate::mempool::checking::Transactions;
 
 /// What the ledger is given with a block.
 pub struct Prepared {
-    /// Those of its batches, in order.
-    pub transactions: Vec<Verified<Checked>>,
     pub hints: Hints,
     /// The flushed nullifiers that it may need.
     pub nullifiers: LookupResults,
@@ -23,18 +21,22 @@ impl Prepared {
         let ledger = executor.context.ledger.clone().read_owned().await;
         let batches = batches.to_vec();
         let search = move || {
-            let all = Vec::from_iter(batches.iter().flat_map(|batch| batch.iter()));
-            let copy = || {
-                let transactions = parallel::map(&all, |&checked| checked.clone());
-                (Lookup::all(ledger.era(), &transactions), transactions)
+            let count = batches.iter().map(|batch| batch.len()).sum();
+            let lookups = || {
+                Vec::from_iter(batches.iter().flat_map(|batch| Lookup::all(ledger.era(), batch)))
             };
-            parallel::join(all.len(), || ledger.locate(all.iter().copied()), copy)
+            parallel::join(count, || ledger.locate(in_order(&batches)), lookups)
         };
-        let ((hints, idle), (lookups, transactions)) =
+        let ((hints, idle), lookups) =
             executor.context.host.compute_at(Priority::Ledger, search).await;
         let (found, idle_channels) =
             futures::join!(executor.nullifiers.look_up(&lookups), executor.idle.answer(idle));
         let nullifiers = lookups.into_iter().zip(found).collect();
-        Self { transactions, hints, nullifiers, idle_channels }
+        Self { hints, nullifiers, idle_channels }
     }
+}
+
+/// A block's transactions.
+pub fn in_order(batches: &[Transactions]) -> impl Iterator<Item = &Verified<Checked>> {
+    batches.iter().flat_map(|batch| batch.iter())
 }

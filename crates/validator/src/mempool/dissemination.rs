@@ -21,7 +21,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, OnceCell};
 use tollgate_engine::{Block, Watch};
 use tollgate_limit::rate::Limit;
-use tollgate_protocol::{Checked, Digest, ValidatorId, Verified, codec};
+use tollgate_protocol::{Checked, Digest, ValidatorId, Verified, Version, codec};
 
 use crate::context::Context;
 use crate::mempool::checking::{Checker, Transactions, Trust, Valid};
@@ -185,6 +185,7 @@ impl Mempool {
         self.nullifiers.read_ahead(&checked).await;
         let weight = validity::weight(&batch);
         let can_vouch = !validity::is_tainted(&checked);
+        let contents = checked.iter().map(|checked| checked.digest).collect();
         let valid = Valid { transactions: Arc::new(checked), weight, can_vouch };
         let committee = self.context.committee();
         let now = self.context.now();
@@ -193,10 +194,12 @@ impl Mempool {
             return;
         }
         let eager = can_vouch && pool.may_hurry(&batch, weight, &committee);
-        pool.insert(&batch, eager, now, Arc::new(Some(valid).into()));
+        pool.insert(&batch, contents, eager, now, Arc::new(Some(valid).into()));
         pool.mark(batch.digest, Step::Checked(weight));
         drop(pool);
-        self.context.send(&self.context.peers(), &message(&batch, eager, !can_vouch));
+        let pace = self.pace();
+        let wait = if batch.is_of_claims() { pace.claims_coalescing } else { pace.coalescing };
+        self.broadcast(wait, &message(&batch, eager, !can_vouch));
         self.unwritten.update(|unwritten| unwritten.push(batch));
     }
 
@@ -212,6 +215,7 @@ impl Mempool {
         if batch.era() > self.context.network.era() {
             return;
         }
+        let contents = batch.contents();
         let mut pool = self.pool.lock();
         if pool.companion(batch.digest).is_some() || self.is_executed(batch.digest) {
             return;
@@ -224,7 +228,7 @@ impl Mempool {
             return;
         }
         let checks = self.unsolicited.lock().remove(&batch.digest).unwrap_or_default();
-        pool.insert(&batch, label == Label::Eager, now, checks.clone());
+        pool.insert(&batch, contents, label == Label::Eager, now, checks.clone());
         drop(pool);
         self.follow_load();
         self.unwritten.update(|unwritten| unwritten.push(batch.clone()));
@@ -343,7 +347,8 @@ impl Mempool {
         let parent = ancestors.last().map_or(self.context.tip().height, |block| block.height);
         let led = ancestors.iter().rfind(|block| block.proposer == self.context.me);
         let committee = self.context.committee();
-        self.pool.lock().select(parent + 1, &named, led.map(|block| block.height), &committee)
+        let room = Payload::room(self.context.tip().version);
+        self.pool.lock().select(parent + 1, room, &named, led.map(|block| block.height), &committee)
     }
 
     /// Waits until every batch that a block names is durable, and says whether it may name them.
@@ -362,6 +367,9 @@ impl Mempool {
             total += weight;
             if total > Payload::MAX_BYTES {
                 return false;
+            }
+            if total > Payload::room(needed) {
+                needed = Version::FOURTH;
             }
             repeated += if self.is_executed(entry.digest) { weight } else { 0 };
             if repeated > REPEATED_BYTES {
@@ -384,7 +392,12 @@ impl Mempool {
 
     /// Forgets a block's batches. Returns the transactions of this validator's own batches that have now
     /// expired without being ordered. That a peer's has says nothing, since anyone may copy a transaction.
-    pub fn executed(&self, height: u64, proposer: ValidatorId, named: &[Entry]) -> Vec<Digest> {
+    pub fn executed(
+        self: &Arc<Self>,
+        height: u64,
+        proposer: ValidatorId,
+        named: &[Entry],
+    ) -> Vec<Digest> {
         let committee = self.context.committee();
         let expired = {
             let mut pool = self.pool.lock();
@@ -408,6 +421,9 @@ impl Mempool {
             self.context.metrics.pooled_bytes.set(pool.bytes() as i64);
             expired
         };
+        let this = self.clone();
+        // The lock is taken for each batch, so that nobody waits for a whole block's.
+        self.context.host.spawn_blocking(Box::new(move || while this.pool.lock().tidy() {}));
         self.checker.retain_peers();
         self.follow_load();
         self.room.notify_waiters();
@@ -466,6 +482,7 @@ impl Mempool {
     async fn announce(self: Arc<Self>) {
         loop {
             self.unannounced.until(|digests| !digests.is_empty()).await;
+            let pace = self.pace();
             let can_vouch = |digest: &Digest| {
                 let pool = self.pool.lock();
                 let valid = pool.companion(*digest).and_then(|checks| checks.get()?.as_ref());
@@ -473,13 +490,16 @@ impl Mempool {
             };
             for digests in self.unannounced.update(std::mem::take).chunks(Payload::MAX_BATCHES) {
                 let (vouched, others) = digests.iter().copied().partition(can_vouch);
-                self.context.send(&self.context.peers(), &PeerMessage::Held { vouched, others });
+                self.broadcast(pace.claims_coalescing, &PeerMessage::Held { vouched, others });
             }
-            let pause = self.pace().gather;
-            if !pause.is_zero() {
-                self.context.host.sleep(pause).await;
+            if !pace.gather.is_zero() {
+                self.context.host.sleep(pace.gather).await;
             }
         }
+    }
+
+    fn broadcast(&self, wait: Duration, message: &PeerMessage) {
+        self.context.engine.send_within(wait, &self.context.peers(), message.encode());
     }
 
     fn follow_load(&self) {

@@ -28,6 +28,10 @@ pub struct Pace {
     pub linger: Duration,
     /// Between checks of peers' batches, between syncs, and between messages that say which are held.
     pub gather: Duration,
+    /// The most that a small batch waits to share a write with a vote.
+    pub coalescing: Duration,
+    /// The same for claims and reports, and for word of which batches are held.
+    pub claims_coalescing: Duration,
 }
 
 impl Pace {
@@ -37,7 +41,9 @@ impl Pace {
         let shortest = SHORTEST_LINGER.max(LINGER_PER_MEMBER * members as u32);
         let linger = by_load.max(shortest);
         let claims = if is_epoch_ending { shortest } else { linger };
-        Self { claims, linger, gather: by_load.min(claims) / 2 }
+        let coalescing = by_load / 2;
+        let claims_coalescing = if is_epoch_ending { Duration::ZERO } else { coalescing };
+        Self { claims, linger, gather: by_load.min(claims) / 2, coalescing, claims_coalescing }
     }
 }
 
@@ -62,6 +68,7 @@ mod tests {
         let ending = Pace::new(1_000, 4, true);
         assert_eq!([ending.claims, ending.linger], [idle.claims, busy.linger]);
         assert!(ending.gather < ending.claims);
+        assert_eq!([idle.coalescing, ending.claims_coalescing], [Duration::ZERO; 2]);
     }
 
     #[test]

@@ -9,7 +9,9 @@
 //! validator's blocks, which is cut when its proposal fails and grows when one succeeds (AIMD). It
 //! settles at what voters can fetch in time. A leader's own batches need no share.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::cell::RefCell;
+use std::collections::hash_map::Entry::Occupied;
+use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 use std::time::Duration;
 
 use tollgate_engine::Committee;
@@ -32,13 +34,13 @@ const EAGER_BYTES: usize = 32 << 10;
 const SLACK: usize = 3;
 const AVAILABLE_WITHIN: Duration = Duration::from_secs(1);
 const OFFER_EVERY: Duration = Duration::from_secs(1);
-/// Three failures take a whole block's share down to one eager batch.
+/// No origin has more waiting.
+const MAX_SHARE: usize = WINDOW_BYTES;
+/// Three failures take the whole share down to one eager batch.
 const SHARE_CUT: usize = 8;
 const SHARE_GROWTH_BYTES: usize = Batch::TARGET_BYTES / 2;
-/// A block has only so many entries, so each takes at least its part of the room from its origin's turn and share.
-const ENTRY_BYTES: usize = Payload::MAX_BYTES / Payload::MAX_BATCHES;
-/// The part of a full block that claims leave to other batches, so that no flood of claims can starve those.
-const OTHERS_BYTES: usize = Payload::MAX_BYTES / 8;
+/// Claims leave one part in so many of a full block to other batches, so that no flood of claims can starve those.
+const OTHERS_PART: usize = 8;
 /// An honest origin's batch is executed within so many blocks of its origin's next turn to lead.
 const PIPELINE_BLOCKS: u64 = 8;
 
@@ -52,7 +54,10 @@ pub struct Pool<T> {
     /// A peer's word can come before the batch does, so it is kept apart.
     holdings: BTreeMap<ValidatorId, RecentDigests>,
     /// For a transaction, the first waiting batch that holds it. It is never iterated, so simulations replay.
+    /// It may name a batch that has left.
     carriers: HashMap<Digest, Digest>,
+    /// The batches that have left, with their transactions, until they are [taken out](Self::tidy) of `carriers`.
+    gone: VecDeque<(Digest, Vec<Digest>)>,
     /// Of all that wait. A batch weighs its length until it is checked.
     weight: usize,
     transactions: usize,
@@ -89,6 +94,8 @@ struct Pending<T> {
     weight: Option<usize>,
     /// The peers that say that they have it.
     holders: BTreeSet<ValidatorId>,
+    /// A committee of which they were found to be a quorum. Leaders and graces ask of every batch, again and again.
+    available_in: RefCell<Option<Committee>>,
     arrival: u64,
     arrival_height: u64,
     arrived: Duration,
@@ -131,12 +138,13 @@ impl<T> Pool<T> {
             sealed: BTreeMap::new(),
             holdings,
             carriers,
+            gone: VecDeque::new(),
             weight: 0,
             transactions: 0,
             arrivals: 0,
             delayed_until: Duration::ZERO,
             height: 0,
-            share: Payload::MAX_BYTES,
+            share: MAX_SHARE,
             proposed: None,
             led: 0,
         }
@@ -165,8 +173,15 @@ impl<T> Pool<T> {
         load.bytes < SLACK * WINDOW_BYTES && load.batches < SLACK * WINDOW_BATCHES
     }
 
-    /// Adds a batch that is not in the pool.
-    pub fn insert(&mut self, batch: &Batch, eager: bool, now: Duration, companion: T) {
+    /// Adds a batch that is not in the pool, with its [contents](Batch::contents).
+    pub fn insert(
+        &mut self,
+        batch: &Batch,
+        contents: Vec<Digest>,
+        eager: bool,
+        now: Duration,
+        companion: T,
+    ) {
         let origin = batch.origin;
         let size = batch.entry().size;
         let expires = batch.expires;
@@ -182,9 +197,13 @@ impl<T> Pool<T> {
         if origin == self.me {
             self.sealed.insert(arrival, batch.digest);
         }
-        let contents = batch.contents();
+        // So they cannot pile up while no block is executed.
+        self.tidy();
         for transaction in &contents {
-            self.carriers.entry(*transaction).or_insert(batch.digest);
+            let carrier = self.carriers.entry(*transaction).or_insert(batch.digest);
+            if *carrier != batch.digest && !self.pending.contains_key(carrier) {
+                *carrier = batch.digest;
+            }
         }
         let durable = false;
         let holders = self.holdings.iter().filter(|(_, held)| held.contains(batch.digest));
@@ -201,6 +220,7 @@ impl<T> Pool<T> {
             durable,
             weight: None,
             holders,
+            available_in: RefCell::default(),
             arrival,
             arrival_height: self.height,
             arrived,
@@ -224,7 +244,7 @@ impl<T> Pool<T> {
 
     /// A waiting batch that holds this transaction, whoever made it.
     pub fn batch_with(&self, transaction: Digest) -> Option<Digest> {
-        self.carriers.get(&transaction).copied()
+        self.carriers.get(&transaction).copied().filter(|batch| self.pending.contains_key(batch))
     }
 
     /// Whether a waiting batch will get into the log. One that a quorum holds surely will, even while it waits
@@ -299,12 +319,13 @@ impl<T> Pool<T> {
         }
     }
 
-    /// What a block at this height should name, given what its ancestors do, and the last of them that
+    /// What a block with this height and room should name, given what its ancestors do, and the last of them that
     /// this validator led. If not everything fits, claims go first. Among those, and among the rest, origins
     /// take turns, so no validator's batches can crowd out another's.
     pub fn select(
         &mut self,
         height: u64,
+        room: usize,
         named: &BTreeSet<Digest>,
         led: Option<u64>,
         committee: &Committee,
@@ -314,7 +335,7 @@ impl<T> Pool<T> {
             |proposed: &Proposed| proposed.is_harmless && proposed.height == height;
         if let Some(proposed) = self.proposed.take().filter(|proposed| !is_asked_again(proposed)) {
             self.share = match proposed.is_harmless || led.unwrap_or(self.led) >= proposed.height {
-                true => (self.share + SHARE_GROWTH_BYTES).min(Payload::MAX_BYTES),
+                true => (self.share + SHARE_GROWTH_BYTES).min(MAX_SHARE),
                 false => self.share / SHARE_CUT,
             };
         }
@@ -330,7 +351,7 @@ impl<T> Pool<T> {
         for (digest, pending) in ready {
             let weight = pending.weight.expect("a ready batch has been checked");
             let served = served.entry(pending.origin).or_default();
-            *served += weight.max(ENTRY_BYTES);
+            *served += weight.max(MAX_SHARE / Payload::MAX_BATCHES);
             if pending.origin == self.me || *served <= self.share {
                 is_harmless &= pending.origin == self.me;
                 let entry = Entry { digest: *digest, size: pending.size };
@@ -343,7 +364,7 @@ impl<T> Pool<T> {
             }
         }
         self.proposed = Some(Proposed { height, is_harmless });
-        fill_block(turns)
+        fill_block(turns, room)
     }
 
     /// This validator's batches that have waited so long that a message may have been lost.
@@ -366,11 +387,7 @@ impl<T> Pool<T> {
         self.transactions -= transactions;
         self.weight -= weight.unwrap_or(size as usize);
         self.sealed.remove(&arrival);
-        for transaction in contents {
-            if self.carriers.get(&transaction) == Some(&digest) {
-                self.carriers.remove(&transaction);
-            }
-        }
+        self.gone.push_back((digest, contents));
         let load = self.loads.get_mut(&origin).expect("an origin with a batch has a load");
         load.bytes -= size as usize;
         load.batches -= 1;
@@ -378,6 +395,22 @@ impl<T> Pool<T> {
             self.loads.remove(&origin);
         }
         Some(companion)
+    }
+
+    /// Forgets the transactions of one batch that has left, and says whether there was one. It is most of a
+    /// removal's work, and no answer depends on it.
+    pub fn tidy(&mut self) -> bool {
+        let Some((batch, contents)) = self.gone.pop_front() else { return false };
+        if !self.pending.contains_key(&batch) {
+            for transaction in contents {
+                if let Occupied(carrier) = self.carriers.entry(transaction)
+                    && *carrier.get() == batch
+                {
+                    carrier.remove();
+                }
+            }
+        }
+        true
     }
 
     /// Takes note of an executed block, and drops what no later one can name. Returns this validator's own.
@@ -445,9 +478,15 @@ impl<T> Pool<T> {
     }
 
     fn is_available(&self, pending: &Pending<T>, committee: &Committee) -> bool {
+        let mut found_in = pending.available_in.borrow_mut();
+        if found_in.as_ref() == Some(committee) {
+            return true;
+        }
         let holds = |member: &&ValidatorId| **member == self.me || pending.holders.contains(member);
-        pending.holders.len() + 1 >= committee.quorum()
-            && committee.members().iter().filter(holds).count() >= committee.quorum()
+        let is_available = pending.holders.len() + 1 >= committee.quorum()
+            && committee.members().iter().filter(holds).count() >= committee.quorum();
+        *found_in = is_available.then(|| committee.clone());
+        is_available
     }
 }
 
@@ -458,16 +497,16 @@ impl<T> Pending<T> {
 }
 
 /// Claims up to their part of a block, then the others, and then more claims, for as long as they fit.
-fn fill_block(mut turns: Vec<Turn>) -> Vec<Entry> {
+fn fill_block(mut turns: Vec<Turn>, mut room: usize) -> Vec<Entry> {
     turns.sort_by_key(|turn| turn.served);
     let (claims, others): (Vec<_>, Vec<_>) = turns.iter().partition(|turn| turn.is_of_claims);
     let mut taken = 0;
     let is_in_part = |turn: &&&Turn| {
-        taken += turn.weight.max(ENTRY_BYTES);
-        taken <= Payload::MAX_BYTES - OTHERS_BYTES
+        // A block has only so many entries, so each takes at least its part of the room.
+        taken += turn.weight.max(room / Payload::MAX_BATCHES);
+        taken <= room - room / OTHERS_PART
     };
     let (first, last) = claims.split_at(claims.iter().take_while(is_in_part).count());
-    let mut room = Payload::MAX_BYTES;
     let fit = |turn: &&Turn| {
         room = room.checked_sub(turn.weight)?;
         Some(turn.entry)
@@ -477,7 +516,7 @@ fn fill_block(mut turns: Vec<Turn>) -> Vec<Entry> {
 
 #[cfg(test)]
 mod tests {
-    use tollgate_protocol::SecretKey;
+    use tollgate_protocol::{SecretKey, Version};
 
     use super::*;
 
@@ -511,7 +550,7 @@ mod tests {
             for peer in holders {
                 self.pool.mark_held(self.ids[*peer], batch.digest);
             }
-            self.pool.insert(&batch, eager, Duration::ZERO, ());
+            self.pool.insert(&batch, batch.contents(), eager, Duration::ZERO, ());
             self.pool.mark(batch.digest, Step::Durable);
             self.pool.mark(batch.digest, Step::Checked(batch.bytes.len()));
             batch.digest
@@ -520,7 +559,13 @@ mod tests {
         /// After a proposal of its own that succeeded.
         fn select(&mut self, height: u64, named: &[Digest]) -> Vec<Digest> {
             let named = named.iter().copied().collect();
-            let entries = self.pool.select(height, &named, Some(height), &self.committee);
+            let entries = self.pool.select(
+                height,
+                Payload::room(Version::THIRD),
+                &named,
+                Some(height),
+                &self.committee,
+            );
             entries.iter().map(|entry| entry.digest).collect()
         }
     }
@@ -560,6 +605,17 @@ mod tests {
     }
 
     #[test]
+    fn a_block_of_version_4_takes_twice_the_batches() {
+        let mut table = Table::new();
+        (0..150).for_each(|nth| _ = table.add(nth % 3, 250_000, false, &[1, 2]));
+        let named = [Version::THIRD, Version::FOURTH].map(|version| {
+            let room = Payload::room(version);
+            table.pool.select(1, room, &BTreeSet::new(), Some(1), &table.committee).len()
+        });
+        assert_eq!(named, [67, 134]);
+    }
+
+    #[test]
     fn a_blocks_worth_of_tiny_batches_crowds_out_no_large_one() {
         let mut table = Table::new();
         while table.pool.accepts(table.ids[3]) {
@@ -582,6 +638,8 @@ mod tests {
         table.pool.mark_held(table.ids[1], bait);
         assert!(carried(&table));
         table.pool.remove(bait);
+        assert!(!carried(&table));
+        while table.pool.tidy() {}
         assert!(table.pool.carriers.is_empty());
     }
 
@@ -589,7 +647,7 @@ mod tests {
     fn a_validator_that_is_behind_with_its_checks_relies_on_what_its_peers_have_checked() {
         let mut table = Table::new();
         let batch = Batch::new(table.ids[3], 0, &[vec![0; 100_000]]);
-        table.pool.insert(&batch, false, Duration::ZERO, ());
+        table.pool.insert(&batch, batch.contents(), false, Duration::ZERO, ());
         let late = 10 * AVAILABLE_WITHIN;
         table.pool.mark_held(table.ids[3], batch.digest);
         assert!(!table.pool.is_reliable(batch.digest, &table.committee, late));
@@ -620,7 +678,7 @@ mod tests {
 
         table.pool.remove(own);
         let newer = Batch::new(table.ids[0], 40, &[vec![0; 100]]);
-        table.pool.insert(&newer, true, later - AVAILABLE_WITHIN, ());
+        table.pool.insert(&newer, newer.contents(), true, later - AVAILABLE_WITHIN, ());
         assert!(!table.pool.is_reliable(peers, &table.committee, later));
     }
 
@@ -642,7 +700,7 @@ mod tests {
         let own = table.add(0, 500_000, false, &[1, 2]);
         let peers = table.add(1, 500_000, false, &[1, 2]);
         for _ in 0..20 {
-            table.pool.select(1, &BTreeSet::new(), None, &table.committee);
+            table.pool.select(1, Payload::MAX_BYTES, &BTreeSet::new(), None, &table.committee);
         }
         assert_eq!(table.select(1, &[]), [own]);
         assert!((2..8).any(|height| table.select(height, &[own]) == [peers]));

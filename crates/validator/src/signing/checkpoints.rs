@@ -97,7 +97,7 @@ impl Certifier {
             return;
         }
         let this = self.clone();
-        let awaited = self.remember(&outcomes);
+        let awaited = Arc::<Watch<_>>::default();
         self.context.spawn(async move {
             let context = &this.context;
             let limit = Duration::from_millis(rpc::WAIT_MS);
@@ -105,9 +105,18 @@ impl Certifier {
                 context.cosigned(checkpoint.height).await;
                 context.engine.sign(checkpoint).await
             };
-            let Some(certified) = context.host.within(limit, sign).await else {
-                return;
+            // For a full block that takes tens of milliseconds, which the next need not wait for.
+            let remember = {
+                let this = this.clone();
+                let awaited = awaited.clone();
+                move || {
+                    this.remember(&outcomes, &awaited);
+                    outcomes
+                }
             };
+            let (certified, outcomes) =
+                futures::join!(context.host.within(limit, sign), context.host.compute(remember));
+            let Some(certified) = certified else { return };
             this.newest.update(|newest| {
                 if newest.as_ref().is_none_or(|known| known.unverified().height < checkpoint.height)
                 {
@@ -151,21 +160,21 @@ impl Certifier {
         place.is_ok_and(|place| recent[place] == checkpoint)
     }
 
-    /// Keeps a block's acknowledgements, and returns the place for its certificate.
-    fn remember(&self, outcomes: &[Outcome]) -> Arc<Watch<Option<CertifiedBlock>>> {
-        let block = Arc::default();
+    /// Keeps a block's acknowledgements, with the place for its certificate.
+    fn remember(&self, outcomes: &[Outcome], block: &Arc<Watch<Option<CertifiedBlock>>>) {
         let now = self.context.now();
         let mut saved = self.saved.lock();
         if now >= saved.since + ACKNOWLEDGEMENTS_KEPT {
             let older = std::mem::take(&mut saved.newer);
-            *saved = Acknowledgements { older, newer: HashMap::new(), since: now };
+            // Growing it would hold the lock for as long as several blocks' acknowledgements take.
+            let newer = HashMap::with_capacity(older.len());
+            *saved = Acknowledgements { older, newer, since: now };
         }
         for (place, outcome) in outcomes.iter().enumerate() {
             if matches!(&outcome.result, TxResult::Saved { refused, .. } if refused.is_empty()) {
-                let block = Arc::clone(&block);
+                let block = Arc::clone(block);
                 saved.newer.insert(outcome.transaction, Acknowledgement { block, place });
             }
         }
-        block
     }
 }

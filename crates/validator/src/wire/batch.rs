@@ -141,9 +141,17 @@ impl Batch {
 impl Payload {
     /// The most batches in a block.
     pub const MAX_BATCHES: usize = 1024;
-    /// The most that a block's batches weigh together: 160,000 receipts. A batch that is more work
+    /// The most that a block's batches weigh together: 320,000 receipts. A batch that is more work
     /// than its length in receipts weighs as much as that work would.
-    pub const MAX_BYTES: usize = 16 << 20;
+    ///
+    /// Validators that are 200 ms apart make under 5 blocks a second, and an epoch's last seconds weigh 63 MB each at
+    /// five times Driftway.
+    pub const MAX_BYTES: usize = 32 << 20;
+
+    /// The same under a version of the protocol.
+    pub fn room(version: Version) -> usize {
+        if version < Version::FOURTH { 16 << 20 } else { Self::MAX_BYTES }
+    }
 
     /// Nothing at all for an idle block, which is how the engine knows one.
     pub fn encode(&self) -> Bytes {
@@ -203,7 +211,7 @@ mod tests {
             let batches = (0..count).map(entry).collect();
             Payload::decode(&Payload { batches, ..Payload::default() }.encode())
         };
-        assert!(named(16).is_some());
-        assert!(named(17).is_none());
+        assert!(named(32).is_some());
+        assert!(named(33).is_none());
     }
 }
