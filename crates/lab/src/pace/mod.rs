@@ -48,6 +48,8 @@ pub struct Pace {
 
 struct Run {
     stored: StoredLedger,
+    /// As a validator has for its ledger.
+    pool: rayon::ThreadPool,
     traffic: Traffic,
     timeline: Timeline,
     costs: Costs,
@@ -88,6 +90,7 @@ impl Pace {
         )?;
         let mut run = Run {
             stored,
+            pool: tollgate_engine::ledger_pool(),
             traffic,
             timeline: Timeline::new(epoch_ms),
             costs: Costs::default(),
@@ -172,10 +175,11 @@ impl Run {
     ) -> anyhow::Result<(Executed, Took)> {
         let height = self.stored.ledger.checkpoint().map_or(0, |tip| tip.height) + 1;
         let began = Instant::now();
-        let results = self.stored.look_up(transactions)?;
+        let stored = &mut self.stored;
+        let results = self.pool.install(|| stored.look_up(transactions))?;
         let looking_up = began.elapsed();
         let block = Block { height, time, drained: true, transactions };
-        let executed = self.stored.ledger.execute_with(&block, results);
+        let executed = self.pool.install(|| stored.ledger.execute_with(&block, results));
         Ok((executed, Took { looking_up, executing: began.elapsed() - looking_up }))
     }
 

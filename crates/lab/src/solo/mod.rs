@@ -19,6 +19,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use tokio::time::{Instant, sleep};
+use tollgate_engine::wire::Topic;
 use tollgate_protocol::Timestamp;
 
 use self::peers::Peers;
@@ -166,6 +167,7 @@ impl Solo {
         let pids = [witness.pid(), std::process::id()];
         let usage = pids.map(Usage::of);
         let first = rig.meter.read().await;
+        let sent_before = peers.messages();
         let meter = rig.meter.clone();
         let peak = tokio::spawn(async move {
             sleep_until(Timestamp(end.0 - PEAK_MS).max(start)).await;
@@ -184,6 +186,8 @@ impl Solo {
             waiting = until(rig, witness, is_less).await.with_context(stalled)?;
         }
         let last = rig.meter.read().await;
+        let sent = peers.messages();
+        let took_s = began.elapsed().as_secs_f64();
 
         asked.await?.report(report);
         peers.report(report);
@@ -193,6 +197,10 @@ impl Solo {
         measures
             .set("validator_cpu_us_per_receipt", ratio(last.cpu_s_since(&first) * 1e6, receipts));
         measures.set("receipts", receipts);
+        for ((topic, before), after) in Topic::ALL.iter().zip(sent_before).zip(sent) {
+            let name = format!("messages_per_s_{topic:?}").to_lowercase();
+            measures.set(&name, ratio((after - before) as f64, took_s));
+        }
         measures.set(
             "receipts_per_s_peak",
             ratio(peak_receipts, (self.seconds as f64).min(PEAK_MS as f64 / 1e3)),

@@ -7,8 +7,8 @@
 //! while a third of the validators are cut off.
 
 use std::collections::BTreeSet;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Arc, OnceLock};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -63,6 +63,8 @@ pub struct Peers {
     executed: watch::Sender<u64>,
     /// Whether the log has its witnesses. Until then, leaders name them.
     are_appointed: AtomicBool,
+    /// How many the real validator has sent, on each topic.
+    messages: [AtomicU64; Topic::ALL.len()],
     worst: Mutex<Measures>,
 }
 
@@ -75,7 +77,12 @@ struct Grace {
 }
 
 /// Gives consensus its distance, and lets echoes and batches through. Those have had theirs.
-struct Distance(Wan);
+/// It also counts the real validator's messages.
+struct Distance {
+    wan: Wan,
+    real: ValidatorId,
+    peers: Weak<Peers>,
+}
 
 impl Peers {
     /// Starts their engines. They bring nothing until they are told to [seal](Self::seal).
@@ -99,6 +106,7 @@ impl Peers {
             grace: Mutex::default(),
             executed: watch::Sender::new(0),
             are_appointed: false.into(),
+            messages: Default::default(),
             worst: Mutex::default(),
         });
         let founding = rig.founding()?;
@@ -115,7 +123,11 @@ impl Peers {
                 resume: None,
                 timing: Timing::default(),
                 host: TokioHost::current(),
-                interceptor: Some(Arc::new(Distance(wan))),
+                interceptor: Some(Arc::new(Distance {
+                    wan,
+                    real: peers.real.id,
+                    peers: Arc::downgrade(&peers),
+                })),
             };
             let listen = rig.endpoints[place].peers.parse()?;
             let (engine, log, inbox) =
@@ -165,6 +177,11 @@ impl Peers {
     /// How many of their transactions the real validator has still to execute.
     pub fn waiting(&self) -> usize {
         self.backlog.lock().waiting()
+    }
+
+    /// How many messages the real validator has sent to all of them, on each topic.
+    pub fn messages(&self) -> [u64; Topic::ALL.len()] {
+        self.messages.each_ref().map(|count| count.load(Relaxed))
     }
 
     pub fn report(&self, report: &mut Report) {
@@ -352,9 +369,20 @@ impl Application for Peers {
 
 impl Interceptor for Distance {
     fn outgoing(&self, topic: Topic, to: &[ValidatorId], body: Bytes, wire: &Arc<dyn Transport>) {
+        // Each peer makes its own certificates from the votes, and needs no other's part of a signature. Those
+        // messages would be half of the stand-in's work.
+        let real = Vec::from_iter(to.iter().copied().filter(|peer| *peer == self.real));
         match topic {
-            Topic::Application | Topic::Signing => wire.send(topic, to, body),
-            _ => self.0.outgoing(topic, to, body, wire),
+            Topic::Application | Topic::Signing => wire.send(topic, &real, body),
+            Topic::Certificates => self.wan.outgoing(topic, &real, body, wire),
+            _ => self.wan.outgoing(topic, to, body, wire),
         }
+    }
+
+    fn incoming(&self, topic: Topic, from: ValidatorId, _body: &Bytes) -> bool {
+        if let Some(peers) = self.peers.upgrade().filter(|_| from == self.real) {
+            peers.messages[topic as usize].fetch_add(1, Relaxed);
+        }
+        true
     }
 }
