@@ -54,15 +54,20 @@ impl Cause {
         };
         if let Some(error) = error.downcast_ref() {
             return match error {
-                CampaignError::BadOrder(_) | CampaignError::Unknown(_) => Self::BadInput,
+                CampaignError::BadOrder(_)
+                | CampaignError::Unknown(_)
+                | CampaignError::NoAllowances(_)
+                | CampaignError::NoSuchLink { .. } => Self::BadInput,
                 CampaignError::NameInUse(_)
                 | CampaignError::MayRepeat(_)
                 | CampaignError::DealtElsewhere(_)
                 | CampaignError::OtherCount { .. }
+                | CampaignError::Unfinished(_)
                 | CampaignError::Over(_) => Self::Conflict,
                 CampaignError::Short { .. } => Self::TooLittleCredit,
                 CampaignError::NoRelay => Self::Unreachable,
                 CampaignError::Wallet(error) => of_wallet(error),
+                CampaignError::Payment(error) => Self::of(&error.clone().into()),
             };
         }
         match (error.downcast_ref(), error.downcast_ref(), error.downcast_ref()) {

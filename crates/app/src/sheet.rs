@@ -1,10 +1,17 @@
 //! Gifts as a spreadsheet has them: a file of labels comes in, and a CSV table goes out.
 
 use anyhow::ensure;
-use tollgate_wallet::{CampaignError, Row};
+use tollgate_wallet::{CampaignError, Gifts, Row};
 
 /// The first line of a table.
-pub const HEADING: &str = "number,label,amount,state,link";
+pub fn heading(gifts: &Gifts) -> &'static str {
+    match gifts {
+        Gifts::Campaign(campaign) if campaign.order.allowance.is_some() => {
+            "number,label,amount,state,link,periods"
+        }
+        _ => "number,label,amount,state,link",
+    }
+}
 
 /// Reads a label from each line that is not empty, less the quotes and the empty cells that a spreadsheet adds.
 /// A table is refused, since its titles and headings would be paid for too.
@@ -70,7 +77,7 @@ pub fn is_error_cell(cell: &str) -> bool {
 
 /// One line of a table. An apostrophe keeps a spreadsheet from running a label as a formula, also where it would
 /// part cells at semicolons.
-pub fn line(Row { number, label, amount, state, link }: &Row) -> String {
+pub fn line(Row { number, label, amount, state, link, periods }: &Row) -> String {
     let guard = |part: &str| {
         let start = part.trim_start_matches(|it: char| it.is_whitespace() || it == '"');
         let is_formula = start.starts_with(['=', '+', '-', '@', '＝', '＋', '－', '＠']);
@@ -78,7 +85,8 @@ pub fn line(Row { number, label, amount, state, link }: &Row) -> String {
     };
     let label = Vec::from_iter(label.split(';').map(guard)).join(";").replace('"', "\"\"");
     let link = link.as_deref().unwrap_or_default();
-    format!("{number},\"{label}\",{},{},{link}", amount.0, state.name())
+    let periods = periods.map(|periods| format!(",{periods}")).unwrap_or_default();
+    format!("{number},\"{label}\",{},{},{link}{periods}", amount.0, state.name())
 }
 
 #[cfg(test)]
@@ -119,7 +127,14 @@ mod tests {
             ("a@b.org", "a@b.org"),
         ] {
             let label = label.into();
-            let row = Row { number: 1, label, amount: Amount(2), state: State::Taken, link: None };
+            let row = Row {
+                number: 1,
+                label,
+                amount: Amount(2),
+                state: State::Taken,
+                link: None,
+                periods: None,
+            };
             assert_eq!(line(&row), format!("1,\"{cell}\",2,taken,"));
         }
     }

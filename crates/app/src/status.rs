@@ -18,6 +18,8 @@ use tollgate_platform::files;
 use tollgate_protocol::{AccountId, Amount, Rivals, UpgradeNotice};
 use tollgate_uplink::WentBack;
 
+use tollgate_wallet::HeldAllowance;
+
 use crate::api_address;
 use crate::folder::Home;
 use crate::output::Output;
@@ -48,6 +50,8 @@ struct ClientStatus {
     went_back: Option<WentBack>,
     rivals: Option<Rivals>,
     balance: Option<BTreeMap<String, Amount>>,
+    #[serde(default)]
+    allowances: Vec<HeldAllowance>,
     paths: Vec<Value>,
     known_relays: usize,
     connections: u64,
@@ -93,6 +97,9 @@ pub async fn of_client(arguments: Arguments, output: Output) -> anyhow::Result<(
         status.account.to_bech32m(),
         status.paths.len(),
     );
+    for allowance in &status.allowances {
+        write!(text, "\nallowance    {}", crate::wallet::allowances::describe(allowance))?;
+    }
     if status.tun {
         text.push_str("\ntun          on: every program goes through Tollgate");
     }

@@ -1,5 +1,6 @@
 //! `tollgate wallet`: an account's money. Every command can run beside the client or prober that uses it.
 
+pub(crate) mod allowances;
 mod balance;
 mod commands;
 mod gifts;
@@ -34,6 +35,7 @@ Examples:
   tollgate wallet balance
   tollgate wallet gift 2GB --invite        A link that lets a friend join, with credit
   tollgate wallet gift 2GB --invite --count 100000 --name launch --expires 30d
+  tollgate wallet gift 2GB --every 30d     Credit that renews, until you revoke it
   tollgate wallet redeem tollgate-gift:AQ…
   tollgate wallet buy 20GB --refund-to 0x5aAe…
   tollgate wallet backup                   24 words that bring everything back
@@ -92,11 +94,13 @@ enum Command {
         #[arg(long)]
         invite: bool,
         #[command(flatten)]
+        renewal: gifts::Renewal,
+        #[command(flatten)]
         options: gifts::Options,
     },
     /// Make a link that starts a volunteer's relay, and lends it the stake.
     Sponsor(gifts::Options),
-    /// See which of your links were taken, and take back the rest.
+    /// See which of your links were taken, take back the rest, and cap or revoke allowances.
     #[command(subcommand)]
     Gifts(gifts::Command),
     /// Make an invitation with no credit in it. On a machine with no client, its relays cost a pass.
@@ -106,6 +110,8 @@ enum Command {
         /// The link.
         link: String,
     },
+    /// Show the allowances that this account holds, and collect what is due. A running client does that by itself.
+    Allowances,
     #[command(flatten)]
     Trade(trade::Command),
     /// Show the seed phrase. Whoever has it has the money.
@@ -247,11 +253,14 @@ async fn execute(arguments: Arguments, output: Output) -> anyhow::Result<()> {
         Command::Send { to, amount, id } => session.send(to, amount, id.as_deref()).await,
         Command::SendList { file, again } => session.send_list(&file, again).await,
         Command::ConfirmHistory => session.confirm_history().await,
-        Command::Gift { amount, invite, options } => session.gift(amount, invite, options).await,
+        Command::Gift { amount, invite, renewal, options } => {
+            session.gift(amount, invite, renewal, options).await
+        }
         Command::Sponsor(options) => session.sponsor(options).await,
         Command::Gifts(command) => session.gifts(command).await,
         Command::Invite => session.invite().await,
         Command::Redeem { link } => session.redeem(link).await,
+        Command::Allowances => session.allowances().await,
         Command::Trade(command) => session.trade(command).await,
         Command::Stake { role } => session.stake(role).await,
         Command::Collect => session.collect().await,

@@ -262,6 +262,7 @@ impl Client {
             tasks.serve(entry::follow(config.data.clone(), access.uplink().clone(), paths.clone()));
         }
         treasury.open();
+        tasks.serve(wallet.clone().keep_collecting());
         paths.wake();
         tasks.serve(directory.clone().run());
         let is_optimistic = config.optimistic;

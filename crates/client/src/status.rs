@@ -6,7 +6,7 @@ use tollgate_protocol::{
     UpgradeNotice, Version,
 };
 use tollgate_session::paths::Health;
-use tollgate_wallet::Balance;
+use tollgate_wallet::{Balance, HeldAllowance};
 
 /// How a client stands. It names no address and no destination.
 #[derive(Clone, Debug, Serialize)]
@@ -44,6 +44,8 @@ pub struct Status {
     pub rivals: Option<Rivals>,
     /// The most that it has, once its wallet has caught up with the ledger. Another device may have spent some.
     pub balance: Option<Balance>,
+    /// The credit that renews, and when it next does.
+    pub allowances: Vec<HeldAllowance>,
     /// Its paths, the one that a new site would get first.
     pub paths: Vec<PathStatus>,
     /// Whether its paths have two hops because the network has users enter through relays that are no exits.

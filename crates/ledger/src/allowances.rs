@@ -283,12 +283,13 @@ impl Allowances {
         let share = |(share, &gift): (u16, &AccountId)| {
             let key = waiting_key(gift);
             let mut stage = Stage::Ended;
-            if is_whole(gift) && self.pointers.find(&key).is_none() {
+            let is_whole = is_whole(gift);
+            if is_whole && self.pointers.find(&key).is_none() {
                 let to = Place { plan: offset, share };
                 self.pointers.insert(Deadline::NEVER, Pointer { key, to });
                 stage = Stage::Waiting;
             }
-            Share { key, due: Timestamp(0), periods: 0, stage }
+            Share { key, due: Timestamp(0), periods: u32::from(!is_whole), stage }
         };
         let shares = (0..).zip(gifts).map(share).collect();
         self.plans.insert(Deadline::NEVER, Plan { shares, ..plan });

@@ -13,6 +13,7 @@ use tokio_util::sync::CancellationToken;
 use tollgate_protocol::{AccountId, Amount, ChannelId, SecretKey};
 use tollgate_uplink::Uplink;
 
+use crate::allowances::KnownAllowances;
 use crate::call::{Call, Ways};
 use crate::error::WalletError;
 use crate::history::History;
@@ -39,6 +40,10 @@ pub(crate) struct Driver {
     /// Held from a reading of the account until the answer to what was signed by it.
     pub nonce_lock: tokio::sync::Mutex<()>,
     pub gift_lock: tokio::sync::Mutex<()>,
+    pub allowances: Mutex<KnownAllowances>,
+    pub allowance_lock: tokio::sync::Mutex<()>,
+    /// The ledger has just answered something that names the account.
+    pub account_used: Notify,
     /// The outbox may have something that nobody waits for.
     pub has_leftovers: Notify,
     pub stop: CancellationToken,
@@ -81,6 +86,9 @@ impl Driver {
         let machine = Machine::new(keys.clone(), network.params().clone(), record, seed, now);
         let (history, outbox) = history.unzip();
         Arc::new(Self {
+            allowances: Mutex::new(history.as_ref().map(KnownAllowances::load).unwrap_or_default()),
+            allowance_lock: Default::default(),
+            account_used: Notify::new(),
             history: history.map(Arc::new),
             keys,
             ways,
@@ -113,7 +121,14 @@ impl Driver {
     /// Gives the machine an event. A wallet that has stopped still takes note, and does nothing.
     pub fn handle(self: &Arc<Self>, event: Event) {
         let now = Now::of(&self.ways.anonymous);
+        let uses_account = matches!(
+            event,
+            Event::Account(..) | Event::Answer(Job::Account | Job::Withdraw, Ok(_))
+        );
         let mut actions = self.machine.lock().handle(event, now);
+        if uses_account {
+            self.account_used.notify_one();
+        }
         self.has_planned.notify_one();
         self.follow_losses();
         let save = actions.iter().position(|action| matches!(action, Action::Save));

@@ -18,6 +18,7 @@
 
 #![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
 
+mod allowances;
 mod call;
 mod campaign;
 mod driver;
@@ -47,9 +48,11 @@ mod store;
 mod totals;
 mod wallet;
 
+pub use self::allowances::{AllowanceState, Collected, HeldAllowance};
 pub use self::call::{Answer, Call, Ways};
 pub use self::campaign::{
-    Campaign, CampaignError, Gifts, Kind, Order, Row, SINGLES, State, Summary,
+    AllowanceSummary, Campaign, CampaignError, Gifts, Kind, Order, Row, SINGLES, State, Summary,
+    periods_within,
 };
 pub use self::error::{PaymentError, WalletError};
 pub use self::gift::Gift;

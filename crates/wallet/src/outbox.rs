@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 use tollgate_protocol::rpc::RpcError;
 use tollgate_protocol::{
     AccountId, AccountState, AccountTx, Action, Amount, ByteCount, Checkpoint, Digest, Epoch,
-    EraNumber, Network, NetworkId, Refusal, RelayId, SecretKey, Signed, Timestamp,
+    EraNumber, Network, NetworkId, Period, Refusal, RelayId, SecretKey, Signed, Timestamp,
 };
 use tollgate_uplink::CallError;
 
@@ -63,6 +63,11 @@ impl RequestId {
         Self::of("gift", &account)
     }
 
+    /// That of collecting one period of an allowance.
+    pub(crate) fn of_period(period: &Period) -> Self {
+        Self::of("period", period).tagged_as_recent()
+    }
+
     pub(crate) fn of(kind: &str, value: &impl BorshSerialize) -> Self {
         Self(Digest::of("tollgate/request/1", &(kind, value)))
     }
@@ -92,6 +97,10 @@ pub enum Event {
         amount: Amount,
     },
     Redeemed {
+        amount: Amount,
+    },
+    /// One period of an allowance, after its first.
+    Allowance {
         amount: Amount,
     },
     Channel {

@@ -128,6 +128,8 @@ impl Driver {
         });
         // If this fails, the outcome still stands, and the next run learns it again from what is on disk.
         self.save_outbox().await.ok();
+        // It may have an allowance.
+        self.account_used.notify_one();
         result
     }
 

@@ -12,6 +12,7 @@ use tokio::time::{Instant, sleep};
 use tollgate_platform::files::Problem;
 use tollgate_protocol::{AccountState, Timestamp};
 
+use crate::allowances::HeldAllowance;
 use crate::driver::Driver;
 use crate::error::WalletError;
 use crate::outbox::{Event, Outcome};
@@ -30,6 +31,9 @@ pub struct Statement {
     pub is_saved: bool,
     /// When that file was last known to be right, if it says.
     pub as_of: Option<Timestamp>,
+    /// As the ledger last showed them.
+    #[serde(default)]
+    pub allowances: Vec<HeldAllowance>,
 }
 
 /// A line of `wallet history`.
@@ -56,9 +60,10 @@ impl Wallet {
         /// How long a running wallet gets to catch up, or to finish what it is moving.
         const TIMEOUT: Duration = Duration::from_secs(30);
         let (account, _) = self.driver.read_account(self.account()).await?;
+        let allowances = self.allowances();
         if self.has_notes() {
             let balance = self.known_balance_within(TIMEOUT).await;
-            return Ok(Statement { account, balance, is_saved: false, as_of: None });
+            return Ok(Statement { account, balance, is_saved: false, as_of: None, allowances });
         }
         let record = self.saved_record(folder, &account).await?;
         let balance = record.as_ref().map(|record| {
@@ -70,7 +75,13 @@ impl Wallet {
             });
             Balance { account: account.balance, notes, ..saved }
         });
-        Ok(Statement { account, balance, is_saved: true, as_of: record.and_then(|it| it.as_of) })
+        Ok(Statement {
+            account,
+            balance,
+            is_saved: true,
+            as_of: record.and_then(|it| it.as_of),
+            allowances,
+        })
     }
 
     /// Waits up to this long for the balance to be [known](Self::known_balance).

@@ -255,6 +255,7 @@ fn batch(name: Option<&str>) -> Request {
         count: 1,
         labels: Vec::new(),
         life_ms: None,
+        allowance: None,
     })
 }
 

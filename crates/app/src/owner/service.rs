@@ -254,7 +254,9 @@ impl Service {
                 let name = wallet.order_gifts(order).await?;
                 report(reporter, Report::Ordered { name: name.clone() }).await;
                 let (gifts, is_repeat) = match wallet.pay_for(&name).await {
-                    Err(CampaignError::Wallet(error)) => Err(error).context(format!(
+                    Err(CampaignError::Payment(error)) => Err(error)
+.context(format!("`{name}` was cut short, and the same request finishes it"))?,
+Err(CampaignError::Wallet(error)) => Err(error).context(format!(
                         "`{name}` was cut short, and the same request finishes it; its gifts are in {}",
                         gift_files(wallet)
                     ))?,
@@ -274,6 +276,15 @@ impl Service {
                 let _turn = turn_to_give().await?;
                 Reply::Gifts(wallet.reclaim_gifts(&name).await?)
             }
+            Request::Gifts { name, action: GiftsAction::Cap(cap) } => {
+                let _turn = turn_to_give().await?;
+                Reply::Gifts(wallet.cap_allowances(&name, cap).await?)
+            }
+            Request::Gifts { name, action: GiftsAction::Revoke(numbers) } => {
+                let _turn = turn_to_give().await?;
+                Reply::Gifts(wallet.revoke_allowances(&name, numbers.as_deref()).await?)
+            }
+            Request::CollectAllowances => Reply::Allowances(wallet.collect_allowances().await?),
             Request::RefreshSingles(relays) => Reply::Gifts(wallet.refresh_singles(&relays).await?),
             Request::Gifts { name, action: GiftsAction::Refresh } if name == SINGLES => {
                 Reply::Gifts(wallet.refresh_singles(&relays.invitation()?).await?)

@@ -17,8 +17,8 @@ use tokio::time::{sleep, timeout};
 use tollgate_platform::home::Stream;
 use tollgate_protocol::{AccountId, AccountState, Amount, NetworkId, SecretKey};
 use tollgate_wallet::{
-    Balance, GiftRequest, Gifts, Invitation, Movement, Order, Origin, RequestId, Statement,
-    Summary, Transfer,
+    Balance, Collected, GiftRequest, Gifts, Invitation, Movement, Order, Origin, RequestId,
+    Statement, Summary, Transfer,
 };
 
 use super::service::Service;
@@ -81,13 +81,18 @@ pub enum Request {
     ConfirmHistory,
     /// For a machine that knows no relays.
     BuyInvitation(RequestId),
+    CollectAllowances,
 }
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub enum GiftsAction {
     Read,
     Reclaim,
     Refresh,
+    /// Sets the most that each link pays in all, or lifts that limit.
+    Cap(Option<Amount>),
+    /// Ends the allowances of the links with these numbers, or of all.
+    Revoke(Option<Vec<u32>>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -115,6 +120,7 @@ pub enum Reply {
     /// There is none from an owner that has only the account.
     Collected(Option<Balance>),
     Invitation(Invitation),
+    Allowances(Collected),
 }
 
 impl Reply {

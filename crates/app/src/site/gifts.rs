@@ -1,6 +1,7 @@
 //! Links in numbers, from the page and as JSON: making them, seeing which were taken, and taking back the rest.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::bail;
 use axum::extract::{DefaultBodyLimit, Path, State};
@@ -22,6 +23,7 @@ use super::json_actions::{Body, Failure, Outcome, running};
 use super::state::{Running, Site};
 use super::visitor::{Owner, Visitor};
 use crate::owner::{GiftsAction, Reply, Request};
+use crate::wallet::allowances;
 use crate::{actions, sheet};
 
 const DAY_MS: u64 = 24 * 3_600_000;
@@ -39,6 +41,7 @@ struct Fields {
     count: String,
     labels: String,
     days: String,
+    every: String,
 }
 
 #[derive(Deserialize)]
@@ -51,14 +54,35 @@ struct Asked {
     #[serde(default)]
     labels: Vec<String>,
     life_ms: Option<u64>,
+    every_ms: Option<u64>,
+    cap: Option<u64>,
+}
+
+/// It must be given, and `null` lifts it.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct NewCap {
+    #[serde(deserialize_with = "Option::deserialize")]
+    cap: Option<u64>,
+}
+
+/// Exactly one must be given.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Revocation {
+    numbers: Option<Vec<u32>>,
+    #[serde(default)]
+    all: bool,
 }
 
 /// A button beside a campaign.
 #[derive(Default, Deserialize)]
 struct Change {
     campaign: String,
-    /// If not, its invitations get new relays.
+    /// If it does neither, its invitations get new relays.
     reclaim: bool,
+    #[serde(default)]
+    revoke: bool,
 }
 
 impl Form for Fields {
@@ -87,7 +111,11 @@ impl Form for Change {
     }
 
     async fn carry_out(self, site: Arc<Site>, _: String) -> anyhow::Result<()> {
-        let action = if self.reclaim { GiftsAction::Reclaim } else { GiftsAction::Refresh };
+        let action = match self {
+            Self { revoke: true, .. } => GiftsAction::Revoke(None),
+            Self { reclaim: true, .. } => GiftsAction::Reclaim,
+            _ => GiftsAction::Refresh,
+        };
         act(site, self.campaign, action).await.map(drop)
     }
 }
@@ -114,21 +142,33 @@ pub fn json_routes() -> Router<Arc<Site>> {
     };
     let rows = async |State(site): Shared, Path(name)| {
         running(&site)?;
-        let rows = lines(site, name, |row| json!(row).to_string()).await?.join(",");
+        let rows = lines(site, name, |row| json!(row).to_string()).await?.1.join(",");
         Ok::<_, Failure>(([(CONTENT_TYPE, "application/json")], format!("[{rows}]")))
     };
-    let act = |action| {
-        post(move |State(site): Shared, Path(name)| async move {
-            running(&site)?;
-            Outcome::Ok(Json(json!(finish(act(site, name, action)).await?.summary())))
-        })
+    let cap = async |State(site): Shared, Path(name), body: Body<NewCap>| {
+        change(site, name, GiftsAction::Cap(body?.cap.map(Amount))).await
     };
+    let revoke = async |State(site): Shared, Path(name), body: Body<Revocation>| {
+        let Json(Revocation { numbers, all }) = body?;
+        if numbers.is_some() == all {
+            return Err(Failure::bad_input("give either `numbers` or `all`"));
+        }
+        change(site, name, GiftsAction::Revoke(numbers)).await
+    };
+    let act = |action| post(move |State(site): Shared, Path(name)| change(site, name, action));
     Router::new()
         .route("/v1/gifts", get(list).post(make))
         .route("/v1/gifts/{name}", get(rows))
         .route("/v1/gifts/{name}/reclaim", act(GiftsAction::Reclaim))
         .route("/v1/gifts/{name}/refresh", act(GiftsAction::Refresh))
+        .route("/v1/gifts/{name}/cap", post(cap))
+        .route("/v1/gifts/{name}/revoke", post(revoke))
         .layer(DefaultBodyLimit::max(BODY_LIMIT))
+}
+
+async fn change(site: Arc<Site>, name: String, action: GiftsAction) -> Outcome {
+    running(&site)?;
+    Ok(Json(json!(finish(act(site, name, action)).await?.summary())))
 }
 
 async fn show(
@@ -167,8 +207,8 @@ async fn download(
     ];
     match lines(site, name, sheet::line).await {
         // Without a byte order mark, Excel takes it for a legacy code page.
-        Ok(lines) => {
-            (HEADERS, format!("\u{feff}{}\n{}\n", sheet::HEADING, lines.join("\n"))).into_response()
+        Ok((heading, lines)) => {
+            (HEADERS, format!("\u{feff}{heading}\n{}\n", lines.join("\n"))).into_response()
         }
         Err(error) => {
             inner_page(&visitor, &client, failure::notice(&visitor, &error)).into_response()
@@ -177,14 +217,25 @@ async fn download(
 }
 
 async fn make(site: Arc<Site>, client: Arc<Client>, asked: Asked) -> anyhow::Result<Gifts> {
-    let Asked { name, kind, amount, count, labels, life_ms } = asked;
+    let Asked { name, kind, amount, count, labels, life_ms, every_ms, cap } = asked;
     actions::entrance(kind, site.network_file.as_deref())?;
     let amount = match kind {
         Kind::Volunteer => client.wallet().network().params().relay_stake,
         _ => Amount(amount.unwrap_or_default()),
     };
     let count = count.unwrap_or(labels.len().try_into().unwrap_or(u32::MAX));
-    let order = Order { name: name.clone(), is_named: true, kind, amount, count, labels, life_ms };
+    let allowance =
+        allowances::terms(amount, every_ms.map(Duration::from_millis), cap.map(Amount))?;
+    let order = Order {
+        name: name.clone(),
+        is_named: true,
+        kind,
+        amount,
+        count,
+        labels,
+        life_ms,
+        allowance,
+    };
     site.service.handle(Request::GiveMany(order)).await?;
     act(site, name, GiftsAction::Read).await
 }
@@ -203,17 +254,18 @@ async fn summaries(site: &Site) -> anyhow::Result<Vec<Summary>> {
     }
 }
 
-/// That takes seconds for a large campaign, and the client's own thread carries traffic.
+/// A table's heading and its lines. That takes seconds for a large campaign, and the client's own thread carries traffic.
 async fn lines(
     site: Arc<Site>,
     name: String,
     line: fn(&Row) -> String,
-) -> anyhow::Result<Vec<String>> {
+) -> anyhow::Result<(&'static str, Vec<String>)> {
     let gifts = act(site.clone(), name, GiftsAction::Read).await?;
     let entrance = actions::entrance(gifts.summary().kind, site.network_file.as_deref());
     let entrance = entrance.unwrap_or_default();
+    let heading = sheet::heading(&gifts);
     let write = move || gifts.rows(entrance.as_ref()).map(|row| line(&row)).collect();
-    Ok(tokio::task::spawn_blocking(write).await?)
+    Ok((heading, tokio::task::spawn_blocking(write).await?))
 }
 
 impl Fields {
@@ -233,6 +285,8 @@ impl Fields {
             count: number(&self.count)?,
             labels: if given(&self.labels) { sheet::labels(&self.labels)? } else { Vec::new() },
             life_ms: number(&self.days)?.map(|days| u64::from(days) * DAY_MS),
+            every_ms: number(&self.every)?.map(|days| u64::from(days) * DAY_MS),
+            cap: None,
         })
     }
 }
@@ -240,10 +294,11 @@ impl Fields {
 fn table(visitor: &Visitor, all: &[Summary], change: &Shown<Change>) -> Markup {
     let rows = all.iter().rev().map(|summary| {
         let path = format!("/gifts/{}", summary.name.replace(' ', "%20"));
-        let button = |reclaim: bool, label| {
+        let button = |reclaim: bool, revoke: bool, label| {
             change.around(html! {
                 input type="hidden" name="campaign" value=(summary.name);
                 input type="hidden" name="reclaim" value=(reclaim);
+                @if revoke { input type="hidden" name="revoke" value="true"; }
                 button { (visitor.text(label)) }
             })
         };
@@ -257,9 +312,15 @@ fn table(visitor: &Visitor, all: &[Summary], change: &Shown<Change>) -> Markup {
             summary.expires_ms.map_or(page::text("–"), page::time),
             html! {
                 @if summary.waiting > 0 {
-                    @if summary.kind == Kind::Invitation { (button(false, "gifts-refresh")) }
+                    @if summary.kind == Kind::Invitation { (button(false, false, "gifts-refresh")) }
                     // It cannot be undone, so it takes two clicks.
-                    details { summary { (visitor.text("gifts-reclaim")) } (button(true, "gifts-confirm")) }
+                    details { summary { (visitor.text("gifts-reclaim")) } (button(true, false, "gifts-confirm")) }
+                }
+                @if let Some(allowance) = summary.allowance {
+                    (visitor.format("gifts-renewing", &[("count", &allowance.running), ("paid", &allowance.paid)]))
+                    @if allowance.running > 0 {
+                        details { summary { (visitor.text("gifts-revoke")) } (button(true, true, "gifts-confirm")) }
+                    }
                 }
             },
         ]
@@ -279,7 +340,7 @@ fn table(visitor: &Visitor, all: &[Summary], change: &Shown<Change>) -> Markup {
 
 fn fields(
     visitor: &Visitor,
-    Fields { name, kind, amount, count, labels, days }: &Fields,
+    Fields { name, kind, amount, count, labels, days, every }: &Fields,
 ) -> Markup {
     let input = |label, name, value| {
         html! { label { (visitor.text(label)) input name=(name) value=(value) dir="auto"; } }
@@ -305,6 +366,7 @@ fn fields(
         (input("gifts-count", "count", count))
         label { (visitor.text("gifts-labels")) textarea name="labels" rows="4" dir="auto" { (labels) } }
         (input("gifts-days", "days", days))
+        (input("gifts-every", "every", every))
         button.main { (visitor.text("gifts-button")) }
     }
 }

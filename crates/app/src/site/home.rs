@@ -5,7 +5,7 @@ use jiff::Timestamp;
 use jiff::tz::TimeZone;
 use tollgate_client::{Client, Health, Hops, Locked, PathStatus, Status};
 use tollgate_protocol::{Amount, ByteCount, Epoch, UpgradeNotice, Urgency};
-use tollgate_wallet::{Balance, Wallet};
+use tollgate_wallet::{AllowanceState, Balance, HeldAllowance, Wallet};
 use tollgate_web::chart::{Series, chart};
 use tollgate_web::page::{self, Markup, Tone, badge, figure, html, id, section, table, text};
 
@@ -64,6 +64,7 @@ pub fn render(visitor: &Visitor, client: &Client, has_tun: bool) -> Html<String>
             (page::notice(Tone::Bad, visitor.text("rivals"), visitor.text("rivals-advice")))
         }
         (warning(visitor, client, &status))
+        @for held in &status.allowances { (allowance(visitor, held)) }
         (two_hops(visitor, client, &status))
         (page::tiles(tiles.map(|(label, value, remark)| (visitor.text(label), value, text(remark)))))
         (actions(visitor))
@@ -180,6 +181,24 @@ fn warning(visitor: &Visitor, client: &Client, status: &Status) -> Markup {
         return html! {};
     };
     page::notice(tone, visitor.text(what), visitor.text(advice))
+}
+
+/// Says when the next credit comes, or why none will.
+fn allowance(visitor: &Visitor, held: &HeldAllowance) -> Markup {
+    const HOUR_MS: u64 = 3_600_000;
+    let message = match held.state {
+        AllowanceState::Running if held.next_ms <= Some(tollgate_platform::clock::now()) => {
+            "allowance-due"
+        }
+        AllowanceState::Running => "allowance-next",
+        AllowanceState::Unfunded => "allowance-unfunded",
+        AllowanceState::Capped => "allowance-capped",
+        AllowanceState::Revoked => "allowance-revoked",
+    };
+    let form = if held.every_ms < HOUR_MS { "%Y-%m-%d %H:%M:%S" } else { "%Y-%m-%d %H:%M" };
+    let date = local(held.next_ms.unwrap_or_default()).strftime(form);
+    let values = [("amount", &held.amount as _), ("date", &date as _)];
+    html! { p.allowance { strong { (visitor.format(message, &values)) } } }
 }
 
 /// Says that the user pays twice, and why, unless that is her own choice.

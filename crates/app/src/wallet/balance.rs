@@ -27,7 +27,7 @@ pub fn show(
     uplink: &Uplink,
     output: Output,
 ) -> anyhow::Result<()> {
-    let Statement { account, balance, is_saved, as_of } = statement;
+    let Statement { account, balance, is_saved, as_of, allowances } = statement;
     let Some(balance) = balance else {
         bail!(
             "the balance is not known yet, since this folder's data may be behind the ledger; a client or prober \
@@ -50,7 +50,9 @@ pub fn show(
             "What another device with this seed phrase has spent may not be counted yet.".into()
         });
     }
+    lines.extend(allowances.iter().map(super::allowances::describe));
     let value = json!({
+        "allowances": allowances,
         "account": id,
         "total": balance.total(),
         "where": balance,

@@ -20,7 +20,9 @@ use tollgate_wallet::{
 };
 
 use super::recipient::{self, Recipient};
-use super::{RoleName, Stake, balance, gifts, history, install_key, leaving, list, read_key};
+use super::{
+    RoleName, Stake, allowances, balance, gifts, history, install_key, leaving, list, read_key,
+};
 use crate::output::{Output, error_line, spinner};
 use crate::owner::{self, Caller, LedgerAccess, Owner, Reply, Report, Request};
 
@@ -153,12 +155,21 @@ impl Session {
         &self,
         amount: Amount,
         invite: bool,
+        renewal: gifts::Renewal,
         options: gifts::Options,
     ) -> anyhow::Result<()> {
+        let allowance = allowances::terms(amount, renewal.every, renewal.cap)?;
+        if allowance.is_some() {
+            // An earlier release's client would make plain gifts, and refuses this.
+            self.collect_allowances().await?;
+        }
         // A machine with no client knows no relays, and has to buy some.
-        if !options.is_single() || (invite && !Access::has_joined(&self.files.client.data)) {
+        if !options.is_single()
+            || allowance.is_some()
+            || (invite && !Access::has_joined(&self.files.client.data))
+        {
             let kind = if invite { Kind::Invitation } else { Kind::Gift };
-            return self.give_many(kind, amount, options).await;
+            return self.give_many(kind, amount, allowance, options).await;
         }
         let invitation = if invite { Some(self.invitation().await?) } else { None };
         let request = Request::Give(GiftRequest {
@@ -212,11 +223,18 @@ impl Session {
     }
 
     pub async fn redeem(&self, link: String) -> anyhow::Result<()> {
-        if self.pay(Request::Redeem { link }).await? {
-            return Ok(());
+        if !self.pay(Request::Redeem { link }).await? {
+            let text = "This wallet has already redeemed that gift, so nothing more was added.";
+            self.output.show(&json!({ "amount": Amount::ZERO, "is_repeat": true }), text)?;
         }
-        let text = "This wallet has already redeemed that gift, so nothing more was added.";
-        self.output.show(&json!({ "amount": Amount::ZERO, "is_repeat": true }), text)
+        match self.collect_allowances().await {
+            Ok(_) if self.output.json => {}
+            Ok(done) => done.allowances.iter().map(allowances::describe).for_each(error_line),
+            Err(error) => error_line(format_args!(
+                "If that gift renews, run `tollgate wallet allowances` or start the client: {error:#}"
+            )),
+        }
+        Ok(())
     }
 
     pub async fn trade(&self, command: super::trade::Command) -> anyhow::Result<()> {

@@ -4,12 +4,15 @@ use std::io::{BufWriter, Write};
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use clap::{Args, Subcommand};
 use tollgate_platform::text;
-use tollgate_protocol::Amount;
-use tollgate_wallet::{Entrance, Gifts, Kind, Order, Row, SINGLES, State, Summary};
+use tollgate_protocol::{AllowanceTerms, Amount, BadAmount};
+use tollgate_wallet::{
+    AllowanceSummary, Entrance, Gifts, Kind, Order, Row, SINGLES, State, Summary,
+};
 
+use super::allowances::period;
 use super::commands::{Session, WAITING};
 use crate::output::{self, error_line, spinner};
 use crate::owner::{GiftsAction, Reply, Report, Request};
@@ -32,6 +35,21 @@ pub struct Options {
     expires: Option<Duration>,
 }
 
+/// Whether a gift is an allowance.
+#[derive(Args)]
+pub struct Renewal {
+    /// Pay its taker the same again from this account in each period, such as 30d or 12h [default: only once].
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    pub every: Option<Duration>,
+    /// The most that each link pays in all, such as 24GB [default: no limit].
+    #[arg(long, value_name = "AMOUNT", requires = "every")]
+    pub cap: Option<Amount>,
+}
+
+/// An amount, or `none`.
+#[derive(Clone, Copy)]
+pub struct Cap(Option<Amount>);
+
 #[derive(Subcommand)]
 pub enum Command {
     /// Count the links of each name, or list those of one as CSV.
@@ -44,11 +62,39 @@ pub enum Command {
         /// As `list` shows it.
         name: String,
     },
+    /// Change the most that each allowance of one name pays in all, counting what it has paid.
+    Cap {
+        /// As `list` shows it.
+        name: String,
+        /// Such as 24GB, or `none`. 0 pauses them all.
+        #[arg(value_parser = Cap::parse)]
+        amount: Cap,
+    },
+    /// End allowances for good. What was collected stays its holder's, and links that nobody has taken come back.
+    Revoke {
+        /// As `list` shows it.
+        name: String,
+        /// Which links, as `list NAME` numbers them. A name with one link needs none.
+        numbers: Vec<u32>,
+        /// Every link of that name.
+        #[arg(long, conflicts_with = "numbers")]
+        all: bool,
+    },
     /// Print the invitations that nobody has taken again, with the same credit and new relays.
     Refresh {
         /// As `list` shows it.
         name: String,
     },
+}
+
+impl Cap {
+    fn parse(text: &str) -> Result<Self, BadAmount> {
+        Ok(Self(match text {
+            "none" => None,
+            "0" => Some(Amount::ZERO),
+            _ => Some(text.parse()?),
+        }))
+    }
 }
 
 impl Options {
@@ -63,6 +109,7 @@ impl Session {
         &self,
         kind: Kind,
         amount: Amount,
+        allowance: Option<AllowanceTerms>,
         options: Options,
     ) -> anyhow::Result<()> {
         let Options { count, name, labels, expires } = options;
@@ -80,14 +127,18 @@ impl Session {
             count: count.unwrap_or(labels.len().max(1).try_into().unwrap_or(u32::MAX)),
             labels,
             life_ms: expires.map(|life| life.as_millis().try_into().unwrap_or(u64::MAX)),
+            allowance,
         };
         let entrance = self.entrance(kind)?;
         let progress = spinner(WAITING);
         let show = |report| {
             let Report::Made { gifts, is_repeat } = report else { return Ok(()) };
             progress.finish_and_clear();
-            self.print_rows(gifts.rows(entrance.as_ref()), is_table)
-                .context("they are paid for, and the same command prints them again")?;
+            self.print_rows(
+                gifts.rows(entrance.as_ref()),
+                is_table.then(|| sheet::heading(&gifts)),
+            )
+            .context("they are paid for, and the same command prints them again")?;
             if is_repeat {
                 error_line(
                     "\nAn earlier command had begun these. They are the same links, and are paid for once.",
@@ -107,7 +158,8 @@ impl Session {
     }
 
     pub async fn sponsor(&self, options: Options) -> anyhow::Result<()> {
-        self.give_many(Kind::Volunteer, self.uplink.network().params().relay_stake, options).await
+        self.give_many(Kind::Volunteer, self.uplink.network().params().relay_stake, None, options)
+            .await
     }
 
     pub async fn gifts(&self, command: Command) -> anyhow::Result<()> {
@@ -127,21 +179,43 @@ impl Session {
                 let gifts: Gifts = ask(name, GiftsAction::Read).await?;
                 // Who took a volunteer's link can be told without the network's file.
                 let entrance = self.entrance(gifts.summary().kind).unwrap_or_default();
-                self.print_rows(gifts.rows(entrance.as_ref()), true)
+                self.print_rows(gifts.rows(entrance.as_ref()), Some(sheet::heading(&gifts)))
             }
             Command::Refresh { name } => {
                 let gifts = match name.as_str() {
                     SINGLES => ask_for(Request::RefreshSingles(self.invitation().await?)).await?,
                     _ => ask(name, GiftsAction::Refresh).await?,
                 };
-                self.print_rows(gifts.rows(None).filter(|row| row.state == State::Waiting), true)
+                let waiting = gifts.rows(None).filter(|row| row.state == State::Waiting);
+                self.print_rows(waiting, Some(sheet::heading(&gifts)))
+            }
+            Command::Cap { name, amount } => {
+                let summary = ask(name, GiftsAction::Cap(amount.0)).await?.summary();
+                self.output.show(&summary, describe_allowances(&summary).unwrap_or_default())
+            }
+            Command::Revoke { name, numbers, all } => {
+                if numbers.is_empty() && !all {
+                    let count = ask(name.clone(), GiftsAction::Read).await?.summary().count;
+                    ensure!(
+                        count == 1,
+                        "`{name}` has {count} links; give the numbers of those to revoke, or --all"
+                    );
+                }
+                let numbers = Some(numbers).filter(|numbers| !numbers.is_empty());
+                let summary = ask(name, GiftsAction::Revoke(numbers)).await?.summary();
+                let text =
+                    format!("Revoked.\n{}", describe_allowances(&summary).unwrap_or_default());
+                self.output.show(&summary, text)
             }
             Command::Reclaim { name } => {
                 let summary = ask(name, GiftsAction::Reclaim).await?.summary();
                 let Summary { count, taken, returned, returned_amount, .. } = summary;
-                let text = format!(
+                let mut text = format!(
                     "Of {count} links, {taken} had been taken. {returned} are back in the account, with {returned_amount}."
                 );
+                if summary.allowance.is_some_and(|allowance| allowance.running > 0) {
+                    text += " Those that were taken renew until you `revoke` them.";
+                }
                 self.output.show(&summary, text)
             }
         }
@@ -155,14 +229,14 @@ impl Session {
     fn print_rows(
         &self,
         mut rows: impl Iterator<Item = Row>,
-        is_table: bool,
+        heading: Option<&str>,
     ) -> anyhow::Result<()> {
         let mut to = BufWriter::new(std::io::stdout().lock());
         let mut print = || {
-            if is_table && !self.output.json {
-                writeln!(to, "{}", sheet::HEADING)?;
+            if let Some(heading) = heading.filter(|_| !self.output.json) {
+                writeln!(to, "{heading}")?;
             }
-            rows.try_for_each(|row| match (self.output.json, is_table) {
+            rows.try_for_each(|row| match (self.output.json, heading.is_some()) {
                 (true, _) => writeln!(to, "{}", serde_json::json!(row)),
                 (false, true) => writeln!(to, "{}", sheet::line(&row)),
                 (false, false) => writeln!(to, "{}", row.link.unwrap_or_default()),
@@ -174,10 +248,14 @@ impl Session {
 }
 
 fn describe(
-    Summary { name, kind, count, relays, expires_ms, .. }: &Summary,
+    Summary { name, kind, count, relays, expires_ms, allowance, .. }: &Summary,
     amount: Amount,
 ) -> String {
     let what = match kind {
+        Kind::Gift if *count == 1 => format!("gift. Whoever opens it first gets {amount}."),
+        Kind::Invitation if *count == 1 => {
+            format!("invitation. Whoever opens it first gets {amount}.")
+        }
         Kind::Gift => format!("gifts. Whoever opens one first gets {amount}."),
         Kind::Invitation => {
             format!(
@@ -190,10 +268,19 @@ fn describe(
     };
     let name = if name.contains(' ') { format!("\"{name}\"") } else { name.clone() };
     let expiry = expires_ms.map(|time| format!(" They expire at about {}.", time.utc()));
+    let mut renewal = String::new();
+    let mut revoking = String::new();
+    if let Some(AllowanceSummary { every_ms, cap, .. }) = allowance {
+        let cap = cap.map(|cap| format!(", up to {cap} in all")).unwrap_or_default();
+        renewal = format!(" This account then pays the same every {}{cap}.", period(*every_ms));
+        let which = if *count > 1 { " NUMBER" } else { "" };
+        revoking =
+            format!("\nTo end an allowance:      tollgate wallet gifts revoke {name}{which}");
+    }
     format!(
-        "\nMade {count} {what}{}\n\
+        "\nMade {count} {what}{renewal}{}\n\
          To see which were taken:  tollgate wallet gifts list {name}\n\
-         To take back the rest:    tollgate wallet gifts reclaim {name}",
+         To take back the rest:    tollgate wallet gifts reclaim {name}{revoking}",
         expiry.unwrap_or_default()
     )
 }
@@ -205,5 +292,17 @@ fn table(all: &[Summary]) -> String {
         text +=
             &format!("\n{count:>8} {taken:>8} {waiting:>8} {returned:>8}  {expires:<20}  {name}");
     }
+    for line in all.iter().filter_map(describe_allowances) {
+        text += &format!("\n{line}");
+    }
     text
+}
+
+fn describe_allowances(Summary { name, taken, allowance, .. }: &Summary) -> Option<String> {
+    let AllowanceSummary { amount, every_ms, cap, running, paid } = (*allowance)?;
+    let cap = cap.map_or("no cap".into(), |cap| format!("a cap of {cap} each"));
+    Some(format!(
+        "`{name}` pays {amount} every {}, with {cap}. Still renewing: {running} of {taken} taken. Paid so far: {paid}.",
+        period(every_ms)
+    ))
 }

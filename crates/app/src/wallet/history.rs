@@ -21,6 +21,7 @@ fn describe(movement: &Movement) -> String {
         Event::Sent { amount, to } => ('-', amount, format!("sent to {}", to.to_bech32m())),
         Event::Gave { amount } => ('-', amount, format!("made into {gifts}")),
         Event::Redeemed { amount } => ('+', amount, format!("redeemed from {gifts}")),
+        Event::Allowance { amount } => ('+', amount, "collected from an allowance".into()),
         Event::Channel { relay, signed_bytes, fee } => (
             '-',
             signed_bytes.price().saturating_add(fee),

@@ -432,6 +432,7 @@ impl Paths {
             era: wallet.network().era(),
             rivals: wallet.network().rivals(),
             balance: None,
+            allowances: wallet.allowances(),
             paths,
             enters_by_volunteers: state.pool.enters_by_volunteers(),
             known_relays: relays.len(),

@@ -23,10 +23,10 @@ use tollgate_wallet::Invitation;
 use crate::exposure::command;
 use crate::world::{World, signed, until, watch_for};
 
-const USER: [u8; 4] = [127, 0, 0, 8];
+pub const USER: [u8; 4] = [127, 0, 0, 8];
 
 /// A mirror, and how many requests it has been sent. One that is not honest drops the sealed ones.
-fn start_mirror(world: &World, is_honest: bool) -> (Mirror, Arc<AtomicUsize>) {
+pub fn start_mirror(world: &World, is_honest: bool) -> (Mirror, Arc<AtomicUsize>) {
     let made = rcgen::generate_simple_self_signed(["mirror.example".into()]).unwrap();
     let pem = |kind, der: &[u8]| {
         format!("-----BEGIN {kind}-----\n{}\n-----END {kind}-----\n", BASE64_STANDARD.encode(der))
@@ -89,7 +89,7 @@ fn start_proxy() -> SocketAddr {
     address
 }
 
-async fn assert_online_within_a_minute(world: &World, client: &Client, since: Instant) {
+pub async fn assert_online_within_a_minute(world: &World, client: &Client, since: Instant) {
     while world.fetch(client, 100_000).await.is_err() {
         assert!(since.elapsed() < Duration::from_secs(60), "{:?}", client.status().trouble);
         sleep(Duration::from_secs(1)).await;

@@ -1,5 +1,6 @@
 //! Gifts that renew.
 
+use proptest::prelude::*;
 use tollgate_ledger::{IDLE_EPOCHS, Ledger};
 use tollgate_protocol::*;
 
@@ -260,5 +261,45 @@ fn an_account_that_names_its_payments_makes_no_other_from_version_4() {
         world.skip(2 * IDLE_EPOCHS + 2);
         assert_eq!(refusal(world.act(&user(0), Action::Transfer { to, amount })), refused);
         assert_eq!(refusal(world.act(&user(1), Action::Transfer { to, amount })), None);
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(48))]
+
+    /// Each block also checks that money is conserved, and that a ledger which flushes agrees.
+    #[test]
+    fn whatever_is_done_a_giver_pays_exactly_the_periods_that_it_lists(
+        steps in prop::collection::vec((0..12u8, 0..3u16, 0..4u16), 1..60),
+    ) {
+        const COUNT: u16 = 4;
+        let mut world = World::with_allowances(COUNT);
+        let began = world.time;
+        for (kind, who, place) in steps {
+            let by = holder(who);
+            match kind {
+                0 | 1 => _ = world.join(&by, place),
+                2 => _ = world.act(&gift(place), Action::Transfer { to: by.id(), amount: AMOUNT }),
+                3 => _ = world.attempt(&by, AllowanceAction::Accept(gift(place).id())),
+                4 => _ = world.set(&giver(), (who > 0).then_some(place.into())),
+                5 if who == 0 => world.send_batch(None),
+                5 => _ = world.revoke(&giver(), &[place]),
+                6..9 => world.idle(EVERY_MS / 2 * u64::from(place)),
+                _ => for allowance in world.held(&holder(place % 3)).held {
+                    for by in (0..3).map(holder) {
+                        world.attempt(&by, AllowanceAction::Collect(allowance.next));
+                    }
+                },
+            }
+        }
+        world.send_batch(None);
+        let periods = Vec::from_iter(world.uses().iter().map(|(periods, _)| u64::from(*periods)));
+        let most = 1 + (world.time.ms_since(began) + EVERY_MS / 4) / EVERY_MS;
+        prop_assert!(periods.iter().all(|periods| *periods <= most));
+        let paid = Amount(periods.iter().sum::<u64>() * AMOUNT.0);
+        let renewals: u64 = periods.iter().map(|periods| periods.saturating_sub(1)).sum();
+        let fees = Amount((2 * u64::from(COUNT) + renewals) * params().transfer_fee().0);
+        prop_assert_eq!(world.balance(&giver()), RICH - paid - fees);
+        prop_assert_eq!((0..3).map(|who| world.balance(&holder(who))).sum::<Amount>(), paid);
     }
 }

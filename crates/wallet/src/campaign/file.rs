@@ -66,6 +66,7 @@ impl Saved {
             seed,
             deals: BTreeMap::new(),
             batches: Vec::new(),
+            allowances: Vec::new(),
         };
         Self {
             campaign,

@@ -4,6 +4,7 @@
 //! batch for ever. So the ledger alone decides what is still to be paid, and no crash, old disk or second device can
 //! pay twice. The wallet's file adds only what the ledger must not know: labels, and relays.
 
+mod allowances;
 mod file;
 mod order;
 mod relays;
@@ -14,8 +15,11 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use tollgate_protocol::{AccountId, Amount, BatchState, Digest, Timestamp, Transaction};
+use tollgate_protocol::{
+    AccountId, Amount, BatchState, Digest, GivenAllowances, Timestamp, Transaction,
+};
 
+pub use self::allowances::{AllowanceSummary, periods_within};
 pub use self::order::{CampaignError, Kind, Order};
 use crate::{Entrance, Gift, Invitation, Sponsorship};
 
@@ -36,6 +40,9 @@ pub struct Campaign {
     /// The relays of each run of consecutive invitations.
     deals: BTreeMap<u32, Invitation>,
     batches: Vec<Option<BatchState>>,
+    /// One for each batch, if its gifts are to renew.
+    #[serde(default)]
+    allowances: Vec<Option<GivenAllowances>>,
 }
 
 /// What a name stands for.
@@ -59,6 +66,9 @@ pub struct Row {
     pub state: State,
     /// Absent if it could not be of use.
     pub link: Option<String>,
+    /// If it renews, how many periods it has paid, counting the first.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub periods: Option<u32>,
 }
 
 /// What has become of a gift.
@@ -73,6 +83,10 @@ pub enum State {
     Taken,
     /// It expired, or was taken back.
     Returned,
+    /// It was taken, and its allowance has paid all that the cap allows.
+    Capped,
+    /// It was taken, and its allowance was ended.
+    Revoked,
 }
 
 /// How many gifts of one name are in each [`State`].
@@ -90,6 +104,8 @@ pub struct Summary {
     pub expires_ms: Option<Timestamp>,
     /// How many different relays its invitations name.
     pub relays: usize,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub allowance: Option<AllowanceSummary>,
 }
 
 /// The secret from which a campaign's gifts follow.
@@ -114,7 +130,13 @@ impl State {
             Self::Waiting => "waiting",
             Self::Taken => "taken",
             Self::Returned => "returned",
+            Self::Capped => "capped",
+            Self::Revoked => "revoked",
         }
+    }
+
+    fn is_taken(self) -> bool {
+        matches!(self, Self::Taken | Self::Capped | Self::Revoked)
     }
 }
 
@@ -124,6 +146,9 @@ impl Campaign {
     }
 
     fn state(&self, place: u32) -> State {
+        if let Some(state) = self.state_of_allowance(place) {
+            return state;
+        }
         match &self.batches[(place / BATCH) as usize] {
             None => State::Empty,
             Some(batch) if batch.is_taken((place % BATCH) as usize) => State::Taken,
@@ -142,6 +167,8 @@ impl Campaign {
         let gift = self.seed.gift(place, amount);
         let link = match kind {
             _ if matches!(state, State::Empty | State::Returned) => None,
+            // Whoever took it now would get one period only.
+            _ if self.order.allowance.is_some() && self.use_of(place).is_none() => None,
             Kind::Gift => Some(gift.to_string()),
             Kind::Invitation => (self.deals.get(&self.deal_of(place)))
                 .map(|deal| Invitation { gift: Some(gift), ..deal.clone() }.to_string()),
@@ -150,7 +177,8 @@ impl Campaign {
             }),
         };
         let label = labels.get(place as usize).cloned().unwrap_or_default();
-        Row { number: place + 1, label, amount, state, link }
+        let periods = self.order.allowance.map(|_| self.use_of(place).unwrap_or_default().periods);
+        Row { number: place + 1, label, amount, state, link, periods }
     }
 }
 
@@ -185,13 +213,14 @@ impl Gifts {
             name: campaign.map_or(SINGLES, |campaign| &campaign.order.name).into(),
             kind: campaign.map_or(Kind::Gift, |campaign| campaign.order.kind),
             count: states.len() as u32,
-            taken: amounts(State::Taken).count() as u32,
+            taken: states.iter().filter(|(state, _)| state.is_taken()).count() as u32,
             waiting: amounts(State::Waiting).count() as u32,
             returned: amounts(State::Returned).count() as u32,
             waiting_amount: sum(State::Waiting),
             returned_amount: sum(State::Returned),
             expires_ms: campaign.and_then(|campaign| campaign.expires),
             relays: campaign.map_or(0, |campaign| campaign.relay_count()),
+            allowance: campaign.and_then(|campaign| campaign.allowance_summary()),
         }
     }
 }

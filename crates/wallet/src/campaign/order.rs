@@ -1,10 +1,10 @@
 //! What a giver asks for, and why that may be refused.
 
 use serde::{Deserialize, Serialize};
-use tollgate_protocol::Amount;
+use tollgate_protocol::{AllowanceTerms, Amount};
 
 use super::SINGLES;
-use crate::WalletError;
+use crate::{PaymentError, WalletError};
 
 /// The gifts of a campaign.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,6 +23,9 @@ pub struct Order {
     pub labels: Vec<String>,
     /// For how long they can be taken, at least.
     pub life_ms: Option<u64>,
+    /// How each renews once it is taken, if it does.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub allowance: Option<AllowanceTerms>,
 }
 
 /// What a link is for.
@@ -67,6 +70,18 @@ pub enum CampaignError {
     Short { needed: Amount, available: Amount },
     #[error("no relay is listed yet, so there is none to invite to; start one, and run this again")]
     NoRelay,
+    #[error(
+        "the gifts named `{0}` do not renew; `tollgate wallet gifts reclaim` takes back those that are waiting"
+    )]
+    NoAllowances(String),
+    #[error(
+        "there is no link {number}, since they are numbered from 1 to {count}; nothing was changed"
+    )]
+    NoSuchLink { number: u32, count: u32 },
+    #[error("`{0}` was cut short; finish it with the command that began it, or revoke all of it")]
+    Unfinished(String),
+    #[error(transparent)]
+    Payment(#[from] PaymentError),
     #[error(transparent)]
     Wallet(#[from] WalletError),
 }
@@ -116,11 +131,26 @@ impl Order {
         if self.amount == Amount::ZERO || self.life_ms == Some(0) {
             return bad("neither the amount nor the time until they expire may be zero".into());
         }
+        if let Some(terms) = self.allowance {
+            if self.kind == Kind::Volunteer {
+                return bad("a stake cannot renew".into());
+            }
+            if !AllowanceTerms::PERIODS_MS.contains(&terms.every_ms) {
+                return bad("a period lasts from 1 second to 10 years".into());
+            }
+        }
         Ok(())
     }
 
     pub(super) fn asks_the_same_as(&self, other: &Self) -> bool {
-        (self.kind, self.amount, self.count, &self.labels, self.life_ms)
-            == (other.kind, other.amount, other.count, &other.labels, other.life_ms)
+        (self.kind, self.amount, self.count, &self.labels, self.life_ms, self.allowance)
+            == (
+                other.kind,
+                other.amount,
+                other.count,
+                &other.labels,
+                other.life_ms,
+                other.allowance,
+            )
     }
 }

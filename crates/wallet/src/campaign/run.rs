@@ -10,11 +10,11 @@ use tollgate_protocol::{
 use tollgate_uplink::CallError;
 
 use super::file::{Saved, Step};
-use super::{BATCH, Campaign, CampaignError, Gifts, Kind, Order, SINGLES, State, Summary};
+use super::{BATCH, Campaign, CampaignError, Gifts, Kind, Order, SINGLES, Summary};
 use crate::{Event, Movement, Outcome, Wallet, WalletError, retry};
 
 /// A validator takes this many full batches from one address before their fees have paid for them.
-const BATCHES_AT_ONCE: usize = 4;
+pub(super) const BATCHES_AT_ONCE: usize = 4;
 /// A full batch is 100 kB, which a slow link should not have to send twice.
 const HEDGE_DELAY: Duration = Duration::from_secs(4);
 
@@ -23,6 +23,9 @@ impl Wallet {
     /// No other order may be under way.
     pub async fn order_gifts(&self, order: Order) -> Result<String, CampaignError> {
         order.check()?;
+        if order.allowance.is_some() {
+            self.ensure_allowances_exist().await?;
+        }
         let mut all = self.saved_campaigns()?;
         if let Some(known) = all.iter().find(|saved| saved.campaign.order.name == order.name) {
             let is_same = known.campaign.order.asks_the_same_as(&order);
@@ -36,7 +39,7 @@ impl Wallet {
             let was_cut_short = !*is_reported && !campaign.order.is_named;
             if !order.is_named && was_cut_short && campaign.order.asks_the_same_as(&order) {
                 self.read_batches(campaign).await?;
-                let is_used = (0..order.count).any(|place| campaign.state(place) == State::Taken);
+                let is_used = (0..order.count).any(|place| campaign.state(place).is_taken());
                 let is_shown = *is_listed || is_used || self.is_old(campaign);
                 match (campaign.is_over(), is_shown) {
                     (true, _) => {}
@@ -89,6 +92,9 @@ impl Wallet {
             earlier.unwrap_or(GiftTerms { amount, last_epoch, is_stake: kind == Kind::Volunteer });
         self.send_batches(&mut campaign, Some(terms)).await?;
         campaign.check_batches()?;
+        if let Some(terms) = campaign.order.allowance.filter(|_| campaign.lacks_allowances()) {
+            self.set_terms(&mut campaign, terms, false).await?;
+        }
         Ok((Gifts::Campaign(campaign.into()), earlier.is_some()))
     }
 
@@ -197,7 +203,7 @@ impl Wallet {
         campaign.batches.iter().flatten().any(|batch| batch.opened.plus(day) < self.latest_epoch())
     }
 
-    async fn open_campaign(&self, name: &str) -> Result<Saved, CampaignError> {
+    pub(super) async fn open_campaign(&self, name: &str) -> Result<Saved, CampaignError> {
         let found = self.saved_campaigns()?.into_iter().find(|it| it.campaign.order.name == name);
         let mut saved = found.ok_or_else(|| CampaignError::Unknown(name.into()))?;
         self.read_batches(&mut saved.campaign).await?;
@@ -211,26 +217,31 @@ impl Wallet {
         let terms = GiftTerms { amount: order.amount, last_epoch: None, is_stake: false };
         let passes = Amount(params.pass_fee.0 * saved.wanted_deals().len() as u64);
         let unpaid = order.count.saturating_sub(paid) as usize;
-        let needed = terms.price(params, unpaid).saturating_add(passes);
+        let renewals =
+            Amount(params.transfer_fee().0 * u64::from(saved.campaign.unpaid_allowances()));
+        let needed = terms.price(params, unpaid).saturating_add(passes).saturating_add(renewals);
         let available = retry(|| self.driver.read_account(self.account())).await?.0.balance;
         let release = || self.release(needed.saturating_sub(params.transfer_fee()));
         let is_covered = needed <= available || retry(release).await?;
         is_covered.then_some(()).ok_or(CampaignError::Short { needed, available })
     }
 
-    async fn read_batches(&self, campaign: &mut Campaign) -> Result<(), WalletError> {
+    pub(super) async fn read_batches(&self, campaign: &mut Campaign) -> Result<(), WalletError> {
         let id = |batch| GiftTx::batch_id(self.account(), campaign.seed.serial(batch));
         let ids = Vec::from_iter((0..campaign.order.count.div_ceil(BATCH)).map(id));
         let queries = Vec::from_iter(ids.chunks(Transaction::MAX_BATCHES).map(<[_]>::to_vec));
         let read = |ids| self.submit_for_batches(Transaction::query(Query::Gifts(ids)));
         campaign.batches =
             stream::iter(queries).map(read).buffered(BATCHES_AT_ONCE).try_concat().await?;
+        if campaign.order.allowance.is_some() {
+            self.read_given(campaign, &ids).await?;
+        }
         self.date(campaign);
         Ok(())
     }
 
     /// Pays for the batches that are missing, or without `terms` closes those that are open.
-    async fn send_batches(
+    pub(super) async fn send_batches(
         &self,
         campaign: &mut Campaign,
         terms: Option<GiftTerms>,
@@ -314,6 +325,10 @@ impl Campaign {
             {
                 return Err(CampaignError::NameInUse(name.clone()));
             }
+        }
+        let every_ms = self.order.allowance.map(|terms| terms.every_ms);
+        if self.allowances.iter().flatten().any(|given| Some(given.terms.every_ms) != every_ms) {
+            return Err(CampaignError::NameInUse(name.clone()));
         }
         Ok(())
     }

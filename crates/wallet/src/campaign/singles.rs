@@ -44,6 +44,7 @@ impl Wallet {
         let row = |(number, (KeptLink { gift, invitation, .. }, state))| Row {
             number,
             label: String::new(),
+            periods: None,
             amount: gift.amount(),
             state,
             link: invitation.or_else(|| Some(gift.to_string())),

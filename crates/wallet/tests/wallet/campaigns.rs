@@ -117,7 +117,16 @@ fn gift(row: &Row) -> Gift {
 
 fn unnamed(kind: Kind, count: u32) -> Order {
     let name = Order::new_name();
-    Order { name, is_named: false, kind, amount: AMOUNT, count, labels: Vec::new(), life_ms: None }
+    Order {
+        name,
+        is_named: false,
+        kind,
+        amount: AMOUNT,
+        count,
+        labels: Vec::new(),
+        life_ms: None,
+        allowance: None,
+    }
 }
 
 fn named(kind: Kind, count: u32) -> Order {

@@ -1,0 +1,73 @@
+//! `tollgate wallet allowances`, and how commands speak of an allowance.
+
+use std::time::Duration;
+
+use anyhow::{bail, ensure};
+use tollgate_platform::clock;
+use tollgate_protocol::{AllowanceTerms, Amount};
+use tollgate_wallet::{AllowanceState, CampaignError, Collected, HeldAllowance, periods_within};
+
+use super::commands::{Session, WAITING};
+use crate::owner::{Reply, Request};
+
+const UNITS: [(u64, &str); 4] = [(86_400_000, "d"), (3_600_000, "h"), (60_000, "m"), (1_000, "s")];
+
+impl Session {
+    pub async fn allowances(&self) -> anyhow::Result<()> {
+        let done = self.collect_allowances().await?;
+        let mut lines = Vec::from_iter(done.allowances.iter().map(describe));
+        if done.collected > Amount::ZERO {
+            lines.insert(0, format!("Collected {}.", done.collected));
+        } else if lines.is_empty() {
+            lines.push("This account has no allowance. Those that it gives are in `tollgate wallet gifts list`.".into());
+        }
+        self.output.show(&done, lines.join("\n"))
+    }
+
+    pub async fn collect_allowances(&self) -> anyhow::Result<Collected> {
+        let Reply::Allowances(done) = self.ask(WAITING, Request::CollectAllowances).await? else {
+            bail!(Reply::WRONG)
+        };
+        Ok(done)
+    }
+}
+
+/// The terms for gifts of this amount, if they are to renew.
+pub fn terms(
+    amount: Amount,
+    every: Option<Duration>,
+    cap: Option<Amount>,
+) -> anyhow::Result<Option<AllowanceTerms>> {
+    let bad = |why: &str| CampaignError::BadOrder(why.into());
+    ensure!(every.is_some() || cap.is_none(), bad("only gifts that renew can have a cap"));
+    ensure!(cap.is_none_or(|cap| cap >= amount), bad("the cap is less than one period's credit"));
+    Ok(every.map(|every| AllowanceTerms {
+        every_ms: every.as_millis().try_into().unwrap_or(u64::MAX),
+        max_periods: cap.map(|cap| periods_within(cap, amount)),
+    }))
+}
+
+/// One sentence or two, for its holder.
+pub fn describe(allowance: &HeldAllowance) -> String {
+    let what = format!("An allowance of {} every {}", allowance.amount, period(allowance.every_ms));
+    let due = allowance.next_ms.unwrap_or_default();
+    let wait_ms = due.ms_since(clock::now());
+    match allowance.state {
+        AllowanceState::Running if wait_ms == 0 => format!("{what} is due now."),
+        AllowanceState::Running => {
+            let (unit_ms, unit) =
+                UNITS.into_iter().find(|it| wait_ms >= 2 * it.0).unwrap_or(UNITS[3]);
+            format!("{what} is next due at {}, in {}{unit}.", due.utc(), wait_ms.div_ceil(unit_ms))
+        }
+        AllowanceState::Unfunded => format!("{what} is due, but its giver's account is short."),
+        AllowanceState::Capped => format!("{what} has reached its giver's cap."),
+        AllowanceState::Revoked => format!("{what} was ended by its giver."),
+    }
+}
+
+/// As `--every` takes it.
+pub fn period(ms: u64) -> String {
+    let whole = UNITS.into_iter().find(|(unit_ms, _)| ms.is_multiple_of(*unit_ms));
+    let (unit_ms, unit) = whole.unwrap_or((1, "ms"));
+    format!("{}{unit}", ms / unit_ms)
+}

@@ -1,0 +1,68 @@
+//! A user who has only an allowance.
+
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep, sleep_until};
+use tollgate_client::Config;
+use tollgate_platform::home::Home;
+use tollgate_protocol::{AllowanceTerms, Amount};
+use tollgate_testkit::simulated;
+use tollgate_wallet::{Invitation, Kind, Order, Wallet};
+
+use crate::detours::{USER, assert_online_within_a_minute, start_mirror};
+use crate::world::World;
+
+const AMOUNT: Amount = Amount(16_000_000);
+const EVERY: Duration = Duration::from_secs(600);
+
+/// An invitation whose gift renews.
+async fn invitation(world: &World) -> Invitation {
+    let folder = tempfile::tempdir().unwrap();
+    let owner = Home::within(folder.path()).take().unwrap();
+    let giver = Wallet::open_account(&owner, world.gift.key(), None, world.chain.uplink()).unwrap();
+    let order = Order {
+        name: "launch".into(),
+        is_named: true,
+        kind: Kind::Gift,
+        amount: AMOUNT,
+        count: 1,
+        labels: Vec::new(),
+        life_ms: None,
+        allowance: Some(AllowanceTerms { every_ms: EVERY.as_millis() as u64, max_periods: None }),
+    };
+    let (gifts, _) = giver.pay_for(&giver.order_gifts(order).await.unwrap()).await.unwrap();
+    let link = gifts.rows(None).next().unwrap().link.unwrap();
+    Invitation { gift: link.parse().ok(), ..world.config().invite.unwrap() }
+}
+
+#[simulated]
+async fn a_user_with_no_credit_whose_relays_are_blocked_is_back_when_her_allowance_is_due() {
+    for is_stopped_meanwhile in [false, true] {
+        let mut world = World::new(&[true]).await;
+        let config = Config {
+            invite: Some(invitation(&world).await),
+            mirrors: vec![start_mirror(&world, true).0],
+            source: Some(USER.into()),
+            ..world.config()
+        };
+        let mut client = world.client(config.clone(), 1).await;
+        let due = Instant::now() + EVERY;
+        while world.fetch(&client, 2_000_000).await.is_ok() {}
+        assert!(client.status().is_out_of_credit);
+        assert!(client.status().allowances[0].next_ms.is_some());
+
+        world.relays[0].reachable.send_replace(false);
+        *world.relays[0].wire.blackholed.lock() = Some(USER.into());
+        world.add_wired(1, true).await;
+        if is_stopped_meanwhile {
+            client.stop().await.unwrap();
+            drop(client);
+            sleep(3 * EVERY).await;
+            client = world.client(Config { invite: None, ..config }, 0).await;
+        } else {
+            sleep_until(due).await;
+        }
+        assert_online_within_a_minute(&world, &client, Instant::now()).await;
+        assert!(client.wallet().balance().total() < AMOUNT + Amount(2 << 20));
+    }
+}
