@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use tokio::sync::MutexGuard;
@@ -29,6 +30,8 @@ pub(crate) struct Directory {
     /// Its lock makes callers that both need a relay buy one pass.
     policy: tokio::sync::Mutex<PassPolicy>,
     /// When the passes were last asked again for new descriptors.
+    /// Whether the ledger was out of reach when the newest pass was last asked.
+    was_unreachable: AtomicBool,
     refreshed: tokio::sync::Mutex<Option<Instant>>,
     /// The last pass whose deal was confirmed, and how many relays that had.
     confirmed: parking_lot::Mutex<Option<(PublicKey, usize)>>,
@@ -49,6 +52,7 @@ impl Directory {
             paths,
             detours,
             policy,
+            was_unreachable: AtomicBool::new(false),
             refreshed: Default::default(),
             confirmed: Default::default(),
         }
@@ -81,6 +85,8 @@ impl Directory {
             policy.handle_asked(Instant::now());
             let is_unreachable = shown.as_ref().err() == Some(&RpcError::Unreachable.into());
             self.paths.set_ledger_unreachable(is_unreachable);
+            let is_ledger_back =
+                self.was_unreachable.swap(is_unreachable, Relaxed) && !is_unreachable;
             let shown = shown.ok().filter(|shown| !shown.is_empty());
             let mut has_news = false;
             let mut is_exhausted = false;
@@ -96,7 +102,12 @@ impl Directory {
                 }
                 is_exhausted = is_short && most().is_some_and(|(_, most)| most < Discover::RELAYS);
             }
-            if has_news || need < Discovery::Buy || (is_exhausted && need < Discovery::Urgent) {
+            // Relays that have only been waiting for the ledger get one round to open their channels.
+            if has_news
+                || is_ledger_back && !is_blocked
+                || need < Discovery::Buy
+                || (is_exhausted && need < Discovery::Urgent)
+            {
                 return Ok(());
             }
         }
