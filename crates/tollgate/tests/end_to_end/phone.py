@@ -27,9 +27,10 @@ HERE = Path(__file__).resolve().parent
 LIST = (HERE.parents[3] / "android/system-calls.txt").read_text()
 ALLOWED = set(re.sub("#.*", "", LIST).split())
 # x86's older forms of calls on the list, which arm64 does not have.
-X86_TWINS = "access arch_prctl chmod epoll_wait lstat mkdir open poll readlink rename rmdir stat unlink".split()
+X86_TWINS = {"access", "arch_prctl", "chmod", "epoll_wait", "lstat", "mkdir", "open", "poll", "readlink", "rename"}
+X86_TWINS |= {"rmdir", "stat", "unlink"}
 # A build with glibc tries these and does without. The released one, with musl, must not try them.
-GLIBC_ONLY = "clone3 rseq set_robust_list statx".split()
+GLIBC_ONLY = ["clone3", "rseq", "set_robust_list", "statx"]
 
 APP, OTHER_APP = 10100, 10200
 EXIT, HOME = "203.0.113.1", "203.0.113.3"
@@ -71,8 +72,8 @@ def build_root() -> None:
     # Android lets other apps pass through an app's folders.
     (ROOT / "data").mkdir(0o771)
     os.chown(ROOT / "data", APP, APP)
-    for folder in Path.cwd(), ROOT, ROOT / "data":
-        folder.chmod(0o711)
+    for path in Path.cwd(), ROOT, ROOT / "data":
+        path.chmod(0o711)
     run(f"ip rule add priority 10 uidrange {APP}-{APP} lookup main")
     run("ip rule add priority 11 lookup 100")
     run("ip rule add priority 12 unreachable")
@@ -127,16 +128,16 @@ class App:
         self.listener.listen()
         os.seteuid(0)
         qemu = ["/usr/bin/qemu-aarch64", "-p", "16384", "-strace", "-D", f"/data/{App.starts}.calls"] if arm64 else []
-        options = "client --json --dir /data/tollgate --app /data/app.socket --bypass domestic.example".split()
+        options = ["--json", "--dir", "/data/tollgate", "--app", "/data/app.socket", "--bypass", "domestic.example"]
         with open("phone.log", "a") as log:
             # Python would close descriptors after `confine`, with a call that is not on the list.
             self.client = subprocess.Popen(
-                [*qemu, "/program", *options],
+                [*qemu, "/program", *([] if arm64 else ["client"]), *options],
                 env={},
                 stdout=subprocess.PIPE,
                 stderr=log,
                 close_fds=False,
-                preexec_fn=confine,
+                preexec_fn=confine,  # noqa: PLW1509. No other thread runs at a start.
             )
         self.socket = self.listener.accept()[0]
         self.page = ""
@@ -232,7 +233,7 @@ def check_other_apps_get_nothing(app: App) -> None:
     files = list((ROOT / "data/tollgate").rglob("*"))
     assert files
     for file in files:
-        test = ["test", "-r", file, "-o", "-w", file]
+        test = ["test", "-r", str(file), "-o", "-w", str(file)]
         assert subprocess.call(test, user=OTHER_APP, group=OTHER_APP, extra_groups=[]) == 1, file
 
 
