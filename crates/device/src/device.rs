@@ -10,12 +10,13 @@ use std::time::Duration;
 use smoltcp::wire::TcpRepr;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tollgate_client::{Client, Flow, Flows, Recipient, Uploads, direct};
 use tollgate_protocol::HostRule;
 
 use crate::direct::Direct;
 use crate::dns::{DNS_PORT, Dns, GivenResolvers, Resolvers, Transport, is_made_up};
+use crate::fragments::Fragments;
 use crate::tcp::{Connection, PAUSED_READER};
 use crate::tun::{Ends, MTU, Packet, Tun};
 
@@ -116,13 +117,21 @@ enum Way {
 impl Device {
     async fn run(&mut self) -> io::Result<()> {
         let mut buffer = vec![0; MTU];
+        let mut fragments = Fragments::default();
         loop {
-            match Packet::parse(self.tun.receive(&mut buffer).await?) {
+            let packet = self.tun.receive(&mut buffer).await?;
+            let joined = fragments.join(packet, Instant::now);
+            match Packet::parse(joined.as_deref().unwrap_or(packet)) {
                 Some(Packet::Tcp { ends, segment }) => self.handle_segment(ends, &segment),
                 Some(Packet::Udp { ends, payload }) => self.handle_datagram(ends, payload),
                 Some(Packet::Closed(ends)) => {
                     self.flows.end(&ends);
                     self.direct_flows.remove(&ends);
+                }
+                Some(Packet::TooBig { ends, first, segment_bytes }) => {
+                    if let Some(connection) = self.connections.get(&ends).and_then(Weak::upgrade) {
+                        connection.handle_too_big(first, segment_bytes);
+                    }
                 }
                 None => {}
             }

@@ -8,9 +8,11 @@
 mod device;
 mod direct;
 mod dns;
+mod fragments;
 #[cfg(target_os = "linux")]
 mod linux;
 mod machine;
+mod ranges;
 mod tcp;
 mod tun;
 mod tuns;

@@ -2,18 +2,21 @@
 
 use std::fs::File;
 use std::io::{self, Read, Write};
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
 
 use smoltcp::phy::ChecksumCapabilities;
 use smoltcp::wire::{
-    IpAddress, IpProtocol, IpRepr, Ipv4Packet, Ipv6Packet, TcpPacket, TcpRepr, UdpPacket, UdpRepr,
+    IpAddress, IpProtocol, IpRepr, Ipv4Packet, Ipv6Packet, TcpPacket, TcpRepr, TcpSeqNumber,
+    UdpPacket, UdpRepr,
 };
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
-/// The largest that IPv4 allows, so that no datagram is fragmented and a download takes few packets.
+use crate::fragments::{LEAST_IPV6_MTU, send_over_any_link};
+
+/// The largest that IPv4 allows, so that the machine's own programs need few packets.
 pub const MTU: usize = u16::MAX as usize;
 
 /// Clones share the descriptor.
@@ -42,6 +45,13 @@ pub enum Packet<'a> {
     },
     /// An ICMP error, which says that a flow's application has closed its socket or gone.
     Closed(Ends),
+    /// An ICMP error, which says that the segment that began at `first` was too big for a link (RFC 1191, RFC 8201).
+    TooBig {
+        ends: Ends,
+        first: TcpSeqNumber,
+        /// The most payload that passes.
+        segment_bytes: usize,
+    },
 }
 
 impl Tun {
@@ -78,13 +88,13 @@ impl Tun {
     /// Sends an application a datagram from its destination.
     pub fn answer(&self, ends: Ends, payload: &[u8]) {
         if let Some(packet) = answer_packet(ends, payload) {
-            self.send(&packet);
+            send_over_any_link(packet, |packet| self.send(packet));
         }
     }
 }
 
 impl<'a> Packet<'a> {
-    /// Fragments, multicast and other protocols have no way to an exit.
+    /// Fragments must be joined first. Multicast and other protocols have no way to an exit.
     pub fn parse(bytes: &'a [u8]) -> Option<Self> {
         let (from, to, protocol, payload): (IpAddress, IpAddress, _, _) =
             if bytes.first()? >> 4 == 4 {
@@ -119,20 +129,36 @@ impl<'a> Packet<'a> {
                     payload: udp.payload(),
                 })
             }
-            // "Destination unreachable", but for "fragmentation needed" (RFC 792, RFC 4443).
-            IpProtocol::Icmp if matches!(payload, [3, code, ..] if *code != 4) => {
-                quoted_flow(payload).map(Self::Closed)
-            }
-            IpProtocol::Icmpv6 if payload.first() == Some(&1) => {
-                quoted_flow(payload).map(Self::Closed)
-            }
-            _ => None,
+            // "Fragmentation needed", "packet too big" and "destination unreachable" (RFC 792, RFC 4443).
+            _ => match (protocol, payload) {
+                (IpProtocol::Icmp, &[3, 4, _, _, _, _, high, low, ..]) => {
+                    too_big(payload, u16::from_be_bytes([high, low]))
+                }
+                (IpProtocol::Icmpv6, &[2, _, _, _, 0, 0, high, low, ..]) => {
+                    too_big(payload, u16::from_be_bytes([high, low]))
+                }
+                (IpProtocol::Icmp, [3, ..]) | (IpProtocol::Icmpv6, [1, ..]) => {
+                    quoted(payload, IpProtocol::Udp).map(|(ends, _)| Self::Closed(ends))
+                }
+                _ => None,
+            },
         }
     }
 }
 
-/// The flow of the answer that an ICMP error quotes. The quote is cut short, so its lengths are not checked.
-fn quoted_flow(error: &[u8]) -> Option<Ends> {
+fn too_big(error: &[u8], mtu: u16) -> Option<Packet<'static>> {
+    /// As in Linux, so that a forged error cannot make segments tiny.
+    const LEAST_IPV4_MTU: usize = 552;
+    let (ends, first) = quoted(error, IpProtocol::Tcp)?;
+    let (least, headers) =
+        if ends.application.is_ipv4() { (LEAST_IPV4_MTU, 40) } else { (LEAST_IPV6_MTU, 60) };
+    let first = TcpSeqNumber(i32::from_be_bytes(first));
+    Some(Packet::TooBig { ends, first, segment_bytes: least.max(mtu.into()) - headers })
+}
+
+/// The ends of the packet that an ICMP error quotes, and the 4 bytes after its ports. The quote is cut short, so its
+/// lengths are not checked.
+fn quoted(error: &[u8], wanted: IpProtocol) -> Option<(Ends, [u8; 4])> {
     let quote = error.get(8..)?;
     let (from, to, protocol, header_len) = if quote.first()? >> 4 == 4 {
         let ip = Ipv4Packet::new_unchecked(quote.get(..20)?);
@@ -141,11 +167,13 @@ fn quoted_flow(error: &[u8]) -> Option<Ends> {
         let ip = Ipv6Packet::new_unchecked(quote.get(..40)?);
         (ip.src_addr().into(), ip.dst_addr().into(), ip.next_header(), ip.header_len())
     };
-    let udp = UdpPacket::new_unchecked(quote.get(header_len..header_len + 8)?);
-    (protocol == IpProtocol::Udp).then_some(Ends {
-        application: SocketAddr::new(to, udp.dst_port()),
-        destination: SocketAddr::new(from, udp.src_port()),
-    })
+    let (ports, rest) = quote.get(header_len..)?.split_first_chunk::<4>()?;
+    let port = |at: usize| u16::from_be_bytes([ports[at], ports[at + 1]]);
+    let ends = Ends {
+        application: SocketAddr::new(to, port(2)),
+        destination: SocketAddr::new(from, port(0)),
+    };
+    (protocol == wanted).then_some((ends, *rest.first_chunk()?))
 }
 
 fn answer_packet(ends: Ends, payload: &[u8]) -> Option<Vec<u8>> {
@@ -179,9 +207,18 @@ fn packet(
     size: usize,
     fill: impl FnOnce(&mut [u8], &IpAddress, &IpAddress),
 ) -> Option<Vec<u8>> {
+    packet_between(ends.destination.ip(), ends.application.ip(), protocol, size, fill)
+}
+
+pub(crate) fn packet_between(
+    from: IpAddr,
+    to: IpAddr,
+    protocol: IpProtocol,
+    size: usize,
+    fill: impl FnOnce(&mut [u8], &IpAddress, &IpAddress),
+) -> Option<Vec<u8>> {
     const HOP_LIMIT: u8 = 64;
-    let from = ends.destination.ip().into();
-    let to = ends.application.ip().into();
+    let [from, to] = [from, to].map(IpAddress::from);
     let ip = IpRepr::new(from, to, protocol, size, HOP_LIMIT);
     let mut packet = vec![0; Some(ip.buffer_len()).filter(|&size| size <= MTU)?];
     ip.emit(&mut packet, &ChecksumCapabilities::default());

@@ -1,8 +1,10 @@
 //! The far end of an application's TCP connection.
 
+mod download;
 mod socket;
 #[cfg(all(test, target_os = "linux"))]
 mod tests;
+mod upload;
 
 use std::future::poll_fn;
 use std::io;
@@ -67,6 +69,13 @@ impl Connection {
         driver.transmit();
         driver.waiting.drain(..).for_each(Waker::wake);
         is_own
+    }
+
+    /// See [`Socket::handle_too_big`].
+    pub fn handle_too_big(&self, first: TcpSeqNumber, segment_bytes: usize) {
+        let mut driver = self.0.lock();
+        driver.socket.handle_too_big(first, segment_bytes);
+        driver.transmit();
     }
 
     /// See [`Socket::detach`].

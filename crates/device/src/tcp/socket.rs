@@ -1,34 +1,25 @@
 //! The passive end of one TCP connection (RFC 9293), with no sockets and no clock.
 //!
-//! Its peer is this machine's kernel. Packets are lost when a queue or a socket is full, but are not reordered and
-//! cross no network. So it repeats by go-back-N, keeps nothing that is out of order, and has no congestion control.
+//! Its peer is this machine's kernel, or a guest's across a home's links, which lose packets and may pass only small ones.
 
-use std::collections::VecDeque;
 use std::io;
 use std::task::Poll;
-use std::time::Duration;
 
 use smoltcp::wire::{TcpControl, TcpRepr, TcpSeqNumber};
 use tokio::io::ReadBuf;
 use tokio::time::Instant;
 
+use super::download::{Download, End};
+use super::upload::Upload;
 use crate::tun::MTU;
 
-/// Each way. The application is on the same machine, so a few packets fill the way.
-const BUFFER_BYTES: usize = 4 * (MTU + 1);
+/// Each way. It is 4 of the largest packets, and fills a guest's link of 200 Mbps and 10 ms.
+pub(super) const BUFFER_BYTES: usize = 4 * (MTU + 1);
 const WINDOW_SHIFT: u8 = (BUFFER_BYTES.ilog2() - 15) as u8;
 /// What is left of a packet by the headers of IPv6 and TCP.
 const LARGEST_SEGMENT: u16 = MTU as u16 - 60;
-/// Linux's least retransmission timeout, which outlasts its delayed acknowledgements.
-const LEAST_RTO: Duration = Duration::from_millis(200);
-const LONGEST_RTO: Duration = LEAST_RTO.saturating_mul(16);
 /// After this many timeouts in silence, about 2 minutes, the application's address or device has gone.
 const MAX_TIMEOUTS: u8 = 41;
-/// A site's socket takes a smaller upload at once, whether or not its answer is read.
-const SMALLEST_BLOCKED_UPLOAD: usize = 32 << 10;
-/// A discarded answer is paid for. So it may be this many times its upload, up to the next limit.
-const DISCARDED_PER_UPLOADED: usize = 64;
-const MAX_DISCARDED: usize = 128 << 20;
 
 #[doc(hidden)]
 pub struct Socket {
@@ -37,7 +28,6 @@ pub struct Socket {
     first: TcpSeqNumber,
     /// The application's window scale, if it offered one.
     peer_shift: Option<u8>,
-    segment_bytes: usize,
     /// Since the application's last segment.
     timeouts: u8,
     /// How much of the download has been thrown away since it was [detached](Self::detach).
@@ -55,67 +45,17 @@ enum State {
     Reset,
 }
 
-struct Upload {
-    unread: VecDeque<u8>,
-    next: TcpSeqNumber,
-    total: usize,
-    has_ended: bool,
-    /// What is left of the window that the application was last told.
-    told_window: usize,
-    owes_ack: bool,
-}
-
-/// Its counts begin at `oldest`, and include a SYN or a FIN.
-struct Download {
-    unacknowledged: VecDeque<u8>,
-    oldest: TcpSeqNumber,
-    sent: usize,
-    /// The most that `sent` has been, before it went back.
-    most_sent: usize,
-    window: usize,
-    end: End,
-    duplicate_acks: u8,
-    rto: Duration,
-    deadline: Option<Instant>,
-}
-
-#[derive(Clone, Copy, PartialEq)]
-enum End {
-    NotYet,
-    Queued,
-    Acknowledged,
-    /// A cut download must not pass for a whole one.
-    Withheld,
-}
-
 impl Socket {
     pub fn new(syn: &TcpRepr<'_>, own_first: TcpSeqNumber) -> Self {
+        let segment_bytes = syn.max_seg_size.unwrap_or(536).clamp(48, LARGEST_SEGMENT);
         Self {
             state: State::Asked,
             first: syn.seq_number,
             peer_shift: syn.window_scale.map(|shift| shift.min(14)),
-            segment_bytes: syn.max_seg_size.unwrap_or(536).clamp(48, LARGEST_SEGMENT).into(),
             timeouts: 0,
             discarded: None,
-            upload: Upload {
-                unread: VecDeque::new(),
-                next: syn.seq_number + 1,
-                total: 0,
-                has_ended: false,
-                told_window: 0,
-                owes_ack: false,
-            },
-            download: Download {
-                unacknowledged: VecDeque::new(),
-                oldest: own_first,
-                sent: 0,
-                most_sent: 0,
-                window: 0,
-                end: End::NotYet,
-                duplicate_acks: 0,
-                rto: LEAST_RTO,
-                deadline: None,
-            },
+            upload: Upload::after(syn.seq_number),
+            download: Download::new(own_first, segment_bytes.into(), syn.sack_permitted),
         }
     }
 
@@ -159,13 +99,20 @@ impl Socket {
                 }
                 if self.state == State::Open {
                     let window = usize::from(segment.window_len) << self.peer_shift.unwrap_or(0);
-                    self.download.handle_ack(ack, window, segment.segment_len() == 0);
+                    self.download.handle_ack(ack, window, segment);
                     self.upload.handle_segment(segment);
                 }
             }
             (_, None) => {}
         }
         true
+    }
+
+    /// A router passes no more than `segment_bytes` of payload, and has dropped the segment that began at `first`.
+    pub fn handle_too_big(&mut self, first: TcpSeqNumber, segment_bytes: usize) {
+        if self.state == State::Open {
+            self.download.handle_too_big(first, segment_bytes);
+        }
     }
 
     /// An upload that has arrived with its FIN can be read whole, even after a reset.
@@ -222,6 +169,7 @@ impl Socket {
 
     /// Sends all that is due, and returns when more will be.
     pub fn transmit(&mut self, now: Instant, mut send: impl FnMut(TcpRepr<'_>)) -> Option<Instant> {
+        self.download.measure(now);
         let is_late = self.download.deadline.take_if(|deadline| *deadline <= now).is_some();
         if self.discarded.is_some() {
             self.timeouts = 0;
@@ -230,8 +178,7 @@ impl Socket {
             self.abort(&mut send);
         } else if is_late {
             self.timeouts += 1;
-            self.download.sent = 0;
-            self.download.rto = LONGEST_RTO.min(2 * self.download.rto);
+            self.download.handle_timeout();
         }
         match self.state {
             State::Asked | State::Reset => return None,
@@ -240,13 +187,14 @@ impl Socket {
                     window_len: u16::MAX,
                     window_scale: self.peer_shift.map(|_| WINDOW_SHIFT),
                     max_seg_size: Some(LARGEST_SEGMENT),
+                    sack_permitted: self.download.has_sack,
                     ..self.header(TcpControl::Syn, 0)
                 });
-                self.download.count_sent(1);
+                self.download.count_sent(0..1, now);
             }
             State::Accepted => {}
             State::Open => {
-                self.send_download(&mut send);
+                self.send_download(now, &mut send);
                 if is_late && self.download.window == 0 {
                     // An old number draws an acknowledgement, in case the one that opened the window was lost.
                     let seq_number = self.download.oldest - 1;
@@ -255,16 +203,18 @@ impl Socket {
                 let has_opened =
                     !self.upload.has_ended && self.window() > 2 * self.upload.told_window;
                 if self.upload.owes_ack || has_opened {
-                    send(self.header(
-                        TcpControl::None,
-                        self.download.most_sent.min(self.download.window),
-                    ));
+                    let offset = self.download.most_sent.min(self.download.window);
+                    let mut ack = self.header(TcpControl::None, offset);
+                    if self.download.has_sack {
+                        ack.sack_ranges = self.upload.blocks();
+                    }
+                    send(ack);
                     self.count_ack();
                 }
             }
         }
         if self.state == State::Accepted || self.download.len() > 0 {
-            self.download.deadline.get_or_insert(now + self.download.rto);
+            self.download.start_timer(now);
         }
         self.download.deadline
     }
@@ -281,19 +231,17 @@ impl Socket {
         }
     }
 
-    fn send_download(&mut self, send: &mut impl FnMut(TcpRepr<'_>)) {
-        while self.download.sent < self.download.len().min(self.download.window) {
-            let Download { sent, window, .. } = self.download;
-            let (front, back) = self.download.unacknowledged.as_slices();
-            let unsent =
-                if sent < front.len() { &front[sent..] } else { &back[sent - front.len()..] };
-            let payload = &unsent[..unsent.len().min(self.segment_bytes).min(window - sent)];
+    fn send_download(&mut self, now: Instant, send: &mut impl FnMut(TcpRepr<'_>)) {
+        while let Some((offset, payload)) = self.download.next_segment() {
             let control = if payload.is_empty() { TcpControl::Fin } else { TcpControl::Psh };
-            let segment = TcpRepr { payload, ..self.header(control, sent) };
+            let segment = TcpRepr { payload, ..self.header(control, offset) };
             let size = segment.segment_len();
             send(segment);
-            self.download.count_sent(size);
-            self.count_ack();
+            self.download.count_sent(offset..offset + size, now);
+            // A full segment has no room to name the gaps.
+            if !self.upload.has_gaps() {
+                self.count_ack();
+            }
         }
     }
 
@@ -317,80 +265,6 @@ impl Socket {
             window_len,
             ..bare(control, self.download.oldest + offset, Some(self.upload.next))
         }
-    }
-}
-
-impl Upload {
-    fn room(&self) -> usize {
-        BUFFER_BYTES - self.unread.len()
-    }
-
-    fn most_discarded(&self) -> usize {
-        if self.total < SMALLEST_BLOCKED_UPLOAD {
-            return 0;
-        }
-        self.total.saturating_mul(DISCARDED_PER_UPLOADED).min(MAX_DISCARDED)
-    }
-
-    /// It takes what there is room for. The edge of a scaled window moves back as it is rounded, and is no limit.
-    fn handle_segment(&mut self, segment: &TcpRepr<'_>) {
-        let known = distance(segment.seq_number, self.next);
-        self.owes_ack |= segment.segment_len() > 0 || known > 0;
-        let new = usize::try_from(known).ok().and_then(|known| segment.payload.get(known..));
-        let Some(new) = new.filter(|_| !self.has_ended) else { return };
-        let taken = new.len().min(self.room());
-        self.unread.extend(&new[..taken]);
-        self.total = self.total.saturating_add(taken);
-        self.told_window = self.told_window.saturating_sub(taken);
-        self.has_ended = segment.control == TcpControl::Fin && taken == new.len();
-        self.next += taken + usize::from(self.has_ended);
-    }
-}
-
-impl Download {
-    fn len(&self) -> usize {
-        self.unacknowledged.len() + usize::from(self.end == End::Queued)
-    }
-
-    fn handle_ack(&mut self, ack: TcpSeqNumber, window: usize, is_bare: bool) {
-        let taken = usize::try_from(distance(self.oldest, ack)).ok();
-        let Some(taken) = taken.filter(|&taken| taken <= self.most_sent) else { return };
-        if taken > self.unacknowledged.len() {
-            self.end = End::Acknowledged;
-        }
-        if taken > 0 {
-            self.unacknowledged.drain(..taken.min(self.unacknowledged.len()));
-            self.advance(taken);
-        } else if is_bare && window == self.window && self.sent > 0 {
-            self.duplicate_acks = self.duplicate_acks.saturating_add(1);
-            if self.duplicate_acks == 3 {
-                self.sent = 0;
-            }
-        }
-        if self.window == 0 && window > 0 {
-            self.restart_timer();
-        }
-        self.window = window;
-        // A socket that is out of memory shuts its window, and drops what was already on the way.
-        self.sent = self.sent.min(window);
-    }
-
-    fn advance(&mut self, taken: usize) {
-        self.oldest += taken;
-        self.sent = self.sent.saturating_sub(taken);
-        self.most_sent = self.most_sent.saturating_sub(taken);
-        self.restart_timer();
-    }
-
-    fn restart_timer(&mut self) {
-        self.duplicate_acks = 0;
-        self.rto = LEAST_RTO;
-        self.deadline = None;
-    }
-
-    fn count_sent(&mut self, size: usize) {
-        self.sent += size;
-        self.most_sent = self.most_sent.max(self.sent);
     }
 }
 
@@ -422,7 +296,7 @@ pub(super) fn bare(
     }
 }
 
-fn distance(from: TcpSeqNumber, to: TcpSeqNumber) -> isize {
+pub(super) fn distance(from: TcpSeqNumber, to: TcpSeqNumber) -> isize {
     to.0.wrapping_sub(from.0) as isize
 }
 
@@ -432,6 +306,8 @@ fn reset() -> io::Error {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use rand::rngs::StdRng;
     use rand::{RngExt, SeedableRng};
 
@@ -449,6 +325,7 @@ mod tests {
             let mut syn = bare(TcpControl::Syn, TcpSeqNumber(i32::MAX - 5000), None);
             syn.window_scale = random.random_bool(0.8).then(|| random.random());
             syn.max_seg_size = Some(random.random());
+            syn.sack_permitted = seed % 4 > 0;
             let mut socket = Socket::new(&syn, TcpSeqNumber(i32::MAX - 9000));
             socket.accept();
             let mut now = Instant::now();
@@ -460,6 +337,12 @@ mod tests {
                 let control = if size() > 50_000 { TcpControl::Fin } else { TcpControl::None };
                 let mut segment = bare(control, seq_number, Some(ack));
                 segment.window_len = size() as u16;
+                if seed % 8 > 3 {
+                    let edge = |offset| (socket.download.oldest + offset).0 as u32;
+                    let start = size();
+                    segment.sack_ranges[0] = Some((edge(start), edge(start + size())));
+                    socket.handle_too_big(ack, 512 + 100 * size());
+                }
                 let segment = TcpRepr { payload: &bytes[..size()], ..segment };
                 let _ = socket.write(&bytes[..size()]);
                 let _ = socket.read(&mut ReadBuf::new(&mut space[..size() / 8]));
@@ -483,6 +366,76 @@ mod tests {
             opened += usize::from(socket.state == State::Open);
         }
         assert!(opened > 500, "{opened}");
+    }
+
+    /// How long 4 MB take between two sockets, as a multiple of what their link of 20 Mbps and 4 ms needs.
+    fn slowdown(loss: f64, queue: Duration, seed: u64) -> f64 {
+        const BYTE_TIME: Duration = Duration::from_nanos(400);
+        let random = &mut StdRng::seed_from_u64(seed);
+        let content = Vec::from_iter((0..4_000_000).map(|at| (at % 251) as u8));
+        let open = |_| {
+            let mut syn = bare(TcpControl::Syn, TcpSeqNumber(0), None);
+            syn.window_scale = Some(WINDOW_SHIFT);
+            syn.max_seg_size = Some(1460);
+            syn.sack_permitted = true;
+            let mut socket = Socket::new(&syn, TcpSeqNumber(0));
+            socket.accept();
+            let ack = bare(TcpControl::None, TcpSeqNumber(1), Some(TcpSeqNumber(1)));
+            socket.handle_segment(&TcpRepr { window_len: 10_000, ..ack });
+            socket
+        };
+        let mut sockets = [0, 1].map(open);
+        let end = "192.0.2.1:5".parse().unwrap();
+        let ends = Ends { application: end, destination: end };
+        let began = Instant::now();
+        let mut now = began;
+        let mut free_at = [now; 2];
+        let mut on_the_way = std::collections::BTreeMap::new();
+        let mut written = 0;
+        let mut space = vec![0; content.len()];
+        let mut received = ReadBuf::new(&mut space);
+        while received.remaining() > 0 {
+            if let Poll::Ready(size) = sockets[0].write(&content[written..]) {
+                written += size.unwrap();
+            }
+            while received.remaining() > 0 && sockets[1].read(&mut received).is_ready() {}
+            let timers = [0, 1].map(|from| {
+                sockets[from].transmit(now, |segment| {
+                    let packet = segment_packet(ends, segment).unwrap();
+                    if free_at[from] <= now + queue {
+                        free_at[from] = free_at[from].max(now) + BYTE_TIME * packet.len() as u32;
+                        if !random.random_bool(loss) {
+                            on_the_way.insert(
+                                (free_at[from] + Duration::from_millis(2), 1 - from),
+                                packet,
+                            );
+                        }
+                    }
+                })
+            });
+            let arrival = on_the_way.keys().next().map(|&(arrival, _)| arrival);
+            now = timers.into_iter().chain([arrival]).flatten().min().unwrap_or(now);
+            if arrival == Some(now) {
+                let ((_, to), packet) = on_the_way.pop_first().unwrap();
+                let Some(Packet::Tcp { segment, .. }) = Packet::parse(&packet) else { panic!() };
+                sockets[to].handle_segment(&segment);
+            }
+        }
+        assert!(space == content);
+        (now - began).div_duration_f64(BYTE_TIME * content.len() as u32)
+    }
+
+    #[test]
+    fn a_lossy_link_or_a_short_queue_is_kept_nearly_full() {
+        for (loss, queue_ms, most) in
+            [(0.0, 600, 1.05), (0.0, 5, 1.1), (0.01, 600, 1.15), (0.05, 600, 1.6)]
+        {
+            let mean = (0..3)
+                .map(|seed| slowdown(loss, Duration::from_millis(queue_ms), seed))
+                .sum::<f64>()
+                / 3.0;
+            assert!(mean < most, "{mean} at a loss of {loss} and a queue of {queue_ms} ms");
+        }
     }
 
     /// Its application has a wide window.

@@ -32,6 +32,11 @@ fn an_app_runs_the_client_unprivileged_and_within_androids_system_calls() {
 }
 
 #[test]
+fn a_guest_behind_a_narrow_lossy_link_has_tcp_and_large_datagrams_in_both_families() {
+    run("device_cases.sh", Some("narrow_lossy_hotspot"));
+}
+
+#[test]
 fn a_fake_ip_of_an_earlier_run_is_given_to_no_other_name() {
     run("device_cases.sh", Some("kept_addresses"));
 }

@@ -222,6 +222,27 @@ container() {
   fails seen_by $foreign
 }
 
+# The far guest's own link is wide, so only the errors of the narrow one between tell of its size.
+narrow_lossy_hotspot() {
+  add_container
+  ip netns add far
+  ip -n box link add wide type veth peer eth netns far
+  user sh -ec 'ip link set inner mtu 1300; ip address add fd17::1/64 dev inner nodad
+    ip route add 172.18.0.0/24 via 172.17.0.2; ip route add fd18::/64 via fd17::2; sysctl -qw net.ipv6.conf.all.forwarding=1'
+  ip netns exec box sh -ec 'ip link set eth mtu 1300; ip link set wide up; sysctl -qw net.ipv4.ip_forward=1 net.ipv6.conf.all.forwarding=1
+    ip address add 172.18.0.1/24 dev wide; ip address add fd18::1/64 dev wide nodad
+    ip address add fd17::2/64 dev eth nodad; ip route add default via fd17::1'
+  ip netns exec far sh -ec 'ip link set eth up gso_max_segs 1; ip address add 172.18.0.2/24 dev eth; ip address add fd18::2/64 dev eth nodad
+    ip route add default via 172.18.0.1; ip route add default via fd18::1'
+  ip netns exec box nft 'table inet air { chain lose { type filter hook forward priority 0; meta l4proto tcp numgen random mod 100 < 1 drop; }; }'
+  start --invite "$invitation"
+  for site in $foreign 2001:db8::20; do
+    eventually ip netns exec far python3 "$programs" address $site
+    # The download comes first, while the guest still offers segments of full size.
+    for action in download transfer call; do ip netns exec far python3 "$programs" $action $site; done
+  done
+}
+
 deleted_parts() {
   add_container
   start --invite "$invitation"

@@ -137,7 +137,7 @@ class App:
                 stdout=subprocess.PIPE,
                 stderr=log,
                 close_fds=False,
-                preexec_fn=confine,  # noqa: PLW1509. No other thread runs at a start.
+                preexec_fn=confine,  # noqa: PLW1509 (no other thread runs at a start)
             )
         self.socket = self.listener.accept()[0]
         self.page = ""

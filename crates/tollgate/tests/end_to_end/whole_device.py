@@ -199,6 +199,10 @@ def transfer(host):
     assert read_all(stream) == hashlib.sha256(CONTENT[::-1]).digest() + CONTENT
 
 
+def download(host: str) -> None:
+    assert read_all(connect(host, b"d")) == CONTENT
+
+
 def cut(host):
     try:
         read_all(connect(host, b"c"))
