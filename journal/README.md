@@ -161,7 +161,8 @@ With an hour to spare, read [sustained scores](sustained-scores.md), [paths](pat
 | [client-page](client-page.md) | Who may act on a page that can spend money, and how does a link survive a messenger? |
 | [udp](udp.md) | How are datagrams carried and paid for, without making an exit a weapon? |
 | [prepaid-paths](prepaid-paths.md) | Why two-hop clients were stuck without a quorum. **Superseded** by [paths](paths.md). |
-| [tun-tcp](tun-tcp.md) | The TUN's own TCP |
+| [tun-tcp](tun-tcp.md) | The TUN's own TCP, and what a hotspot's guests need of it |
+| [android](android.md) | How does a phone run the client, what can be tested without one, and how did the program get under 15 MB? |
 | [forms](forms.md) | Repeats, outdated settings, and zero for unknown |
 | [receipt-log](receipt-log.md) | A relay's log of receipts, and the cost of syncing it |
 | [routes-fail-closed](routes-fail-closed.md) | Staying offline after a crash and a firewall's reload |
