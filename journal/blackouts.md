@@ -14,7 +14,7 @@ An outside test cut every user off for 7 minutes, and no alert fired. No validat
 | Scraping the relays | Volunteers' metrics are on their own loopback. |
 | **Each relay reports to one validator every 30 s, and validators exchange their sums** | **Kept.** With 40,000 relays and 31 validators, each verifies 43 reports a second (a model). Only one sees a relay's countries. |
 
-A relay with no users sends nothing. If its validator fails, it reports to the next, and may count twice or not at all for a minute.
+A relay with no users sends nothing, and nor does a validator with no reports. Validators first asked each other for their sums, and with short epochs those messages made a simulated committee that can send 50 a second pay after 37 s instead of 15. If its validator fails, it reports to the next, and may count twice or not at all for a minute.
 
 ## Probes
 
@@ -27,6 +27,8 @@ So a channel counts only once it, or its connection, has lasted twice a probe's 
 `UsersCutOff` fires when the traffic, or the number of relays with users, has been under a quarter of its lower quartile for 2 minutes. A mean would fire after each burst, and a fixed floor fits one size of network. The quartile of the last 30 minutes follows the hour of the day, and that of the last day keeps the alert firing through a long blackout.
 
 Nothing checks a report. One relay can hide a fall in the sum, but not in the number of relays. It can cause a false alert by reporting too much for 23 minutes and then stopping. A validator can do both. A network with a handful of users also fires it when those stop together.
+
+One run on a devnet had 10-minute epochs, 3 relays, 3 users who fetched 1 MB at random moments, and Prometheus with the shipped rules. In 21 minutes of use, across two epochs' ends, the alert was never pending. It was firing 180 s after the users were frozen.
 
 ## Countries
 

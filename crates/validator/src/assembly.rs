@@ -202,7 +202,7 @@ impl Validator {
             mint: Mint::start(context.clone(), nullifiers.clone()),
             barrier: ReadBarrier::start(context.clone(), admission.clone()),
             blocking: Blocking::start(context.clone(), peers.clone(), mirrors),
-            usage: Usage::start(context.clone(), peers.clone()),
+            usage: Usage::start(context.clone()),
             limits: ReadLimits::new(rate_limits),
             context: context.clone(),
             endpoints,

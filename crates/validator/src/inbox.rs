@@ -87,9 +87,13 @@ pub async fn receive(validator: Arc<Validator>, mut inbox: Inbox) {
             }
             Ok(PeerMessage::Tainted(bytes)) => mempool.receive(from, Label::Tainted, bytes.into()),
             Ok(PeerMessage::Held { vouched, others }) => mempool.held(from, &vouched, &others),
-            Ok(PeerMessage::Heartbeats(_) | PeerMessage::Ask(_, Fetch::Deal(_)))
-                if !context.is_admitted(from) => {}
+            Ok(
+                PeerMessage::Heartbeats(_)
+                | PeerMessage::Usage(_)
+                | PeerMessage::Ask(_, Fetch::Deal(_)),
+            ) if !context.is_admitted(from) => {}
             Ok(PeerMessage::Heartbeats(batch)) => validator.directory.hear(from, batch),
+            Ok(PeerMessage::Usage(sum)) => validator.usage.hear_sum(from, &sum),
             Ok(PeerMessage::Offer(digests)) => mempool.offered(from, digests),
             Ok(PeerMessage::Needs(height)) => {
                 snapshots.hear_need(from, height);
@@ -168,7 +172,6 @@ async fn serve(validator: &Validator, want: Fetch) -> Option<Vec<u8>> {
         Fetch::WriteOff(block) => Some(validator.write_offs.serve(block)),
         Fetch::Pledges => Some(validator.write_offs.serve_all()),
         Fetch::Blocked(after) => Some(validator.blocking.serve(after)),
-        Fetch::Usage => Some(validator.usage.serve()),
         Fetch::Manifest => validator.offer_snapshot(),
         Fetch::Snapshot { height, chunk } => validator.snapshots.serve_chunk(height, chunk).await,
         Fetch::Epoch { epoch, chunk } => validator.archive.serve(epoch, chunk).await,

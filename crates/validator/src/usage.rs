@@ -8,21 +8,19 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use futures::future::join_all;
 use parking_lot::Mutex;
 use serde::Serialize;
 use tollgate_protocol::rpc::RpcError;
-use tollgate_protocol::{Country, Rate, RelayId, Signed, UsageReport, ValidatorId, Version, codec};
+use tollgate_protocol::{Country, Rate, RelayId, Signed, UsageReport, ValidatorId};
 
 use crate::context::Context;
-use crate::sync::peers::Peers;
-use crate::wire::message::Fetch;
+use crate::wire::message::PeerMessage;
 
 /// No relay's report counts for more than these.
 const MAX_TRAFFIC: Rate = Rate::mbps(10_000);
 const MAX_USERS: u32 = 1 << 16;
-/// Peers are asked for their sums this many times in a report's period.
-const FETCHES_PER_PERIOD: u32 = 3;
+/// A validator sends its sum this many times in a report's period.
+const SUMS_PER_PERIOD: u32 = 3;
 
 pub struct Usage {
     context: Arc<Context>,
@@ -36,18 +34,20 @@ pub struct Usage {
 /// The sum of some relays' reports.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
 pub struct UsageTotals {
+    /// What they carry for users.
     pub traffic_bps: Rate,
+    /// How many of them carry any.
     pub relays_with_users: u64,
     /// A user counts once at each relay that she dials.
     pub users: BTreeMap<Country, u64>,
 }
 
 impl Usage {
-    pub fn start(context: Arc<Context>, peers: Arc<Peers>) -> Arc<Self> {
+    pub fn start(context: Arc<Context>) -> Arc<Self> {
         let period = Duration::from_millis(UsageReport::period_ms(context.network.params()));
         let this =
             Arc::new(Self { context, period, reports: Mutex::default(), sums: Mutex::default() });
-        this.context.spawn(this.clone().gather(peers));
+        this.context.spawn(this.clone().share());
         this
     }
 
@@ -62,10 +62,11 @@ impl Usage {
         Ok(())
     }
 
-    /// Answers [`Fetch::Usage`].
-    pub fn serve(&self) -> Vec<u8> {
-        let own = self.sums.lock().get(&self.context.me).map(|(_, own)| own.clone());
-        codec::encode(&own.unwrap_or_default())
+    /// Takes a member's sum, less any codes that are no country's.
+    pub fn hear_sum(&self, from: ValidatorId, theirs: &UsageTotals) {
+        let mut sum = UsageTotals::default();
+        sum.add(theirs);
+        self.sums.lock().insert(from, (self.context.now(), sum));
     }
 
     /// Those of the whole network.
@@ -75,41 +76,32 @@ impl Usage {
         totals
     }
 
-    async fn gather(self: Arc<Self>, peers: Arc<Peers>) {
-        let Context { host, me, progress, .. } = &*self.context;
-        progress.until(|progress| progress.tip.version >= Version::FOURTH).await;
-        let pause = self.period / FETCHES_PER_PERIOD;
+    /// It sends nothing while no relay reports to it, which is so until version 4.
+    async fn share(self: Arc<Self>) {
+        let Context { host, me, .. } = &*self.context;
         loop {
-            let own = self.sum_own();
-            self.sums.lock().insert(*me, (self.context.now(), own));
+            host.sleep(self.period / SUMS_PER_PERIOD).await;
+            let now = self.context.now();
+            // By then the relays of a silent member have reported to others.
+            self.sums.lock().retain(|_, (heard, _)| now <= *heard + self.period);
+            let Some(own) = self.sum_own() else { continue };
+            self.hear_sum(*me, &own);
             let mut members = self.context.committee().members().to_vec();
             members.retain(|member| member != me);
-            let fetch = async |member| {
-                let answer = peers.ask(member, Fetch::Usage).await?;
-                let sum = codec::decode(&answer, MAX_SUM_BYTES).ok()?;
-                self.sums.lock().insert(member, (self.context.now(), sum))
-            };
-            let round = host.within(pause, join_all(members.into_iter().map(fetch)));
-            futures::join!(round, host.sleep(pause));
-            // By then the relays of a silent member have reported to others.
-            let now = self.context.now();
-            self.sums.lock().retain(|_, (heard, _)| now <= *heard + self.period);
+            self.context.send(&members, &PeerMessage::Usage(own));
         }
     }
 
     /// A report counts until the next is overdue by a whole period.
-    fn sum_own(&self) -> UsageTotals {
+    fn sum_own(&self) -> Option<UsageTotals> {
         let now = self.context.now();
         let mut reports = self.reports.lock();
         reports.retain(|_, (heard, _)| now <= *heard + 2 * self.period);
         let mut sum = UsageTotals::default();
         reports.values().for_each(|(_, report)| sum.add(&UsageTotals::of(report)));
-        sum
+        (!reports.is_empty()).then_some(sum)
     }
 }
-
-/// Room for every pair of letters.
-const MAX_SUM_BYTES: usize = 8 << 10;
 
 impl UsageTotals {
     fn of(UsageReport { traffic, users }: &UsageReport) -> Self {

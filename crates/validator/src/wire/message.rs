@@ -7,6 +7,7 @@ use tollgate_protocol::codec::{self, DecodeError};
 use tollgate_protocol::{Descriptor, Digest, Epoch, EraNumber, Question, Signed};
 
 use super::grace::Word;
+use crate::usage::UsageTotals;
 
 const VERSION: u8 = 5;
 
@@ -38,6 +39,8 @@ pub enum PeerMessage {
     Needs(u64),
     /// Descriptors that relays have sent to the sender, as one of their homes.
     Heartbeats(Vec<Signed<Descriptor>>),
+    /// The sum of the reports of usage that relays have sent to the sender. From version 4.
+    Usage(UsageTotals),
 }
 
 /// What one validator can fetch from another.
@@ -74,8 +77,6 @@ pub enum Fetch {
     Blocked(ReportNumber),
     /// Every pledge to write off a block that it has. From version 3.
     Pledges,
-    /// The sum of the relays' reports of usage that it has taken. From version 4.
-    Usage,
 }
 
 /// A report's place among those that one validator has taken.
