@@ -14,24 +14,33 @@ use tollgate_protocol::Timestamp;
 
 use super::START;
 use super::disk::{Disk, OpenFile};
-use crate::Host;
 use crate::overlay::Overlay;
+use crate::{Host, Priority};
 
 /// One life of a machine. Once halted, it starts nothing, and its timers never fire.
 pub(super) struct SimulatedHost {
     context: Mutex<Option<deterministic::Context>>,
     clock_error_ms: Arc<AtomicI64>,
+    work_times: WorkTimes,
     last_seen: Mutex<Duration>,
 }
+
+/// How long a piece of work takes at each [`Priority`].
+pub(super) type WorkTimes = Arc<Mutex<[Duration; 3]>>;
 
 /// The deterministic runtime, with one machine's disk in place of its storage.
 pub(super) type WithDisk = Overlay<deterministic::Context, (Disk, Arc<SimulatedHost>)>;
 
 impl SimulatedHost {
-    pub fn new(context: deterministic::Context, clock_error_ms: Arc<AtomicI64>) -> Arc<Self> {
+    pub fn new(
+        context: deterministic::Context,
+        clock_error_ms: Arc<AtomicI64>,
+        work_times: WorkTimes,
+    ) -> Arc<Self> {
         Arc::new(Self {
             context: Mutex::new(Some(context)),
             clock_error_ms,
+            work_times,
             last_seen: Mutex::default(),
         })
     }
@@ -81,6 +90,14 @@ impl Host for SimulatedHost {
 
     fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>) {
         self.spawn(Box::pin(async { work() }));
+    }
+
+    fn spawn_at(&self, priority: Priority, work: Box<dyn FnOnce() + Send>) {
+        let takes = self.work_times.lock()[priority as usize];
+        if takes.is_zero() {
+            return self.spawn_blocking(work);
+        }
+        self.spawn(self.sleep(takes).map(|()| work()).boxed());
     }
 }
 

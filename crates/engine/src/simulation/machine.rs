@@ -2,17 +2,20 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering};
+use std::time::Duration;
 
 use commonware_runtime::{Handle, Spawner, Supervisor};
 use parking_lot::Mutex;
 use tollgate_protocol::ValidatorId;
 
-use super::context::{SimulatedHost, WithDisk};
+use super::context::{SimulatedHost, WithDisk, WorkTimes};
 use super::network::Wire;
 use super::{Disk, Image, Simulation};
 use crate::net::Mux;
 use crate::shared::Shared;
-use crate::{Application, Config, Engine, Host, Inbox, Log, StartError, Status, consensus, handle};
+use crate::{
+    Application, Config, Engine, Host, Inbox, Log, Priority, StartError, Status, consensus, handle,
+};
 
 type Program = Box<dyn Fn(Boot) + Send + Sync>;
 
@@ -37,6 +40,7 @@ struct Inner {
     id: ValidatorId,
     program: Mutex<Option<Program>>,
     clock_error_ms: Arc<AtomicI64>,
+    work_times: WorkTimes,
     disk: Mutex<Disk>,
     life: Mutex<Option<Life>>,
 }
@@ -61,6 +65,7 @@ impl Machine {
             id,
             program: Mutex::new(Some(program)),
             clock_error_ms: Arc::default(),
+            work_times: Arc::default(),
             disk: Mutex::default(),
             life: Mutex::default(),
         }))
@@ -100,7 +105,8 @@ impl Machine {
             std::future::pending()
         });
         let context = take.try_recv().expect("the runtime makes a task's future at once");
-        let life = SimulatedHost::new(context, self.0.clock_error_ms.clone());
+        let life =
+            SimulatedHost::new(context, self.0.clock_error_ms.clone(), self.0.work_times.clone());
         *self.0.life.lock() = Some(Life { host: life.clone(), root, engine: None });
         if let Some(program) = &*self.0.program.lock() {
             program(Boot { host: life.clone(), disk: self.disk(), life, machine: self.clone() });
@@ -145,6 +151,11 @@ impl Machine {
     /// Sets its wall clock this far ahead of the true time.
     pub fn set_clock_error_ms(&self, ahead: i64) {
         self.0.clock_error_ms.store(ahead, Ordering::Relaxed);
+    }
+
+    /// Makes each piece of work at a priority take this long. At first none takes any time.
+    pub fn set_work_time(&self, priority: Priority, takes: Duration) {
+        self.0.work_times.lock()[priority as usize] = takes;
     }
 
     pub(super) fn place(&self) -> usize {

@@ -61,7 +61,7 @@ impl Simulation {
             .with_cycle(Duration::from_micros(20));
         deterministic::Runner::new(config).start(|context| async move {
             let simulation = Self(Arc::new(World {
-                host: SimulatedHost::new(context.child("world"), Arc::default()),
+                host: SimulatedHost::new(context.child("world"), Arc::default(), Arc::default()),
                 rng: Mutex::new(StdRng::seed_from_u64(seed)),
                 network: Mutex::default(),
                 machines: Mutex::default(),

@@ -77,15 +77,13 @@ impl<'a> Clients<'a> {
         }
     }
 
-    /// Buys a blind note, and opens a channel to the relay with it.
-    pub async fn open_channel(&self) {
+    /// Buys the largest blind note for a key, and says in which epoch.
+    pub async fn buy_note(&self, owner: &SecretKey) -> (Note, Epoch) {
         let network = &self.cluster.network;
-        let number = self.channels.borrow().len();
-        let channel = key(100 + number);
         let denomination = Denomination::LARGEST;
         let (note, epoch) = loop {
             let era = network.era();
-            let blinded_note = BlindedNote::new(&channel, era);
+            let blinded_note = BlindedNote::new(owner, era);
             let blinded = blinded_note.blind(network.id());
             let withdrawal = Withdrawal::new(era, vec![NoteRequest { denomination, blinded }]);
             self.order(&key(USER), Action::Withdraw(withdrawal)).await;
@@ -102,7 +100,15 @@ impl<'a> Clients<'a> {
             }
         };
         assert_eq!(Note::verify_all(network, &[note]), [true]);
-        let deposit = (denomination.value() - network.params().open_fee).buys();
+        (note, epoch)
+    }
+
+    /// Buys a note, and opens a channel to the relay with it.
+    pub async fn open_channel(&self) {
+        let network = &self.cluster.network;
+        let channel = key(100 + self.channels.borrow().len());
+        let (note, epoch) = self.buy_note(&channel).await;
+        let deposit = (note.denomination.value() - network.params().open_fee).buys();
         let purchase = Purchase::Channel { relay: key(RELAY).id(), deposit };
         let valid_through = epoch.plus(AccountTx::LIFE_EPOCHS);
         let pay = Pay::new(

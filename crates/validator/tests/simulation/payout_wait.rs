@@ -33,7 +33,7 @@ const CLAIMS_MS: [u64; 2] = [2 * TRIP_MS, 2 * TRIP_MS + 450];
 /// When they reach the last validator that a roll call tries, if all the others have just gone.
 const FAILOVER_MS: u64 = 2_150;
 
-fn one_way(from: usize, to: usize) -> Duration {
+pub fn one_way(from: usize, to: usize) -> Duration {
     match (from % 3, to % 3) {
         (0, 1) | (1, 0) => ms(40),
         (0, 2) | (2, 0) => ms(70),

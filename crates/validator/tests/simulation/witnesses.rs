@@ -15,6 +15,7 @@ use tollgate_witness::{
 };
 
 use crate::cluster::{Cluster, Site, key};
+use crate::payout_wait::one_way;
 
 const PAUSE: Duration = Duration::from_millis(500);
 
@@ -26,6 +27,8 @@ pub struct Witness {
     prefetcher: Prefetcher,
     /// One way, to every validator.
     pub delay: Cell<Duration>,
+    /// Its place among Driftway's regions, which adds to that.
+    pub region: Cell<Option<usize>>,
     saved: Watch<()>,
     pub is_down: Cell<bool>,
     /// It cosigns other chains, and claims heads that were never certified.
@@ -49,6 +52,7 @@ pub fn witnesses<const N: usize>(numbers: [usize; N]) -> [Witness; N] {
         offered: Watch::default(),
         prefetcher: Prefetcher::default(),
         delay: Cell::default(),
+        region: Cell::default(),
         saved: Watch::default(),
         is_down: Cell::default(),
         lies: Cell::default(),
@@ -166,9 +170,12 @@ impl Witness {
     }
 
     async fn ask(&self, cluster: &Cluster, site: &Site, request: Request) -> Option<Response> {
-        cluster.simulation.wait(self.delay.get()).await;
+        let place = cluster.hosts.iter().position(|other| std::ptr::eq(other, site));
+        let distance = self.region.get().zip(place).map(|(region, place)| one_way(region, place));
+        let delay = self.delay.get() + distance.unwrap_or_default();
+        cluster.simulation.wait(delay).await;
         let answer = site.ask(self.distort(cluster, request)).await;
-        cluster.simulation.wait(self.delay.get()).await;
+        cluster.simulation.wait(delay).await;
         answer.filter(|_| !self.is_down.get())
     }
 
