@@ -1,5 +1,7 @@
 //! What the engine asks of the program whose blocks it orders.
 
+use std::time::Duration;
+
 use async_trait::async_trait;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -33,6 +35,13 @@ pub trait Application: Send + Sync + 'static {
         false
     }
 
+    /// Whether something is due that this validator's block should have, and that would come well before the next
+    /// leader's turn, which is two such `step`s away. The engine then asks again instead of proposing, for as long as
+    /// the view's timeout has room. It must not block.
+    fn is_worth_waiting(&self, _step: Duration) -> bool {
+        false
+    }
+
     /// Whether this validator may take part in making blocks now. After a start the engine asks before it ends a
     /// [`Standstill`](crate::Standstill), since old copies of a quorum's disks look sound to it. It must not block.
     fn may_vote(&self) -> bool {
@@ -62,6 +71,10 @@ pub trait Application: Send + Sync + 'static {
     /// It must not block.
     fn see_valid(&self, _block: &Block, _copy: BlockCopy) {}
 
+    /// Says that a quorum has voted for a block, however far execution lags. Only a validator that votes is told, and
+    /// not of every block. It must not block.
+    fn see_quorum(&self, _digest: Digest, _quorum: Quorum) {}
+
     /// Whether to help another validator sign something that this one has not been asked to sign,
     /// or has forgotten. `evidence` is the asker's own, and as untrusted as the subject.
     ///
@@ -89,6 +102,15 @@ pub trait Application: Send + Sync + 'static {
     fn is_ready_to_join(&self) -> bool {
         true
     }
+}
+
+/// What a quorum's votes have made of a block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Quorum {
+    /// They found it valid, and not ahead of their clocks.
+    Notarized,
+    /// It is final, and so are its ancestors.
+    Finalized,
 }
 
 /// Something for the validators to sign together.

@@ -93,6 +93,11 @@ impl Engine {
         self.0.mux.silence(peer)
     }
 
+    /// Whether a peer has lately sent a vote. One that is catching up sends none.
+    pub fn has_voted_within(&self, peer: ValidatorId, span: std::time::Duration) -> bool {
+        self.0.mux.has_voted_within(peer, span)
+    }
+
     /// Says that [`Application::propose`](crate::Application::propose) has work, so that an idle
     /// leader stops waiting.
     pub fn wake(&self) {

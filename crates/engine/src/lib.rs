@@ -38,7 +38,7 @@ mod state;
 mod watch;
 pub mod wire;
 
-pub use application::{Application, PeerMessage, Subject};
+pub use application::{Application, PeerMessage, Quorum, Subject};
 pub use block::{Block, MAX_PAYLOAD_BYTES};
 pub use committee::{Committee, MAX_VALIDATORS};
 pub use config::{Config, StartError, Stop, Timing};

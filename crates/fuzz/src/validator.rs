@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use tollgate_protocol::{Digest, Epoch, SecretKey, Signed, Timestamp, ValidatorId, Version, codec};
-use tollgate_validator::wire::{Batch, Drained, EpochEnd, Fetch, Payload, PeerMessage, Word};
+use tollgate_validator::wire::{
+    After, Batch, Drained, EpochEnd, Fetch, Payload, PeerMessage, Word,
+};
 use tollgate_validator::{Settled, Table};
 
 use crate::ledger;
@@ -22,7 +24,8 @@ pub fn messages() -> Vec<Vec<u8>> {
     let transactions: Vec<_> = ledger::sample().sent.iter().step_by(5).map(codec::encode).collect();
     let batch = Batch::new(ValidatorId([1; 32]), 7, &transactions);
     let of = EpochEnd { epoch: Epoch(1), end: Timestamp(2) };
-    let drained = Drained { of, after: Some(Digest::ZERO), among: None };
+    let drained =
+        Drained { of, after: After::Batches(Some(Digest::ZERO), vec![batch.digest]), among: None };
     let drained = Signed::new(network().id(), &SecretKey::from_seed([1; 32]), drained);
     let payload = Payload {
         drained: vec![drained.clone()],

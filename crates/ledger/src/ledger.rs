@@ -161,14 +161,19 @@ impl Ledger {
         self.state.clock.closing(self.network.params())
     }
 
-    /// Takes note of the digest of the block that was last executed. A validator's word on a grace may name one.
-    pub fn note_block(&mut self, digest: Digest) {
-        self.state.clock.note_block(digest);
+    /// Takes note of the digest of a block or a batch that has been executed. A validator's word on a grace may name one.
+    pub fn note(&mut self, digest: Digest) {
+        self.state.clock.note(digest, self.state.upgrades.version());
     }
 
-    /// Whether a block has lately been [noted](Self::note_block) in the running grace.
-    pub fn has_block(&self, digest: Digest) -> bool {
-        self.state.clock.has_block(digest)
+    /// Whether a digest has lately been [noted](Self::note) in the running grace.
+    pub fn has_noted(&self, digest: Digest) -> bool {
+        self.state.clock.has_noted(digest, self.version())
+    }
+
+    /// The time and the newest settled epoch after the next block, which no transaction can change.
+    pub fn foresee(&self, time: Timestamp, drained: bool) -> (Timestamp, Option<Epoch>) {
+        self.state.clock.foresee(self.network.params(), time, drained)
     }
 
     /// How many channels lead to a relay, those that closed lately included.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use tollgate_directory::DirectorySecret;
-use tollgate_engine::{Application, Block, BlockCopy, Subject, Watch};
+use tollgate_engine::{Application, Block, BlockCopy, Quorum, Subject, Watch};
 use tollgate_protocol::{
     Beacon, Checkpoint, Digest, Disowned, EpochSummary, Era, Head, RoutedPrefix, Statement,
     ValidatorList,
@@ -55,6 +55,10 @@ impl Application for EngineAdapter {
         tip.closing().is_none() && tip.epoch_ends.ms_since(tip.time) > WAKE_BEFORE_EPOCH_END_MS
     }
 
+    fn is_worth_waiting(&self, step: Duration) -> bool {
+        self.0.read(Weak::upgrade).is_some_and(|validator| validator.grace.are_signatures_due(step))
+    }
+
     fn may_vote(&self) -> bool {
         self.0.read(Weak::upgrade).is_some_and(|validator| validator.standing().may_vote())
     }
@@ -79,6 +83,7 @@ impl Application for EngineAdapter {
         let Some(payload) = Payload::decode(&block.payload) else { return false };
         let validator = self.0.find(Weak::upgrade).await;
         let network = validator.context.network.id();
+        validator.context.progress.until(|at| payload.is_allowed(at.tip.version)).await;
         payload.drained.iter().all(|signed| signed.verify(network).is_ok())
             && validator.mempool.secure(block, &payload).await
     }
@@ -86,6 +91,12 @@ impl Application for EngineAdapter {
     fn see(&self, block: &Block, digest: Digest, parent: Digest) {
         if let Some(validator) = self.0.read(Weak::upgrade) {
             validator.grace.see(block, digest, parent);
+        }
+    }
+
+    fn see_quorum(&self, digest: Digest, quorum: Quorum) {
+        if let Some(validator) = self.0.read(Weak::upgrade) {
+            validator.grace.see_quorum(digest, quorum);
         }
     }
 

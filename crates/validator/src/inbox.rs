@@ -100,7 +100,7 @@ pub async fn receive(validator: Arc<Validator>, mut inbox: Inbox) {
                 validator.list_signer.hear_height(from, height);
             }
             Ok(PeerMessage::Answer(serial, answer)) => peers.answered(from, serial, answer),
-            Ok(PeerMessage::Grace(word)) => validator.grace.hear(context, from, word),
+            Ok(PeerMessage::Grace(word)) => validator.grace.hear(from, word),
             // These two are kept while they wait.
             Ok(PeerMessage::Missing(_) | PeerMessage::Ask(..))
                 if body.len() > MAX_REQUEST_BYTES => {}

@@ -7,7 +7,8 @@
 //! the application [holds the time](crate::Application::holds_time).
 //!
 //! **Pace.** A leader waits a moment for work before it proposes an empty block, and longer if the
-//! application can rest: each block costs every validator several syncs. And nobody votes
+//! application can rest: each block costs every validator several syncs. It also waits for what is
+//! [about to come](crate::Application::is_worth_waiting), which would otherwise miss a whole view. And nobody votes
 //! while too many final blocks await execution, so the log goes no faster than a quorum executes.
 
 use std::sync::Arc;
@@ -27,7 +28,7 @@ use super::{BlockCopy, Run, Runtime, Scheme};
 use crate::block::Framed;
 use crate::clock::TOLERANCE_MS;
 use crate::committee::{MAX_PEERS, validator_id};
-use crate::{Block, EngineState, MAX_PAYLOAD_BYTES};
+use crate::{Block, EngineState, MAX_PAYLOAD_BYTES, Timing};
 
 /// How many final blocks may await execution at a validator that votes.
 pub const MAX_BACKLOG: u64 = 32;
@@ -162,11 +163,18 @@ impl Builder {
         let host = &self.run.shared.host;
         let parent_age = Duration::from_millis(shared.now().0.saturating_sub(parent_time.0));
         let idle_at = host.uptime() + self.run.idle_pause().saturating_sub(parent_age);
+        let Timing { leader_timeout, idle_block, .. } = shared.timing;
+        let step = self.run.estimator.lock().step();
+        let latest = host.uptime() + self.run.estimator.lock().slack(leader_timeout, idle_block);
         if parent_age < shared.timing.busy_block {
             host.sleep(shared.timing.busy_block - parent_age).await;
         }
         loop {
             let woken = shared.work.notified();
+            if host.uptime() < latest && shared.application.is_worth_waiting(step) {
+                host.within(shared.timing.busy_block, woken).await;
+                continue;
+            }
             let executed = shared.position.read(|at| at.height());
             let pending = &ancestors[ancestors.partition_point(|block| block.height <= executed)..];
             let payload = shared.application.propose(pending);

@@ -127,12 +127,22 @@ impl Estimator {
         }
     }
 
-    fn step(&self) -> Duration {
+    pub fn step(&self) -> Duration {
         let mut steps = Vec::from_iter(self.steps.iter().copied());
         // The first view after a start may have lasted as long as an outage did.
         steps.resize(steps.len().max(LEAST_SAMPLES), Duration::ZERO);
         steps.sort_unstable();
         steps[(steps.len() - 1) / 2]
+    }
+
+    /// How long a leader can keep its block back, and still have it arrive in time. Voters may be a step ahead of it,
+    /// and the block takes another. The last step counts too, since the median is slow to follow a change.
+    /// Nothing comes in less than a step, so less is none. Nor is there any where views have been timing out.
+    pub fn slack(&self, base: Duration, pause: Duration) -> Duration {
+        let step = self.step().max(self.steps.back().copied().unwrap_or_default());
+        let slack =
+            self.timeout(Timer::Proposal, base, pause).saturating_sub(2 * step).min(base / 3);
+        if slack < step || self.doublings > 0 { Duration::ZERO } else { slack }
     }
 
     /// How long a timer runs, given the configured `base` and how long an idle leader may `pause`.
@@ -300,6 +310,15 @@ mod tests {
     }
 
     #[test]
+    fn a_leader_keeps_its_block_back_only_while_the_timeout_has_room() {
+        let slack_ms = |last_step| {
+            let estimator = after([100; 30].into_iter().chain([last_step]));
+            estimator.slack(Duration::from_secs(1), Duration::from_millis(150)).as_millis()
+        };
+        assert_eq!([100, 200, 250].map(slack_ms), [333, 250, 0]);
+    }
+
+    #[test]
     fn a_partition_before_some_failed_views_is_not_taken_for_slow_disks() {
         assert_eq!(proposal_ms(&after([100, 100, 40_000, 100])), 500);
         assert_eq!(proposal_ms(&after([40_000, 40_000])), 500);
@@ -321,6 +340,7 @@ mod tests {
         (0..FAULTS + 2).for_each(|_| estimator.handle_timeout(FAULTS));
         estimator.handle_finalized(1);
         assert_eq!(proposal_ms(&estimator), 1_000);
+        assert_eq!(estimator.slack(Duration::from_secs(1), Duration::ZERO), Duration::ZERO);
         estimator.handle_finalized(RELAX_AFTER_BLOCKS);
         assert_eq!(proposal_ms(&estimator), 500);
     }

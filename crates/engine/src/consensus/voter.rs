@@ -27,7 +27,7 @@ use super::pacemaker::{Paced, Pacemaker, Timer};
 use super::{BUFFER_BYTES, MAILBOX, Marshal, Run, Runtime, Scheme, Vote, guard};
 use crate::failure::Failure;
 use crate::net::{Link, Topic};
-use crate::{Committee, EngineState};
+use crate::{Committee, EngineState, Quorum};
 
 /// Passes simplex's news on to the marshal, and notes whose turn it is.
 #[derive(Clone)]
@@ -174,6 +174,14 @@ impl<R: Reporter<Activity = Activity<Scheme, Digest>>> Reporter for Follower<R> 
     type Activity = R::Activity;
 
     fn report(&mut self, activity: Self::Activity) -> Feedback {
+        let backed = match &activity {
+            Activity::Notarization(it) => Some((it.proposal.payload, Quorum::Notarized)),
+            Activity::Finalization(it) => Some((it.proposal.payload, Quorum::Finalized)),
+            _ => None,
+        };
+        if let Some((digest, quorum)) = backed {
+            self.run.shared.application.see_quorum(tollgate_protocol::Digest(digest.0), quorum);
+        }
         let ended = match &activity {
             Activity::Notarization(certificate) => Some(certificate.round()),
             Activity::Nullification(certificate) => Some(certificate.round()),

@@ -308,7 +308,7 @@ impl Peers {
                 || true_time() > self.end.plus_ms(params.max_grace_ms)
         };
         let Some(heard) = grace.heard.take_if(is_time) else { return };
-        let sign = |key| Signed::new(self.network.id(), key, *heard.unverified());
+        let sign = |key| Signed::new(self.network.id(), key, heard.unverified().clone());
         let signatures = Vec::from_iter(self.keys.iter().map(sign).chain([heard.clone()]));
         grace.signatures.clone_from(&signatures);
         drop(grace);

@@ -13,7 +13,7 @@
 
 use std::collections::VecDeque;
 
-use tollgate_protocol::{Digest, Epoch, Params, Timestamp};
+use tollgate_protocol::{Digest, Epoch, Params, Timestamp, Version};
 
 state! {
     /// The ledger's time. It starts with the first block.
@@ -53,8 +53,8 @@ state! {
         of: Span,
         /// For how long the log has run since the end.
         ran_ms: u64,
-        /// Its last blocks, oldest first.
-        blocks: VecDeque<Digest>,
+        /// The digests of its last blocks, and from version 4 of their batches, oldest first.
+        logged: VecDeque<Digest>,
     }
 }
 
@@ -75,6 +75,8 @@ const SHORTEST_OUTAGE_MS: u64 = 5_000;
 const MAX_POSTPONEMENTS: u8 = 4;
 /// Twice as many as may be final and not yet executed. A word that names a block is replaced once that is.
 const GRACE_BLOCKS: usize = 64;
+/// Eight blocks of the most batches, or 3 s of the most that honest validators make.
+const GRACE_DIGESTS: usize = 8_192;
 
 impl Clock {
     /// The epoch in which traffic now falls.
@@ -106,18 +108,35 @@ impl Clock {
             && self.now.zip(params.reports_close_lead_ms()).is_some_and(is_past)
     }
 
-    /// Takes note of the last block's digest, if that was in a grace.
-    pub fn note_block(&mut self, digest: Digest) {
-        let Some(Grace { blocks, .. }) = &mut self.grace else { return };
-        if blocks.len() >= GRACE_BLOCKS {
-            blocks.pop_front();
+    /// Takes note of the digest of a block or a batch, if that was in a grace.
+    pub fn note(&mut self, digest: Digest, version: Version) {
+        let Some(Grace { logged, .. }) = &mut self.grace else { return };
+        if logged.len() >= remembered(version) {
+            logged.pop_front();
         }
-        blocks.push_back(digest);
+        logged.push_back(digest);
     }
 
-    /// Whether this is one of the last blocks of the running grace.
-    pub fn has_block(&self, digest: Digest) -> bool {
-        self.grace.as_ref().is_some_and(|grace| grace.blocks.contains(&digest))
+    /// Whether a digest was noted in the running grace, and will outlast the next block's.
+    pub fn has_noted(&self, digest: Digest, version: Version) -> bool {
+        let newest = self.grace.iter().flat_map(|grace| grace.logged.iter().rev());
+        newest.take(remembered(version) - 1).any(|noted| *noted == digest)
+    }
+
+    /// What the time and the newest settled epoch will be after a block.
+    pub fn foresee(
+        &self,
+        params: &Params,
+        time: Timestamp,
+        drained: bool,
+    ) -> (Timestamp, Option<Epoch>) {
+        let may_settle = drained && self.closing(params).is_some();
+        let mut clock = self.clone();
+        let time = clock.advance(params, time);
+        if may_settle {
+            clock.conclude(params);
+        }
+        (time, clock.claiming().previous())
     }
 
     /// Moves on to a block's time.
@@ -178,7 +197,7 @@ impl Clock {
 
     fn begin_grace(&mut self, params: &Params, of: Span) {
         self.running = Span::new(params, of.epoch.next(), of.end);
-        self.grace = Some(Grace { of, ran_ms: 0, blocks: VecDeque::new() });
+        self.grace = Some(Grace { of, ran_ms: 0, logged: VecDeque::new() });
     }
 
     /// Makes up for an outage from `before` until `now`.
@@ -211,6 +230,10 @@ impl Clock {
             self.running = postponed;
         }
     }
+}
+
+fn remembered(version: Version) -> usize {
+    if version >= Version::FOURTH { GRACE_DIGESTS } else { GRACE_BLOCKS }
 }
 
 impl Span {

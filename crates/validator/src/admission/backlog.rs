@@ -5,8 +5,8 @@
 //!
 //! Each claim of the crowd moves the cutoff on by as long as that claim was late, up to 1 s. Those that
 //! come after the bulk of the relays do not. The bulk ends at Tukey's fence for outliers,
-//! Q3 + 1.5 x (Q3 - Q1), over the times at which each relay's first claims reached the mempool. So a
-//! crowd is waited for even when it queues where no validator sees it, in sockets or on links. A
+//! Q3 + 1.5 x (Q3 - Q1), over the times at which each relay's first claims since the end reached the
+//! mempool. So a crowd is waited for even when it queues where no validator sees it, in sockets or on links. A
 //! stalled leader does not widen the fence.
 //!
 //! A tenth of the roster may collude, and in a quiet epoch it could be the bulk. So the last tenth to
@@ -20,6 +20,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tollgate_protocol::{PublicKey, RelayId, Timestamp};
 
 /// One relay in this many may collude.
@@ -56,6 +57,24 @@ pub struct Submission {
     /// How many the sender may have here, and still be waited for.
     pub quota: usize,
 }
+
+/// How an epoch's end was seen here.
+#[derive(Clone, Copy, Debug)]
+pub struct Sighting {
+    /// That of the first final block past the end.
+    pub time: Timestamp,
+    /// When that block was notarized, if it is known.
+    pub notarized_at: Option<Duration>,
+    /// The wall clock now.
+    pub clock: Timestamp,
+}
+
+/// When each of the submissions came that wait to read the ledger, and so have no ticket yet.
+#[derive(Default)]
+pub struct Unread(Mutex<BTreeMap<Duration, usize>>);
+
+/// Keeps one submission among the [`Unread`].
+pub struct Reading<'a>(&'a Unread, Duration);
 
 /// Who could have sent a submission.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -105,6 +124,28 @@ impl Submission {
     }
 }
 
+impl Unread {
+    pub fn enter(&self, now: Duration) -> Reading<'_> {
+        *self.0.lock().entry(now).or_default() += 1;
+        Reading(self, now)
+    }
+
+    pub fn oldest(&self) -> Option<Duration> {
+        self.0.lock().keys().next().copied()
+    }
+}
+
+impl Drop for Reading<'_> {
+    fn drop(&mut self) {
+        let mut unread = self.0.0.lock();
+        let count = unread.get_mut(&self.1).expect("it has entered");
+        *count -= 1;
+        if *count == 0 {
+            unread.remove(&self.1);
+        }
+    }
+}
+
 impl Backlog {
     /// Whether a submission fits its sender's quota, or is the only one that the sender has here.
     pub fn has_room(&self, Submission { sender, standing, items, quota }: Submission) -> bool {
@@ -128,7 +169,7 @@ impl Backlog {
         if *load <= quota {
             self.awaited.insert(ticket);
             if is_news {
-                self.last_news = now;
+                self.last_news = self.last_news.max(now);
             }
         }
         ticket
@@ -146,11 +187,14 @@ impl Backlog {
     }
 
     /// A block held new claims of these bonded relays, in batches that came here at these times.
+    ///
+    /// Those from before the end were only slow to be ordered, and say nothing of when relays claim.
     pub fn served(&mut self, claimants: &[(RelayId, Duration)], now: Duration) {
         let Some(closing) = &mut self.closing else { return };
         for &(relay, arrived) in claimants {
-            if closing.served.insert(relay) {
-                closing.served_at.push(arrived);
+            let is_last_claims = arrived >= closing.began;
+            if !is_last_claims || closing.served.insert(relay) {
+                closing.served_at.extend(is_last_claims.then_some(arrived));
                 let latency = now.saturating_sub(arrived.max(closing.began));
                 closing.latency = closing.latency.max(latency);
             }
@@ -160,16 +204,17 @@ impl Backlog {
 
     /// Follows the ledger: the end of the epoch that is closing, if any, and its roster's size.
     ///
-    /// The end is seen here a few trips late, so the wall `clock` says when it was. It is believed for only 2/5 of
-    /// the grace beyond the log's `time`, since it may be fast. A log that is over a grace late has stalled for
-    /// more than a dead leader, so relays may have been held up too, and get the other 3/5 from now.
+    /// The end is seen here a few trips late, so the wall clock says when it was. It may be fast, so it is believed for
+    /// only 2/5 of the grace beyond the log's time, as of when a quorum had accepted that. A log that is over a grace
+    /// late, or took half of one to make that block final, has stalled for more than a dead leader. Relays may have
+    /// been held up too, and get the other 3/5 from now.
     pub fn follow(
         &mut self,
         end: Option<Timestamp>,
         relays: usize,
         grace: Duration,
         now: Duration,
-        (time, clock): (Timestamp, Timestamp),
+        Sighting { time, notarized_at, clock }: Sighting,
     ) {
         self.grace = grace;
         if end == self.closing.as_ref().map(|closing| closing.end) {
@@ -178,7 +223,9 @@ impl Backlog {
         self.closing = end.map(|end| {
             let logged =
                 Some(Duration::from_millis(time.ms_since(end))).filter(|late| *late <= grace);
-            let most = logged.unwrap_or_default() + grace * 2 / 5;
+            let since = notarized_at.map(|at| now.saturating_sub(at)).filter(|it| *it <= grace / 2);
+            let shown = logged.map(|logged| logged + since.unwrap_or_default());
+            let most = shown.unwrap_or_default() + grace * 2 / 5;
             let late = Duration::from_millis(clock.ms_since(end)).min(most);
             let early = Duration::from_millis(end.ms_since(clock)).min(EARLIEST_END);
             Closing {
@@ -258,13 +305,23 @@ mod tests {
         Duration::from_millis(ms)
     }
 
+    fn sighting(time: Timestamp, clock: Timestamp) -> Sighting {
+        Sighting { time, notarized_at: None, clock }
+    }
+
     fn closing() -> Backlog {
         closing_among(10_000)
     }
 
     fn closing_among(relays: usize) -> Backlog {
         let mut backlog = Backlog::default();
-        backlog.follow(Some(Timestamp(0)), relays, ms(1000), ms(0), (Timestamp(0), Timestamp(0)));
+        backlog.follow(
+            Some(Timestamp(0)),
+            relays,
+            ms(1000),
+            ms(0),
+            sighting(Timestamp(0), Timestamp(0)),
+        );
         backlog
     }
 
@@ -314,6 +371,35 @@ mod tests {
         assert!(!is_drained(&backlog, 5000));
         backlog.leave(early);
         assert!(is_drained(&backlog, 5000));
+    }
+
+    #[test]
+    fn the_end_is_dated_from_a_quorums_votes_unless_the_log_stalled_after_them() {
+        // The block was proposed at 100 ms, and notarized at 350.
+        let cutoff = |seen_ms, clock_error_ms| {
+            let clock = Timestamp(seen_ms + clock_error_ms);
+            let sighting = Sighting { time: Timestamp(100), notarized_at: Some(ms(350)), clock };
+            let mut backlog = Backlog::default();
+            backlog.follow(Some(Timestamp(0)), 10, ms(1000), ms(seen_ms), sighting);
+            backlog.span().unwrap().1
+        };
+        assert_eq!(
+            [cutoff(700, 0), cutoff(700, 9_000), cutoff(3_000, 0)],
+            [1_000, 850, 3_500].map(ms)
+        );
+    }
+
+    #[test]
+    fn earlier_claims_that_a_dead_leader_has_left_for_the_grace_make_no_crowd_of_a_straggler() {
+        let mut backlog = Backlog::default();
+        let ended = sighting(Timestamp(0), Timestamp(0));
+        backlog.follow(Some(Timestamp(0)), 1_000, ms(1000), ms(5_000), ended);
+        for (relays, at) in [(0..400, 4_500), (0..500, 5_150), (500..1_000, 5_250)] {
+            let claimant = |relay| (RelayId(claims(relay, 1).sender.0), ms(at));
+            backlog.served(&Vec::from_iter(relays.map(claimant)), ms(5_900));
+        }
+        backlog.arrive(claims(1_000, 1), true, ms(5_950));
+        assert_eq!(backlog.span(), Some((ms(5_000), ms(6_000))));
     }
 
     #[test]
@@ -471,7 +557,7 @@ mod tests {
     fn neither_a_wrong_clock_nor_a_block_that_comes_early_cuts_the_grace_short() {
         let cutoff_ms = |time_ms, seen_ms, clock_ms| {
             let mut backlog = Backlog::default();
-            let times = (Timestamp(time_ms), Timestamp(clock_ms));
+            let times = sighting(Timestamp(time_ms), Timestamp(clock_ms));
             backlog.follow(Some(Timestamp(9_000)), 1, ms(1000), ms(seen_ms), times);
             backlog.span().unwrap().1.as_millis()
         };

@@ -11,6 +11,11 @@ use tollgate_protocol::{ChannelId, Claims, Receipt, RelayId, Reports, Role, Tran
 
 use crate::admission::backlog::{Standing, Submission};
 
+/// Whether a transaction is of a kind that can be a [submission].
+pub fn may_be_bonded(transaction: &Transaction) -> bool {
+    matches!(transaction, Transaction::Claims(_) | Transaction::Reports(_) | Transaction::Census(_))
+}
+
 /// What claims or reports ask of the backlog, if they name a sender with a bond in that role.
 ///
 /// A relay needs one receipt for each of its channels, and a prober's 900 reports of an epoch fit

@@ -5,33 +5,37 @@
 //!
 //! Each validator tells the others where it stands:
 //!
-//! 1. `Waiting`, from when it sees the epoch end.
-//! 2. `Ordered`, once its [cutoff](super::backlog) has passed and a proposed block completes the claims that came
-//!    before. It signs for any descendant of that block which has the signatures of all the members that it can hear.
+//! 1. `Waiting`, from when a block past the epoch's end is final.
+//! 2. `Ordered`, once its [cutoff](super::backlog) has passed and the claims that came before are in batches. It signs
+//!    for any block that has those batches in it or in its ancestors, and the signatures of all the members that it can
+//!    hear. Before version 4 the batches must all have been proposed.
 //! 3. `Clear`, once those claims are executed. It signs for any block with all those signatures.
 //! 4. `Signed`, once a quorum is clear and no member that it can hear is still waiting. It signs for any block.
 //!
-//! So if nobody lies or lags, the settling block is proposed one trip after the cutoff.
+//! The first two need no block to be executed, and a leader whose turn comes near the cutoff waits for the signatures.
+//! So if nobody lies, the settling block is proposed one trip after the cutoff.
 //!
 //! Those that hold out could all be liars, so they get half a grace. But they could be honest, and their
 //! batches passed over by f lying leaders. So the batches that are here by then are waited for, until f + 1
 //! leaders have had a turn.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use tollgate_engine::{Block, Committee, SILENCE};
-use tollgate_ledger::Closing;
-use tollgate_protocol::{Digest, Signed, ValidatorId};
+use tollgate_engine::{Block, Committee, Quorum, SILENCE};
+use tollgate_ledger::{Closing, Ledger};
+use tollgate_protocol::{Digest, Signed, Timestamp, ValidatorId, Version};
 
+use crate::admission::backlog::Sighting;
 use crate::admission::proposals::Proposals;
 use crate::admission::service::Admission;
 use crate::context::Context;
 use crate::mempool::dissemination::Mempool;
-use crate::wire::grace::{Drained, EpochEnd, Word};
+use crate::wire::grace::{After, Drained, EpochEnd, Word};
 use crate::wire::message::PeerMessage;
 
 /// How often the rule is applied in a grace, besides whenever a word or a block comes.
@@ -40,15 +44,35 @@ const POLL: Duration = Duration::from_millis(20);
 const REPEAT_EVERY: Duration = Duration::from_secs(1);
 /// Relays find out who is up in an epoch's last 6 s, so they may still call one that has been silent for this long.
 const JUST_GONE: Duration = Duration::from_secs(8);
+/// A member that has not voted for this long, nor spoken of this grace, is catching up. It takes no claims meanwhile.
+const VOTED_WITHIN: Duration = Duration::from_secs(2);
 /// For how long relays may look for a live validator, in quarters of a grace, when both that they try have just gone.
 const FAILOVER_QUARTERS: u32 = 9;
+/// For how long after the cutoff a leader that has batches waits for the signatures, in tenths of a grace. Later ones
+/// may themselves be waiting for a block.
+const LEADER_WAITS_TENTHS: u32 = 3;
 
 /// Gives this validator's word, and keeps the others'.
-#[derive(Default)]
 pub struct Grace {
+    context: Arc<Context>,
+    admission: Arc<Admission>,
+    mempool: Arc<Mempool>,
+    /// Lock it before the rest.
+    ledger: Mutex<LedgerFacts>,
     state: Mutex<State>,
     proposals: Mutex<Proposals>,
     news: Notify,
+}
+
+/// What the last block that was executed has left.
+#[derive(Default)]
+struct LedgerFacts {
+    time: Timestamp,
+    closing: Option<Closing>,
+    /// The same for the running epoch, if the next grace is its.
+    coming: Option<Closing>,
+    /// The roster's size.
+    relays: usize,
 }
 
 #[derive(Default)]
@@ -71,6 +95,8 @@ struct Round {
     polled_at: Duration,
     /// When it last ran again after being frozen, with claims unread in its sockets.
     thawed_at: Option<Duration>,
+    /// From when the signatures are on their way, until this validator would no longer wait for them if it led.
+    signatures_due: Option<Range<Duration>>,
 }
 
 /// What the rule goes by.
@@ -88,14 +114,17 @@ struct Facts<'a> {
     oldest_batch: Option<Duration>,
     /// For how long each peer has sent nothing at all.
     silences: BTreeMap<ValidatorId, Duration>,
-    /// The proposed block that completes the claims which came by some time, unless they could still move the cutoff.
-    ordered_in: &'a (dyn Fn(Duration) -> Option<Digest> + Sync),
+    catching_up: BTreeSet<ValidatorId>,
+    /// Late claims here may move the cutoff, once they are executed.
+    may_be_crowded: bool,
+    /// What completes the claims which came by some time, unless they could still move the cutoff.
+    ordered_by: &'a (dyn Fn(Duration, EpochEnd) -> Option<After> + Sync),
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Stage {
     Waiting,
-    Ordered(Digest),
+    Ordered(After),
     Clear,
     Signed,
 }
@@ -106,37 +135,89 @@ impl Grace {
         admission: Arc<Admission>,
         mempool: Arc<Mempool>,
     ) -> Arc<Self> {
-        let grace = Arc::new(Self::default());
-        context.spawn(grace.clone().speak(context.clone(), admission, mempool));
+        let grace = Arc::new(Self {
+            context: context.clone(),
+            admission,
+            mempool,
+            ledger: Mutex::default(),
+            state: Mutex::default(),
+            proposals: Mutex::default(),
+            news: Notify::new(),
+        });
+        context.spawn(grace.clone().speak());
         grace
     }
 
     /// Follows the ledger, after a block by this leader or a jump to a snapshot.
-    pub fn follow(&self, closing: Option<Closing>, leader: Option<ValidatorId>, now: Duration) {
-        self.state.lock().follow(closing, leader, now);
+    pub fn follow(&self, ledger: &Ledger, leader: Option<ValidatorId>) {
+        let tip = ledger.checkpoint();
+        let running = tip.filter(|_| !ledger.in_grace());
+        let mut facts = self.ledger.lock();
+        *facts = LedgerFacts {
+            time: tip.map_or(Timestamp(0), |tip| tip.time),
+            closing: ledger.closing(),
+            coming: running.map(|tip| Closing {
+                epoch: tip.epoch,
+                end: tip.epoch_ends,
+                is_overdue: false,
+            }),
+            relays: ledger.draw().map_or(0, |draw| draw.roster().relays.len()),
+        };
+        self.turn_to(&facts, leader);
         self.news.notify_one();
     }
 
     /// Takes note of a proposed block.
     pub fn see(&self, block: &Block, digest: Digest, parent: Digest) {
-        self.proposals.lock().insert(digest, parent, &block.payload);
+        self.proposals.lock().insert(digest, parent, block);
+        self.news.notify_one();
+    }
+
+    /// Takes note of a quorum's votes for one.
+    pub fn see_quorum(&self, digest: Digest, quorum: Quorum) {
+        self.proposals.lock().mark(digest, quorum, self.context.now());
         self.news.notify_one();
     }
 
     /// Takes a peer's word.
-    pub fn hear(&self, context: &Context, from: ValidatorId, word: Word) {
+    pub fn hear(&self, from: ValidatorId, word: Word) {
+        let context = &self.context;
         let is_repeat = self.state.lock().words.get(&from) == Some(&word);
         if is_repeat || !context.committee().contains(from) {
             return;
         }
         if let Word::Signed(signed) = &word
             && (signed.signer::<ValidatorId>() != from
+                || !signed.unverified().after.is_allowed(context.tip().version)
                 || signed.verify(context.network.id()).is_err())
         {
             return;
         }
-        self.keep(context, from, word);
+        self.keep(from, word);
         self.news.notify_one();
+    }
+
+    /// Whether the signatures that would let this validator's block settle the epoch are due, and not all here.
+    ///
+    /// They come a `step` after the cutoff, so a block from over a step before it leaves the next leader in time.
+    pub fn are_signatures_due(&self, step: Duration) -> bool {
+        let now = self.context.now();
+        let is_due = |round: &&Round| {
+            round
+                .signatures_due
+                .as_ref()
+                .is_some_and(|due| due.start <= now + step && now < due.end)
+        };
+        let Some(of) = self.state.lock().round.as_ref().filter(is_due).map(|round| round.of) else {
+            return false;
+        };
+        let committee = self.context.committee();
+        let can_meet = |after: &After| {
+            after.batches().iter().all(|batch| self.mempool.can_complete(*batch, &committee))
+        };
+        // Before version 4, a block that waits would hold up the batches that the signatures wait for.
+        self.context.tip().version >= Version::FOURTH
+            && !of.is_drained(&self.signatures(&committee), &committee, can_meet)
     }
 
     /// Members' newest signatures for the end of this grace, or none if they are no quorum.
@@ -151,23 +232,48 @@ impl Grace {
         if signatures.len() >= committee.quorum() { signatures } else { Vec::new() }
     }
 
-    fn keep(&self, context: &Context, from: ValidatorId, word: Word) {
+    fn keep(&self, from: ValidatorId, word: Word) {
         let is_signed = matches!(word, Word::Signed(_));
         self.state.lock().words.insert(from, word);
         if is_signed {
-            context.engine.wake();
+            self.context.engine.wake();
         }
     }
 
-    async fn speak(
-        self: Arc<Self>,
-        context: Arc<Context>,
-        admission: Arc<Admission>,
-        mempool: Arc<Mempool>,
-    ) {
+    /// Turns to the grace that the ledger is in, or that a final block will begin.
+    ///
+    /// That block may yet turn out to end an outage, which postpones the end. What was said of the old one is then void.
+    fn turn_to(&self, ledger: &LedgerFacts, leader: Option<ValidatorId>) {
+        let context = &self.context;
+        let next = ledger.closing.or(ledger.coming);
+        let past = next.and_then(|next| self.proposals.lock().first_final_from(next.end));
+        let closing = ledger.closing.or(ledger.coming.filter(|_| past.is_some()));
+        let (time, notarized_at) = past.unwrap_or((ledger.time, None));
+        let sighting = Sighting { time, notarized_at, clock: context.host.now() };
+        let end = closing.map(|closing| closing.end);
+        let least = Duration::from_millis(context.network.params().grace_ms);
+        let now = context.now();
+        self.admission.backlog(|backlog| backlog.follow(end, ledger.relays, least, now, sighting));
+        self.state.lock().follow(closing, leader, now);
+    }
+
+    /// What completes the claims that came here by the cutoff.
+    fn ordered_by(&self, cutoff: Duration, of: EpochEnd, members: usize) -> Option<After> {
+        let mut batches = self.admission.batches_with_claims(cutoff, members)?;
+        let block = self.proposals.lock().cover(&mut batches, of.end);
+        let after = match batches.is_empty() {
+            true => After::Block(block?),
+            false => After::Batches(block, batches.into_iter().collect()),
+        };
+        after.is_allowed(self.context.tip().version).then_some(after)
+    }
+
+    async fn speak(self: Arc<Self>) {
+        let Self { context, admission, mempool, .. } = &*self;
         let mut said = None;
         let mut said_at = Duration::ZERO;
         loop {
+            self.turn_to(&self.ledger.lock(), None);
             if self.state.lock().round.is_none() {
                 self.news.notified().await;
                 continue;
@@ -176,11 +282,16 @@ impl Grace {
             let now = context.now();
             let silence = |&member| Some((member, context.engine.silence(member)?));
             let silences = committee.members().iter().filter_map(silence).collect();
-            let oldest_batch = mempool.oldest_nameable();
-            let ordered_in = |cutoff| {
-                let batches = admission.batches_with_claims(cutoff, committee.members().len())?;
-                self.proposals.lock().first_with(batches)
+            let is_idle = |&member: &ValidatorId| {
+                !context.engine.has_voted_within(member, VOTED_WITHIN)
+                    && self.state.lock().word_of(member).is_none()
             };
+            let catching_up = committee.members().iter().copied().filter(is_idle).collect();
+            let oldest_batch = mempool.oldest_nameable();
+            let members = committee.members().len();
+            let ordered_by = |cutoff, of| self.ordered_by(cutoff, of, members);
+            // First, since a submission has its ticket before it leaves those.
+            let oldest_unread = admission.unread.oldest();
             let facts = admission.backlog(|backlog| {
                 let (ended, cutoff) = backlog.span()?;
                 Some(Facts {
@@ -190,32 +301,42 @@ impl Grace {
                     unit: backlog.unit(),
                     ended,
                     cutoff,
-                    oldest_claims: backlog.oldest(),
+                    oldest_claims: backlog.oldest().into_iter().chain(oldest_unread).min(),
                     oldest_batch,
                     silences,
-                    ordered_in: &ordered_in,
+                    catching_up,
+                    may_be_crowded: backlog.may_be_crowded(members),
+                    ordered_by: &ordered_by,
                 })
             });
+            let grounds = facts.as_ref().map(|it| (it.cutoff - it.ended, it.may_be_crowded));
             let stands = facts.and_then(|facts| {
                 let (of, stage) = self.state.lock().poll(&facts)?;
-                Some((of, stage, stage.statement(of, &facts)))
+                let statement = stage.statement(of, &facts);
+                Some((of, stage, statement))
             });
-            if let Some((of, stage, statement)) = stands
+            if let Some((of, stage, statement)) = &stands
                 && committee.contains(context.me)
                 && (said != stands || now >= said_at + REPEAT_EVERY)
             {
-                let word = statement.map_or(Word::Waiting(of), |statement| {
+                let word = statement.clone().map_or(Word::Waiting(*of), |statement| {
                     Word::Signed(Signed::new(context.network.id(), &context.key, statement))
                 });
                 if said != stands {
-                    tracing::debug!(epoch = %of.epoch, ?stage, after_ms = context.host.now().ms_since(of.end), "the grace");
+                    let after_ms = context.host.now().ms_since(of.end);
+                    tracing::debug!(epoch = %of.epoch, ?stage, ?grounds, after_ms, "the grace");
                 }
                 context.send(committee.members(), &PeerMessage::Grace(word.clone()));
-                self.keep(&context, context.me, word);
+                self.keep(context.me, word);
                 said = stands;
                 said_at = now;
             }
-            context.host.within(POLL, self.news.notified()).await;
+            // The first signature is what payouts wait for.
+            let is_waiting = matches!(said, Some((_, Stage::Waiting, _)));
+            context
+                .host
+                .within(if is_waiting { POLL / 2 } else { POLL }, self.news.notified())
+                .await;
         }
     }
 }
@@ -232,6 +353,7 @@ impl State {
                 agreed_at: None,
                 polled_at: now,
                 thawed_at: None,
+                signatures_due: None,
             });
         }
         let Some((round, closing)) = self.round.as_mut().zip(closing) else { return };
@@ -247,28 +369,26 @@ impl State {
         if facts.now > std::mem::replace(&mut round.polled_at, facts.now) + SILENCE {
             round.thawed_at = Some(facts.now);
         }
-        let mut stage = round.stage;
+        let cutoff = round.cutoff(facts);
+        round.signatures_due = match facts.oldest_batch {
+            _ if facts.may_be_crowded => None,
+            Some(_) => Some(cutoff..cutoff + facts.unit * LEADER_WAITS_TENTHS / 10),
+            None => Some(cutoff..Duration::MAX),
+        };
+        let mut stage = round.stage.clone();
         if stage < Stage::Clear {
-            stage = self.own_progress(self.round.as_ref()?, facts).unwrap_or(stage);
+            stage = self.own_progress(self.round.as_ref()?, cutoff, facts).unwrap_or(stage);
         }
         if stage == Stage::Clear && self.waits_for_no_peer(facts)? {
             stage = Stage::Signed;
         }
         let round = self.round.as_mut()?;
-        round.stage = stage;
+        round.stage = stage.clone();
         Some((round.of, stage))
     }
 
     /// How far the claims have got that came here in time, once no more can.
-    fn own_progress(&self, round: &Round, facts: &Facts) -> Option<Stage> {
-        let mut cutoff = facts.cutoff;
-        let has_just_gone = |silence: &&Duration| (SILENCE..JUST_GONE).contains(*silence);
-        if facts.silences.values().filter(has_just_gone).count() > 1 {
-            cutoff = cutoff.max(facts.ended + facts.unit * FAILOVER_QUARTERS / 4);
-        }
-        if let Some(thawed_at) = round.thawed_at {
-            cutoff = cutoff.max(thawed_at + facts.unit / 2);
-        }
+    fn own_progress(&self, round: &Round, cutoff: Duration, facts: &Facts) -> Option<Stage> {
         let has_drained = facts.oldest_claims.is_none_or(|arrived| arrived > cutoff);
         match round.overdue_at {
             Some(since) => {
@@ -276,7 +396,7 @@ impl State {
             }
             None if facts.now < cutoff => None,
             None if has_drained => Some(Stage::Clear),
-            None => (facts.ordered_in)(cutoff).map(Stage::Ordered),
+            None => (facts.ordered_by)(cutoff, round.of).map(Stage::Ordered),
         }
     }
 
@@ -306,21 +426,37 @@ impl State {
     }
 }
 
+impl Round {
+    /// The backlog's cutoff, or a later one if relays or this validator have been held up.
+    fn cutoff(&self, facts: &Facts) -> Duration {
+        let mut cutoff = facts.cutoff;
+        let has_just_gone = |silence: &&Duration| (SILENCE..JUST_GONE).contains(*silence);
+        if facts.silences.values().filter(has_just_gone).count() > 1 {
+            cutoff = cutoff.max(facts.ended + facts.unit * FAILOVER_QUARTERS / 4);
+        }
+        if let Some(thawed_at) = self.thawed_at {
+            cutoff = cutoff.max(thawed_at + facts.unit / 2);
+        }
+        cutoff
+    }
+}
+
 impl Facts<'_> {
     fn hears(&self, member: ValidatorId) -> bool {
-        member == self.me || self.silences.get(&member).is_some_and(|silence| *silence < SILENCE)
+        let is_up = self.silences.get(&member).is_some_and(|silence| *silence < SILENCE);
+        member == self.me || (is_up && !self.catching_up.contains(&member))
     }
 }
 
 impl Stage {
     /// What a validator signs there.
-    fn statement(self, of: EpochEnd, facts: &Facts) -> Option<Drained> {
+    fn statement(&self, of: EpochEnd, facts: &Facts) -> Option<Drained> {
         let heard = facts.committee.members().iter().copied().filter(|&it| facts.hears(it));
         let (after, among) = match self {
             Self::Waiting => return None,
-            Self::Ordered(block) => (Some(block), Some(heard)),
-            Self::Clear => (None, Some(heard)),
-            Self::Signed => (None, None),
+            Self::Ordered(after) => (after.clone(), Some(heard)),
+            Self::Clear => (After::Nothing, Some(heard)),
+            Self::Signed => (After::Nothing, None),
         };
         Some(Drained { of, after, among: among.map(Drained::company) })
     }
@@ -328,16 +464,16 @@ impl Stage {
 
 fn stage_of(word: &Word) -> Stage {
     let Word::Signed(signed) = word else { return Stage::Waiting };
-    match *signed.unverified() {
-        Drained { after: Some(block), .. } => Stage::Ordered(block),
-        Drained { among: Some(_), .. } => Stage::Clear,
-        Drained { .. } => Stage::Signed,
+    match signed.unverified() {
+        Drained { after: After::Nothing, among: None, .. } => Stage::Signed,
+        Drained { after: After::Nothing, .. } => Stage::Clear,
+        Drained { after, .. } => Stage::Ordered(after.clone()),
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use tollgate_protocol::{Epoch, NetworkId, SecretKey, Timestamp};
+    use tollgate_protocol::{Epoch, NetworkId, SecretKey};
 
     use super::*;
 
@@ -376,6 +512,7 @@ mod tests {
         overdue_ms: 25_000,
         thaws_ms: 0,
     };
+    const ORDERED: After = After::Block(Digest::ZERO);
     const NEVER: u64 = 60_000;
 
     fn signs_ms(story: Story) -> u64 {
@@ -383,7 +520,8 @@ mod tests {
     }
 
     fn reaches_ms(stage: Stage, story: Story) -> u64 {
-        let clear = Drained { of: CLOSING.into(), after: None, among: Some(Digest::ZERO) };
+        let clear =
+            Drained { of: CLOSING.into(), after: After::Nothing, among: Some(Digest::ZERO) };
         let clear = Signed::new(NetworkId([0; 32]), &SecretKey::from_seed([0; 32]), clear);
         let key = |number: usize| SecretKey::from_seed([number as u8; 32]).id();
         let committee = Committee::new(&Vec::from_iter((0..story.validators).map(key))).unwrap();
@@ -415,7 +553,9 @@ mod tests {
                 oldest_claims: (now < story.executed_ms).then_some(ms(200)),
                 oldest_batch: story.passed_over_ms.map(ms),
                 silences: members[1..].iter().map(|&peer| (peer, ms(silence(peer)))).collect(),
-                ordered_in: &|_| (now + 400 >= story.executed_ms).then_some(Digest::ZERO),
+                catching_up: BTreeSet::new(),
+                may_be_crowded: false,
+                ordered_by: &|_, _| (now + 400 >= story.executed_ms).then_some(ORDERED),
             };
             if state.poll(&facts).unwrap().1 >= stage {
                 return now;
@@ -432,7 +572,7 @@ mod tests {
 
     #[test]
     fn a_validator_signs_for_a_proposed_block_but_never_before_its_cutoff() {
-        let ordered = |story| reaches_ms(Stage::Ordered(Digest::ZERO), story);
+        let ordered = |story| reaches_ms(Stage::Ordered(ORDERED), story);
         assert_eq!(ordered(Story { executed_ms: 1_200, ..CALM }), 1_000);
         assert_eq!(ordered(Story { executed_ms: 1_800, ..CALM }), 1_400);
         assert_eq!(ordered(Story { executed_ms: 2_400, gone: (10, 0), ..CALM }), 2_260);

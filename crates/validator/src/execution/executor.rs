@@ -16,8 +16,8 @@ use tokio::sync::Semaphore;
 use tollgate_engine::{Block, EngineState, Log, Priority, Stop};
 use tollgate_ledger::{Event, Executed, Ledger, LookupResults, Membership};
 use tollgate_protocol::{
-    Amount, Body, Checked, Checkpoint, Digest, Epoch, Genesis, RelayId, Role, Timestamp,
-    ValidatorId, ValidatorList, Verified, parallel,
+    Amount, Body, Checked, Checkpoint, Digest, Epoch, Genesis, Head, RelayId, Role, Timestamp,
+    ValidatorId, ValidatorList, Verified, Version, parallel,
 };
 
 use crate::admission::grace::Grace;
@@ -44,7 +44,7 @@ use crate::sync::nullifiers::NullifierStore;
 use crate::sync::snapshots::{self, Snapshots};
 use crate::timers;
 use crate::wire::batch::Payload;
-use crate::wire::grace::EpochEnd;
+use crate::wire::grace::{After, EpochEnd};
 
 const WATCH_EVERY: Duration = Duration::from_millis(300);
 /// Replaying a block takes a sync or two, so this many take longer than fetching a small snapshot.
@@ -84,6 +84,15 @@ struct Cursor<'a> {
     unsaved_reads: Arc<Semaphore>,
     /// Held while a block's senders are being charged.
     charging: Arc<Semaphore>,
+}
+
+/// What is known of a final block before it is executed.
+struct Foreseen {
+    /// Its link in the hash chain.
+    digest: Digest,
+    state: HeadState,
+    /// It lacks only the root of an epoch that the block settles.
+    head: Head,
 }
 
 /// Where a ledger is, even before its first block.
@@ -136,14 +145,29 @@ pub fn apply(
     if let Some(version) = payload.signal {
         ledger.signal(block.proposer, version);
     }
-    ledger.note_block(before.last_block());
-    let drained = ledger.closing().is_some_and(|closing| {
-        let is_ancestor = |digest| ledger.has_block(digest);
-        EpochEnd::from(closing).is_drained(&payload.drained, before.committee(), is_ancestor)
-    });
+    let drained = is_drained(ledger, before, payload);
+    ledger.note(before.last_block());
     let block =
         tollgate_ledger::Block { height: block.height, time: block.time, drained, transactions };
-    ledger.execute_with(&block, lookup_results)
+    let executed = ledger.execute_with(&block, lookup_results);
+    if ledger.version() >= Version::FOURTH {
+        payload.batches.iter().for_each(|entry| ledger.note(entry.digest));
+    }
+    executed
+}
+
+/// Whether the block that follows `before` has a quorum's signatures for the end of the grace, and meets their conditions.
+fn is_drained(ledger: &Ledger, before: &EngineState, payload: &Payload) -> bool {
+    let is_ancestor = |block| block == before.last_block() || ledger.has_noted(block);
+    let is_logged = |&batch: &Digest| {
+        payload.batches.iter().any(|entry| entry.digest == batch) || ledger.has_noted(batch)
+    };
+    let is_met = |after: &After| {
+        after.block().is_none_or(is_ancestor) && after.batches().iter().all(is_logged)
+    };
+    ledger.closing().is_some_and(|closing| {
+        EpochEnd::from(closing).is_drained(&payload.drained, before.committee(), is_met)
+    })
 }
 
 /// Whether the era is over after the block that follows `before`, which has been executed.
@@ -190,20 +214,21 @@ impl Cursor<'_> {
                 let began = executor.context.now();
                 let (digest, payload, batches) = gather(executor, &block, self.log.digest()).await;
                 let gathering = executor.context.now() - began;
+                let foreseen = self.foresee(&block, digest, &payload).await;
                 let prepared = Prepared::of(executor, &batches).await;
                 let preparing = executor.context.now() - began - gathering;
                 tracing::trace!(block.height, bytes = payload.size(), ?gathering, ?preparing);
-                Ok((block, digest, payload, batches, prepared))
+                Ok((block, foreseen, payload, batches, prepared))
             };
             tokio::select! {
                 biased;
                 next = next => match next {
-                    Ok((block, digest, payload, batches, prepared)) => {
+                    Ok((block, foreseen, payload, batches, prepared)) => {
                         // The log has got there first, and will write that snapshot itself.
                         if executor.snapshots.fetching().is_some_and(|height| height <= block.height) {
                             rescuing = Box::pin(rescue(executor));
                         }
-                        self.execute(block, digest, payload, batches, prepared).await;
+                        self.execute(block, foreseen, payload, batches, prepared).await;
                     }
                     Err(stop) => return stop,
                 },
@@ -238,7 +263,7 @@ impl Cursor<'_> {
     async fn execute(
         &mut self,
         block: Block,
-        digest: Digest,
+        foreseen: Foreseen,
         payload: Payload,
         batches: Vec<Transactions>,
         Prepared { hints, nullifiers, idle_channels }: Prepared,
@@ -246,6 +271,7 @@ impl Cursor<'_> {
         let Executor { context, mempool, admission, certifier, snapshots, .. } = self.executor;
         let before = context.tip();
         let height = block.height;
+        let digest = foreseen.digest;
         let proposer = block.proposer;
         let engine_state = self.log.engine_state();
         let flushed = self.executor.nullifiers.flushed();
@@ -279,7 +305,7 @@ impl Cursor<'_> {
         let applying = context.now() - began;
         context.metrics.executed(&ledger, &checkpoint, outcomes.len(), applying);
 
-        self.extend_chain(digest, proposer, &payload, &ledger);
+        self.extend_chain(foreseen, &ledger);
         let digests = outcomes.iter().map(|outcome| outcome.transaction);
         admission.refund(digests.clone().zip(paid.iter().copied()));
         let replies = admission.claim(digests);
@@ -372,24 +398,30 @@ impl Cursor<'_> {
         });
     }
 
-    /// This comes before all else that follows from a block, which must wait for the block's cosignatures.
-    fn extend_chain(
-        &self,
-        digest: Digest,
-        proposer: ValidatorId,
-        payload: &Payload,
-        ledger: &Ledger,
-    ) {
+    /// Has a block's head certified and cosigned while the block is executed.
+    async fn foresee(&self, block: &Block, digest: Digest, payload: &Payload) -> Foreseen {
         let Executor { context, heads, .. } = self.executor;
-        let (before, mut state) =
-            context.chain.read(|chain| (chain.tip().clone(), chain.state().clone()));
-        let named = payload.witnesses.clone().map(|named| (proposer, named));
-        state.advance(digest, named, self.log.engine_state().committee());
+        let ledger = &*context.ledger.read().await;
+        let before = self.log.engine_state();
+        let mut state = context.chain.read(|chain| chain.state().clone());
+        let named = payload.witnesses.clone().map(|named| (block.proposer, named));
+        state.advance(digest, named, before.committee());
+        let (time, settled) = ledger.foresee(block.time, is_drained(ledger, &before, payload));
+        let root = ledger.roots().last().copied().unwrap_or(Digest::ZERO);
+        let head = state.head((time, settled.map(|epoch| (epoch, root))));
+        heads.finalized(digest, head.clone(), payload);
+        Foreseen { digest, state, head }
+    }
+
+    /// This comes before all else that follows from a block, which must wait for the block's cosignatures.
+    fn extend_chain(&self, Foreseen { digest, state, head }: Foreseen, ledger: &Ledger) {
+        let Executor { context, heads, .. } = self.executor;
+        let before = context.chain.read(|chain| chain.tip().clone());
         if let Some(appointed) = state.appointed.as_ref().filter(|new| **new != before.witnesses) {
             tracing::info!(count = appointed.iter().len(), "witnesses are appointed");
         }
         context.chain.update(|chain| chain.push(digest, state, head_of(ledger), context.now()));
-        heads.executed(&before, payload);
+        heads.executed(&before, &head);
     }
 
     fn act_on(&self, event: Event, ledger: &Ledger, took: Duration) {
@@ -435,19 +467,12 @@ impl Cursor<'_> {
     }
 
     fn publish(&self, ledger: &Ledger, leader: Option<ValidatorId>) {
-        let Executor { context, admission, grace, .. } = self.executor;
+        let Executor { context, grace, .. } = self.executor;
         let tip = tip_of(ledger);
         let admitted = self.admit_peers(ledger);
         let committee = self.log.engine_state().committee().clone();
         let now = context.now();
-        let params = context.network.params();
-        let closing = ledger.closing();
-        let relays = ledger.draw().map_or(0, |draw| draw.roster().relays.len());
-        let least = Duration::from_millis(params.grace_ms);
-        let end = closing.map(|closing| closing.end);
-        let times = (tip.time, context.host.now());
-        admission.backlog(|backlog| backlog.follow(end, relays, least, now, times));
-        grace.follow(closing, leader, now);
+        grace.follow(ledger, leader);
         let list = Arc::new(list_of(ledger, &self.log.engine_state()));
         let signal = ledger.signal_of(context.me);
         let era = self.log.engine_state().era().number;

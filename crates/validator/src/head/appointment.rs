@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_engine::Committee;
-use tollgate_protocol::{Ancestry, Digest, Genesis, ValidatorId, Version, Witnesses};
+use tollgate_protocol::{Ancestry, Digest, Genesis, Head, ValidatorId, Version, Witnesses};
+
+use crate::head::chain::LedgerTip;
 
 /// What heads are made from, besides the ledger. It is a function of the log, and is kept in snapshots.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -66,6 +68,12 @@ impl HeadState {
             self.appointed = Some(chosen);
             self.named.clear();
         }
+    }
+
+    /// The head that it makes with a ledger.
+    pub fn head(&self, (time, settled): LedgerTip) -> Head {
+        let witnesses = self.appointed.clone().unwrap_or_default();
+        Head { ancestry: self.ancestry, time, settled, witnesses }
     }
 
     /// Whom a validator with this choice would have, unless it has no opinion and nobody was ever appointed.

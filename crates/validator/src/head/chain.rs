@@ -22,6 +22,8 @@ pub struct Chain {
     state: HeadState,
     /// Consecutive, oldest first, and never empty.
     links: VecDeque<Link>,
+    /// The final block after those, while it is executed.
+    executing: Option<Digest>,
     cosigners: BTreeMap<WitnessId, Cosigner>,
     cosigned: u64,
     appointed_at: Duration,
@@ -52,6 +54,7 @@ impl Chain {
             choice,
             state: state.clone(),
             links: VecDeque::new(),
+            executing: None,
             cosigners: BTreeMap::new(),
             cosigned: 0,
             appointed_at: now,
@@ -68,10 +71,15 @@ impl Chain {
         self.push(Digest::ZERO, state, ledger, now);
     }
 
+    /// Takes note of the next block, so that witnesses can be led there. Their cosignatures count once it is executed.
+    pub fn begin(&mut self, block: Digest) {
+        self.executing = Some(block);
+    }
+
     /// Adds a block that has been executed.
     pub fn push(&mut self, block: Digest, state: HeadState, ledger: LedgerTip, now: Duration) {
-        let (time, settled) = ledger;
-        let witnesses = state.appointed.clone().unwrap_or_default();
+        let head = state.head(ledger);
+        self.executing = None;
         if state.appointed != self.state.appointed {
             self.appointed_at = now;
         }
@@ -80,7 +88,6 @@ impl Chain {
         if self.links.len() == Extension::MAX_BLOCKS {
             self.links.pop_front();
         }
-        let head = Head { ancestry, time, settled, witnesses };
         self.links.push_back(Link { block, head, executed_at: now });
         for cosigner in self.cosigners.values_mut() {
             if let Some(early) = cosigner.early.remove(&ancestry.height) {
@@ -238,7 +245,9 @@ impl Chain {
             }
         };
         let links = (from.height + 1..=end.height).filter_map(|height| self.link(height));
-        let blocks = links.map(|link| link.block).collect();
+        let executing =
+            self.executing.filter(|_| from.height.max(self.tip().height()) < end.height);
+        let blocks = links.map(|link| link.block).chain(executing).collect();
         Extension { head, from, blocks, cosignatures, copies: Vec::new() }
     }
 

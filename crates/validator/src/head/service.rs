@@ -7,8 +7,8 @@ use std::time::Duration;
 use tollgate_engine::{Block, BlockCopy, Watch};
 use tollgate_protocol::rpc::{self, Reply, Response, RpcError};
 use tollgate_protocol::{
-    Ancestry, Certified, Digest, Disowned, Extension, Head, PublicKey, Remembered, ReturnedCopies,
-    Role, Signed, Testimony, Version, WitnessId, Witnesses, codec,
+    Ancestry, Certified, Digest, Disowned, Epoch, Extension, Head, PublicKey, Remembered,
+    ReturnedCopies, Role, Signed, Testimony, Version, WitnessId, Witnesses, codec,
 };
 
 use crate::context::Context;
@@ -113,12 +113,33 @@ impl Heads {
         });
     }
 
-    /// Has the head after a block certified: each one if there are witnesses, and else one a second.
-    pub fn executed(self: &Arc<Self>, before: &Head, payload: &Payload) {
+    /// Has a final block's head certified before the block is executed, so that witnesses cosign meanwhile.
+    ///
+    /// Only a settling block's execution adds to its head, with the epoch's root. Until then the head has the root
+    /// before, which programs older than version 4 would take for a fork's.
+    pub fn finalized(self: &Arc<Self>, block: Digest, head: Head, payload: &Payload) {
+        let before = self.context.chain.update(|chain| {
+            chain.begin(block);
+            chain.tip().clone()
+        });
+        self.copies.add(head.height(), payload);
+        if head.settled == before.settled || self.context.tip().version >= Version::FOURTH {
+            self.certify_if_due(&before, head);
+        }
+    }
+
+    /// Has a settling block's whole head certified.
+    pub fn executed(self: &Arc<Self>, before: &Head, foreseen: &Head) {
         let head = self.context.chain.read(|chain| chain.tip().clone());
+        if head != *foreseen {
+            self.certify_if_due(before, head);
+        }
+    }
+
+    /// Each head is due if there are witnesses, and else one a second.
+    fn certify_if_due(self: &Arc<Self>, before: &Head, head: Head) {
         let height = head.height();
         let is_witnessed = !head.witnesses.is_empty();
-        self.copies.add(height, payload);
         let is_due = is_witnessed || before.time.0 / 1000 != head.time.0 / 1000;
         if is_due && self.context.engine.status().caught_up {
             let this = self.clone();
@@ -162,7 +183,9 @@ impl Heads {
         }
         let Some((epoch, root)) = head.settled else { return false };
         let ledger = self.context.ledger.read().await;
-        ledger.roots().get(epoch.0 as usize).is_some_and(|own| *own != root)
+        let root_of = |epoch: Epoch| ledger.roots().get(epoch.0 as usize).copied();
+        let before = epoch.previous().and_then(root_of).unwrap_or(Digest::ZERO);
+        root_of(epoch).is_some_and(|own| own != root && before != root)
     }
 
     /// Answers [`rpc::Request::Head`].

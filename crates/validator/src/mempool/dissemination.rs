@@ -19,7 +19,7 @@ use futures::future::join_all;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, OnceCell};
-use tollgate_engine::{Block, Watch};
+use tollgate_engine::{Block, Committee, Watch};
 use tollgate_limit::rate::Limit;
 use tollgate_protocol::{Checked, Digest, ValidatorId, Verified, Version, codec};
 
@@ -178,6 +178,11 @@ impl Mempool {
     pub fn oldest_nameable(&self) -> Option<Duration> {
         let committee = self.context.committee();
         self.pool.lock().oldest_nameable(&committee)
+    }
+
+    /// Whether a batch is executed, or this validator could name it if it led.
+    pub fn can_complete(&self, digest: Digest, committee: &Committee) -> bool {
+        self.is_executed(digest) || self.pool.lock().is_nameable(digest, committee)
     }
 
     /// Disseminates this validator's own batch.

@@ -288,6 +288,13 @@ impl<T> Pool<T> {
         nameable.map(|pending| pending.arrived).min()
     }
 
+    /// Whether a block that this validator leads could name a batch.
+    pub fn is_nameable(&self, digest: Digest, committee: &Committee) -> bool {
+        self.pending.get(&digest).is_some_and(|pending| {
+            pending.is_ready() && (pending.eager || self.is_available(pending, committee))
+        })
+    }
+
     pub fn is_being_written(&self, digest: Digest) -> bool {
         self.pending.get(&digest).is_some_and(|pending| !pending.durable)
     }

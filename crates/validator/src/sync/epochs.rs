@@ -159,13 +159,19 @@ impl Archive {
         let summary = settlement.summary.clone();
         let this = self.clone();
         self.update(|index| index.begin(&summary));
+        // Later blocks may be executed before the task runs, and their cosignatures are not waited for.
+        let height = self.context.chain.read(|chain| chain.tip().height());
         self.context.spawn(async move {
             let context = &this.context;
+            let sign = async {
+                context.cosigned(height).await;
+                context.engine.sign(summary.clone()).await
+            };
             let summary = match this.stored_certificate(&summary).await {
                 Some(stored) => stored,
                 None => tokio::select! {
                     biased;
-                    signed = context.sign(summary.clone()) => this.earliest(signed).await,
+                    signed = sign => this.earliest(signed).await,
                     fetched = this.fetch_certificate(&summary) => fetched,
                 },
             };

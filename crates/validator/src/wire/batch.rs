@@ -169,9 +169,15 @@ impl Payload {
         (version == VERSION
             && fits
             && payload.drained.len() <= MAX_VALIDATORS
+            && payload.is_allowed(Version::NEWEST)
             && payload.witnesses.as_ref().is_none_or(|named| named.iter().len() <= Witnesses::MAX)
             && payload.batches.iter().all(|entry| named.insert(entry.digest)))
         .then_some(payload)
+    }
+
+    /// Whether its signatures' conditions may be set under a version of the protocol.
+    pub fn is_allowed(&self, version: Version) -> bool {
+        self.drained.iter().all(|signed| signed.unverified().after.is_allowed(version))
     }
 
     /// The length of its batches together.

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_engine::Committee;
 use tollgate_ledger::Closing;
-use tollgate_protocol::{Digest, Epoch, Signed, Statement, Timestamp, ValidatorId};
+use tollgate_protocol::{Digest, Epoch, Signed, Statement, Timestamp, ValidatorId, Version};
 
 /// Names a grace.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -17,14 +17,26 @@ pub struct EpochEnd {
 }
 
 /// A validator's statement that a block may settle an epoch, on these conditions.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Drained {
     /// Which epoch.
     pub of: EpochEnd,
-    /// It must come after this block, which orders the last claims that came to the signer in time.
-    pub after: Option<Digest>,
+    /// What brings the last claims that came to the signer in time into the log.
+    pub after: After,
     /// It must carry the statements of exactly [these members](Self::company), each with its `after` met.
     pub among: Option<Digest>,
+}
+
+/// What must be in the log before an epoch settles.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum After {
+    /// The claims are executed.
+    Nothing,
+    /// This block of the grace must be an ancestor of the settling block.
+    Block(Digest),
+    /// The same for a block, if any. And these batches must be in the settling block, or in an ancestor that is of the
+    /// grace. From version 4.
+    Batches(Option<Digest>, Vec<Digest>),
 }
 
 /// Where a validator stands in a grace.
@@ -52,18 +64,50 @@ impl EpochEnd {
         self,
         signatures: &[Signed<Drained>],
         committee: &Committee,
-        is_ancestor: impl Fn(Digest) -> bool,
+        is_met: impl Fn(&After) -> bool,
     ) -> bool {
         let mut wanted_by = BTreeMap::<ValidatorId, Option<Digest>>::new();
         for signed in signatures {
-            let &Drained { of, after, among } = signed.unverified();
-            if of == self && committee.contains(signed.signer()) && after.is_none_or(&is_ancestor) {
-                wanted_by.insert(signed.signer(), among);
+            let Drained { of, after, among } = signed.unverified();
+            if *of == self && committee.contains(signed.signer()) && is_met(after) {
+                wanted_by.insert(signed.signer(), *among);
             }
         }
         let present = Drained::company(wanted_by.keys().copied());
         let content = wanted_by.values().filter(|among| among.is_none_or(|among| among == present));
         content.count() >= committee.quorum()
+    }
+}
+
+impl After {
+    /// The batches of 2 s at one validator.
+    pub const MAX_BATCHES: usize = 64;
+
+    /// The block that it names.
+    pub fn block(&self) -> Option<Digest> {
+        match *self {
+            Self::Nothing => None,
+            Self::Block(block) => Some(block),
+            Self::Batches(block, _) => block,
+        }
+    }
+
+    /// The batches that it names.
+    pub fn batches(&self) -> &[Digest] {
+        match self {
+            Self::Nothing | Self::Block(_) => &[],
+            Self::Batches(_, batches) => batches,
+        }
+    }
+
+    /// Whether validators may say this under a version of the protocol.
+    pub fn is_allowed(&self, version: Version) -> bool {
+        match self {
+            Self::Nothing | Self::Block(_) => true,
+            Self::Batches(_, batches) => {
+                version >= Version::FOURTH && batches.len() <= Self::MAX_BATCHES
+            }
+        }
     }
 }
 
@@ -88,7 +132,7 @@ impl Word {
 mod tests {
     use std::ops::Range;
 
-    use tollgate_protocol::{NetworkId, SecretKey};
+    use tollgate_protocol::{NetworkId, SecretKey, codec};
 
     use super::*;
 
@@ -102,14 +146,18 @@ mod tests {
 
     fn sign(signers: Range<u8>, after: Digest, among: Option<Range<u8>>) -> Vec<Signed<Drained>> {
         let among = among.map(|members| Drained::company(members.map(|number| key(number).id())));
-        let drained = Drained { of: OF, after: Some(after), among };
-        signers.map(|number| Signed::new(NetworkId([0; 32]), &key(number), drained)).collect()
+        let drained = Drained { of: OF, after: After::Block(after), among };
+        signers
+            .map(|number| Signed::new(NetworkId([0; 32]), &key(number), drained.clone()))
+            .collect()
     }
 
     /// Among 7 members, of whom 5 are a quorum.
     fn settles(signatures: &[Vec<Signed<Drained>>]) -> bool {
         let members = Vec::from_iter((0..7).map(|number| key(number).id()));
-        OF.is_drained(&signatures.concat(), &Committee::new(&members).unwrap(), |it| it == FINAL)
+        OF.is_drained(&signatures.concat(), &Committee::new(&members).unwrap(), |it| {
+            it.block() == Some(FINAL)
+        })
     }
 
     #[test]
@@ -125,6 +173,20 @@ mod tests {
     fn a_leader_cannot_use_a_signature_without_the_block_that_it_names() {
         assert!(!settles(&[sign(0..6, FINAL, Some(0..7)), sign(6..7, SKIPPED, Some(0..7))]));
         assert!(!settles(&[sign(0..4, FINAL, None), sign(4..7, SKIPPED, None)]));
+    }
+
+    #[test]
+    fn a_condition_that_version_3_knows_has_the_bytes_of_its_optional_block() {
+        assert_eq!(codec::encode(&After::Nothing), codec::encode(&None::<Digest>));
+        assert_eq!(codec::encode(&After::Block(FINAL)), codec::encode(&Some(FINAL)));
+    }
+
+    #[test]
+    fn batches_are_named_only_from_version_4_and_only_so_many() {
+        let naming = |count| After::Batches(None, vec![FINAL; count]);
+        assert!(naming(After::MAX_BATCHES).is_allowed(Version::FOURTH));
+        assert!(!naming(After::MAX_BATCHES + 1).is_allowed(Version::FOURTH));
+        assert!(!naming(1).is_allowed(Version::THIRD));
     }
 
     #[test]

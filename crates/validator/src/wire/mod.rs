@@ -7,5 +7,5 @@ pub(crate) mod message;
 pub use crate::mempool::validity::weight;
 pub use crate::usage::UsageTotals;
 pub use batch::{Batch, Entry, Payload};
-pub use grace::{Drained, EpochEnd, Word};
+pub use grace::{After, Drained, EpochEnd, Word};
 pub use message::{Fetch, PeerMessage, Span};

@@ -36,9 +36,9 @@ const RELAYS: usize = 217;
 const ROSTER: usize = 1_860;
 /// The shortest that lets a killed member return, and be forgotten, before the next end.
 const EPOCH_MS: u64 = 8_000;
-/// A block's execution and a round of checks, at five times Driftway.
-const USUAL_WORK_MS: [u64; 2] = [80, 8];
-const SLOW_WORK_MS: [u64; 2] = [220, 30];
+/// Each of the two steps of a block's execution, and a round of checks, at five times Driftway.
+const USUAL_WORK_MS: [u64; 2] = [45, 8];
+const SLOW_WORK_MS: [u64; 2] = [100, 30];
 /// One relay in so many sends its last claims late, to arrive up to this long after the end.
 const STRAGGLERS: (usize, u64) = (100, 990);
 /// When a relay sends each copy of its claims, if it has no answer.

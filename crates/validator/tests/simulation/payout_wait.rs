@@ -11,7 +11,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use tollgate_engine::simulation::Simulation;
 use tollgate_engine::wire::{Interceptor, Topic, Transport};
-use tollgate_engine::{Application, Block, Subject};
+use tollgate_engine::{Application, Block, Priority, Quorum, Subject};
 use tollgate_protocol::rpc::{Request, Response};
 use tollgate_protocol::{
     Action, AddressTag, Claims, Digest, Era, Params, Rate, Signed, Transaction, TxResult,
@@ -63,6 +63,8 @@ struct Haste {
     is_on: AtomicBool,
     /// A hasty leader has had a signature that names a block.
     has_tried: AtomicBool,
+    /// It has had one that names batches.
+    has_left_out: AtomicBool,
 }
 
 /// While its haste is on, its blocks carry every signature that it has, and no batch.
@@ -74,8 +76,10 @@ impl Application for Hasty {
         let mut payload = Payload::decode(&self.0.propose(ancestors)).unwrap();
         if self.1.is_on.load(Relaxed) {
             payload.batches.clear();
-            let is_early = payload.drained.iter().any(|it| it.unverified().after.is_some());
-            self.1.has_tried.fetch_or(is_early, Relaxed);
+            for after in payload.drained.iter().map(|signed| &signed.unverified().after) {
+                self.1.has_tried.fetch_or(after.block().is_some(), Relaxed);
+                self.1.has_left_out.fetch_or(!after.batches().is_empty(), Relaxed);
+            }
         }
         payload.encode()
     }
@@ -86,6 +90,14 @@ impl Application for Hasty {
 
     fn see(&self, block: &Block, digest: Digest, parent: Digest) {
         self.0.see(block, digest, parent);
+    }
+
+    fn see_quorum(&self, digest: Digest, quorum: Quorum) {
+        self.0.see_quorum(digest, quorum);
+    }
+
+    fn is_worth_waiting(&self, step: Duration) -> bool {
+        self.0.is_worth_waiting(step)
     }
 
     async fn verify(&self, block: &Block) -> bool {
@@ -241,6 +253,45 @@ fn leaders_who_bring_early_signatures_and_no_claims_shut_none_out() {
             }
         }
         panic!("no hasty leader had a signature that named a proposed block");
+    });
+}
+
+#[test]
+fn a_leader_that_has_every_signature_settles_nothing_without_the_batches_that_they_name() {
+    tell(async |world| {
+        world.haste.is_on.store(true, Relaxed);
+        // Every batch then takes so long to check that none is proposed before the cutoff.
+        for site in &world.cluster.hosts {
+            site.machine.set_work_time(Priority::Checks, ms(350));
+        }
+        for _ in 0..3 {
+            assert!(world.wait_ms("slow checks", 0, &[450], || ()).await <= 3_000);
+        }
+        assert!(world.haste.has_left_out.load(Relaxed), "no hasty leader had such a signature");
+    });
+}
+
+#[test]
+fn members_that_execute_slowly_hold_up_no_payout() {
+    tell(async |world| {
+        let slow = &world.cluster.hosts[..2];
+        let slow_down =
+            || slow.iter().for_each(|site| site.machine.set_work_time(Priority::Ledger, ms(250)));
+        assert!(
+            world.wait_ms("two execute slowly", 1_000, &CLAIMS_MS[..1], slow_down).await <= 1_700
+        );
+    });
+}
+
+#[test]
+fn claims_that_wait_for_a_slow_ledger_at_the_cutoff_came_in_time() {
+    tell(async |world| {
+        let slow = &world.cluster.hosts.last().unwrap().machine;
+        for block_ms in [200, 260, 320] {
+            let slow_down = || slow.set_work_time(Priority::Ledger, ms(block_ms));
+            world.wait_ms("a slow ledger has the claims", 0, &[980], slow_down).await;
+            slow.set_work_time(Priority::Ledger, Duration::ZERO);
+        }
     });
 }
 

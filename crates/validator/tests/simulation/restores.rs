@@ -6,6 +6,7 @@ mod torn;
 
 use std::time::Duration;
 
+use tollgate_engine::Priority;
 use tollgate_engine::simulation::{Image, Machine, NetworkFaults, Simulation};
 use tollgate_protocol::rpc::{Request, Response, RpcError};
 use tollgate_protocol::{
@@ -524,6 +525,50 @@ fn witnesses_add_under_five_one_way_trips_to_an_answer_and_to_a_payout() {
         [0, 1].map(|kind| runs.iter().map(|run| run[kind]).sum::<Duration>() / 3)
     });
     assert!(with.iter().zip(without).all(|(with, without)| *with < without + 5 * ONE_WAY));
+}
+
+#[test]
+fn witnesses_cosign_a_block_while_it_is_executed() {
+    with_witnesses(async |cluster, _, all| {
+        let slow = Duration::from_millis(200);
+        cluster.hosts.iter().for_each(|site| site.machine.set_work_time(Priority::Ledger, slow));
+        let is_ahead = || cluster.hosts.iter().all(|site| site.status().height < all[0].height());
+        cluster.simulation.expect("a cosignature before the execution", IN_CALM, is_ahead).await;
+        assert!(cluster.hosts.iter().all(|site| site.milestones().cosigned < all[0].height()));
+    });
+}
+
+#[test]
+fn the_early_head_of_a_settling_block_names_its_epoch_and_is_never_disowned() {
+    with_witnesses(async |cluster, _, all| {
+        let site = &cluster.hosts[0];
+        cluster
+            .hosts
+            .iter()
+            .for_each(|it| it.machine.set_work_time(Priority::Ledger, Duration::from_millis(100)));
+        let epoch = site.status().epoch.next();
+        let early = || {
+            all[0].record.borrow().head().filter(|it| it.settled.unzip().0 == Some(epoch)).cloned()
+        };
+        cluster.simulation.expect("its head", IN_CALM, || early().is_some()).await;
+        let early = early().unwrap();
+        let Some(Response::Epoch(summary)) = site.ask(Request::Epoch(epoch)).await else {
+            panic!()
+        };
+        assert_eq!(early.settled, Some((epoch, summary.unverified().previous)));
+        // Like one that is too old to be remembered, a head at this height is judged by its root.
+        let ancestry = Ancestry { height: 1 << 40, ..early.ancestry };
+        let is_disowned = async |root| {
+            let head =
+                cluster.certify(Head { ancestry, settled: Some((epoch, root)), ..early.clone() });
+            let answer = site.ask(Request::Head(Some(head.await.into()))).await;
+            let Some(Response::Head(_, disowned)) = answer else { panic!("{answer:?}") };
+            disowned.is_some()
+        };
+        assert!(!is_disowned(summary.unverified().previous).await);
+        assert!(!is_disowned(summary.unverified().root()).await);
+        assert!(is_disowned(tollgate_protocol::Digest([7; 32])).await);
+    });
 }
 
 /// Its parts are fetched while it becomes final. Fetching them afterwards would take two trips more.
