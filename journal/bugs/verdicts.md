@@ -638,4 +638,4 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | routes 2 | A kill while the gate is being set again leaves none | Fixed, except at a start: [entry](../routes-fail-closed.md) |
 | hello 1 | Bytes that follow a hello inside its record reach the site twice when the connection moves | Fixed: [entry](../firewall-rules.md#a-silent-exit) |
 | freezes 1 | With most relays frozen, a first page over two hops or a first download over one can be lost, and `status` says "connected" | Open, with no test: [entry](../firewall-rules.md#a-connection-that-freezes-after-16-kb) |
-| rest 1 | An idle client does not always rest while the ledger is unreachable | Open. `after_a_rest_each_site_has_its_old_route_at_once_and_without_the_ledger` fails on 3 to 5 of 12 values of `TOLLGATE_SEED`, in each of four builds, and lately on the default. In the one log that was read, the wallet kept retrying a payment from the third wake on. `may_rest` waits for any granted opening, which is the likely cause |
+| rest 2 | An idle client does not always rest while the ledger is unreachable | Fixed: the wallet's retries looked like uploads, and each began the 45 s again. Its test failed on 9 of 30 seeds, and now on none. We first blamed a granted opening, and then a missing timer |

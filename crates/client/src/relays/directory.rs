@@ -29,9 +29,9 @@ pub(crate) struct Directory {
     detours: Arc<Detours>,
     /// Its lock makes callers that both need a relay buy one pass.
     policy: tokio::sync::Mutex<PassPolicy>,
-    /// When the passes were last asked again for new descriptors.
     /// Whether the ledger was out of reach when the newest pass was last asked.
     was_unreachable: AtomicBool,
+    /// When the passes were last asked again for new descriptors.
     refreshed: tokio::sync::Mutex<Option<Instant>>,
     /// The last pass whose deal was confirmed, and how many relays that had.
     confirmed: parking_lot::Mutex<Option<(PublicKey, usize)>>,

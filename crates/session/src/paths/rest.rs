@@ -100,8 +100,8 @@ impl Pool {
     }
 
     pub(super) fn review_rest(&mut self, clock: &Clock) {
-        let is_in_use =
-            !self.waiters.is_empty() || self.sessions.keys().any(|&id| self.has_traffic(id));
+        let is_in_use = !self.waiters.is_empty()
+            || self.sessions.values().any(|session| !session.connections.is_empty());
         let is_renewal_due =
             |rested: &Rested| rested.was_lasting && !self.funds.lasting.contains(&rested.relay);
         let Some(rest) = &self.rest else { return };
@@ -131,6 +131,8 @@ impl Pool {
         let is_lasting = |hop| self.funds.lasting.contains(&self.sessions[&hop].relay);
         self.eligible(None, &[]).any(|path| self.hops(path).all(is_lasting))
             && self.sessions.values().all(|session| session.opening != Opening::Granted)
+            // An upload only delays a rest until it ends, since the wallet's own calls look the same.
+            && !self.sessions.keys().any(|&id| self.has_traffic(id))
     }
 
     fn hang_up(&mut self, rest: &mut Rest, now: Instant) {
