@@ -31,6 +31,7 @@ With an hour to spare, read [sustained scores](sustained-scores.md), [paths](pat
 | [entry-through-volunteers](entry-through-volunteers.md) | How does a relay that is no exit earn, and what does that cost users? |
 | [address-blocks](address-blocks.md) | How much may one IPv4 /16 or IPv6 /29 weigh, and what does that cost crowded homes? |
 | [probing-in-teams](probing-in-teams.md) | How can probers measure a relay that is faster than they are? ([The model](teams_model.py)) |
+| [scores-in-a-crowd](scores-in-a-crowd.md) | Why do scores fall in a stampede, how soon do they come back, and how long does a launch take? |
 | [lying-partners](lying-partners.md) | What can a lying lead or partner do to a team? |
 | [scoring-crate](scoring-crate.md) | Where does the scoring rule live, and how can it change without changing a public format? |
 
@@ -763,7 +764,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [orders 1](bugs/bug-orders-1-flood-fills-the-disk.md) | A flood of orders takes an exchange's disk without limit | Partly fixed |
 | [pay lead 9](bugs/bug-pay-lead-9-slow-probe-unproved.md) | A short probe of a relay under 0.5 Mbps cannot be proved | Fixed |
 | [purses leads](bugs/bug-purses-leads.md) | Leads from three tests of the wallet | Fixed |
-| [relays lead 1](bugs/bug-relays-lead-1-score-stays-low.md) | A score stops rising before it reaches the link | Partly fixed |
+| [relays lead 1](bugs/bug-relays-lead-1-score-stays-low.md) | A score stops rising before it reaches the link | Fixed |
 | [replays 1](bugs/bug-replays-1-export-guesses-unasked.md) | An export with no declared loss undoes a certified transfer | Fixed |
 | [stops 1](bugs/bug-stops-1-collect-locks-a-client-out.md) | `wallet collect` keeps a client from starting | Fixed |
 | [stops 2](bugs/bug-stops-2-slow-upload-looks-stuck.md) | A stop cuts an upload whose site reads 250 bytes a second | Fixed |

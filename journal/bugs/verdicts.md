@@ -237,7 +237,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | keepers 5 | An upgraded relay keeps undone payouts | Fixed: [entry](bug-keepers-5-undone-rows-under-good-ones.md) |
 | branches 2 | A relay keeps the payouts that an earlier restart undid | Fixed: [entry](bug-branches-2-rows-of-an-earlier-restart.md) |
 | relays lead 5 | A pause cuts a download before `drain_seconds` are over | Fixed: [entry](bug-relays-lead-5-drain-cut-short.md) |
-| relays lead 1 | A score stops rising before it reaches the link | Partly fixed: [entry](bug-relays-lead-1-score-stays-low.md). Expected to fail: `a_relay_whose_erratic_spell_has_spent_the_budget_has_its_score_back_within_three_epochs` |
+| relays lead 1 | A score stops rising before it reaches the link | Fixed: [entry](bug-relays-lead-1-score-stays-low.md) |
 | owners 2 | A relay's statement is frozen or wrong after a declared loss | Fixed: [entry](bug-owners-2-statement-after-a-loss.md) |
 | owners 3 | A restart of the network bonds a node that has left | Fixed: [entry](bug-owners-3-restart-bonds-a-leaver.md) |
 | owners 4 | `relay status` shows no earnings for the last release's relay | Fixed: [entry](bug-owners-4-new-status-old-relay.md) |

@@ -1,4 +1,4 @@
-//! Version 4's rule, which differs from version 3's in its roster and in what failed probes cost.
+//! Version 4's rule, which differs from version 3's in its roster, in the pulls that it orders, and in what failed probes cost.
 //!
 //! To change a part, define it here in place of its `use`, and leave `v3` alone.
 //!
@@ -10,14 +10,15 @@
 //!
 //! `journal/scoring-crate.md` has the reasons.
 
-use tollgate_protocol::{Params, Rate, Roster, ScoreHistory};
+use tollgate_protocol::{Params, Pull, Rate, Roster, ScoreHistory};
 
 use crate::v3;
 use crate::v3::pulls::{self, Wanted};
 use crate::v3::score::Formula;
 pub(crate) use crate::v3::{History, census};
 
-pub(crate) const FORMULA: Formula = Formula { charged_failures, ..Formula::THIRD };
+pub(crate) const FORMULA: Formula =
+    Formula { charged_failures, keeps_carried: true, ..Formula::THIRD };
 
 /// Version 3's charge from 6 failures on, and less below that.
 ///
@@ -40,7 +41,10 @@ pub(crate) fn plan(history: &History, params: &Params, roster: Roster) -> Roster
     roster
 }
 
-/// The pulls that version 3 orders, or else one to see whether the last ones met a bad spell.
+/// The pulls that version 3 orders, but so that a score can come back after a bad spell.
+///
+/// - A rise that the newest pull has shown may use all of the budget.
+/// - Pulls that repeat an urgent round, with no news since, are [retries](Wanted::Retry).
 ///
 /// A crowd can spoil pulls and spare the short probes before them, and such a relay looks like one with a burst
 /// allowance. Its pulls are all of one time, though. So it is pulled again later, until all the kept pulls agree.
@@ -56,10 +60,21 @@ fn wanted(
     let sustained = pulls::sustained(&Formula::THIRD, history);
     let is_faster = |rate: Rate| rate.0 / 5 * 4 > sustained.0;
     let agreeing = history.pulls.iter().filter(|pull| !is_faster(pull.bps)).count();
-    let is_in_doubt = is_faster(history.majority_bps.min(claim)) && agreeing < ScoreHistory::PULLS;
+    let probed = history.majority_bps.min(claim);
+    let is_in_doubt = is_faster(probed) && agreeing < ScoreHistory::PULLS;
     let is_calm = history.failures[0] == 0 && history.epochs_unpulled >= WAIT_EPOCHS;
+    let probed_then = pulls::median(&Formula::THIRD, history, |pull| pull.probe_bps);
+    let is_news = history.pulls.is_empty()
+        || sustained > Rate::ZERO && probed.0 / 5 * 4 > probed_then.max(sustained).0;
+    let is_over = |rate: Rate| rate.0 / 9 * 8 > sustained.0;
+    let has_risen = |newest: &Pull| is_over(newest.bps) && newest.bps.0 >= probed.0 / 5 * 4;
+    let is_rising =
+        history.pulls.first().is_some_and(has_risen) && is_over(probed.max(carried.min(claim)));
+    let retry = |pulls| Wanted::Retry { pulls, waited_epochs: history.epochs_unpulled };
     match pulls::wanted(params, history, claim, carried, upper_bound) {
-        Wanted::Check(0) if is_in_doubt && is_calm => Wanted::Check(1),
+        Wanted::Check(0) if is_in_doubt && is_calm => retry(1),
+        Wanted::Check(pulls) | Wanted::Urgent(pulls) if is_rising => Wanted::Urgent(pulls),
+        Wanted::Urgent(pulls) if !is_news => retry(pulls),
         wanted => wanted,
     }
 }

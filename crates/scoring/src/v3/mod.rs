@@ -66,7 +66,11 @@ impl History {
         let mut rows = Vec::with_capacity(results.len());
         let mut records = Vec::with_capacity(results.len());
         for ((row, history), relay) in results.into_iter().zip(&round.roster().relays) {
-            let record = RelayRecord::after(&row, relay, history, self.records.get(&row.relay));
+            let before = self.records.get(&row.relay);
+            let mut record = RelayRecord::after(&row, relay, history, before);
+            if formula.keeps_carried && record.history.epochs_unpulled > 0 {
+                record.carried = before.map(|before| before.carried).unwrap_or_default();
+            }
             records.push((row.relay, record));
             rows.push(row);
         }
@@ -85,7 +89,7 @@ impl History {
     pub fn earned(&mut self, relay: RelayId, paid: ByteCount, carried: Rate) {
         if let Some(record) = self.records.get_mut(&relay) {
             record.earned = paid;
-            record.carried = carried;
+            record.carried = record.carried.max(carried);
         }
     }
 

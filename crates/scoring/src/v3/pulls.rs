@@ -30,6 +30,12 @@ pub(crate) enum Wanted {
     Check(u8),
     /// So many, without which it has no score or one that may be far too low.
     Urgent(u8),
+    /// From version 4: so many, though the last ones were for the same reason and changed nothing.
+    Retry {
+        pulls: u8,
+        /// Since the last.
+        waited_epochs: u64,
+    },
 }
 
 /// A version's rule for ordering pulls, with the arguments of [`wanted`].
@@ -67,13 +73,22 @@ impl Budgets {
 
     /// How many of the wanted pulls may be ordered. Urgent ones may go past the depth, so that a
     /// rate which checks have lowered during a bad spell can rise again at once.
+    ///
+    /// Retries must not use the budget up while a bad spell lasts. So after two rounds they come one at a time, with
+    /// exponential backoff, and leave enough to outvote the spell's pulls once one has succeeded.
     pub fn allow(&self, params: &Params, tag: AddressTag, wanted: Wanted) -> u8 {
         let used = self.levels.get(&tag).map_or(0, |level| level.div_ceil(params.pull_epochs));
+        let used = u8::try_from(used).unwrap_or(u8::MAX);
         let (wanted, depth) = match wanted {
             Wanted::Check(pulls) => (pulls, Self::DEPTH),
             Wanted::Urgent(pulls) => (pulls, Self::URGENT_DEPTH),
+            Wanted::Retry { pulls, .. } if used < 2 * QUORUM => (pulls, Self::DEPTH),
+            Wanted::Retry { waited_epochs, .. } => {
+                let backoff = 2u64.saturating_pow(used.saturating_sub(Self::DEPTH).into()) / 2;
+                ((waited_epochs >= backoff).into(), Self::URGENT_DEPTH - (QUORUM - 1))
+            }
         };
-        wanted.min(depth.saturating_sub(u8::try_from(used).unwrap_or(u8::MAX)))
+        wanted.min(depth.saturating_sub(used))
     }
 }
 
@@ -155,7 +170,7 @@ pub(crate) fn sustained(formula: &Formula, history: &ScoreHistory) -> Rate {
 
 /// The highest figure that a majority of the pulls reached, and at least two of them. Until there are
 /// three, a pull that reached 4/5 of the short probes is enough.
-pub(super) fn median(
+pub(crate) fn median(
     formula: &Formula,
     history: &ScoreHistory,
     figure: impl Fn(&Pull) -> Rate,

@@ -27,7 +27,7 @@ const CONTESTED_EPOCHS: u8 = 144;
 pub(super) struct RelayRecord {
     pub history: ScoreHistory,
     pub earned: ByteCount,
-    /// The mean rate that its users signed for in the last epoch.
+    /// The mean rate that its users signed for in the last epoch, or [the most of several](Formula::keeps_carried).
     pub carried: Rate,
     /// The [`pulls::upper_bound`] of the last epoch in which it was not barred.
     upper_bound: Option<Rate>,

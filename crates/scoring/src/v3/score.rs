@@ -34,6 +34,8 @@ pub(crate) struct Formula {
     pub why_unprobed: fn(&RosterRelay) -> Reason,
     /// How many probes come off the score, given how many failed in three epochs.
     pub charged_failures: fn(u64) -> u64,
+    /// Whether the most that a relay has carried is remembered until its next pull. One is then made after a crowd has left.
+    pub keeps_carried: bool,
 }
 
 impl Formula {
@@ -45,6 +47,7 @@ impl Formula {
             if relay.claim == Rate::ZERO { Reason::NoQuorum } else { why_unprobed(relay) }
         },
         charged_failures: |failures| failures.saturating_sub(FORGIVEN_FAILURES),
+        keeps_carried: false,
     };
 }
 

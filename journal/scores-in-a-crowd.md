@@ -1,0 +1,25 @@
+# Scores in a crowd
+
+## A score that stays low
+
+A relay that is overloaded for its pulls carries more than it scores, so the ledger ordered 3 more in every epoch. Those met the same crowd. After 5 epochs the prefix's budget was spent, and when the crowd left there was nothing to measure with.
+
+[An earlier try](bugs/bug-relays-lead-1-score-stays-low.md) ordered one pull at a time, which only moved the limit. A budget that traffic refills would let a cheat, which signs its own, draw again for friends as often as it liked. Version 4 keeps the budget as it is, and spends it differently:
+
+1. **Retries back off.** After two rounds, a round with no new reason is one pull, after 1, 2, 4 and then 12 epochs. Two pulls are kept back.
+2. **A pull that shows a rise releases those two,** which outvote the spell's pulls in the next epoch.
+3. **Traffic is remembered until the next pull,** so one retry always falls after the crowd has left.
+
+The table has the epochs until a newcomer's score is whole again, after spells of 4, 6, 12, 24 and 50 epochs. It is the real scorer with made-up readings and no routine pulls, in `a_relay_that_was_overloaded_for_its_first_pulls_stays_low_no_longer_than_the_spell_lasted`.
+
+| Change | Pulls are empty | Pulls read 0.4, short probes 1 | Both read 0.4 |
+| --- | --- | --- | --- |
+| None | 1, 32, 26, 26, 36 | 1, 104, 98, 98, 108 | 1, 32, 26, 26, 36 |
+| 1 alone | 4, 8, 14, 26, 36 | 22, 98, 97, 93, 98 | 2, 2, 2, 2, 12 |
+| 2 alone | 1, 32, 26, 26, 36 | 1, 97, 91, 88, 98 | 1, 32, 26, 26, 36 |
+| 3 alone | 1, 32, 26, 26, 36 | 1, 104, 98, 98, 108 | 1, 32, 26, 26, 36 |
+| 1 and 3 | 4, 8, 14, 26, 36 | 22, 44, 62, 74, 84 | 2, 2, 2, 2, 12 |
+| **All** | **2, 3, 3, 3, 13** | **2, 3, 3, 3, 13** | **2, 2, 2, 2, 12** |
+
+A spell of 2 to 4 epochs now costs one epoch more. The waits also depend on where in the backoff a spell ends, and can reach 14.
+Our first form of 2 took any pull over 9/8 of the sustained rate for a rise. Erratic pulls then spent the reserve, and the wait was 26 epochs. The pull must also reach 4/5 of the short probes.
