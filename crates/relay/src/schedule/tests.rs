@@ -469,6 +469,22 @@ fn a_later_claim_interrupts_a_pull_only_for_as_long_as_a_short_probe_takes() {
 }
 
 #[test]
+fn newcomers_leave_a_short_probe_room_to_grow_but_take_what_a_pull_leaves() {
+    let mut world = busy(20, 6.4, 40, 40);
+    let probe = probe(&mut world, User { mbps: 3.0, ..USER }, 0.0);
+    world.claim(probe, 51.0);
+    let mut first_second = || {
+        let newcomer = world.connect(USER, true);
+        world.connections[newcomer].demand = 30_000.0;
+        let bytes = world.run(1.0).mbps[newcomer] * 125_000.0;
+        world.run(3.0);
+        bytes
+    };
+    let [beside_probe, beside_pull] = [first_second(), first_second()];
+    assert!(beside_probe < 3_000.0 && beside_pull > 29_900.0, "{beside_probe} {beside_pull}");
+}
+
+#[test]
 fn a_claim_that_only_trickles_leaves_the_link_to_a_later_one() {
     let mut world = busy(48, 12.0, 40, 10);
     let trickle = probe(&mut world, User { mbps: 0.1, ..USER }, 0.0);
