@@ -30,6 +30,7 @@ mod launch;
 mod measurer;
 mod origin;
 mod page;
+mod paid_flow;
 mod plan;
 mod pool;
 mod probe;

@@ -1,11 +1,10 @@
 //! One relay's part in a probe: the channels to it, and the fetches through it.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep_until, timeout};
 use tollgate_protocol::{
     ByteCount, ChannelId, Contact, Descriptor, Params, PriorityClaim, ProbeStatus, Rate, Report,
     Reports, RosterRelay, Signed,
@@ -15,11 +14,12 @@ use tollgate_wallet::ChannelSize;
 
 use crate::fault::Fault;
 use crate::measurer::{ChannelUsage, ClaimWhen, Fetched, Flow, Limits, ProbeJob, RelayChannel};
+use crate::paid_flow::{Member, PaidFlow, Step, share};
 use crate::pool::{Machine, SelectedMeasurers};
 use crate::round::ProbeRound;
 use crate::short_probe::{self, ShortProbe};
 use crate::state::ChannelUse;
-use crate::team::{Account, Partner, Takeover, Tally, Team};
+use crate::team::{Partner, Takeover, Tally, Team};
 use crate::timers;
 use crate::trace::pull_window;
 use crate::{PlannedProbe, ProbeNotice, Trace, plan};
@@ -40,29 +40,6 @@ pub struct ProbeTarget<'a> {
     lacks_money: bool,
     /// A machine of the selection has no flow, so the others fetch too little.
     lacks_flow: bool,
-}
-
-struct PaidFlow<'a> {
-    flow: Box<dyn Flow>,
-    member: Member<'a>,
-    /// Its share of each fetch is in proportion to this.
-    weight: Rate,
-    contact: Contact,
-    /// The first channel, and any that was added for a pull.
-    channels: Vec<ChannelUsage>,
-    hop_channel: Option<ChannelId>,
-    /// What its channels can pay for.
-    funds: ByteCount,
-    /// The channel for a pull, until the relay is shown it.
-    top_up: Option<RelayChannel>,
-    /// The shortest round trip so far, or why it is not connected.
-    round_trip: Result<Duration, Fault>,
-}
-
-/// Who makes a flow.
-enum Member<'a> {
-    Own(&'a Machine),
-    Partner(Arc<Account>),
 }
 
 impl<'a> ProbeTarget<'a> {
@@ -228,7 +205,7 @@ impl<'a> ProbeTarget<'a> {
 
     /// Connects each flow, unless it is connected, and times its round trip.
     pub async fn connect(&mut self) {
-        let step = self.step();
+        let step = Step::of(&self.flows);
         let connecting = self.flows.iter_mut().map(async |paid| {
             if step.take(paid.account(), paid.connect()).await.is_none() {
                 paid.round_trip = Err(Fault::Partner);
@@ -237,13 +214,9 @@ impl<'a> ProbeTarget<'a> {
         join_all(connecting).await;
     }
 
-    fn step(&self) -> Step {
-        Step(watch::Sender::new(self.flows.iter().filter(|paid| paid.is_own()).count()))
-    }
-
     /// Opens each flow's stream to its origin. A flow that cannot counts as not connected.
     pub async fn open_stream(&mut self) {
-        let step = self.step();
+        let step = Step::of(&self.flows);
         let opening = self.flows.iter_mut().map(async |paid| {
             let largest = share(self.largest, paid.weight, self.whole);
             let timeout = if paid.is_own() { timers::PROBE } else { timers::MEASURER_ANSWER };
@@ -388,7 +361,7 @@ impl<'a> ProbeTarget<'a> {
         claim: ClaimWhen,
     ) -> TeamFetch {
         let latency = self.latency();
-        let step = self.step();
+        let step = Step::of(&self.flows);
         let fetches = self.flows.iter_mut().map(async |paid| {
             let timeout = if paid.is_own() { own_timeout } else { partners_timeout };
             let limits = paid.part_of(self.whole, [size, self.largest], timeout, claim);
@@ -495,105 +468,6 @@ struct TeamFetch {
     is_whole: bool,
 }
 
-/// One thing that all of a target's flows do at once. It counts the prober's own machines that are not done.
-struct Step(watch::Sender<usize>);
-
-impl Step {
-    /// Does one flow's part. A partner, which has an `account`, is late once the prober's own machines are done.
-    async fn take<T>(
-        &self,
-        account: Option<Arc<Account>>,
-        work: impl Future<Output = T>,
-    ) -> Option<T> {
-        let Some(account) = account else {
-            let done = work.await;
-            self.0.send_modify(|left| *left -= 1);
-            return Some(done);
-        };
-        let due = async { self.0.subscribe().wait_for(|&left| left == 0).await.is_ok() };
-        account.patience.wait(due, work).await
-    }
-}
-
-impl PaidFlow<'_> {
-    fn is_own(&self) -> bool {
-        matches!(self.member, Member::Own(_))
-    }
-
-    fn account(&self) -> Option<Arc<Account>> {
-        match &self.member {
-            Member::Own(_) => None,
-            Member::Partner(account) => Some(account.clone()),
-        }
-    }
-
-    fn note_lost(&self) {
-        if let Member::Own(machine) = self.member {
-            machine.note_lost();
-        }
-    }
-
-    /// What its channels can pay for, less the origin's framing.
-    fn payload_funds(&self) -> ByteCount {
-        ByteCount(self.funds.0 - self.funds.0 / 128)
-    }
-
-    /// Its part of a fetch by a team with this `whole` weight.
-    fn part_of(
-        &self,
-        whole: Rate,
-        sizes: [ByteCount; 2],
-        timeout: Duration,
-        claim: ClaimWhen,
-    ) -> Limits {
-        let [size, largest] = sizes.map(|bytes| share(bytes, self.weight, whole));
-        let claim = match claim {
-            ClaimWhen::Under { rate, period_ms } => {
-                ClaimWhen::Under { rate: rate.part(self.weight, whole), period_ms }
-            }
-            other => other,
-        };
-        Limits { size, largest, timeout_ms: timeout.as_millis() as u64, claim }
-    }
-
-    /// Fetches so that its trace begins after this `delay`.
-    async fn fetch_in(&mut self, delay: Duration, limits: Limits) -> Fetched {
-        if delay > self.flow.latency() {
-            sleep(delay - self.flow.latency()).await;
-        }
-        self.fetch(limits).await
-    }
-
-    async fn connect(&mut self) {
-        let measured = self.flow.connect(self.top_up.take()).await;
-        self.round_trip = measured.map(|now| self.round_trip.unwrap_or(now).min(now));
-        if measured == Err(Fault::Machine) {
-            self.note_lost();
-        }
-    }
-
-    async fn fetch(&mut self, limits: Limits) -> Fetched {
-        if let Err(fault) = self.round_trip {
-            return Fetched::nothing(fault);
-        }
-        let fetched = self.flow.fetch(limits).await;
-        if fetched.fault == Some(Fault::Machine) {
-            self.round_trip = Err(Fault::Machine);
-            self.note_lost();
-        }
-        fetched
-    }
-
-    async fn finish(&mut self, round: &ProbeRound) {
-        for (known, now) in
-            self.channels.iter_mut().zip(self.flow.finish().await.unwrap_or_default())
-        {
-            round.prober.wallet.resume(now.key.id(), now.total());
-            *known = now;
-        }
-    }
-}
-
 /// A flow after its first try to connect.
 struct Begun {
     flow: Box<dyn Flow>,
@@ -679,9 +553,4 @@ async fn pay(
         RelayChannel { contact: contact.clone(), key, proof },
         size.value().saturating_sub(open_fee).buys(),
     ))
-}
-
-fn share(bytes: ByteCount, part: Rate, whole: Rate) -> ByteCount {
-    let share = u128::from(bytes.0) * u128::from(part.0) / u128::from(whole.0.max(1));
-    ByteCount(u64::try_from(share).unwrap_or(u64::MAX))
 }
