@@ -23,3 +23,5 @@ The table has the epochs until a newcomer's score is whole again, after spells o
 
 A spell of 2 to 4 epochs now costs one epoch more. The waits also depend on where in the backoff a spell ends, and can reach 14.
 Our first form of 2 took any pull over 9/8 of the sustained rate for a rise. Erratic pulls then spent the reserve, and the wait was 26 epochs. The pull must also reach 4/5 of the short probes.
+
+**A smaller loss lasted longer.** In a live run with 43 users on each link of 6.4 Mbps, first pulls read 0.78 to 0.82. The crowd left and short probes read 0.94, but a doubt took a gap of 5/4. The scores would have waited for 3 routine pulls, 72 epochs on average. A gap of 9/8 is now enough. A relay whose pulls really read that much lower pays 2 more, once.

@@ -58,7 +58,7 @@ fn wanted(
     /// For the crowd to pass.
     const WAIT_EPOCHS: u64 = 2;
     let sustained = pulls::sustained(&Formula::THIRD, history);
-    let is_faster = |rate: Rate| rate.0 / 5 * 4 > sustained.0;
+    let is_faster = |rate: Rate| rate.0 / 9 * 8 > sustained.0;
     let agreeing = history.pulls.iter().filter(|pull| !is_faster(pull.bps)).count();
     let probed = history.majority_bps.min(claim);
     let is_in_doubt = is_faster(probed) && agreeing < ScoreHistory::PULLS;
@@ -66,10 +66,9 @@ fn wanted(
     let probed_then = pulls::median(&Formula::THIRD, history, |pull| pull.probe_bps);
     let is_news = history.pulls.is_empty()
         || sustained > Rate::ZERO && probed.0 / 5 * 4 > probed_then.max(sustained).0;
-    let is_over = |rate: Rate| rate.0 / 9 * 8 > sustained.0;
-    let has_risen = |newest: &Pull| is_over(newest.bps) && newest.bps.0 >= probed.0 / 5 * 4;
+    let has_risen = |newest: &Pull| is_faster(newest.bps) && newest.bps.0 >= probed.0 / 5 * 4;
     let is_rising =
-        history.pulls.first().is_some_and(has_risen) && is_over(probed.max(carried.min(claim)));
+        history.pulls.first().is_some_and(has_risen) && is_faster(probed.max(carried.min(claim)));
     let retry = |pulls| Wanted::Retry { pulls, waited_epochs: history.epochs_unpulled };
     match pulls::wanted(params, history, claim, carried, upper_bound) {
         Wanted::Check(0) if is_in_doubt && is_calm => retry(1),
