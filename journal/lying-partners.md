@@ -16,6 +16,9 @@ A fetch with no channel made a partner hold its link for 11.5 s, and the partner
 
 With a quota, an invitation can reserve room again if it is charged in full. Only ordered pulls do: the draw vouches for them, and at a launch they start at the same few moments, so honest teams collided. We did not measure this change by itself.
 
+The outside test's attack then withheld 0 scores of 125, where it had withheld 10 of 150, and 5% of reports were `prober_limited`, where 60% had been. That is one run, on busy cores. Its fast relay scored 0.92 to 1.00 from the second epoch, but 0.33 in the first, which we did not trace.
+In two more first epochs it scored 0.98, and had no pull. The second also happened before the fix, and with no attack.
+
 ## Lying partners
 
 We had blamed the newcomer's short-handed pull, which was always reported. The causes lay deeper:

@@ -25,3 +25,31 @@ A spell of 2 to 4 epochs now costs one epoch more. The waits also depend on wher
 Our first form of 2 took any pull over 9/8 of the sustained rate for a rise. Erratic pulls then spent the reserve, and the wait was 26 epochs. The pull must also reach 4/5 of the short probes.
 
 **A smaller loss lasted longer.** In a live run with 43 users on each link of 6.4 Mbps, first pulls read 0.78 to 0.82. The crowd left and short probes read 0.94, but a doubt took a gap of 5/4. The scores would have waited for 3 routine pulls, 72 epochs on average. A gap of 9/8 is now enough. A relay whose pulls really read that much lower pays 2 more, once.
+
+## The stampede
+
+We expected spoiled first pulls to explain its 5th percentile of 0.61. **They do not.** One run at `--scale 0.36 --epochs 7`, which was not void, gave 0.636. Every relay had a good score before the crowd. In the crowd, nearly every low score was that epoch's short probes, which promise 4 makes a ceiling.
+On the links of 6 Mbps even pulls with priority read only 0.55 to 0.75.
+
+So we captured what a relay offers its link during a pull, with 43 users on 6.4 Mbps and a queue of 40 ms. The parts add up to over 100%, since the modem drops some.
+
+| Bytes | Of the link |
+| --- | ---: |
+| The pull, and its repeats | 76% and 2% |
+| Users' downloads | 8% |
+| The first 40 kB of new connections | 6% |
+| Uploads and requests to sites | 6% |
+| Repeats to users | 2% |
+| Acknowledgements, and validators | 3% |
+
+The reserve is only 5%. But a new channel took the link whenever the probe's socket was full, and so left a short probe no room to grow. Now new channels wait for their turns during a claim's first 2 s.
+
+The table has the scores of 3 such relays in one overloaded epoch. These runs were void for CPU, though never behind, and each row is one run.
+
+| Change | Scores | Users' stalls, 99th percentile |
+| --- | --- | ---: |
+| None | 0.69, 0.73, 0.68 | 5.1 s |
+| None, again | 0.77, 0.74, 0.66 | 4.5 s |
+| **New channels wait** | 0.77, 0.79, 0.77 | 5.2 s |
+| A third try whenever a probe reads over half (not kept) | 0.72, 0.72, 0.67 | 5.5 s |
+| Both | 0.74, 0.80, 0.78 | 5.3 s |
