@@ -31,6 +31,8 @@ X86_TWINS = {"access", "arch_prctl", "chmod", "epoll_wait", "lstat", "mkdir", "o
 X86_TWINS |= {"rmdir", "stat", "unlink"}
 # A build with glibc tries these and does without. The released one, with musl, must not try them.
 GLIBC_ONLY = ["clone3", "rseq", "set_robust_list", "statx"]
+# New phones have 16 kB pages. With those, qemu fails some calls to mmap unless it has reserved the address space.
+QEMU = ["/usr/bin/qemu-aarch64", "-p", "16384", "-R", "16G"]
 
 APP, OTHER_APP = 10100, 10200
 EXIT, HOME = "203.0.113.1", "203.0.113.3"
@@ -127,7 +129,7 @@ class App:
         os.seteuid(listening_as)
         self.listener.listen()
         os.seteuid(0)
-        qemu = ["/usr/bin/qemu-aarch64", "-p", "16384", "-strace", "-D", f"/data/{App.starts}.calls"] if arm64 else []
+        qemu = [*QEMU, "-strace", "-D", f"/data/{App.starts}.calls"] if arm64 else []
         options = ["--json", "--dir", "/data/tollgate", "--app", "/data/app.socket", "--bypass", "domestic.example"]
         with open("phone.log", "a") as log:
             # Python would close descriptors after `confine`, with a call that is not on the list.
