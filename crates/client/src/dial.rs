@@ -382,6 +382,13 @@ impl Dialer {
     }
 }
 
+/// The end of a name that is on the public suffix list, if any is.
+// Each crate that calls `psl` gets its own copy of the list, which is half a megabyte.
+#[inline(never)]
+pub fn known_suffix(name: &str) -> Option<&[u8]> {
+    Some(psl::suffix(name.as_bytes()).filter(psl::Suffix::is_known)?.as_bytes())
+}
+
 fn destination(target: &Target) -> Destination {
     let (host, port) = match target {
         Target::Host { host, port } | Target::Datagrams { host, port } => {

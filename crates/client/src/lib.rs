@@ -46,6 +46,7 @@ pub use client::{Addresses, Client};
 pub use config::{Config, ConnectionHook, FailureHook, Hooks, RouteHook};
 pub use connection::Connection;
 pub use detour::{BadDetour, Detour, UpstreamProxy};
+pub use dial::known_suffix;
 pub use error::{ConnectError, CutUploads, StartError};
 pub use path::Route;
 pub use path::budget::{Means, TopUp, TopUpPolicy};

@@ -2,7 +2,7 @@
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
-use tollgate_client::Bypass;
+use tollgate_client::{Bypass, known_suffix};
 
 /// Domains that only private networks have (RFC 6762 and its appendix G, RFC 8375).
 const PRIVATE_DOMAINS: [&str; 9] =
@@ -52,13 +52,11 @@ impl Scope {
 }
 
 pub(super) fn is_public_suffix(domain: &str) -> bool {
-    let suffix = psl::suffix(domain.as_bytes());
     // Some countries are listed only by a wildcard.
-    let is_country = domain.len() == 2
-        && psl::suffix(format!("a.{domain}").as_bytes()).is_some_and(|it| it.is_known());
+    let is_country = domain.len() == 2 && known_suffix(&format!("a.{domain}")).is_some();
     is_country
         || UNLISTED_DOMAINS.contains(&domain)
-        || suffix.is_some_and(|suffix| suffix.is_known() && suffix.as_bytes() == domain.as_bytes())
+        || known_suffix(domain) == Some(domain.as_bytes())
 }
 
 /// The address that a reverse lookup asks about, even with more labels before it (RFC 6763, section 11).
