@@ -194,6 +194,7 @@ With an hour to spare, read [sustained scores](sustained-scores.md), [paths](pat
 | [shedding-and-witnesses](shedding-and-witnesses.md) | What is shed in overload, when do reports close, how do distant witnesses keep up, and how fast may relays join? |
 | [settlement-on-one-machine](settlement-on-one-machine.md) | How can one machine show whether settlement keeps up? |
 | [executor-pipeline](executor-pipeline.md) | What must the ledger's own thread do, and what can others? |
+| [full-blocks](full-blocks.md) | What held one validator below five times Driftway? |
 
 ## What the runs showed
 
