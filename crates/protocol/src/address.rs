@@ -5,7 +5,7 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 
 use crate::{
     Certified, Digest, Disguise, Epoch, EraNumber, ExitPolicy, Network, NetworkId, Payout, Proof,
-    RelayId, RowProof, SignatureBatch, Signed, Statement, ValidatorId, is_public,
+    RelayId, RowProof, Signed, Statement, ValidatorId, is_public,
 };
 
 byte_string! {
@@ -195,30 +195,24 @@ impl Signed<Descriptor> {
     /// The descriptor, if the relay that it names signed it, its address is in its prefix if it has one,
     /// and its rendezvous is public if it is.
     pub fn verify_descriptor(&self, network: &Network) -> Result<&Descriptor, BadListing> {
-        let descriptor = self.verify(network.id()).map_err(|_| BadListing::Descriptor)?;
-        self.check_fields()?;
+        let descriptor = self.verify_but_for_prefix(network)?;
         match &descriptor.prefix {
             Some(prefix) if prefix.verify(network).is_err() => Err(BadListing::RoutedPrefix),
             _ => Ok(descriptor),
         }
     }
 
-    /// The same verdicts for many, at a fraction of the cost. Each comes with a certificate that is known to be
+    /// The same verdicts for many, whose certificates share a pairing. Each comes with a certificate that is known to be
     /// genuine, if there is one for its prefix. That one is not checked again.
     pub fn verify_descriptors(
         network: &Network,
         all: &[(&Self, Option<&Certified<RoutedPrefix>>)],
     ) -> Vec<Result<(), BadListing>> {
-        let mut batch = SignatureBatch::new(network.id());
-        for (descriptor, _) in all {
-            descriptor.verify_in(&mut batch);
-        }
         let mut verdicts = Vec::new();
         let mut places = Vec::new();
         let mut certificates = Vec::new();
-        for (&(descriptor, genuine), is_signed) in all.iter().zip(batch.verify()) {
-            let verdict =
-                if is_signed { descriptor.check_fields() } else { Err(BadListing::Descriptor) };
+        for &(descriptor, genuine) in all {
+            let verdict = descriptor.verify_but_for_prefix(network).map(drop);
             if let Some(prefix) = &descriptor.unverified().prefix
                 && verdict.is_ok()
                 && genuine != Some(prefix)
@@ -238,9 +232,9 @@ impl Signed<Descriptor> {
         verdicts
     }
 
-    /// All but its signatures.
-    fn check_fields(&self) -> Result<(), BadListing> {
-        let descriptor = self.unverified();
+    /// Checks all but its certificate's signature.
+    fn verify_but_for_prefix(&self, network: &Network) -> Result<&Descriptor, BadListing> {
+        let descriptor = self.verify(network.id()).map_err(|_| BadListing::Descriptor)?;
         if descriptor.contact.relay != self.signer() {
             return Err(BadListing::Descriptor);
         }
@@ -256,7 +250,7 @@ impl Signed<Descriptor> {
         {
             return Err(BadListing::RoutedPrefix);
         }
-        Ok(())
+        Ok(descriptor)
     }
 }
 

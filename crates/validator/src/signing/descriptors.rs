@@ -1,7 +1,7 @@
 //! Descriptors that wait to be verified, which is done in rounds.
 //!
-//! A round's signatures are checked as one batch, its new certificates share one pairing, and it takes the
-//! directory's lock once. A descriptor that comes alone waits for nothing.
+//! A round's new certificates share one pairing, and it takes the directory's lock once.
+//! A descriptor that comes alone waits for nothing.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
