@@ -190,6 +190,7 @@ With an hour to spare, read [sustained scores](sustained-scores.md), [paths](pat
 | [first-reading](first-reading.md) | Can a newcomer answer ten questions and make a change from the documents alone? |
 | [crooked-links](crooked-links.md) | Attackers who change their link and not their code, and the truthful control |
 | [ledger-attacks](ledger-attacks.md) | What did a fresh attack on admission, fees, encryption and probers' pay find? |
+| [cheaper-notes-and-joins](cheaper-notes-and-joins.md) | What can a validator save on a note and on an announcement, and why were joining relays sent away? |
 | [overload-by-waiting](overload-by-waiting.md) | Why did validators collapse at twice their capacity, and what replaced shedding? |
 | [shedding-and-witnesses](shedding-and-witnesses.md) | What is shed in overload, when do reports close, how do distant witnesses keep up, and how fast may relays join? |
 | [settlement-on-one-machine](settlement-on-one-machine.md) | How can one machine show whether settlement keeps up? |

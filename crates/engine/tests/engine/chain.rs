@@ -20,6 +20,8 @@ use tollgate_protocol::{
 const SNAPSHOT_EVERY: u64 = 40;
 /// The evidence for which every validator signs anything.
 pub const PAID: &[u8] = b"paid";
+/// The same, and whoever is asked notes that as a question about height `u64::MAX`.
+pub const PAID_AND_NOTED: &[u8] = b"paid, and noted";
 /// Evidence that takes for ever to look up. With a byte `n` after it, it is noted as link `1_000 + n`.
 pub const ON_DISK: &[u8] = b"on disk";
 
@@ -250,6 +252,10 @@ impl Application for Chain {
             None if evidence.starts_with(ON_DISK) => {
                 self.asked.lock().insert(1_000 + u64::from(evidence[ON_DISK.len()]));
                 std::future::pending().await
+            }
+            None if evidence == PAID_AND_NOTED => {
+                self.asked.lock().insert(u64::MAX);
+                true
             }
             None => evidence == PAID,
         }
