@@ -30,9 +30,9 @@ fn validators_that_decline_different_requests_still_finish_all_that_they_take_on
 }
 
 #[test]
-fn eight_of_ten_sign_many_notes_and_three_deaths_delay_only_one_round() {
+fn six_of_seven_sign_many_notes_and_two_deaths_delay_only_one_round() {
     Simulation::run(1, async |simulation| {
-        let harness = Harness::founded(&simulation, 10).await;
+        let harness = Harness::founded(&simulation, 7).await;
         let network = &harness.world.network;
         let host = simulation.host();
         let round = async |number: u8| {
@@ -57,9 +57,9 @@ fn eight_of_ten_sign_many_notes_and_three_deaths_delay_only_one_round() {
         simulation.wait(seconds(1)).await;
         let was_asked = |actor: &&Actor| actor.chain().asked.lock().contains(&u64::MAX);
         let asked = Vec::from_iter(harness.actors.iter().filter(was_asked));
-        assert_eq!(asked.len(), 7);
+        assert_eq!(asked.len(), 5);
 
-        asked[..3].iter().for_each(|actor| actor.machine.kill());
+        asked[..2].iter().for_each(|actor| actor.machine.kill());
         let mut late = 0;
         for number in 1..6 {
             late += usize::from(round(number).await >= seconds(1) / 2);
