@@ -124,6 +124,7 @@ With an hour to spare, read [sustained scores](sustained-scores.md), [paths](pat
 | [dealing](dealing.md) | How is a false score kept from buying users, and what does that cost? **Partly superseded:** its model and live figures by [market-attacks](market-attacks.md), and its rule by [knee](knee.md). |
 | [swaps](swaps.md) | How does credit go round, when either side may vanish and the ledger may halt? |
 | [campaigns](campaigns.md) | How does a founder make 100,000 invitations, and lend a volunteer her stake? |
+| [allowances](allowances.md) | How does a service keep two million users funded, when those who run out cannot be reached? |
 | [invitations](invitations.md) | How does a newcomer get in, and look like a browser? **Partly superseded:** the hello by [cover](cover.md), and two hops by [paths](paths.md). |
 | [cover](cover.md) | How does a relay pass for a web site, with no TLS stack of our own? |
 | [censor-attacks](censor-attacks.md) | What can a censor with no credit still block, probe or classify? |

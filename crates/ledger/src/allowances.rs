@@ -6,11 +6,13 @@
 //! Each takes a [`Share`] in its batch's [`Plan`], and until it ends a [`Pointer`] to that. The pointer's key says who
 //! may use it, and changes with its [`Stage`]. So no account is stored, and an allowance takes 56 bytes and its index.
 
+use std::iter::successors;
 use std::sync::Arc;
 
 use tollgate_protocol::{
     AccountId, Allowance, AllowanceAction, AllowanceQuery, AllowanceTerms, AllowanceUse, Amount,
-    Digest, GiftTx, GivenAllowances, HeldAllowances, Period, Refusal, Timestamp, TxResult,
+    Digest, GiftTx, GivenAllowances, HeldAllowances, Period, Refusal, Timestamp, Transaction,
+    TxResult,
 };
 
 use crate::execute::BlockRun;
@@ -28,6 +30,9 @@ state! {
     struct Plan {
         batch: Digest,
         giver: AccountId,
+        serial: Digest,
+        /// The offset of its giver's plan before it. A pointer leads to the newest.
+        previous: Option<u32>,
         amount: Amount,
         terms: AllowanceTerms,
         shares: Arc<[Share]>,
@@ -83,6 +88,10 @@ fn held_key(holder: AccountId, slot: u8) -> Key {
     Digest::of("tollgate/allowance/held/1", &(holder, slot)).prefix()
 }
 
+fn giver_key(giver: AccountId) -> Key {
+    Digest::of("tollgate/allowance/giver/1", &giver).prefix()
+}
+
 impl BlockRun<'_> {
     pub fn allowance_action(
         &mut self,
@@ -112,10 +121,11 @@ impl BlockRun<'_> {
         let gifts = &self.state.gifts;
         let mut known = Vec::new();
         let mut new = Vec::new();
-        for batch in serials.iter().map(|&serial| GiftTx::batch_id(giver, serial)) {
+        for &serial in serials {
+            let batch = GiftTx::batch_id(giver, serial);
             match gifts.allowances.plans.find(&batch) {
                 Some(position) => known.push(position),
-                None => new.push((batch, gifts.open_gifts(batch).ok_or(Refusal::NoAllowance)?)),
+                None => new.push((serial, gifts.open_gifts(batch).ok_or(Refusal::NoAllowance)?)),
             }
         }
         if known.iter().any(|&it| gifts.allowances.plans.at(it).terms.every_ms != terms.every_ms) {
@@ -131,8 +141,11 @@ impl BlockRun<'_> {
         for position in known {
             allowances.plans.at_mut(position).terms = terms;
         }
-        for (batch, (amount, accounts)) in new {
-            let plan = Plan { batch, giver, amount, terms, shares: Arc::default() };
+        for (serial, (amount, accounts)) in new {
+            let batch = GiftTx::batch_id(giver, serial);
+            let previous = allowances.find(giver_key(giver)).map(|place| place.plan);
+            let plan =
+                Plan { batch, giver, serial, previous, amount, terms, shares: Arc::default() };
             allowances.add(plan, &accounts, |gift| self.state.accounts.holds_gift(gift, amount));
         }
         Ok(())
@@ -202,7 +215,7 @@ impl Allowances {
         self.plans.len() == 0
     }
 
-    /// How many have not ended.
+    /// About how many have not ended.
     pub fn len(&self) -> usize {
         self.pointers.len()
     }
@@ -274,12 +287,28 @@ impl Allowances {
                 let given = |batch| self.plans.get(batch).map(Plan::describe);
                 TxResult::GivenAllowances(batches.iter().map(given).collect())
             }
+            AllowanceQuery::Serials(giver, before) => {
+                let first = match before {
+                    None => self.find(giver_key(giver)).map(|place| place.plan),
+                    Some(serial) => {
+                        self.plans.get(&GiftTx::batch_id(giver, serial)).and_then(|it| it.previous)
+                    }
+                };
+                let at = |plan| self.plan(Place { plan, share: 0 });
+                let plans = successors(first.map(at), |plan| plan.previous.map(at));
+                TxResult::Serials(plans.take(Transaction::MAX_ITEMS).map(|it| it.serial).collect())
+            }
         }
     }
 
     /// Adds a plan, with a share for each gift. One that has been taken, or has an allowance already, gets no other.
     fn add(&mut self, plan: Plan, gifts: &[AccountId], is_whole: impl Fn(AccountId) -> bool) {
         let offset = self.plans.len() as u32;
+        let newest = Pointer { key: giver_key(plan.giver), to: Place { plan: offset, share: 0 } };
+        match self.pointers.find(&newest.key) {
+            Some(position) => *self.pointers.at_mut(position) = newest,
+            None => self.pointers.insert(Deadline::NEVER, newest),
+        }
         let share = |(share, &gift): (u16, &AccountId)| {
             let key = waiting_key(gift);
             let mut stage = Stage::Ended;

@@ -33,6 +33,9 @@ message! {
         Held(AccountId, Vec<AccountId>),
         /// Batches, by their [ids](crate::GiftTx::batch_id).
         Given(Vec<Digest>),
+        /// The serials of a giver's batches that renew, newest first, or of those before this one. At most
+        /// [`Transaction::MAX_ITEMS`] are given. So a giver that has lost its files can still revoke them.
+        Serials(AccountId, Option<Digest>),
     }
 
     /// Answers [`AllowanceQuery::Held`].
@@ -134,6 +137,7 @@ impl AllowanceQuery {
         match self {
             Self::Held(_, gifts) => usize::from(Allowance::MAX_HELD) + gifts.len(),
             Self::Given(ids) => ids.len() * (Transaction::MAX_ITEMS / Transaction::MAX_BATCHES),
+            Self::Serials(..) => Transaction::MAX_ITEMS,
         }
     }
 }

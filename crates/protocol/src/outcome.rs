@@ -106,6 +106,8 @@ message! {
         HeldAllowances(crate::HeldAllowances),
         /// Answers a giver's query, in the order asked. `None` does not renew.
         GivenAllowances(Vec<Option<crate::GivenAllowances>>),
+        /// Answers a giver's query.
+        Serials(Vec<Digest>),
     }
 
     /// An outcome and the certificate that covers it: under a kilobyte for a channel.

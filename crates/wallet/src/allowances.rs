@@ -130,11 +130,7 @@ impl Wallet {
     /// Reads its allowances, accepts those of the gifts that it has taken, and collects whatever is due.
     pub async fn collect_allowances(&self) -> Result<Collected, PaymentError> {
         let _turn = self.driver.allowance_lock.lock().await;
-        let uplink = self.account_uplink();
-        let is_ready = |version| version >= Version::FOURTH;
-        if !uplink.latest().is_some_and(|tip| is_ready(tip.version))
-            && !is_ready(retry(|| uplink.tip()).await?.version)
-        {
+        if !self.are_allowances_in_force().await? {
             return Ok(Collected::default());
         }
         let mut gifts = self.new_gifts();
@@ -228,6 +224,13 @@ impl Wallet {
             }
             pause = (2 * pause).min(due.map_or(epoch, |(_, every)| epoch.min(every / 4)));
         }
+    }
+
+    /// Whether the network runs a version that has them.
+    pub(crate) async fn are_allowances_in_force(&self) -> Result<bool, WalletError> {
+        let uplink = self.account_uplink();
+        Ok(uplink.latest().is_some_and(|tip| tip.version >= Version::FOURTH)
+            || retry(|| uplink.tip()).await?.version >= Version::FOURTH)
     }
 
     /// Returns what has arrived by this wallet's doing.

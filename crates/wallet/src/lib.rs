@@ -52,7 +52,7 @@ pub use self::allowances::{AllowanceState, Collected, HeldAllowance};
 pub use self::call::{Answer, Call, Ways};
 pub use self::campaign::{
     AllowanceSummary, Campaign, CampaignError, Gifts, Kind, Order, Row, SINGLES, State, Summary,
-    periods_within,
+    describe_period, periods_within,
 };
 pub use self::error::{PaymentError, WalletError};
 pub use self::gift::Gift;

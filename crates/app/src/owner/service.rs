@@ -284,6 +284,11 @@ Err(CampaignError::Wallet(error)) => Err(error).context(format!(
                 let _turn = turn_to_give().await?;
                 Reply::Gifts(wallet.revoke_allowances(&name, numbers.as_deref()).await?)
             }
+            Request::CountUnlisted => Reply::Count(wallet.count_unlisted_allowances().await?),
+            Request::RevokeUnlisted => {
+                let _turn = turn_to_give().await?;
+                Reply::Count(wallet.revoke_unlisted_allowances().await?)
+            }
             Request::CollectAllowances => Reply::Allowances(wallet.collect_allowances().await?),
             Request::RefreshSingles(relays) => Reply::Gifts(wallet.refresh_singles(&relays).await?),
             Request::Gifts { name, action: GiftsAction::Refresh } if name == SINGLES => {

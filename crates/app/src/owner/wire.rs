@@ -82,6 +82,9 @@ pub enum Request {
     /// For a machine that knows no relays.
     BuyInvitation(RequestId),
     CollectAllowances,
+    /// Counts the allowances that the account gives and no campaign here has.
+    CountUnlisted,
+    RevokeUnlisted,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -121,6 +124,7 @@ pub enum Reply {
     Collected(Option<Balance>),
     Invitation(Invitation),
     Allowances(Collected),
+    Count(usize),
 }
 
 impl Reply {

@@ -57,7 +57,11 @@ fn message(error: &anyhow::Error) -> &'static str {
     }
     match error.downcast_ref() {
         Some(CampaignError::Short { .. }) => return "error-too-much",
-        Some(CampaignError::NameInUse(_) | CampaignError::Over(_)) => return "error-name-used",
+        Some(
+            CampaignError::NameInUse(_)
+            | CampaignError::OtherPeriod { .. }
+            | CampaignError::Over(_),
+        ) => return "error-name-used",
         Some(CampaignError::BadOrder(_)) => return "error-form",
         _ => {}
     }

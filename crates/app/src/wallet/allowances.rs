@@ -5,12 +5,12 @@ use std::time::Duration;
 use anyhow::{bail, ensure};
 use tollgate_platform::clock;
 use tollgate_protocol::{AllowanceTerms, Amount};
-use tollgate_wallet::{AllowanceState, CampaignError, Collected, HeldAllowance, periods_within};
+use tollgate_wallet::{
+    AllowanceState, CampaignError, Collected, HeldAllowance, describe_period, periods_within,
+};
 
 use super::commands::{Session, WAITING};
 use crate::owner::{Reply, Request};
-
-const UNITS: [(u64, &str); 4] = [(86_400_000, "d"), (3_600_000, "h"), (60_000, "m"), (1_000, "s")];
 
 impl Session {
     pub async fn allowances(&self) -> anyhow::Result<()> {
@@ -49,25 +49,22 @@ pub fn terms(
 
 /// One sentence or two, for its holder.
 pub fn describe(allowance: &HeldAllowance) -> String {
-    let what = format!("An allowance of {} every {}", allowance.amount, period(allowance.every_ms));
+    let what = format!(
+        "An allowance of {} every {}",
+        allowance.amount,
+        describe_period(allowance.every_ms)
+    );
     let due = allowance.next_ms.unwrap_or_default();
     let wait_ms = due.ms_since(clock::now());
     match allowance.state {
         AllowanceState::Running if wait_ms == 0 => format!("{what} is due now."),
         AllowanceState::Running => {
-            let (unit_ms, unit) =
-                UNITS.into_iter().find(|it| wait_ms >= 2 * it.0).unwrap_or(UNITS[3]);
-            format!("{what} is next due at {}, in {}{unit}.", due.utc(), wait_ms.div_ceil(unit_ms))
+            let unit_ms = [86_400_000, 3_600_000, 60_000].into_iter().find(|it| wait_ms >= 2 * it);
+            let wait = describe_period(wait_ms.next_multiple_of(unit_ms.unwrap_or(1_000)));
+            format!("{what} is next due at {}, in {wait}.", due.utc())
         }
         AllowanceState::Unfunded => format!("{what} is due, but its giver's account is short."),
         AllowanceState::Capped => format!("{what} has reached its giver's cap."),
         AllowanceState::Revoked => format!("{what} was ended by its giver."),
     }
-}
-
-/// As `--every` takes it.
-pub fn period(ms: u64) -> String {
-    let whole = UNITS.into_iter().find(|(unit_ms, _)| ms.is_multiple_of(*unit_ms));
-    let (unit_ms, unit) = whole.unwrap_or((1, "ms"));
-    format!("{}{unit}", ms / unit_ms)
 }

@@ -9,10 +9,9 @@ use clap::{Args, Subcommand};
 use tollgate_platform::text;
 use tollgate_protocol::{AllowanceTerms, Amount, BadAmount};
 use tollgate_wallet::{
-    AllowanceSummary, Entrance, Gifts, Kind, Order, Row, SINGLES, State, Summary,
+    AllowanceSummary, Entrance, Gifts, Kind, Order, Row, SINGLES, State, Summary, describe_period,
 };
 
-use super::allowances::period;
 use super::commands::{Session, WAITING};
 use crate::output::{self, error_line, spinner};
 use crate::owner::{GiftsAction, Reply, Report, Request};
@@ -66,19 +65,23 @@ pub enum Command {
     Cap {
         /// As `list` shows it.
         name: String,
-        /// Such as 24GB, or `none`. 0 pauses them all.
+        /// Such as 24GB, or `none`. 0 pauses all renewals, and links that are waiting still pay once.
         #[arg(value_parser = Cap::parse)]
         amount: Cap,
     },
     /// End allowances for good. What was collected stays its holder's, and links that nobody has taken come back.
     Revoke {
         /// As `list` shows it.
-        name: String,
+        #[arg(required_unless_present = "unlisted")]
+        name: Option<String>,
         /// Which links, as `list NAME` numbers them. A name with one link needs none.
         numbers: Vec<u32>,
         /// Every link of that name.
         #[arg(long, conflicts_with = "numbers")]
         all: bool,
+        /// Every allowance that this account gives and `list` has no name for, as after a restore.
+        #[arg(long, conflicts_with_all = ["name", "all"])]
+        unlisted: bool,
     },
     /// Print the invitations that nobody has taken again, with the same credit and new relays.
     Refresh {
@@ -173,7 +176,18 @@ impl Session {
                 let Reply::Summaries(all) = self.ask(WAITING, Request::GiftSummaries).await? else {
                     bail!(Reply::WRONG)
                 };
-                self.output.show(&all, table(&all))
+                self.output.show(&all, table(&all))?;
+                // An earlier release's client does not know the request.
+                if let Ok(Reply::Count(count @ 1..)) =
+                    self.ask(WAITING, Request::CountUnlisted).await
+                {
+                    error_line(format_args!(
+                        "This account also pays {count} allowances that were given from another machine, or before a \
+                         restore. The command that made them, with its --name, lists them here and pays nothing. \
+                         `tollgate wallet gifts revoke --unlisted` ends them all."
+                    ));
+                }
+                Ok(())
             }
             Command::List { name: Some(name) } => {
                 let gifts: Gifts = ask(name, GiftsAction::Read).await?;
@@ -193,7 +207,14 @@ impl Session {
                 let summary = ask(name, GiftsAction::Cap(amount.0)).await?.summary();
                 self.output.show(&summary, describe_allowances(&summary).unwrap_or_default())
             }
-            Command::Revoke { name, numbers, all } => {
+            Command::Revoke { name: None, .. } => {
+                let Reply::Count(count) = self.ask(WAITING, Request::RevokeUnlisted).await? else {
+                    bail!(Reply::WRONG)
+                };
+                let text = format!("Revoked {count} allowances that had no name here.");
+                self.output.show(&serde_json::json!({ "revoked": count }), text)
+            }
+            Command::Revoke { name: Some(name), numbers, all, .. } => {
                 if numbers.is_empty() && !all {
                     let count = ask(name.clone(), GiftsAction::Read).await?.summary().count;
                     ensure!(
@@ -272,7 +293,8 @@ fn describe(
     let mut revoking = String::new();
     if let Some(AllowanceSummary { every_ms, cap, .. }) = allowance {
         let cap = cap.map(|cap| format!(", up to {cap} in all")).unwrap_or_default();
-        renewal = format!(" This account then pays the same every {}{cap}.", period(*every_ms));
+        renewal =
+            format!(" This account then pays the same every {}{cap}.", describe_period(*every_ms));
         let which = if *count > 1 { " NUMBER" } else { "" };
         revoking =
             format!("\nTo end an allowance:      tollgate wallet gifts revoke {name}{which}");
@@ -303,6 +325,6 @@ fn describe_allowances(Summary { name, taken, allowance, .. }: &Summary) -> Opti
     let cap = cap.map_or("no cap".into(), |cap| format!("a cap of {cap} each"));
     Some(format!(
         "`{name}` pays {amount} every {}, with {cap}. Still renewing: {running} of {taken} taken. Paid so far: {paid}.",
-        period(every_ms)
+        describe_period(every_ms)
     ))
 }

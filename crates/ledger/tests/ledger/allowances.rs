@@ -212,6 +212,33 @@ fn an_account_with_no_room_takes_another_allowance_only_in_the_place_of_a_capped
 }
 
 #[test]
+fn a_givers_serials_are_listed_newest_first_from_any_of_them() {
+    let mut world = World::new();
+    let serials = [3, 1, 2].map(|byte| Digest([byte; 32]));
+    for (place, serial) in (0..).zip(serials) {
+        let key = gift(place);
+        let keys = vec![(key.public(), key.sign(world.id(), &Consent { to: giver().id() }))];
+        let terms = GiftTerms { amount: AMOUNT, last_epoch: None, is_stake: false };
+        let tx =
+            GiftTx { valid_through: world.epoch(), serial, batch: Some(GiftBatch { terms, keys }) };
+        world.submit(Transaction::Gifts(Signed::new(world.id(), &giver(), tx)));
+        let terms = AllowanceTerms { every_ms: EVERY_MS, max_periods: None };
+        world.attempt(&giver(), AllowanceAction::Set { serials: vec![serial], terms });
+    }
+    let [first, second, third] = serials;
+    for (of, before, listed) in [
+        (giver(), None, vec![third, second, first]),
+        (giver(), Some(second), vec![first]),
+        (giver(), Some(first), vec![]),
+        (user(1), None, vec![]),
+        (user(1), Some(third), vec![]),
+    ] {
+        let query = Query::Allowances(AllowanceQuery::Serials(of.id(), before));
+        assert_eq!(world.submit(Transaction::query(query)), TxResult::Serials(listed));
+    }
+}
+
+#[test]
 fn unsound_terms_cost_nothing() {
     let mut world = World::new();
     assert_eq!(world.set(&giver(), None), Some(Refusal::NoAllowance));

@@ -1,5 +1,6 @@
 //! Half of the validators are lost for good, and the rest follow `docs/recovery.md`.
 
+mod allowances;
 mod archive;
 mod pairs;
 

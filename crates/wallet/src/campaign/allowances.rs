@@ -1,13 +1,16 @@
 //! Making a campaign's gifts renew, and capping and revoking them afterwards.
 
+use std::collections::BTreeSet;
+
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tollgate_protocol::{
-    Action, AllowanceAction, AllowanceQuery, AllowanceTerms, AllowanceUse, Amount, Digest, Query,
-    Transaction, TxResult, Version,
+    Action, AllowanceAction, AllowanceQuery, AllowanceTerms, AllowanceUse, Amount, Digest, GiftTx,
+    GivenAllowances, Query, Transaction, TxResult,
 };
 use tollgate_uplink::CallError;
 
+use super::file::Saved;
 use super::run::BATCHES_AT_ONCE;
 use super::{BATCH, Campaign, CampaignError, Gifts, State};
 use crate::{RequestId, Wallet, WalletError, retry};
@@ -70,15 +73,24 @@ impl Wallet {
             (campaign.seed.serial(places[0] / BATCH), within.collect())
         };
         let batches = Vec::from_iter(places.chunk_by(|a, b| a / BATCH == b / BATCH).map(of_batch));
-        for batches in batches.chunks(Transaction::MAX_BATCHES) {
-            self.act_as_giver(AllowanceAction::Revoke(batches.to_vec())).await?;
-        }
+        self.revoke(&batches).await?;
         self.read_batches(&mut campaign).await?;
         Ok(Gifts::Campaign(campaign.into()))
     }
 
+    /// How many of the account's allowances go on though no campaign here has them: they were given from another
+    /// machine, or before a restore.
+    pub async fn count_unlisted_allowances(&self) -> Result<usize, WalletError> {
+        Ok(self.unlisted().await?.iter().map(|(_, places)| places.len()).sum())
+    }
+
+    /// Ends all of those, and says how many they were.
+    pub async fn revoke_unlisted_allowances(&self) -> Result<usize, CampaignError> {
+        self.revoke(&self.unlisted().await?).await
+    }
+
     pub(super) async fn ensure_allowances_exist(&self) -> Result<(), CampaignError> {
-        if retry(|| self.account_uplink().tip()).await?.version < Version::FOURTH {
+        if !self.are_allowances_in_force().await? {
             let why = "allowances need protocol version 4, which this network does not run yet";
             return Err(CampaignError::BadOrder(why.into()));
         }
@@ -107,9 +119,8 @@ impl Wallet {
 
     pub(super) async fn read_given(
         &self,
-        campaign: &mut Campaign,
         ids: &[Digest],
-    ) -> Result<(), WalletError> {
+    ) -> Result<Vec<Option<GivenAllowances>>, WalletError> {
         let read = async |ids: Vec<Digest>| {
             let query = Transaction::query(Query::Allowances(AllowanceQuery::Given(ids)));
             match retry(|| self.account_uplink().submit(query.clone())).await?.result {
@@ -118,9 +129,44 @@ impl Wallet {
             }
         };
         let queries = Vec::from_iter(ids.chunks(Transaction::MAX_BATCHES).map(<[_]>::to_vec));
-        campaign.allowances =
-            stream::iter(queries).map(read).buffered(BATCHES_AT_ONCE).try_concat().await?;
-        Ok(())
+        stream::iter(queries).map(read).buffered(BATCHES_AT_ONCE).try_concat().await
+    }
+
+    /// The allowances of no campaign here that have not ended, as the places in each serial's batch.
+    async fn unlisted(&self) -> Result<Vec<(Digest, Vec<u16>)>, WalletError> {
+        let mut serials = Vec::new();
+        let mut has_more = self.are_allowances_in_force().await?;
+        while has_more {
+            let query = AllowanceQuery::Serials(self.account(), serials.last().copied());
+            let query = Transaction::query(Query::Allowances(query));
+            let answer = retry(|| self.account_uplink().submit(query.clone())).await?;
+            let TxResult::Serials(page) = answer.result else {
+                return Err(CallError::Forged.into());
+            };
+            has_more = page.len() == Transaction::MAX_ITEMS;
+            serials.extend(page);
+        }
+        let mut listed = BTreeSet::new();
+        for Saved { campaign: Campaign { order, seed, .. }, .. } in self.saved_campaigns()? {
+            let batches = order.allowance.map_or(0, |_| order.count.div_ceil(BATCH));
+            listed.extend((0..batches).map(|batch| seed.serial(batch)));
+        }
+        serials.retain(|serial| !listed.contains(serial));
+        let ids = Vec::from_iter(serials.iter().map(|&it| GiftTx::batch_id(self.account(), it)));
+        let live = |given: Option<GivenAllowances>| {
+            let uses = (0..).zip(given.into_iter().flat_map(|given| given.uses));
+            Vec::from_iter(uses.filter(|(_, it)| !it.is_ended).map(|(place, _)| place))
+        };
+        let places = self.read_given(&ids).await?.into_iter().map(live);
+        Ok(serials.into_iter().zip(places).filter(|(_, places)| !places.is_empty()).collect())
+    }
+
+    /// Returns how many it has ended.
+    async fn revoke(&self, batches: &[(Digest, Vec<u16>)]) -> Result<usize, CampaignError> {
+        for batches in batches.chunks(Transaction::MAX_BATCHES) {
+            self.act_as_giver(AllowanceAction::Revoke(batches.to_vec())).await?;
+        }
+        Ok(batches.iter().map(|(_, places)| places.len()).sum())
     }
 
     async fn open_allowances(
@@ -138,9 +184,17 @@ impl Wallet {
     }
 }
 
-/// How many whole periods of an allowance fit in a cap.
+/// How many whole periods of an allowance fit in a cap. The first is a gift that is paid for already, so no cap stops that.
 pub fn periods_within(cap: Amount, amount: Amount) -> u32 {
-    u32::try_from(cap.0.checked_div(amount.0).unwrap_or(0)).unwrap_or(u32::MAX)
+    u32::try_from(cap.0.checked_div(amount.0).unwrap_or(0)).unwrap_or(u32::MAX).max(1)
+}
+
+/// A period's length, in the largest unit that divides it, such as `30d`.
+pub fn describe_period(ms: u64) -> String {
+    let units = [(86_400_000, "d"), (3_600_000, "h"), (60_000, "m"), (1_000, "s")];
+    let whole = units.into_iter().find(|(unit_ms, _)| ms.is_multiple_of(*unit_ms));
+    let (unit_ms, unit) = whole.unwrap_or((1, "ms"));
+    format!("{}{unit}", ms / unit_ms)
 }
 
 impl Campaign {

@@ -19,7 +19,7 @@ use tollgate_protocol::{
     AccountId, Amount, BatchState, Digest, GivenAllowances, Timestamp, Transaction,
 };
 
-pub use self::allowances::{AllowanceSummary, periods_within};
+pub use self::allowances::{AllowanceSummary, describe_period, periods_within};
 pub use self::order::{CampaignError, Kind, Order};
 use crate::{Entrance, Gift, Invitation, Sponsorship};
 

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use tollgate_protocol::{AllowanceTerms, Amount};
 
-use super::SINGLES;
+use super::{SINGLES, describe_period};
 use crate::{PaymentError, WalletError};
 
 /// The gifts of a campaign.
@@ -50,6 +50,11 @@ pub enum CampaignError {
     Unknown(String),
     #[error("the name `{0}` has been used for other gifts; choose another")]
     NameInUse(String),
+    #[error(
+        "the gifts named `{name}` were made {}, and nothing more was paid; ask for the same to see them, or choose another name",
+        .every_ms.map_or("without --every".into(), |ms| format!("with --every {}", describe_period(ms)))
+    )]
+    OtherPeriod { name: String, every_ms: Option<u64> },
     #[error(
         "the invitations named `{0}` are already paid for, and their links are on the machine that made them; nothing \
          was paid. `tollgate wallet gifts refresh {0}` buys them new relays, and prints them here"

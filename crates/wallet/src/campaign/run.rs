@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::{StreamExt, TryStreamExt, stream};
 use tollgate_protocol::{
     AccountTx, Amount, BatchState, Consent, Epoch, GiftBatch, GiftTerms, GiftTx, Query, Signed,
-    Transaction, TxResult,
+    Transaction, TxResult, Version,
 };
 use tollgate_uplink::CallError;
 
@@ -57,6 +57,10 @@ impl Wallet {
         let paid = saved.campaign.batches.iter().flatten().map(|batch| batch.count).sum();
         if paid > 0 && saved.campaign.batches.last() == Some(&None) {
             return Err(CampaignError::OtherCount { name: order.name, paid });
+        }
+        let renews = saved.campaign.allowances.iter().any(Option::is_some);
+        if paid > 0 && !renews && order.allowance.is_some() {
+            return Err(CampaignError::OtherPeriod { name: order.name, every_ms: None });
         }
         self.ensure_funds(&saved).await?;
         if paid == 0 && saved.lacks_deals() {
@@ -233,8 +237,11 @@ impl Wallet {
         let read = |ids| self.submit_for_batches(Transaction::query(Query::Gifts(ids)));
         campaign.batches =
             stream::iter(queries).map(read).buffered(BATCHES_AT_ONCE).try_concat().await?;
-        if campaign.order.allowance.is_some() {
-            self.read_given(campaign, &ids).await?;
+        // Another copy of the key may have made gifts of this name renew.
+        let may_renew = campaign.batches.iter().any(Option::is_some)
+            && self.account_uplink().latest().is_some_and(|tip| tip.version >= Version::FOURTH);
+        if may_renew || campaign.order.allowance.is_some() {
+            campaign.allowances = self.read_given(&ids).await?;
         }
         self.date(campaign);
         Ok(())
@@ -326,9 +333,10 @@ impl Campaign {
                 return Err(CampaignError::NameInUse(name.clone()));
             }
         }
-        let every_ms = self.order.allowance.map(|terms| terms.every_ms);
-        if self.allowances.iter().flatten().any(|given| Some(given.terms.every_ms) != every_ms) {
-            return Err(CampaignError::NameInUse(name.clone()));
+        let ordered = self.order.allowance.map(|terms| terms.every_ms);
+        let mut periods = self.allowances.iter().flatten().map(|given| Some(given.terms.every_ms));
+        if let Some(every_ms) = periods.find(|every_ms| *every_ms != ordered) {
+            return Err(CampaignError::OtherPeriod { name: name.clone(), every_ms });
         }
         Ok(())
     }

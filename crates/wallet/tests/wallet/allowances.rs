@@ -347,6 +347,47 @@ async fn an_allowance_for_which_there_is_no_room_holds_up_no_other_and_is_accept
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_giver_that_has_only_its_phrase_finds_and_revokes_what_it_has_no_name_for() {
+    let mut world = World::with_holder(1025).await;
+    for name in ["remembered", "forgotten"] {
+        give(world.giver().await, Order { name: name.into(), ..order(2) }).await.unwrap();
+    }
+    assert_eq!(world.giver().await.count_unlisted_allowances().await.unwrap(), 0);
+    world.givers_folder = tempdir().unwrap();
+    let giver = world.giver().await;
+    assert_eq!(giver.count_unlisted_allowances().await.unwrap(), 1029);
+    let funds = world.balance(&world.giver);
+    give(giver.clone(), Order { name: "remembered".into(), ..order(2) }).await.unwrap();
+    for revoked in [1027, 0] {
+        assert_eq!(giver.revoke_unlisted_allowances().await.unwrap(), revoked);
+    }
+    assert_eq!(world.balance(&world.giver), funds + Amount(1026 * AMOUNT.0));
+    assert_eq!(giver.gifts("remembered").await.unwrap().summary().waiting, 2);
+    let holder = world.command(world.chain.uplink()).await;
+    holder.collect_allowances().await.unwrap();
+    assert_eq!(state(&holder), AllowanceState::Revoked);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_name_that_is_repeated_with_another_period_or_none_is_refused_and_can_be_corrected() {
+    let slower = AllowanceTerms { every_ms: 1_000_000, max_periods: None };
+    let orders =
+        [order(2).allowance, Some(slower), None].map(|it| Order { allowance: it, ..order(2) });
+    for made in &orders {
+        let mut world = World::new();
+        let gifts = give(world.giver().await, made.clone()).await.unwrap();
+        let funds = world.balance(&world.giver);
+        world.givers_folder = tempdir().unwrap();
+        for other in orders.iter().filter(|other| *other != made) {
+            let refused = give(world.giver().await, other.clone()).await;
+            assert!(matches!(refused, Err(CampaignError::OtherPeriod { .. })), "{refused:?}");
+        }
+        assert_eq!(give(world.giver().await, made.clone()).await.unwrap(), gifts);
+        assert_eq!(world.balance(&world.giver), funds);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_network_on_version_3_is_sent_nothing_about_allowances() {
     let mut world = World::new();
     let funds = vec![Allocation { account: world.giver.id(), amount: FUNDS }];
