@@ -375,13 +375,15 @@ mod tests {
 
     #[test]
     fn the_end_is_dated_from_a_quorums_votes_unless_the_log_stalled_after_them() {
-        // The block was proposed at 100 ms, and notarized at 350.
+        // The block was proposed 100 ms after the end, and notarized at 350.
+        let end = ms(10_000);
         let cutoff = |seen_ms, clock_error_ms| {
             let clock = Timestamp(seen_ms + clock_error_ms);
-            let sighting = Sighting { time: Timestamp(100), notarized_at: Some(ms(350)), clock };
+            let sighting =
+                Sighting { time: Timestamp(100), notarized_at: Some(end + ms(350)), clock };
             let mut backlog = Backlog::default();
-            backlog.follow(Some(Timestamp(0)), 10, ms(1000), ms(seen_ms), sighting);
-            backlog.span().unwrap().1
+            backlog.follow(Some(Timestamp(0)), 10, ms(1000), end + ms(seen_ms), sighting);
+            backlog.span().unwrap().1 - end
         };
         assert_eq!(
             [cutoff(700, 0), cutoff(700, 9_000), cutoff(3_000, 0)],
