@@ -58,5 +58,5 @@ Each of about 8 exchanges had its own timeout, which came to 20 s. Now a partner
 ## What is left
 
 - **Busy partners** break all three limits in the model, since a liar always has room.
-- **Near the limit of a team,** the others have no room to take over. We did not run the model's third world again, where a ring took 31%.
+- **Near the limit of a team,** the others have no room to take over. In the model's third world, whose probers are slow, a ring still takes 27% from the worst link, where it took 31%.
 - A lead's bucket begins empty, so each of a ring's keys has 3 pulls of a partner's link at once. Only a drawn seat can spend them.
