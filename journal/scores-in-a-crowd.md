@@ -53,3 +53,21 @@ The table has the scores of 3 such relays in one overloaded epoch. These runs we
 | **New channels wait** | 0.77, 0.79, 0.77 | 5.2 s |
 | A third try whenever a probe reads over half (not kept) | 0.72, 0.72, 0.67 | 5.5 s |
 | Both | 0.74, 0.80, 0.78 | 5.3 s |
+
+**The target of 0.8 is missed.** The same stampede, once, with new channels waiting and with retries, gave a 5th percentile of **0.660**, and the same median of 0.82. A newcomer's first byte took 9.0 s at the 95th percentile, against 8.3. One run of each cannot tell either difference from noise.
+
+The worst relays are popular ones of 6 Mbps, whose probes read 0.55 to 0.75. For 0.8 a probe needs 84% of the wire, so all else must fit in 16%. The leads are in the relay and not in the score: hold uploads and repeats to the reserve, put off handshakes during a claim, and turn a crowd away sooner.
+Epochs of 80 s also make it worse. Five short probes met within 2 s at one relay, and read 0.1 to 0.7.
+
+## A launch
+
+The median of 0.33 after four epochs was measured before [first scores](first-scores.md) came from one pull. No live launch had been run since. We changed nothing for it.
+
+`scenarios/launch.toml` has 100 relays to a prober, as `forty-thousand.toml` does, and no liars. We ran it once at a fifth of its size, with 100 relays and 5 probers of 30 Mbps, which is the same link for each relay. It was void for CPU, though never behind. One pull of every relay takes those probers' links for 203 s.
+
+| After probing for | Scored | Over 0.8 of their links | Median, with no score as 0 |
+| --- | ---: | ---: | ---: |
+| 200 s | 52 | 52 | 0.905 |
+| 400 s | 80 | 79 | **0.934** |
+
+The 20 that still waited all have over 10 Mbps, since the slowest go first. The scenario has not been run whole.
