@@ -33,17 +33,21 @@ A fully optimised build at 20,000 a second fell to 937 in the same way. No claim
 
 Claims in an epoch's last minute are outside the budget, and their repeats always are.
 
-Old and new ran side by side, each on 6 quiet cores of which the validators shared 2, for 60 s of surge and 15 s after. **Each row is one run,** and the changes were not run one by one. No claim was lost in any.
+Old and new ran side by side, each on 6 quiet cores of which the validators shared 2, for 60 s of surge and 15 or 20 s after. **Each row is one run,** and the changes were not run one by one. No claim was lost in any.
 
-| | Carried a second | A claim's wait: half, 99% | Openings answered | Recovery |
-| --- | ---: | ---: | ---: | ---: |
-| 4 validators at 10,000 a second, before | 2,935 | 37 s, 66 s | 24% | 32 s |
-| **The same, now** | **6,245** | **6.9 s, 12.4 s** | 29% | **14 s** |
-| 10 validators at 4,000 a second, with shedding | 1,354 | 25 s, 45 s | 4% | 29 s |
-| **The same, now** | **988** | **33 s, 58 s** | 3% | 30 s |
+| Validators; offered a second | Build | Carried a second | A claim's wait: half, 99% | Openings answered | Recovery |
+| --- | --- | ---: | ---: | ---: | ---: |
+| 4; 10,000 | Before | 2,935 | 37 s, 66 s | 24% | 32 s |
+| | Before | 2,252 | 37 s, 65 s | 18% | 30 s |
+| | **Now** | **6,245** | 6.9 s, 12 s | 29% | **14 s** |
+| | **Now** | **6,750** | 7.0 s, 14 s | 39% | **12 s** |
+| 10; 2,500 | Shedding | 775 | 28 s, 56 s | 6% | 30 s |
+| | **Now** | **1,652** | 11 s, 18 s | 49% | **20 s** |
+| 10; 4,000 | Shedding | 1,354 | 25 s, 45 s | 4% | 29 s |
+| | **Now** | **988** | 33 s, 58 s | 3% | 30 s |
 
-**With four the target is met. With ten on 0.2 cores each, both designs collapse, and the new one is the worse.** We did not measure what those ten can carry, and they were already overloaded at 3,500.
-We think that claims alone exceeded it. No window limits those, and the lab's relays hedge after 450 ms until they have seen a checkpoint. The next thing to try is to hold claims to the window too, so that they wait where copies are recognised, and not in the mempool.
+Four validators answer everyone at about 4,500 a second, so **they meet the target**. They carry more than that in overload because claims merge. We did not measure that rate for ten, on 0.2 cores each.
+**At 4,000 both designs collapse, and the new one is the worse.** We think that claims alone were then too many. No window limits those, and the lab's relays hedge after 450 ms until they have seen a checkpoint. The next thing to try is to hold claims to the window too, so that they wait where copies are recognised, and not in the mempool.
 Nothing was run with 31 members, or with whole cores.
 
 These were not built:
