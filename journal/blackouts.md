@@ -34,6 +34,10 @@ One run on a devnet had 10-minute epochs, 3 relays, 3 users who fetched 1 MB at 
 
 A relay with a GeoIP file counts the distinct addresses that paid it directly in each epoch, and rounds each country up to a multiple of 8, as Tor's bridges do. Tor's period is a day, which would be too late to act on. It keeps keyed hashes in memory for that epoch. The totals count a user at each relay that she dials, and rounding adds up to 7 for each relay, so they show a change and are no head count.
 
+## Which volunteer to ask
+
+A blocked relay has only an id, and a sponsor's labels are on its links. From version 4 the ledger keeps, for each lent stake, the relay that took it, and a certified query reads that. It takes 64 bytes a relay, and goes when the stake returns. The log already showed the same to anyone who read it. Stakes that were taken earlier show no relay.
+
 ## What is left
 
 - Mirrors report nothing. They have no key, and most see only a CDN's address.

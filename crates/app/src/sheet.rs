@@ -1,13 +1,16 @@
 //! Gifts as a spreadsheet has them: a file of labels comes in, and a CSV table goes out.
 
 use anyhow::ensure;
-use tollgate_wallet::{CampaignError, Gifts, Row};
+use tollgate_wallet::{CampaignError, Gifts, Kind, Row};
 
 /// The first line of a table.
 pub fn heading(gifts: &Gifts) -> &'static str {
     match gifts {
         Gifts::Campaign(campaign) if campaign.order.allowance.is_some() => {
             "number,label,amount,state,link,periods"
+        }
+        Gifts::Campaign(campaign) if campaign.order.kind == Kind::Volunteer => {
+            "number,label,amount,state,link,relay"
         }
         _ => "number,label,amount,state,link",
     }
@@ -77,7 +80,7 @@ pub fn is_error_cell(cell: &str) -> bool {
 
 /// One line of a table. An apostrophe keeps a spreadsheet from running a label as a formula, also where it would
 /// part cells at semicolons.
-pub fn line(Row { number, label, amount, state, link, periods }: &Row) -> String {
+pub fn line(Row { number, label, amount, state, link, periods, relay }: &Row) -> String {
     let guard = |part: &str| {
         let start = part.trim_start_matches(|it: char| it.is_whitespace() || it == '"');
         let is_formula = start.starts_with(['=', '+', '-', '@', '＝', '＋', '－', '＠']);
@@ -86,7 +89,8 @@ pub fn line(Row { number, label, amount, state, link, periods }: &Row) -> String
     let label = Vec::from_iter(label.split(';').map(guard)).join(";").replace('"', "\"\"");
     let link = link.as_deref().unwrap_or_default();
     let periods = periods.map(|periods| format!(",{periods}")).unwrap_or_default();
-    format!("{number},\"{label}\",{},{},{link}{periods}", amount.0, state.name())
+    let relay = relay.map(|it| it.map_or(",".into(), |id| format!(",{id}"))).unwrap_or_default();
+    format!("{number},\"{label}\",{},{},{link}{periods}{relay}", amount.0, state.name())
 }
 
 #[cfg(test)]
@@ -134,6 +138,7 @@ mod tests {
                 state: State::Taken,
                 link: None,
                 periods: None,
+                relay: None,
             };
             assert_eq!(line(&row), format!("1,\"{cell}\",2,taken,"));
         }

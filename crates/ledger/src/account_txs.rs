@@ -175,6 +175,9 @@ impl BlockRun<'_> {
         self.state.accounts.debit(self.now, source, stake)?;
         self.state.stakes.enter(id, entry, stake);
         self.state.stakes.record_loan(id, sponsor, stake);
+        if self.state.upgrades.version() >= tollgate_protocol::Version::FOURTH {
+            self.state.stakes.record_borrower(source, id.key().into());
+        }
         self.state.absences.end(id.key().into());
         self.paid += stake;
         Ok(())

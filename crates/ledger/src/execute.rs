@@ -313,6 +313,9 @@ impl BlockRun<'_> {
             Query::Executed(ids) => {
                 TxResult::Executed(ids.iter().map(|&id| state.accounts.has_name(id)).collect())
             }
+            Query::Sponsored(ids) => {
+                TxResult::Sponsored(ids.iter().map(|&id| state.stakes.borrower(id)).collect())
+            }
             Query::Generations => TxResult::Generations(state.notes.keysets.generations()),
             Query::Entry => TxResult::Entry(state.governance.in_force().policy.entry),
             Query::Allowances(query) => state.gifts.allowances.answer(query),

@@ -4,26 +4,31 @@
 //! risk for `unbond_epochs` more. Bonding again within that time calls the leaving off.
 
 use std::collections::BTreeMap;
+use std::io::{self, Read, Write};
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::{
     AccountId, AddressTag, Amount, Bond, Endpoint, Epoch, Params, PublicKey, Rate, Refusal,
     RelayId, Role, Roster, RosterProber, RosterRelay, ValidatorId,
 };
 
+/// Begins the encoding of stakes that have `borrowers`. Version 3's begins with a count that is never this high.
+const WITH_BORROWERS: [u8; 4] = [u8::MAX; 4];
+
+/// Every bond.
+#[derive(Clone, Debug, Default)]
+pub struct Stakes {
+    members: BTreeMap<(Role, AccountId), Member>,
+    total: Amount,
+    /// Each sponsored relay's sponsor, and what it has lent.
+    loans: BTreeMap<(Role, AccountId), (AccountId, Amount)>,
+    /// The relay that took each of those loans, by the account in which it waited. From version 4.
+    borrowers: BTreeMap<AccountId, RelayId>,
+    /// Whose [active](Stakes::active) stake may have changed in the running block. Whatever changes one adds to this.
+    changed: Vec<(Role, AccountId)>,
+}
+
 state! {
-    /// Every bond.
-    #[derive(Default)]
-    pub struct Stakes {
-        members: BTreeMap<(Role, AccountId), Member>,
-        total: Amount,
-        /// Each sponsored relay's sponsor, and what it has lent.
-        loans: BTreeMap<(Role, AccountId), (AccountId, Amount)>,
-        /// Whose [active](Stakes::active) stake may have changed in the running block. Whatever changes one adds to this.
-        #[borsh(skip)]
-        changed: Vec<(Role, AccountId)>,
-    }
-
-
     /// What a member says about itself.
     #[allow(missing_docs, reason = "the fields are those of the actions")]
     pub enum Entry {
@@ -37,6 +42,28 @@ state! {
         stake: Amount,
         earned: Amount,
         returns: Option<Epoch>,
+    }
+}
+
+impl BorshSerialize for Stakes {
+    fn serialize<To: Write>(&self, to: &mut To) -> io::Result<()> {
+        if !self.borrowers.is_empty() {
+            (WITH_BORROWERS, &self.borrowers).serialize(to)?;
+        }
+        (&self.members, self.total, &self.loans).serialize(to)
+    }
+}
+
+impl BorshDeserialize for Stakes {
+    fn deserialize_reader<From: Read>(from: &mut From) -> io::Result<Self> {
+        let start = <[u8; 4]>::deserialize_reader(from)?;
+        let (borrowers, unread) = match start {
+            WITH_BORROWERS => (BTreeMap::deserialize_reader(from)?, &[][..]),
+            _ => (BTreeMap::new(), &start[..]),
+        };
+        let (members, total, loans) =
+            BorshDeserialize::deserialize_reader(&mut unread.chain(from))?;
+        Ok(Self { members, total, loans, borrowers, changed: Vec::new() })
     }
 }
 
@@ -112,6 +139,16 @@ impl Stakes {
         self.loans.insert((Role::Relay, relay), (sponsor, lent));
     }
 
+    /// Says which relay has taken the stake that waited in an account.
+    pub fn record_borrower(&mut self, source: AccountId, relay: RelayId) {
+        self.borrowers.insert(source, relay);
+    }
+
+    /// That relay, until the stake returns.
+    pub fn borrower(&self, source: AccountId) -> Option<RelayId> {
+        self.borrowers.get(&source).copied()
+    }
+
     /// The relays that have a sponsor.
     pub fn sponsored(&self) -> impl Iterator<Item = RelayId> {
         self.loans.keys().map(|(_, id)| id.key().into())
@@ -174,6 +211,10 @@ impl Stakes {
             let loan = self.loans.remove(&key);
             released.push((id, member.worth() - loan.map_or(Amount::ZERO, |(_, lent)| lent)));
             released.extend(loan);
+        }
+        if !released.is_empty() {
+            self.borrowers
+                .retain(|_, relay| self.loans.contains_key(&(Role::Relay, relay.account())));
         }
         self.total -= released.iter().map(|&(_, stake)| stake).sum();
         released

@@ -108,6 +108,8 @@ message! {
         GivenAllowances(Vec<Option<crate::GivenAllowances>>),
         /// Answers a giver's query.
         Serials(Vec<Digest>),
+        /// Answers a sponsor's query, in the order asked. `None` is not lent now, or was lent before version 4.
+        Sponsored(Vec<Option<crate::RelayId>>),
     }
 
     /// An outcome and the certificate that covers it: under a kilobyte for a channel.

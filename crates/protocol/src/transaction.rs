@@ -184,6 +184,8 @@ message! {
         Entry,
         /// Allowances, for their holder or their giver.
         Allowances(AllowanceQuery),
+        /// The relays that are bonded with sponsored stakes, by those stakes' [accounts](Voucher::account_of).
+        Sponsored(Vec<AccountId>),
     }
 }
 
@@ -367,7 +369,10 @@ impl Transaction {
                 query: Query::Relay(_) | Query::Roots(_) | Query::Generations | Query::Entry,
                 ..
             } => 0,
-            Self::Query { query: Query::Accounts(ids) | Query::Purses(ids), .. } => ids.len(),
+            Self::Query {
+                query: Query::Accounts(ids) | Query::Purses(ids) | Query::Sponsored(ids),
+                ..
+            } => ids.len(),
             Self::Query { query: Query::Channels(ids), .. } => ids.len(),
             Self::Query { query: Query::Executed(ids), .. } => ids.len(),
             Self::Query { query: Query::Notes(ids), .. } => ids.len(),

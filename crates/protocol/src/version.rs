@@ -142,7 +142,7 @@ impl Transaction {
                 Query::Sink(..) | Query::Counted(..) | Query::Gifts(_) => Version::SECOND,
                 Query::Notes(_) | Query::Committee(..) | Query::Issued(_) => Version::SECOND,
                 Query::Executed(_) => Version::THIRD,
-                Query::Entry | Query::Allowances(_) => Version::FOURTH,
+                Query::Entry | Query::Allowances(_) | Query::Sponsored(_) => Version::FOURTH,
                 Query::Swap(SwapQuery::Locks(_) | SwapQuery::Offers | SwapQuery::Letters(..)) => {
                     Version::SECOND
                 }

@@ -165,9 +165,10 @@ impl Transaction {
                 query: Query::Sink(..) | Query::Counted(..) | Query::Generations | Query::Entry,
                 ..
             } => LOOKUP,
-            Self::Query { query: Query::Accounts(ids) | Query::Purses(ids), .. } => {
-                LOOKUP * ids.len()
-            }
+            Self::Query {
+                query: Query::Accounts(ids) | Query::Purses(ids) | Query::Sponsored(ids),
+                ..
+            } => LOOKUP * ids.len(),
             Self::Query { query: Query::Executed(ids), .. } => LOOKUP * ids.len(),
             Self::Query { query: Query::Channels(ids), .. } => LOOKUP * ids.len(),
             Self::Query { query: Query::Committee(..) | Query::Relay(_), .. } => LOOKUP,

@@ -120,6 +120,11 @@ fn a_sponsored_stake_bonds_one_relay_and_goes_back_to_its_sponsor() {
     assert_eq!(world.act(&volunteer, join(1, &volunteer)), TxResult::Refused(Refusal::Malformed));
     assert_eq!(state(&mut world).taken, [0b01]);
 
+    let stakes = [0, 1].map(|place| Voucher::account_of(user(0).id(), gift(place).public()));
+    let borrowers =
+        |world: &mut World| world.submit(Transaction::query(Query::Sponsored(stakes.into())));
+    assert_eq!(borrowers(&mut world), TxResult::Sponsored(vec![Some(volunteer.id()), None]));
+
     // What she adds is hers.
     let own = Amount(1 << 20);
     world.act(&user(1), Action::Transfer { to: volunteer.id(), amount: own });
@@ -127,6 +132,7 @@ fn a_sponsored_stake_bonds_one_relay_and_goes_back_to_its_sponsor() {
     world.act(&volunteer, Action::Unbond(Role::Relay));
     world.skip(params().unbond_epochs + 1);
     assert_eq!([&volunteer, &user(0)].map(|owner| world.balance(owner)), [own, left + stake]);
+    assert_eq!(borrowers(&mut world), TxResult::Sponsored(vec![None, None]));
 }
 
 const PROBE: u64 = 100_000;

@@ -102,9 +102,10 @@ pub fn cost_us(transaction: &Transaction) -> u64 {
             query: Query::Sink(..) | Query::Counted(..) | Query::Generations | Query::Entry,
             ..
         } => ITEM,
-        Transaction::Query { query: Query::Accounts(ids) | Query::Purses(ids), .. } => {
-            ITEM * ids.len()
-        }
+        Transaction::Query {
+            query: Query::Accounts(ids) | Query::Purses(ids) | Query::Sponsored(ids),
+            ..
+        } => ITEM * ids.len(),
         Transaction::Query { query: Query::Executed(ids), .. } => ITEM * ids.len(),
         Transaction::Query { query: Query::Channels(ids), .. } => ITEM * ids.len(),
         Transaction::Query { query: Query::Committee(..) | Query::Relay(_), .. } => ITEM,

@@ -67,6 +67,7 @@ impl Saved {
             deals: BTreeMap::new(),
             batches: Vec::new(),
             allowances: Vec::new(),
+            volunteers: BTreeMap::new(),
         };
         Self {
             campaign,

@@ -10,13 +10,14 @@ mod order;
 mod relays;
 mod run;
 mod singles;
+mod volunteers;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use tollgate_protocol::{
-    AccountId, Amount, BatchState, Digest, GivenAllowances, Timestamp, Transaction,
+    AccountId, Amount, BatchState, Digest, GivenAllowances, RelayId, Timestamp, Transaction,
 };
 
 pub use self::allowances::{AllowanceSummary, describe_period, periods_within};
@@ -43,6 +44,9 @@ pub struct Campaign {
     /// One for each batch, if its gifts are to renew.
     #[serde(default)]
     allowances: Vec<Option<GivenAllowances>>,
+    /// The relay that took the stake at each place.
+    #[serde(default)]
+    volunteers: BTreeMap<u32, RelayId>,
 }
 
 /// What a name stands for.
@@ -69,6 +73,9 @@ pub struct Row {
     /// If it renews, how many periods it has paid, counting the first.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub periods: Option<u32>,
+    /// If it is a stake, the relay that is bonded with it, if one is known to be.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub relay: Option<Option<RelayId>>,
 }
 
 /// What has become of a gift.
@@ -178,7 +185,8 @@ impl Campaign {
         };
         let label = labels.get(place as usize).cloned().unwrap_or_default();
         let periods = self.order.allowance.map(|_| self.use_of(place).unwrap_or_default().periods);
-        Row { number: place + 1, label, amount, state, link, periods }
+        let relay = (kind == Kind::Volunteer).then(|| self.volunteers.get(&place).copied());
+        Row { number: place + 1, label, amount, state, link, periods, relay }
     }
 }
 

@@ -243,6 +243,9 @@ impl Wallet {
         if may_renew || campaign.order.allowance.is_some() {
             campaign.allowances = self.read_given(&ids).await?;
         }
+        if campaign.order.kind == Kind::Volunteer {
+            self.read_volunteers(campaign).await?;
+        }
         self.date(campaign);
         Ok(())
     }

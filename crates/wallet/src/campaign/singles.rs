@@ -45,6 +45,7 @@ impl Wallet {
             number,
             label: String::new(),
             periods: None,
+            relay: None,
             amount: gift.amount(),
             state,
             link: invitation.or_else(|| Some(gift.to_string())),

@@ -152,6 +152,8 @@ fn a_volunteer_starts_from_one_link_invites_her_family_and_pauses_from_her_page(
     net.add(node.clone());
     wait("the sponsored relay", || node.is_healthy().then_some(()));
     assert_eq!(states(&founder, "volunteers"), ["taken", "waiting"]);
+    let listed = rows(&founder, &["gifts", "list", "volunteers"]);
+    assert_eq!([&listed[0]["relay"], &listed[1]["relay"]], [&json!(id), &Value::Null]);
     assert!(failure(&init(&copy)).contains("has been used"));
 
     let page = wait("her page", || fs::read_to_string(node.data.join("page.link")).ok());
