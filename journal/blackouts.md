@@ -40,5 +40,5 @@ A blocked relay has only an id, and a sponsor's labels are on its links. From ve
 
 ## What is left
 
-- Mirrors report nothing. They have no key, and most see only a CDN's address.
+- A mirror counts its users only in its own metrics, since it has no key, and only if it serves HTTPS itself, since otherwise it sees a CDN's address.
 - MaxMind's binary files are refused, and nothing is counted by ISP.

@@ -3,6 +3,7 @@
 //! It answers just what a relay would, so it holds no key and sees only sealed requests and public facts.
 
 use std::convert::Infallible;
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -27,7 +28,7 @@ use tollgate_transport::Transport;
 use tollgate_transport::wire::MAX_LEDGER_REQUEST_BYTES;
 use tollgate_uplink::Uplink;
 
-use crate::forward_request;
+use crate::{Countries, forward_request};
 
 const MAX_CONNECTIONS: usize = 900;
 /// For a handshake, and for a request's body.
@@ -59,6 +60,7 @@ pub enum BadCertificate {
 struct Server {
     uplink: Uplink,
     limit: Limit<IpPrefix>,
+    countries: Option<Arc<Countries>>,
     started: Instant,
 }
 
@@ -82,9 +84,10 @@ pub async fn serve_mirror(
     listener: TcpListener,
     certificate: Option<MirrorCertificate>,
     uplink: Uplink,
+    countries: Option<Arc<Countries>>,
 ) {
     let limit = Limit::new(PREFIX_RATE, TOTAL_RATE);
-    let server = Arc::new(Server { uplink, limit, started: Instant::now() });
+    let server = Arc::new(Server { uplink, limit, countries, started: Instant::now() });
     let cap = ConnectionCap::new(MAX_CONNECTIONS);
     loop {
         let Ok((stream, from)) = listener.accept().await else {
@@ -100,7 +103,7 @@ pub async fn serve_mirror(
                 }
                 None => Box::new(stream),
             };
-            let service = service_fn(|request| server.respond(request, IpPrefix::of(from.ip())));
+            let service = service_fn(|request| server.respond(request, from.ip()));
             let mut http = http1::Builder::new();
             http.timer(TokioTimer::new()).max_buf_size(16 << 10);
             http.serve_connection(TokioIo::new(stream), service).await.ok()
@@ -113,7 +116,7 @@ impl Server {
     async fn respond(
         &self,
         request: Request<Incoming>,
-        from: IpPrefix,
+        from: IpAddr,
     ) -> Result<Response<Full<Bytes>>, Infallible> {
         let body = self.answer(request, from).await;
         let response = Response::builder()
@@ -122,14 +125,17 @@ impl Server {
         Ok(response.body(body.unwrap_or_default().into()).expect("the head is well formed"))
     }
 
-    async fn answer(&self, request: Request<Incoming>, from: IpPrefix) -> Option<Vec<u8>> {
+    async fn answer(&self, request: Request<Incoming>, from: IpAddr) -> Option<Vec<u8>> {
         if request.method() != Method::POST {
             return None;
         }
         let body = Limited::new(request.into_body(), MAX_LEDGER_REQUEST_BYTES).collect();
         let body = timeout(TIMEOUT, body).await.ok()?.ok()?.to_bytes();
         rpc::decode_request(&body).ok()?;
-        let reply = match self.limit.allows(from, 1, self.started.elapsed()) {
+        if let Some(countries) = &self.countries {
+            countries.add(from);
+        }
+        let reply = match self.limit.allows(IpPrefix::of(from), 1, self.started.elapsed()) {
             true => forward_request(&self.uplink, &body).await,
             false => Err(RpcError::Busy),
         };

@@ -23,7 +23,7 @@ use crate::carry::{
     Priority, RendezvousService, Server, Services, Tickets, UdpService,
 };
 use crate::census::{Census, CensusPlanner};
-use crate::geoip::GeoIp;
+use crate::countries::Countries;
 use crate::identity::{AddressProofs, RotatingIdentity};
 use crate::overview::Sources;
 use crate::reachability::{CheckLimit, Host, PortMapper, last_prefix, port_mapper};
@@ -98,7 +98,8 @@ pub fn start_with(
     if let Some(error) = config.validation_error() {
         return Err(StartError::Config(error));
     }
-    let geoip = GeoIp::load(&config.geoip)?;
+    let started = tokio::time::Instant::now();
+    let countries = Countries::load(&config.geoip, uplink.network().params(), started)?;
     let (listener, udp) = port::listen(&config, &key)?;
     let api = config.api.map(tollgate_web::listen).transpose()?;
     let address =
@@ -125,7 +126,7 @@ pub fn start_with(
     let current = watch::Sender::new(config.clone());
     let unreached = Arc::new(Notify::new());
     let claim = watch::Sender::new(config.claim_within_quota(params));
-    let usage = Arc::new(Usage::new(params, geoip, tokio::time::Instant::now()));
+    let usage = Arc::new(Usage::new(params, countries, started));
     let server =
         assemble_server(&config, &key, &uplink, &hooks, &sessions, &earnings, &status, &usage, udp);
     let Server { tasks, scheduler, identity, .. } = &*server;

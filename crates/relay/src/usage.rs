@@ -3,8 +3,7 @@
 //! A probe looks like a user until its epoch has settled, but is over within a minute. So a channel's bytes count only
 //! once the channel or its connection has outlasted any probe. No address leaves the relay.
 
-use std::collections::{BTreeMap, HashMap};
-use std::hash::{BuildHasher, RandomState};
+use std::collections::HashMap;
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,23 +12,22 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 use tollgate_protocol::rpc::{self, Request};
 use tollgate_protocol::{
-    ByteCount, ChannelId, Country, Params, Rate, SecretKey, Signed, UsageReport, Version,
+    ByteCount, ChannelId, Params, Rate, SecretKey, Signed, UsageReport, Version,
 };
 use tollgate_uplink::{Uplink, exchange};
 
 use crate::carry::probe_window;
-use crate::geoip::{self, GeoIp};
+use crate::countries::Countries;
 
-/// Of channels, and of addresses in one epoch. It is 16 times the default `max_clients`.
-const MAX_REMEMBERED: usize = 1 << 16;
+/// It is 16 times the default `max_clients`.
+const MAX_CHANNELS: usize = 1 << 16;
 /// A channel that has not been paid on for so many epochs must outlast a probe again.
 const QUIET_EPOCHS: u32 = 6;
 
 pub(crate) struct Usage {
     longest_probe: Duration,
     epoch: Duration,
-    geoip: Option<GeoIp>,
-    hasher: RandomState,
+    countries: Option<Countries>,
     counts: Mutex<Counts>,
 }
 
@@ -46,10 +44,6 @@ struct Counts {
     /// Since `reported`.
     bytes: ByteCount,
     reported: Instant,
-    /// By a keyed hash of the address, since `epoch_began`.
-    users: HashMap<u64, Country>,
-    epoch_began: Instant,
-    last_epochs_users: Vec<(Country, u32)>,
 }
 
 struct Channel {
@@ -59,27 +53,19 @@ struct Channel {
 }
 
 impl Usage {
-    pub fn new(params: &Params, geoip: Option<GeoIp>, now: Instant) -> Self {
-        let counts = Counts {
-            channels: HashMap::new(),
-            bytes: ByteCount::ZERO,
-            reported: now,
-            users: HashMap::new(),
-            epoch_began: now,
-            last_epochs_users: Vec::new(),
-        };
+    pub fn new(params: &Params, countries: Option<Countries>, now: Instant) -> Self {
+        let counts = Counts { channels: HashMap::new(), bytes: ByteCount::ZERO, reported: now };
         Self {
             longest_probe: 2 * probe_window(params),
             epoch: Duration::from_millis(params.epoch_ms),
-            geoip,
-            hasher: RandomState::new(),
+            countries,
             counts: Mutex::new(counts),
         }
     }
 
     pub fn handle_receipt(&self, channel: ChannelId, more: ByteCount, payer: Payer, now: Instant) {
-        let Counts { channels, bytes, users, .. } = &mut *self.counts.lock();
-        if channels.len() >= MAX_REMEMBERED && !channels.contains_key(&channel) {
+        let Counts { channels, bytes, .. } = &mut *self.counts.lock();
+        if channels.len() >= MAX_CHANNELS && !channels.contains_key(&channel) {
             return;
         }
         let new = Channel { first_paid: now, last_paid: now, uncounted: ByteCount::ZERO };
@@ -90,11 +76,8 @@ impl Usage {
             return;
         }
         *bytes = bytes.saturating_add(std::mem::take(&mut channel.uncounted));
-        if let Some((geoip, address)) = self.geoip.as_ref().zip(payer.address)
-            && users.len() < MAX_REMEMBERED
-        {
-            let user = self.hasher.hash_one(geoip::locate(address));
-            users.entry(user).or_insert_with(|| geoip.country(address));
+        if let Some((countries, address)) = self.countries.as_ref().zip(payer.address) {
+            countries.add(address);
         }
     }
 
@@ -118,24 +101,12 @@ impl Usage {
 
     fn take_report(&self, now: Instant) -> UsageReport {
         let counts = &mut *self.counts.lock();
-        if now - counts.epoch_began >= self.epoch {
-            counts.epoch_began = now;
-            counts
-                .channels
-                .retain(|_, channel| now - channel.last_paid < QUIET_EPOCHS * self.epoch);
-            let mut by_country = BTreeMap::<_, u32>::new();
-            for country in std::mem::take(&mut counts.users).into_values() {
-                *by_country.entry(country).or_default() += 1;
-            }
-            let rounded =
-                |(country, count): (_, u32)| (country, count.next_multiple_of(UsageReport::BIN));
-            counts.last_epochs_users =
-                by_country.into_iter().map(rounded).take(UsageReport::MAX_COUNTRIES).collect();
-        }
+        counts.channels.retain(|_, channel| now - channel.last_paid < QUIET_EPOCHS * self.epoch);
         let elapsed = now - std::mem::replace(&mut counts.reported, now);
         let bits = std::mem::take(&mut counts.bytes).0.saturating_mul(8);
         let traffic = Rate(bits.saturating_mul(1000) / (elapsed.as_millis() as u64).max(1));
-        UsageReport { traffic, users: counts.last_epochs_users.clone() }
+        let users = self.countries.as_ref().map(|countries| countries.last_epoch(now));
+        UsageReport { traffic, users: users.unwrap_or_default() }
     }
 }
 
@@ -181,9 +152,10 @@ mod tests {
     fn direct_users_are_counted_once_an_epoch_and_rounded_up() {
         let file = tempfile::NamedTempFile::new().unwrap();
         std::fs::write(&file, "10.0.0.0,10.0.0.255,IR\n10.0.1.0,10.0.1.255,RU").unwrap();
-        let geoip = GeoIp::load(&[file.path().to_owned()]).unwrap();
+        let params = Params::for_epoch_ms(600_000);
         let start = Instant::now();
-        let usage = Usage::new(&Params::for_epoch_ms(600_000), geoip, start);
+        let countries = Countries::load(&[file.path().to_owned()], &params, start).unwrap();
+        let usage = Usage::new(&params, countries, start);
         let in_iran = (0..9).map(|host| Some(IpAddr::from([10, 0, 0, host])));
         let in_russia = [Some([10, 0, 1, 1].into()); 20];
         for address in in_iran.chain(in_russia).chain([None]) {

@@ -2,12 +2,13 @@
 
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::Context;
 use tokio::runtime::Runtime;
 use tollgate_app::restarts::{self, Ended};
 use tollgate_platform::{files, process};
-use tollgate_relay::{MirrorCertificate, serve_mirror};
+use tollgate_relay::{Countries, MirrorCertificate, serve_mirror};
 use tollgate_uplink::Uplink;
 
 pub const DATA: &str = "mirror-data";
@@ -35,6 +36,11 @@ pub struct Arguments {
     /// The certificate's private key, in PEM.
     #[arg(long, requires = "certificate", value_name = "FILE")]
     key: Option<PathBuf>,
+    /// Count users by country in /metrics, from a file like Tor's `geoip`. Repeat it for `geoip6`.
+    // Off by default, since no such file comes with the program, and behind a web server every user has its address. It
+    // shows in which country users have lost their relays. See journal/blackouts.md.
+    #[arg(long, requires_all = ["api", "certificate"], value_name = "FILE")]
+    geoip: Vec<PathBuf>,
     /// Where it keeps the newest list of validators.
     #[arg(long, default_value = DATA, value_name = "FOLDER")]
     data: PathBuf,
@@ -51,15 +57,18 @@ async fn serve(arguments: &Arguments) -> anyhow::Result<Ended> {
     let listener = tollgate_web::listen(arguments.listen)?;
     let uplink = Uplink::following(&arguments.network, None, &arguments.data)?;
     files::create_folder(&arguments.data)?;
+    let now = tokio::time::Instant::now();
+    let countries =
+        Countries::load(&arguments.geoip, uplink.network().params(), now)?.map(Arc::new);
     if let Some(api) = arguments.api {
-        crate::mirror_health::serve(api, &arguments.data, uplink.clone())?;
+        crate::mirror_health::serve(api, &arguments.data, uplink.clone(), countries.clone())?;
     }
     tracing::info!(address = %listener.local_addr()?, "mirror started");
     if let Some(MirrorCertificate { pin, .. }) = &certificate {
         tracing::info!("if no authority has signed its certificate, end its address with #{pin}");
     }
     let network = uplink.network().clone();
-    tokio::spawn(serve_mirror(listener, certificate, uplink));
+    tokio::spawn(serve_mirror(listener, certificate, uplink, countries));
     Ok(restarts::until_ended(stop, &network, network.log()).await)
 }
 

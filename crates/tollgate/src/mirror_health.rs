@@ -2,17 +2,20 @@
 
 use std::net::SocketAddr;
 use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
 use axum::Json;
 use axum::routing::get;
+use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 use serde::{Deserialize, Serialize};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tollgate_app::output::Output;
 use tollgate_app::{api_address, status};
+use tollgate_relay::Countries;
 use tollgate_uplink::Uplink;
 
 /// Between questions to the ledger, and for each answer.
@@ -21,13 +24,20 @@ const PROBLEM: &str = "no validator answers this mirror, so it can help no user"
 /// Names the record of its address, as another node's key does.
 const NAME: &str = "mirror";
 
+type UsersByCountry = Family<[(&'static str, String); 1], Gauge>;
+
 #[derive(Serialize, Deserialize)]
 struct Status {
     reaches_ledger: bool,
 }
 
 /// Serves `/health`, `/metrics` and `/v1/status` until the runtime ends.
-pub fn serve(api: SocketAddr, data: &Path, uplink: Uplink) -> anyhow::Result<()> {
+pub fn serve(
+    api: SocketAddr,
+    data: &Path,
+    uplink: Uplink,
+    countries: Option<Arc<Countries>>,
+) -> anyhow::Result<()> {
     let listener = tollgate_web::listen(api)?;
     api_address::record(&data.join(NAME), data, listener.local_addr().ok());
     let gauge = Gauge::<i64>::default();
@@ -37,6 +47,15 @@ pub fn serve(api: SocketAddr, data: &Path, uplink: Uplink) -> anyhow::Result<()>
         "Whether a validator answered its last check",
         gauge.clone(),
     );
+    if let Some(countries) = countries {
+        let users = UsersByCountry::default();
+        registry.register(
+            "users",
+            "Addresses that asked in the last epoch, rounded up",
+            users.clone(),
+        );
+        tokio::spawn(follow_users(countries, users));
+    }
     let read = gauge.clone();
     let status = move || Status { reaches_ledger: read.get() == 1 };
     let checked = status.clone();
@@ -51,6 +70,21 @@ pub fn serve(api: SocketAddr, data: &Path, uplink: Uplink) -> anyhow::Result<()>
         }
     });
     Ok(())
+}
+
+async fn follow_users(countries: Arc<Countries>, users: UsersByCountry) {
+    let mut shown = Vec::new();
+    loop {
+        sleep(Duration::from_secs(1)).await;
+        let counts = countries.last_epoch(Instant::now());
+        if counts != shown {
+            users.clear();
+            for (country, count) in &counts {
+                users.get_or_create(&[("country", country.to_string())]).set((*count).into());
+            }
+            shown = counts;
+        }
+    }
 }
 
 /// `tollgate status`, for the mirror that has this data folder.

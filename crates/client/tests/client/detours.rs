@@ -43,7 +43,7 @@ pub fn start_mirror(world: &World, is_honest: bool) -> (Mirror, Arc<AtomicUsize>
         let is_dropped = !is_honest && matches!(request, Request::Sealed(_));
         if is_dropped { Fate::LoseRequest } else { Fate::Answer }
     });
-    tokio::spawn(serve_mirror(listener, Some(certificate), uplink));
+    tokio::spawn(serve_mirror(listener, Some(certificate), uplink, None));
     (mirror.parse().unwrap(), requests)
 }
 
@@ -375,7 +375,7 @@ async fn a_hello_to_a_mirror_offers_the_old_ciphers_that_browsers_do() {
 fn start_mirror_behind_http_2(world: &World) -> Mirror {
     let origin = listen();
     let origin_address = origin.local_addr().unwrap();
-    tokio::spawn(serve_mirror(origin, None, world.chain.uplink()));
+    tokio::spawn(serve_mirror(origin, None, world.chain.uplink(), None));
     let forward = move |request: hyper::Request<Incoming>| async move {
         assert_eq!((request.uri().scheme_str(), request.uri().path()), (Some("https"), "/a/path"));
         let stream = TokioIo::new(TcpStream::connect(origin_address, None).await.unwrap());

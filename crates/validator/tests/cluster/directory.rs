@@ -196,3 +196,27 @@ async fn the_table_of_blocked_relays_has_the_last_word_of_each_bonded_one() {
     assert_eq!(rig.get(0, "/v1/blocked").await, Some(json!([])));
     rig.finish().await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_bonded_relays_usage_is_shown_by_every_validator_until_it_stops_reporting() {
+    use tollgate_protocol::{Country, Rate, UsageReport};
+
+    let rig = Rig::started(40_000).await;
+    rig.bond_relay().await;
+    let report = async |key: &SecretKey| {
+        let users = vec![(Country::parse("IR").unwrap(), 8)];
+        let report = UsageReport { traffic: Rate(7_000), users };
+        let request = Request::ReportUsage(Signed::new(rig.network.id(), key, report));
+        rig.through(0).ask_all(&request).await
+    };
+    let shows = async |totals| (rig.get(1, "/v1/usage").await? == totals).then_some(());
+    let is_passed_on = async || {
+        report(&rig.relay).await.ok()?;
+        shows(json!({ "traffic_bps": 7_000, "relays_with_users": 1, "users": { "IR": 8 } })).await
+    };
+    eventually("another validator to show it", is_passed_on).await;
+    assert_eq!(report(&SecretKey::generate()).await, Err(RpcError::Forbidden.into()));
+    let nothing = json!({ "traffic_bps": 0, "relays_with_users": 0, "users": {} });
+    eventually("it to lapse", async || shows(nothing.clone()).await).await;
+    rig.finish().await;
+}
