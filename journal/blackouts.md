@@ -24,7 +24,7 @@ So a channel counts only once it, or its connection, has lasted twice a probe's 
 
 ## The alert
 
-`UsersCutOff` fires when the traffic, or the number of relays with users, has been under a quarter of its lower quartile for 2 minutes. A mean would fire after each burst, and a fixed floor fits one size of network. The quartile of the last 30 minutes follows the hour of the day, and that of the last day keeps the alert firing through a long blackout.
+`UsersCutOff` fires when the traffic, or the number of relays with users, has been under a quarter of its lower quartile for 2 minutes. A mean would fire after each burst, and a fixed floor fits one size of network. The quartile of the last 30 minutes follows the hour of the day, and that of the last day keeps the alert firing for 6 hours, after which it clears though the blackout may go on.
 
 Nothing checks a report. One relay can hide a fall in the sum, but not in the number of relays. It can cause a false alert by reporting too much for 23 minutes and then stopping. A validator can do both. A network with a handful of users also fires it when those stop together.
 

@@ -21,7 +21,7 @@ A witness that knows it has cosigned nothing sends a cosignature on the log's or
 
 An empty witness could launder an old disk by taking a head from it. So a validator offers none to a witness that is empty or behind until it knows where the log ends.
 
-Empty witnesses still count in two places: before a log's first block, where the founder's own record decides, and when an operator names them in place of others.
+Empty witnesses still count in two places: before a log's first block, where the founder's own record decides, and when a network that has none appoints its first. We also let them count when an operator named them in place of others. An outside test then restored a backup from before a replacement, with the new witnesses emptied and still named in `validator.toml`, and lost all 34 payments. Such a list now counts only its witnesses that know, so a cold start waits for replacements that were not made by `witness init`.
 
 ## Who is enough
 
@@ -37,6 +37,7 @@ The cost is that a network whose witnesses are gone for good must declare a poss
 
 ## What cannot be told
 
-- Old disks on over a third of the witnesses that are no older than the validators' own. Only a relay's or a client's later head stops that.
-- Images of the founders from before a log's first block, with emptied witnesses, unless that log began with a restart that declared no loss.
+- Empty and old disks on over a third of the witnesses together, if the old ones are no older than the validators' own. Two empty, one old and one that lags lost payments in an outside test, since all four had answered. Only a relay's or a client's later head stops that.
+- Images of the founders from before a log's first block, with emptied witnesses. After a restart that declared no loss, that is told only if the last witnesses are among those emptied.
+- A backup from before a network's first witnesses, if those are all emptied.
 - Operators who appoint new witnesses to get restored validators going.

@@ -186,7 +186,8 @@ impl Chain {
         } else {
             hearing.of_witnesses(in_force, self.cosigned_by(in_force))
         };
-        let is_new = |witness| !in_force.contains(witness);
+        // A list that replaces another may have cosigned after this disk's end, so its empty witnesses do not count.
+        let is_new = |_| in_force.is_empty();
         match heard {
             Heard::Enough => Heard::Enough,
             // The log has its operator's choice, and has not followed it.

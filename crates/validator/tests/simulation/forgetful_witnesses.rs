@@ -90,6 +90,23 @@ fn a_restore_heals_with_two_emptied_witnesses_and_halts_with_four() {
 }
 
 #[test]
+fn emptied_witnesses_that_replaced_others_after_the_backup_do_not_count_as_new() {
+    with_witnesses(async |cluster, clients, all| {
+        let (former, present) = all.split_at(4);
+        let backup = outdated_backup(cluster, clients).await;
+        for site in &cluster.hosts {
+            site.name_witnesses(crate::witnesses::ids(present));
+            cluster.simulation.wait(Duration::from_secs(20)).await;
+        }
+        former.iter().for_each(|witness| witness.is_down.set(true));
+        assert_nothing_is_lost(cluster, clients, &cluster.hosts).await;
+        restore_from(cluster, &backup);
+        present.iter().for_each(Witness::lose_disk);
+        assert_wait(cluster, &cluster.hosts, Standing::AwaitingWitnesses).await;
+    });
+}
+
+#[test]
 fn a_restart_that_names_new_witnesses_begins_only_once_the_last_ones_run_on_it() {
     with_witnesses(async |cluster, clients, all| {
         let (last, new) = all.split_at(4);
