@@ -20,7 +20,7 @@ A relay with no users sends nothing, and nor does a validator with no reports. V
 
 We first meant to leave out connections that had claimed a prober's priority. But a prober shows that claim only if it reads low, and otherwise looks like a user until its epoch settles. Probes go on in a blackout, and on a small network they are most of the traffic.
 
-So a channel counts only once it, or its connection, has lasted twice a probe's window, which is 98 s. Its earlier bytes then count too, so a relay's first report is too high. Users whose channel and connection both last less than that are missed.
+So a channel counts only once it, or its connection, has been fetching for twice a probe's window, which is 98 s, from its first 64 KiB on. We first went by a connection's age, and a devnet with probes alone then showed up to 77 Mbit/s, since probers connect at a random time before their turn. Its earlier bytes then count too, so a relay's first report is too high. Users whose channel and connection both last less than that are missed.
 
 ## The alert
 
@@ -28,7 +28,7 @@ So a channel counts only once it, or its connection, has lasted twice a probe's 
 
 Nothing checks a report. One relay can hide a fall in the sum, but not in the number of relays. It can cause a false alert by reporting too much for 23 minutes and then stopping. A validator can do both. A network with a handful of users also fires it when those stop together.
 
-One run on a devnet had 10-minute epochs, 3 relays, 3 users who fetched 1 MB at random moments, and Prometheus with the shipped rules. In 21 minutes of use, across two epochs' ends, the alert was never pending. It was firing 180 s after the users were frozen.
+One run on a devnet had 10-minute epochs, 3 relays, 3 users who fetched 1 MB at random moments, and Prometheus with the shipped rules. In 21 minutes of use, across two epochs' ends, the alert was never pending. It was firing 180 s after the users were frozen, and for 6 minutes, since Prometheus had only those 21 minutes to compare with. That run had no probes.
 
 ## Countries
 

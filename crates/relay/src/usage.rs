@@ -1,7 +1,7 @@
 //! Counts what users pay for, and where they are, and reports that to a validator.
 //!
-//! A probe looks like a user until its epoch has settled, but is over within a minute. So a channel's bytes count only
-//! once the channel or its connection has outlasted any probe. No address leaves the relay.
+//! A probe looks like a user until its epoch has settled, and may connect minutes early, but fetches for under a minute.
+//! So a channel's bytes count only once it, or its connection, has been fetching for longer. No address leaves the relay.
 
 use std::collections::HashMap;
 use std::net::IpAddr;
@@ -23,6 +23,8 @@ use crate::countries::Countries;
 const MAX_CHANNELS: usize = 1 << 16;
 /// A channel that has not been paid on for so many epochs must outlast a probe again.
 const QUIET_EPOCHS: u32 = 6;
+/// More than a probe pays for while it waits for its turn.
+const FETCHING_FROM: ByteCount = ByteCount(64 << 10);
 
 pub(crate) struct Usage {
     longest_probe: Duration,
@@ -32,11 +34,17 @@ pub(crate) struct Usage {
 }
 
 /// A connection that pays.
-#[derive(Clone, Copy)]
 pub(crate) struct Payer {
     /// Unless it comes through another relay.
-    pub address: Option<IpAddr>,
-    pub age: Duration,
+    address: Option<IpAddr>,
+    activity: Activity,
+}
+
+/// Since when a channel or a connection has been fetching.
+#[derive(Default)]
+struct Activity {
+    paid: ByteCount,
+    since: Option<Instant>,
 }
 
 struct Counts {
@@ -47,9 +55,26 @@ struct Counts {
 }
 
 struct Channel {
-    first_paid: Instant,
+    activity: Activity,
     last_paid: Instant,
     uncounted: ByteCount,
+}
+
+impl Payer {
+    pub fn new(address: Option<IpAddr>) -> Self {
+        Self { address, activity: Activity::default() }
+    }
+}
+
+impl Activity {
+    /// Takes a payment, and says for how long it has been fetching.
+    fn add(&mut self, more: ByteCount, now: Instant) -> Duration {
+        self.paid = self.paid.saturating_add(more);
+        if self.paid < FETCHING_FROM {
+            return Duration::ZERO;
+        }
+        now - *self.since.get_or_insert(now)
+    }
 }
 
 impl Usage {
@@ -63,16 +88,24 @@ impl Usage {
         }
     }
 
-    pub fn handle_receipt(&self, channel: ChannelId, more: ByteCount, payer: Payer, now: Instant) {
+    pub fn handle_receipt(
+        &self,
+        channel: ChannelId,
+        more: ByteCount,
+        payer: &mut Payer,
+        now: Instant,
+    ) {
         let Counts { channels, bytes, .. } = &mut *self.counts.lock();
         if channels.len() >= MAX_CHANNELS && !channels.contains_key(&channel) {
             return;
         }
-        let new = Channel { first_paid: now, last_paid: now, uncounted: ByteCount::ZERO };
+        let new =
+            Channel { activity: Activity::default(), last_paid: now, uncounted: ByteCount::ZERO };
         let channel = channels.entry(channel).or_insert(new);
         channel.last_paid = now;
         channel.uncounted = channel.uncounted.saturating_add(more);
-        if payer.age.max(now - channel.first_paid) <= self.longest_probe {
+        if payer.activity.add(more, now).max(channel.activity.add(more, now)) <= self.longest_probe
+        {
             return;
         }
         *bytes = bytes.saturating_add(std::mem::take(&mut channel.uncounted));
@@ -132,17 +165,18 @@ mod tests {
     }
 
     #[test]
-    fn a_pull_is_never_counted_and_a_user_is_in_full_though_she_reconnects() {
+    fn a_pull_is_never_counted_though_it_connects_early_and_a_user_is_in_full_though_she_reconnects()
+     {
         let start = Instant::now();
         let usage = Usage::new(&Params::for_epoch_ms(600_000), None, start);
         let [probe, user] = [1, 2].map(|byte| ChannelId([byte; 32]));
-        for second in 0..50 {
-            let payer = Payer { address: None, age: seconds(second) };
-            usage.handle_receipt(probe, MB, payer, start + seconds(second));
+        let mut prober = Payer::new(None);
+        usage.handle_receipt(probe, ByteCount(2_000), &mut prober, start);
+        for second in 150..200 {
+            usage.handle_receipt(probe, MB, &mut prober, start + seconds(second));
         }
         for second in (0..200).step_by(10) {
-            let payer = Payer { address: None, age: seconds(1) };
-            usage.handle_receipt(user, MB, payer, start + seconds(second));
+            usage.handle_receipt(user, MB, &mut Payer::new(None), start + seconds(second));
         }
         assert_eq!(usage.take_report(start + seconds(200)).traffic, Rate(800_000));
         assert_eq!(usage.take_report(start + seconds(230)), UsageReport::default());
@@ -158,13 +192,10 @@ mod tests {
         let usage = Usage::new(&params, countries, start);
         let in_iran = (0..9).map(|host| Some(IpAddr::from([10, 0, 0, host])));
         let in_russia = [Some([10, 0, 1, 1].into()); 20];
+        let channel = ChannelId([1; 32]);
+        usage.handle_receipt(channel, MB, &mut Payer::new(None), start);
         for address in in_iran.chain(in_russia).chain([None]) {
-            usage.handle_receipt(
-                ChannelId([1; 32]),
-                MB,
-                Payer { address, age: seconds(200) },
-                start,
-            );
+            usage.handle_receipt(channel, MB, &mut Payer::new(address), start + seconds(200));
         }
         let users_at = |second| {
             let users = usage.take_report(start + seconds(second)).users.into_iter();
