@@ -20,7 +20,7 @@ A relay with no users sends nothing, and nor does a validator with no reports. V
 
 We first meant to leave out connections that had claimed a prober's priority. But a prober shows that claim only if it reads low, and otherwise looks like a user until its epoch settles. Probes go on in a blackout, and on a small network they are most of the traffic.
 
-So a channel counts only once it, or its connection, has been fetching for twice a probe's window, which is 98 s, from its first 64 KiB on. We first went by a connection's age, and a devnet with probes alone then showed up to 77 Mbit/s, since probers connect at a random time before their turn. Its earlier bytes then count too, so a relay's first report is too high. Users whose channel and connection both last less than that are missed.
+So a channel counts only once it, or its connection, has been fetching for twice a probe's window, which is 98 s, from its first 64 KiB on. We first went by a connection's age, and a devnet with probes alone then showed up to 77 Mbit/s, since probers connect at a random time before their turn. The same run now shows 0. Its earlier bytes then count too, so a relay's first report is too high. Users whose channel and connection both last less than that are missed.
 
 ## The alert
 
