@@ -17,6 +17,7 @@ use tollgate_protocol::HostRule;
 use crate::direct::Direct;
 use crate::dns::{DNS_PORT, Dns, GivenResolvers, Resolvers, Transport, is_made_up};
 use crate::fragments::Fragments;
+use crate::machine::is_private;
 use crate::tcp::{Connection, PAUSED_READER};
 use crate::tun::{Ends, MTU, Packet, Tun};
 
@@ -225,7 +226,8 @@ impl Device {
             return Some(Way::Dns(self.dns.clone(), address));
         }
         if !is_made_up(address) {
-            if resolvers.bypass.covers(address) {
+            // An app's TUN may have no routes that exempt the local network.
+            if is_private(address) || resolvers.bypass.covers(address) {
                 return Some(Way::Direct(Direct::Address(destination)));
             }
             return Some(Way::Tollgate(address.to_string(), port));

@@ -1,6 +1,7 @@
 //! What the machine says of the network that it is on. That changes, so ask at each use.
 
 use std::net::{IpAddr, SocketAddr, SocketAddrV6};
+use std::sync::LazyLock;
 
 use if_addrs::IfAddr;
 use ipnet::IpNet;
@@ -11,6 +12,8 @@ use crate::dns::{DNS_PORT, is_made_up};
 /// Private, link-local, multicast and broadcast addresses, which no exit could reach.
 const PRIVATE_RANGES: &str = "10.0.0.0/8 100.64.0.0/10 169.254.0.0/16 172.16.0.0/12 192.168.0.0/16 224.0.0.0/3 \
     fc00::/7 fe80::/10 ff00::/8";
+static PRIVATE: LazyLock<Vec<IpNet>> =
+    LazyLock::new(|| PRIVATE_RANGES.split(' ').filter_map(|range| range.parse().ok()).collect());
 /// The last two name the network's resolvers where the first has only a stub.
 const RESOLVER_FILES: [&str; 3] = [
     "/etc/resolv.conf",
@@ -74,9 +77,13 @@ impl Lookups {
     }
 }
 
+/// Whether it is in a range that no site has. An exit that was given such an address could pose as the user's router.
+pub(crate) fn is_private(address: IpAddr) -> bool {
+    PRIVATE.iter().any(|range| range.contains(&address.to_canonical()))
+}
+
 /// The private ranges, and the subnets that the machine has an address in.
 pub(crate) fn local_ranges() -> Vec<IpNet> {
-    let private = PRIVATE_RANGES.split(' ').filter_map(|range| range.parse().ok());
     let subnets = if_addrs::get_if_addrs().into_iter().flatten().filter_map(|interface| {
         // The network chooses the prefix. A shorter one is no single link, and could cover the internet.
         let (length, shortest) = match &interface.addr {
@@ -86,7 +93,7 @@ pub(crate) fn local_ranges() -> Vec<IpNet> {
         let is_link = length >= shortest && !interface.is_loopback() && !is_made_up(interface.ip());
         IpNet::new(interface.ip(), length).ok().filter(|_| is_link)
     });
-    private.chain(subnets.map(|subnet| subnet.trunc())).collect()
+    PRIVATE.iter().copied().chain(subnets.map(|subnet| subnet.trunc())).collect()
 }
 
 /// A name's addresses in hosts(5).

@@ -189,6 +189,9 @@ def check_traffic() -> None:
     ask(f"transfer {site}")
     ask(f"call {site} 8000")
     ask(f"call {FOREIGN} 8000")
+    # The exit has no route to the home's own network.
+    assert ask(f"address {ROUTER}") == "192.168.3.2"
+    ask(f"call {ROUTER} 1200")
 
 
 def join(app: App) -> None:
