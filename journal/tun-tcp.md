@@ -27,7 +27,7 @@ That guess was wrong: the rules also send in what the machine forwards. An outsi
 | 1 MB behind a link of 1,420 bytes | Nothing in 30 s | 0.2 s | Obey "fragmentation needed" and "packet too big" |
 | A guest's datagram that needs fragments, in either family | Lost | Echoed, up to 60 kB | Join fragments, and let answers be split |
 
-Two sockets on virtual time, with 20 Mbps and a round trip of 4 ms, take 1.03 times the link's own time with no loss, 1.04 at 1% and 1.36 at 5% (a model, means of 3 seeds). The gains of SACK and of the congestion window were not measured apart.
+Two sockets on virtual time, with 20 Mbps and a round trip of 4 ms, take 1.03 times the link's own time with no loss, 1.04 at 1% and 1.36 at 5% (a model, means of 3 seeds). For the machine's own programs, 400 MB took 0.78, 0.82 and 0.86 s of CPU before, and 0.78, 0.85 and 1.16 s after (in turns, lightly optimised builds, a busy machine). The gains of SACK and of the congestion window were not measured apart.
 
 | Choice | Rejected, and not built |
 | --- | --- |

@@ -591,6 +591,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | one block | One IPv6 /29 takes 45% of all bytes | Fixed: [entry](../address-blocks.md) |
 | tun upkeep | Once IPv6 is turned off, no IPv4 rule comes back | Fixed: [entry](../routes-fail-closed.md) |
 | tun guests | A guest's download hangs behind a narrow link, and crawls at 1% loss | Fixed: [entry](../tun-tcp.md#a-hotspots-guests) |
+| app's LAN | An app's TUN sends private addresses to the exit | Fixed: [entry](../android.md#what-is-tested) |
 | invite reload | Reloading an invitation form whose answer was lost pays twice | Fixed: [entry](../forms.md) |
 | pages 15 | "Spent lately 0 B" in a halt, and a refused amount hides the last invitation | Fixed: [entry](../forms.md) |
 | outside: hours | A relay keeps its hours in UTC when its zone cannot be loaded | Fixed: [entry](bug-hours-in-utc.md) |
