@@ -48,4 +48,6 @@ With 2,000 relays at once on 2 crowded cores, 20% were listed in 65 s. We found 
 Relays now wait up to 5 s for a turn, every request is noted, and the collector asks at once. Our first version gave up on a certificate after 2 s, and on those cores listed **0.4%**: all began, and none finished. A slow one now only gives up its place.
 
 On 6 quiet cores, the old build listed all 2,000 in 16.9 s and the new in 14.1 s, on 0.52 and 0.45 cores of a validator (one run each). So most of the regression was not in those causes.
-Signing prefixes now runs at a low priority, and we think that the lab's relays, on the same cores, starved it. We did not confirm that, nor run the final build on crowded cores. **40,000 relays were not run.**
+Signing prefixes now runs at a low priority, and we think that the lab's relays, on the same cores, starved it. We did not confirm that, nor run the final build on crowded cores.
+
+On 12 quiet cores, with every default limit on, **12,000 relays at once were all listed within 50 s**, and half within 32 s (one run, 4 validators). The epoch ended about then. 96% were paid for it, and the 99th percentile waited 5.9 s. **40,000 were not run.**
