@@ -152,4 +152,5 @@ One machine holds one real validator at this size, beside a stand-in with no min
 1. With the mint, 200,000 relays and 30 real peers, what multiple of Driftway do 31 validators and 7 witnesses settle within 2.5 s?
 2. Does the checker find every promise kept on a whole run with witnesses?
 
-We rehearse on 7 small hosts first, to see that witnesses run on a host of their own, and how much disk a host has.
+We rehearsed on 7 small hosts first, to see that witnesses run on a host of their own.
+The rig should pass at 1.2 times a load before a cluster is borrowed for it. At 6 times Driftway it kept up, but paid after 3.6 s and `pace` was 0.55 busy. So we chose 4 times, and not 5.
