@@ -32,8 +32,8 @@ pub struct Dealer {
     knee: Knee,
     /// Every path ends in an exit, so where exits are scarce they are fuller than the rest.
     exit_knee: Knee,
-    /// Some home had a capacity when the weights were computed. Otherwise the hosting list holds nobody back.
-    has_homes: bool,
+    /// Only hosted relays had a capacity when the weights were computed, so the hosting list holds nobody back.
+    is_all_hosted: bool,
     /// Relays that have been added or have changed since the weights were computed.
     unweighed: usize,
 }
@@ -81,7 +81,7 @@ impl Dealer {
             away: BTreeSet::new(),
             knee: Knee::default(),
             exit_knee: Knee::default(),
-            has_homes: false,
+            is_all_hosted: false,
             unweighed: 0,
         }
     }
@@ -211,7 +211,7 @@ impl Dealer {
 
     /// What holds back a relay in this prefix.
     pub fn prospects(&self, relay: RelayId, prefix: RoutedPrefix) -> Prospects {
-        let is_hosted = self.has_homes && self.hosting_list.contains(prefix);
+        let is_hosted = !self.is_all_hosted && self.hosting_list.contains(prefix);
         let weighted = self.relays.get(&relay).filter(|weighted| weighted.scored_in.is_some());
         let capacity = self.load(prefix, self.scored.get(&relay)).capacity;
         let is_crowded = weighted.zip(capacity).is_some_and(|(weighted, capacity)| {
@@ -298,7 +298,8 @@ impl Dealer {
     fn weigh(&mut self, members: Vec<RelayLoad>) {
         let exits = self.relays.values().zip(&members).filter(|(weighted, _)| weighted.is_exit);
         let exits = Vec::from_iter(exits.map(|(_, member)| *member));
-        self.has_homes = members.iter().any(RelayLoad::is_counted_home);
+        self.is_all_hosted = members.iter().any(|member| member.score.is_some())
+            && !members.iter().any(RelayLoad::is_counted_home);
         let weights = self.knee.weigh(&members);
         for ((weighted, member), weight) in self.relays.values_mut().zip(members).zip(weights) {
             weighted.scored_in = member.score.map(|_| member.prefix);
