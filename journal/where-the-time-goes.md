@@ -154,3 +154,52 @@ One machine holds one real validator at this size, beside a stand-in with no min
 
 We rehearsed on 7 small hosts first, to see that witnesses run on a host of their own.
 The rig should pass at 1.2 times a load before a cluster is borrowed for it. At 6 times Driftway it kept up, but paid after 3.6 s and `pace` was 0.55 busy. So we chose 4 times, and not 5.
+
+## Four times Driftway: overloaded at the first end
+
+    tollgate-lab run fivefold.toml --scale 0.8 --form full --no-control --witness-hosts 4 --hosts … --host-index N --out DIR
+
+This is one run of 806cc09e, which has [larger blocks](full-blocks.md) and [the shorter grace](payout-path.md), and no shedding. It had 31 validators, 29 hosts of load and 4 for the 7 witnesses, each of 8 EPYC cores with IFMA.
+The founders' first announcements are now spread over half an epoch, and not 2 minutes, since a running network's relays did not join at once.
+
+**The first epoch, with no fault, paid 99% of 160,000 relays after 33.6 s.** We stopped the run 100 s later, so it met no crowd or fault, and **the checker did not run**. The load's hosts were a third idle, and 15,125 of their timers fired late.
+
+| Seconds from the end | Blocks a second | Thousand receipts executed a second | The median validator's lag, s | Idle, % |
+| --- | ---: | ---: | ---: | ---: |
+| −40 to −20 | 4.2 | 171 | 0.6 | 23 |
+| −10 to −6 | 2.0 | 214 | 1.3 | 13 |
+| −6 to 0 | 2.3 | 145 | 1.8 | 10 |
+| 0 to 6 | 1.3 | 90 | 2.4 | 15 |
+| 6 to 30 | 1.4 | 171 | 1.8 | 16 |
+| 50 to 80 | 3.9 | 2 | 0.6 | 24 |
+
+| One validator's 8 cores, % | In mid-epoch | From 6 s before the end to 3 after | In `solo` |
+| --- | ---: | ---: | --- |
+| Ed25519 and X25519 | 6.5 | 22.1 | Yes |
+| The kernel | 9.0 | 19.5 | Only loopback |
+| The hosts' tunnel | 4.2 | 9.5 | No |
+| Copying and allocating | 4.3 | 9.9 | Yes |
+| HTTP, TLS and Tokio | 4.0 | 9.0 | Yes |
+| BLS | 8.3 | 3.2 | Not the mint's |
+| The ledger | 1.1 | 3.0 | Yes |
+| Hashes, and all else | 5.8 | 12.1 | Yes |
+| Idle | 56.8 | 11.7 | |
+
+- **It carries about 170,000 receipts a second, and the last 4.5 s bring 350,000.** Throughput fell as the last calls began, while the bytes received rose by half. So what binds is the cores, spent around many small requests. The ledger had 3% of them.
+- **Lateness feeds itself.** About 4.6 million receipts were executed between the end and the settling block. The backlog at the end should have been about 1.3 million, and the epoch had 3.0 million more claims than 4 times Driftway's.
+  A relay whose claim fails, or whose request for its payout meets a validator that is behind, sends every receipt again, since [a halted log's grace may be waiting](../crates/session/src/relay/claims.rs). Those are the next epoch's receipts, and they queue with this one's. We infer that from the counts and the code, and did not trace it.
+- **Hosts differ.** Other tenants took 9% of the median validator, and 25% of the worst, which was 20 s behind before the last calls. Six had not executed the settling block when the last relay was paid.
+- **It recovered by itself,** within 40 s of the end, but for the slowest. [An earlier build](whole-runs.md) at five times had not recovered after 100 s.
+- **A validator took 5.0 GiB,** after one epoch.
+
+**We guessed wrong.** `solo` kept up with 6 times Driftway, so we expected 3 to 4 s at 4 times. It leaves out the tunnel, most of the kernel's work and other tenants, which are about 3 of the 8 cores here.
+And its relays replay a schedule, so they never send more when answers are late. On these hosts the limit is about twice Driftway (arithmetic). Bare signatures, at 3.5 µs each, would allow 2.3 million receipts a second, so it is 13 times short of that roofline.
+
+What to try, in order:
+
+| Change | Expected gain (reasoned) |
+| --- | --- |
+| A relay sends everything again only when the ledger's clock shows an outage | Two thirds of the wait. It must be tried against `stutter` and `aftershocks`, which that rule is for. |
+| Fewer last calls where a relay has few channels, or when its last answer was slow | Two of each relay's four requests in the last 4.5 s, with their proofs and sends |
+| Fewer, larger batches: each validator still seals about 21 a second, and sends each to 30 peers | Part of the kernel's and the tunnel's 29% |
+| `solo`'s relays use the real `Claimer`, and its sockets cost what a host's do | None, but the rig would have shown this |
