@@ -17,6 +17,7 @@ Among 31, a note costs each validator 215 to sign, 31 to combine and 240 to chec
 | Eight lanes of IFMA | About 300, which is the roofline: 4 to 5 times | Neither blst nor Commonware has it for this curve, and we did not want arithmetic of our own around the mint's shares. |
 
 The shortlist keeps no estimate of any member's delay. Those whose parts made the last quorum are asked again, and the spares take turns. The rest are asked after twice the usual round, and at least 0.5 s.
+A member whose part is bad or of another era goes to the back. At first any reply kept its place, so two liars among seven delayed five rounds in five by 0.5 s, where they now delay one (one seeded run of each).
 Waiting for 21 of 23 should be a little slower than for 21 of 31, which is why a quiet mint asks all.
 
 **Its gain was not measured.** The engine's `bench` with 16 members on 6 cores did not finish its first 16,384 notes in the 45 s that we gave it, before or after. A simulation shows who is asked, and that deaths delay one round.

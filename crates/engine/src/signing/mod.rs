@@ -262,10 +262,12 @@ impl Signer {
         }
         let rank = async {
             let Some(asked) = first_asked else { return };
-            let has_quorum = |got: &BTreeMap<_, _>| got.len() >= ring.holders.quorum();
-            let answered = replies
-                .find(|got| has_quorum(got).then(|| Vec::from_iter(got.keys().copied())))
-                .await;
+            let quorum_in = |got: &BTreeMap<ValidatorId, Reply>| {
+                let mut givers = ring.holders.members().to_vec();
+                givers.retain(|id| got.get(id).is_some_and(|reply| reply.counts_in(ring)));
+                (givers.len() >= ring.holders.quorum()).then_some(givers)
+            };
+            let answered = replies.find(quorum_in).await;
             let took = self.host.uptime() - began;
             self.shortlist.lock().handle_round(&asked, |member| answered.contains(&member), took);
         };
@@ -296,6 +298,7 @@ impl Signer {
                 Ok(signatures) => return signatures,
                 Err(culprits) => {
                     tracing::warn!(?culprits, "validators sent bad parts of a signature");
+                    self.shortlist.lock().handle_liars(&culprits);
                     liars.extend(culprits);
                 }
             }

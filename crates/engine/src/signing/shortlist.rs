@@ -2,7 +2,7 @@
 //!
 //! A quorum's parts make the signatures, and any other member's work is wasted. So a round asks those whose parts came
 //! first last time, and a few spares, who take turns. A spare that is quicker than one of those takes its place. So
-//! work moves away from members that are far, busy or silent. The rest are asked only if a round is late.
+//! work moves away from members that are far, busy, silent or lying. The rest are asked only if a round is late.
 
 use std::time::Duration;
 
@@ -51,6 +51,11 @@ impl Shortlist {
             (!has_answered(member), !has_answered(member) && asked.contains(&member))
         });
         self.usual = (3 * self.usual + took) / 4;
+    }
+
+    /// These have given bad parts. Those take no work, and would otherwise keep them in front.
+    pub fn handle_liars(&mut self, liars: &[ValidatorId]) {
+        self.order.sort_by_key(|member| liars.contains(member));
     }
 }
 

@@ -1,11 +1,18 @@
 //! A crowd that wants more signatures than the validators can make.
 
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use bytes::Bytes;
 use futures::future::join_all;
-use tollgate_engine::simulation::Simulation;
-use tollgate_protocol::{BlindedNote, Denomination, Note, NoteRequest, RoutedPrefix, SecretKey};
+use tollgate_engine::simulation::{Machine, Simulation};
+use tollgate_engine::wire::{Interceptor, Topic, Transport};
+use tollgate_protocol::{
+    BlindedNote, Denomination, Note, NoteRequest, RoutedPrefix, SecretKey, ValidatorId,
+};
 
 use crate::chain::PAID_AND_NOTED;
-use crate::harness::{Actor, Harness, seconds};
+use crate::harness::{Harness, seconds};
 
 #[test]
 fn validators_that_decline_different_requests_still_finish_all_that_they_take_on() {
@@ -29,41 +36,93 @@ fn validators_that_decline_different_requests_still_finish_all_that_they_take_on
     });
 }
 
+/// How long the first validator takes to have eight notes signed.
+async fn mint_many(harness: &Harness, number: u8) -> Duration {
+    let network = &harness.world.network;
+    let host = harness.simulation.host();
+    let note = |nth| BlindedNote::new(&SecretKey::from_seed([8 * number + nth; 32]), network.era());
+    let notes = Vec::from_iter((0..8).map(note));
+    let request = |note: &BlindedNote| NoteRequest {
+        denomination: Denomination::SMALLEST,
+        blinded: note.blind(network.id()),
+    };
+    let requests = notes.iter().map(request).collect();
+    let began = host.uptime();
+    let engine = harness.actors[0].engine();
+    let minted = engine.mint(network.era(), requests, PAID_AND_NOTED.into());
+    let signed = host.within(seconds(5), minted).await.expect("notes in time").expect("good notes");
+    let notes = notes.iter().zip(&signed).map(|(note, by)| note.unblind(by).expect("a point"));
+    assert_eq!(Note::verify_all(network, &Vec::from_iter(notes)), [true; 8]);
+    host.uptime() - began
+}
+
+/// Has a first round signed, and returns the places of the members that were asked.
+async fn first_asked(harness: &Harness) -> Vec<usize> {
+    mint_many(harness, 0).await;
+    harness.simulation.wait(seconds(1)).await;
+    let was_asked = |&place: &usize| harness.actors[place].chain().asked.lock().contains(&u64::MAX);
+    (0..harness.actors.len()).filter(was_asked).collect()
+}
+
+async fn late_of_five_rounds(harness: &Harness) -> usize {
+    let mut late = 0;
+    for number in 1..6 {
+        late += usize::from(mint_many(harness, number).await >= seconds(1) / 2);
+    }
+    late
+}
+
 #[test]
 fn six_of_seven_sign_many_notes_and_two_deaths_delay_only_one_round() {
     Simulation::run(1, async |simulation| {
         let harness = Harness::founded(&simulation, 7).await;
-        let network = &harness.world.network;
-        let host = simulation.host();
-        let round = async |number: u8| {
-            let note = |nth| {
-                BlindedNote::new(&SecretKey::from_seed([8 * number + nth; 32]), network.era())
-            };
-            let notes = Vec::from_iter((0..8).map(note));
-            let request = |note: &BlindedNote| NoteRequest {
-                denomination: Denomination::SMALLEST,
-                blinded: note.blind(network.id()),
-            };
-            let requests = notes.iter().map(request).collect();
-            let began = host.uptime();
-            let engine = harness.actors[0].engine();
-            let minted = engine.mint(network.era(), requests, PAID_AND_NOTED.into());
-            let signed = host.within(seconds(5), minted).await.expect("notes in time").unwrap();
-            let notes = notes.iter().zip(&signed).map(|(note, by)| note.unblind(by).unwrap());
-            assert_eq!(Note::verify_all(network, &Vec::from_iter(notes)), [true; 8]);
-            host.uptime() - began
-        };
-        round(0).await;
-        simulation.wait(seconds(1)).await;
-        let was_asked = |actor: &&Actor| actor.chain().asked.lock().contains(&u64::MAX);
-        let asked = Vec::from_iter(harness.actors.iter().filter(was_asked));
+        let asked = first_asked(&harness).await;
         assert_eq!(asked.len(), 5);
 
-        asked[..2].iter().for_each(|actor| actor.machine.kill());
-        let mut late = 0;
-        for number in 1..6 {
-            late += usize::from(round(number).await >= seconds(1) / 2);
-        }
+        harness.machines(asked[..2].to_vec()).iter().for_each(Machine::kill);
+        let late = late_of_five_rounds(&harness).await;
         assert!(late <= 1, "{late}");
     });
+}
+
+/// Once it is given a place, it changes that byte in each of its replies with many notes.
+#[derive(Default)]
+struct Spoiler(OnceLock<usize>);
+
+impl Spoiler {
+    /// After a reply's tag, its subject's id, and the tag of a part.
+    const ERA: usize = 34;
+    const SECOND_NOTE: usize = 120;
+}
+
+impl Interceptor for Spoiler {
+    fn outgoing(&self, topic: Topic, to: &[ValidatorId], body: Bytes, wire: &Arc<dyn Transport>) {
+        let mut body = Vec::from(body);
+        if let Some(&place) = self.0.get()
+            && topic == Topic::Signing
+            && body[0] == 1
+            && body.len() > 8 * 48
+        {
+            body[place] ^= 1;
+        }
+        wire.send(topic, to, body.into());
+    }
+}
+
+#[test]
+fn two_of_seven_that_answer_quickly_with_useless_parts_delay_only_one_round() {
+    let late = [Spoiler::ERA, Spoiler::SECOND_NOTE].map(|place| {
+        Simulation::run(1, async |simulation| {
+            let mut harness = Harness::new(&simulation, 7);
+            let spoilers = [(); 7].map(|()| Arc::<Spoiler>::default());
+            (0..7).for_each(|identity| harness.enter(identity, Some(spoilers[identity].clone())));
+            harness.all_well(seconds(5)).await;
+            for &liar in &first_asked(&harness).await[..2] {
+                spoilers[liar].0.set(place).unwrap();
+            }
+            late_of_five_rounds(&harness).await
+        })
+        .0
+    });
+    assert_eq!(late, [1, 1]);
 }
