@@ -2,8 +2,8 @@
 //!
 //! `TOLLGATE_VALIDATORS=31`, with `--nocapture`, tells the same stories with Driftway's committee.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -14,10 +14,10 @@ use tollgate_engine::wire::{Interceptor, Topic, Transport};
 use tollgate_engine::{Application, Block, Priority, Quorum, Subject};
 use tollgate_protocol::rpc::{Request, Response};
 use tollgate_protocol::{
-    Action, AddressTag, Claims, Digest, Era, Params, Rate, Signed, Transaction, TxResult,
-    ValidatorId,
+    Action, AddressTag, Claims, Digest, Era, NetworkId, Params, Rate, SecretKey, Signed,
+    Transaction, TxResult, ValidatorId,
 };
-use tollgate_validator::wire::{Payload, PeerMessage, Word};
+use tollgate_validator::wire::{After, Drained, Payload, PeerMessage, Word};
 
 use crate::clients::Clients;
 use crate::cluster::{Cluster, RELAY, Site, key};
@@ -42,19 +42,33 @@ pub fn one_way(from: usize, to: usize) -> Duration {
     }
 }
 
-/// While it is on, its validator never admits to being clear.
+/// While it is on, its validator never admits to being clear, or else signs as it is told.
 #[derive(Default)]
-struct HoldsOut(AtomicBool);
+struct HoldsOut {
+    is_on: AtomicBool,
+    signs: OnceLock<(NetworkId, After)>,
+    /// It sends this member nothing at all.
+    shuns: OnceLock<ValidatorId>,
+}
 
-impl Interceptor for HoldsOut {
+struct Liar(SecretKey, Arc<HoldsOut>);
+
+impl Interceptor for Liar {
     fn outgoing(&self, topic: Topic, to: &[ValidatorId], body: Bytes, wire: &Arc<dyn Transport>) {
+        let Self(key, plan) = self;
         let body = match (topic, PeerMessage::decode(&body)) {
-            (Topic::Application, Ok(PeerMessage::Grace(word))) if self.0.load(Relaxed) => {
-                PeerMessage::Grace(Word::Waiting(word.subject())).encode()
+            (Topic::Application, Ok(PeerMessage::Grace(word))) if plan.is_on.load(Relaxed) => {
+                let of = word.subject();
+                let word =
+                    plan.signs.get().cloned().map_or(Word::Waiting(of), |(network, after)| {
+                        Word::Signed(Signed::new(network, key, Drained { of, after, among: None }))
+                    });
+                PeerMessage::Grace(word).encode()
             }
             _ => body,
         };
-        wire.send(topic, to, body);
+        let to = Vec::from_iter(to.iter().copied().filter(|it| plan.shuns.get() != Some(it)));
+        wire.send(topic, &to, body);
     }
 }
 
@@ -187,10 +201,10 @@ fn tell(story: impl AsyncFnOnce(&World)) {
         let haste = Arc::<Haste>::default();
         let censor = cluster.wrapper.take().unwrap();
         let holds_out = Arc::<HoldsOut>::default();
-        cluster.interceptor = Some(holds_out.clone());
         for number in 0..validators {
             let may_lie = number < (validators - 1) / 3;
-            cluster.interceptor.take_if(|_| !may_lie);
+            cluster.interceptor =
+                may_lie.then(|| Arc::new(Liar(key(number), holds_out.clone())) as _);
             let censor = censor.clone();
             let haste = haste.clone();
             // Haste is safe in any number of leaders, and over f make sure that it is tried.
@@ -298,12 +312,41 @@ fn claims_that_wait_for_a_slow_ledger_at_the_cutoff_came_in_time() {
 #[test]
 fn liars_who_censor_and_hold_out_shut_no_claims_out() {
     tell(async |world| {
-        let hold_out = || world.holds_out.0.store(true, Relaxed);
+        let hold_out = || world.holds_out.is_on.store(true, Relaxed);
         assert!(world.wait_ms("f hold out", 0, &CLAIMS_MS, hold_out).await <= 3_000);
-        world.holds_out.0.store(false, Relaxed);
+        world.holds_out.is_on.store(false, Relaxed);
         // They vote for nothing now, and their blocks carry neither claims nor signatures.
         let censor = || *world.plan.lock() = Some(Box::new(Vec::new));
         assert!(world.wait_ms("f censor", 500, &CLAIMS_MS, censor).await <= 5_000);
+    });
+}
+
+#[test]
+fn liars_who_sign_for_batches_that_do_not_exist_neither_stall_the_log_nor_shut_claims_out() {
+    tell(async |world| {
+        let batches = (0..After::MAX_BATCHES).map(|it| Digest([it as u8; 32])).collect();
+        let signs = (world.cluster.network.id(), After::Batches(None, batches));
+        world.holds_out.signs.set(signs).unwrap();
+        world.holds_out.is_on.store(true, Relaxed);
+        assert!(world.wait_ms("f name no real batch", 0, &CLAIMS_MS, || ()).await <= 3_000);
+        world.haste.is_on.store(true, Relaxed);
+        for _ in 0..2 {
+            assert!(world.wait_ms("most are hasty too", 0, &[980], || ()).await <= 5_000);
+        }
+    });
+}
+
+#[test]
+fn liars_who_sign_at_once_and_keep_their_blocks_from_a_member_shut_out_none_of_its_claims() {
+    tell(async |world| {
+        let World { cluster, holds_out, haste, .. } = world;
+        holds_out.signs.set((cluster.network.id(), After::Nothing)).unwrap();
+        holds_out.shuns.set(cluster.hosts.last().unwrap().machine.id()).unwrap();
+        holds_out.is_on.store(true, Relaxed);
+        haste.is_on.store(true, Relaxed);
+        for claims_ms in [980, 200, 700, 980, 450, 900] {
+            world.wait_ms("f shun one member", 0, &[claims_ms], || ()).await;
+        }
     });
 }
 

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tollgate_engine::Priority;
 use tollgate_engine::simulation::Simulation;
 use tollgate_protocol::rpc::{Request, Response};
 use tollgate_protocol::{Action, Epoch, Role};
@@ -60,6 +61,43 @@ fn with_one_of_four_dead_and_anothers_disk_lost_the_log_halts_and_a_restart_lose
         assert_halt(cluster, &cluster.hosts[..3]).await;
         take_the_way_out(cluster, &cluster.hosts[..3], None, (&all[..4], &all[..4]));
         assert_nothing_is_lost(cluster, clients, &cluster.hosts).await;
+    });
+}
+
+/// Cuts all power once witnesses have cosigned a settling block that no validator has executed. Returns its epoch.
+async fn cut_power_before_a_cosigned_settlement(cluster: &Cluster, witnesses: &[Witness]) -> Epoch {
+    let hosts = &cluster.hosts;
+    let execute_in = |ms| {
+        let takes = Duration::from_millis(ms);
+        hosts.iter().for_each(|site| site.machine.set_work_time(Priority::Ledger, takes));
+    };
+    execute_in(100);
+    let epoch = hosts[0].status().epoch.next();
+    let has_it = |witness: &Witness| {
+        witness.record.borrow().head().is_some_and(|head| head.settled.unzip().0 == Some(epoch))
+    };
+    cluster.simulation.expect("its cosignatures", IN_CALM, || witnesses.iter().all(has_it)).await;
+    assert!(hosts.iter().all(|site| site.status().settled_epoch < Some(epoch)));
+    hosts.iter().for_each(|site| site.machine.cut_power());
+    execute_in(0);
+    epoch
+}
+
+#[test]
+fn a_settling_block_that_was_cosigned_and_never_executed_outlasts_a_power_cut_and_the_loss_of_every_disk()
+ {
+    with_witnesses(async |cluster, clients, all| {
+        let all = &all[..4];
+        let backup = outdated_backup(cluster, clients).await;
+        cut_power_before_a_cosigned_settlement(cluster, all).await;
+        cluster.hosts.iter().for_each(|site| site.machine.boot());
+        assert_nothing_is_lost(cluster, clients, &cluster.hosts).await;
+
+        let epoch = cut_power_before_a_cosigned_settlement(cluster, all).await;
+        destroy(cluster, &cluster.hosts);
+        take_the_way_out(cluster, &cluster.hosts, Some(&backup), (all, all));
+        assert_nothing_is_lost(cluster, clients, &cluster.hosts).await;
+        certificates(&cluster.hosts[0], epoch).await;
     });
 }
 
