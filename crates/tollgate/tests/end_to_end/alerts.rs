@@ -153,9 +153,9 @@ fn nodes_export_what_the_alerts_read_and_a_dead_validator_is_noticed_by_the_othe
     let rules = std::fs::read_to_string(format!("{DEPLOY}/alerts.yml")).unwrap();
     let words = rules.split(|letter: char| !letter.is_alphanumeric() && letter != '_');
     for metric in words.filter(|word| word.starts_with("tollgate_")) {
-        // A family with no series has only its description.
-        let is_described =
-            nodes[0].text("/metrics").unwrap().contains(&format!("# TYPE {metric} "));
+        // No relay here counts users by country, so that family has only its description.
+        let is_described = metric == "tollgate_validator_users"
+            && nodes[0].text("/metrics").unwrap().contains(&format!("# TYPE {metric} "));
         assert!(names.contains(metric) || is_described, "no node exports {metric}");
     }
 

@@ -75,7 +75,7 @@ mod tests {
 
     /// How many relays a second join, and how many certificates one member collects, when so many a second ask.
     fn rates(members: u8, asking_per_s: u32) -> [u32; 2] {
-        const SECONDS: u32 = 60;
+        const SECONDS: u32 = 20;
         let members = Vec::from_iter((0..members).map(|member| ValidatorId([member; 32])));
         let mut joins = Vec::from_iter(members.iter().map(|_| Joins::default()));
         let mut counts = [0, 0];
@@ -83,8 +83,14 @@ mod tests {
             let prefix = RoutedPrefix::of(Ipv4Addr::from_bits(relay << 8).into());
             let now = Duration::from_secs(1) * relay / asking_per_s;
             let time = Timestamp(now.as_millis() as u64);
-            let admit = |(joins, &me): (&mut Joins, _)| {
-                joins.admit(prefix, (me, &members), time, now).is_some()
+            let admit = |(joins, &me): (&mut Joins, _)| match joins.admit(
+                prefix,
+                (me, &members),
+                time,
+                now,
+            ) {
+                Some(Turn::Alone(wait)) => (now + wait).as_secs() < u64::from(SECONDS),
+                turn => turn.is_some(),
             };
             let collects = Vec::from_iter(joins.iter_mut().zip(&members).map(admit));
             counts[0] += u32::from(collects.contains(&true));
