@@ -298,6 +298,17 @@ fn members_that_execute_slowly_hold_up_no_payout() {
 }
 
 #[test]
+fn members_that_execute_slowly_date_the_end_by_its_votes() {
+    tell(async |world| {
+        // The wrapper of those that may lie passes on no votes.
+        let slow = &world.cluster.hosts[world.faults()..][..2];
+        let slow_down =
+            || slow.iter().for_each(|site| site.machine.set_work_time(Priority::Ledger, ms(250)));
+        assert!(world.wait_ms("two slow at the end", 0, &CLAIMS_MS[..1], slow_down).await <= 1_700);
+    });
+}
+
+#[test]
 fn claims_that_wait_for_a_slow_ledger_at_the_cutoff_came_in_time() {
     tell(async |world| {
         let slow = &world.cluster.hosts.last().unwrap().machine;
