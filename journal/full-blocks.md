@@ -93,3 +93,17 @@ A validator sends 3,100 messages a second at five times: 1,400 of batches and of
 4. **Witnesses' copies** read each batch back from disk, hash it again and copy it three times, once to name a part and again to serve it.
 5. **The inbox is one task,** which hashes each batch, hashes its transactions and decodes them to weigh it. It was about half busy in the last claims' burst at six times.
 6. The mint's requests and answers could share writes too, by `Mux::send_within`.
+
+## The flood, against the release
+
+    tollgate-lab flood --channels 2000000 --relays 40000 --validators 4 --witnesses 4 --witness-rtt-ms 200 --out DIR
+
+The builds ran in turns on 32 EPYC cores. No run broke a promise. Other tenants delayed the new build's third round, and the old one's second.
+
+| Thousand receipts saved a second | Three runs | Median |
+| --- | --- | ---: |
+| a99c1319, with no witnesses | 203, 188, 224 | 203 |
+| eef442fd, with none | 245, 248, 141 | 245 |
+| eef442fd, with 4 that are 200 ms away | 163, 210, 144 | **163** |
+
+**The target is missed:** with witnesses it should match the first row, and reaches 0.80 of it. We did not profile it.

@@ -203,3 +203,50 @@ What to try, in order:
 | Fewer last calls where a relay has few channels, or when its last answer was slow | Two of each relay's four requests in the last 4.5 s, with their proofs and sends |
 | Fewer, larger batches: each validator still seals about 21 a second, and sends each to 30 peers | Part of the kernel's and the tunnel's 29% |
 | `solo`'s relays use the real `Claimer`, and its sockets cost what a host's do | None, but the rig would have shown this |
+
+## Driftway whole, with witnesses
+
+    tollgate-lab run scenarios/driftway-31.toml --form full --no-control --witness-hosts 2 --hosts … --host-index N --out DIR
+
+This is one run of 806cc09e on the same validators' hosts, with 14 of load and 2 for the 7 witnesses. **The checker ran to its end, and found no violation** in 1.9 million acknowledgements.
+**The lab calls the run void:** other tenants took up to 62% of one load host, which was late for 2.4% of its work. They took 11 to 16% of the median validator, and over half of the worst. So trust the validators' stages more than the relays' tail.
+
+| Seconds after the end | Calm | Calm, after the crowd | Leader killed | Ten cut off | The limit |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| The first block past the end is executed: half | 0.52 | 0.66 | 0.80 | 1.35 | |
+| The settling block is proposed | **1.29** | **2.40** | **2.59** | **2.66** | 1.1 to 1.3 |
+| It is final | 1.63 | 2.76 | 2.85 | 3.07 | |
+| It is executed | 1.75 | 2.85 | 2.94 | 3.17 | |
+| Witnesses have cosigned it | 1.86 | 2.96 | 3.02 | 3.38 | |
+| Its payouts are certified | 1.96 | 3.10 | 3.08 | 3.51 | |
+| Half of the relays have verified theirs | 2.00 | 3.16 | 3.17 | 3.58 | 1.7 to 1.9 |
+| **99% have** (the target is 2.5) | **3.61** | **3.63** | **5.02** | **3.81** | |
+| The median validator: idle, %; stolen, % | 46; 11 | 44; 10 | 39; 12 | 37; 12 | |
+| The most stolen from one, % | 57 | 56 | 49 | 32 | |
+
+| Over the run | Measured | Target |
+| --- | ---: | ---: |
+| Payout wait, 99%; the longest | **4.8 s; 604 s** | 2.5; 5 |
+| A newcomer's first byte: half; 95% | 9.7 s; **85 s** | 5 |
+| A validator's memory | 2.85 GiB | 3 |
+| `honest_pay_share`; `scored_share`; `cheater_score_ratio` | 0.999; 1.000; 0.91 | 0.99; 0.95; 1.05 |
+
+- **When the grace ends at once, a payout is 0.3 s from its limit.** That happened at one end of four. Of the 3,185 relays that then took over 2.5 s, 2,853 were on the starved load host.
+- **One starved validator costs everybody 1.1 s.** At the second end, 29 had signed for their batches by 1.45 s. But such a signature holds only with those of every member that its signer hears, and one member was 3 s behind. So all waited until they were clear, and then 0.5 s more for it.
+  The simulation's slow members were not that slow. The wait protects the claims that are queued at that member, so dropping it needs relays that leave a lagging validator before the end. We did not read the other two ends' logs.
+- **Witnesses add 0.08 to 0.21 s** after execution, from 0.17 to 0.30.
+- **Two payouts of 160,000 came an epoch late,** both when the leader was killed, and on a load host that was behind just then.
+- **The crowd was served at 3,000 a second, and came at 4,167,** on validators that were 12% idle. Only the four slowest ever filled their window for users' work.
+
+### Did we slow the crowd?
+
+The shortened run had a first byte in 12.4 s, on other hosts. So we ran both builds in turns on these, without the starved load host:
+
+    tollgate-lab crowd --newcomers-per-s 4167 --seconds 45 --warm-up-s 15 --validators 31 --witnesses 7 --hosts … --host-index N --out DIR
+
+| Three runs each, none void | First byte, 95%, in seconds | A validator's cores, mean |
+| --- | --- | --- |
+| 2105967e, which sheds | 7.3, 7.5, 6.1 | 4.71, 4.72, 4.65 |
+| 806cc09e | **6.5, 6.1, 5.6** | 4.42, 4.41, 4.26 |
+
+The new build is a little better here, and both served the crowd as it came. But `crowd` has no claims, probes or announcements beside it, and does not overload these hosts. So it does not show which build would do better in the whole run's 85 s.
