@@ -649,3 +649,5 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | bypass 1 | A `bypass` that was set by `/v1/tun` gives way to `client.toml` at a restart | Open, with no test |
 | probers 1 | After every prober was paused for 15 s, none probed for five epochs | Open. It showed in 1 of 7 runs, whose logs were not kept, and reading found no cause. |
 | passes 1 | A client that was off for over a day can buy a pass that it does not need | Open. `a_client_that_was_off_for_over_a_day…` fails on seeds 37, 57 and 63 of 120. |
+| money 1 | An outside check (seed 9701, at fa889ef9) could not find 64 MiB of a restored wallet | Open, and not traced. The account fell by that much, one withdrawal, between the client's last status and a read of the ledger 1.3 s later, with the client's stop between them. So the notes may be in its file, uncounted. We did not confirm that, or restore it again. |
+| halts 1 | In the same run five transfers failed in halts or outages with credit prepaid, one user stalled for 31 s, and receipts settled after 21.5 s where 18 are allowed | Open, and not traced. Other tests had the machine's load average near 190. |
