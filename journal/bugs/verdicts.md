@@ -557,7 +557,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | release | A dismissed witness brings old disks up to its release, and vouches for them | Fixed: [entry](bug-release-with-no-gap.md) |
 | mends 3 | With late witnesses, a healed epoch gets another certificate | Fixed: [entry](bug-mends-3-late-witnesses-and-certificates.md) |
 | finals 3 | A backup as in mends 1 loses an epoch if the network is restarted again before the restore | Fixed: [entry](bug-finals-3-torn-backup-and-a-second-restart.md) |
-| record5 lead | Seven restored validators heal, vote, and stay halted | Open, as what is left of record 6: [entry](bug-record5-lead-retired-survivor.md). Expected to fail: `the_log_goes_on_past_a_final_block_of_which_only_the_votes_are_left` |
+| record5 lead | Seven restored validators heal, vote, and stay halted | Open, as what is left of record 6: [entry](bug-record5-lead-retired-survivor.md). Passes: `a_final_block_of_which_only_the_votes_are_left_halts_the_log_and_a_restart_loses_nothing` |
 | upgrade lead 6 | A stopped prober's balance is not known | Same as checks 1 |
 | busy 1 | A test asks its resolver before that has started | Fixed: [entry](bug-busy-1-forwarder-starts-late.md) |
 | busy 2 | An expected failure in its own process passes on any panic | Fixed: [entry](bug-busy-2-any-panic-passes.md) |

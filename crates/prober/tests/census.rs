@@ -231,6 +231,7 @@ fn an_honest_relay_on_a_lossy_path_scores_nine_tenths_of_its_link() {
         let relays = world.honest_relays(1);
         world.probers(0..5, 20.0);
         let share = links(&world.census(), &relays, |row| row.capacity_bps);
+        assert!(share >= 0.78, "past today's bound: {share}");
         assert!(share >= 0.9, "it scored {share} of its link");
     });
 }

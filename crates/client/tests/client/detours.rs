@@ -451,6 +451,7 @@ async fn restarts_buy_no_passes_for_a_user_who_knows_every_relay_and_reaches_no_
         client.stop().await.unwrap();
         fees.push(world.chain.ledger(|ledger| ledger.supply()).fees.0);
     }
+    assert!(fees[3] - fees[0] <= 3 << 20, "past today's bound: {fees:?}");
     assert!(fees[0] > 0 && fees[3] == fees[0], "each start bought a pass: {fees:?}");
 }
 

@@ -333,6 +333,7 @@ fn fresh_identities_get_under_a_fifth_of_the_deals_in_a_full_network() {
     }
     network.dealer.settle(&network.rows, EPOCH_MS, |_| true);
     let share = network.share(1_000..2_000);
+    assert!(share <= 48, "past today's bound: {share}%");
     assert!(share < 20, "fresh identities got {share}%");
 }
 

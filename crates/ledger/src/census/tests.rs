@@ -418,5 +418,6 @@ fn identities_on_one_link_with_friends_among_the_sinks_are_dealt_within_a_quarte
     places_bps[..friends].fill(u32::MAX);
     places_bps[friends..ENOUGH_PLACES].fill(10_000_000 / (ENOUGH_PLACES - friends) as u32);
     let ten_together = Rate(10 * census_figure(Version::NEWEST, &places_bps).0);
+    assert!(ten_together <= Rate::mbps(133), "past today's bound: {ten_together}");
     assert!(ten_together <= Rate::mbps(125), "one link was dealt {ten_together} for 100 Mbps");
 }

@@ -150,5 +150,6 @@ fn the_last_of_several_outages_is_paid_within_an_epoch_of_its_end() {
 fn a_backlog_is_paid_within_an_epoch_though_more_outages_follow() {
     let outages = [(161, 41), (52, 41), (35, 41)];
     let Night { catch_ups, .. } = night(&Params::for_epoch_ms(EPOCHS_MS[0]), &outages);
+    assert!(catch_ups.iter().all(|ticks| *ticks <= 167), "past today's bound: {catch_ups:?}");
     assert!(catch_ups.iter().all(|ticks| *ticks <= EPOCH), "a backlog waited over an epoch");
 }

@@ -451,6 +451,7 @@ mod tests {
         let overhead = overhead(None);
         let first_minute = flood(&overhead, 1).await;
         let month = (flood(&overhead, 1).await - first_minute) * 60 * 24 * 31;
+        assert!(month < 680_000_000_000, "past today's bound: {month}");
         assert!(month < 500_000_000_000, "a stranger takes {month} bytes a month");
     }
 }

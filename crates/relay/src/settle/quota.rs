@@ -124,6 +124,7 @@ mod tests {
     #[should_panic(expected = "users are slowed after")]
     fn users_with_no_other_relay_get_the_full_speed_for_nine_tenths_of_a_quota() {
         let [_, _, at_full_speed] = month(100, 1000.0, false);
+        assert!(at_full_speed >= 86, "past today's bound: {at_full_speed}%");
         assert!(at_full_speed >= 90, "users are slowed after {at_full_speed}% of the quota");
     }
 

@@ -543,7 +543,7 @@ fn a_proved_probe_has_a_second_of_the_link_on_credit_at_once() {
 
 /// Open: see `journal/bugs/bug-j67-cuts-wear-a-window.md`.
 #[test]
-#[should_panic(expected = "a funded channel stalled")]
+#[should_panic(expected = "a funded channel stalled after 12 cuts")]
 fn a_channel_that_is_cut_every_five_round_trips_keeps_serving() {
     let mut pair = Pair::new();
     let terms = terms(pair.attach(1 << 30).id(), 1 << 30);
@@ -580,5 +580,6 @@ fn a_client_that_widens_its_window_and_runs_has_paid_for_all_that_it_took() {
     }
     pair.send_all();
     let paid = pair.signed() + Params::for_epoch_ms(60_000).open_fee.buys().0;
+    assert!(100 * paid >= 84 * pair.carried, "past today's bound: {paid}");
     assert!(paid >= pair.carried, "with its fee, it paid for {paid} of {}", pair.carried);
 }

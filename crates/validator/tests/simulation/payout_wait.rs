@@ -385,6 +385,7 @@ fn relays_are_paid_within_five_seconds_though_every_disk_is_slow() {
         let sites = &world.cluster.hosts;
         let slow = || sites.iter().for_each(|site| site.machine.disk().set_sync_time(ms(250)));
         let waited_ms = world.wait_ms("syncs of 250 ms", 3_000, &CLAIMS_MS, slow).await;
+        assert!(waited_ms <= 13_000, "past today's bound: {waited_ms} ms");
         assert!(waited_ms <= 5_000, "slow disks made the payout late: {waited_ms} ms");
     });
 }
