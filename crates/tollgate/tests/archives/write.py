@@ -11,7 +11,6 @@ invitation. `expected.json` has what the old programs said. Run this in a networ
 | switched  | c20f3a7e, a99c1319   | The same, after the switch, and a backup from before it         |
 """
 
-import http.server
 import json
 import os
 import re
@@ -19,7 +18,6 @@ import shutil
 import signal
 import subprocess
 import sys
-import threading
 import time
 import tomllib
 import urllib.request
@@ -28,19 +26,13 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
+import origin
+
 Node = dict[str, Any]
 KIND, FOUNDER, OLD = sys.argv[1], sys.argv[2], sys.argv[-1]
 IS_FORMAT_1 = KIND in ("founded", "restarted")
 FOLDER = Path("/tmp/format1" if IS_FORMAT_1 else "/tmp/archives", KIND)
 NETWORK = ["--network", str(FOLDER / "network.toml")]
-
-
-class Origin(http.server.BaseHTTPRequestHandler):
-    def do_GET(self) -> None:
-        self.send_response(200)
-        self.send_header("Content-Length", self.path[1:])
-        self.end_headers()
-        self.wfile.write(bytes(int(self.path[1:])))
 
 
 def old(*arguments: str | Path) -> Any:
@@ -173,8 +165,7 @@ def exported_by_a_copy(validator: Node) -> str:
 
 
 def main() -> None:
-    server = http.server.ThreadingHTTPServer(("127.0.0.1", 8000), Origin)
-    threading.Thread(target=server.serve_forever, daemon=True).start()
+    origin.serve()
     sizes = ["--epoch", "15s", "--clients", "2", "--relays", "2", "--probers", "5"]
     sizes += [] if IS_FORMAT_1 else ["--relay-mbps", "4"]
     devnet = subprocess.Popen([FOUNDER, "devnet", "--dir", str(FOLDER), *sizes])

@@ -10,18 +10,18 @@ It is a network of e217baac with generations of 24 s, whose notes are void after
 The validators have exported, as the upgrade asks. Run this in a network namespace.
 """
 
-import http.server
 import json
 import os
 import shutil
 import subprocess
 import sys
-import threading
 import time
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
+
+import origin
 
 Process = subprocess.Popen[bytes]
 OLD = sys.argv[1]
@@ -38,14 +38,6 @@ VALIDATORS = [f"validator-{number}" for number in range(1, 5)]
 CUT = [f"{run}-{write}" for run in ("first", "again") for write in range(1, 6)]
 USERS = ["void", "parked", "killed", *CUT]
 NAMES = [*VALIDATORS, "relay", *USERS]
-
-
-class Origin(http.server.BaseHTTPRequestHandler):
-    def do_GET(self) -> None:
-        self.send_response(200)
-        self.send_header("Content-Length", self.path[1:])
-        self.end_headers()
-        self.wfile.write(bytes(int(self.path[1:])))
 
 
 def old(*arguments: str | Path) -> Any:
@@ -139,8 +131,7 @@ def found() -> dict[str, str]:
 
 
 def main() -> None:
-    server = http.server.ThreadingHTTPServer(("127.0.0.1", 8000), Origin)
-    threading.Thread(target=server.serve_forever, daemon=True).start()
+    origin.serve()
     ids = found()
     validators = [start(name) for name in VALIDATORS]
     wait_until_well(VALIDATORS[0])
