@@ -434,7 +434,15 @@ impl Machine {
         let is_unused = self.record.account == Some(Account::default())
             && self.record.outline == Outline::default();
         let (size, stock) = self.stock(gift.amount());
-        let mut sizes = sizes_for(size, Amount::ZERO, stock, gift.amount());
+        // Newcomers come in crowds, and every validator signs every note. A largest one in each lane pays for her first
+        // paths and her pass, so the rest of her stock is bought later, like anyone's.
+        let first = match self.usage {
+            Usage::Client { has_two_lanes } => {
+                stock.min(Amount(Denomination::LARGEST.value().0 * (1 + u64::from(has_two_lanes))))
+            }
+            Usage::Idle | Usage::Prober(_) => stock,
+        };
+        let mut sizes = sizes_for(size, Amount::ZERO, first, gift.amount());
         // A busy mint signs so many first.
         sizes.truncate(Note::URGENT_COUNT);
         if !is_unused || sizes.is_empty() {

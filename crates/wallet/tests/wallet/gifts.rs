@@ -10,9 +10,9 @@ use tollgate_protocol::*;
 use tollgate_testkit::Fate;
 use tollgate_uplink::Uplink;
 use tollgate_wallet::Outcome::Done;
-use tollgate_wallet::{ChannelSize, Event, Gift, Movement, RequestId, Usage, WalletError};
+use tollgate_wallet::{ChannelSize, Event, Gift, Movement, RequestId, Usage, Wallet, WalletError};
 
-use crate::accounting::{CLIENT, EPOCH, World};
+use crate::accounting::{CLIENT, EPOCH, FUNDS, World};
 
 #[tokio::test(start_paused = true)]
 async fn a_newcomer_has_her_first_channel_after_two_requests() {
@@ -258,4 +258,36 @@ async fn a_newcomers_two_hops_and_her_pass_wait_for_one_answer_and_not_for_each_
     assert!(began.elapsed() < 2 * LATENCY, "{:?}", began.elapsed());
     assert_eq!(wallet.balance().total(), gift - world.fee(3));
     assert_eq!(world.audit(&wallet).await, world.fee(3));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_newcomer_with_a_large_gift_asks_the_mint_for_one_note_and_stocks_up_later() {
+    let world = World::under(Params::for_epoch_ms(600_000), FUNDS).await;
+    let gift = Gift::new(Amount(FUNDS.0 / 2));
+    let giver = world.chain.uplink();
+    let fund = Action::Transfer { to: gift.account(), amount: gift.amount() };
+    giver.submit(giver.sign_order(&world.key, fund).await.unwrap()).await.unwrap();
+    let notes = Arc::new(AtomicUsize::new(0));
+    let count = notes.clone();
+    let uplink = world.chain.uplink_with(move |request| {
+        let withdrawal = request.transaction().and_then(Transaction::withdrawal);
+        count.fetch_add(withdrawal.map_or(0, |withdrawal| withdrawal.notes.len()), Relaxed);
+        Fate::Answer
+    });
+    let wallet = Wallet::open(SecretKey::generate(), world.folder.path(), uplink).unwrap();
+    wallet.assume_new_key();
+    wallet.expect(CLIENT);
+    *world.chain.latency.lock() = Duration::from_millis(400);
+    wallet.redeem(gift).await.unwrap();
+    let (pass, first, second) = tokio::join!(
+        wallet.buy_pass(tollgate_wallet::Lane::Direct),
+        world.open(&wallet),
+        world.open(&wallet)
+    );
+    assert!(pass.is_ok() && first.is_ok() && second.is_ok());
+    // The rest is bought at a random time within 3 hours.
+    let mut counts = vec![notes.load(Relaxed)];
+    sleep(Duration::from_secs(4 * 3600)).await;
+    counts.push(notes.load(Relaxed));
+    assert!(counts[0] == 1 && counts[1] > 1, "{counts:?}");
 }
