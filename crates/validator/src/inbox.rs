@@ -117,11 +117,15 @@ pub async fn receive(validator: Arc<Validator>, mut inbox: Inbox) {
                     Fetch::Deal(_) => Reader::Deals(from),
                     _ => Reader::Files(from),
                 };
+                // In a crowd there are more of these than of all other messages together.
+                let is_deal = reader == Reader::Deals(from);
+                let wait = if is_deal { mempool.pace().coalescing } else { Duration::ZERO };
                 let validator = validator.clone();
                 reads.start(reader, async move {
                     let answer = serve(&validator, want).await;
                     let bytes = answer.as_ref().map_or(0, Vec::len);
-                    validator.context.send(&[from], &PeerMessage::Answer(serial, answer));
+                    let answer = PeerMessage::Answer(serial, answer).encode();
+                    validator.context.engine.send_within(wait, &[from], answer);
                     bytes
                 });
             }

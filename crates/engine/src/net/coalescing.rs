@@ -1,4 +1,4 @@
-//! Small broadcasts that wait for the next one, so that they share its write to each peer. It does no I/O.
+//! Small messages that wait for the next broadcast, so that they share its write to each peer. It does no I/O.
 //!
 //! A write costs both kernels far more than a few kilobytes in it do, and consensus broadcasts several times for each
 //! block anyway. The transport makes one write of the messages that it is given for a peer in a row. All that waits
@@ -23,6 +23,8 @@ pub(super) struct Message {
 #[derive(Default)]
 pub(super) struct Coalescer {
     waiting: Vec<Message>,
+    /// All that those go to.
+    peers: BTreeSet<ValidatorId>,
     /// How many times what waited has left.
     round: u64,
 }
@@ -34,16 +36,18 @@ impl Coalescer {
         if bytes > MAX_WAITING_BYTES {
             return Err(message);
         }
+        self.peers.extend(&message.to);
         self.waiting.push(message);
         Ok(self.round)
     }
 
     /// What to send for a message that leaves now. It takes along what waits, if it goes to most of the same peers.
     pub fn send(&mut self, message: Message) -> Vec<Message> {
-        if self.waiting.first().is_none_or(|first| 2 * message.to.len() <= first.to.len()) {
+        if self.waiting.is_empty() || 2 * message.to.len() <= self.peers.len() {
             return vec![message];
         }
         let place = if message.topic.is_urgent() { 0 } else { self.waiting.len() };
+        self.peers.extend(&message.to);
         self.waiting.insert(place, message);
         self.end(self.round)
     }
@@ -55,9 +59,8 @@ impl Coalescer {
         }
         self.round += 1;
         let waiting = std::mem::take(&mut self.waiting);
-        let peers = BTreeSet::from_iter(waiting.iter().flat_map(|message| &message.to));
         let mut by_peer = Vec::new();
-        for peer in peers {
+        for peer in &std::mem::take(&mut self.peers) {
             for Message { topic, body, .. } in waiting.iter().filter(|it| it.to.contains(peer)) {
                 by_peer.push(Message { topic: *topic, to: vec![*peer], body: body.clone() });
             }
@@ -91,6 +94,16 @@ mod tests {
         let next = coalescer.hold(message(Topic::Application, &[1], 20)).ok().unwrap();
         assert_eq!(summary(coalescer.end(round)), []);
         assert_eq!(summary(coalescer.end(next)), [(1, 20)]);
+    }
+
+    #[test]
+    fn a_message_to_one_peer_does_not_end_the_wait_of_those_to_many() {
+        let mut coalescer = Coalescer::default();
+        for peer in [1, 2, 3, 1] {
+            assert!(coalescer.hold(message(Topic::Application, &[peer], 10)).is_ok());
+        }
+        assert_eq!(summary(coalescer.send(message(Topic::Signing, &[1], 5))), [(1, 5)]);
+        assert_eq!(summary(coalescer.end(0)), [(1, 10), (1, 10), (2, 10), (3, 10)]);
     }
 
     #[test]

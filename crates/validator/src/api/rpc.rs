@@ -292,9 +292,13 @@ impl Validator {
         let dealt = listings.iter().map(|listing| &listing.descriptor);
         let own = question.attest(context.network.id(), &context.key, context.tip().epoch, dealt);
         let attestations = match question.pass {
-            Some(_) => deals::confirm(context, &self.peers, validators.unverified(), question, own)
-                .await
-                .ok_or(RpcError::NotYet)?,
+            Some(_) => {
+                let list = validators.unverified();
+                let coalescing = self.mempool.pace().coalescing;
+                let confirmed =
+                    deals::confirm(context, &self.peers, list, question, own, coalescing);
+                confirmed.await.ok_or(RpcError::NotYet)?
+            }
             None => vec![own],
         };
         Ok(Attested { listings, attestations, validators })
@@ -354,8 +358,10 @@ impl Validator {
         let asked = transaction.withdrawal().ok_or(RpcError::NotAdmitted(Refusal::Malformed))?;
         let era = asked.era;
         let notes: Vec<_> = asked.notes.iter().map(|note| note.blinded).collect();
-        let _reserved = self.mint.admit(origin.address, notes.len(), asked.gift.is_some())?;
         let digest = transaction.digest();
+        self.mint.hold_if_copy(digest).await;
+        let _reserved = self.mint.admit(origin.address, notes.len(), asked.gift.is_some())?;
+        let admitted = self.context.now();
         // The notes are signed beside the block's certificate, and not after it.
         let mut sign = pin!(maybe_done(async {
             loop {
@@ -365,7 +371,7 @@ impl Validator {
                 }
                 self.context.reach(height + 1).await;
             }
-            self.mint.handle_logged(began);
+            self.mint.handle_logged(admitted);
             self.mint.sign(era, &self.mint.paid(era, &notes).await).await.ok()
         }));
         let proof = tokio::select! {

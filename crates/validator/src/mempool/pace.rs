@@ -28,7 +28,7 @@ pub struct Pace {
     pub linger: Duration,
     /// Between checks of peers' batches, between syncs, and between messages that say which are held.
     pub gather: Duration,
-    /// The most that a small batch waits to share a write with a vote.
+    /// The most that a small batch, or a message about a deal, waits to share a write with a vote.
     pub coalescing: Duration,
     /// The same for claims and reports, and for word of which batches are held.
     pub claims_coalescing: Duration,

@@ -13,23 +13,26 @@ use crate::context::Context;
 use crate::sync::peers::Peers;
 use crate::wire::message::Fetch;
 
-/// Two round trips across the world. After that, all the rest are asked.
+/// Two round trips across the world. After that, two more are asked for each that is still lacking. Asking all the rest
+/// would have every member deal for nearly every pass, as soon as a few are slow.
 const HEDGE_DELAY: Duration = Duration::from_millis(500);
 
-/// `own`, and enough members' attestations that agree with it, if so many do.
+/// `own`, and enough members' attestations that agree with it, if so many do. Its questions may wait for so long to
+/// share a write.
 pub async fn confirm(
     context: &Context,
     peers: &Peers,
     list: &ValidatorList,
     question: Question,
     own: Signed<Attestation>,
+    coalescing: Duration,
 ) -> Option<Vec<Signed<Attestation>>> {
     let wanted = list.members.len().saturating_sub(1) / 3 + 1;
     let deal = own.unverified().clone();
     let ask = |peer: ValidatorId| {
         let deal = &deal;
         async move {
-            let answer = peers.ask(peer, Fetch::Deal(question)).await?;
+            let answer = peers.ask_soon(coalescing, peer, Fetch::Deal(question)).await?;
             let signed = codec::decode::<Signed<Attestation>>(&answer, answer.len()).ok()?;
             let agrees = signed.verify(context.network.id()).ok()?.agrees(deal);
             (agrees && peer == signed.signer()).then_some(signed)
@@ -43,7 +46,7 @@ pub async fn confirm(
         asked.extend(untried.by_ref().take(lacking).map(ask));
         match context.host.within(HEDGE_DELAY, asked.next()).await {
             Some(answer) => agreed.extend(answer?),
-            None => asked.extend(untried.by_ref().map(ask)),
+            None => asked.extend(untried.by_ref().take(2 * (wanted - agreed.len())).map(ask)),
         }
     }
     Some(agreed)

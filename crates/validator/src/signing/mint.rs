@@ -18,8 +18,8 @@ use tollgate_engine::{BadNotes, Watch};
 use tollgate_ledger::Lookup;
 use tollgate_protocol::rpc::{self, RpcError};
 use tollgate_protocol::{
-    Action, BlindSignature, BlindedMessage, Body, Checked, EraNumber, IpPrefix, Note, NoteRequest,
-    Transaction, Verified, codec,
+    Action, BlindSignature, BlindedMessage, Body, Checked, Digest, EraNumber, IpPrefix, Note,
+    NoteRequest, Transaction, Verified, codec,
 };
 
 use crate::admission::quota::Grant;
@@ -88,6 +88,17 @@ impl Mint {
     pub fn admit(&self, from: IpPrefix, notes: usize, takes_gift: bool) -> Result<Grant, RpcError> {
         let asker = Asker::of(notes, takes_gift);
         self.window.lock().admit(from, asker, notes, self.members()).ok_or(RpcError::MintBehind)
+    }
+
+    /// Holds back a copy of a withdrawal that has run, for as long as signing takes just now.
+    ///
+    /// Users and relays send copies when the mint is slow, and the validator that was asked first is then probably
+    /// signing. Its answer ends this request, which would otherwise be logged and signed a second time.
+    pub async fn hold_if_copy(&self, withdrawal: Digest) {
+        let wait = self.window.lock().expected_wait();
+        if !wait.is_zero() && self.context.ledger.read().await.has_executed(withdrawal) {
+            self.context.host.sleep(wait).await;
+        }
     }
 
     /// Takes note that a withdrawal which arrived then has run.

@@ -3,7 +3,7 @@
 //! A mint that takes every withdrawal signs most notes after their askers have gone, and then again when they
 //! return. So a request holds a part of the window from its arrival to its answer, and one that finds no room is
 //! turned away before it is logged. As in TCP, the window shrinks by a share when signing is slow, and grows by a step
-//! when it is not.
+//! when it is not. As in CoDel, one slow round among prompt ones is no sign of a queue: it has waited for a slow member.
 //!
 //! Every validator signs every note, so the window is the whole committee's, and each member gets an equal part.
 
@@ -17,6 +17,8 @@ use crate::admission::quota::{Grant, Quota};
 const MAX_NOTES_PER_CORE: usize = 8_000;
 /// From the ledger's word that a note is paid for to its signature. A round across the world takes 0.4 s.
 const SLOW: Duration = Duration::from_secs(1);
+/// Among 31 validators, each ends 5 rounds in this time.
+const ALL_SLOW_FOR: Duration = Duration::from_millis(500);
 /// The window grows from nothing to its largest in this time.
 const RECOVERY: Duration = Duration::from_secs(40);
 /// It passes this part of its largest only while half of it is in use (RFC 7661), so a crowd finds no idle excess.
@@ -32,6 +34,10 @@ pub struct MintWindow {
     /// Requests from before then were admitted under a larger window.
     shrunk: Duration,
     changed: Duration,
+    /// When the last round ended that was not slow.
+    prompt: Duration,
+    /// How long the last round's requests waited, up to [`SLOW`].
+    last_wait: Duration,
     /// One for each [`Asker`], so that none crowds another out.
     quotas: [Quota; 3],
 }
@@ -64,6 +70,8 @@ impl MintWindow {
             notes: largest * UNTRIED,
             shrunk: Duration::ZERO,
             changed: Duration::ZERO,
+            prompt: Duration::ZERO,
+            last_wait: Duration::ZERO,
             quotas: [(); 3].map(|()| Quota::new(0)),
         }
     }
@@ -94,13 +102,24 @@ impl MintWindow {
     /// A round has ended, whose requests had waited for the mint since then.
     pub fn handle_round(&mut self, since: Duration, now: Duration, members: usize) {
         let elapsed = now.saturating_sub(std::mem::replace(&mut self.changed, now));
-        if now.saturating_sub(since) > SLOW {
-            return self.shrink(since, now, 0.0);
+        let waited = now.saturating_sub(since);
+        self.last_wait = waited.min(SLOW);
+        if waited > SLOW {
+            if now.saturating_sub(self.prompt) > ALL_SLOW_FOR {
+                self.shrink(since, now, 0.0);
+            }
+            return;
         }
+        self.prompt = now;
         let used = members * self.quotas.iter().map(Quota::used).sum::<usize>();
         let most = (2.0 * used as f64).clamp(self.largest * UNTRIED, self.largest);
         let step = self.largest * elapsed.div_duration_f64(RECOVERY);
         self.notes = most.min(self.notes + step);
+    }
+
+    /// How long any member should need to sign a withdrawal that has run.
+    pub fn expected_wait(&self) -> Duration {
+        self.last_wait
     }
 
     /// A withdrawal that arrived then has run.
@@ -158,6 +177,18 @@ mod tests {
             assert_eq!(goodput(capacity * 9 / 10, capacity), capacity * 9 / 10);
             let overloaded = goodput(2 * capacity, capacity);
             assert!(overloaded >= capacity * 9 / 10, "{overloaded} of {capacity}");
+        }
+    }
+
+    #[test]
+    fn rounds_that_wait_for_a_slow_member_among_prompt_ones_do_not_shrink_the_window() {
+        let mut window = MintWindow::new(8);
+        let untried = window.notes(1);
+        for round in 20..1_000 {
+            let now = Duration::from_millis(100) * round;
+            let took = if round % 10 >= 8 { 3 * SLOW / 2 } else { SLOW / 2 };
+            window.handle_round(now - took, now, 31);
+            assert_eq!(window.notes(1), untried);
         }
     }
 

@@ -121,6 +121,25 @@ impl Peers {
 
     /// The same, which tells a peer that is too slow from one that says that it has none.
     pub async fn answer_of(&self, peer: ValidatorId, want: Fetch) -> Option<Option<Vec<u8>>> {
+        self.exchange(Duration::ZERO, peer, want).await
+    }
+
+    /// Like [`Self::ask`], but the question may wait for so long to share a write.
+    pub async fn ask_soon(
+        &self,
+        wait: Duration,
+        peer: ValidatorId,
+        want: Fetch,
+    ) -> Option<Vec<u8>> {
+        self.exchange(wait, peer, want).await?
+    }
+
+    async fn exchange(
+        &self,
+        wait: Duration,
+        peer: ValidatorId,
+        want: Fetch,
+    ) -> Option<Option<Vec<u8>>> {
         let (sender, answer) = oneshot::channel();
         let serial = {
             let mut asked = self.asked.lock();
@@ -130,7 +149,7 @@ impl Peers {
             asked.open.insert((peer, serial), sender);
             serial
         };
-        self.context.send(&[peer], &PeerMessage::Ask(serial, want));
+        self.context.engine.send_within(wait, &[peer], PeerMessage::Ask(serial, want).encode());
         self.context.host.within(timers::PEER_ANSWER, answer).await?.ok()
     }
 
