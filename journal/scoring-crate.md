@@ -76,4 +76,4 @@ The first form looked up every prober's report to charge the budgets. With no wo
 ## A fault that was kept
 
 In an epoch that ends before its beacon comes, a relay that claims 0 gets the reason `open_probe_channels`, and not `no_quorum`. Its score is withheld either way, but its page gives the wrong advice.
-Version 3 has to keep that. Version 4 should mend it with its first change, in `score::undrawn`.
+Version 3 has to keep that. Version 4 says `no_quorum`, as in any other epoch.

@@ -617,7 +617,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | backups 7 | A second restart from the same backup and files undoes the first one's payments | Fixed: [entry](../recovery.md#a-second-restart-from-the-same-files) |
 | backups 9 | A restart from old disks undoes payments, though the witnesses have them | Fixed: [entry](../recovery.md#a-second-restart-from-the-same-files) |
 | backups 8 | Members that joined at a restart cannot use a backup from before it without a loss | Fixed: [entry](../recovery.md#the-ended-logs-key-for-those-who-join) |
-| no beacon | With no beacon, a relay that claims 0 is shown the wrong reason | Open, with no test: [entry](../scoring-crate.md). No score or pay is affected |
+| no beacon | With no beacon, a relay that claims 0 is shown the wrong reason | Fixed from version 4: [entry](../scoring-crate.md#a-fault-that-was-kept) |
 | stops 4 | A stop succeeds though the site has reset the upload that it waited for | Fixed: [entry](bug-n202-a-stop-cuts-an-answered-upload.md) |
 | stops 5 | A stop counts an answered request as cut, if its exit falls silent just then | Fixed: [entry](bug-n202-a-stop-cuts-an-answered-upload.md) |
 | stops 6 | A second signal within 0.2 s of the first cuts an upload, and the stop succeeds | Fixed: [entry](bug-n202-a-stop-cuts-an-answered-upload.md) |

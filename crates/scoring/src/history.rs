@@ -141,7 +141,7 @@ impl BorshDeserialize for History {
 
 #[cfg(test)]
 mod tests {
-    use tollgate_protocol::{AddressTag, Epoch, RosterRelay, codec};
+    use tollgate_protocol::{AddressTag, Epoch, Reason, RosterRelay, codec};
 
     use super::*;
 
@@ -171,6 +171,19 @@ mod tests {
             let planned = history.plan(&Params::for_epoch_ms(600_000), Version::FOURTH, roster());
             assert_eq!(planned.relays[0].expected, LEVEL);
         }
+    }
+
+    #[test]
+    fn with_no_beacon_a_relay_that_claims_nothing_is_not_told_to_close_channels_from_version_4() {
+        let params = Params::for_epoch_ms(600_000);
+        let reason = |version| {
+            let mut roster = roster();
+            roster.relays[0].claim = Rate::ZERO;
+            let roster = History::default().plan(&params, version, roster);
+            History::default().settle(&params, version, Round::Undrawn(&roster)).0[0].reason
+        };
+        assert_eq!(reason(Version::THIRD), Reason::OpenProbeChannels);
+        assert_eq!(reason(Version::FOURTH), Reason::NoQuorum);
     }
 
     #[test]

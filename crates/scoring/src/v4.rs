@@ -17,8 +17,13 @@ use crate::v3::pulls::{self, Wanted};
 use crate::v3::score::Formula;
 pub(crate) use crate::v3::{History, census};
 
-pub(crate) const FORMULA: Formula =
-    Formula { charged_failures, keeps_carried: true, ..Formula::THIRD };
+pub(crate) const FORMULA: Formula = Formula {
+    // Version 3 tells a relay that claims 0 to close probers' channels.
+    why_undrawn: Formula::THIRD.why_unprobed,
+    charged_failures,
+    keeps_carried: true,
+    ..Formula::THIRD
+};
 
 /// Version 3's charge from 6 failures on, and less below that.
 ///

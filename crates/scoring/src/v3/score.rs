@@ -32,6 +32,8 @@ pub(crate) struct Formula {
     pub probe_limit: fn(Rate) -> Rate,
     /// The reason to give, if a relay is barred or has no committee.
     pub why_unprobed: fn(&RosterRelay) -> Reason,
+    /// The reason to give in an epoch that ended before its beacon came.
+    pub why_undrawn: fn(&RosterRelay) -> Reason,
     /// How many probes come off the score, given how many failed in three epochs.
     pub charged_failures: fn(u64) -> u64,
     /// Whether the most that a relay has carried is remembered until its next pull. One is then made after a crowd has left.
@@ -46,6 +48,7 @@ impl Formula {
         why_unprobed: |relay| {
             if relay.claim == Rate::ZERO { Reason::NoQuorum } else { why_unprobed(relay) }
         },
+        why_undrawn: why_unprobed,
         charged_failures: |failures| failures.saturating_sub(FORGIVEN_FAILURES),
         keeps_carried: false,
     };
@@ -91,7 +94,8 @@ pub(super) fn undrawn(
     before: impl Fn(RelayId) -> ScoreHistory,
 ) -> Vec<(Measurement, ScoreHistory)> {
     let verdict = |relay: &RosterRelay| {
-        (unscored(formula, relay, why_unprobed(relay), before(relay.id)), before(relay.id))
+        let reason = (formula.why_undrawn)(relay);
+        (unscored(formula, relay, reason, before(relay.id)), before(relay.id))
     };
     roster.relays.iter().map(verdict).collect()
 }
