@@ -3,9 +3,10 @@
 //! Any user can earn a burst as a probe does, and so displace one. What a user cannot do is sign as a
 //! member of this epoch's committee. Each member gets one window of priority in an epoch, long enough
 //! for a short probe and a long pull, on as many connections as a probe may have. So a dishonest one can
-//! take little of the link, and little on credit.
+//! take little of the link, and little on credit. Each claim is good for one connection, since a member hands some to
+//! its partners, who could otherwise crowd it out.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -34,7 +35,8 @@ struct Committee {
 #[derive(Default)]
 struct Member {
     first_claim: Option<Instant>,
-    claims: usize,
+    /// The channels whose claims have been honoured.
+    claimed: BTreeSet<ChannelId>,
     admissions: usize,
 }
 
@@ -50,8 +52,7 @@ impl Priority {
         channel: ChannelId,
     ) -> Option<Range<Instant>> {
         let mut member = self.member(signed, channel).await?;
-        member.claims += 1;
-        if member.claims > Reports::CHANNELS_PER_PROBE {
+        if member.claimed.len() == Reports::CHANNELS_PER_PROBE || !member.claimed.insert(channel) {
             return None;
         }
         let began = *member.first_claim.get_or_insert_with(Instant::now);

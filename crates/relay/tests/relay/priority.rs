@@ -4,6 +4,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tollgate_protocol::*;
 use tollgate_relay::Relay;
 use tollgate_testkit::simulated;
+use tollgate_transport::Funding;
 
 use crate::world::*;
 
@@ -33,8 +34,18 @@ async fn rivals_bytes(
     relay: &Relay,
     claim: impl FnOnce(ChannelId) -> Signed<PriorityClaim>,
 ) -> u64 {
+    rivals_bytes_on(world, relay, &world.channel(relay.id(), 63 * MB), claim).await
+}
+
+/// The same, on this channel.
+async fn rivals_bytes_on(
+    world: &World,
+    relay: &Relay,
+    funding: &Funding,
+    claim: impl FnOnce(ChannelId) -> Signed<PriorityClaim>,
+) -> u64 {
     let (rival, _) = world.user(relay, 63 * MB).await;
-    let (claimant, funding) = world.user(relay, 63 * MB).await;
+    let (claimant, _) = world.attach(relay, funding).await.unwrap();
     let mut stream = rival.open(&world.target()).await.unwrap();
     stream.write_u64(16 * MB).await.unwrap();
     let mut received = 0;
@@ -77,6 +88,20 @@ async fn only_a_member_of_this_epochs_committee_goes_first_and_only_on_its_own_c
     ];
     assert!(true_claim < MB, "{true_claim}");
     assert!(false_claims.iter().all(|&bytes| bytes > MB), "{false_claims:?}");
+}
+
+#[simulated]
+async fn a_claim_is_good_for_one_connection_and_its_prober_has_more_for_its_other_channels() {
+    let world = World::new().await;
+    let relay = world.relay_with(0, |config| config.claim_mbps = 24.0).await;
+    let (probers, epoch) = draw_committee(&world);
+    let claim =
+        |channel| Signed::new(world.network().id(), &probers[0], PriorityClaim { epoch, channel });
+    let partners = world.channel(relay.id(), 63 * MB);
+    let first = rivals_bytes_on(&world, &relay, &partners, claim).await;
+    let again = rivals_bytes_on(&world, &relay, &partners, claim).await;
+    let leads = rivals_bytes(&world, &relay, claim).await;
+    assert!(first < MB && again > MB && leads < MB, "{first}, {again}, {leads}");
 }
 
 #[simulated]
