@@ -45,16 +45,8 @@ impl Partner {
         };
         let Granted { connection, round_trip, .. } =
             timeout(timers::MEASURER_ANSWER, reach).await.ok()?.ok()?;
-        let mut payer = Payer {
-            network: lead.uplink.network().id(),
-            observer: lead.signed.clone(),
-            channels: Vec::new(),
-            signed: ByteCount::ZERO,
-            permitted: ByteCount::ZERO,
-            most,
-        };
-        payer.add(channel);
-        let account = Arc::new(Account { payer: Mutex::new(payer), patience: Patience::default() });
+        let account = Arc::new(Account::new(lead.uplink.network().id(), lead.signed.clone(), most));
+        account.payer.lock().add(channel);
         let (orders, outgoing) = mpsc::channel(8);
         let (incoming, heard) = mpsc::channel(1);
         let (answered, answers) = mpsc::channel(1);
@@ -80,6 +72,18 @@ pub struct Account {
 }
 
 impl Account {
+    fn new(network: NetworkId, observer: Option<ReceiptObserver>, most: ByteCount) -> Self {
+        let payer = Payer {
+            network,
+            observer,
+            channels: Vec::new(),
+            signed: ByteCount::ZERO,
+            permitted: ByteCount::ZERO,
+            most,
+        };
+        Self { payer: Mutex::new(payer), patience: Patience::default() }
+    }
+
     /// All that has been signed for it.
     pub fn signed(&self) -> ByteCount {
         self.payer.lock().signed
@@ -193,6 +197,12 @@ impl Payer {
         self.permitted = (self.signed + framed(size) + HANDSHAKE).min(self.most);
         self.signed
     }
+
+    /// Ends that fetch, and returns all that has been signed. Bytes that were paid for later would count for nothing.
+    fn stop_paying(&mut self) -> ByteCount {
+        self.permitted = self.signed;
+        self.signed
+    }
 }
 
 impl PartnerFlow {
@@ -255,7 +265,7 @@ impl Flow for PartnerFlow {
         };
         let took = began.elapsed().min(window);
         let trace = fetched.trace.within(limits.size, window);
-        let paid = self.account.signed() - before;
+        let paid = self.account.payer.lock().stop_paying() - before;
         let admitted = ByteCount(paid.0 - paid.0 / 64).saturating_sub(HANDSHAKE).min(limits.size);
         Fetched {
             trace: trace.raised_to(admitted, took),
@@ -265,6 +275,8 @@ impl Flow for PartnerFlow {
     }
 
     async fn finish(&mut self) -> Result<Vec<ChannelUsage>, MeasurerLost> {
+        // For what arrived after its last fetch had ended.
+        self.account.payer.lock().permit(ByteCount::ZERO);
         let deliveries = match self.ask(Order::Finish, timers::PARTNER_LATE).await {
             Ok(Answer::Finished(deliveries)) => deliveries,
             _ => Vec::new(),
@@ -285,5 +297,57 @@ impl Flow for PartnerFlow {
 
     fn latency(&self) -> Duration {
         self.latency
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tollgate_protocol::testing::Authority;
+    use tollgate_protocol::{ChannelId, Epoch, Params, SecretKey};
+
+    use super::*;
+    use crate::measurer::ClaimWhen;
+
+    const SHARE: ByteCount = ByteCount(10_000_000);
+
+    /// What a lead signs and what it counts, for a partner that answers an order to fetch with these.
+    async fn signed_and_counted(said: [Answer; 2]) -> (ByteCount, ByteCount) {
+        let network = Authority::new(Params::for_epoch_ms(600_000), Vec::new()).network().id();
+        let account = Arc::new(Account::new(network, None, SHARE));
+        let (orders, mut ordered) = mpsc::channel(8);
+        let (says, heard) = mpsc::channel(1);
+        let (answered, answers) = mpsc::channel(1);
+        let mut tasks = JoinSet::new();
+        tasks.spawn(pay(account.clone(), heard, orders.clone(), answered));
+        let claim = PriorityClaim { epoch: Epoch(1), channel: ChannelId([0; 32]) };
+        let mut flow = PartnerFlow {
+            line: Some(Line { orders, answers, _tasks: tasks }),
+            account: account.clone(),
+            claim: Signed::new(network, &SecretKey::from_seed([1; 32]), claim),
+            connects: 0,
+            attached: 0,
+            latency: Duration::ZERO,
+        };
+        let partner = async {
+            ordered.recv().await;
+            for answer in said {
+                says.send(answer).await.ok();
+                sleep(Duration::from_secs(1)).await;
+            }
+        };
+        let limits =
+            Limits { size: SHARE, largest: SHARE, timeout_ms: 35_000, claim: ClaimWhen::Now };
+        let (fetched, ()) = tokio::join!(flow.fetch(limits), partner);
+        (account.signed(), fetched.trace.bytes())
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_partner_is_paid_only_for_bytes_that_count_whenever_it_asks() {
+        let nothing = || Answer::Fetched(Fetched::nothing(Fault::Partner));
+        let (signed, counted) = signed_and_counted([Answer::Owes(SHARE), nothing()]).await;
+        assert_eq!(signed, SHARE);
+        assert!(counted.0 > SHARE.0 / 50 * 49, "{counted}");
+        let late = signed_and_counted([nothing(), Answer::Owes(SHARE)]).await;
+        assert_eq!(late, (ByteCount::ZERO, ByteCount::ZERO));
     }
 }
