@@ -21,6 +21,7 @@ It steers nothing. If it did, one pass would let a censor or a rival take 4 rela
 **The threshold.** At first any count over a quarter of the clients was a verdict. An outside test then had one user's firewall mark a quiet relay as blocked,
 and saw a busier one flip as its clients went from 7 to 9. Nothing was logged. It now takes 3 complaints, since one user's hourly two can overlap.
 Only a complaint begins a verdict, which ends when under half of the needed number remain. The cost is that a relay with one or two users is never listed. Its operator still sees their count.
+An older outside script got its relay listed by one user's firewall, which is this very fault, so it now needs more users.
 
 ## Limits of a detour
 

@@ -13,3 +13,5 @@ We weighed J84's fix again, and did not build it. It takes over a third of the f
 Released clients could not read such a genesis either: see [witnesses by default](../witnesses-by-default.md).
 
 J84 was then fixed without a new field. A genesis of version 4 lists its witnesses among its accounts, with an amount of 0. Released programs read and hash that as before, and the ledger makes no account for it. They still follow such a restart without the witnesses, and older networks keep the gap until their era 1. The cost above stands: on its first day, a restart needs the founding witnesses' approval even if they were replaced.
+
+That fix also did away with era 1, which used to begin after a day, since the appointed witnesses no longer differed from era 0's. Two older outside scripts waited for it in vain. It was a regression: released relays and clients learn the witnesses only from an era after the genesis, so their gap had grown from a day to 13 weeks. Era 0 now ends after a day again if it has witnesses, at the cost of one change of keys, as in a99c1319. The test is `an_era_lasts_thirteen_weeks_or_until_other_witnesses_are_appointed`.

@@ -10,16 +10,22 @@ use crate::timers;
 /// Whether a committee that has not changed needs new keys all the same, in this epoch.
 ///
 /// An era names its witnesses, who must approve a restart. So an appointment of others ends it.
-/// In an era 0 that could not name its witnesses, that waits for a day, so that the network's first users do not all
-/// change their notes at once.
+/// Programs of version 3 read no witnesses in any genesis, and would follow a restart without their approval. So an
+/// era 0 with witnesses ends too. That waits for a day, so that the network's first users do not all change their notes
+/// at once, unless the genesis names some that have been replaced.
 pub fn is_over(genesis: &Genesis, era: &Era, epoch: Epoch, appointed: Option<&Witnesses>) -> bool {
     let params = &genesis.params;
     let age = epoch.0.saturating_sub(era.start.epoch.0);
     let has_other_witnesses = appointed.is_some_and(|appointed| *appointed != era.witnesses);
     let names_witnesses = had_to_choose_witnesses(genesis) && !era.witnesses.is_empty();
-    let is_new_network =
-        era.number == EraNumber::GENESIS && age < params.channel_epochs && !names_witnesses;
-    age >= params.era_epochs() || (has_other_witnesses && !is_new_network)
+    let must_name_witnesses = if era.number != EraNumber::GENESIS {
+        has_other_witnesses
+    } else if age < params.channel_epochs {
+        has_other_witnesses && names_witnesses
+    } else {
+        has_other_witnesses || names_witnesses
+    };
+    age >= params.era_epochs() || must_name_witnesses
 }
 
 /// Completes the engine's draft, once a quorum of witnesses has the old era's last block.
@@ -75,6 +81,8 @@ mod tests {
         let witnesses = vec![tollgate_protocol::SecretKey::generate().id()].try_into().unwrap();
         let witnessed = Era { witnesses, ..Era::clone(&genesis) };
         assert_eq!(end(&witnessed, Some(&others)), Some(5));
+        assert_eq!(end(&witnessed, Some(&witnessed.witnesses)), Some(DAY));
+        assert_eq!(end(&genesis, None), Some(91 * DAY));
         let older = Genesis { version: Version::THIRD, ..rules.clone() };
         assert!(!is_over(&older, &witnessed, Epoch(5), Some(&others)));
     }
