@@ -102,14 +102,30 @@ groups:
       - record: tollgate:usage
         expr: max(tollgate_validator_relays_with_users)
         labels: { of: relays }
-      - record: tollgate:users
+      - record: tollgate:usage
         expr: max by (country) (tollgate_validator_users)
+        labels: { of: country }
+      # A lower quartile, so that neither a burst's end nor a night is a fall.
+      - record: tollgate:usage:day
+        expr: quantile_over_time(0.25, tollgate:usage[1d] offset 3m)
+      # The same, but it keeps its last value from a fall until both series above are back to a quarter of that. So a
+      # blackout never becomes the usual level. It begins after 3 hours of history. To accept a lasting fall, give this
+      # series another name throughout this file.
+      - record: tollgate:usage:usual
+        expr: >-
+          (
+            last_over_time(tollgate:usage:usual[7d])
+            unless (
+              tollgate:usage >= 0.25 * last_over_time(tollgate:usage:usual[7d])
+              and tollgate:usage:day >= 0.25 * last_over_time(tollgate:usage:usual[7d])
+            )
+          )
+          or (tollgate:usage:day and tollgate:usage offset 3h)
       - alert: UsersCutOff
-        # Against the lower quartile, so that neither a burst's end nor a night fires it. The day's keeps it firing.
         expr: >-
           count(
-            tollgate:usage < 0.25 * quantile_over_time(0.25, tollgate:usage[30m] offset 3m)
-            or tollgate:usage < 0.25 * quantile_over_time(0.25, tollgate:usage[1d] offset 3m)
+            tollgate:usage{of!="country"} < 0.25 * quantile_over_time(0.25, tollgate:usage[30m] offset 3m)
+            or tollgate:usage{of!="country"} < 0.25 * (tollgate:usage:usual or tollgate:usage:day)
           )
         for: 2m
         labels: { severity: critical }
@@ -119,8 +135,8 @@ groups:
             and check that the mirrors can be reached.
       - alert: CountryCutOff
         expr: >-
-          quantile_over_time(0.25, tollgate:users[1d]) >= 200
-          unless tollgate:users >= 0.25 * quantile_over_time(0.25, tollgate:users[1d])
+          (tollgate:usage:usual{of="country"} or tollgate:usage:day{of="country"}) >= 200
+          unless tollgate:usage >= 0.25 * (tollgate:usage:usual or tollgate:usage:day)
         for: 5m
         labels: { severity: warning }
         annotations:

@@ -24,7 +24,17 @@ So a channel counts only once it, or its connection, has been fetching for twice
 
 ## The alert
 
-`UsersCutOff` fires when the traffic, or the number of relays with users, has been under a quarter of its lower quartile for 2 minutes. A mean would fire after each burst, and a fixed floor fits one size of network. The quartile of the last 30 minutes follows the hour of the day, and that of the last day keeps the alert firing for 6 hours, after which it clears though the blackout may go on.
+`UsersCutOff` fires when the traffic, or the number of relays with users, has been under a quarter of its lower quartile for 2 minutes. A mean would fire after each burst, and a fixed floor fits one size of network. The quartile of the last 30 minutes follows the hour of the day, and that of the last day keeps the alert firing.
+
+At first that was all, and an outside test saw the alert clear after 6 hours, when the blackout had become the day's lower quartile. `CountryCutOff` had the same fault.
+
+| Option | Verdict |
+| --- | --- |
+| A longer window | It only moves the limit, and a growing network's quartile lags. |
+| Keep the threshold that fired until usage is over it again | A burst or a false report of 23 minutes would leave the alert firing for good. And one hour with users would forget the usual level. |
+| **A recording rule keeps the day's quartile until usage and that quartile are both back to a quarter of it** | **Kept.** It takes 18 hours of false reports to raise that, or most of Prometheus's first 3 hours, before which nothing is kept. It needs no new Prometheus, and outlasts a week's outage of it. A real and lasting fall fires until the series is renamed. |
+
+That was run only in `promtool`.
 
 Nothing checks a report. One relay can hide a fall in the sum, but not in the number of relays. It can cause a false alert by reporting too much for 23 minutes and then stopping. A validator can do both. A network with a handful of users also fires it when those stop together.
 

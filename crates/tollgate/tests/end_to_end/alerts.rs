@@ -21,22 +21,33 @@ fn promtool(arguments: &[&str]) {
 
 /// Exactly these alerts fire after 50 minutes of these series, which have a sample for each minute.
 fn assert_firing(series: &[(impl AsRef<str>, impl AsRef<str>)], alerts: &[&str]) {
+    assert_firing_at(series, "1m", &[("50m", alerts)]);
+}
+
+/// The same at each of these times, if the rules are evaluated `every` so often.
+fn assert_firing_at(
+    series: &[(impl AsRef<str>, impl AsRef<str>)],
+    every: &str,
+    moments: &[(&str, &[&str])],
+) {
     let series = series
         .iter()
         .map(|(name, values)| json!({ "series": name.as_ref(), "values": values.as_ref() }));
-    let alerts = alerts
-        .iter()
-        .map(|name| json!({ "labels": format!("{{alertname={name:?}}}"), "value": 1 }));
+    let sample = |name| json!({ "labels": format!("{{alertname={name:?}}}"), "value": 1 });
+    let checks = moments.iter().map(|(time, alerts)| {
+        json!({
+            "expr": r#"group by (alertname) (ALERTS{alertstate="firing"})"#,
+            "eval_time": time,
+            "exp_samples": Vec::from_iter(alerts.iter().map(sample)),
+        })
+    });
     let test = json!({
         "rule_files": [format!("{DEPLOY}/alerts.yml")],
+        "evaluation_interval": every,
         "tests": [{
             "interval": "1m",
             "input_series": Vec::from_iter(series),
-            "promql_expr_test": [{
-                "expr": r#"group by (alertname) (ALERTS{alertstate="firing"})"#,
-                "eval_time": "50m",
-                "exp_samples": Vec::from_iter(alerts),
-            }],
+            "promql_expr_test": Vec::from_iter(checks),
         }],
     });
     let file = tempfile::NamedTempFile::new().unwrap();
@@ -137,6 +148,35 @@ fn a_blackout_is_noticed_within_three_minutes_of_its_reports_and_a_normal_day_is
     let users = |country| format!("tollgate_validator_users{{country={country:?}}}");
     assert_firing(&[(users("IR"), "800x40 stale"), (users("RU"), "800x60")], &["CountryCutOff"]);
     assert_firing(&[(users("IR"), "800x40 400x19"), (users("FO"), "8x40 stale")], &[]);
+}
+
+#[test]
+fn a_blackouts_alerts_fire_for_days_and_again_after_a_respite_until_the_users_are_back() {
+    // Users for 4 hours, few or none for 30, users for 1, few or none for 2, and then half of them.
+    let series = [
+        ("tollgate_validator_user_traffic_bps", "9000x239 900x1799 9000x59 0x119 4500x60"),
+        (r#"tollgate_validator_users{country="IR"}"#, "800x239 stale _x1799 800x59 8x119 400x60"),
+    ];
+    let both = &["CountryCutOff", "UsersCutOff"][..];
+    let moments = [
+        ("3h50m", &[][..]),
+        ("4h10m", both),
+        ("12h", both),
+        ("33h50m", both),
+        ("34h10m", &[]),
+        ("36h50m", both),
+        ("37h10m", &[]),
+    ];
+    assert_firing_at(&series, "5m", &moments);
+}
+
+#[test]
+fn a_false_report_and_a_slow_decline_leave_no_alert_behind() {
+    let traffic = "tollgate_validator_user_traffic_bps";
+    assert_firing_at(&[(traffic, "900000x29 9000x330")], "5m", &[("6h", &[])]);
+    assert_firing_at(&[(traffic, "9000x239 900000x59 9000x60")], "5m", &[("6h", &[])]);
+    let eighth_in_three_days = "8000-3x1333 4000-1.5x1333 2000-0.75x1333";
+    assert_firing_at(&[(traffic, eighth_in_three_days)], "5m", &[("66h", &[])]);
 }
 
 #[test]
