@@ -641,11 +641,12 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | freezes 1 | With most relays frozen, a first page over two hops or a first download over one can be lost, and `status` says "connected" | Open, with no test: [entry](../firewall-rules.md#a-connection-that-freezes-after-16-kb) |
 | rest 2 | An idle client does not always rest while the ledger is unreachable | Fixed: the wallet's retries looked like uploads, and each began the 45 s again. Its test failed on 9 of 30 seeds, and now on none. We first blamed a granted opening, and then a missing timer |
 | backups 13 | Replaced witnesses, emptied with the validators, are appointed again and let settled epochs change | Fixed, and tested only in the simulation: [entry](../forgetful-witnesses.md) |
-| backups 14 | Empty and old disks on over a third of the witnesses, or founders' images from before a restart with its new witnesses emptied, drop payments silently | Open, with no test: [entry](../forgetful-witnesses.md#what-cannot-be-told) |
+| backups 14 | Empty and old disks on over a third of the witnesses, or founders' images from before a restart with its new witnesses emptied, drop payments silently | Fixed for empty disks, and for a restart that declared no loss: [entry](../forgetful-witnesses.md). No fix possible for old disks on over a third, or for a founding that is undone on every disk. Expected to fail: `validators_notice_that_over_a_third_of_the_witnesses_have_old_disks`, `founders_notice_that_they_and_every_witness_have_gone_back_to_the_founding` |
 | gifts 1 | A giver who has lost her files repeats an allowance as a plain gift, and cannot revoke it | Fixed: [entry](../allowances.md) |
 | gifts 2 | A declared loss undoes a revocation, and nobody is told | Open, with no test |
 | phone 1 | `--app` sends private addresses to the exit | Fixed: [entry](../android.md) |
-| alerts 1 | `UsersCutOff` clears while the blackout lasts, after 6 hours at most | Open, with no test: [entry](../blackouts.md) |
+| alerts 1 | `UsersCutOff` clears while the blackout lasts, after 6 hours at most | Fixed, and so is `CountryCutOff`: [entry](../blackouts.md#the-alert) |
+| eras 1 | On a network founded at version 4, released relays and clients know of no witnesses for 13 weeks, and not for a day | Fixed: [entry](bug-j84-to-j86-old-keys.md) |
 | bypass 1 | A `bypass` that was set by `/v1/tun` gives way to `client.toml` at a restart | Open, with no test |
 | probers 1 | After every prober was paused for 15 s, none probed for five epochs | Open. It showed in 1 of 7 runs, whose logs were not kept, and reading found no cause. |
 | passes 1 | A client that was off for over a day can buy a pass that it does not need | Open. `a_client_that_was_off_for_over_a_day…` fails on seeds 37, 57 and 63 of 120. |

@@ -14,7 +14,7 @@ use tollgate_protocol::{
 
 use crate::execution::era;
 use crate::recovery::machine::Files;
-use crate::recovery::phase::{Duty, Phase};
+use crate::recovery::phase::Standing;
 use crate::storage::snapshot::SnapshotDigest;
 use crate::timers;
 use crate::validator::Validator;
@@ -43,7 +43,7 @@ impl Application for EngineAdapter {
         let Some(validator) = self.0.read(Weak::upgrade) else { return Bytes::new() };
         let Validator { context, mempool, grace, .. } = &*validator;
         let drained = grace.signatures(&context.committee());
-        let witnesses = context.chain.read(|chain| chain.to_name(context.me));
+        let witnesses = context.recover(|recovery, view| recovery.to_name(view.chain));
         Payload { drained, signal: context.signal(), witnesses, batches: mempool.select(ancestors) }
             .encode()
     }
@@ -68,9 +68,9 @@ impl Application for EngineAdapter {
         let Some(validator) = self.0.read(Weak::upgrade) else { return false };
         let context = &validator.context;
         context.recover(|recovery, view| {
-            recovery.phase(view, Files::default()) != Phase::Ready(Duty::Reappointing)
+            recovery.phase(view, Files::default()).standing() != Standing::Reappointing
                 || view.since_last_block > timers::REAPPOINTING_BLOCK
-                || view.chain.to_name(context.me).is_some()
+                || recovery.to_name(view.chain).is_some()
         })
     }
 

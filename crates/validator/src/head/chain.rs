@@ -167,6 +167,11 @@ impl Chain {
         !self.in_force().is_empty()
     }
 
+    /// Whether the plan names witnesses that the log has not appointed yet. Until it has, nothing is confirmed.
+    pub fn awaits_appointment(&self) -> bool {
+        self.state.appointed.is_none() && self.is_witnessed()
+    }
+
     /// Whether the log or this validator's files name any witnesses, or opt out.
     pub fn has_witness_choice(&self) -> bool {
         self.state.wanted(&self.choice).is_some()
@@ -182,18 +187,18 @@ impl Chain {
         let in_force = self.in_force();
         // Only a founder's own record lets it vote for a first block, so no witness has anything to remember then.
         let heard = if self.tip().height() == 0 {
-            hearing.of_new_witnesses(in_force, |_| true)
+            hearing.of_new_witnesses(in_force)
         } else {
             hearing.of_witnesses(in_force, self.cosigned_by(in_force))
         };
-        // A list that replaces another may have cosigned after this disk's end, so its empty witnesses do not count.
-        let is_new = |_| in_force.is_empty();
         match heard {
             Heard::Enough => Heard::Enough,
             // The log has its operator's choice, and has not followed it.
             Heard::Nobody if self.to_name(me).is_none() => Heard::Nobody,
             Heard::TooFew if self.wanted() == in_force => Heard::TooFew,
-            Heard::Nobody | Heard::TooFew => hearing.of_new_witnesses(self.wanted(), is_new),
+            Heard::Nobody => hearing.of_new_witnesses(self.wanted()),
+            // A list that replaces another may have cosigned after this disk's end, so its empty witnesses do not count.
+            Heard::TooFew => hearing.of_witnesses(self.wanted(), 0),
         }
     }
 

@@ -68,6 +68,8 @@ enum News {
 struct Offered {
     /// What it last said that it has.
     own: Option<Ancestry>,
+    /// It is a witness of the log before a restart, and is to have a head of this one though none names it.
+    is_owed_head: bool,
     /// The height of the last head that one of its requests was given.
     height: u64,
     /// The serial of the last proposal whose parts one was given.
@@ -223,7 +225,11 @@ impl Heads {
         }
         let key: PublicKey = signed.signer();
         let is_witness = context.chain.read(|chain| chain.knows(key.into()));
-        let is_known = is_witness || {
+        let own = signed.unverified().cosignature.as_ref().map(|own| *own.unverified());
+        let own = own.filter(|own| *own != Ancestry::ORIGIN);
+        let is_last_witness = context.chain.read(Chain::awaits_appointment)
+            && context.recovery.lock().last_witnesses.contains(key.into());
+        let is_known = is_witness || is_last_witness || {
             let ledger = context.ledger.read().await;
             ledger.stake(key, Role::Relay).or(ledger.stake(key, Role::Prober)).is_some()
         };
@@ -248,15 +254,16 @@ impl Heads {
                 return Ok(Response::Behind(lacking));
             }
         }
-        if !is_witness {
+        let is_owed_head = is_last_witness
+            && context
+                .recover(|it, view| it.last_witnesses.is_owed_head(key.into(), own, view.chain));
+        if !is_witness && !is_owed_head {
             return if is_known { Ok(Response::Shown) } else { Err(RpcError::Forbidden) };
         }
         if !has_rejoined && !context.recover(|it, view| it.may_offer(key.into(), testimony, view)) {
             return Ok(Response::Shown);
         }
-        let own = testimony.cosignature.as_ref().map(|own| *own.unverified());
-        let own = own.filter(|own| *own != Ancestry::ORIGIN);
-        Ok(self.offer(key.into(), own).await)
+        Ok(self.offer(key.into(), own, is_owed_head).await)
     }
 
     /// A head from after the caller's dismissal, if it is a witness that needs one.
@@ -357,11 +364,22 @@ impl Heads {
     }
 
     /// Waits for a head or for parts that the witness has not been told of, or gives it the newest head again.
-    async fn offer(&self, witness: WitnessId, own: Option<Ancestry>) -> Response {
+    async fn offer(
+        &self,
+        witness: WitnessId,
+        own: Option<Ancestry>,
+        is_owed_head: bool,
+    ) -> Response {
         let context = &self.context;
         self.offers.update(|offers| {
-            offers.witnesses.retain(|other, _| context.chain.read(|chain| chain.knows(*other)));
-            offers.witnesses.entry(witness).or_default().own = own;
+            context.chain.read(|chain| {
+                offers
+                    .witnesses
+                    .retain(|other, _| chain.knows(*other) || chain.awaits_appointment());
+            });
+            let offered = offers.witnesses.entry(witness).or_default();
+            offered.own = own;
+            offered.is_owed_head = is_owed_head;
         });
         // A block that is cosigned with no copy could never be given back, and nor could any after it.
         if context.host.within(HOLD / 2, self.copies.until_able_to_seal()).await.is_none() {
@@ -499,7 +517,7 @@ impl Offers {
         let (&height, head) = self.certified.last_key_value()?;
         let offered = self.witnesses.get(&witness)?;
         let is_named = head.unverified().witnesses.contains(witness);
-        let is_due = (is_named || self.for_successors == Some(height))
+        let is_due = (is_named || offered.is_owed_head || self.for_successors == Some(height))
             && height > offered.own.map_or(0, |own| own.height)
             && (may_repeat || height > offered.height);
         is_due.then_some(head)

@@ -112,16 +112,11 @@ impl Hearing {
         Heard::of(witnesses, tally.suffices(tally.knowing.len()))
     }
 
-    /// Whether a quorum of a list has testified. Those that are `new` have nothing to remember, and count even if empty.
-    pub fn of_new_witnesses(
-        &self,
-        witnesses: &Witnesses,
-        new: impl Fn(WitnessId) -> bool,
-    ) -> Heard {
-        let counts = |witness: &WitnessId| {
-            self.heard.get(witness).is_some_and(|memory| *memory != Memory::Lost || new(*witness))
-        };
-        Heard::of(witnesses, witnesses.iter().filter(counts).count() >= witnesses.quorum())
+    /// The same for a log's first witnesses, which may be empty because they are new. So it is also enough that every
+    /// one has answered. An empty one never stands in for one that is away.
+    pub fn of_new_witnesses(&self, witnesses: &Witnesses) -> Heard {
+        let has_everyone = witnesses.iter().all(|witness| self.heard.contains_key(&witness));
+        Heard::of(witnesses, has_everyone || self.of_witnesses(witnesses, 0) == Heard::Enough)
     }
 }
 

@@ -14,6 +14,7 @@ use tollgate_protocol::{
 use crate::head::appointment::had_to_choose_witnesses;
 use crate::head::chain::Chain;
 use crate::recovery::hearing::{Heard, Hearing};
+use crate::recovery::last_witnesses::LastWitnesses;
 use crate::recovery::phase::{Awaited, Duty, Phase, Reason, Source, Standing};
 use crate::recovery::returns::{Jury, Returns};
 use crate::recovery::testimony::{Memory, Tally};
@@ -24,13 +25,12 @@ use crate::timers;
 /// All that a validator has learnt, since its start, of where the log ends.
 pub struct Recovery {
     pub hearing: Hearing,
+    pub last_witnesses: LastWitnesses,
     /// What the ledger needs, and no member has.
     pub lost: Option<Lost>,
     /// What its newest snapshot lacks, if it has started from an earlier state for that reason.
     passed_over: Option<String>,
     network: Network,
-    /// The witnesses of the logs that this one was restarted from, with no loss declared.
-    last_witnesses: Vec<Witnesses>,
     me: ValidatorId,
     started: Duration,
     /// The block that witnesses were last asked for, and when they were first asked for it.
@@ -66,8 +66,7 @@ impl Recovery {
         now: Duration,
     ) -> Self {
         let returns = Returns::default();
-        let ended = network.lossless_restarts().filter_map(|it| it.before_restart());
-        let last_witnesses = ended.map(|it| it.newest_era().witnesses.clone()).collect();
+        let last_witnesses = LastWitnesses::of(&network);
         Self {
             hearing,
             lost: None,
@@ -119,11 +118,16 @@ impl Recovery {
     /// Takes a witness's word on how far this log has come, if it has any say.
     pub fn hear(&mut self, witness: WitnessId, testimony: &Testimony, chain: &Chain) {
         let head = testimony.remembered.head.as_ref();
-        let has_say = self.takes_copies_from(witness, chain)
-            || self.last_witnesses.iter().any(|last| last.contains(witness));
+        let has_say =
+            self.takes_copies_from(witness, chain) || self.last_witnesses.contains(witness);
         if has_say && head.is_none_or(|head| head.era() >= self.network.origin().number) {
             self.hearing.heard.insert(witness, Memory::of(testimony));
         }
+    }
+
+    /// The witnesses that this validator should name in its next block.
+    pub fn to_name(&self, chain: &Chain) -> Option<Witnesses> {
+        chain.to_name(self.me).filter(|_| !self.last_witnesses.hold_up_appointment(chain))
     }
 
     /// Whether enough of the appointed witnesses have said how far the log has come.
@@ -202,6 +206,8 @@ impl Recovery {
         }
         Phase::Ready(if !view.is_admitted {
             Duty::Retired
+        } else if is_unwitnessed && self.last_witnesses.hold_up_appointment(chain) {
+            Duty::AwaitingLastWitnesses
         } else if is_unwitnessed && *chain.wanted() != chain.tip().witnesses {
             Duty::Reappointing
         } else if is_unwitnessed {
@@ -282,19 +288,13 @@ impl Recovery {
             Some(if are_forgetful { Awaited::WitnessesThatKnow } else { Awaited::Witnesses })
         } else if joins_voters {
             None
-        } else if engine.acknowledged == 0 && self.awaits_last_witnesses() {
+        } else if engine.acknowledged == 0 && !self.last_witnesses.are_heard(&self.hearing) {
             Some(Awaited::LastWitnesses)
         } else if would_dismiss && witnesses != Heard::Enough && !standstill.has_everyone {
             Some(Awaited::Members)
         } else {
             (standstill.lasted < time_for_objections).then_some(Awaited::Objections)
         }
-    }
-
-    /// A witness refuses to run on a restart that undoes what it has cosigned. So the last witnesses must be heard before
-    /// the first block, whomever the plan has named.
-    fn awaits_last_witnesses(&self) -> bool {
-        self.last_witnesses.iter().any(|last| self.hearing.of_witnesses(last, 0) == Heard::TooFew)
     }
 
     /// Why no source is left, if none is. The validator still takes whatever comes.

@@ -8,6 +8,7 @@ pub mod copies_file;
 pub mod export;
 pub mod hearing;
 mod inherited;
+mod last_witnesses;
 pub mod lifecycle;
 pub mod machine;
 pub mod phase;

@@ -57,6 +57,8 @@ pub enum Duty {
     Stalled,
     Unwitnessed,
     Reappointing,
+    /// A restart's log has blocks, and too few of the ended log's witnesses have one of its heads.
+    AwaitingLastWitnesses,
     Retired,
 }
 
@@ -143,7 +145,7 @@ impl Phase {
             Self::Ready(Duty::Following) => Standing::Following,
             Self::Ready(Duty::Stalled) => Standing::Stalled,
             Self::Ready(Duty::Unwitnessed) => Standing::Unwitnessed,
-            Self::Ready(Duty::Reappointing) => Standing::Reappointing,
+            Self::Ready(Duty::Reappointing | Duty::AwaitingLastWitnesses) => Standing::Reappointing,
             Self::Ready(Duty::Retired) => Standing::Retired,
             Self::NeedsOperator(Reason::Forked) => Standing::Forked,
             Self::NeedsOperator(Reason::NoWitnesses) => Standing::NeedsWitnesses,
@@ -175,13 +177,14 @@ impl Phase {
             Self::NeedsOperator(Reason::Awaits(awaited)) => return Self::Gathering(awaited).problem(),
             Self::Gathering(Awaited::WitnessesThatKnow) => "some witnesses have empty or old disks, and too few of the \
                 others have said how far the log has come; start every witness; if too many have lost their data, nothing \
-                shows that this disk has every confirmed payment: appoint witnesses with new keys only if no validator's \
-                disk was restored, and otherwise restart the network with `tollgate validator export --declare-loss`"
+                shows that this disk has every confirmed payment: replace them with new ones from `tollgate witness \
+                init` only if no validator's disk was restored, and otherwise restart the network with `tollgate \
+                validator export --declare-loss`, which keeps every block that a witness still has"
                 .into(),
-            Self::Gathering(Awaited::LastWitnesses) => "this restart declares no loss, and too few of the witnesses from \
-                before it have confirmed that; start each of those with the new network file, even if the plan names \
-                others, and heed any that refuses; only if their data is lost, restart again with `tollgate validator \
-                export --declare-loss`"
+            Self::Gathering(Awaited::LastWitnesses) | Self::Ready(Duty::AwaitingLastWitnesses) => "this restart \
+                declares no loss, and too few of the witnesses from before it have confirmed that; run each of those \
+                with the new network file until the validators are healthy, even if the plan names others, and heed any \
+                that refuses; only if their data is lost, restart again with `tollgate validator export --declare-loss`"
                 .into(),
             _ if standing.serves(Service::Reads) => return None,
             _ => standing.to_string(),
@@ -243,7 +246,10 @@ impl fmt::Display for Standing {
                  witnesses are asked once every member is up, or 10 minutes after the start"
             }
             Self::AwaitingMembers => "waiting for every member, since nothing else can show how far the log has come",
-            Self::AwaitingWitnesses => "waiting for a quorum of witnesses to say how far the log has come",
+            Self::AwaitingWitnesses => {
+                "waiting for a quorum of witnesses to say how far the log has come, or for all of them if some have no \
+                 data yet"
+            }
             Self::NeedsWitnesses => {
                 "this network has no witnesses, so a restore from backups could undo its payments; set up four or \
                  seven with `tollgate witness init`, and put their ids at the top of each validator.toml, as \

@@ -57,11 +57,10 @@ impl<'a> Tally<'a> {
 
     /// Whether every confirmed block was cosigned by one of so many of the knowing witnesses.
     ///
-    /// A quorum shares an honest witness with any other. If all the rest have forgotten, they are the faulty ones, and
-    /// more than a third share one with any quorum.
+    /// A quorum shares an honest witness with any other. Fewer prove nothing, even if all the rest are empty: the bound on
+    /// faults is then exceeded already, and one old disk beside witnesses that lagged would pass for the end of the log.
     pub fn suffices(&self, count: usize) -> bool {
-        let is_everyone = count + self.forgetful.len() >= self.list.iter().len();
-        count >= self.list.quorum().max(1) || (is_everyone && count > self.list.max_faults())
+        count >= self.list.quorum().max(1)
     }
 }
 
@@ -81,20 +80,21 @@ mod tests {
     }
 
     #[test]
-    fn an_empty_witness_never_stands_in_for_one_that_is_away() {
+    fn only_a_quorum_that_knows_is_enough_even_if_all_the_rest_say_that_they_are_empty() {
         assert!(is_enough(4, &[UpTo(12); 3]));
         assert!(!is_enough(4, &[UpTo(12), UpTo(12), Lost]));
-        assert!(is_enough(4, &[UpTo(12), UpTo(12), Lost, Lost]));
+        assert!(is_enough(4, &[UpTo(12), UpTo(12), UpTo(12), Lost]));
+        assert!(!is_enough(4, &[UpTo(12), UpTo(12), Lost, Lost]));
         assert!(!is_enough(4, &[UpTo(12), Lost, Lost, Lost]));
         assert!(!is_enough(1, &[Lost]));
-        assert!(is_enough(7, &[[UpTo(12); 3].as_slice(), &[Lost; 4]].concat()));
-        assert!(!is_enough(7, &[[UpTo(12); 2].as_slice(), &[Lost; 5]].concat()));
+        assert!(is_enough(7, &[[UpTo(12); 5].as_slice(), &[Lost; 2]].concat()));
+        assert!(!is_enough(7, &[[UpTo(12); 4].as_slice(), &[Lost; 3]].concat()));
     }
 
     #[test]
     fn more_witnesses_than_could_have_lagged_have_old_disks_and_do_not_count() {
         assert!(is_enough(4, &[UpTo(12), UpTo(10), UpTo(3)]));
         assert!(!is_enough(4, &[UpTo(12), UpTo(0), UpTo(3)]));
-        assert!(is_enough(4, &[UpTo(12), UpTo(12), UpTo(0), UpTo(3)]));
+        assert!(!is_enough(4, &[UpTo(12), UpTo(12), UpTo(0), UpTo(3)]));
     }
 }

@@ -120,7 +120,7 @@ pub fn gather_copies(cluster: &Cluster, witnesses: &[Witness]) -> Vec<Vec<u8>> {
     witnesses.iter().map(|witness| witness.export_copies(&cluster.network)).collect()
 }
 
-/// Holds the ceremony, which must declare no loss, and starts the founders and the witnesses on the new log.
+/// Holds the ceremony, which declares a loss only if an exporter has, and starts the founders and the witnesses.
 pub fn restart(cluster: &Cluster, file: &[u8], founders: &[Site], witnesses: &[Witness]) {
     restart_without(cluster, file, founders, (&[], witnesses));
 }
@@ -146,7 +146,8 @@ pub fn restart_without(
     let remark = |own: &Option<(_, _)>| own.as_ref().map(|(_, it)| codec::encode(it));
     let remarks = Vec::from_iter(survivors.iter().map(|own| remark(own).unwrap_or_default()));
     let era = restart.era(&founding, &remarks);
-    assert_eq!(era.restart.unwrap().lost, None);
+    let is_declared = survivors.iter().flatten().any(|(_, own)| own.loss.is_some());
+    assert_eq!(era.restart.unwrap().lost.is_some(), is_declared);
     let approve = |(site, own): &(&Site, _)| restart.approve(&era, own, &site.key).unwrap();
     let mut approvals = Vec::from_iter(survivors.iter().flatten().map(approve));
     let ended = cluster.network.log();
