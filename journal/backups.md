@@ -25,6 +25,7 @@ A backup refuses to replace a later one. Otherwise a timer on a restored validat
 
 - **The first design had no engine files.** But the engine goes on from a snapshot only once a peer has given it a finalization at or before that block, and with every disk lost no peer has one. The witnesses' copy of the next block would do, unless that block became final through a later one, or the log ended at the snapshot. So a backup has the last term of blocks, checked by their hash chain and their votes. A restore leaves them where the engine keeps salvaged blocks.
 - **A backup does not always serve another validator.** The key to the witnesses' copies follows from one of those secrets. An outside test replaced two of four members after a backup, destroyed every disk, and restored it on a member that had not made it. All stayed `rolled_back`, and said that the copies might not reach back, which sends an operator on to declare a loss. Restored on its maker, a backup healed even after three of four were replaced. `/health` now names this cause. An ended log has no quorum, so a backup from before a restart also heals only on its maker: on another member, all halted as `incomplete`. If the maker's key is gone too, the backup's later blocks cannot be read. Sealing the secret to every member would narrow that, and is not built.
+- **A backup could be of no use from the start.** An outside test appointed an upgraded network's first witnesses, and backed up at once, as the manual said. That took the last snapshot, of block 30, and the copies began at block 41. A restore then had to give up a confirmed payment. A backup now fails if its snapshot has no witnesses and the validator's files name some, and warns if they name none. A snapshot at the appointment would shorten the wait, but released validators would not certify it.
 - **The start's survey of snapshots cannot be reused.** It deletes unfinished ones, and the running validator may be writing one.
 
 ## When keys are lost too

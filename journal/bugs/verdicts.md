@@ -645,6 +645,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | gifts 1 | A giver who has lost her files repeats an allowance as a plain gift, and cannot revoke it | Fixed: [entry](../allowances.md) |
 | gifts 2 | A declared loss undoes a revocation, and nobody is told | Open, with no test |
 | phone 1 | `--app` sends private addresses to the exit | Fixed: [entry](../android.md) |
+| backups 15 | A backup just after the first witnesses' appointment succeeds, though their copies begin after it | Fixed: `the_first_backup_that_succeeds_after_witnesses_are_named_brings_back_every_later_payment` ([entry](../backups.md#what-we-had-wrong)) |
 | alerts 1 | `UsersCutOff` clears while the blackout lasts, after 6 hours at most | Fixed, and so is `CountryCutOff`: [entry](../blackouts.md#the-alert) |
 | eras 1 | On a network founded at version 4, released relays and clients know of no witnesses for 13 weeks, and not for a day | Fixed: [entry](bug-j84-to-j86-old-keys.md) |
 | bypass 1 | A `bypass` that was set by `/v1/tun` gives way to `client.toml` at a restart | Open, with no test |

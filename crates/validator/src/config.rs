@@ -206,7 +206,7 @@ impl Config {
         Ok(file)
     }
 
-    fn witness_choice(&self, file: &LocalNetwork) -> WitnessChoice {
+    pub(crate) fn witness_choice(&self, file: &LocalNetwork) -> WitnessChoice {
         let origin = file.network.origin();
         // A file that has followed a restart still names the first plan's.
         let founding = if origin.restart.is_some() { &origin.witnesses } else { &file.witnesses };

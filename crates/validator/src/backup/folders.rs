@@ -30,7 +30,9 @@ pub fn back_up(
     backup: &Path,
     rechecks: bool,
 ) -> Result<BackupReport, BackupError> {
-    let network = config.local_network()?.network;
+    let file = config.local_network()?;
+    let witnesses = config.witness_choice(&file);
+    let network = file.network;
     let data = Folder::of(&network, &config.data);
     let snapshots = data.path(SNAPSHOTS_DIR);
     // Otherwise a folder that this user may not read would pass for an empty one.
@@ -50,6 +52,7 @@ pub fn back_up(
         network: &network,
         data: &config.data,
         history: config.history,
+        witnesses: &witnesses,
         papers: &papers,
         handover: handover.as_ref(),
     };

@@ -104,6 +104,11 @@ pub enum BackupError {
     )]
     NoSnapshot,
     #[error(
+        "this validator's newest snapshot, of block {0}, is from before its witnesses were appointed, so their copies \
+         could not go on from it, and no backup is made; once `tollgate status` shows them, try again within an epoch"
+    )]
+    BeforeWitnesses(u64),
+    #[error(
         "this validator lacks a sound copy of {0}, so the backup is left as it was; try again once it has caught up, or, \
          if it has, restart it, so that it checks its files and fetches the damaged ones"
     )]

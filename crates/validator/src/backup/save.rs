@@ -8,6 +8,7 @@ use tollgate_protocol::{Digest, Network, Version};
 use super::{
     Backup, BackupError, BackupReport, Contents, PARTS_DIR, Papers, Part, RECORDS, is_own,
 };
+use crate::head::appointment::WitnessChoice;
 use crate::storage::data::{DataFolder, DiskFile};
 use crate::storage::disk::{Disk, SNAPSHOTS_DIR};
 use crate::storage::epoch_files::{self, EpochFiles, Summary};
@@ -29,6 +30,8 @@ pub struct Source<'a> {
     pub data: &'a dyn DataFolder,
     /// How much of the settled epochs it keeps.
     pub history: History,
+    /// The witnesses that its files name.
+    pub witnesses: &'a WitnessChoice,
     /// Its other small files.
     pub papers: &'a Papers,
     /// The file that its log began from, if it has one.
@@ -104,6 +107,7 @@ impl Attempt<'_> {
         let copy = state.within(backup);
         let loaded = manifest.load(network, copy.as_disk())?;
         let loaded = loaded.ok_or_else(|| BackupError::Damaged(copy.location()))?;
+        self.check_is_witnessed(&loaded)?;
         let log = source.data.log(network);
         let floor = tollgate_engine::read_floor(network, &loaded.0.engine_state, &*log);
         let floor = floor.ok_or(BackupError::Incomplete(format!("block {}", manifest.height())))?;
@@ -171,6 +175,21 @@ impl Attempt<'_> {
             }
             _ => Ok(()),
         }
+    }
+
+    /// Witnesses' copies begin at their appointment, so they could never bring an earlier snapshot up to date.
+    fn check_is_witnessed(&self, (position, _): &Loaded) -> Result<(), BackupError> {
+        let choice = self.source.witnesses;
+        let height = position.engine_state.height();
+        if position.head_state.in_force(choice).is_empty() {
+            if position.head_state.wanted(choice).is_some_and(|wanted| !wanted.is_empty()) {
+                return Err(BackupError::BeforeWitnesses(height));
+            }
+            tracing::warn!(
+                "the network had no witnesses at block {height}, so a restore from this backup loses every later block"
+            );
+        }
+        Ok(())
     }
 
     /// The former backup, if what it has checked still counts. A restart voids some of the old log's certificates.

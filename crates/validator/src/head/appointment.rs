@@ -76,6 +76,11 @@ impl HeadState {
         Head { ancestry: self.ancestry, time, settled, witnesses }
     }
 
+    /// Who must cosign this block. The founders' witnesses must cosign the blocks before their appointment too.
+    pub fn in_force<'a>(&'a self, choice: &'a WitnessChoice) -> &'a Witnesses {
+        self.appointed.as_ref().unwrap_or(&choice.founding)
+    }
+
     /// Whom a validator with this choice would have, unless it has no opinion and nobody was ever appointed.
     pub fn wanted<'a>(&'a self, choice: &'a WitnessChoice) -> Option<&'a Witnesses> {
         let founding = Some(&choice.founding).filter(|founding| !founding.is_empty());

@@ -285,9 +285,9 @@ impl Chain {
         self.extension(Some(from.head.ancestry), head)
     }
 
-    /// Who must cosign the tip. The founders' witnesses must cosign the blocks before their appointment too.
+    /// Who must cosign the tip.
     pub fn in_force(&self) -> &Witnesses {
-        self.state.appointed.as_ref().unwrap_or(&self.choice.founding)
+        self.state.in_force(&self.choice)
     }
 
     fn link(&self, height: u64) -> Option<&Link> {

@@ -335,8 +335,7 @@ impl Export<'_> {
                 replayed.map_err(ExportError::from)?;
             }
             let tip = tip_of(&replayer.ledger);
-            let appointed = replayer.head_state.appointed.as_ref();
-            let witnesses = appointed.unwrap_or(&self.exporter.witnesses.founding).clone();
+            let witnesses = replayer.head_state.in_force(&self.exporter.witnesses).clone();
             let is_base_theirs = appointed_at_base.as_ref() == Some(&witnesses);
             let reached = Reached {
                 base,

@@ -9,6 +9,7 @@ use tollgate_validator::Standing;
 
 use crate::IN_CALM;
 use crate::cluster::{Cluster, RELAY, Site, key};
+use crate::operators::{destroy, make_backup, restore_backup};
 use crate::restores::{
     assert_nothing_is_lost, assert_wait, back_up, customers, four_validators, newest_head, restore,
     testify, with_witnesses, without_witnesses,
@@ -44,6 +45,24 @@ fn witnesses_that_were_appointed_after_the_backup_keep_old_disks_from_forking() 
             cluster.hosts[3].machine.boot();
             simulation.wait(Duration::from_secs(60)).await;
             assert_nothing_is_lost(cluster, &clients, &cluster.hosts).await;
+        };
+        witnessed(cluster, &all, story).await;
+    });
+}
+
+#[test]
+fn the_first_backup_that_succeeds_after_witnesses_are_named_brings_back_every_later_payment() {
+    without_witnesses(async |cluster, clients| {
+        let all = witnesses([0, 1, 2, 3]);
+        let story = async {
+            make_backup(cluster, &cluster.hosts[0]).await;
+            cluster.hosts.iter().for_each(|site| site.name_witnesses(ids(&all)));
+            let backup = make_backup(cluster, &cluster.hosts[0]).await;
+            assert_nothing_is_lost(cluster, clients, &cluster.hosts).await;
+            destroy(cluster, &cluster.hosts);
+            restore_backup(cluster, &cluster.hosts[0], &backup);
+            cluster.hosts.iter().for_each(|site| site.machine.boot());
+            assert_nothing_is_lost(cluster, clients, &cluster.hosts).await;
         };
         witnessed(cluster, &all, story).await;
     });

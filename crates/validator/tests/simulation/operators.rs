@@ -45,12 +45,17 @@ pub async fn make_backup(cluster: &Cluster, site: &Site) -> BackupFolder {
             network: &settings.network(),
             data: &site.data(),
             history: cluster.history,
+            witnesses: &site.choice.lock().clone(),
             papers: &papers,
             handover: Some(&DiskFile::new(&outside, HANDOVER)),
         };
         match source.back_up(folder.clone(), false) {
             Ok(report) => report.lacking.is_empty(),
-            Err(BackupError::NoSnapshot | BackupError::Incomplete(_)) => false,
+            Err(
+                BackupError::NoSnapshot
+                | BackupError::BeforeWitnesses(_)
+                | BackupError::Incomplete(_),
+            ) => false,
             Err(error) => panic!("{error}"),
         }
     };
