@@ -22,6 +22,7 @@ use tollgate_relay::submit_claims;
 use tollgate_uplink::Uplink;
 
 use self::workload::{Workload, verify_us};
+use crate::generator::Runtimes;
 use crate::measures::quantile;
 use crate::report::Report;
 use crate::rig::{Connections, GenesisSpec, Paths, Placement, Rig, RoundTrip, retry};
@@ -125,7 +126,10 @@ async fn flood(
     (0..rig.endpoints.len()).try_for_each(|place| rig.start(place, paths))?;
     let unrecorded = Connections::unrecorded(rig);
     let reach: RoundTrip = Arc::new(move |_| Some(witness_rtt));
-    let _witnesses = witnesses.start(&rig.network_file(), |_| unrecorded.own_uplink(&reach))?;
+    // On the relays' runtime, each step of a witness would queue behind all of their tasks.
+    let runtimes = Runtimes::new()?;
+    let start = || witnesses.start(&rig.network_file(), |_| unrecorded.own_uplink(&reach));
+    runtimes.spawner().run_witnesses(start)?;
     rig.ready().await?;
     let connections = Connections::to(rig, &recorder);
     let observer = connections.uplink(0);
