@@ -63,6 +63,7 @@ impl Cause {
                 | CampaignError::DealtElsewhere(_)
                 | CampaignError::OtherCount { .. }
                 | CampaignError::Unfinished(_)
+                | CampaignError::NotRedone { .. }
                 | CampaignError::OtherPeriod { .. }
                 | CampaignError::Over(_) => Self::Conflict,
                 CampaignError::Short { .. } => Self::TooLittleCredit,

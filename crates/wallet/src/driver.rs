@@ -42,6 +42,8 @@ pub(crate) struct Driver {
     pub gift_lock: tokio::sync::Mutex<()>,
     pub allowances: Mutex<KnownAllowances>,
     pub allowance_lock: tokio::sync::Mutex<()>,
+    /// Keeps a lost cap that is being set again from overtaking a new one.
+    pub decision_lock: tokio::sync::Mutex<()>,
     /// The ledger has just answered something that names the account.
     pub account_used: Notify,
     /// The outbox may have something that nobody waits for.
@@ -88,6 +90,7 @@ impl Driver {
         Arc::new(Self {
             allowances: Mutex::new(history.as_ref().map(KnownAllowances::load).unwrap_or_default()),
             allowance_lock: Default::default(),
+            decision_lock: Default::default(),
             account_used: Notify::new(),
             history: history.map(Arc::new),
             keys,
@@ -232,7 +235,7 @@ impl Driver {
         }
     }
 
-    fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+    pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
         if !self.stop.is_cancelled() {
             self.runtime.spawn(self.stop.clone().run_until_cancelled_owned(task));
         }

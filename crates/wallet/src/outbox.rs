@@ -141,8 +141,13 @@ impl Confirmation {
         Self { era, height: checkpoint.height, time_ms: checkpoint.time }
     }
 
+    /// Stands for a block that is yet to come, and so is lost by any restart after this era.
+    pub fn awaited(era: EraNumber) -> Self {
+        Self { era, height: u64::MAX, time_ms: Timestamp::default() }
+    }
+
     /// Whether its log was restarted from before it. The time tells a second log's blocks from the true one's.
-    fn is_lost(&self, network: &Network) -> bool {
+    pub fn is_lost(&self, network: &Network) -> bool {
         let mut later = (self.era.next().0..).map_while(|it| network.era_at(EraNumber(it)));
         let kept = later.find(|era| era.restart.is_some()).map(|era| era.start);
         kept.is_some_and(|kept| self.height > kept.height || self.time_ms > kept.time)

@@ -114,6 +114,9 @@ impl Wallet {
 
     fn start(driver: Arc<Driver>) -> Self {
         driver.start();
+        if driver.history.is_some() {
+            driver.spawn(Box::pin(Self { driver: driver.clone(), running: None }.keep_decisions()));
+        }
         Self { running: Some(Arc::new(driver.stop.clone().drop_guard())), driver }
     }
 

@@ -213,6 +213,7 @@ impl Service {
                 Reply::Encoded(rpc::encode(&forward(wallet.account_uplink(), &request).await))
             }
             Request::Balance { data } => {
+                wallet.redo_lost_decisions().await;
                 Reply::Statement(retry(|| wallet.statement(data.as_ref())).await?)
             }
             Request::History { data } => history(wallet, data.as_deref().map(Path::new)).await?,
@@ -416,6 +417,7 @@ async fn history(wallet: &Wallet, data: Option<&Path>) -> anyhow::Result<Reply> 
     if let Err(error) = retry(|| wallet.settle()).await {
         remarks.push(format!("This may not be up to date: {error}."));
     }
+    remarks.extend(wallet.lost_decisions().await.unwrap_or_default());
     let channels = match data {
         Some(_) if wallet.has_notes() => wallet.channels(),
         Some(data) => Wallet::saved_channels(data, wallet.network()).unwrap_or_else(|error| {

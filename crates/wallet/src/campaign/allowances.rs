@@ -10,6 +10,7 @@ use tollgate_protocol::{
 };
 use tollgate_uplink::CallError;
 
+use super::decisions::Change;
 use super::file::Saved;
 use super::run::BATCHES_AT_ONCE;
 use super::{BATCH, Campaign, CampaignError, Gifts, State};
@@ -37,9 +38,9 @@ impl Wallet {
         name: &str,
         cap: Option<Amount>,
     ) -> Result<Gifts, CampaignError> {
-        let (mut campaign, terms) = self.open_allowances(name).await?;
+        let mut campaign = self.open_allowances(name).await?;
         let max_periods = cap.map(|cap| periods_within(cap, campaign.order.amount));
-        self.set_terms(&mut campaign, AllowanceTerms { max_periods, ..terms }, true).await?;
+        self.decide(Some(&mut campaign), Change::Cap(max_periods)).await?;
         Ok(Gifts::Campaign(campaign.into()))
     }
 
@@ -50,30 +51,25 @@ impl Wallet {
         name: &str,
         numbers: Option<&[u32]>,
     ) -> Result<Gifts, CampaignError> {
-        let (mut campaign, _) = self.open_allowances(name).await?;
+        let mut campaign = self.open_allowances(name).await?;
         let count = campaign.order.count;
-        let mut places = Vec::from_iter(0..count);
-        if let Some(numbers) = numbers {
+        let change = if let Some(numbers) = numbers {
             if let Some(&number) = numbers.iter().find(|it| !(1..=count).contains(it)) {
                 return Err(CampaignError::NoSuchLink { number, count });
             }
-            places = numbers.iter().map(|number| number - 1).collect();
+            let mut places = Vec::from_iter(numbers.iter().map(|number| number - 1));
             places.sort_unstable();
             places.dedup();
             // A command that was cut short may have left some batches unable to be revoked in part.
             if campaign.lacks_allowances() {
                 return Err(CampaignError::Unfinished(name.into()));
             }
+            Change::Revoke(campaign.by_batch(&places))
         } else {
-            self.send_batches(&mut campaign, None).await?;
-        }
-        places.retain(|&place| campaign.use_of(place).is_some_and(|it| !it.is_ended));
-        let of_batch = |places: &[u32]| {
-            let within = places.iter().map(|place| (place % BATCH) as u16);
-            (campaign.seed.serial(places[0] / BATCH), within.collect())
+            self.decide(Some(&mut campaign), Change::Reclaim).await?;
+            Change::RevokeAll
         };
-        let batches = Vec::from_iter(places.chunk_by(|a, b| a / BATCH == b / BATCH).map(of_batch));
-        self.revoke(&batches).await?;
+        self.decide(Some(&mut campaign), change).await?;
         self.read_batches(&mut campaign).await?;
         Ok(Gifts::Campaign(campaign.into()))
     }
@@ -86,7 +82,12 @@ impl Wallet {
 
     /// Ends all of those, and says how many they were.
     pub async fn revoke_unlisted_allowances(&self) -> Result<usize, CampaignError> {
-        self.revoke(&self.unlisted().await?).await
+        let batches = self.unlisted().await?;
+        let count = batches.iter().map(|(_, places)| places.len()).sum();
+        if count > 0 {
+            self.decide(None, Change::Revoke(batches)).await?;
+        }
+        Ok(count)
     }
 
     pub(super) async fn ensure_allowances_exist(&self) -> Result<(), CampaignError> {
@@ -161,24 +162,13 @@ impl Wallet {
         Ok(serials.into_iter().zip(places).filter(|(_, places)| !places.is_empty()).collect())
     }
 
-    /// Returns how many it has ended.
-    async fn revoke(&self, batches: &[(Digest, Vec<u16>)]) -> Result<usize, CampaignError> {
-        for batches in batches.chunks(Transaction::MAX_BATCHES) {
-            self.act_as_giver(AllowanceAction::Revoke(batches.to_vec())).await?;
-        }
-        Ok(batches.iter().map(|(_, places)| places.len()).sum())
-    }
-
-    async fn open_allowances(
-        &self,
-        name: &str,
-    ) -> Result<(Campaign, AllowanceTerms), CampaignError> {
+    async fn open_allowances(&self, name: &str) -> Result<Campaign, CampaignError> {
         let campaign = self.open_campaign(name).await?.campaign;
-        let terms = campaign.order.allowance.ok_or(CampaignError::NoAllowances(name.into()))?;
-        Ok((campaign, terms))
+        campaign.order.allowance.ok_or(CampaignError::NoAllowances(name.into()))?;
+        Ok(campaign)
     }
 
-    async fn act_as_giver(&self, action: AllowanceAction) -> Result<(), CampaignError> {
+    pub(super) async fn act_as_giver(&self, action: AllowanceAction) -> Result<(), CampaignError> {
         self.payment(RequestId::random()).act(Action::Allowance(action)).await?;
         Ok(())
     }

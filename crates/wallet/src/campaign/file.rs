@@ -1,8 +1,9 @@
-//! Campaigns on disk: a line of JSON for each step. The file is kept with the key, and only ever appended to.
+//! Campaigns on disk: a line of JSON for each step, and for each [decision](super::decisions). The file is kept with the key, and only ever appended to.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tollgate_platform::files::{self, FileError};
 use tollgate_protocol::{Digest, Epoch};
@@ -117,29 +118,40 @@ impl Wallet {
         let mut has_foreign = false;
         let mut all = Vec::<Saved>::new();
         let mut places = BTreeMap::new();
-        for path in self.driver.history.iter().flat_map(|it| it.ownership.files(EXTENSION)) {
-            let bytes = std::fs::read(&path).map_err(FileError::at(&path)).map_err(Arc::new)?;
-            let lines = bytes.split(|&byte| byte == b'\n');
-            for Line { id, step } in lines.filter_map(|line| serde_json::from_slice(line).ok()) {
-                if let Some(&place) = places.get(&id) {
-                    Saved::apply(&mut all[place], step);
-                } else if let Step::Ordered(order) = step {
-                    if self.seed_of(&order.name).serial(0) != id {
-                        has_foreign = true;
-                        continue;
-                    }
-                    places.insert(id, all.len());
-                    all.push(Saved::new(self, order));
+        for Line { id, step } in self.read_from_campaigns()? {
+            if let Some(&place) = places.get(&id) {
+                Saved::apply(&mut all[place], step);
+            } else if let Step::Ordered(order) = step {
+                if self.seed_of(&order.name).serial(0) != id {
+                    has_foreign = true;
+                    continue;
                 }
+                places.insert(id, all.len());
+                all.push(Saved::new(self, order));
             }
         }
         Ok((all, has_foreign))
     }
 
+    /// The file's lines of one type.
+    pub(super) fn read_from_campaigns<T: DeserializeOwned>(&self) -> Result<Vec<T>, WalletError> {
+        let mut all = Vec::new();
+        for path in self.driver.history.iter().flat_map(|it| it.ownership.files(EXTENSION)) {
+            let bytes = std::fs::read(&path).map_err(FileError::at(&path)).map_err(Arc::new)?;
+            let lines = bytes.split(|&byte| byte == b'\n');
+            all.extend(lines.filter_map(|line| serde_json::from_slice::<T>(line).ok()));
+        }
+        Ok(all)
+    }
+
     pub(super) async fn append_step(&self, seed: Seed, step: Step) -> Result<(), WalletError> {
+        self.append_to_campaigns(&Line { id: seed.serial(0), step }).await
+    }
+
+    pub(super) async fn append_to_campaigns(&self, line: &impl Serialize) -> Result<(), WalletError> {
         let Some(history) = self.driver.history.clone() else { return Ok(()) };
         // With a break on both sides, an append that a crash cut short spoils no other line.
-        let line = format!("\n{}\n", serde_json::json!(Line { id: seed.serial(0), step }));
+        let line = format!("\n{}\n", serde_json::json!(line));
         on_disk(move || history.ownership.write(EXTENSION, |it| files::append(it, line.as_bytes())))
             .await
     }

@@ -5,6 +5,7 @@
 //! pay twice. The wallet's file adds only what the ledger must not know: labels, and relays.
 
 mod allowances;
+mod decisions;
 mod file;
 mod order;
 mod relays;

@@ -85,6 +85,8 @@ pub enum CampaignError {
     NoSuchLink { number: u32, count: u32 },
     #[error("`{0}` was cut short; finish it with the command that began it, or revoke all of it")]
     Unfinished(String),
+    #[error("a restart of the network lost {what}, and it could not be made again yet: {why}")]
+    NotRedone { what: String, why: String },
     #[error(transparent)]
     Payment(#[from] PaymentError),
     #[error(transparent)]

@@ -9,6 +9,7 @@ use tollgate_protocol::{
 };
 use tollgate_uplink::CallError;
 
+use super::decisions::Change;
 use super::file::{Saved, Step};
 use super::{BATCH, Campaign, CampaignError, Gifts, Kind, Order, SINGLES, Summary};
 use crate::{Event, Movement, Outcome, Wallet, WalletError, retry};
@@ -73,7 +74,7 @@ impl Wallet {
     /// Pays for whatever of an order is not paid for yet, and says whether any had been.
     pub async fn pay_for(&self, name: &str) -> Result<(Gifts, bool), CampaignError> {
         let mut saved = self.open_campaign(name).await?;
-        if saved.campaign.is_over() {
+        if saved.campaign.is_over() || self.was_reclaimed(name)? {
             return Err(CampaignError::Over(name.into()));
         }
         // Relays are dealt before any batch is paid for, so only another machine's file has these.
@@ -98,6 +99,9 @@ impl Wallet {
         campaign.check_batches()?;
         if let Some(terms) = campaign.order.allowance.filter(|_| campaign.lacks_allowances()) {
             self.set_terms(&mut campaign, terms, false).await?;
+        }
+        if self.redo_dormant_decisions(name).await? {
+            self.read_batches(&mut campaign).await?;
         }
         Ok((Gifts::Campaign(campaign.into()), earlier.is_some()))
     }
@@ -130,6 +134,7 @@ impl Wallet {
     /// The totals for every name that has cost anything, oldest first.
     pub async fn gift_summaries(&self) -> Result<Vec<Summary>, WalletError> {
         let mut summaries = vec![Gifts::Singles(self.singles().await?).summary()];
+        self.redo_lost_decisions().await;
         summaries.retain(|singles| singles.count > 0);
         for Saved { mut campaign, .. } in self.saved_campaigns()? {
             self.read_batches(&mut campaign).await?;
@@ -146,7 +151,7 @@ impl Wallet {
             return Ok(Gifts::Singles(self.reclaim_singles().await?));
         }
         let mut campaign = self.open_campaign(name).await?.campaign;
-        self.send_batches(&mut campaign, None).await?;
+        self.decide(Some(&mut campaign), Change::Reclaim).await?;
         Ok(Gifts::Campaign(campaign.into()))
     }
 
@@ -207,7 +212,17 @@ impl Wallet {
         campaign.batches.iter().flatten().any(|batch| batch.opened.plus(day) < self.latest_epoch())
     }
 
+    /// A campaign as the ledger has it, once that has all that was decided about it.
     pub(super) async fn open_campaign(&self, name: &str) -> Result<Saved, CampaignError> {
+        // Any answer tells of a restart.
+        if self.account_uplink().latest().is_none() {
+            retry(|| self.account_uplink().tip()).await.map_err(WalletError::from)?;
+        }
+        self.redo_lost_decisions().await;
+        self.read_campaign(name).await
+    }
+
+    pub(super) async fn read_campaign(&self, name: &str) -> Result<Saved, CampaignError> {
         let found = self.saved_campaigns()?.into_iter().find(|it| it.campaign.order.name == name);
         let mut saved = found.ok_or_else(|| CampaignError::Unknown(name.into()))?;
         self.read_batches(&mut saved.campaign).await?;

@@ -403,3 +403,122 @@ async fn a_network_on_version_3_is_sent_nothing_about_allowances() {
     timeout(EVERY, wallet.keep_collecting()).await.unwrap_err();
     assert!(world.chain.log().iter().all(|sent| sent.version() <= Version::THIRD));
 }
+
+async fn states(giver: &Wallet) -> Vec<State> {
+    giver.gifts(NAME).await.unwrap().rows(None).map(|row| row.state).collect()
+}
+
+async fn cap(giver: &Wallet) -> Option<Amount> {
+    giver.gifts(NAME).await.unwrap().summary().allowance.unwrap().cap
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_revocation_a_cap_and_a_reclaim_outlast_a_restart_and_their_giver_is_told_of_a_loss() {
+    for is_lost in [true, false] {
+        let world = World::with_holder(3).await;
+        let before = world.chain.backup();
+        let giver = world.giver().await;
+        giver.revoke_allowances(NAME, Some(&[1])).await.unwrap();
+        giver.cap_allowances(NAME, Some(AMOUNT)).await.unwrap();
+        giver.cap_allowances(NAME, Some(AMOUNT + AMOUNT)).await.unwrap();
+        giver.reclaim_gifts(NAME).await.unwrap();
+        drop(giver);
+        let backup = if is_lost { before } else { world.chain.backup() };
+        for _ in 0..2 {
+            world.chain.restart_from(&backup);
+            let giver = world.giver().await;
+            assert_eq!(states(&giver).await, [State::Revoked, State::Returned, State::Returned]);
+            assert_eq!(cap(&giver).await, Some(AMOUNT + AMOUNT));
+            let remarks = giver.lost_decisions().await.unwrap();
+            assert_eq!(remarks.len(), if is_lost { 3 } else { 0 }, "{remarks:?}");
+            assert!(remarks.iter().all(|it| it.contains("has been made again")), "{remarks:?}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_running_giver_makes_a_lost_revocation_again_unasked_though_its_command_was_killed() {
+    for (is_listed, after) in [true, false].into_iter().flat_map(|it| (0..8).map(move |n| (it, n))) {
+        let world = World::with_holder(1).await;
+        let folder = world.givers_folder.path();
+        if !is_listed {
+            std::fs::remove_file(folder.join("wallet.campaigns")).unwrap();
+        }
+        let before = world.chain.backup();
+        let (uplink, killed) = world.killing(after);
+        let giver = World::account(&world.giver, folder, uplink).await;
+        let revoke = async {
+            if is_listed {
+                giver.revoke_allowances(NAME, Some(&[1])).await.map(drop)
+            } else {
+                giver.revoke_unlisted_allowances().await.map(drop)
+            }
+        };
+        tokio::select! {
+            done = revoke => done.unwrap(),
+            () = killed.notified() => {}
+        }
+        drop(giver);
+        let is_revoked = async || {
+            let holder = world.command(world.chain.uplink()).await;
+            holder.collect_allowances().await.unwrap();
+            state(&holder) == AllowanceState::Revoked
+        };
+        let was_revoked = is_revoked().await;
+        assert!(was_revoked || after < 7);
+        let owner = Home::within(folder).take_soon().await.unwrap();
+        let uplink = world.chain.uplink();
+        let giver = Wallet::open_as(&owner, world.giver.clone(), folder, uplink.clone(), uplink);
+        let giver = giver.unwrap();
+        sleep(EPOCH).await;
+        world.chain.restart_from(&before);
+        giver.refresh().await.unwrap();
+        sleep(EPOCH).await;
+        assert!(is_revoked().await || !was_revoked, "killed after {after} requests");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_rise_of_a_cap_is_made_again_unless_another_device_has_set_a_lower_one() {
+    for has_other_device in [false, true] {
+        let world = World::with_holder(1).await;
+        world.giver().await.cap_allowances(NAME, Some(AMOUNT + AMOUNT)).await.unwrap();
+        let before = world.chain.backup();
+        world.giver().await.cap_allowances(NAME, None).await.unwrap();
+        world.chain.restart_from(&before);
+        if has_other_device {
+            let folder = tempdir().unwrap();
+            let other = World::account(&world.giver, folder.path(), world.chain.uplink()).await;
+            give(other.clone(), order(1)).await.unwrap();
+            other.cap_allowances(NAME, Some(AMOUNT)).await.unwrap();
+        }
+        let giver = world.giver().await;
+        assert_eq!(cap(&giver).await, has_other_device.then_some(AMOUNT));
+        let remarks = giver.lost_decisions().await.unwrap();
+        assert_eq!(remarks[0].contains("another device"), has_other_device, "{remarks:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn gifts_that_were_lost_and_are_paid_for_again_keep_what_was_decided_about_them() {
+    let world = World::new();
+    world.chain.uplink().tip().await.unwrap();
+    let before = world.chain.backup();
+    let giver = world.giver().await;
+    give(giver.clone(), order(2)).await.unwrap();
+    giver.revoke_allowances(NAME, Some(&[2])).await.unwrap();
+    giver.cap_allowances(NAME, Some(AMOUNT)).await.unwrap();
+    drop(giver);
+    world.chain.restart_from(&before);
+    let giver = world.giver().await;
+    assert_eq!(states(&giver).await, [State::Empty; 2]);
+    giver.pay_for(NAME).await.unwrap();
+    assert_eq!(states(&giver).await, [State::Waiting, State::Returned]);
+    assert_eq!(cap(&giver).await, Some(AMOUNT));
+
+    giver.revoke_allowances(NAME, None).await.unwrap();
+    drop(giver);
+    world.chain.restart_from(&before);
+    assert!(matches!(world.giver().await.pay_for(NAME).await, Err(CampaignError::Over(_))));
+    assert_eq!(world.balance(&world.giver), FUNDS);
+}
