@@ -5,7 +5,8 @@
 - **Found by** the check of the promises (`P5`, seed 5615). The code is the same at ca70878e.
 - **How it showed.** A heavy user had two channels at one relay. 14 s into a halt of 11 epochs she gave one back, with 30.9 MB on it. She spent the other, and 81 s into the halt a download timed out.
 - **Cause.** A channel is given back in its last 2 epochs, once another can take over. The ledger had halted just after such an epoch began, and the client first heard of that epoch from the halted ledger. The change could not return, and the channel would not have expired.
-- **Fix.** No channel is given back for its age while the newest known block is over an epoch old.
-- **Test.** `a_channel_in_its_last_epochs_is_kept_while_the_ledger_is_halted`.
-- **Cost.** If the client sees no newer block before the channel expires, its change returns after the claim window, and not in minutes.
-- **What is left.** A client cannot tell a halt of under an epoch from an old checkpoint, and one that starts during a halt takes the ledger's last block for the present. Either may give back such a channel, as it would have if the halt had come a moment later. It always keeps the successor.
+- **The first fix.** No channel was given back for its age while the newest known block was over an epoch old. But a client cannot tell a halt of under an epoch from an old checkpoint. On seed 9701 it gave back 48 and 245 MiB, 3 and 6 s into a halt of 110 s.
+- **Fix.** No channel is given back for its age at all. The relay takes it away and closes it when a certified epoch expires it, and the client then looks for its change. That removes the guess at whether the ledger runs.
+- **Tests.** `a_channel_in_its_last_epochs_is_kept_while_the_ledger_is_halted`, which now expects the channel to go at its expiry, and `a_channel_is_kept_through_a_halt_that_begins_at_any_time_before_it_expires`.
+- **Cost.** Such a channel's change returns up to 2 epochs later. The user can spend it meanwhile.
+- **Wrong guess.** We thought that deleting the rule was enough. The relay did close the channel, but the wallet counted it as open until it next asked for the epoch, which it does every 3 to 6.

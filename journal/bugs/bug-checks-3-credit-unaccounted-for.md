@@ -24,3 +24,24 @@
 | `INVITE`: a newcomer lacks 8 MiB and 64 KiB | 5613 | The 64 KiB is the fee for a renewal, which is in the log. The check allowed only whole opening fees. |
 | `TRUST`: 68,026,368 bytes prepaid at a new relay, where the check allows 64 MiB | 5615 | By reading, a purse's last channel takes a remainder of under 2 MiB, which could buy no other. The check's limit is from a sentence that c20f3a7e's manual no longer had. |
 | `STALE`: a balance is 1 MB too high | 5612, 5614 | A second device had bought a channel from the same purse. That is [N193](bug-n193-a-running-copy-counts-spent-credit.md#a-purchase-from-a-shared-purse), which is open. |
+
+## Seed 9701
+
+The check failed in the same way a third time, again with a total of 240,844,800, and was first listed as a possible loss. Its last status had the balance that had stood for 6 s. It killed the client at 1295.0 s and read the ledger by 1295.8 s.
+The supply's notes rose by two withdrawals between 1294.7 and 1296.6 s, of which one was another wallet's. That run's folders were gone, so we made the case on purpose, on the real programs.
+
+Each client was stopped or killed 0 to 500 ms after it had saved an order, while it restocked. In a second run, validators were paused, so that the order ran only when the client was gone. Each run was made once.
+
+| | No halt | In a halt |
+| --- | ---: | ---: |
+| Clients that were signalled at the chosen point, half of them by each signal | 24 | 15 |
+| Of those, withdrawals that ran | 24 | 4 |
+| Units that no phrase found, by the whole network's supply | 0 | 0 |
+| The same after a start from each folder | 0 | 0 |
+| Statuses or folders that showed less than the phrase found | 0 | 0 |
+| The most by which one showed more, which was the fee of channels that it went on to open | 2.06 MiB | 2.06 MiB |
+| Wallets that lacked 64 MiB or more when added up as the check does | 12 | 4 |
+
+Two earlier versions of that script called every case wrong, since they expected a wallet that had just been topped up to pay no fee. The third counts the fees from the supply.
+
+A client could begin to restock while it waited for its relays in a stop. That lost nothing, and has no use. It now buys only what an upload needs: `a_client_that_is_stopping_buys_no_notes_for_its_stock`. The check kills, so this does not help it.

@@ -466,6 +466,8 @@ impl Client {
     }
 
     async fn end(&self, is_leaving: bool) -> Result<(), WalletError> {
+        // From here on it buys only the notes that an upload needs, and none for its stock.
+        self.wallet().expect(tollgate_wallet::Usage::Idle);
         self.finish_uploads().await;
         if is_leaving {
             // Only a session can have its channels closed.

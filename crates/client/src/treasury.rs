@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use tokio_util::sync::CancellationToken;
 use tollgate_protocol::{Amount, ByteCount};
+use tollgate_session::Liveness;
 use tollgate_session::paths::Hops;
 use tollgate_uplink::Backoff;
 use tollgate_wallet::{Balance, ChannelSize, Gift, Lane, Usage, Wallet, WalletError};
@@ -24,6 +25,8 @@ pub struct Treasury {
     counting: tokio::sync::Mutex<()>,
     /// The deposits of the channels that are being opened.
     reserved: Mutex<Amount>,
+    /// When the last opening of a channel ended, if the ledger did not answer it.
+    unanswered_opening: Mutex<Option<Instant>>,
 }
 
 /// Counts a deposit as prepaid, until it is dropped.
@@ -45,6 +48,7 @@ impl Treasury {
             is_open: CancellationToken::new(),
             counting: Default::default(),
             reserved: Mutex::default(),
+            unanswered_opening: Mutex::default(),
         }
     }
 
@@ -79,6 +83,18 @@ impl Treasury {
     pub fn reserve(&self, price: Amount) -> Reservation<'_> {
         *self.reserved.lock() += price;
         Reservation(self, price)
+    }
+
+    /// Takes note of how the opening of a channel has ended.
+    pub fn record_opening(&self, error: Option<&WalletError>) {
+        let is_unanswered = error.is_some_and(WalletError::is_unanswered);
+        *self.unanswered_opening.lock() = is_unanswered.then(Instant::now);
+    }
+
+    /// Whether an opening has had no answer, and may yet be tried again. A client with no path pauses for up to
+    /// [`Liveness::MAX_TIMEOUT`] before that.
+    pub fn is_opening_paused(&self) -> bool {
+        self.unanswered_opening.lock().is_some_and(|at| at.elapsed() < 2 * Liveness::MAX_TIMEOUT)
     }
 
     /// The balance once the channels that are being opened are open.

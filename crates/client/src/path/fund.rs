@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout};
 use tollgate_protocol::rpc::RpcError;
-use tollgate_protocol::{ByteCount, ChannelId, Epoch};
+use tollgate_protocol::{ByteCount, ChannelId};
 use tollgate_session::Liveness;
 use tollgate_session::paths::{Funds, SessionId, Shortage};
 use tollgate_transport::{
@@ -148,6 +148,13 @@ impl<'a> ChannelFunder<'a> {
     fn look(&mut self, status: &TunnelStatus) {
         let carried = newly_signed(&self.seen, &status.channels);
         self.budget.record(carried, self.seen_at.elapsed());
+        // A relay takes a channel away when it expires, and closes it. The wallet may not hear of that epoch for an hour.
+        for ChannelUse { terms, .. } in &self.seen {
+            let is_gone = status.channels.iter().all(|channel| channel.terms.id != terms.id);
+            if is_gone && self.wallet.epoch() >= Some(terms.expires) {
+                self.wallet.give_back(terms.id);
+            }
+        }
         self.seen.clone_from(&status.channels);
         self.seen_at = Instant::now();
         if carried.0 > 0 {
@@ -211,29 +218,17 @@ impl<'a> ChannelFunder<'a> {
 
     /// Whether to replace a channel when the ledger allows. Taking turns with a clone is slow.
     fn is_passing(&self, channel: &ChannelUse) -> bool {
-        self.is_passing_in(self.wallet.epoch(), channel)
-    }
-
-    fn is_passing_in(&self, epoch: Option<Epoch>, channel: &ChannelUse) -> bool {
         let params = self.wallet.network().params();
-        channel.superseded
-            || epoch.is_some_and(|epoch| Funds::is_expiring(params, channel.terms.expires, epoch))
+        let is_expiring = |epoch| Funds::is_expiring(params, channel.terms.expires, epoch);
+        channel.superseded || self.wallet.epoch().is_some_and(is_expiring)
     }
 
-    /// The ledger's epoch, unless its newest known block is over an epoch old. It may then be halted, and in a halt
-    /// no channel expires, and none can be replaced.
-    fn recent_epoch(&self) -> Option<Epoch> {
-        let uplink = self.wallet.uplink();
-        let latest = uplink.latest()?;
-        let age = Duration::from_millis(uplink.now()?.ms_since(latest.time));
-        (age <= self.epoch).then_some(latest.epoch)
-    }
-
-    /// Gives back channels that are spent, and those that are passing once another can take over.
+    /// Gives back channels that are spent, and those that another device uses once a successor can take over.
+    ///
+    /// One that is near its expiry is kept, since the ledger may have halted, and it would then last.
     async fn tidy(&self, status: &TunnelStatus) {
         let lasts = |channel: &ChannelUse| channel.remaining().0 > 0 && !self.is_passing(channel);
         let is_relieved = status.channels.iter().any(lasts);
-        let certified = self.recent_epoch();
         for channel in &status.channels {
             let id = channel.terms.id;
             if channel.remaining().0 == 0 {
@@ -245,7 +240,7 @@ impl<'a> ChannelFunder<'a> {
                 {
                     self.wallet.give_back(id);
                 }
-            } else if is_relieved && self.is_passing_in(certified, channel) {
+            } else if is_relieved && channel.superseded {
                 self.session.release_channel(id).await.ok();
             }
         }
@@ -320,6 +315,7 @@ impl<'a> ChannelFunder<'a> {
         let opened =
             waking_timeout(3 * Liveness::MAX_TIMEOUT, self.open(status, is_credit_top_up)).await;
         let opened = opened.unwrap_or(Err(WalletError::Ledger(RpcError::Unreachable.into())));
+        self.treasury.record_opening(opened.as_ref().err());
         self.paths.record_opening(self.id, opened.as_ref().err());
         match opened {
             Ok(funding) => {

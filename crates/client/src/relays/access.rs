@@ -26,7 +26,7 @@ use tollgate_platform::files::{self, FileError, Problem};
 use tollgate_platform::home::Ownership;
 use tollgate_protocol::rpc::{self, Request, Response, RpcError};
 use tollgate_protocol::{AccountId, Contact, Endpoint, Genesis, Network, NetworkId, RelayId};
-use tollgate_session::paths::Hops;
+use tollgate_session::paths::{Hops, PassCounts};
 use tollgate_transport::{Denial, RelayConnection, Tunnel, TunnelError};
 use tollgate_uplink::{Direct, GatewayKeys, Route, Uplink};
 use tollgate_wallet::{Introduction, Invitation};
@@ -72,7 +72,7 @@ pub(crate) enum Caller {
 
 impl Access {
     const FILE: &str = "relays";
-    const FORMAT: u32 = 9;
+    const FORMAT: u32 = 10;
     /// Names the log that the saved passes are of, if that is not the first.
     const LOG: &str = "relays.log-id";
     const LOG_FORMAT: u32 = 8;
@@ -372,8 +372,8 @@ impl Access {
         let turn = self.saving.clone().lock_owned().await;
         let epoch = self.gateway_keys.epoch();
         let known = self.roster.lock().known.to_save(epoch);
-        let passes_in_block = known.passes_in_block;
-        let saved = (self.uplink.network().genesis().clone(), known, passes_in_block);
+        let PassCounts { by_detour, direct } = known.passes_without_path;
+        let saved = (self.uplink.network().genesis().clone(), known, by_detour, direct);
         let path = self.folder.join(Self::FILE);
         let folder = self.folder.clone();
         let network = self.uplink.network().clone();
@@ -395,17 +395,19 @@ impl Access {
 
     fn load(folder: &Path) -> Result<Option<(Network, Known)>, FileError> {
         let path = folder.join(Self::FILE);
-        let saved = match files::load::<(Genesis, Known, u32)>(&path, Self::FORMAT) {
+        let saved = match files::load::<(Genesis, Known, u32, u32)>(&path, Self::FORMAT) {
+            Err(FileError { problem: Problem::Format { found: 9, .. }, .. }) => files::load(&path, 9)
+                .map(|old| old.map(|(genesis, known, by_detour)| (genesis, known, by_detour, 0))),
             Err(FileError { problem: Problem::Format { found: 8, .. }, .. }) => {
-                files::load(&path, 8).map(|old| old.map(|(genesis, known)| (genesis, known, 0)))
+                files::load(&path, 8).map(|old| old.map(|(genesis, known)| (genesis, known, 0, 0)))
             }
             saved => saved,
         };
         match saved {
             Err(error) if matches!(error.problem, Problem::Damaged) => Ok(None),
             saved => {
-                let Some((genesis, known, passes_in_block)) = saved? else { return Ok(None) };
-                let known = Known { passes_in_block, ..known };
+                let Some((genesis, known, by_detour, direct)) = saved? else { return Ok(None) };
+                let known = Known { passes_without_path: PassCounts { by_detour, direct }, ..known };
                 // A network file may have vouched for them, and may be gone.
                 let eras = eras::read(&folder.join(eras::FILE)).proofs;
                 let network =
@@ -562,13 +564,18 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_list_of_format_8_opens() {
+    fn lists_of_formats_8_and_9_open() {
         let folder = tempfile::tempdir().unwrap();
         let network = Authority::new(Params::for_epoch_ms(1000), Vec::new()).network().clone();
         let old = (network.genesis().clone(), Known { fruitless_passes: 2, ..Known::default() });
         files::save(&folder.path().join(Access::FILE), 8, &old).unwrap();
         let (_, known) = Access::load(folder.path()).unwrap().unwrap();
-        assert_eq!((known.fruitless_passes, known.passes_in_block), (2, 0));
+        assert_eq!((known.fruitless_passes, known.passes_without_path), (2, PassCounts::default()));
+
+        files::save(&folder.path().join(Access::FILE), 9, &(old.0, old.1, 5u32)).unwrap();
+        let (_, known) = Access::load(folder.path()).unwrap().unwrap();
+        let counts = PassCounts { by_detour: 5, direct: 0 };
+        assert_eq!((known.fruitless_passes, known.passes_without_path), (2, counts));
     }
 
     #[test]

@@ -12,7 +12,7 @@ use tollgate_protocol::{Discover, Listing, Params, PublicKey, RelayId, Timestamp
 use tollgate_session::Liveness;
 use tollgate_session::paths::{Discovery, PassPolicy};
 use tollgate_uplink::CallError;
-use tollgate_wallet::{Lane, Pass, Wallet};
+use tollgate_wallet::{Lane, Pass, Wallet, WalletError};
 
 use super::roster::Entry;
 use crate::detour::Detours;
@@ -75,7 +75,8 @@ impl Directory {
         let mut policy = self.policy().await;
         policy.handle_funded(self.wallet.channels().iter().map(|channel| channel.relay));
         let is_blocked = self.detours.is_blocked();
-        policy.set_blocked(is_blocked, self.paths.roster.lock().known.passes_in_block);
+        let bought = self.paths.roster.lock().known.passes_without_path;
+        policy.set_blocked(is_blocked, bought);
         if !policy.may_ask(need, Instant::now()) {
             return Ok(());
         }
@@ -85,8 +86,11 @@ impl Directory {
             policy.handle_asked(Instant::now());
             let is_unreachable = shown.as_ref().err() == Some(&RpcError::Unreachable.into());
             self.paths.set_ledger_unreachable(is_unreachable);
-            let is_ledger_back =
-                self.was_unreachable.swap(is_unreachable, Relaxed) && !is_unreachable;
+            let is_ledger_back = self.was_unreachable.swap(is_unreachable, Relaxed);
+            // An order would only wait for the ledger, and then run though this pass shows all that is needed.
+            if is_unreachable {
+                return Err(WalletError::from(CallError::from(RpcError::Unreachable)).into());
+            }
             let shown = shown.ok().filter(|shown| !shown.is_empty());
             let mut has_news = false;
             let mut is_exhausted = false;
@@ -104,6 +108,7 @@ impl Directory {
             }
             // Relays that have only been waiting for the ledger get one round to open their channels.
             if has_news
+                || self.treasury.is_opening_paused() && !is_blocked
                 || is_ledger_back && !is_blocked
                 || need < Discovery::Buy
                 || (is_exhausted && need < Discovery::Urgent)
@@ -335,9 +340,8 @@ impl Directory {
         self.treasury.ready().await?;
         let pass = self.wallet.buy_pass(lane).await?;
         self.paths.roster.lock().keep_pass(pass.clone());
-        if self.detours.is_blocked() {
-            self.paths.roster.lock().known.passes_in_block += 1;
-        }
+        let is_blocked = self.detours.is_blocked();
+        policy.count(is_blocked, &mut self.paths.roster.lock().known.passes_without_path);
         self.paths.roster_changed.notify_one();
         let known = self.known_relays();
         let shown = self.deal(&pass).await;

@@ -8,7 +8,7 @@ use tollgate_protocol::{
     Contact, Descriptor, Discover, Epoch, ExitPolicy, PublicKey, Rate, RelayId, Timestamp,
     is_public,
 };
-use tollgate_session::paths::{EndCause, History};
+use tollgate_session::paths::{EndCause, History, PassCounts};
 use tollgate_wallet::{Introduction, Pass};
 
 use super::dial_log::DialLog;
@@ -35,9 +35,9 @@ pub(crate) struct Known {
     pub fruitless_passes: u32,
     /// The latest that the client had seen, so that after a start it seals nothing to an older gateway key.
     pub epoch: Epoch,
-    /// How many passes a blocked client has bought since it last had a path. Format 9 keeps it after the rest.
+    /// The file has these counts after the rest.
     #[borsh(skip)]
-    pub passes_in_block: u32,
+    pub passes_without_path: PassCounts,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

@@ -166,6 +166,21 @@ async fn a_newcomer_whose_invitations_relays_are_blocked_joins_by_its_mirror_and
 }
 
 #[simulated]
+async fn a_newcomer_behind_blocked_relays_is_soon_told_that_her_invitation_is_spent() {
+    let mut world = World::new(&[true]).await;
+    let mut invite =
+        Invitation { mirrors: vec![start_mirror(&world, true).0], ..world.config().invite.unwrap() };
+    invite.gift = Some(tollgate_wallet::Gift::new(tollgate_protocol::Amount(1 << 30)));
+    world.relays[0].reachable.send_replace(false);
+    world.add_wired(1, true).await;
+    let since = Instant::now();
+    let error = world.try_client(Config { invite: Some(invite), ..world.config() }).await.err();
+    assert!(error.as_ref().is_some_and(|it| it.to_string().contains("gift")), "{error:?}");
+    // Relays get 10 s before any mirror is called, as for a fresh invitation.
+    assert!(since.elapsed() < Duration::from_secs(12), "it took {:?}", since.elapsed());
+}
+
+#[simulated]
 async fn with_no_mirror_another_tools_proxy_brings_new_relays_through_a_blocked_one() {
     for scheme in ["socks5", "http"] {
         let mut world = World::new(&[true]).await;

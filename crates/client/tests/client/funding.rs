@@ -51,9 +51,39 @@ async fn a_channel_in_its_last_epochs_is_kept_while_the_ledger_is_halted() {
     assert!(is_open(), "a channel was given back in a halt");
 
     world.chain.set_quorum(true);
-    sleep(EPOCH / 10).await;
-    client.wallet().uplink().tip().await.unwrap();
+    until_epoch(&world, old.expires).await;
     until("the channel to be given back", || !is_open()).await;
+}
+
+#[simulated]
+async fn a_channel_is_kept_through_a_halt_that_begins_at_any_time_before_it_expires() {
+    for seconds in [1, 9, 21, 35] {
+        let world = World::under(short_channels(), &[true]).await;
+        let client = world.client(world.config(), 1).await;
+        let old = client.wallet().channels().remove(0);
+        let browse = async |time: Duration| {
+            for _ in 0..time.as_secs() {
+                world.fetch(&client, 1000).await.unwrap();
+                sleep(SECOND).await;
+            }
+        };
+        while world.chain.uplink().tip().await.unwrap().epoch.plus(2) < old.expires {
+            browse(SECOND).await;
+        }
+        browse(seconds * SECOND).await;
+        client.wallet().uplink().tip().await.unwrap();
+        assert_eq!(client.wallet().channels().len(), 2, "it has no successor");
+        world.chain.set_quorum(false);
+        browse(EPOCH * 3 / 2).await;
+        assert!(client.wallet().funding(old.id).is_some(), "given back, with a halt at {seconds} s");
+
+        // Its change does not wait for the end of the claim window.
+        world.chain.set_quorum(true);
+        browse(3 * EPOCH).await;
+        assert!(client.wallet().funding(old.id).is_none());
+        assert_eq!(client.wallet().balance().returning, Amount::ZERO);
+        world.assert_nobody_is_blamed(&client);
+    }
 }
 
 #[simulated]
@@ -88,6 +118,24 @@ async fn an_overdue_epoch_makes_a_client_prepay_only_the_least_over_a_fifth() {
         () = delay => {}
         () = browse => {}
     }
+}
+
+#[simulated]
+async fn a_client_that_is_stopping_buys_no_notes_for_its_stock() {
+    let params = Params { channel_epochs: 9, ..Params::for_epoch_ms(1000) };
+    let world = World::under(params, &[true]).await;
+    let client = world.client_with_ledger(world.config()).await;
+    world.fetch(&client, 1000).await.unwrap();
+    let wallet = client.wallet();
+    // Its stock goes back to the account, so it would restock within a second or two.
+    wallet.collect().await.unwrap();
+    let account = || world.chain.ledger(|ledger| ledger.account(wallet.account())).balance;
+    let before = account();
+    world.relays[0].wire.is_deaf.send_replace(true);
+    let began = tokio::time::Instant::now();
+    client.stop().await.unwrap();
+    assert!(began.elapsed() > 2 * SECOND, "the stop took only {:?}", began.elapsed());
+    assert_eq!(account(), before);
 }
 
 /// A client whose next `count` orders repeat another device's. The relay has closed their channels, and the ledger has not
@@ -141,9 +189,7 @@ async fn a_relay_that_calls_four_purchases_in_a_row_closed_is_left() {
     assert!(why.to_string().contains("closed or spent"), "{why}");
 }
 
-/// Open: see `journal/bugs/bug-turns-2-restart-without-a-detour.md`.
 #[simulated]
-#[should_panic(expected = "a restart reset the backoff")]
 async fn a_restart_does_not_make_a_blocked_user_without_a_detour_buy_passes_faster() {
     let world = World::under(Params::for_epoch_ms(600_000), &[true; 40]).await;
     let mut config = world.config();

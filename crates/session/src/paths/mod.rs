@@ -59,7 +59,7 @@ use self::demand::Demand;
 use self::freeze::FreezeWatch;
 pub use self::funds::{ChannelSummary, Funds};
 pub use self::health::{Health, PathView};
-pub use self::passes::PassPolicy;
+pub use self::passes::{PassCounts, PassPolicy};
 use self::reputation::{Evidence, Moment, Reputation, Way};
 use self::rest::Rest;
 use self::shortfall::Yardstick;

@@ -28,6 +28,17 @@ pub struct PassPolicy {
     revealed: Vec<RelayId>,
     fruitless: u32,
     is_blocked: bool,
+    /// The backoff has at least so many doublings, for what earlier runs have bought.
+    least_doublings: u32,
+}
+
+/// How many passes a client has bought since it last had a path, in this run and earlier ones.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct PassCounts {
+    /// While only a detour reached the ledger.
+    pub by_detour: u32,
+    /// The others, besides each run's first. They do not slow a detour, which may be just what the client lacked.
+    pub direct: u32,
 }
 
 impl PassPolicy {
@@ -51,6 +62,7 @@ impl PassPolicy {
             revealed: Vec::new(),
             fruitless,
             is_blocked: false,
+            least_doublings: 0,
         }
     }
 
@@ -77,7 +89,7 @@ impl PassPolicy {
     pub fn may_buy(&self, need: Discovery, has_pass_in_force: bool, now: Instant) -> bool {
         let longest = Self::MAX_BACKOFF_EPOCHS * self.epoch();
         let backoff = if !self.knows_every_relay() {
-            self.backoff().min(longest)
+            Self::doubled(self.doublings.max(self.least_doublings)).min(longest)
         } else if has_pass_in_force && need < Discovery::Urgent {
             return false;
         } else {
@@ -99,12 +111,22 @@ impl PassPolicy {
 
     /// Says whether only a detour reaches the ledger. Nothing but a new relay helps then, whatever earlier passes showed.
     ///
-    /// The backoff starts over, but for the passes `bought` in this block before a restart.
-    pub fn set_blocked(&mut self, is_blocked: bool, bought: u32) {
+    /// The backoff then starts over. With or without a detour, it goes on from what was `bought` in that way before a restart.
+    pub fn set_blocked(&mut self, is_blocked: bool, bought: PassCounts) {
         if is_blocked && !self.is_blocked {
-            self.doublings = bought;
+            self.doublings = bought.by_detour;
         }
+        self.least_doublings = if is_blocked || bought.direct == 0 { 0 } else { bought.direct + 1 };
         self.is_blocked = is_blocked;
+    }
+
+    /// Counts a pass that has just been bought, before its [purchase](Self::handle_purchase) is reported.
+    pub fn count(&self, is_blocked: bool, bought: &mut PassCounts) {
+        if is_blocked {
+            bought.by_detour += 1;
+        } else if self.bought.is_some() {
+            bought.direct += 1;
+        }
     }
 
     /// The newest pass is this old. If an earlier run bought it, the backoff counts from then.
@@ -144,7 +166,11 @@ impl PassPolicy {
     }
 
     fn backoff(&self) -> Duration {
-        Self::FIRST_BACKOFF.saturating_mul(2u32.saturating_pow(self.doublings))
+        Self::doubled(self.doublings)
+    }
+
+    fn doubled(times: u32) -> Duration {
+        Self::FIRST_BACKOFF.saturating_mul(2u32.saturating_pow(times))
     }
 
     fn epoch(&self) -> Duration {
@@ -185,7 +211,7 @@ mod tests {
     #[test]
     fn a_blocked_client_goes_on_buying_though_it_seemed_to_know_every_relay() {
         let mut policy = policy(2);
-        policy.set_blocked(true, 0);
+        policy.set_blocked(true, PassCounts::default());
         let bought = purchases(&mut policy, Discovery::Urgent, &[], DAY);
         assert!(bought[5] < 60 && bought.len() < 24, "{bought:?}");
     }
