@@ -823,7 +823,10 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [swaps leads 1, 3 and 6](bugs/bug-swaps-leads.md) | A late consent, a lost claim or an old claim is missed | Fixed |
 | [runbook leads](bugs/bug-runbook-leads.md) | Few open files, and a relay that is started after it has unstaked | Open |
 | [runbook 2 to 4](bugs/bug-runbook-2-4-torn-backups.md) | A backup that is not of one instant loses an epoch, or never heals | Fixed |
-| [turns 2](bugs/bug-turns-2-restart-without-a-detour.md) | With no detour, a restart resets the backoff on passes | Open |
+| [turns 2](bugs/bug-turns-2-restart-without-a-detour.md) | With no detour, a restart resets the backoff on passes | Fixed |
+| [passes 1](bugs/bug-passes-1-bought-without-the-ledger.md) | A client that cannot reach the ledger orders a pass that it does not need | Fixed |
+| [gifts 2](bugs/bug-gifts-2-loss-undoes-a-revocation.md) | A declared loss undoes a revocation, and nobody is told | Fixed |
+| [halts 1](bugs/bug-halts-1-seed-9701.md) | Transfers fail in halts and outages, on seed 9701 | Partly fixed |
 | [turns 4](bugs/bug-turns-4-repeated-orders.md) | Beside a second device, all connections are reset | Fixed |
 | [checks 3, a halt](bugs/bug-checks-3-channel-given-back-in-a-halt.md) | A client gives back a channel during a halt | Fixed |
 | [W14](bugs/bug-w14-renewals-past-a-fifth.md) | A client renews a channel past a fifth of its wallet | Fixed |

@@ -15,7 +15,10 @@ The check's own restart of the validators took 7 s more than planned, and all it
 
 ## A second run
 
-We ran the seed once more for diagnosis, on the programs without these fixes. SECOND
+We ran the seed once more for diagnosis, on the programs without these fixes. It raised none of the alarms above. Receipts were settled after 15.5 s, and the longest silence was 14.9 s. In its outages a status took 7 to 33 ms.
+
+It failed all the same, with `REPAIR` and `MONEY`, in its last step. We had started other tests on its cores, so each request took it 0.6 s, and its one pass over 49 channels outlasted its limit of 120 s.
+Without those channels it counted 120,473 units twice. That is exactly what the fees rose by as they expired.
 
 ## What is left
 

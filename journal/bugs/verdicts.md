@@ -545,7 +545,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | runbook leads | Starting a relay that has unstaked bonds it again | Not a bug: [entry](bug-runbook-leads.md) |
 | checks 1 | A prober's restored wallet does not know its balance | Fixed: [entry](bug-checks-1-restored-probers-balance.md) |
 | checks 2 | Two uploads outlast their application's timeout | Open, not traced ([entry](bug-checks-2-slow-uploads.md)) |
-| turns 2 | With no detour, a restart resets the backoff on passes | Open ([entry](bug-turns-2-restart-without-a-detour.md)). Expected to fail: `a_restart_does_not_make_a_blocked_user_without_a_detour_buy_passes_faster` |
+| turns 2 | With no detour, a restart resets the backoff on passes | Fixed: [entry](bug-turns-2-restart-without-a-detour.md) |
 | copies 6 | Restarts keep a user with a working detour cut off | Fixed, by undoing the fix of [turns 2](bug-turns-2-restart-without-a-detour.md) |
 | turns 4 | Beside a second device, all connections are reset | Fixed: [entry](bug-turns-4-repeated-orders.md) |
 | checks 3 | A client gives back a channel during a halt | Fixed: [entry](bug-checks-3-channel-given-back-in-a-halt.md), for a halt that it can recognise |
@@ -601,7 +601,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | outside chain | A gateway's 403 passes for a sent transaction, and a pending one is called refused | Fixed: [entry](bug-outside-chain-answers.md) |
 | record idle | A relay leaves its link idle after a probe | Fixed: [entry](../reading-a-link.md#a-probe-that-has-ended) |
 | record redeem | `wallet redeem`, run again, calls the wallet's own gift spent | Fixed: [entry](bug-record-redeem-twice.md) |
-| users 4 | A spent invitation is slow to say so | Open where its relays are blocked, with no test. With open relays it took 0.5 s in one run |
+| users 4 | A spent invitation is slow to say so | Not reproduced. In one run of each on the real programs, a newcomer was told in 0.3 s, and in 10.3 s by a mirror when her relays were blocked. With no way to the ledger she is told in 15 s that no relay answers. Test: `a_newcomer_behind_blocked_relays_is_soon_told_that_her_invitation_is_spent` |
 | users 5 | Mirrors cannot be monitored | Fixed by `mirror --api`: `a_mirror_tells_its_operator_whether_it_reaches_the_ledger` |
 | users 2 | `status` loses a node whose port was a flag | Fixed: [entry](bug-users-2-status-loses-a-node.md) |
 | users 1, 6; outside exFAT | A halt's error means nothing; `wallet invite` needs a client; no key on exFAT | Fixed: [entry](bug-users-small-wallet-faults.md) |
@@ -643,13 +643,13 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | backups 13 | Replaced witnesses, emptied with the validators, are appointed again and let settled epochs change | Fixed, and tested only in the simulation: [entry](../forgetful-witnesses.md) |
 | backups 14 | Empty and old disks on over a third of the witnesses, or founders' images from before a restart with its new witnesses emptied, drop payments silently | Fixed for empty disks, and for a restart that declared no loss: [entry](../forgetful-witnesses.md). No fix possible for old disks on over a third, or for a founding that is undone on every disk. Expected to fail: `validators_notice_that_over_a_third_of_the_witnesses_have_old_disks`, `founders_notice_that_they_and_every_witness_have_gone_back_to_the_founding` |
 | gifts 1 | A giver who has lost her files repeats an allowance as a plain gift, and cannot revoke it | Fixed: [entry](../allowances.md) |
-| gifts 2 | A declared loss undoes a revocation, and nobody is told | Open, with no test |
+| gifts 2 | A declared loss undoes a revocation, and nobody is told | Fixed: [entry](bug-gifts-2-loss-undoes-a-revocation.md) |
 | phone 1 | `--app` sends private addresses to the exit | Fixed: [entry](../android.md) |
 | backups 15 | A backup just after the first witnesses' appointment succeeds, though their copies begin after it | Fixed: `the_first_backup_that_succeeds_after_witnesses_are_named_brings_back_every_later_payment` ([entry](../backups.md#what-we-had-wrong)) |
 | alerts 1 | `UsersCutOff` clears while the blackout lasts, after 6 hours at most | Fixed, and so is `CountryCutOff`: [entry](../blackouts.md#the-alert) |
 | eras 1 | On a network founded at version 4, released relays and clients know of no witnesses for 13 weeks, and not for a day | Fixed: [entry](bug-j84-to-j86-old-keys.md) |
 | bypass 1 | A `bypass` that was set by `/v1/tun` gives way to `client.toml` at a restart | Open, with no test |
 | probers 1 | After every prober was paused for 15 s, none probed for five epochs | Open. It showed in 1 of 7 runs, whose logs were not kept, and reading found no cause. |
-| passes 1 | A client that was off for over a day can buy a pass that it does not need | Open. `a_client_that_was_off_for_over_a_day…` fails on seeds 37, 57 and 63 of 120. |
-| money 1 | An outside check (seed 9701, at fa889ef9) could not find 64 MiB of a restored wallet | Open, and not traced. The account fell by that much, one withdrawal, between the client's last status and a read of the ledger 1.3 s later, with the client's stop between them. So the notes may be in its file, uncounted. We did not confirm that, or restore it again. |
-| halts 1 | In the same run five transfers failed in halts or outages with credit prepaid, one user stalled for 31 s, and receipts settled after 21.5 s where 18 are allowed | Open, and not traced. Other tests had the machine's load average near 190. |
+| passes 1 | A client that was off for over a day can buy a pass that it does not need | Fixed: [entry](bug-passes-1-bought-without-the-ledger.md) |
+| money 1 | An outside check (seed 9701, at fa889ef9) could not find 64 MiB of a restored wallet | Not a bug: the check adds up readings from before and after a withdrawal ([entry](bug-checks-3-credit-unaccounted-for.md#seed-9701)) |
+| halts 1 | In the same run five transfers failed in halts or outages with credit prepaid, one user stalled for 31 s, and receipts settled after 21.5 s where 18 are allowed | Partly fixed ([entry](bug-halts-1-seed-9701.md)): channels are no longer given back in a halt. The check counted its own pause in the stall. The four uploads and the wait are put down to an overloaded machine, which is not proved, and have no test. |
