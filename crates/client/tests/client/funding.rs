@@ -142,7 +142,12 @@ async fn a_client_that_is_stopping_buys_no_notes_for_its_stock() {
 /// heard of that.
 async fn client_behind_another_device(count: usize) -> (World, Client) {
     let world = World::under(Params::for_epoch_ms(600_000), &[true]).await;
-    let config = world.config();
+    // The orders are equal only while both devices have the same notes, and a gift would bring too few.
+    let uplink = world.chain.uplink();
+    let fund = Action::Transfer { to: world.key.id(), amount: Amount(world.gift.amount().0 / 2) };
+    uplink.submit(uplink.sign_order(&world.gift.key(), fund).await.unwrap()).await.unwrap();
+    let mut config = world.config();
+    config.invite.iter_mut().for_each(|invitation| invitation.gift = None);
     let client = world.client_with_ledger(config.clone()).await;
     world.fetch(&client, 1000).await.unwrap();
     let relay = &world.relays[0];
