@@ -233,7 +233,8 @@ impl Supervisor {
         let working = pool.direct_sessions().filter_map(|id| Some(hops.get(&id)?.relay));
         let working: Vec<_> = working.collect();
         let mut should_save = pool.has_path(None, &[])
-            && std::mem::take(&mut self.paths.roster.lock().known.passes_without_path) != Default::default();
+            && std::mem::take(&mut self.paths.roster.lock().known.passes_without_path)
+                != Default::default();
         for (&relay, entry) in &mut self.paths.roster.lock().known.relays {
             let history = pool.history(relay).unwrap_or(entry.history);
             entry

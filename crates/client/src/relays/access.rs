@@ -396,8 +396,11 @@ impl Access {
     fn load(folder: &Path) -> Result<Option<(Network, Known)>, FileError> {
         let path = folder.join(Self::FILE);
         let saved = match files::load::<(Genesis, Known, u32, u32)>(&path, Self::FORMAT) {
-            Err(FileError { problem: Problem::Format { found: 9, .. }, .. }) => files::load(&path, 9)
-                .map(|old| old.map(|(genesis, known, by_detour)| (genesis, known, by_detour, 0))),
+            Err(FileError { problem: Problem::Format { found: 9, .. }, .. }) => {
+                files::load(&path, 9).map(|old| {
+                    old.map(|(genesis, known, by_detour)| (genesis, known, by_detour, 0))
+                })
+            }
             Err(FileError { problem: Problem::Format { found: 8, .. }, .. }) => {
                 files::load(&path, 8).map(|old| old.map(|(genesis, known)| (genesis, known, 0, 0)))
             }
@@ -407,7 +410,8 @@ impl Access {
             Err(error) if matches!(error.problem, Problem::Damaged) => Ok(None),
             saved => {
                 let Some((genesis, known, by_detour, direct)) = saved? else { return Ok(None) };
-                let known = Known { passes_without_path: PassCounts { by_detour, direct }, ..known };
+                let known =
+                    Known { passes_without_path: PassCounts { by_detour, direct }, ..known };
                 // A network file may have vouched for them, and may be gone.
                 let eras = eras::read(&folder.join(eras::FILE)).proofs;
                 let network =

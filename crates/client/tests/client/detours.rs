@@ -168,8 +168,10 @@ async fn a_newcomer_whose_invitations_relays_are_blocked_joins_by_its_mirror_and
 #[simulated]
 async fn a_newcomer_behind_blocked_relays_is_soon_told_that_her_invitation_is_spent() {
     let mut world = World::new(&[true]).await;
-    let mut invite =
-        Invitation { mirrors: vec![start_mirror(&world, true).0], ..world.config().invite.unwrap() };
+    let mut invite = Invitation {
+        mirrors: vec![start_mirror(&world, true).0],
+        ..world.config().invite.unwrap()
+    };
     invite.gift = Some(tollgate_wallet::Gift::new(tollgate_protocol::Amount(1 << 30)));
     world.relays[0].reachable.send_replace(false);
     world.add_wired(1, true).await;

@@ -75,7 +75,10 @@ async fn a_channel_is_kept_through_a_halt_that_begins_at_any_time_before_it_expi
         assert_eq!(client.wallet().channels().len(), 2, "it has no successor");
         world.chain.set_quorum(false);
         browse(EPOCH * 3 / 2).await;
-        assert!(client.wallet().funding(old.id).is_some(), "given back, with a halt at {seconds} s");
+        assert!(
+            client.wallet().funding(old.id).is_some(),
+            "given back, with a halt at {seconds} s"
+        );
 
         // Its change does not wait for the end of the claim window.
         world.chain.set_quorum(true);

@@ -213,7 +213,8 @@ impl Wallet {
         let given = self.read_given(&Vec::from_iter(batches.iter().map(id))).await?;
         let live = batches.iter().zip(given).filter_map(|((serial, places), given)| {
             let GivenAllowances { uses, .. } = given?;
-            let is_live = |place: &u16| uses.get(usize::from(*place)).is_some_and(|it| !it.is_ended);
+            let is_live =
+                |place: &u16| uses.get(usize::from(*place)).is_some_and(|it| !it.is_ended);
             let places = Vec::from_iter(places.iter().copied().filter(is_live));
             (!places.is_empty()).then_some((*serial, places))
         });
@@ -232,7 +233,9 @@ impl Wallet {
             _ if self.is_lost(decision) => "It has not been made again yet.",
             _ if !decision.was_lost => return None,
             Status::Sent(_) => "It has been made again. What holders took meanwhile stays theirs.",
-            Status::Dormant => "Gifts were lost with it, and it applies if they are paid for again.",
+            Status::Dormant => {
+                "Gifts were lost with it, and it applies if they are paid for again."
+            }
             Status::Overruled => "The lower cap that another device has set stands.",
         };
         Some(format!("A restart of the network lost {}. {since}", decision.describe()))

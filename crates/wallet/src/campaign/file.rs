@@ -148,7 +148,10 @@ impl Wallet {
         self.append_to_campaigns(&Line { id: seed.serial(0), step }).await
     }
 
-    pub(super) async fn append_to_campaigns(&self, line: &impl Serialize) -> Result<(), WalletError> {
+    pub(super) async fn append_to_campaigns(
+        &self,
+        line: &impl Serialize,
+    ) -> Result<(), WalletError> {
         let Some(history) = self.driver.history.clone() else { return Ok(()) };
         // With a break on both sides, an append that a crash cut short spoils no other line.
         let line = format!("\n{}\n", serde_json::json!(line));

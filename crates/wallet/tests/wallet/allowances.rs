@@ -438,7 +438,8 @@ async fn a_revocation_a_cap_and_a_reclaim_outlast_a_restart_and_their_giver_is_t
 
 #[tokio::test(start_paused = true)]
 async fn a_running_giver_makes_a_lost_revocation_again_unasked_though_its_command_was_killed() {
-    for (is_listed, after) in [true, false].into_iter().flat_map(|it| (0..8).map(move |n| (it, n))) {
+    for (is_listed, after) in [true, false].into_iter().flat_map(|it| (0..8).map(move |n| (it, n)))
+    {
         let world = World::with_holder(1).await;
         let folder = world.givers_folder.path();
         if !is_listed {
