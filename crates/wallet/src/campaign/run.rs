@@ -216,7 +216,7 @@ impl Wallet {
     pub(super) async fn open_campaign(&self, name: &str) -> Result<Saved, CampaignError> {
         // Any answer tells of a restart.
         if self.account_uplink().latest().is_none() {
-            retry(|| self.account_uplink().tip()).await.map_err(WalletError::from)?;
+            retry(|| self.account_uplink().tip()).await?;
         }
         self.redo_lost_decisions().await;
         self.read_campaign(name).await
