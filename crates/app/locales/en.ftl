@@ -46,6 +46,7 @@ locked-advice = To make changes, open the link that Tollgate printed when it sta
 
 credit-left = Credit left
 credit-unknown = not known until the network has answered
+allowance-advice = Your allowance brings more by itself. If you cannot wait for it, buy more or ask a friend for a gift.
 allowance-next = Your next { $amount } comes by itself on { $date }.
 allowance-due = Your next { $amount } is due. Tollgate collects it as soon as it can reach the network.
 allowance-unfunded = Your next { $amount } is due, but its giver has too little credit. Tollgate keeps trying.

@@ -42,6 +42,7 @@ locked-advice = 如需更改，请打开 Tollgate 启动时显示的链接。
 
 credit-left = 剩余额度
 credit-unknown = 网络响应后才能确定
+allowance-advice = 下一笔额度会自动到账。如果等不及，可以购买额度或向朋友索要礼物。
 allowance-next = 下一笔 { $amount } 将于 { $date } 自动到账。
 allowance-due = 下一笔 { $amount } 已可领取。Tollgate 一连上网络就会领取。
 allowance-unfunded = 下一笔 { $amount } 已可领取，但赠送者的额度不足。Tollgate 会继续尝试。

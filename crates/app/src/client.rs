@@ -11,6 +11,7 @@ use serde_json::json;
 use tokio::time::sleep;
 use tollgate_client::{Access, Addresses, Client, Config, Hops, StartError};
 use tollgate_platform::home::Ownership;
+use tollgate_platform::process::StopSignals;
 use tollgate_platform::{files, process};
 use tollgate_uplink::Backoff;
 use tollgate_wallet::Invitation;
@@ -105,11 +106,17 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
     let mut next = arguments.clone();
     let again = Arguments { no_browser: true, ..arguments };
     let mut device = None;
+    let mut signals = None;
     let outcome = restarts::run_across(runtime, async || {
+        if signals.is_none() {
+            signals = Some(StopSignals::listen()?);
+        }
         serve(replace(&mut next, again.clone()), &mut device, output).await
     });
-    match device {
-        Some(device) => device.close(outcome),
+    match device.zip(signals) {
+        Some((device, signals)) => {
+            device.close(outcome, runtime()?.block_on(signals.was_requested()))
+        }
         None => outcome,
     }
 }
@@ -267,7 +274,7 @@ async fn serve(
         return ended;
     }
     // A second signal does not wait for them.
-    let second_stop = process::stop_signal()?;
+    let second_stop = process::stop_request()?;
     tokio::select! {
         biased;
         () = client.finish_uploads() => {}
@@ -413,7 +420,7 @@ async fn announce(client: &Client, server: Option<&Server>, tun: &Switch, output
     }];
     if is_covering && !tun.is_in_app() {
         lines.push("  Every program on this machine now goes through Tollgate.".into());
-        lines.push(format!("  If Tollgate is killed, the machine stays offline. Then {WAY_BACK}"));
+        lines.push(format!("  If Tollgate is killed or its terminal closes, the machine stays offline. Then {WAY_BACK}"));
     }
     lines.extend(socks.map(|address| {
         format!("  SOCKS5 proxy  {address}   curl --socks5-hostname {address} https://example.org")
@@ -454,9 +461,11 @@ async fn watch(client: &Client) {
         let is_low = client.wallet().is_running_low();
         if is_low && !was_low {
             let left = client.wallet().balance().total();
-            tracing::warn!(
-                "only {left} of credit is left; buy more or ask for a gift before it runs out"
-            );
+            let advice = match client.wallet().next_allowance() {
+                Some(due) => format!("an allowance brings more at {}", due.utc()),
+                None => "buy more or ask for a gift before it runs out".into(),
+            };
+            tracing::warn!("only {left} of credit is left; {advice}");
         }
         was_low = is_low;
     }

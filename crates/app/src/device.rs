@@ -139,9 +139,12 @@ impl Device {
         Ok(device)
     }
 
-    /// Opens the machine after a clean stop. A start that has failed leaves it as it was found.
-    pub fn close(self, outcome: anyhow::Result<()>) -> anyhow::Result<()> {
+    /// Opens the machine after a clean stop that `was_requested`. A start that has failed leaves it as it was found.
+    pub fn close(self, outcome: anyhow::Result<()>, was_requested: bool) -> anyhow::Result<()> {
         match self.cover {
+            Some(_) if outcome.is_ok() && !was_requested => anyhow::bail!(
+                "nobody asked the client to stop, so this machine stays offline; {WAY_BACK}"
+            ),
             Some(_) if outcome.is_err() && self.is_relied_on => {
                 tracing::warn!("the client has failed, so this machine stays offline; {WAY_BACK}");
                 outcome

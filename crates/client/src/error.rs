@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use tollgate_platform::files::FileError;
 use tollgate_protocol::rpc::RpcError;
-use tollgate_protocol::{Amount, NetworkId, Rivals};
+use tollgate_protocol::{Amount, NetworkId, Rivals, Timestamp};
 use tollgate_transport::TunnelError;
 use tollgate_uplink::CallError;
 use tollgate_wallet::WalletError;
@@ -88,6 +88,11 @@ pub enum ConnectError {
          --network. Your credit is kept"
     )]
     Restarted,
+    #[error(
+        "empty wallet: an allowance brings more by itself at {}; to go on before then, buy credit or redeem a gift",
+        .0.utc()
+    )]
+    AwaitsAllowance(Timestamp),
     #[error(transparent)]
     Wallet(#[from] WalletError),
     #[error(transparent)]
@@ -100,7 +105,7 @@ pub enum ConnectError {
 
 impl ConnectError {
     pub(crate) fn is_empty_wallet(&self) -> bool {
-        matches!(self, Self::Wallet(WalletError::Empty { .. }))
+        matches!(self, Self::Wallet(WalletError::Empty { .. }) | Self::AwaitsAllowance(_))
     }
 
     /// Whether it is a lack of credit, and the wallet now has enough.

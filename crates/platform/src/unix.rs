@@ -137,15 +137,23 @@ pub fn open_folder_to_sync(path: &Path) -> io::Result<File> {
     File::open(path)
 }
 
-pub fn stop_signal() -> io::Result<impl Future<Output = &'static str> + Send + use<>> {
+pub fn stop_request() -> io::Result<impl Future<Output = &'static str> + Send + use<>> {
     let mut interrupt = signal(SignalKind::interrupt())?;
     let mut terminate = signal(SignalKind::terminate())?;
-    let mut hangup = heeds_hangup().then(|| signal(SignalKind::hangup())).transpose()?;
     Ok(async move {
         tokio::select! {
-            Some(()) = async { hangup.as_mut()?.recv().await } => "SIGHUP",
             _ = interrupt.recv() => "SIGINT",
             _ = terminate.recv() => "SIGTERM",
+        }
+    })
+}
+
+pub fn hangup() -> io::Result<impl Future<Output = ()> + Send + use<>> {
+    let hangup = heeds_hangup().then(|| signal(SignalKind::hangup())).transpose()?;
+    Ok(async move {
+        match hangup {
+            Some(mut hangup) => hangup.recv().await.unwrap_or_default(),
+            None => std::future::pending().await,
         }
     })
 }

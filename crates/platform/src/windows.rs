@@ -135,7 +135,11 @@ pub fn open_folder_to_sync(path: &Path) -> io::Result<File> {
     OpenOptions::new().write(true).custom_flags(FILE_FLAG_BACKUP_SEMANTICS).open(path)
 }
 
-pub fn stop_signal() -> io::Result<impl Future<Output = &'static str> + Send + use<>> {
+pub fn hangup() -> io::Result<impl Future<Output = ()> + Send + use<>> {
+    Ok(std::future::pending())
+}
+
+pub fn stop_request() -> io::Result<impl Future<Output = &'static str> + Send + use<>> {
     let mut interrupt = ctrl_c()?;
     let mut quit = ctrl_break()?;
     let mut close = ctrl_close()?;

@@ -127,6 +127,13 @@ impl Wallet {
         self.driver.allowances.lock().held.iter().map(describe).collect()
     }
 
+    /// When an allowance next brings credit, if one is running.
+    pub fn next_allowance(&self) -> Option<Timestamp> {
+        let running =
+            self.allowances().into_iter().filter(|it| it.state == AllowanceState::Running);
+        running.filter_map(|allowance| allowance.next_ms).min()
+    }
+
     /// Reads its allowances, accepts those of the gifts that it has taken, and collects whatever is due.
     pub async fn collect_allowances(&self) -> Result<Collected, PaymentError> {
         let _turn = self.driver.allowance_lock.lock().await;

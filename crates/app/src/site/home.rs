@@ -158,15 +158,17 @@ fn upgrade(visitor: &Visitor, notice: UpgradeNotice) -> Markup {
 }
 
 fn warning(visitor: &Visitor, client: &Client, status: &Status) -> Markup {
+    let has_allowance = client.wallet().next_allowance().is_some();
+    let credit_advice = if has_allowance { "allowance-advice" } else { "credit-advice" };
     let (tone, what, advice) = if status.is_restarted {
         (Tone::Bad, "restarted", "restarted-advice")
     } else if let Some(Locked { amount, until_ms }) = status.locked {
         let date = local(until_ms).strftime("%Y-%m-%d %H:%M");
         let values = [("amount", &rounded_down(amount) as _), ("date", &date as _)];
         let what = visitor.format("credit-locked", &values);
-        return page::notice(Tone::Bad, what, visitor.text("credit-advice"));
+        return page::notice(Tone::Bad, what, visitor.text(credit_advice));
     } else if !status.ready && status.is_out_of_credit {
-        (Tone::Bad, "no-credit", "credit-advice")
+        (Tone::Bad, "no-credit", credit_advice)
     } else if !status.ready && status.have_relays_failed {
         (Tone::Bad, "no-relay", "no-relay-advice")
     } else if let Some(trouble) = status.trouble.as_ref().filter(|_| !status.ready) {
@@ -176,7 +178,7 @@ fn warning(visitor: &Visitor, client: &Client, status: &Status) -> Markup {
         }
         return page::notice(Tone::Bad, visitor.text("not-connected"), format_args!("({trouble})"));
     } else if client.wallet().is_running_low() {
-        (Tone::Warning, "low-credit", "credit-advice")
+        (Tone::Warning, "low-credit", credit_advice)
     } else {
         return html! {};
     };

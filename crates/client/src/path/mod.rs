@@ -348,7 +348,8 @@ impl Paths {
         if pool.lacks_private_exit() && !is_broke {
             return Some(ConnectError::NoPrivateExit);
         }
-        trouble.clone()
+        let due = is_broke.then(|| wallet.next_allowance()).flatten();
+        due.map(ConnectError::AwaitsAllowance).or_else(|| trouble.clone())
     }
 
     /// Keeps an error to explain why there is no path, and logs it if there is none.
@@ -387,9 +388,11 @@ impl Paths {
         let has_session = state.pool.is_ready() || state.pool.direct_sessions().next().is_some();
         let have_relays_failed = match trouble {
             None => state.departures > 0 && !has_session,
-            Some(ConnectError::Wallet(_) | ConnectError::NoPrivateExit) => {
-                !has_session && !self.links.is_any_up()
-            }
+            Some(
+                ConnectError::Wallet(_)
+                | ConnectError::AwaitsAllowance(_)
+                | ConnectError::NoPrivateExit,
+            ) => !has_session && !self.links.is_any_up(),
             Some(_) => true,
         };
         let roster = self.roster.lock();

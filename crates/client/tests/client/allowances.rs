@@ -50,6 +50,8 @@ async fn a_user_with_no_credit_whose_relays_are_blocked_is_back_when_her_allowan
         while world.fetch(&client, 2_000_000).await.is_ok() {}
         assert!(client.status().is_out_of_credit);
         assert!(client.status().allowances[0].next_ms.is_some());
+        let trouble = client.status().trouble.unwrap();
+        assert!(trouble.starts_with("empty wallet: an allowance brings more"), "{trouble}");
 
         world.relays[0].reachable.send_replace(false);
         *world.relays[0].wire.blackholed.lock() = Some(USER.into());

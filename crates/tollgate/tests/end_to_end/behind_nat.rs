@@ -47,6 +47,11 @@ fn a_covered_machine_stays_offline_after_a_crash() {
 }
 
 #[test]
+fn a_covered_machine_stays_offline_after_its_client_loses_its_terminal() {
+    run("device_cases.sh", Some("lost_terminal"));
+}
+
+#[test]
 fn the_tun_switch_lasts_through_a_restart() {
     run("device_cases.sh", Some("lasting_switch"));
 }

@@ -35,6 +35,39 @@ crash() {
   is_as_before
 }
 
+lost_terminal() {
+  echo "invite = '$invitation'" >>user/client.toml
+  echo 'tun = true' >>user/client.toml
+  # A terminal's end sends SIGHUP twice, and neither cuts an upload.
+  start_plain env --default-signal=HUP
+  router tc qdisc add dev wan root tbf rate 4mbit burst 20k latency 100ms
+  ask upload blocked.example 1000000
+  kill -HUP $client
+  eventually grep SIGHUP plain.log
+  kill -HUP $client 2>/dev/null || true
+  fails wait $client || { echo "a hangup passes for a requested stop" >&2 && false; }
+  fails ask address $foreign
+  grep -q 'stays offline; start it again' plain.log
+  eventually grep 'blocked.example got' sites.log
+  grep -q 'blocked.example got 1000000' sites.log
+  rm plain.log
+
+  # sudo and logind add a SIGTERM.
+  start_plain env --default-signal=HUP
+  for signal in STOP TERM HUP CONT; do kill -$signal $client; done
+  fails wait $client
+  fails ask address $foreign
+
+  # Output that nobody reads stops nothing.
+  mkfifo closed
+  "${as_user[@]}" "$tollgate" client --dir user >closed 2>&1 &
+  client=$!
+  true <closed
+  eventually is_tunnelled $foreign
+  stop TERM
+  is_as_before
+}
+
 lasting_switch() {
   echo "invite = '$invitation'" >>user/client.toml
   start_plain
