@@ -1,6 +1,7 @@
 //! `tollgate validator backup` and `tollgate validator restore`.
 
-use std::path::PathBuf;
+use std::io;
+use std::path::{Component, Path, PathBuf};
 
 use tollgate_app::output::Output;
 use tollgate_validator::{BackupReport, Config, RestoreOptions};
@@ -57,6 +58,11 @@ impl Backup {
     pub fn run(self, output: Output) -> anyhow::Result<()> {
         let file = Config::load(&self.config)?;
         let config = Config { data: self.data.unwrap_or(file.data), ..file };
+        anyhow::ensure!(
+            !resolved(&self.folder)?.starts_with(resolved(&config.data)?),
+            "{} is in this validator's data folder, and would be lost with it; name a folder on another disk",
+            self.folder.display()
+        );
         let report = tollgate_validator::back_up(&self.config, &config, &self.folder, self.check)?;
         let text = format!(
             "{} has the ledger as of block {}. Copied {}.",
@@ -90,6 +96,20 @@ impl Restore {
         };
         show(output, &report, text)
     }
+}
+
+/// Where a path leads, through links and `..`, though its last folders may not exist yet.
+fn resolved(path: &Path) -> io::Result<PathBuf> {
+    let mut resolved = PathBuf::new();
+    for part in std::path::absolute(path)?.components() {
+        if part == Component::ParentDir {
+            resolved.pop();
+        } else {
+            resolved.push(part);
+        }
+        resolved = resolved.canonicalize().unwrap_or(resolved);
+    }
+    Ok(resolved)
 }
 
 fn copied(report: &BackupReport) -> String {

@@ -261,6 +261,10 @@ impl Plan {
         let most = tollgate_protocol::Mirror::MAX_LISTED;
         ensure!(self.mirrors.len() <= most, "it has over {most} mirrors");
         self.check_addresses()?;
+        if let Some(witnesses) = &self.witnesses {
+            let founders = self.founders.iter().map(|founder| founder.id);
+            crate::witness_list::check(witnesses, founders, "the plan")?;
+        }
         let Some(file) = &self.restart_from else {
             ensure!(self.witnesses.is_some(), NAME_WITNESSES);
             let genesis = self.fresh()?;

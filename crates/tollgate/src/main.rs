@@ -19,6 +19,7 @@ mod upgrade;
 mod validator;
 mod verify;
 mod witness;
+mod witness_list;
 
 use std::process::ExitCode;
 

@@ -191,7 +191,12 @@ fn says_nothing_of_the_log(error: &tollgate_validator::StartError) -> bool {
 
 /// Starts the validator, which voids its last export: it may now get blocks that the export lacks.
 fn start(config: &Config, lifecycle: &LifecycleFile, ceremony: Digest) -> anyhow::Result<Handle> {
-    let (network, _) = tollgate_config::load_network(&config.network)?;
+    let (network, endpoints) = tollgate_config::load_network(&config.network)?;
+    if let Some(witnesses) = &config.witnesses {
+        let own = tollgate_platform::files::read_key(&config.key)?.id();
+        let validators = endpoints.iter().map(|endpoint| endpoint.id).chain([own]);
+        crate::witness_list::check(witnesses, validators, "the configuration")?;
+    }
     let began_from = network.origin().restart.map(|restart| restart.handover);
     let [before, after] = record_start(config, lifecycle, ceremony, began_from)?;
     let config = Config { awaits_log: !after.may_begin(ceremony), ..config.clone() };

@@ -95,3 +95,41 @@ fn a_plan_is_refused_if_it_leaves_out_witnesses_or_has_an_address_that_is_only_f
         assert!(!folder.join("0/network.toml").exists());
     }
 }
+
+#[test]
+fn a_validator_is_refused_as_a_witness_and_a_short_list_is_told_what_it_tolerates() {
+    let folder = tempfile::tempdir().unwrap();
+    let folder = folder.path();
+    let address = &plan(folder, 1)[0];
+    let sound = fs::read_to_string(folder.join("plan.toml")).unwrap();
+    let naming = |key: usize| {
+        let id = found(folder, key, &[]).wait_with_output().unwrap().stdout;
+        format!("witnesses = ['{}']", String::from_utf8_lossy(&id).trim())
+    };
+    let hold = |plan: String| {
+        fs::write(folder.join("plan.toml"), plan).unwrap();
+        let done = found(folder, 0, &["--plan", "plan.toml", "--listen", address]);
+        let done = done.wait_with_output().unwrap();
+        (done.status.success(), String::from_utf8(done.stderr).unwrap())
+    };
+    for beginning in ["epoch_ms = 30000", "restart_from = 'handover.bin'"] {
+        let plan = sound.replace("epoch_ms = 30000", beginning);
+        let (is_founded, said) = hold(plan.replace("witnesses = []", &naming(0)));
+        assert!(!is_founded && said.contains("in the plan names validator"), "{said}");
+    }
+    let (is_founded, said) = hold(sound.replace("witnesses = []", &naming(1)));
+    assert!(is_founded && said.contains("names only 1, which tolerates no fault"), "{said}");
+
+    // Key 0 is a member's, and key 2 a newcomer's.
+    for (own, named) in [(0, 0), (2, 0), (2, 2)] {
+        naming(own);
+        let files = "network = '0/network.toml'\nfounding = '0/founding.bin'\ndata = 'data'";
+        let ports = format!("peers = '{}'\napi = '{}'", spare_address(), spare_address());
+        let settings = format!("{}\nkey = '{own}.key'\n{files}\n{ports}", naming(named));
+        fs::write(folder.join("validator.toml"), settings).unwrap();
+        let mut run = Command::new("timeout");
+        run.args(["60", env!("CARGO_BIN_EXE_tollgate"), "validator", "run"]).current_dir(folder);
+        let said = String::from_utf8(run.output().unwrap().stderr).unwrap();
+        assert!(said.contains("in the configuration names validator"), "{said}");
+    }
+}

@@ -150,6 +150,13 @@ fn a_backup_survives_kills_copies_only_new_files_and_is_refused_if_any_file_is_d
     let net = Devnet::start(&["--relays", "1", "--probers", "0"]);
     let validator = &net.all("validator")[0];
     let backup = back_up(validator);
+    let link = net.path("link");
+    std::os::unix::fs::symlink(&validator.data, &link).unwrap();
+    for inside in [&validator.data, &link.join("inner/most"), &net.path("none/../link/inner")] {
+        let refusal = run("backup", validator, inside.to_str().unwrap(), &[]).unwrap_err();
+        assert!(refusal.contains("would be lost with it"), "{refusal}");
+    }
+    assert!(!link.join("inner").exists());
     let check = || run("restore", validator, &backup, &["--dry-run"]);
     let mut round = 0;
     wait("a backup with an epoch", || {
