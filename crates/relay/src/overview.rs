@@ -240,12 +240,19 @@ impl Overview {
             );
             overview.add_notice(false, what, "So few may be behind firewalls of their own.");
         }
-        overview.add_score_notice();
-        let row = overview.latest.as_ref().and_then(|record| record.payout);
-        let is_idle = overview.resting.is_none()
-            && overview.blocked.is_none()
-            && row.is_some_and(|row| row.was_idle(relay.uplink.network().params().epoch_ms));
-        overview.notices.extend(idleness::explain(&config.exit, *relay.prospects.lock(), is_idle));
+        // Nobody measures a relay that has left, or sends it users.
+        if !registration.has_left {
+            overview.add_score_notice();
+            let row = overview.latest.as_ref().and_then(|record| record.payout);
+            let is_idle = overview.resting.is_none()
+                && overview.blocked.is_none()
+                && row.is_some_and(|row| row.was_idle(relay.uplink.network().params().epoch_ms));
+            overview.notices.extend(idleness::explain(
+                &config.exit,
+                *relay.prospects.lock(),
+                is_idle,
+            ));
+        }
         overview.add_settings_notices(relay);
         overview.notices.sort_by_key(|notice| !notice.is_fault);
         overview

@@ -21,7 +21,7 @@ use tollgate_uplink::{Announced, Backoff, CallError, Homes, Uplink};
 
 use crate::Reachability;
 use crate::identity::Proofs;
-use crate::reachability::{FormerWays, Host, Ingress, last_prefix, observed_prefix};
+use crate::reachability::{FormerWays, Host, Ingress, disagreement, last_prefix, observed_prefix};
 use crate::registration_error::RegistrationError;
 use crate::settle::ledger_time;
 use crate::status::Status;
@@ -78,7 +78,7 @@ pub(crate) async fn run(
         if status.borrow().drain_reason.is_some() {
             // It does not try again while it rests, so this would outlast the outage.
             registrar.registration.send_modify(|registration| {
-                registration.error.take_if(|error| matches!(error, RegistrationError::NoLedger(_)));
+                registration.error.take_if(|error| error.is_unanswered());
             });
         }
         tokio::select! {
@@ -89,7 +89,7 @@ pub(crate) async fn run(
         let claimed = status.borrow().claim_on_demand.unwrap_or(*claim.borrow());
         let error = registrar.renew(claimed).await.err();
         let is_done = error.is_none();
-        let is_unanswered = matches!(error, Some(RegistrationError::NoLedger(_)));
+        let is_unanswered = error.as_ref().is_some_and(RegistrationError::is_unanswered);
         // A new log that lacks its bond may only have lost it.
         let has_left =
             matches!(error, Some(RegistrationError::Left | RegistrationError::Leaving(_)))
@@ -165,7 +165,7 @@ impl Registrar {
         {
             return Ok(());
         }
-        listing.observe(host).await?;
+        let disagreement = listing.observe(host).await?;
         let ip_prefix = listing.ip_prefix;
         let held = held_certificate(host, ip_prefix);
         let certificate = match held {
@@ -182,7 +182,9 @@ impl Registrar {
                 let mut registering = pin!(async {
                     let certificate = match held {
                         Some(held) => held,
-                        None => certify(host, ip_prefix).await?,
+                        None => certify(host, ip_prefix)
+                            .await
+                            .map_err(|error| disagreement.unwrap_or_else(|| error.into()))?,
                     };
                     if *registered != Some((claim, certificate.tag())) {
                         let is_first = registered.is_none() && !host.config.has_registered;
@@ -194,7 +196,7 @@ impl Registrar {
                     outcome = &mut registering => outcome,
                     () = &mut meanwhile => registering.await,
                 };
-                if matches!(outcome, Err(RegistrationError::NoLedger(_))) {
+                if outcome.as_ref().is_err_and(RegistrationError::is_unanswered) {
                     meanwhile.await;
                 }
                 outcome?
@@ -300,11 +302,16 @@ impl Listing {
         true
     }
 
-    /// Follows the relay's public address and the validators' clocks, which takes no quorum.
-    async fn observe(&mut self, host: &Host) -> Result<(), CallError> {
+    /// Follows the relay's public address and the validators' clocks, which takes no quorum. It returns any
+    /// [`disagreement`].
+    async fn observe(
+        &mut self,
+        host: &Host,
+    ) -> Result<Option<RegistrationError>, RegistrationError> {
         let Host { uplink, config, server, key, .. } = host;
         let answers = uplink.sightings(key.id()).await?;
         let ip_prefix = observed_prefix(uplink, config, &answers, self.ip_prefix).await?;
+        let disagreement = disagreement(uplink, &answers, ip_prefix);
         let (sightings, clocks) = answers.into_iter().unzip();
         keep_sightings(host, ip_prefix, sightings);
         self.serial.follow(clocks, uplink.max_liars());
@@ -316,7 +323,7 @@ impl Listing {
                 tracing::warn!(%error, "the relay's public address was not saved");
             }
         }
-        Ok(())
+        Ok(disagreement)
     }
 
     /// Opens a way in if there is none, and tells every validator.

@@ -1,5 +1,6 @@
 //! Why a relay could not join the network, and what its operator can do about it.
 
+use std::collections::BTreeSet;
 use std::net::IpAddr;
 
 use tollgate_protocol::{AccountId, Amount, Refusal, Timestamp};
@@ -7,9 +8,19 @@ use tollgate_uplink::CallError;
 
 /// What keeps a relay from being listed, and so from being found by users.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub(crate) enum RegistrationError {
+#[allow(missing_docs, reason = "each variant's message describes it")]
+pub enum RegistrationError {
     #[error("No validator has answered: {0}.")]
     NoLedger(String),
+    #[error(
+        "Only {answered} of the validators answered, and it takes {needed} to tell this machine's address."
+    )]
+    FewAnswers { answered: usize, needed: usize },
+    #[error(
+        "The validators see this machine at different addresses: {}.",
+        Vec::from_iter(.0.iter().map(IpAddr::to_string)).join(", ")
+    )]
+    SeveralAddresses(BTreeSet<IpAddr>),
     #[error("The relay needs a stake of {needed}, and has {available}. Its account is {}.", .account.to_bech32m())]
     NoStake { account: AccountId, needed: Amount, available: Amount },
     #[error("The relay has left the network. Its stake returns to whoever paid it at about {}.", .0.utc())]
@@ -31,6 +42,11 @@ pub(crate) enum RegistrationError {
 }
 
 impl RegistrationError {
+    /// Whether the validators gave no answer that the relay can use.
+    pub(crate) fn is_unanswered(&self) -> bool {
+        matches!(self, Self::NoLedger(_) | Self::FewAnswers { .. } | Self::SeveralAddresses(_))
+    }
+
     /// What the operator can do about it.
     pub fn remedy(&self) -> &'static str {
         match self {
@@ -45,7 +61,13 @@ impl RegistrationError {
             Self::UnknownAddress => {
                 "Forward the relay's port to this machine, and set `public_address`."
             }
-            Self::NoLedger(_) => "Check the connection, and the endpoints in the network file.",
+            Self::NoLedger(_) | Self::FewAnswers { .. } => {
+                "Check the connection, and the endpoints in the network file."
+            }
+            Self::SeveralAddresses(_) => {
+                "A relay needs one. If the machine has several, choose one with `source` (`--source` for `relay init`). \
+                 If its router or provider shares out several, have that keep to one, or use another connection."
+            }
             Self::NoStake { .. } => {
                 "Send the difference there, and the relay joins by itself. Or ask whoever runs the network \
                  for a volunteer's link, give it to `tollgate relay init`, and restart the relay."

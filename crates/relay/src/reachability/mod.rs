@@ -10,7 +10,7 @@ mod mapping;
 mod router;
 mod standby;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
@@ -26,14 +26,14 @@ use serde::{Deserialize, Serialize};
 pub(crate) use standby::CheckLimit;
 use tokio::time::{Instant, timeout};
 use tollgate_platform::files;
-use tollgate_protocol::rpc::{Request, RpcError};
+use tollgate_protocol::rpc::Request;
 use tollgate_protocol::{
     Contact, FindRendezvous, IpPrefix, Rendezvous, SecretKey, Sighting, Signed, Timestamp, codec,
 };
 use tollgate_runtime::net;
 use tollgate_transport::punch::{self, Callback, stun};
 use tollgate_transport::{Denial, RelayConnection, TunnelError, wire};
-use tollgate_uplink::{CallError, Uplink};
+use tollgate_uplink::Uplink;
 
 use crate::carry::Server;
 use crate::identity::RotatingIdentity;
@@ -94,9 +94,10 @@ pub async fn check_reachability(
     config: &Config,
     key: &SecretKey,
     uplink: &Uplink,
-) -> Result<Reachability, CallError> {
+) -> Result<Reachability, RegistrationError> {
     let sightings = uplink.sightings(key.id()).await?;
     let ip_prefix = observed_prefix(uplink, config, &sightings, last_prefix(config)).await?;
+    disagreement(uplink, &sightings, ip_prefix).map_or(Ok(()), Err)?;
     let listening =
         port::listen(config, key).ok().and_then(|(listener, _)| listener.local_addr().ok());
     let listening = listening.unwrap_or(config.listen);
@@ -118,7 +119,7 @@ pub(crate) async fn observed_prefix(
     config: &Config,
     sightings: &[(Signed<Sighting>, Timestamp)],
     current: IpPrefix,
-) -> Result<IpPrefix, CallError> {
+) -> Result<IpPrefix, RegistrationError> {
     let mut counts = BTreeMap::new();
     for (sighting, _) in sightings {
         *counts.entry(sighting.unverified().address).or_insert(0) += 1;
@@ -132,7 +133,26 @@ pub(crate) async fn observed_prefix(
     let best = counts.into_iter().max_by_key(|&(prefix, count)| {
         (is_stated(prefix), prefix == current && count > liars, count)
     });
-    Ok(best.ok_or(RpcError::Unreachable)?.0)
+    best.map(|(prefix, _)| prefix).ok_or_else(|| match addresses(sightings) {
+        seen if seen.len() > 1 => RegistrationError::SeveralAddresses(seen),
+        _ => RegistrationError::FewAnswers { answered: sightings.len(), needed: liars + 1 },
+    })
+}
+
+/// The error if so many validators see this machine outside the routed prefix of `own` that no quorum can certify it.
+pub(crate) fn disagreement(
+    uplink: &Uplink,
+    sightings: &[(Signed<Sighting>, Timestamp)],
+    own: IpPrefix,
+) -> Option<RegistrationError> {
+    let seen = sightings.iter().map(|(sighting, _)| sighting.unverified().address);
+    let elsewhere = seen.filter(|prefix| prefix.routed() != own.routed()).count();
+    (elsewhere > uplink.max_liars())
+        .then(|| RegistrationError::SeveralAddresses(addresses(sightings)))
+}
+
+fn addresses(sightings: &[(Signed<Sighting>, Timestamp)]) -> BTreeSet<IpAddr> {
+    sightings.iter().map(|(sighting, _)| sighting.unverified().address.first_address()).collect()
 }
 
 /// Where validators last saw this machine, or else the best guess.

@@ -83,6 +83,20 @@ async fn a_running_relay_knows_that_it_has_left_and_not_that_a_restart_has_lost_
 }
 
 #[simulated]
+async fn a_relay_that_has_left_is_not_told_to_wait_for_its_next_score() {
+    let world = World::with(Params::for_epoch_ms(20_000)).await;
+    let relay = world.relay().await;
+    let is_told = || relay.overview().notices.iter().any(|notice| notice.what.contains("withheld"));
+    world.chain.run_until(|tip| tip.settled >= Some(Epoch(1)));
+    until("a withheld score", || is_told().then_some(())).await;
+    let uplink = world.chain.uplink();
+    let order = uplink.sign_order(&key(0), Action::Unbond(Role::Relay)).await.unwrap();
+    uplink.submit(order).await.unwrap();
+    until("it to notice", || relay.has_left().then_some(())).await;
+    assert!(!is_told());
+}
+
+#[simulated]
 async fn a_paused_relay_knows_that_it_has_left() {
     let world = World::with(Params::for_epoch_ms(20_000)).await;
     let relay = world.relay().await;

@@ -1,9 +1,9 @@
 //! `tollgate relay init`: from nothing to a relay that is ready to earn.
 
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, ensure};
 use clap::Args;
 use serde_json::json;
 use tollgate_app::output::{Output, spinner};
@@ -32,6 +32,9 @@ pub struct Arguments {
     /// Where clients connect. Without it, the relay takes port 443 if it can, or else a random port.
     #[arg(long, value_name = "ADDRESS")]
     listen: Option<SocketAddr>,
+    /// The address to connect from, if this machine has several.
+    #[arg(long, value_name = "IP")]
+    source: Option<IpAddr>,
     /// The HTTPS site that users will appear to visit. Without it, you are asked for one.
     #[arg(long, value_name = "HOST[:PORT]")]
     cover: Option<CoverSite>,
@@ -79,6 +82,10 @@ pub async fn run(arguments: Arguments, path: &Path, output: Output) -> anyhow::R
     let mbps = arguments.mbps.filter(|mbps| (0.1..=100_000.0).contains(mbps));
     let mbps =
         mbps.context("give your upload speed: --mbps is in megabits a second, from 0.1 to 100000")?;
+    if let Some(source) = arguments.source {
+        UdpSocket::bind((source, 0))
+            .with_context(|| format!("--source {source} is not an address of this machine"))?;
+    }
     let folder = std::path::absolute(path)?.parent().map(Path::to_owned).unwrap_or_default();
     let file = arguments.network.map(|file| tollgate_config::path_from(path, &file)).transpose()?;
     let file = file.unwrap_or(Config::default().network);
@@ -92,6 +99,7 @@ pub async fn run(arguments: Arguments, path: &Path, output: Output) -> anyhow::R
     let mut settings = Config {
         network: file,
         listen: arguments.listen.unwrap_or(Config::default().listen),
+        source: arguments.source,
         cover: arguments.cover,
         cover_address: arguments.cover_address,
         api: Some(arguments.api),
@@ -141,7 +149,7 @@ pub async fn run(arguments: Arguments, path: &Path, output: Output) -> anyhow::R
     progress.set_message("looking for a way in");
     let reachability = tollgate_relay::check_reachability(&settings, &key, &uplink).await;
     progress.finish_and_clear();
-    let reachability = reachability?;
+    let reachability = reachability.map_err(|error| anyhow!("{error} {}", error.remedy()))?;
     tollgate_config::save_changes(path, &settings, include_str!("settings.toml"))?;
 
     let has = account.balance + account.bonds.iter().map(|bond| bond.stake).sum();
@@ -159,7 +167,8 @@ pub async fn run(arguments: Arguments, path: &Path, output: Output) -> anyhow::R
         ),
     };
     let text = format!(
-        "Made relay {id:.8}. Back up {}: it is the relay's name, and holds its earnings.\n\
+        "Made relay {id}.\n\
+         Back up {}: it is the relay's name, and holds its earnings.\n\
          {lost_secret}Users should reach it {reachability}. It has other relays test that when it runs.\n\
          {cover}\n\
          {funding}\n\

@@ -285,6 +285,23 @@ fn a_newcomer_who_reaches_only_relays_gets_in_when_a_flood_has_left_nothing_free
 }
 
 #[test]
+fn a_new_relay_prints_its_whole_id_and_keeps_the_source_that_it_was_given() {
+    let net = Devnet::without_validators(1);
+    let [path, network] = ["volunteer/relay.toml", "network.toml"].map(|name| net.path(name));
+    let init = |source| {
+        let mut init = Command::new(env!("CARGO_BIN_EXE_tollgate"));
+        init.args(["relay", "init", "--mbps", "10", "--listen", "127.0.0.1:0", "--source", source]);
+        init.arg("--network").arg(&network).arg("--config").arg(&path).output().unwrap()
+    };
+    assert!(String::from_utf8_lossy(&init("192.0.2.1").stderr).contains("not an address of this"));
+    let said = String::from_utf8(init("127.0.0.1").stdout).unwrap();
+    let settings = tollgate_relay::Config::load(&path).unwrap();
+    assert_eq!(settings.source, Some([127, 0, 0, 1].into()));
+    let id = tollgate_platform::files::read_key(&settings.key).unwrap().public();
+    assert!(said.contains(&format!("Made relay {id}.")), "{said}");
+}
+
+#[test]
 fn a_relay_that_is_restored_from_its_key_takes_back_no_secret_that_it_has_given_up() {
     let net = Devnet::without_validators(1);
     let path = net.path("volunteer").join("relay.toml");
