@@ -122,7 +122,10 @@ impl Link {
 
     fn first_in(text: &str) -> Result<Self, BadLink> {
         match text.parse() {
-            Err(BadLink::Prefix(_)) => Invitation::first_in(text).map(Self::Invitation),
+            Err(BadLink::Prefix(_)) => match Invitation::first_in(text) {
+                Err(BadLink::Prefix(_)) => Err(BadLink::NoGiftOrInvitation),
+                invitation => invitation.map(Self::Invitation),
+            },
             gift => gift.map(Self::Gift),
         }
     }
@@ -295,6 +298,12 @@ mod tests {
             assert_eq!(changed.parse::<Invitation>(), Err(BadLink::Damaged));
             assert_eq!(link[..place].parse::<Invitation>(), Err(BadLink::Damaged));
         }
+    }
+
+    #[test]
+    fn where_either_kind_of_link_will_do_the_refusal_of_another_names_both() {
+        let said = "tollgate-relay:4Fz".parse::<Link>().unwrap_err().to_string();
+        assert!(said.contains(Gift::PREFIX) && said.contains(Invitation::PREFIX), "{said}");
     }
 
     #[test]

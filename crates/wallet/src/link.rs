@@ -11,6 +11,11 @@ use tollgate_protocol::{Digest, codec};
 pub enum BadLink {
     #[error("that is not the right kind of link: it should begin with `{0}`")]
     Prefix(&'static str),
+    #[error(
+        "that is not the right kind of link: it should begin with `tollgate-gift:` or `tollgate:`. A volunteer's link \
+         is for `tollgate relay init`"
+    )]
+    NoGiftOrInvitation,
     #[error("damaged link: part of it is missing or was changed; copy all of it again")]
     Damaged,
     #[error("the link is of version {0}, which this program does not read; update Tollgate")]

@@ -49,7 +49,7 @@ pub fn notice(visitor: &Visitor, error: &anyhow::Error) -> Markup {
 
 fn message(error: &anyhow::Error) -> &'static str {
     match error.downcast_ref() {
-        Some(BadLink::Prefix(_)) => return "error-link-kind",
+        Some(BadLink::Prefix(_) | BadLink::NoGiftOrInvitation) => return "error-link-kind",
         Some(BadLink::Damaged) => return "error-link-damaged",
         Some(BadLink::Version(_)) => return "error-link-version",
         Some(BadLink::Several) => return "error-link-several",

@@ -68,3 +68,19 @@ pub fn describe(allowance: &HeldAllowance) -> String {
         AllowanceState::Revoked => format!("{what} was ended by its giver."),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_period_is_said_in_a_unit_that_cannot_be_misread_and_can_be_typed_again() {
+        let ms = |text| humantime::parse_duration(text).unwrap().as_millis() as u64;
+        let periods =
+            [("1M", "1month"), ("3M", "3months"), ("1m", "1min"), ("1year", "1y"), ("30d", "30d")];
+        for (typed, said) in periods {
+            assert_eq!(describe_period(ms(typed)), said);
+            assert_eq!(ms(said), ms(typed));
+        }
+    }
+}

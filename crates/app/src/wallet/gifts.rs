@@ -37,7 +37,7 @@ pub struct Options {
 /// Whether a gift is an allowance.
 #[derive(Args)]
 pub struct Renewal {
-    /// Pay its taker the same again from this account in each period, such as 30d or 12h [default: only once].
+    /// Pay its taker the same again from this account in each period, such as 1month, 30d or 12h [default: only once].
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     pub every: Option<Duration>,
     /// The most that each link pays in all, such as 24GB [default: no limit].

@@ -10,7 +10,7 @@ pub fn show(movements: &[Movement], remarks: Vec<String>, output: Output) -> any
         remarks.iter().for_each(error_line);
     }
     let mut lines: Vec<_> = movements.iter().map(describe).chain(remarks).collect();
-    lines.push("Not listed: what others sent, swaps (see `wallet swaps`), stakes, and what was done on other machines.".into());
+    lines.push("Not listed: the passes that find relays, any fee but a channel's, what others sent, swaps (see `wallet swaps`), stakes, and what was done on other machines.".into());
     output.show(&movements, lines.join("\n"))
 }
 

@@ -181,7 +181,15 @@ pub fn periods_within(cap: Amount, amount: Amount) -> u32 {
 
 /// A period's length, in the largest unit that divides it, such as `30d`.
 pub fn describe_period(ms: u64) -> String {
-    let units = [(86_400_000, "d"), (3_600_000, "h"), (60_000, "m"), (1_000, "s")];
+    // A year and a month are as long as `--every` takes them. A bare `m` could be read as a month.
+    let units = [
+        (31_557_600_000, "y"),
+        (2_630_016_000, if ms == 2_630_016_000 { "month" } else { "months" }),
+        (86_400_000, "d"),
+        (3_600_000, "h"),
+        (60_000, "min"),
+        (1_000, "s"),
+    ];
     let whole = units.into_iter().find(|(unit_ms, _)| ms.is_multiple_of(*unit_ms));
     let (unit_ms, unit) = whole.unwrap_or((1, "ms"));
     format!("{}{unit}", ms / unit_ms)

@@ -56,8 +56,10 @@ pub enum CampaignError {
     )]
     OtherPeriod { name: String, every_ms: Option<u64> },
     #[error(
-        "the invitations named `{0}` are already paid for, and their links are on the machine that made them; nothing \
-         was paid. `tollgate wallet gifts refresh {0}` buys them new relays, and prints them here"
+        "the invitations named `{0}` are found again, and `tollgate wallet gifts` can list, reclaim or revoke them; \
+         nothing was paid. Their links cannot be printed, since only the .campaigns file that made them has their \
+         relays. Those that were handed out still work. `tollgate wallet gifts refresh {0}` buys passes for new relays, \
+         and prints the waiting links"
     )]
     DealtElsewhere(String),
     #[error(

@@ -321,6 +321,23 @@ async fn a_name_costs_nothing_more_on_a_second_machine() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn invitations_whose_file_is_lost_are_found_for_nothing_and_printed_for_new_passes() {
+    let world = World::new(2).await;
+    let order = named(Kind::Invitation, 4);
+    let rows = give(world.wallet().await, order.clone()).await.unwrap();
+    let spent = world.spent();
+    std::fs::remove_file(world.folder.path().join("wallet.campaigns")).unwrap();
+    let said = give(world.wallet().await, order.clone()).await.unwrap_err().to_string();
+    assert!(said.contains("found again") && said.contains("gifts refresh launch"), "{said}");
+    assert_eq!(states(&world, "launch").await, [State::Waiting; 4]);
+    assert_eq!(world.spent(), spent);
+
+    world.wallet().await.refresh_invitations("launch").await.unwrap();
+    let again = give(world.wallet().await, order).await.unwrap();
+    assert!(again.iter().map(gift).eq(rows.iter().map(gift)));
+}
+
+#[tokio::test(start_paused = true)]
 async fn finding_no_relay_costs_nothing() {
     let world = World::new(0).await;
     give(world.wallet().await, named(Kind::Invitation, 1000)).await.unwrap_err();
