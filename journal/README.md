@@ -223,6 +223,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | Entry | The bug | State |
 | --- | --- | --- |
 | [W21](bugs/bug-w21-false-invitation.md) | A false invitation spends a wallet's real credit | Fixed |
+| [hangup 1](bugs/bug-hangup-1-lost-terminal-opens-the-machine.md) | A lost terminal sends a covered machine's traffic directly | Fixed |
 | [W1](bugs/bug-w1-gift-of-a-whole-account.md) | A gift of a whole account cannot be taken, and locks the wallet that tries | Fixed |
 | [W3](bugs/bug-w3-hidden-notes.md) | One lying validator makes a restore succeed without the wallet's notes | Fixed |
 | [W4](bugs/bug-w4-list-pays-twice.md) | `send-list`, interrupted and resumed as it advises, pays a line twice | Fixed |

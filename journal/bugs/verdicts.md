@@ -645,6 +645,12 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | gifts 1 | A giver who has lost her files repeats an allowance as a plain gift, and cannot revoke it | Fixed: [entry](../allowances.md) |
 | gifts 2 | A declared loss undoes a revocation, and nobody is told | Fixed: [entry](bug-gifts-2-loss-undoes-a-revocation.md) |
 | phone 1 | `--app` sends private addresses to the exit | Fixed: [entry](../android.md) |
+| hangup 1 | SIGHUP counts as a clean stop, so a covered machine goes direct | Fixed: [entry](bug-hangup-1-lost-terminal-opens-the-machine.md) |
+| plans 1 | A plan or a `validator.toml` may name validators as witnesses, or a single witness | Fixed: the first is refused. Under four get a warning, since devnets and the way out of a halt use short lists. A validator knows only the members in its saved list. |
+| addresses 1 | A relay that validators see at different addresses says that none could be reached | Fixed: `a_relay_that_validators_see_at_different_addresses_is_told_so` |
+| backups inside 1 | `validator backup` takes a folder inside `data` | Fixed: it is refused, also through a link or `..` |
+| messages 4 | A relay that has left is told that its pay is held; a month is shown in seconds; a user who has an allowance is only told to buy; `relay init`, `redeem` and `history` each leave something out | Fixed. `--every 1m` is still a minute, and is shown as `1min`. |
+| invitations 4 | The same named `gift --invite` fails once the `.campaigns` file is lost | As designed, and its message now says that they are found. Only that file has their relays, so printing them [costs new passes](bug-wallet-13-name-paid-again.md), and success with no links would mislead a script. |
 | backups 15 | A backup just after the first witnesses' appointment succeeds, though their copies begin after it | Fixed: `the_first_backup_that_succeeds_after_witnesses_are_named_brings_back_every_later_payment` ([entry](../backups.md#what-we-had-wrong)) |
 | alerts 1 | `UsersCutOff` clears while the blackout lasts, after 6 hours at most | Fixed, and so is `CountryCutOff`: [entry](../blackouts.md#the-alert) |
 | eras 1 | On a network founded at version 4, released relays and clients know of no witnesses for 13 weeks, and not for a day | Fixed: [entry](bug-j84-to-j86-old-keys.md) |
