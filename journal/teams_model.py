@@ -6,6 +6,8 @@ pulls and their budget, scrutiny, the majority of nine short probes, and failure
 in who is drawn, and in how one report comes about. Rates are in Mbps, and results are over the relay's link.
 
     teams_model.py [SEED [WORD]]    only the options whose names have that word
+
+A cheat keeps its IP prefix for a week, or for as many epochs as LIFE_EPOCHS says.
 """
 import os
 import random
@@ -26,6 +28,8 @@ UNSIGNED_S = 1.1  # For how long a partner is fed without signing, as in the cen
 PULL_EPOCHS = 24
 HEADROOM = 1.125  # A team's links add up to this much of the expected rate.
 CLAIMS = (1.5, 3.0, 8.0)  # A cheat tries each, in units of its link.
+WEEK = 7 * 144
+LIFE_EPOCHS = int(os.environ.get("LIFE_EPOCHS", WEEK))
 KEPT_EPOCHS = 1000  # So many epochs of short probes are drawn for each expected rate, and then reused.
 
 
@@ -64,6 +68,8 @@ class Option:
     drops: bool = False  # A full lead leaves a partner that lags out of the team.
     takes_over: bool = False  # The others fetch what a partner leaves of its share of a pull.
     forgives: bool = False  # Version 4's charge for failures.
+    hogs: bool = False  # A smearing partner takes its share of the link all through a pull, and counts none of it.
+    baseline: str = "routine"  # Scrutiny compares with the last routine pull, or the "first" or "least" sustained rate.
 
 
 OPTIONS = [
@@ -89,6 +95,9 @@ OPTIONS = [
     replace(FIRST, name="Starving cheats: 4 failures forgiven", forgives=True),
     ALL := replace(FIRST, name="Starving cheats: all four", excused=0, drops=True, takes_over=True, forgives=True),
     replace(ALL, name="Starving cheats: all four, 6 in 10 free", free=0.6),
+    replace(ALL, name="Partners that take their shares uncounted", hogs=True),
+    replace(ALL, name="Scrutiny from the first sustained rate", baseline="first"),
+    replace(ALL, name="Scrutiny from the least sustained rate", baseline="least"),
 ]
 
 
@@ -235,7 +244,7 @@ class Probers:
                 confirms = got / (1 - max(honest) / size) >= 0.9 * expected
                 is_hidden = is_pull and confirms and self.rng.random() < self.option.excused
             return Reading(bps, bps >= 0.8 * size or is_hidden, megabits, connections)
-        if liars and not is_pull:
+        if liars and (not is_pull or self.option.hogs):
             got = min(got, sent * (1 - liars / size))
         is_short_handed = partners.count(inf) == 1 and got / (1 - liars / size) >= 0.9 * expected
         is_excused = is_short_handed and (not is_pull or self.rng.random() < self.option.excused)
@@ -292,6 +301,7 @@ class Record:
 
     claim: float
     forgives: bool
+    baseline: str
     pulls: list[tuple[float, float]] = field(default_factory=list)  # With what short probes read then.
     probed: float = 0
     failures: tuple[int, int] = (0, 0)
@@ -340,6 +350,8 @@ class Record:
             charged = min(failures - 2, 2 * (failures - 4)) if self.forgives else failures - 2
             score *= 1 - max(0, charged) / (3 * PLACES)
             self.failures = (failed, self.failures[0])
+        if self.sustained and (self.baseline == "least" or self.baseline == "first" and self.routine == inf):
+            self.routine = min(self.routine, self.sustained)
         if self.routine < 0.8 * score:
             self.scrutiny = 3
         return score
@@ -353,7 +365,7 @@ class Life:
 
 
 def live(probers: Probers, epochs: int) -> Life:
-    record = Record(probers.claim, probers.option.forgives)
+    record = Record(probers.claim, probers.option.forgives, probers.option.baseline)
     life = Life()
     for epoch in range(epochs):
         # Until it is lifted, a cheat signs receipts to itself, and so has pulls ordered as often as it can.
@@ -397,12 +409,13 @@ def worst_loss(world: World, option: Option, smear: Lie, rng: random.Random) -> 
 
 
 def best_cheat(world: World, option: Option, lie: Lie, has_bucket: bool, rng: random.Random) -> float:
-    """The mean score over 30 lives of a week, for the link and claim that gain most."""
+    """The mean score over 30 weeks of lives, for the link and claim that gain most."""
     means = []
     for link in world.cheats:
         for claim in CLAIMS:
             probers = Probers(world, option, lie, link, claim * link, has_bucket, rng)
-            means.append(fmean(fmean(live(probers, 7 * 144).scores) for _ in range(30)))
+            lives = (live(probers, LIFE_EPOCHS) for _ in range(30 * WEEK // LIFE_EPOCHS))
+            means.append(fmean(fmean(life.scores) for life in lives))
     return max(means)
 
 

@@ -22,6 +22,7 @@ pub(crate) const FORMULA: Formula = Formula {
     why_undrawn: Formula::THIRD.why_unprobed,
     charged_failures,
     keeps_carried: true,
+    doubts_rises: true,
     ..Formula::THIRD
 };
 

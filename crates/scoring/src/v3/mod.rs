@@ -79,7 +79,7 @@ impl History {
         let mut pulled = Vec::new();
         if let Round::Drawn(draw, _) = round {
             pulled = pulls::charged(draw, &rows, |index, tag| records[index].1.is_known_in(tag));
-            Arc::make_mut(&mut scrutiny).update(params, draw, &rows);
+            Arc::make_mut(&mut scrutiny).update(formula, params, draw, &rows);
         }
         Arc::make_mut(&mut budgets).charge(params, pulled.into_iter());
         // Keys that come in order fill a map without a search for each.

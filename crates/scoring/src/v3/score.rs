@@ -38,6 +38,8 @@ pub(crate) struct Formula {
     pub charged_failures: fn(u64) -> u64,
     /// Whether the most that a relay has carried is remembered until its next pull. One is then made after a crowd has left.
     pub keeps_carried: bool,
+    /// Whether every rise of a sustained rate brings [scrutiny](super::scrutiny), even before a prefix's first routine pull.
+    pub doubts_rises: bool,
 }
 
 impl Formula {
@@ -51,6 +53,7 @@ impl Formula {
         why_undrawn: why_unprobed,
         charged_failures: |failures| failures.saturating_sub(FORGIVEN_FAILURES),
         keeps_carried: false,
+        doubts_rises: false,
     };
 }
 

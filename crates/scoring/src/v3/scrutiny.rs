@@ -5,6 +5,10 @@
 //! pull found, the lottery's odds there are 8 times the usual. Each routine pull that bears the scores
 //! out halves them. This is exponential backoff: a relay must stay fast for about as long as it can then
 //! be slow unseen. The record is the prefix's, so a new key does not clear it.
+//!
+//! Three ordered pulls in a row have a liar in their teams 1 time in 50, and a cheat that keeps moving to new prefixes
+//! has had no routine pull to compare them with. So from version 4 the record falls to the least that the prefix has
+//! sustained since, and begins with its first sustained rate.
 
 use std::collections::BTreeMap;
 
@@ -13,7 +17,9 @@ use tollgate_protocol::{
     AddressTag, Draw, Epoch, Measurement, Params, PrefixGroup, Rate, parallel,
 };
 
-/// The prefixes that have had a routine pull lately.
+use super::score::Formula;
+
+/// The prefixes that have had a routine pull lately, or from version 4 a sustained rate.
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub(super) struct Scrutiny(BTreeMap<AddressTag, LastPull>);
 
@@ -37,17 +43,30 @@ impl Scrutiny {
     }
 
     /// Ends an epoch. `rows` are in the order of the draw's roster.
-    pub fn update(&mut self, params: &Params, draw: &Draw, rows: &[Measurement]) {
+    pub fn update(
+        &mut self,
+        formula: &Formula,
+        params: &Params,
+        draw: &Draw,
+        rows: &[Measurement],
+    ) {
         let epoch = draw.roster().epoch;
         let findings = parallel::map(draw.groups(), |group| {
             let rows: Vec<_> = group.members.iter().map(|&place| &rows[place as usize]).collect();
             let scores: Rate = rows.iter().filter_map(|row| row.capacity_bps).sum();
-            (routine_pull(draw, group, &rows), scores)
+            let sustained: Rate = rows.iter().map(|row| row.sustained_bps).sum();
+            (routine_pull(draw, group, &rows), scores, sustained)
         });
-        for (group, (pulled, scores)) in draw.groups().iter().zip(findings) {
+        for (group, (pulled, scores, sustained)) in draw.groups().iter().zip(findings) {
             if let Some(bps) = pulled {
                 let level = self.level(group.tag).saturating_sub(1);
                 self.0.insert(group.tag, LastPull { epoch, bps, level });
+            }
+            // Anyone can register under any tag, so only a prefix with a score gets a record.
+            if formula.doubts_rises && scores > Rate::ZERO {
+                let first = LastPull { epoch, bps: sustained, level: 0 };
+                let last = self.0.entry(group.tag).or_insert(first);
+                last.bps = last.bps.min(sustained);
             }
             if let Some(last) = self.0.get_mut(&group.tag)
                 && last.bps.0 < scores.0 / 5 * 4
