@@ -5,12 +5,11 @@ use std::time::Duration;
 
 use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
-use tollgate_protocol::rpc::RpcError;
 use tollgate_protocol::{
     ByteCount, ChannelId, Epoch, EpochSummary, EraNumber, Measurement, Params, Payout, ProbeStatus,
     Rate, Reason, RelayId, Transaction,
 };
-use tollgate_uplink::{Backoff, CallError, Followed, Uplink};
+use tollgate_uplink::{Backoff, Followed, Uplink};
 
 use super::settled::Settled;
 use super::{Accounts, Earnings, EpochRecord, ledger_time};
@@ -86,7 +85,7 @@ impl Payouts {
         loop {
             let epoch = self.next_ended(oldest).await;
             let (payout, summary) = match uplink
-                .follow_payout(epoch, self.id, |error| self.handle_error(error))
+                .follow_payout(epoch, self.id, |error| tracing::debug!(%error, "no payout yet"))
                 .await
             {
                 Followed::Row(row, summary) => (Some(row), summary),
@@ -191,14 +190,6 @@ impl Payouts {
             sessions.handle_unplaced(accounts.unplaced());
             true
         })
-    }
-
-    fn handle_error(&self, error: &CallError) {
-        tracing::debug!(%error, "no payout yet");
-        // The ledger halted with this epoch open. If it is back, its grace waits for what came since.
-        if let CallError::Unanswered(RpcError::Unreachable | RpcError::CatchingUp) = error {
-            self.sessions.with(|sessions| sessions.claims.handle_slow_answer());
-        }
     }
 
     /// Reads how the relay was measured, and closes the probes' channels that the row lists as open.

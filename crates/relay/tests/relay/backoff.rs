@@ -48,6 +48,9 @@ struct SlowValidator {
 #[async_trait::async_trait]
 impl Route for SlowValidator {
     async fn exchange(&self, request: Bytes) -> Result<Bytes, RpcError> {
+        if !matches!(rpc::decode_request(&request), Ok(Request::Submit(_))) {
+            return Err(RpcError::Busy);
+        }
         self.batches.fetch_add(1, Relaxed);
         sleep(self.delay).await;
         Ok(acknowledge(&request, self.settled))
@@ -68,8 +71,9 @@ impl Store {
 }
 
 impl ReceiptStore for &Store {
-    fn time(&self, _: &Uplink) -> Option<LedgerTime> {
-        Some(self.now())
+    fn time(&self, uplink: &Uplink) -> Option<LedgerTime> {
+        let time = self.now();
+        Some(uplink.latest().map_or(time, |latest| LedgerTime::new(time.now, &latest)))
     }
 
     fn with_pending<R>(&self, act: impl FnOnce(&mut PendingClaims) -> R) -> R {
@@ -81,11 +85,12 @@ impl ReceiptStore for &Store {
     }
 }
 
-/// The proof that a request's claims were saved in epoch 1.
-fn acknowledge(request: &[u8], settled: Option<Epoch>) -> Bytes {
-    let Ok(Request::Submit(claims)) = rpc::decode_request(request) else { unreachable!() };
-    let result = TxResult::Saved { epoch: Epoch(1), refused: Vec::new(), total: ByteCount(0) };
-    let checkpoint = Checkpoint {
+fn authority() -> Authority {
+    Authority::new(Params::for_epoch_ms(EPOCH_MS), Vec::new())
+}
+
+fn first_checkpoint(settled: Option<Epoch>) -> Checkpoint {
+    Checkpoint {
         height: 1,
         time: Timestamp(EPOCH_MS),
         epoch: Epoch(1),
@@ -94,24 +99,36 @@ fn acknowledge(request: &[u8], settled: Option<Epoch>) -> Bytes {
         outcomes: Digest::ZERO,
         version: Version::SECOND,
         upgrade_at: None,
-    };
+    }
+}
+
+/// The proof that a request's claims were saved in epoch 1.
+fn acknowledge(request: &[u8], settled: Option<Epoch>) -> Bytes {
+    let Ok(Request::Submit(claims)) = rpc::decode_request(request) else { unreachable!() };
+    let result = TxResult::Saved { epoch: Epoch(1), refused: Vec::new(), total: ByteCount(0) };
     let outcome = Outcome { transaction: claims.digest(), result };
-    let proof = Authority::default().prove(outcome, checkpoint);
+    let proof = authority().prove(outcome, first_checkpoint(settled));
     rpc::encode(&rpc::Reply::Ok(Response::Proof(proof))).into()
 }
 
-/// How many batches a relay sends in five minutes, while one user signs for a byte a second.
+/// How many batches a relay sends in five minutes.
 async fn batches_sent(answer_s: u64, settled: Option<Epoch>) -> usize {
     let delay = Duration::from_secs(answer_s);
     let validator = Arc::new(SlowValidator { delay, settled, batches: AtomicUsize::new(0) });
-    let network = Authority::default().network().clone();
+    let network = authority().network().clone();
+    claim_for(Uplink::new(network, vec![validator.clone()]), 299).await;
+    validator.batches.load(Relaxed)
+}
+
+/// Runs a relay for so many seconds from the start of epoch 1, while one user signs for a byte in each.
+async fn claim_for(uplink: Uplink, seconds: u64) {
+    let network = uplink.network().clone();
     let key = SecretKey::generate();
     let pending = PendingClaims::new(key.id(), &Params::for_epoch_ms(EPOCH_MS), Vec::new());
     let store = Store { began: Instant::now(), pending: Mutex::new(pending) };
-    let uplink = Uplink::new(network.clone(), vec![validator.clone()]);
     let user = SecretKey::generate();
     let signing = async {
-        for total in 1..300 {
+        for total in 1..=seconds {
             let receipt = *Receipt::sign(network.id(), &user, ByteCount(total));
             store.pending.lock().handle_receipt(receipt, ByteCount(1), store.now());
             sleep(Duration::from_secs(1)).await;
@@ -122,7 +139,6 @@ async fn batches_sent(answer_s: u64, settled: Option<Epoch>) -> usize {
         () = signing => {}
         () = Claimer { key, uplink, store: &store }.run() => {}
     }
-    validator.batches.load(Relaxed)
 }
 
 fn validator(error: RpcError, delay_ms: u64, recovers: Option<Instant>) -> Arc<Validator> {
@@ -133,7 +149,7 @@ fn validator(error: RpcError, delay_ms: u64, recovers: Option<Instant>) -> Arc<V
 /// An uplink to one liar and three honest validators, and a batch to send over it.
 fn one_of_four(liar: Arc<Validator>, honest: &Arc<Validator>) -> (Uplink, Transaction) {
     let routes = [&liar, honest, honest, honest].map(|route| route.clone() as _);
-    let network = Authority::default().network().clone();
+    let network = authority().network().clone();
     let claims = Claims { receipts: Vec::new(), close: Vec::new() };
     let claims = Transaction::Claims(Signed::new(network.id(), &SecretKey::generate(), claims));
     (Uplink::new(network, routes.into()), claims)
@@ -169,8 +185,66 @@ async fn a_liar_that_says_not_yet_does_not_keep_a_batch_that_the_others_refuse()
 }
 
 #[tokio::test(start_paused = true)]
-async fn slow_validators_are_sent_no_more_than_prompt_ones_unless_a_grace_is_waiting() {
+async fn slow_validators_are_sent_no_more_than_prompt_ones_even_in_a_grace() {
     let prompt = batches_sent(0, Some(Epoch(0))).await;
     assert_eq!(batches_sent(7, Some(Epoch(0))).await, prompt, "slow answers brought more work");
-    assert!(batches_sent(7, None).await > prompt, "the grace got nothing of what came meanwhile");
+    for answer_s in [7, 25] {
+        assert_eq!(batches_sent(answer_s, None).await, prompt, "a slow grace brought more work");
+    }
+}
+
+/// Epoch 0 ends when this begins. The log halts 1 s later, and on its return puts that end 10 s ahead.
+struct Halting {
+    began: Instant,
+    halt_ms: u64,
+    /// When each batch came, and its total.
+    saved: Mutex<Vec<(u64, ByteCount)>>,
+}
+
+impl Halting {
+    fn checkpoint(&self) -> Checkpoint {
+        let elapsed_ms = self.began.elapsed().as_millis() as u64;
+        let postponed_ms = if elapsed_ms < 1_000 { 0 } else { 1_000 + self.halt_ms + 10_000 };
+        Checkpoint {
+            height: 1 + elapsed_ms,
+            time: Timestamp(EPOCH_MS + elapsed_ms),
+            epoch_ends: Timestamp(2 * EPOCH_MS + postponed_ms),
+            ..first_checkpoint(None)
+        }
+    }
+}
+
+#[async_trait::async_trait]
+impl Route for Halting {
+    async fn exchange(&self, request: Bytes) -> Result<Bytes, RpcError> {
+        let elapsed_ms = self.began.elapsed().as_millis() as u64;
+        if (1_000..1_000 + self.halt_ms).contains(&elapsed_ms) {
+            return Err(RpcError::Unreachable);
+        }
+        match rpc::decode_request(&request) {
+            Ok(Request::Tip) => {
+                let tip = Response::Tip(authority().certify(self.checkpoint()));
+                Ok(rpc::encode(&rpc::Reply::Ok(tip)).into())
+            }
+            Ok(Request::Submit(Transaction::Claims(claims))) => {
+                self.saved.lock().push((elapsed_ms, claims.unverified().receipts[0].total));
+                Ok(acknowledge(&request, None))
+            }
+            _ => Err(RpcError::Busy),
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_came_during_an_outage_is_claimed_at_the_postponed_end_though_no_claim_was_waiting() {
+    for halt_ms in [5_100, 8_000, 17_000, 90_000] {
+        let ledger = Arc::new(Halting { began: Instant::now(), halt_ms, saved: Mutex::default() });
+        let uplink = Uplink::new(authority().network().clone(), vec![ledger.clone()]);
+        uplink.observe(ledger.checkpoint());
+        let postponed_ms = 1_000 + halt_ms + 10_000;
+        claim_for(uplink, postponed_ms / 1_000 + 2).await;
+        let (at_ms, total) = *ledger.saved.lock().last().unwrap();
+        assert!((postponed_ms..postponed_ms + 100).contains(&at_ms), "{at_ms} ms after {halt_ms}");
+        assert_eq!(total, ByteCount(postponed_ms / 1_000 + 1));
+    }
 }

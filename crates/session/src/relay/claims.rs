@@ -9,7 +9,12 @@
 //! - in the last 40 s of a long epoch, four times, all that are unlikely to have another receipt, since everyone's
 //!   payout waits for the next step;
 //! - at the end, everything that is left;
-//! - when an answer comes after a hold-up, everything again: a grace that was held up too may be waiting.
+//! - at an end that an outage has postponed, everything again;
+//! - everything again after a halt that the ledger may not have seen: when no validator could be reached, or a short
+//!   epoch's last claims were answered a few seconds late. Its grace may be waiting for what came meanwhile.
+//!
+//! A slower answer brings nothing more. After an outage the ledger's clock postpones the end, and otherwise the
+//! validators are overloaded, and the next epoch's receipts would only queue with this one's.
 //!
 //! While a batch is unanswered, only an epoch's end sends another. Every other sweep waits for the answer, as
 //! in Nagle's algorithm. So slow validators get fewer and fuller batches, and a stall leaves them no pile.
@@ -89,14 +94,14 @@ pub struct PendingClaims {
     due: Vec<ChannelId>,
     /// Sweeps up to this time are done.
     swept: Timestamp,
-    /// When the last sweep of everything should have been answered, until something is.
-    answer_due: Option<Timestamp>,
-    /// Whether that time has passed, or a batch has failed, since the last answer.
-    is_held_up: bool,
+    /// When an epoch's last claims left, until something is answered.
+    ended: Option<Timestamp>,
+    /// Whether they have waited for about as long as a short halt lasts.
+    may_have_halted: bool,
+    /// Whether a batch has failed since the last answer.
+    has_failed: bool,
     /// Batches that have not been answered.
     in_flight: usize,
-    /// Whether everything is to be sent once those have been.
-    is_flush_waiting: bool,
 }
 
 #[derive(Debug)]
@@ -132,6 +137,8 @@ impl PendingClaims {
     const LONG_EPOCH_MS: u64 = 150_000;
     /// A channel with two receipts in this long is left for the end, however near that is.
     const BUSY_MS: u64 = 1_500;
+    /// The ledger takes a gap of over 5 s between blocks for an outage, and an answer takes another second.
+    pub const LONGEST_UNSEEN_HALT_MS: u64 = 6_000;
 
     /// Starts with what was left from before, which is sent at once.
     pub fn new(relay: RelayId, params: &Params, left: Vec<Unsaved>) -> Self {
@@ -146,10 +153,10 @@ impl PendingClaims {
             due: left.iter().map(|unsaved| unsaved.channel).collect(),
             entries: left.into_iter().map(entry).collect(),
             swept: Timestamp(0),
-            answer_due: None,
-            is_held_up: false,
+            ended: None,
+            may_have_halted: false,
+            has_failed: false,
             in_flight: 0,
-            is_flush_waiting: false,
         }
     }
 
@@ -192,20 +199,13 @@ impl PendingClaims {
         self.sweep(Sweep::All, self.swept);
     }
 
-    /// The ledger was slow or had halted, so a grace may be waiting for what has come since. That is sent
-    /// once nothing else is on its way. If each slow answer brought a new batch, no backlog would shrink.
-    pub fn handle_slow_answer(&mut self) {
-        self.is_flush_waiting = true;
-    }
-
     /// The next batch to submit. Each must be answered with [`Self::handle_saved`] or
     /// [`Self::handle_failure`].
     pub fn poll_claims(&mut self, time: LedgerTime) -> Option<Claims> {
-        self.is_held_up |= self.answer_due.is_some_and(|due| due <= time.now);
+        let short_halt_ms = self.epoch_ms / 20..Self::LONGEST_UNSEEN_HALT_MS;
+        self.may_have_halted =
+            self.ended.is_some_and(|ended| short_halt_ms.contains(&time.now.ms_since(ended)));
         let is_idle = self.in_flight == 0;
-        if is_idle && std::mem::take(&mut self.is_flush_waiting) {
-            self.flush();
-        }
         // The estimate goes back if it was ahead of the ledger.
         self.swept = self.swept.min(time.now);
         let passed = self.sweeps(time).filter(|(at, _)| self.swept < *at && *at <= time.now);
@@ -215,8 +215,8 @@ impl PendingClaims {
             self.sweep(sweep, time.now);
             // However far ahead the estimate is, the next epoch's sweeps are still to come.
             self.swept = time.now.min(time.epoch_ends);
-            if sweep > Sweep::Quiet && !self.due.is_empty() {
-                self.answer_due = Some(time.now.plus_ms(self.epoch_ms / 20));
+            if sweep == Sweep::End && !self.due.is_empty() {
+                self.ended = Some(time.now);
             }
         }
         let mut claims = Claims { receipts: Vec::new(), close: Vec::new() };
@@ -287,8 +287,8 @@ impl PendingClaims {
                 self.entries.remove(channel);
             }
         }
-        self.answer_due = None;
-        if std::mem::take(&mut self.is_held_up) {
+        self.ended = None;
+        if std::mem::take(&mut self.may_have_halted) | std::mem::take(&mut self.has_failed) {
             self.flush();
         }
         outcome
@@ -297,7 +297,7 @@ impl PendingClaims {
     /// Nobody acknowledged these claims. Their channels are due again, with their newest receipts.
     pub fn handle_failure(&mut self, claims: &Claims) {
         self.in_flight = self.in_flight.saturating_sub(1);
-        self.is_held_up = true;
+        self.has_failed = true;
         let receipts =
             claims.receipts.iter().map(|receipt| (&receipt.channel, Some(receipt.total)));
         for (channel, total) in receipts.chain(claims.close.iter().map(|channel| (channel, None))) {
@@ -540,24 +540,7 @@ mod tests {
             book.poll_claims(later).is_some_and(|claims| claims.receipts == [receipt(2, 7)])
         };
         assert!(!follows(500, false) && follows(500, true) && follows(EPOCH_MS / 20, false));
-    }
-
-    #[test]
-    fn slow_answers_to_many_batches_bring_one_new_batch_and_not_one_each() {
-        let mut book = book(1);
-        let mut total = 0;
-        let mut use_and_poll = |book: &mut PendingClaims, act: fn(&mut PendingClaims)| {
-            total += 1;
-            book.handle_receipt(receipt(1, total), ByteCount(1), at(0));
-            act(book);
-            book.poll_claims(at(0))
-        };
-        let sent = [(); 3].map(|()| use_and_poll(&mut book, PendingClaims::flush).unwrap());
-        let brings_another = sent.map(|claims| {
-            book.handle_saved(&claims, &[]);
-            use_and_poll(&mut book, PendingClaims::handle_slow_answer).is_some()
-        });
-        assert_eq!(brings_another, [false, false, true]);
+        assert!(follows(20_000, true) && !follows(20_000, false), "an overload is no halt");
     }
 
     #[test]
@@ -606,21 +589,15 @@ mod tests {
 
     #[test]
     fn what_waited_for_an_answer_leaves_as_soon_as_it_comes() {
-        let waits: [fn(&mut PendingClaims); 2] = [
-            |book| book.handle_close(ChannelId([2; 32]), at(0)),
-            PendingClaims::handle_slow_answer,
-        ];
-        for wait in waits {
-            let mut book = book(1);
-            book.handle_receipt(receipt(1, 5), ByteCount(5), at(0));
-            let first = book.poll_claims(at(EPOCH_MS / 2)).unwrap();
-            let later = at(EPOCH_MS * 3 / 4);
-            book.handle_receipt(receipt(2, 7), ByteCount(7), later);
-            wait(&mut book);
-            assert_eq!(book.poll_claims(later), None);
-            book.handle_saved(&first, &[]);
-            assert_eq!(book.poll_claims(later).unwrap().receipts, [receipt(2, 7)]);
-        }
+        let mut book = book(1);
+        book.handle_receipt(receipt(1, 5), ByteCount(5), at(0));
+        let first = book.poll_claims(at(EPOCH_MS / 2)).unwrap();
+        let later = at(EPOCH_MS * 3 / 4);
+        book.handle_receipt(receipt(2, 7), ByteCount(7), later);
+        book.handle_close(ChannelId([2; 32]), at(0));
+        assert_eq!(book.poll_claims(later), None);
+        book.handle_saved(&first, &[]);
+        assert_eq!(book.poll_claims(later).unwrap().receipts, [receipt(2, 7)]);
     }
 
     #[test]
