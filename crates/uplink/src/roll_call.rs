@@ -72,8 +72,8 @@ impl Uplink {
     async fn call_roll(&self, wanted: usize, pause: Duration) -> Vec<Reading> {
         const WAVES: u32 = 8;
         let routes = self.routes();
-        let order = self.order(&routes).into_iter().map(|index| &routes[index]);
-        let mut untried = order.take(self.max_liars() + wanted);
+        let mut untried = self.order(&routes).into_iter().map(|index| &routes[index]);
+        let mut most = self.max_liars() + wanted;
         let request = Bytes::from(rpc::encode(&Request::Clock));
         let mut asked = Vec::new();
         let mut pings = FuturesUnordered::new();
@@ -83,7 +83,7 @@ impl Uplink {
         let mut waves = 0;
         let mut more = wanted;
         while readings.len() < wanted && waves < WAVES {
-            for route in untried.by_ref().take(std::mem::take(&mut more)) {
+            for route in untried.by_ref().take(std::mem::take(&mut more).min(most - asked.len())) {
                 let request = request.clone();
                 asked.push(route);
                 pings.push(async move { (route, exchange(&**route, request).await) });
@@ -97,6 +97,11 @@ impl Uplink {
                     }
                     // Asking the next at once would spread one validator's overload to all.
                     Some((_, Err(CallError::Unanswered(RpcError::Busy)))) => {}
+                    // An honest validator that lags says so, and is none of those that may have failed.
+                    Some((_, Err(CallError::Unanswered(RpcError::CatchingUp)))) => {
+                        most += 1;
+                        more = 1;
+                    }
                     Some(_) => more = 1,
                     None => break,
                 },

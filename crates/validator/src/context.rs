@@ -1,6 +1,7 @@
 //! What every part of a running validator shares.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use tokio::sync::{RwLock, Semaphore};
@@ -35,6 +36,8 @@ pub struct Context {
     pub ledger: Arc<RwLock<Ledger>>,
     pub bonds: Arc<Bonds>,
     pub progress: Watch<Progress>,
+    /// Whether the executor has a final block and all its batches, and so waits for no peer.
+    pub is_executing: AtomicBool,
     /// It is a moment ahead of `progress`.
     pub chain: Watch<Chain>,
     /// Lock it before `chain`.

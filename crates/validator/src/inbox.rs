@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use tokio::sync::Semaphore;
 use tollgate_engine::Inbox;
 use tollgate_limit::rate::Limit;
@@ -176,6 +177,7 @@ async fn serve(validator: &Validator, want: Fetch) -> Option<Vec<u8>> {
         Fetch::WriteOff(block) => Some(validator.write_offs.serve(block)),
         Fetch::Pledges => Some(validator.write_offs.serve_all()),
         Fetch::Blocked(after) => Some(validator.blocking.serve(after)),
+        Fetch::Tip => Some(codec::encode(&validator.certifier.newest().now_or_never()?)),
         Fetch::Manifest => validator.offer_snapshot(),
         Fetch::Snapshot { height, chunk } => validator.snapshots.serve_chunk(height, chunk).await,
         Fetch::Epoch { epoch, chunk } => validator.archive.serve(epoch, chunk).await,

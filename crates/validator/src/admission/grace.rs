@@ -18,6 +18,10 @@
 //! Those that hold out could all be liars, so they get half a grace. But they could be honest, and their
 //! batches passed over by f lying leaders. So the batches that are here by then are waited for, until f + 1
 //! leaders have had a turn.
+//!
+//! From version 4, a validator that finds itself [outpaced](super::lag) in an epoch's last seconds *abstains*. It sends
+//! the senders of claims elsewhere, those that it holds too, and so nobody need wait for it. It may do so only before
+//! the end, which leaves them the whole grace.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -26,15 +30,17 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use tollgate_engine::{Block, Committee, Quorum, SILENCE};
+use tollgate_engine::{Block, Committee, Quorum, SILENCE, Watch};
 use tollgate_ledger::{Closing, Ledger};
-use tollgate_protocol::{Digest, Signed, Timestamp, ValidatorId, Version};
+use tollgate_protocol::{Digest, Epoch, Signed, Timestamp, ValidatorId, Version};
 
 use crate::admission::backlog::Sighting;
+use crate::admission::lag;
 use crate::admission::proposals::Proposals;
 use crate::admission::service::Admission;
 use crate::context::Context;
 use crate::mempool::dissemination::Mempool;
+use crate::sync::peers::Peers;
 use crate::wire::grace::{After, Drained, EpochEnd, Word};
 use crate::wire::message::PeerMessage;
 
@@ -51,6 +57,9 @@ const FAILOVER_QUARTERS: u32 = 9;
 /// For how long after the cutoff a leader that has batches waits for the signatures, in tenths of a grace. Later ones
 /// may themselves be waiting for a block.
 const LEADER_WAITS_TENTHS: u32 = 3;
+/// From how long before the end a validator may abstain. Relays choose theirs in the last 6 s.
+const ABSTAINS_WITHIN_MS: u64 = 7_000;
+const LAG_POLL: Duration = Duration::from_millis(100);
 
 /// Gives this validator's word, and keeps the others'.
 pub struct Grace {
@@ -61,6 +70,8 @@ pub struct Grace {
     ledger: Mutex<LedgerFacts>,
     state: Mutex<State>,
     proposals: Mutex<Proposals>,
+    /// The grace from which this validator abstains, until its ledger has settled that epoch or postponed the end.
+    abstention: Watch<Option<EpochEnd>>,
     news: Notify,
 }
 
@@ -115,6 +126,8 @@ struct Facts<'a> {
     /// For how long each peer has sent nothing at all.
     silences: BTreeMap<ValidatorId, Duration>,
     catching_up: BTreeSet<ValidatorId>,
+    /// Those whose last word was an abstention.
+    abstainers: BTreeSet<ValidatorId>,
     /// Late claims here may move the cutoff, once they are executed.
     may_be_crowded: bool,
     /// What completes the claims which came by some time, unless they could still move the cutoff.
@@ -134,6 +147,7 @@ impl Grace {
         context: &Arc<Context>,
         admission: Arc<Admission>,
         mempool: Arc<Mempool>,
+        peers: Arc<Peers>,
     ) -> Arc<Self> {
         let grace = Arc::new(Self {
             context: context.clone(),
@@ -142,9 +156,11 @@ impl Grace {
             ledger: Mutex::default(),
             state: Mutex::default(),
             proposals: Mutex::default(),
+            abstention: Watch::default(),
             news: Notify::new(),
         });
         context.spawn(grace.clone().speak());
+        context.spawn(grace.clone().abstain_when_outpaced(peers));
         grace
     }
 
@@ -163,8 +179,22 @@ impl Grace {
             }),
             relays: ledger.draw().map_or(0, |draw| draw.roster().relays.len()),
         };
+        let next = facts.closing.or(facts.coming).map(EpochEnd::from);
+        if self.abstention.get().is_some_and(|of| Some(of) != next) {
+            self.abstention.set(None);
+        }
         self.turn_to(&facts, leader);
         self.news.notify_one();
+    }
+
+    /// Returns once this validator abstains from the grace of an epoch that passes this test.
+    pub async fn until_abstaining(&self, concerns: impl Fn(Epoch) -> bool) {
+        self.abstention.until(|of| of.is_some_and(|of| concerns(of.epoch))).await;
+    }
+
+    /// Whether it abstains from any grace.
+    pub fn is_abstaining(&self) -> bool {
+        self.abstention.get().is_some()
     }
 
     /// Takes note of a proposed block.
@@ -268,18 +298,69 @@ impl Grace {
         after.is_allowed(self.context.tip().version).then_some(after)
     }
 
+    /// The coming grace, if this validator could still abstain from it.
+    fn may_abstain_from(&self, ledger: &LedgerFacts) -> Option<EpochEnd> {
+        let context = &self.context;
+        let of = EpochEnd::from(ledger.coming?);
+        let lead_ms = ABSTAINS_WITHIN_MS.min(context.network.params().epoch_ms / 3);
+        let is_time = (1..=lead_ms).contains(&of.end.ms_since(context.host.now()));
+        if !is_time || self.is_abstaining() || context.tip().version < Version::FOURTH {
+            return None;
+        }
+        let committee = context.committee();
+        let state = self.state.lock();
+        let has_room = state.abstainers(of, &committee).len() < committee.max_faults();
+        (state.round.is_none() && has_room && committee.contains(context.me)).then_some(of)
+    }
+
+    async fn abstain_when_outpaced(self: Arc<Self>, peers: Arc<Peers>) {
+        loop {
+            self.context.host.sleep(LAG_POLL).await;
+            let Some(of) = self.may_abstain_from(&self.ledger.lock()) else { continue };
+            if !lag::is_outpaced(&self.context, &peers).await {
+                continue;
+            }
+            let ledger = self.ledger.lock();
+            if self.may_abstain_from(&ledger) == Some(of) {
+                tracing::info!(epoch = %of.epoch, "too far behind to take this epoch's last claims");
+                self.abstention.set(Some(of));
+                self.news.notify_one();
+            }
+        }
+    }
+
+    /// Tells the members this statement, or else that this validator abstains or waits.
+    fn say(&self, of: EpochEnd, statement: Option<Drained>, committee: &Committee) {
+        let context = &self.context;
+        let abstention = (self.abstention.get() == Some(of)).then(|| Drained::abstention(of));
+        let word = statement.or(abstention).map_or(Word::Waiting(of), |statement| {
+            Word::Signed(Signed::new(context.network.id(), &context.key, statement))
+        });
+        context.send(committee.members(), &PeerMessage::Grace(word.clone()));
+        self.keep(context.me, word);
+    }
+
     async fn speak(self: Arc<Self>) {
         let Self { context, admission, mempool, .. } = &*self;
         let mut said = None;
         let mut said_at = Duration::ZERO;
         loop {
             self.turn_to(&self.ledger.lock(), None);
-            if self.state.lock().round.is_none() {
+            let now = context.now();
+            let Some(of) = self.state.lock().round.as_ref().map(|round| round.of) else {
+                if let Some(of) = self.abstention.get() {
+                    let stands = Some((of, Stage::Waiting, None));
+                    if said != stands || now >= said_at + REPEAT_EVERY {
+                        self.say(of, None, &context.committee());
+                        said = stands;
+                        said_at = now;
+                    }
+                }
                 self.news.notified().await;
                 continue;
-            }
+            };
             let committee = context.committee();
-            let now = context.now();
+            let abstainers = self.state.lock().abstainers(of, &committee);
             let silence = |&member| Some((member, context.engine.silence(member)?));
             let silences = committee.members().iter().filter_map(silence).collect();
             let is_idle = |&member: &ValidatorId| {
@@ -305,6 +386,7 @@ impl Grace {
                     oldest_batch,
                     silences,
                     catching_up,
+                    abstainers,
                     may_be_crowded: backlog.may_be_crowded(members),
                     ordered_by: &ordered_by,
                 })
@@ -319,15 +401,11 @@ impl Grace {
                 && committee.contains(context.me)
                 && (said != stands || now >= said_at + REPEAT_EVERY)
             {
-                let word = statement.clone().map_or(Word::Waiting(*of), |statement| {
-                    Word::Signed(Signed::new(context.network.id(), &context.key, statement))
-                });
                 if said != stands {
                     let after_ms = context.host.now().ms_since(of.end);
                     tracing::debug!(epoch = %of.epoch, ?stage, ?grounds, after_ms, "the grace");
                 }
-                context.send(committee.members(), &PeerMessage::Grace(word.clone()));
-                self.keep(context.me, word);
+                self.say(*of, statement.clone(), &committee);
                 said = stands;
                 said_at = now;
             }
@@ -401,7 +479,9 @@ impl State {
     }
 
     fn waits_for_no_peer(&mut self, facts: &Facts) -> Option<bool> {
-        let peers = || facts.committee.members().iter().filter(|&&member| member != facts.me);
+        let is_peer = |member: &&ValidatorId| **member != facts.me;
+        let has_say = |peer: &&ValidatorId| !facts.abstainers.contains(peer);
+        let peers = || facts.committee.members().iter().filter(is_peer).filter(has_say);
         let is_clear = |peer: &ValidatorId| Some(stage_of(self.word_of(*peer)?) >= Stage::Clear);
         let clear = peers().filter(|peer| is_clear(peer) == Some(true)).count();
         let is_held = peers().any(|peer| is_clear(peer) == Some(false) && facts.hears(*peer));
@@ -417,6 +497,13 @@ impl State {
 
     fn has_had_honest_leader(&self, since: Duration, facts: &Facts) -> bool {
         self.leaders.values().filter(|&&led| led > since).count() > facts.committee.max_faults()
+    }
+
+    fn abstainers(&self, of: EpochEnd, committee: &Committee) -> BTreeSet<ValidatorId> {
+        let abstains = |member: &ValidatorId| {
+            self.words.get(member).is_some_and(|word| word.abstains_from(of))
+        };
+        committee.members().iter().copied().filter(abstains).collect()
     }
 
     /// What a member has said about this grace.
@@ -444,7 +531,10 @@ impl Round {
 impl Facts<'_> {
     fn hears(&self, member: ValidatorId) -> bool {
         let is_up = self.silences.get(&member).is_some_and(|silence| *silence < SILENCE);
-        member == self.me || (is_up && !self.catching_up.contains(&member))
+        // A leader will bring an abstention, however silent its signer has been since.
+        member == self.me
+            || self.abstainers.contains(&member)
+            || (is_up && !self.catching_up.contains(&member))
     }
 }
 
@@ -473,7 +563,7 @@ fn stage_of(word: &Word) -> Stage {
 
 #[cfg(test)]
 mod tests {
-    use tollgate_protocol::{Epoch, NetworkId, SecretKey};
+    use tollgate_protocol::{NetworkId, SecretKey};
 
     use super::*;
 
@@ -489,6 +579,7 @@ mod tests {
         validators: usize,
         /// So many peers say `Waiting` until then, and the rest until 1,100 ms.
         holdouts: (usize, u64),
+        do_holdouts_abstain: bool,
         /// So many of the others have been silent since this long before the end.
         gone: (usize, u64),
         /// Claims that came here in time are executed then, and proposed 400 ms before.
@@ -505,6 +596,7 @@ mod tests {
     const CALM: Story = Story {
         validators: 31,
         holdouts: (0, 0),
+        do_holdouts_abstain: false,
         gone: (0, 0),
         executed_ms: 700,
         passed_over_ms: None,
@@ -554,6 +646,11 @@ mod tests {
                 oldest_batch: story.passed_over_ms.map(ms),
                 silences: members[1..].iter().map(|&peer| (peer, ms(silence(peer)))).collect(),
                 catching_up: BTreeSet::new(),
+                abstainers: holdouts
+                    .iter()
+                    .copied()
+                    .filter(|_| story.do_holdouts_abstain)
+                    .collect(),
                 may_be_crowded: false,
                 ordered_by: &|_, _| (now + 400 >= story.executed_ms).then_some(ORDERED),
             };
@@ -582,6 +679,12 @@ mod tests {
     fn a_third_of_the_validators_delay_an_epoch_briefly_and_more_for_as_long_as_they_say() {
         assert_eq!(signs_ms(Story { holdouts: (10, NEVER), ..CALM }), 1_600);
         assert_eq!(signs_ms(Story { holdouts: (11, 20_000), ..CALM }), 20_000);
+    }
+
+    #[test]
+    fn abstainers_are_not_waited_for_unless_there_is_no_quorum_without_them() {
+        let signs = |holdouts| signs_ms(Story { holdouts, do_holdouts_abstain: true, ..CALM });
+        assert_eq!([signs((10, NEVER)), signs((11, 0))], [1_100, NEVER]);
     }
 
     #[test]

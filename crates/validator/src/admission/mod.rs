@@ -8,6 +8,7 @@ pub mod charges;
 pub mod fair_queue;
 pub mod grace;
 mod headroom;
+mod lag;
 pub mod precheck;
 pub mod proof_of_work;
 mod proposals;

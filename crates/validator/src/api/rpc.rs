@@ -1,6 +1,6 @@
 //! Answers to [`Request`]s.
 
-use std::pin::pin;
+use std::pin::{Pin, pin};
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -13,6 +13,7 @@ use tollgate_protocol::{
     Signed, Transaction, TxResult,
 };
 
+use crate::admission::bonded;
 use crate::admission::charges::{Category, Payment, Requester};
 use crate::recovery::phase::Service;
 use crate::signing::deals;
@@ -79,6 +80,19 @@ impl Validator {
         reply
     }
 
+    /// Sends a caller elsewhere as soon as this validator abstains from the grace of an epoch that concerns it.
+    async fn unless_abstaining<T>(
+        &self,
+        concerns: impl Fn(Epoch) -> bool,
+        answer: Pin<&mut impl Future<Output = Result<T, RpcError>>>,
+    ) -> Result<T, RpcError> {
+        tokio::select! {
+            biased;
+            () = self.grace.until_abstaining(concerns) => Err(RpcError::CatchingUp),
+            answer = answer => answer,
+        }
+    }
+
     /// Whether a relay is bonded. A ledger that may be old cannot say that it is not, nor that it still is once
     /// it could have left with its stake.
     async fn check_bond(&self, relay: RelayId) -> Result<bool, RpcError> {
@@ -141,13 +155,15 @@ impl Validator {
             Request::ReturnCopies(piece) => Box::pin(self.heads.take_copies(&piece)).await?,
             Request::ReturnEndedLog(_) => Response::Behind(None),
             Request::Tip => Response::Tip(self.certifier.newest().await),
+            // Relays send their last claims to those that answer this.
+            Request::Clock if self.grace.is_abstaining() => return Err(RpcError::CatchingUp),
             Request::Clock => Response::Clock(self.context.host.now()),
             Request::Submit(sent) => {
                 let has_paid = matches!(sent, Transaction::Reclaim(_) | Transaction::Query { .. })
                     && Box::pin(self.read_the_past(&sent, origin)).await?;
-                Response::Proof(
-                    self.admission.submit(sent, Requester { has_paid, ..origin }).await?,
-                )
+                let is_for_grace = bonded::may_be_bonded(&sent);
+                let proof = pin!(self.admission.submit(sent, Requester { has_paid, ..origin }));
+                Response::Proof(self.unless_abstaining(|_| is_for_grace, proof).await?)
             }
             Request::Withdraw(sent) => Box::pin(self.withdraw(sent, origin)).await?,
             Request::GatewayKey => Response::GatewayKey(Box::pin(self.gateway.current()).await),
@@ -167,7 +183,8 @@ impl Validator {
             }
             Request::Payout(epoch, relay) => {
                 let epoch = self.archive.provable(self.near(epoch)?)?;
-                Response::Payout(self.archive.row(epoch, relay).await?.into())
+                let row = pin!(self.archive.row(epoch, relay));
+                Response::Payout(self.unless_abstaining(|from| from == epoch, row).await?.into())
             }
             Request::Measurement(epoch, relay) => {
                 let epoch = self.archive.provable(self.near(epoch)?)?;

@@ -10,6 +10,7 @@
 use std::borrow::Borrow;
 use std::iter::repeat_n;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tokio::sync::Semaphore;
@@ -209,6 +210,7 @@ impl Cursor<'_> {
         let mut rescuing = Box::pin(rescue(executor));
         loop {
             executor.context.require(executor.context.tip().version).await;
+            executor.context.is_executing.store(false, Relaxed);
             let next = async {
                 let block = self.log.next().await?;
                 let began = executor.context.now();

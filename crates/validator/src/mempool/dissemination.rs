@@ -12,6 +12,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -391,6 +392,7 @@ impl Mempool {
     /// The transactions of a final block's batches, which are durable here on return.
     pub async fn gather(&self, block: &Block, payload: &Payload) -> Vec<Transactions> {
         self.obtain(block, &payload.batches, Trust::Final).await;
+        self.context.is_executing.store(true, Relaxed);
         let opened = payload.batches.iter().map(|entry| self.open(block, *entry, Trust::Final));
         join_all(opened).await.into_iter().flatten().map(|valid| valid.transactions).collect()
     }

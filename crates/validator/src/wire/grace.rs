@@ -112,6 +112,12 @@ impl After {
 }
 
 impl Drained {
+    /// Says that the signer holds no claims to wait for, and lends no vote to the quorum. No block meets its condition,
+    /// but it fills the signer's place in the others' [companies](Self::company).
+    pub fn abstention(of: EpochEnd) -> Self {
+        Self { of, after: After::Nothing, among: Some(Self::company([])) }
+    }
+
     /// Names a set of members.
     pub fn company(members: impl IntoIterator<Item = ValidatorId>) -> Digest {
         Digest::of("tollgate/company/1", &BTreeSet::from_iter(members))
@@ -119,6 +125,11 @@ impl Drained {
 }
 
 impl Word {
+    /// Whether it is an [abstention](Drained::abstention) from this grace.
+    pub fn abstains_from(&self, of: EpochEnd) -> bool {
+        matches!(self, Self::Signed(signed) if *signed.unverified() == Drained::abstention(of))
+    }
+
     /// The grace that it is about.
     pub fn subject(&self) -> EpochEnd {
         match self {
@@ -173,6 +184,18 @@ mod tests {
     fn a_leader_cannot_use_a_signature_without_the_block_that_it_names() {
         assert!(!settles(&[sign(0..6, FINAL, Some(0..7)), sign(6..7, SKIPPED, Some(0..7))]));
         assert!(!settles(&[sign(0..4, FINAL, None), sign(4..7, SKIPPED, None)]));
+    }
+
+    #[test]
+    fn an_abstention_fills_its_signers_place_and_counts_towards_no_quorum() {
+        let abstain = |signers: Range<u8>| {
+            let sign = |it| Signed::new(NetworkId([0; 32]), &key(it), Drained::abstention(OF));
+            Vec::from_iter(signers.map(sign))
+        };
+        assert!(settles(&[sign(0..5, FINAL, Some(0..7)), abstain(5..7)]));
+        assert!(!settles(&[sign(0..4, FINAL, Some(0..7)), abstain(4..7)]));
+        assert!(!settles(&[sign(0..5, FINAL, Some(0..7)), abstain(6..7)]));
+        assert!(!settles(&[abstain(0..7)]));
     }
 
     #[test]

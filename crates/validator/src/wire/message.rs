@@ -77,6 +77,8 @@ pub enum Fetch {
     Blocked(ReportNumber),
     /// Every pledge to write off a block that it has. From version 3.
     Pledges,
+    /// Its newest certified checkpoint. From version 4.
+    Tip,
 }
 
 /// A report's place among those that one validator has taken.

@@ -4,15 +4,18 @@
 //! TOLLGATE_STORY=killed,slow cargo test --release -p tollgate-validator --test simulation payout_stages -- --ignored --nocapture
 //! ```
 //!
-//! The story has any of `killed` (a leader, 1 s before each end), `cut` (ten members, throughout) and `slow` (two members
-//! that have lost most of their CPU). `TOLLGATE_ENDS` is the number of ends, and `TOLLGATE_SEED` the seed.
+//! The story has any of `killed` (a leader, 1 s before each end), `cut` (ten members, throughout), `slow` (two members
+//! that have lost most of their CPU) and `behind` (one whose executor is 3 s behind).
+//! `TOLLGATE_ENDS` is the number of ends, and `TOLLGATE_SEED` the seed.
 //! Relays send and repeat their claims as real ones do. Work takes a fixed time, and bytes take none.
 
 use std::cell::RefCell;
 use std::num::NonZeroU32;
 use std::time::Duration;
 
-use futures::future::{join_all, select_ok};
+use futures::StreamExt;
+use futures::future::{join_all, pending};
+use futures::stream::FuturesUnordered;
 use tollgate_engine::Priority;
 use tollgate_engine::simulation::Simulation;
 use tollgate_protocol::rpc::{Request, Response};
@@ -26,7 +29,7 @@ use crate::IN_CALM;
 use crate::clients::Clients;
 use crate::cluster::{Cluster, Site, key};
 use crate::one_liar::ms;
-use crate::payout_wait::one_way;
+use crate::payout_wait::{one_way, starving};
 use crate::witnesses::{ids, witnessed, witnesses};
 
 const VALIDATORS: usize = 31;
@@ -41,8 +44,8 @@ const USUAL_WORK_MS: [u64; 2] = [45, 8];
 const SLOW_WORK_MS: [u64; 2] = [100, 30];
 /// One relay in so many sends its last claims late, to arrive up to this long after the end.
 const STRAGGLERS: (usize, u64) = (100, 990);
-/// When a relay sends each copy of its claims, if it has no answer.
-const COPIES_MS: [u64; 3] = [0, 450, 800];
+/// How long a relay waits for each validator before it asks the next, unless it is refused.
+const HEDGES_MS: [u64; 3] = [450, 350, 60_000];
 
 struct Relay {
     number: usize,
@@ -125,19 +128,36 @@ impl World<'_> {
         let receipts = vec![*Receipt::sign(network.id(), &relay.channel, ByteCount(total))];
         let claims = Signed::new(network.id(), &relay.key, Claims { receipts, close: vec![] });
         let request = &Request::Submit(Transaction::Claims(claims));
-        let send = |(&place, after_ms): (&usize, u64)| {
-            Box::pin(async move {
-                simulation.wait(ms(after_ms) + one_way(relay.number, place)).await;
-                let answer = match after_ms {
-                    0 => hosts[place].ask(request.clone()).await,
-                    _ => hosts[place].ask_as_backup(request.clone()).await,
-                };
-                simulation.wait(one_way(relay.number, place)).await;
-                answer.ok_or(())
-            })
+        let send = async |place: usize, is_backup: bool| {
+            simulation.wait(one_way(relay.number, place)).await;
+            let answer = match is_backup {
+                false => hosts[place].ask(request.clone()).await,
+                true => hosts[place].ask_as_backup(request.clone()).await,
+            };
+            if answer.is_none() && hosts[place].machine.status().is_none() {
+                pending::<()>().await;
+            }
+            simulation.wait(one_way(relay.number, place)).await;
+            answer
         };
         let began = self.now();
-        let (answer, _) = select_ok(choices.iter().zip(COPIES_MS).map(send)).await.unwrap();
+        let mut asked = FuturesUnordered::new();
+        let mut untried = choices.iter().zip(HEDGES_MS);
+        let answer = loop {
+            let next = untried.next();
+            if let Some((&place, _)) = next {
+                asked.push(send(place, !asked.is_empty()));
+            }
+            tokio::select! {
+                biased;
+                answer = asked.next() => if let Some(answer) = answer.expect("all three refused") {
+                    break answer;
+                },
+                () = simulation.wait(next.map_or(IN_CALM, |(_, hedge_ms)| ms(hedge_ms))) => {
+                    assert!(next.is_some(), "nobody answered");
+                }
+            }
+        };
         let Response::Proof(proof) = answer else { panic!("{answer:?}") };
         let TxResult::Saved { epoch, .. } = proof.verify(network).unwrap().0.result else {
             panic!()
@@ -276,11 +296,17 @@ fn the_stages_of_a_payout_among_thirty_one_validators() {
                 set_work_times(&cluster.hosts[place], SLOW_WORK_MS);
                 cluster.hosts[place].machine.disk().set_sync_time(ms(10));
             }
+            let behind = live.iter().skip(1).take(story.contains("behind").into());
+            let behind = Vec::from_iter(behind.map(|&place| &cluster.hosts[place]));
+            let healthy = &cluster.hosts[live[0]];
             let world = World { cluster: &cluster, relays, live };
             println!("{story}: proposed, final, executed, cosigned, certified, 99% paid, a claim");
-            for _ in 0..setting("TOLLGATE_ENDS", 5) {
-                println!("{:?}", world.measure(story.contains("killed")).await);
-            }
+            let ends = async {
+                for _ in 0..setting("TOLLGATE_ENDS", 5) {
+                    println!("{:?}", world.measure(story.contains("killed")).await);
+                }
+            };
+            starving(&cluster, &behind, healthy, ends).await;
         };
         witnessed(&cluster, &all, measure).await;
     });

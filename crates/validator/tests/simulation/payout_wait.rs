@@ -12,9 +12,9 @@ use futures::future::join_all;
 use tollgate_engine::simulation::Simulation;
 use tollgate_engine::wire::{Interceptor, Topic, Transport};
 use tollgate_engine::{Application, Block, Priority, Quorum, Subject};
-use tollgate_protocol::rpc::{Request, Response};
+use tollgate_protocol::rpc::{Request, Response, RpcError};
 use tollgate_protocol::{
-    Action, AddressTag, Claims, Digest, Era, NetworkId, Params, Rate, SecretKey, Signed,
+    Action, AddressTag, Claims, Digest, Epoch, Era, NetworkId, Params, Rate, SecretKey, Signed,
     Transaction, TxResult, ValidatorId,
 };
 use tollgate_validator::wire::{After, Drained, Payload, PeerMessage, Word};
@@ -39,6 +39,35 @@ pub fn one_way(from: usize, to: usize) -> Duration {
         (0, 2) | (2, 0) => ms(70),
         (1, 2) | (2, 1) => ms(100),
         _ => ms(1),
+    }
+}
+
+/// Runs a story while these members are starved: they are slow to check and seal claims, and their executors stay 3 s
+/// behind a healthy member's.
+pub async fn starving<T>(
+    cluster: &Cluster,
+    starved: &[&Site],
+    healthy: &Site,
+    story: impl Future<Output = T>,
+) -> T {
+    const BEHIND_MS: u64 = 3_000;
+    const CHECKS_MS: u64 = 1_200;
+    let starve = async {
+        loop {
+            for site in starved {
+                let time = |site: &Site| site.milestones().executed.time;
+                let is_far_enough = time(healthy).ms_since(time(site)) >= BEHIND_MS;
+                let step_ms = if is_far_enough { 40 } else { 400 };
+                site.machine.set_work_time(Priority::Ledger, ms(step_ms));
+                site.machine.set_work_time(Priority::Checks, ms(CHECKS_MS));
+            }
+            cluster.simulation.wait(ms(50)).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        outcome = story => outcome,
+        never = starve => never,
     }
 }
 
@@ -151,6 +180,38 @@ impl World<'_> {
         order.into_iter().map(site).collect()
     }
 
+    /// Waits until so long before an epoch's end, and returns that epoch.
+    async fn until_before_the_end(&self, lead_ms: u64) -> Epoch {
+        let Cluster { simulation, hosts, .. } = self.cluster;
+        let status = || hosts.last().unwrap().status();
+        let left_ms = || status().epoch_ends_ms.ms_since(simulation.host().now());
+        simulation.expect("an epoch with time left", IN_CALM, || left_ms() > lead_ms).await;
+        simulation.wait(ms(left_ms() - lead_ms)).await;
+        status().epoch
+    }
+
+    /// Keeps blocks coming, as a real network's load does.
+    async fn loaded<T>(&self, story: impl Future<Output = T>) -> T {
+        let Cluster { simulation, hosts, .. } = self.cluster;
+        let load = async {
+            loop {
+                hosts[hosts.len() - 2].ask_and_forget(Request::Submit(read(simulation, 1)));
+                simulation.wait(ms(150)).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            outcome = story => outcome,
+            never = load => never,
+        }
+    }
+
+    fn claims(&self, total: u64) -> Request {
+        let claims = Claims { receipts: vec![self.clients.receipt(total)], close: vec![] };
+        let signed = Signed::new(self.cluster.network.id(), &key(RELAY), claims);
+        Request::Submit(Transaction::Claims(signed))
+    }
+
     /// Crosses an epoch's end, with a fault so long before it, and claims that come at these times after.
     /// Checks that the payout covers them, and returns how long it took to reach the farthest relay.
     async fn wait_ms(&self, name: &str, lead_ms: u64, claims_ms: &[u64], fault: impl Fn()) -> u64 {
@@ -165,9 +226,7 @@ impl World<'_> {
         fault();
         let claim = async |(site, &after_ms): (&Site, &u64)| {
             simulation.wait(ms(end.plus_ms(after_ms).ms_since(now()))).await;
-            let receipts = vec![self.clients.receipt(10_000 * epoch.0 + after_ms)];
-            let claims = Signed::new(network.id(), &key(RELAY), Claims { receipts, close: vec![] });
-            let answer = site.ask(Request::Submit(Transaction::Claims(claims))).await;
+            let answer = site.ask(self.claims(10_000 * epoch.0 + after_ms)).await;
             let Some(Response::Proof(proof)) = answer else { panic!("{name}: {answer:?}") };
             let result = &proof.verify(network).unwrap().0.result;
             let is_in_time = matches!(result, TxResult::Saved { epoch: of, .. } if *of == epoch);
@@ -305,6 +364,69 @@ fn members_that_execute_slowly_date_the_end_by_its_votes() {
         let slow_down =
             || slow.iter().for_each(|site| site.machine.set_work_time(Priority::Ledger, ms(250)));
         assert!(world.wait_ms("two slow at the end", 0, &CLAIMS_MS[..1], slow_down).await <= 1_700);
+    });
+}
+
+#[test]
+fn a_member_that_is_seconds_behind_holds_up_no_payout_and_sends_its_claims_elsewhere_in_time() {
+    tell(async |world| {
+        let Cluster { simulation, hosts, .. } = world.cluster;
+        let starved = &hosts[world.faults()];
+        let refusal = async |request| starved.ask_together(vec![request]).await?.remove(0).err();
+        let story = async {
+            world.until_before_the_end(8_000).await;
+            let mut waits = Vec::new();
+            let mut refusals = Vec::new();
+            for _ in 0..3 {
+                let epoch = world.until_before_the_end(3_500).await;
+                let end = hosts.last().unwrap().status().epoch_ends_ms;
+                // The first two are held when it finds that it lags.
+                let refused = async |(request, lead_ms): (Request, u64)| {
+                    simulation.wait(ms(3_500 - lead_ms)).await;
+                    (refusal(request).await, simulation.host().now() < end)
+                };
+                let requests = [
+                    (world.claims(10_000 * epoch.0 + 1), 3_500),
+                    (Request::Payout(epoch, key(RELAY).id()), 3_500),
+                    (world.claims(10_000 * epoch.0 + 2), 100),
+                    (Request::Clock, 100),
+                ];
+                let wait = world.wait_ms("one is 3 s behind", 0, &CLAIMS_MS[..1], || ());
+                let (waited_ms, refused) = futures::join!(wait, join_all(requests.map(refused)));
+                waits.push(waited_ms);
+                refusals.extend(refused);
+            }
+            assert!(waits.iter().all(|waited_ms| *waited_ms <= 1_700), "{waits:?}");
+            assert_eq!(refusals, vec![(Some(RpcError::CatchingUp), true); 12]);
+            world.until_before_the_end(4_000).await;
+            assert_eq!(refusal(Request::Clock).await, None, "it abstains from a settled epoch");
+        };
+        world.loaded(starving(world.cluster, &[starved], hosts.last().unwrap(), story)).await;
+    });
+}
+
+#[test]
+fn nobody_abstains_for_being_as_slow_as_a_quorum_or_for_blocks_that_liars_keep_from_it() {
+    tell(async |world| {
+        let hosts = &world.cluster.hosts;
+        let nobody_abstains = async || {
+            for _ in 0..2 {
+                world.until_before_the_end(4_000).await;
+                world.until_before_the_end(10).await;
+                let clocks = join_all(hosts.iter().map(|site| site.ask(Request::Clock))).await;
+                assert!(clocks.iter().all(Option::is_some), "{clocks:?}");
+            }
+        };
+        let story = async {
+            // With f + 1 slow, every quorum has one of them.
+            let slow = &hosts[..=world.faults()];
+            slow.iter().for_each(|site| site.machine.set_work_time(Priority::Ledger, ms(120)));
+            nobody_abstains().await;
+            slow.iter().for_each(|it| it.machine.set_work_time(Priority::Ledger, Duration::ZERO));
+            world.holds_out.shuns.set(hosts.last().unwrap().machine.id()).unwrap();
+            nobody_abstains().await;
+        };
+        world.loaded(story).await;
     });
 }
 
