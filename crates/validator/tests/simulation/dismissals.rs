@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tollgate_engine::simulation::Image;
 use tollgate_protocol::Witnesses;
 use tollgate_validator::Standing;
 
@@ -13,6 +14,18 @@ use crate::restores::{
 };
 use crate::witnesses::{Witness, ids};
 
+/// Restores three validators, which name the first witnesses, while the fourth and the later witnesses are down.
+async fn assert_old_disks_stay_silent(cluster: &Cluster, all: &[Witness; 8], images: Vec<Image>) {
+    let (restored, [fourth]) = cluster.hosts.split_at(3) else { unreachable!() };
+    fourth.machine.kill();
+    all[4..].iter().for_each(|witness| witness.is_down.set(true));
+    restored.iter().for_each(|site| site.name_witnesses(ids(&all[..4])));
+    restore(cluster, images.into_iter().take(3));
+    // Witnesses give blocks back once an absent member has had 10 minutes.
+    cluster.simulation.wait(Duration::from_secs(720)).await;
+    assert!(restored.iter().all(|site| !site.status().voting), "an old disk is voting");
+}
+
 #[test]
 fn dismissed_witnesses_do_not_vouch_for_disks_from_before_their_dismissal() {
     for successors in [0..0, 4..8] {
@@ -21,16 +34,9 @@ fn dismissed_witnesses_do_not_vouch_for_disks_from_before_their_dismissal() {
             appoint(cluster, &cluster.hosts, &ids(&all[successors])).await;
             assert_nothing_is_lost(cluster, clients, &cluster.hosts).await;
 
-            let (restored, [fourth]) = cluster.hosts.split_at(3) else { unreachable!() };
-            fourth.machine.kill();
-            all[4..].iter().for_each(|witness| witness.is_down.set(true));
-            restored.iter().for_each(|site| site.name_witnesses(ids(&all[..4])));
-            restore(cluster, images.into_iter().take(3));
-            // Witnesses give blocks back once an absent member has had 10 minutes.
-            cluster.simulation.wait(Duration::from_secs(720)).await;
-            assert!(restored.iter().all(|site| !site.status().voting), "an old disk is voting");
+            assert_old_disks_stay_silent(cluster, all, images).await;
 
-            fourth.machine.boot();
+            cluster.hosts[3].machine.boot();
             all[4..].iter().for_each(|witness| witness.is_down.set(false));
             call_until_they_vote(cluster, &cluster.hosts).await;
             assert_nothing_is_lost(cluster, clients, &cluster.hosts).await;
@@ -48,13 +54,7 @@ fn witnesses_released_before_their_successors_cosigned_vouch_for_no_old_disk() {
         all[4..].iter().for_each(|witness| witness.is_down.set(false));
         assert_nothing_is_lost(cluster, clients, &cluster.hosts).await;
 
-        let (restored, [fourth]) = cluster.hosts.split_at(3) else { unreachable!() };
-        fourth.machine.kill();
-        all[4..].iter().for_each(|witness| witness.is_down.set(true));
-        restored.iter().for_each(|site| site.name_witnesses(ids(&all[..4])));
-        restore(cluster, images.into_iter().take(3));
-        cluster.simulation.wait(Duration::from_secs(720)).await;
-        assert!(restored.iter().all(|site| !site.status().voting), "an old disk is voting");
+        assert_old_disks_stay_silent(cluster, all, images).await;
     });
 }
 
