@@ -205,6 +205,9 @@ impl Payouts {
             // If this fails, the next row lists them again.
             let open = row.open_probe_channels.clone();
             timeout(Duration::from_secs(5), self.close_named(open)).await.ok();
+            if epoch.next() < ledger_time(&self.uplink).epoch {
+                self.sessions.with(|sessions| sessions.claims.hurry_closes());
+            }
         }
         Some(row)
     }

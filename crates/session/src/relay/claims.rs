@@ -199,6 +199,11 @@ impl PendingClaims {
         self.sweep(Sweep::All, self.swept);
     }
 
+    /// Makes the closing channels due, because the relay has been away and their owners have waited for the change.
+    pub fn hurry_closes(&mut self) {
+        self.sweep(Sweep::Ripe, self.swept);
+    }
+
     /// The next batch to submit. Each must be answered with [`Self::handle_saved`] or
     /// [`Self::handle_failure`].
     pub fn poll_claims(&mut self, time: LedgerTime) -> Option<Claims> {

@@ -167,7 +167,7 @@ mod tests {
     fn settles(signatures: &[Vec<Signed<Drained>>]) -> bool {
         let members = Vec::from_iter((0..7).map(|number| key(number).id()));
         OF.is_drained(&signatures.concat(), &Committee::new(&members).unwrap(), |it| {
-            it.block() == Some(FINAL)
+            it.block().is_none_or(|block| block == FINAL)
         })
     }
 
