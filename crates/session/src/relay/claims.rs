@@ -9,12 +9,12 @@
 //! - in the last 40 s of a long epoch, four times, all that are unlikely to have another receipt, since everyone's
 //!   payout waits for the next step;
 //! - at the end, everything that is left;
-//! - at an end that an outage has postponed, everything again;
-//! - everything again after a halt that the ledger may not have seen: when no validator could be reached, or a short
-//!   epoch's last claims were answered a few seconds late. Its grace may be waiting for what came meanwhile.
+//! - after an outage, everything again: the ledger's clock has postponed an end that had passed, or no validator
+//!   could be reached.
 //!
-//! A slower answer brings nothing more. After an outage the ledger's clock postpones the end, and otherwise the
-//! validators are overloaded, and the next epoch's receipts would only queue with this one's.
+//! A slow answer is no outage, and the next epoch's receipts would only queue with this one's. But a halt that is
+//! too brief for the ledger's clock can be much of a short epoch. There a late answer to the last claims brings one
+//! more sweep.
 //!
 //! While a batch is unanswered, only an epoch's end sends another. Every other sweep waits for the answer, as
 //! in Nagle's algorithm. So slow validators get fewer and fuller batches, and a stall leaves them no pile.
@@ -94,12 +94,12 @@ pub struct PendingClaims {
     due: Vec<ChannelId>,
     /// Sweeps up to this time are done.
     swept: Timestamp,
-    /// When an epoch's last claims left, until something is answered.
-    ended: Option<Timestamp>,
-    /// Whether they have waited for about as long as a short halt lasts.
-    may_have_halted: bool,
-    /// Whether a batch has failed since the last answer.
-    has_failed: bool,
+    /// The ledger's time at the last poll.
+    polled: Option<LedgerTime>,
+    /// When a short epoch's last claims should have been answered, until something is.
+    answer_due: Option<Timestamp>,
+    /// Whether that time has passed, or a batch has failed, since the last answer.
+    is_held_up: bool,
     /// Batches that have not been answered.
     in_flight: usize,
 }
@@ -137,8 +137,6 @@ impl PendingClaims {
     const LONG_EPOCH_MS: u64 = 150_000;
     /// A channel with two receipts in this long is left for the end, however near that is.
     const BUSY_MS: u64 = 1_500;
-    /// The ledger takes a gap of over 5 s between blocks for an outage, and an answer takes another second.
-    pub const LONGEST_UNSEEN_HALT_MS: u64 = 6_000;
 
     /// Starts with what was left from before, which is sent at once.
     pub fn new(relay: RelayId, params: &Params, left: Vec<Unsaved>) -> Self {
@@ -153,9 +151,9 @@ impl PendingClaims {
             due: left.iter().map(|unsaved| unsaved.channel).collect(),
             entries: left.into_iter().map(entry).collect(),
             swept: Timestamp(0),
-            ended: None,
-            may_have_halted: false,
-            has_failed: false,
+            polled: None,
+            answer_due: None,
+            is_held_up: false,
             in_flight: 0,
         }
     }
@@ -207,9 +205,11 @@ impl PendingClaims {
     /// The next batch to submit. Each must be answered with [`Self::handle_saved`] or
     /// [`Self::handle_failure`].
     pub fn poll_claims(&mut self, time: LedgerTime) -> Option<Claims> {
-        let short_halt_ms = self.epoch_ms / 20..Self::LONGEST_UNSEEN_HALT_MS;
-        self.may_have_halted =
-            self.ended.is_some_and(|ended| short_halt_ms.contains(&time.now.ms_since(ended)));
+        self.is_held_up |= self.answer_due.is_some_and(|due| due <= time.now);
+        // Another outage may come before the new end, and then the epoch may settle with what it has.
+        if self.polled.replace(time).is_some_and(|before| self.is_postponed(before, time)) {
+            self.flush();
+        }
         let is_idle = self.in_flight == 0;
         // The estimate goes back if it was ahead of the ledger.
         self.swept = self.swept.min(time.now);
@@ -220,8 +220,8 @@ impl PendingClaims {
             self.sweep(sweep, time.now);
             // However far ahead the estimate is, the next epoch's sweeps are still to come.
             self.swept = time.now.min(time.epoch_ends);
-            if sweep == Sweep::End && !self.due.is_empty() {
-                self.ended = Some(time.now);
+            if sweep == Sweep::End && self.epoch_ms < Self::LONG_EPOCH_MS && !self.due.is_empty() {
+                self.answer_due = Some(time.now.plus_ms(self.epoch_ms / 20));
             }
         }
         let mut claims = Claims { receipts: Vec::new(), close: Vec::new() };
@@ -292,8 +292,8 @@ impl PendingClaims {
                 self.entries.remove(channel);
             }
         }
-        self.ended = None;
-        if std::mem::take(&mut self.may_have_halted) | std::mem::take(&mut self.has_failed) {
+        self.answer_due = None;
+        if std::mem::take(&mut self.is_held_up) {
             self.flush();
         }
         outcome
@@ -302,7 +302,7 @@ impl PendingClaims {
     /// Nobody acknowledged these claims. Their channels are due again, with their newest receipts.
     pub fn handle_failure(&mut self, claims: &Claims) {
         self.in_flight = self.in_flight.saturating_sub(1);
-        self.has_failed = true;
+        self.is_held_up = true;
         let receipts =
             claims.receipts.iter().map(|receipt| (&receipt.channel, Some(receipt.total)));
         for (channel, total) in receipts.chain(claims.close.iter().map(|channel| (channel, None))) {
@@ -341,6 +341,13 @@ impl PendingClaims {
         let since = time.current_epoch();
         let unsaved = Unsaved { channel, receipt: None, bytes, since, close: false };
         self.entries.entry(channel).or_insert(Entry::new(unsaved, time.now))
+    }
+
+    /// Whether an end that had passed has been put ahead again. In a grace that is the running epoch's start.
+    fn is_postponed(&self, before: LedgerTime, time: LedgerTime) -> bool {
+        let starts_later = time.epoch_ends > time.now.plus_ms(self.epoch_ms);
+        let runs_on = time.epoch == before.epoch && before.epoch_ends <= time.now;
+        time.epoch_ends > before.epoch_ends && (starts_later || runs_on)
     }
 
     /// The sweeps of the newest checkpoint's epoch. They begin with the end of the one before, which
@@ -545,7 +552,30 @@ mod tests {
             book.poll_claims(later).is_some_and(|claims| claims.receipts == [receipt(2, 7)])
         };
         assert!(!follows(500, false) && follows(500, true) && follows(EPOCH_MS / 20, false));
-        assert!(follows(20_000, true) && !follows(20_000, false), "an overload is no halt");
+    }
+
+    #[test]
+    fn in_a_long_epoch_a_slow_answer_brings_nothing_more_and_a_postponed_end_brings_everything() {
+        let follows = |epoch, epoch_ends| {
+            let params = Params::for_epoch_ms(600_000);
+            let mut book = PendingClaims::new(RelayId([1; 32]), &params, Vec::new());
+            let end = Timestamp(600_000);
+            let ending = LedgerTime { now: end, epoch: Epoch(0), epoch_ends: end };
+            book.handle_receipt(receipt(1, 5), ByteCount(5), ending);
+            let last = book.poll_claims(ending).unwrap();
+            let late = LedgerTime { now: Timestamp(633_000), ..ending };
+            assert_eq!(book.poll_claims(late), None);
+            book.handle_receipt(receipt(2, 7), ByteCount(7), late);
+            book.handle_saved(&last, &[]);
+            let news =
+                LedgerTime { epoch: Epoch(epoch), epoch_ends: Timestamp(epoch_ends), ..late };
+            let follows = book.poll_claims(news).is_some();
+            book.handle_receipt(receipt(3, 9), ByteCount(9), news);
+            assert_eq!(book.poll_claims(news), None);
+            follows
+        };
+        assert!(!follows(1, 1_200_000), "the grace is only slow");
+        assert!(follows(0, 643_000) && follows(1, 1_243_000));
     }
 
     #[test]
