@@ -235,11 +235,28 @@ impl Route for Halting {
     }
 }
 
+/// Shows one checkpoint for ever, and otherwise is honest.
+struct Stale(Checkpoint, Arc<Halting>);
+
+#[async_trait::async_trait]
+impl Route for Stale {
+    async fn exchange(&self, request: Bytes) -> Result<Bytes, RpcError> {
+        if !matches!(rpc::decode_request(&request), Ok(Request::Tip)) {
+            return self.1.exchange(request).await;
+        }
+        Ok(rpc::encode(&rpc::Reply::Ok(Response::Tip(authority().certify(self.0)))).into())
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn what_came_during_an_outage_is_claimed_at_the_postponed_end_though_no_claim_was_waiting() {
     for halt_ms in [5_100, 8_000, 17_000, 90_000] {
         let ledger = Arc::new(Halting { began: Instant::now(), halt_ms, saved: Mutex::default() });
-        let uplink = Uplink::new(authority().network().clone(), vec![ledger.clone()]);
+        let uplink = Uplink::new(authority().network().clone(), Vec::new());
+        let liar = Arc::new(Stale(ledger.checkpoint(), ledger.clone()));
+        let mut routes: Vec<Arc<dyn Route>> = vec![liar; 6];
+        routes.push(ledger.clone());
+        uplink.set_ranked_routes(routes);
         uplink.observe(ledger.checkpoint());
         let postponed_ms = 1_000 + halt_ms + 10_000;
         claim_for(uplink, postponed_ms / 1_000 + 2).await;

@@ -32,7 +32,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tollgate_engine::{Block, Committee, Quorum, SILENCE, Watch};
 use tollgate_ledger::{Closing, Ledger};
-use tollgate_protocol::{Digest, Epoch, Signed, Timestamp, ValidatorId, Version};
+use tollgate_protocol::{Digest, Epoch, Signed, Timestamp, ValidatorId, Version, codec};
 
 use crate::admission::backlog::Sighting;
 use crate::admission::lag;
@@ -40,6 +40,7 @@ use crate::admission::proposals::Proposals;
 use crate::admission::service::Admission;
 use crate::context::Context;
 use crate::mempool::dissemination::Mempool;
+use crate::storage::disk::ABSTENTION_FILE;
 use crate::sync::peers::Peers;
 use crate::wire::grace::{After, Drained, EpochEnd, Word};
 use crate::wire::message::PeerMessage;
@@ -72,6 +73,8 @@ pub struct Grace {
     proposals: Mutex<Proposals>,
     /// The grace from which this validator abstains, until its ledger has settled that epoch or postponed the end.
     abstention: Watch<Option<EpochEnd>>,
+    /// The last from which it did before it started. Its signature for that is still good.
+    stored_abstention: Option<EpochEnd>,
     news: Notify,
 }
 
@@ -149,7 +152,9 @@ impl Grace {
         mempool: Arc<Mempool>,
         peers: Arc<Peers>,
     ) -> Arc<Self> {
+        let stored = context.disk.read(ABSTENTION_FILE, 0, size_of::<EpochEnd>());
         let grace = Arc::new(Self {
+            stored_abstention: stored.and_then(|bytes| codec::decode(&bytes, bytes.len()).ok()),
             context: context.clone(),
             admission,
             mempool,
@@ -180,8 +185,10 @@ impl Grace {
             relays: ledger.draw().map_or(0, |draw| draw.roster().relays.len()),
         };
         let next = facts.closing.or(facts.coming).map(EpochEnd::from);
-        if self.abstention.get().is_some_and(|of| Some(of) != next) {
-            self.abstention.set(None);
+        let before = self.abstention.get();
+        let abstention = next.filter(|_| next == before || next == self.stored_abstention);
+        if abstention != before {
+            self.abstention.set(abstention);
         }
         self.turn_to(&facts, leader);
         self.news.notify_one();
@@ -320,6 +327,9 @@ impl Grace {
             if !lag::is_outpaced(&self.context, &peers).await {
                 continue;
             }
+            let disk = self.context.disk.clone();
+            let store = move || disk.write(ABSTENTION_FILE, &codec::encode(&of));
+            self.context.host.compute(store).await;
             let ledger = self.ledger.lock();
             if self.may_abstain_from(&ledger) == Some(of) {
                 tracing::info!(epoch = %of.epoch, "too far behind to take this epoch's last claims");

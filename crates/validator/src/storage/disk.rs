@@ -32,6 +32,8 @@ pub const LIST_FILE: &str = "committee/list";
 pub const FOUNDING_FILE: &str = "committee/founding";
 /// A hard link to the handover that this log began from, likewise.
 pub const INITIAL_STATE_FILE: &str = "committee/handover";
+/// The last grace from which this validator abstained.
+pub const ABSTENTION_FILE: &str = "committee/abstention";
 /// Has one empty file, named for the genesis that the log belongs to.
 const GENESIS_DIR: &str = "genesis";
 /// Small syncs along the way keep one huge one from stalling the log's own.

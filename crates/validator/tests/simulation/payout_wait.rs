@@ -406,6 +406,30 @@ fn a_member_that_is_seconds_behind_holds_up_no_payout_and_sends_its_claims_elsew
 }
 
 #[test]
+fn a_member_that_restarts_after_it_has_abstained_still_takes_no_claims_for_that_end() {
+    tell(async |world| {
+        let Cluster { simulation, hosts, .. } = world.cluster;
+        let starved = &hosts[world.faults()];
+        let healthy = hosts.last().unwrap();
+        let story = async {
+            world.until_before_the_end(8_000).await;
+            let abstains = world.until_before_the_end(1_800);
+            let epoch = starving(world.cluster, &[starved], healthy, abstains).await;
+            assert!(starved.ask(Request::Clock).await.is_none(), "it has not abstained");
+            starved.machine.kill();
+            starved.machine.set_work_time(Priority::Ledger, Duration::ZERO);
+            starved.machine.set_work_time(Priority::Checks, Duration::ZERO);
+            starved.machine.boot();
+            let serves = || starved.machine.is_well() && starved.status().voting;
+            simulation.expect("a restart", IN_CALM, serves).await;
+            assert!(starved.status().settled_epoch < Some(epoch), "it restarted too slowly");
+            assert!(starved.ask(world.claims(10_000 * epoch.0 + 1)).await.is_none());
+        };
+        world.loaded(story).await;
+    });
+}
+
+#[test]
 fn nobody_abstains_for_being_as_slow_as_a_quorum_or_for_blocks_that_liars_keep_from_it() {
     tell(async |world| {
         let hosts = &world.cluster.hosts;
