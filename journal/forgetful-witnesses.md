@@ -65,4 +65,6 @@ At any first start, empty witnesses now count only once every witness has answer
 - **Images of the founders from before the first block of a new network, or of a restart that declared a loss, with every witness emptied.** Each disk is then as it was at a first start that must work: a99c1319's `witness init` makes only a key, and such a restart may name witnesses that have lost their data. No earlier witnesses have to run. Only a relay's or a client's head is left, and it stops the founders if it comes first. Expected to fail: `founders_notice_that_they_and_every_witness_have_gone_back_to_the_founding`. A backup from before a network's first witnesses, with all of those emptied, is the same case.
 - **Operators who appoint new witnesses to get restored validators going.**
 
-An older outside script replaces two dead witnesses with keys from `tollgate found --key`, and stops three validators at once. It now halts, since those two look emptied, and to count them is the rule that lost payments above. With `witness init`, as the manual has always said, it holds.
+## Replacements that `witness init` did not make
+
+Two older outside scripts replace two dead witnesses during a halt with keys from `tollgate found --key`, and restart three validators. They now wait for good, since the new witnesses look emptied, and two that know beside two empty ones is what lost payments above. With `witness init`, as the manual has always said, both hold. `found --key` could leave a note that a witness takes into its folder, which would be as safe. It was not built, since every validator's and treasury's key would get that file too.

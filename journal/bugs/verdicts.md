@@ -653,7 +653,8 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | invitations 4 | The same named `gift --invite` fails once the `.campaigns` file is lost | As designed, and its message now says that they are found. Only that file has their relays, so printing them [costs new passes](bug-wallet-13-name-paid-again.md), and success with no links would mislead a script. |
 | backups 15 | A backup just after the first witnesses' appointment succeeds, though their copies begin after it | Fixed: `the_first_backup_that_succeeds_after_witnesses_are_named_brings_back_every_later_payment` ([entry](../backups.md#what-we-had-wrong)) |
 | alerts 1 | `UsersCutOff` clears while the blackout lasts, after 6 hours at most | Fixed, and so is `CountryCutOff`: [entry](../blackouts.md#the-alert) |
-| eras 1 | On a network founded at version 4, released relays and clients know of no witnesses for 13 weeks, and not for a day | Fixed: [entry](bug-j84-to-j86-old-keys.md) |
+| era change | A row that is read just as an era begins makes a validator call its epoch's file damaged, and fetch it again | Fixed: `an_era_that_begins_during_a_read_does_not_make_a_sound_file_look_damaged`. The cause was found by reading, after one failed run |
+| first era | On a network founded at version 4, released relays and clients know of no witnesses for 13 weeks, and not for a day | Fixed: [entry](bug-j84-to-j86-old-keys.md) |
 | bypass 1 | A `bypass` that was set by `/v1/tun` gives way to `client.toml` at a restart | Open, with no test |
 | probers 1 | After every prober was paused for 15 s, none probed for five epochs | Open. It showed in 1 of 7 runs, whose logs were not kept, and reading found no cause. |
 | passes 1 | A client that was off for over a day can buy a pass that it does not need | Fixed: [entry](bug-passes-1-bought-without-the-ledger.md) |

@@ -15,8 +15,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::merkle::Tree;
 use tollgate_protocol::{
-    Certified, Digest, DrawProof, Epoch, EpochSummary, Measurement, Network, PIECE_ROWS, Payout,
-    Piece, RelayId, Row, RowAnswer, codec,
+    BadCertificate, Certified, Digest, DrawProof, Epoch, EpochSummary, Measurement, Network,
+    PIECE_ROWS, Payout, Piece, RelayId, Row, RowAnswer, codec,
 };
 
 use crate::storage::epoch::{Listed, Settled, Table, read_rows};
@@ -303,7 +303,9 @@ impl<'a> EpochFile<'a> {
                 .and_then(|(piece, tree)| piece.prove(&tree, place % PIECE_ROWS)),
         };
         let answer = RowAnswer::at(place, proved, self.summary.clone(), relay);
-        answer.verify(self.network, relay).is_ok().then_some(answer)
+        // A new era may have begun since the summary was chosen, which says nothing against the file.
+        let verdict = answer.verify(self.network, relay).map(drop);
+        matches!(verdict, Ok(()) | Err(BadCertificate::Retired)).then_some(answer)
     }
 }
 
@@ -312,7 +314,7 @@ mod tests {
     use std::time::Instant;
 
     use tollgate_protocol::testing::{self, Authority};
-    use tollgate_protocol::{AddressTag, ByteCount, Rate, Roster, RosterRelay, Version};
+    use tollgate_protocol::{AddressTag, Boundary, ByteCount, Rate, Roster, RosterRelay, Version};
 
     use super::*;
 
@@ -390,6 +392,19 @@ mod tests {
                 open(network, &file).unwrap().row::<Payout>(asked[0]).is_some(),
                 relays == 0
             );
+        }
+    }
+
+    #[test]
+    fn an_era_that_begins_during_a_read_does_not_make_a_sound_file_look_damaged() {
+        let authority = Authority::default();
+        let settled = settled(&authority, 3);
+        let bytes = settled.to_file();
+        let file = open(authority.network(), &bytes).unwrap();
+        authority.begin_era(Boundary { unsettled: EPOCH.plus(3), ..Boundary::ORIGIN });
+        assert_eq!(settled.summary.verify(authority.network()), Err(BadCertificate::Retired));
+        for relay in [settled.payouts.rows()[1].relay, RelayId([0; 32])] {
+            assert_eq!(file.row(relay), Some(settled.payouts.prove(relay, &settled.summary)));
         }
     }
 
