@@ -250,3 +250,13 @@ The shortened run had a first byte in 12.4 s, on other hosts. So we ran both bui
 | 806cc09e | **6.5, 6.1, 5.6** | 4.42, 4.41, 4.26 |
 
 The new build is a little better here, and both served the crowd as it came. But `crowd` has no claims, probes or announcements beside it, and does not overload these hosts. So it does not show which build would do better in the whole run's 85 s.
+
+## The questions for a second whole run
+
+The first whole run was void, and three rules have changed since: lagging validators abstain, relays resend nothing after a slow answer, and a newcomer costs fewer notes. One machine cannot hold 31 unequal validators under this load, so only a cluster can say:
+
+1. Does Driftway now pay within 2.5 s, and do validators that lag abstain as they do in the simulation?
+2. Is the crowd served as it comes, beside claims and probes?
+3. Does the checker still find every promise kept?
+
+We give the load 16 hosts, where 14 left one behind. We do not try a multiple again, since the rig misses 2.5 s at five times.
