@@ -213,12 +213,6 @@ impl Config {
         }
     }
 
-    /// Whether `source` is a separate way out, such as a VPN's, so that users' connections must come from nowhere else.
-    /// One that is the address in `listen` only says where the relay is reached.
-    pub(crate) fn hides_own_addresses(&self) -> bool {
-        self.source.is_some_and(|source| !source.is_unspecified() && source != self.listen.ip())
-    }
-
     /// The address from which to call validators. Users are sent to where validators see the relay, so
     /// it must be of a family that the relay is reached in.
     pub fn uplink_source(&self) -> Option<IpAddr> {

@@ -93,6 +93,11 @@ pub(crate) fn random_ports(config: &Config, key: &SecretKey) -> [u16; ATTEMPTS] 
     })
 }
 
+/// The address that this machine's default route leaves from, in the family of another address.
+pub(crate) fn default_source(family: IpAddr) -> Option<IpAddr> {
+    if family.is_ipv4() { routed_ip(ANYWHERE_V4) } else { routed_ip(ANYWHERE_V6) }
+}
+
 fn routed_ip(towards: impl Into<IpAddr>) -> Option<IpAddr> {
     net::local_ip_towards(SocketAddr::new(towards.into(), Contact::HTTPS_PORT)).ok()
 }

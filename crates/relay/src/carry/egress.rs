@@ -61,8 +61,7 @@ pub struct Internet {
     guard: AddressGuard,
     open: OpenExits,
     source: Option<IpAddr>,
-    /// See [`Config::hides_own_addresses`].
-    is_source_only: bool,
+    listen: IpAddr,
     sources: SourceAddresses,
     udp_ports: UdpPorts,
     limit: Mutex<Rate>,
@@ -84,7 +83,7 @@ impl Internet {
             open: OpenExits::default(),
             guard: AddressGuard::new(config),
             source: config.source,
-            is_source_only: config.hides_own_addresses(),
+            listen: config.listen.ip(),
             sources: SourceAddresses::default(),
             udp_ports: UdpPorts::load(config),
             limit: Mutex::new(config.limit()),
@@ -102,8 +101,16 @@ impl Internet {
     }
 
     /// Whether a connection to this address would show another host an address that `source` is there to hide.
-    fn bypasses_source(&self, address: &SocketAddr) -> bool {
-        self.is_source_only && !self.is_of_source(address) && !address.ip().is_loopback()
+    ///
+    /// It hides nothing only if the relay listens there too, and it is the machine's usual way out.
+    async fn bypasses_source(&self, address: &SocketAddr) -> bool {
+        let Some(source) = self.source.filter(|source| !source.is_unspecified()) else {
+            return false;
+        };
+        if self.is_of_source(address) || address.ip().is_loopback() {
+            return false;
+        }
+        source != self.listen || !self.guard.is_usual_way_out(source, *address).await
     }
 
     /// The addresses of a host that the policy allows. There is at least one.
@@ -133,7 +140,7 @@ impl Internet {
                 break;
             }
             if rules.may_exit(host, address)
-                && !self.bypasses_source(&address)
+                && !self.bypasses_source(&address).await
                 && allowed.len() < Budget::FILES_PER_DIAL
             {
                 match self.guard.check(address.ip()).await {
@@ -193,7 +200,7 @@ impl Internet {
         next: &Contact,
     ) -> Result<Box<dyn Transport>, Denial> {
         let first_stop = next.via.map_or(next.address, |rendezvous| rendezvous.address);
-        if self.bypasses_source(&first_stop) || self.bypasses_source(&next.address) {
+        if self.bypasses_source(&first_stop).await || self.bypasses_source(&next.address).await {
             return Err(Denial::Forbidden);
         }
         if client.is_prober && next.via.is_none() {

@@ -3,7 +3,7 @@
 //! Services on the relay's host, the router's administration page and devices on an IPv6 LAN all
 //! rely on a firewall that a connection from the relay would bypass.
 
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,9 +13,10 @@ use tokio::sync::Mutex;
 use tokio::time::Instant;
 use tollgate_platform::files::{self, FileError};
 use tollgate_protocol::{IpPrefix, embedded_ipv4_or_same, is_public};
+use tollgate_runtime::net;
 use tollgate_transport::Denial;
 
-use crate::{Config, ExitConfig};
+use crate::{Config, ExitConfig, port};
 
 const FILE: &str = "public-address";
 const FORMAT: u32 = 1;
@@ -71,18 +72,31 @@ impl AddressGuard {
                 && !self.own_network.get().await.ok_or(Denial::Busy)?.contains(address);
         if is_allowed { Ok(()) } else { Err(Denial::Forbidden) }
     }
+
+    /// Whether the machine's default route leaves from `source`, and on the link that leads to `peer`. That is not so
+    /// of a second address, nor of a VPN that carries only one IP family. With no default route there is no other way.
+    pub async fn is_usual_way_out(&self, source: IpAddr, peer: SocketAddr) -> bool {
+        let Some(usual) = port::default_source(source) else { return true };
+        let Some(own) = self.own_network.get().await else { return false };
+        usual == source
+            && net::local_ip_towards(peer).ok().is_none_or(|other| own.share_a_link(source, other))
+    }
 }
 
 /// This host's addresses, its on-link prefixes, its gateways and its public address, at one moment.
 #[derive(Debug)]
 struct OwnNetwork {
     prefixes: Vec<IpNet>,
+    /// The addresses of each link.
+    links: Vec<Vec<IpAddr>>,
 }
 
 impl OwnNetwork {
     fn read(data: &Path) -> Option<Self> {
         let mut prefixes = Vec::new();
+        let mut links = Vec::new();
         for interface in netdev::get_interfaces() {
+            links.push(interface.ip_addrs());
             prefixes.extend(interface.ip_addrs_with_prefix());
             if let Some(gateway) = interface.gateway {
                 prefixes.extend(gateway.ipv4.into_iter().map(|ip| IpNet::from(IpAddr::from(ip))));
@@ -94,7 +108,11 @@ impl OwnNetwork {
             Err(error) if error.is_out_of_files() => return None,
             Ok(None) | Err(_) => {}
         }
-        Some(Self { prefixes })
+        Some(Self { prefixes, links })
+    }
+
+    fn share_a_link(&self, one: IpAddr, other: IpAddr) -> bool {
+        self.links.iter().any(|link| link.contains(&one) && link.contains(&other))
     }
 
     /// An IPv6 address stands for its whole /56: a home is often delegated that much, and an address
@@ -148,7 +166,7 @@ mod tests {
     fn neighbours_on_the_link_and_in_the_homes_ipv6_prefix_are_the_operators() {
         let prefixes =
             ["81.2.3.4/24", "2a02:8070:1:4500::17/128"].map(|text| text.parse().unwrap());
-        let own = OwnNetwork { prefixes: prefixes.into() };
+        let own = OwnNetwork { prefixes: prefixes.into(), links: Vec::new() };
         for near in ["81.2.3.1", "::ffff:81.2.3.4", "64:ff9b::81.2.3.4", "2a02:8070:1:45ff::1"] {
             assert!(contains(&own, near), "{near}");
         }

@@ -382,3 +382,34 @@ async fn on_two_families_a_site_with_only_ipv6_sees_no_address_but_an_ipv4_sourc
     let (tunnel, _) = world.user(&open, 3 * MB).await;
     tunnel.open(&targets[0]).await.unwrap();
 }
+
+#[tokio::test]
+async fn on_two_families_an_exit_that_listens_at_a_second_address_or_a_vpns_shows_no_other() {
+    if ran_on_two_families() {
+        return;
+    }
+    ip("link add vpn type veth peer name provider");
+    ip("link set vpn up");
+    ip("address add 198.51.100.9/32 dev vpn");
+    let world = World::new().await;
+    let (host, port) = ("2001:db8:80::80", 7080);
+    let _site = TcpListener::bind((host, port)).await.unwrap();
+    let cases = [
+        (SOURCE, "lan src 203.0.113.80", false),
+        ("198.51.100.9", "vpn src 198.51.100.9", false),
+        (SOURCE, "lan src 203.0.113.2", true),
+    ];
+    for (number, (source, default_route, is_reached)) in (0..).zip(cases) {
+        ip(&format!("route replace default dev {default_route}"));
+        let config = listening(&world, number, &format!("{source}:{}", 7001 + u16::from(number)));
+        let config = Config { source: source.parse().ok(), ..config };
+        let relay = start_seen_at(&world, number, config, source).await;
+        relay.listed().await;
+        let (tunnel, _) = world.user(&relay, 3 * MB).await;
+        let by_tcp = Target::Host { host: host.into(), port };
+        for target in [by_tcp, Target::Datagrams { host: host.into(), port }] {
+            let denial = (!is_reached).then(|| tollgate_transport::Denial::Forbidden.into());
+            assert_eq!(tunnel.open(&target).await.err(), denial, "{default_route}: {target:?}");
+        }
+    }
+}
