@@ -185,7 +185,7 @@ async fn serve(
     let listed = replace(&mut config.bypass, switch.setting().bypass);
     if !listed.is_empty() && listed != config.bypass {
         tracing::warn!(
-            "the bypass list is the one that Whole device was turned on with; turn that off, and start again, to use another"
+            "the bypass list is the one that was set on the page, and not that of the settings; change it there, under Whole device"
         );
     }
     let ownership = &match owner::take_over(&config.home()).await {

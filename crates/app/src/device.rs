@@ -18,6 +18,7 @@ use tollgate_protocol::{BadHostRule, HostRule};
 use self::linux::{Cover, Parent, call_parent};
 #[cfg(not(target_os = "linux"))]
 use self::unsupported::{Cover, Parent, call_parent};
+use crate::bypass_choice::{BypassChoice, texts};
 
 /// How to get back online after a client has ended with its TUN on.
 pub(crate) const WAY_BACK: &str = "start it again, or run: sudo tollgate client --go-direct";
@@ -64,6 +65,7 @@ pub(crate) struct Device {
     parent: Option<Parent>,
     /// Programs have been using the TUN, in this run or in one that crashed.
     is_relied_on: bool,
+    choice: BypassChoice,
     switch: Switch,
     requests: mpsc::Receiver<Request>,
 }
@@ -101,7 +103,16 @@ impl Device {
         let (sender, requests) = mpsc::channel(1);
         let switch = Switch { setting, requests: sender, is_in_app: true };
         let parent = Some(parent);
-        Ok(Self { cover: None, carrying: None, parent, is_relied_on: false, switch, requests })
+        let choice = BypassChoice::load(&config.data, &config.bypass)?;
+        Ok(Self {
+            cover: None,
+            carrying: None,
+            parent,
+            is_relied_on: false,
+            choice,
+            switch,
+            requests,
+        })
     }
 
     /// Puts a machine back online, without Tollgate, after a client has ended with its TUN on.
@@ -110,8 +121,9 @@ impl Device {
     }
 
     fn cover(config: &Config, is_relied_on: bool) -> anyhow::Result<Self> {
+        let choice = BypassChoice::load(&config.data, &config.bypass)?;
         let mut setting =
-            Setting { enabled: config.tun || is_relied_on, bypass: config.bypass.clone() };
+            Setting { enabled: config.tun || is_relied_on, bypass: choice.list().into() };
         let file = config.data.join(SWITCH_FILE);
         let mut resume = || {
             let Some(bypass) = load_switch(&file)? else { return Ok(None) };
@@ -127,11 +139,12 @@ impl Device {
         let (sender, requests) = mpsc::channel(1);
         let switch =
             Switch { setting: watch::Sender::new(setting), requests: sender, is_in_app: false };
-        let device = Self { cover, carrying: None, parent: None, is_relied_on, switch, requests };
+        let device =
+            Self { cover, carrying: None, parent: None, is_relied_on, choice, switch, requests };
         // A switch that was left on stays on, with the list that was last in force.
         if config.tun
-            && matches!(load_switch(&file), Ok(Some(saved)) if saved != config.bypass)
-            && let Err(error) = save_switch(&file, &config.bypass)
+            && matches!(load_switch(&file), Ok(Some(saved)) if saved != device.choice.list())
+            && let Err(error) = save_switch(&file, device.choice.list())
         {
             device.cover.filter(|_| !is_relied_on).map(Cover::release).transpose()?;
             return Err(error);
@@ -160,6 +173,7 @@ impl Device {
 
     /// Hands the packets to this client, if the TUN is on.
     pub fn carry(&mut self, client: &Arc<Client>) -> anyhow::Result<()> {
+        self.choice.save()?;
         if let Some(parent) = &mut self.parent {
             self.switch.show(parent.carry(client)?);
         }
@@ -214,8 +228,10 @@ impl Device {
             return Err(SwitchError::OtherBypass.into());
         }
         client.set_bypass(tollgate_client::Bypass::new(&setting.bypass));
-        self.switch.setting.send_replace(setting);
-        Ok(())
+        if self.switch.setting.send_replace(setting.clone()).bypass != setting.bypass {
+            self.choice.set(&setting.bypass);
+        }
+        self.choice.save().context("the bypass list is in force, and will not outlast a restart")
     }
 }
 
@@ -225,7 +241,7 @@ fn load_switch(file: &Path) -> anyhow::Result<Option<Vec<HostRule>>> {
 }
 
 fn save_switch(file: &Path, bypass: &[HostRule]) -> anyhow::Result<()> {
-    Ok(files::save(file, SWITCH_FORMAT, &Vec::from_iter(bypass.iter().map(HostRule::to_string)))?)
+    Ok(files::save(file, SWITCH_FORMAT, &texts(bypass))?)
 }
 
 fn remove_switch(file: &Path) -> anyhow::Result<()> {

@@ -4,6 +4,7 @@
 
 mod actions;
 pub mod api_address;
+mod bypass_choice;
 mod bypass_file;
 pub mod client;
 mod device;
