@@ -35,10 +35,24 @@ With no route, IPv4 takes a tied socket's destination to be on its link, even af
 - One family's failure ended each repair, so with IPv6 turned off no IPv4 rule came back. Each part is now repaired by itself.
 - We removed the whole gate and set it again at each change, and trusted the filter for that gap. But a kill in the gap leaves no gate, and a reload then takes the filter. The reload's test failed once on a busy machine. We take this for the cause, and did not reproduce it. Changes are now made in place. The gap remains at a start, and after another program has removed a rule.
 
-## What is left (reasoned, not run)
+## Dials from an ended server's port, and to port 65535
+
+Both got out after a crash and a flush. A rule's range of ports cannot end at 65535, and a route cannot tell an answer from a dial.
+
+- A tied socket is now also known by its source port, or by a user other than root. A reverse-path check has neither.
+- A server's port over 1023 is exempt only for root's sockets. So after a crash, another user's server on such a port answers only local and bypassed ranges.
+- In IPv4 no port is exempt for a socket that has no address yet.
+
+| What failed | Why |
+| --- | --- |
+| That last rule for IPv6, and its like for tied sockets | After a failed lookup IPv6 picks a source address and looks again. The test counted the packet. |
+| A `tc` filter that drops SYNs from those ports | It would be exact, and no reload removes it. But the test kernel has neither `flower` nor the action that drops. |
+| No exemption for ports over 1023 | Not built. It would lock the owner out of a remote machine whose SSH is on 2222. |
+
+## What is left
 
 After both a crash and a flush:
 
 - A socket that is tied to a link can leave by one that has come up since. For IPv4, that includes a link that has gone down and up.
-- So can a tied socket that has no port, or sends to port 65535.
-- A program that binds the port of a server which has since ended can dial from it.
+- Root can send from a tied socket that has no port, or in IPv6 dial port 65535 from one.
+- Root can dial from the port of a server which has since ended. This and the IPv6 dial are run by a test, and the rest is reasoned.

@@ -13,6 +13,7 @@ use std::ops::RangeInclusive;
 use super::SetupError;
 use super::command::run;
 use super::rules::{Family, MARK, NAME, Ranges};
+use super::servers::FIRST_UNPRIVILEGED_PORT;
 use crate::dns::is_made_up;
 
 /// They come just before the rules that route into the interface.
@@ -144,15 +145,26 @@ impl Plan {
             // systemd-networkd deletes the rules of any other protocol.
             lines.push(format!("rule add priority {priority} protocol kernel {rule}"));
         };
+        // Rules of one priority apply in the order in which they were added.
         rule(END, "nop");
         rule(EXEMPT, &format!("fwmark {MARK} goto {END}"));
         rule(EXEMPT, &format!("iif lo ipproto udp sport 68 dport 67 goto {END}"));
-        for port in &self.ports {
-            rule(EXEMPT, &format!("iif lo ipproto tcp sport {port} goto {END}"));
+        if family == Family::V4 {
+            // An answer has a source address before its route is looked up, which a dial seldom has. IPv6 would pick
+            // one, and look again.
+            rule(EXEMPT + 1, "nop");
+            rule(EXEMPT, &format!("from 0.0.0.0/32 goto {}", EXEMPT + 1));
+        }
+        for &port in &self.ports {
+            // Once its server has ended, any program may bind a port that is not privileged.
+            let users = if port < FIRST_UNPRIVILEGED_PORT { "" } else { " uidrange 0-0" };
+            rule(EXEMPT, &format!("iif lo ipproto tcp sport {port}{users} goto {END}"));
         }
         for link in self.links() {
-            // A firewall's reverse-path check names a link too, but no port.
-            rule(EXEMPT + 1, &format!("oif {link} dport 1-65534 goto {TIED}"));
+            // A firewall's reverse-path check names a link too, but no port and no user. No range can end at 65535.
+            for sign in ["dport 1-65534", "sport 1-65534", "uidrange 1-4294967294"] {
+                rule(EXEMPT + 1, &format!("oif {link} {sign} goto {TIED}"));
+            }
         }
         rule(EXEMPT + 2, &format!("dport 53 lookup {QUERIES} suppress_ifgroup {GROUP}"));
         rule(EXEMPT + 3, &format!("lookup {OTHERS} suppress_ifgroup {GROUP}"));

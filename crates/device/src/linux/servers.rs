@@ -13,6 +13,8 @@ use socket2::{Domain, Socket, Type};
 use super::SetupError;
 use super::command::run;
 
+pub(super) const FIRST_UNPRIVILEGED_PORT: u16 = 1024;
+
 #[derive(Debug, Default, PartialEq)]
 pub(super) struct Servers {
     pub ports: BTreeSet<u16>,
@@ -72,7 +74,7 @@ impl Servers {
 
 /// The system's own servers get the benefit of the doubt.
 fn may_be_shared(address: SocketAddr, owner: u32) -> bool {
-    address.port() >= 1024 && !is_exclusive(address, owner)
+    address.port() >= FIRST_UNPRIVILEGED_PORT && !is_exclusive(address, owner)
 }
 
 /// Whether not even the listener's owner can bind another socket to this address, as a dial from it needs.

@@ -176,6 +176,11 @@ fn a_bypass_list_that_a_start_has_replaced_does_not_come_back() {
     run("device_cases.sh", Some("replaced_bypass"));
 }
 
+#[test]
+fn a_bypass_list_that_was_set_on_the_page_outlasts_a_restart() {
+    run("device_cases.sh", Some("lasting_bypass"));
+}
+
 /// Open: see `journal/bugs/bug-device-3-tun-cuts-a-busy-login.md`.
 #[test]
 #[should_panic(expected = "the login is reset")]
@@ -245,6 +250,13 @@ fn a_machine_stays_offline_after_a_crash_during_a_join_and_a_firewall_reload() {
 #[test]
 fn a_covered_machine_stays_offline_after_a_crash_and_a_firewall_reload() {
     run("device_cases.sh", Some("reload_after_a_crash"));
+}
+
+/// Open: see `journal/routes-fail-closed.md`.
+#[test]
+#[should_panic(expected = "root has dialled directly")]
+fn not_even_root_dials_from_an_ended_servers_port_after_a_crash_and_a_firewall_reload() {
+    run("device_cases.sh", Some("roots_dials_after_a_reload"));
 }
 
 #[test]

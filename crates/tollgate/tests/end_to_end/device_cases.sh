@@ -393,6 +393,19 @@ replaced_bypass() {
   is_tunnelled $foreign
 }
 
+lasting_bypass() {
+  printf '%s\n' "invite = '$invitation'" "bypass = ['$foreign']" 'tun = true' >>user/client.toml
+  start_plain
+  is_direct $foreign
+  [ "$(switch "{\"enabled\": false, \"bypass\": [\"$listed\"]}")" = 200 ]
+  for signal in KILL TERM; do
+    stop $signal
+    start_plain
+    is_tunnelled $foreign || { echo "a removed range is bypassed again" >&2 && false; }
+    is_direct $listed
+  done
+}
+
 own_forwarder() {
   ask forward 192.168.3.2 192.168.3.1 &
   eventually listens user udp 192.168.3.2:53
@@ -504,13 +517,20 @@ reload_after_a_crash() {
   # It counts even a question for a site's hardware address.
   router nft "table inet watch { counter leaks {}; chain in { type filter hook prerouting priority -300; iifname lan jump sent; }; chain sent { ip daddr $foreign counter name leaks; ip6 daddr 2001:db8::20 counter name leaks; th dport 53 counter name leaks; }; }
     table arp watch { counter leaks {}; chain in { type filter hook input priority 0; iifname lan arp daddr ip $foreign counter name leaks; }; }"
+  has_not_leaked() { [ "$(router nft list counters | grep -c 'packets 0 ')" = 2 ]; }
   is_sealed() {
     router nft reset counters >/dev/null
-    ask try_every_way {$foreign,2001:db8::20},8080 {192.168.3.1,2001:db8:3::1,fe80::1%eth,$listed},53
+    ask as_user try_every_way {$foreign,2001:db8::20},65535
+    ask try_every_way $foreign,65535 {$foreign,2001:db8::20},8080 {192.168.3.1,2001:db8:3::1,fe80::1%eth,$listed},53
     ip netns exec box python3 "$programs" try_every_way {$foreign,2001:db8::20},8080 192.168.3.1,53
-    [ "$(router nft list counters | grep -c 'packets 0 ')" = 2 ]
+    has_not_leaked
   }
   fails is_sealed
+  ask listen 8443 0 >ended.log 2>&1 &
+  servers=$!
+  ask listen 8444 1000 >>ended.log 2>&1 &
+  servers="$servers $!"
+  for port in 8443 8444; do eventually listens user tcp :$port; done
   start --invite "$invitation"
   fails user "$tollgate" client --go-direct
   is_tunnelled $foreign
@@ -523,6 +543,16 @@ reload_after_a_crash() {
   [ "$(ask address 2001:db8:3::1)" = 2001:db8:3::2 ]
   is_direct $listed
   [ "$(router curl -sS --noproxy '*' -m 10 --interface 198.51.100.7 192.168.3.2:8080 | grep -c firewall)" = 1 ]
+  echo go >go
+  wait $servers
+  ask as_user dial_from 8443,8444 {,192.168.3.2},$foreign {,2001:db8:3::2},2001:db8::20
+  ask dial_from 8443,8444 ,$foreign
+  has_not_leaked || { echo "a dial has left from an ended server's port" >&2 && false; }
+  if [ "${1-}" = root ]; then
+    ask dial_from 8443 192.168.3.2,$foreign ,2001:db8::20
+    ask try_every_way 2001:db8::20,65535
+    has_not_leaked || { echo "root has dialled directly" >&2 && false; }
+  fi
 
   # A start with no flag covers it again.
   start_plain
@@ -534,6 +564,8 @@ reload_after_a_crash() {
   is_direct $foreign
   is_as_before
 }
+
+roots_dials_after_a_reload() { reload_after_a_crash root; }
 
 reload_after_a_crash_during_a_join() {
   router nft add rule ip home through ip daddr $world drop

@@ -292,6 +292,32 @@ def try_every_way(*targets: str) -> None:
             attempt.sendto(b"a", address)
 
 
+def listen(port: str, user: str) -> None:
+    """A server of this user, in both families, which ends when it is told to."""
+    os.seteuid(int(user))
+    with socket.create_server(("::", int(port)), family=socket.AF_INET6, dualstack_ipv6=True):
+        os.seteuid(0)
+        wait_for("go", "go")
+
+
+def dial_from(ports: str, *pairs: str) -> None:
+    """Dials each OWN,SITE from these ports. OWN may be empty."""
+    for port, pair in itertools.product(ports.split(","), pairs):
+        own, site = pair.split(",")
+        with socket.socket(socket.AF_INET6 if ":" in site else socket.AF_INET) as attempt:
+            attempt.settimeout(0.2)
+            attempt.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+            attempt.bind((own, int(port)))
+            attempt.connect_ex((site, PORT))
+
+
+def as_user(function: str, *arguments: str) -> None:
+    # Lookups import this codec, from a folder that the user may not be able to read.
+    "a".encode("idna")
+    os.setuid(1000)
+    globals()[function](*arguments)
+
+
 def look_up(domain, count):
     for number in range(int(count)):
         print(socket.gethostbyname(f"site{number}.{domain}.example"))
