@@ -831,7 +831,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [turns 4](bugs/bug-turns-4-repeated-orders.md) | Beside a second device, all connections are reset | Fixed |
 | [checks 3, a halt](bugs/bug-checks-3-channel-given-back-in-a-halt.md) | A client gives back a channel during a halt | Fixed |
 | [W14](bugs/bug-w14-renewals-past-a-fifth.md) | A client renews a channel past a fifth of its wallet | Fixed |
-| [D13](bugs/bug-d13-sites-change-exit.md) | A site changes its exit though that path still works | Open |
+| [D13](bugs/bug-d13-sites-change-exit.md) | A site changes its exit though that path still works | Partly fixed |
 | [checks 1](bugs/bug-checks-1-restored-probers-balance.md) | A prober's restored wallet does not know its balance | Fixed |
 | [checks 2](bugs/bug-checks-2-slow-uploads.md) | Two uploads outlast their application's timeout | Open |
 | [checks 3](bugs/bug-checks-3-credit-unaccounted-for.md) | One note is missing from the books after a restore | Not a bug |
@@ -858,7 +858,8 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [datagrams 1](bugs/bug-datagrams-1-helpers-of-another-family.md) | An IPv6 relay makes IPv4 relays unreachable | Fixed |
 | [datagrams 2](bugs/bug-datagrams-2-flow-outlives-its-address.md) | A UDP flow stays dead, and paid for, after its exit's address changes | Fixed |
 | [datagrams 4](bugs/bug-datagrams-4-renumbered-within-a-prefix.md) | An IPv6 relay announces an address that it has lost | Fixed |
-| [datagrams 6](bugs/bug-datagrams-6-source-bypassed.md) | An exit's `source` is bypassed | Partly fixed |
+| [datagrams 6](bugs/bug-datagrams-6-source-bypassed.md) | An exit's `source` is bypassed | Fixed |
+| [bypass 1](bugs/bug-bypass-1-list-lost-at-a-restart.md) | A bypass list that was set on the page is lost at a restart | Fixed |
 | [datagrams 11](bugs/bug-datagrams-11-nat66.md) | Behind NAT66, a relay announces the first address of its /56 | Fixed |
 | [families 1 to 3](bugs/bug-families-1-3-new-ipv6-addresses.md) | A new IPv6 address costs a relay its invitations or its users | Partly fixed |
 | [branches 1](bugs/bug-branches-1-kept-witness-down.md) | A restore waits for one witness of four | Fixed |

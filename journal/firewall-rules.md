@@ -34,6 +34,32 @@ An outside test found where this still loses (one run each, on crowded cores). W
 
 Left: the verdict is not saved, so each start and each half hour meets the freeze again. A limit over 40 kB is left to the old rule.
 
+## Two hops among frozen relays
+
+On virtual time, a newcomer with two hops asked at once for 300 kB, with 4 of 6 relays frozen. The logs showed four causes:
+
+1. **Opening a channel takes more than 16 kB.** A call keeps the routes that it began with, so it waited out 15 s on a frozen relay, and later openings queued behind it. While any relay seems frozen, requests now also go by the best other session.
+2. **The planner waited for that opening,** and closed good first hops as unneeded. A path that is being built through a suspect relay no longer counts.
+3. **Exits used up the clean relays.** Up to three were paid behind frozen first hops, and an exit can never be dialled. The client now makes do with one until a first hop has carried 40 kB. If all first hops are frozen, it dials an exit that it paid in this run and has given no connection, at the cost of that channel.
+4. **An idle frozen session was resumed every 1.5 s,** since each resumption replayed more than the limit. It is now closed if another relay is open.
+
+| Seeded runs | Frozen after | Pages lost | Slowest other page | Most dials to a relay |
+| --- | --- | ---: | ---: | ---: |
+| Before | 16 kB | 4 of 12 | 46.7 s | 15 |
+| Before | 32 kB | 3 of 12 | 62.2 s | 18 |
+| With 1, 2 and the dial of 3 | 16 kB | 0 of 12 | 9.7 s | 25 |
+| The same | 32 kB | 1 of 12 | 8.7 s | 21 |
+| With all | 16 kB | 0 of 24 | 9.7 s | 4 |
+| With all | 32 kB | 0 of 24 | 7.0 s | 5 |
+
+The changes of the middle rows were not measured apart. `status` now says "not connected", and why, when every path is frozen.
+
+Left:
+
+- With 2 of 3 relays frozen, 7 of 12 pages were lost, as 7 were before. In the run that we read, both frozen relays had seen the address, so no private path existed.
+- A user whose only clean relays have both been asked for a site is stuck too.
+- With `hops = "one"`, a download that began on a frozen exit arrives whole, at about 2 kB/s. `status` says so, and new sites prefer an exit that has carried 40 kB. Going round would charge her twice, which she has ruled out, and a reset would lose what does arrive.
+
 ## Pacing
 
 Spare lanes were dialled together, so 47 of 95 connections began within 400 ms of another to that relay. Now a client's dials to one address take turns, 0.6 to 0.75 s apart: 0 of 96, and the least gap in 252 was 608 ms.

@@ -33,3 +33,12 @@ the old `wallet.dialled` is copied beside the key, or the user gives `--accept-l
 All three were only reasoned about. The log's format is now 5. One of format 4 counts as complete, so a wallet that an earlier release has restored and run is not asked. A copied log that is out of date passes too.
 
 Tests: `a_relay_that_a_lost_device_only_dialled_is_not_the_exit`, now of the refusal, both `a_restored_phrase_has_two_hops_…`, and `a_log_of_format_4_keeps_its_dials_and_counts_as_complete`.
+
+### Accepting the risk left no exit
+
+An outside test restored a phrase with `--accept-lost-dials`, on a network whose only exit took second hops. The recovery found her channel there, took that for a gap in the log, and ruled the exit out for good.
+
+The log now records the acceptance. A recovered channel is still given up, but then rules its relay out only if it was not a hidden one, the relay can be dialled, and another exit is known. Without the flag nothing changes, since an older client may have dialled even such an exit.
+The flag does not undo a gap that an earlier start has logged. Test: `a_user_who_accepts_lost_dials_keeps_an_exit_that_she_only_reached_by_a_first_hop`.
+
+We looked again for a rule that would catch a copied key. A key with no log is also what `found --key` and a devnet make, and an old backup has a log that looks whole. So that case stays open.

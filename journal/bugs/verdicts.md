@@ -550,7 +550,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | turns 4 | Beside a second device, all connections are reset | Fixed: [entry](bug-turns-4-repeated-orders.md) |
 | checks 3 | A client gives back a channel during a halt | Fixed: [entry](bug-checks-3-channel-given-back-in-a-halt.md), for a halt that it can recognise |
 | W14 | A client renews a channel past a fifth of its wallet | Fixed: [entry](bug-w14-renewals-past-a-fifth.md) |
-| D13 | A site changes its exit though that path still works | Open ([entry](bug-d13-sites-change-exit.md)). Expected to fail: `a_site_that_downloads_keeps_its_good_exit_when_a_path_is_added` |
+| D13 | A site changes its exit though that path still works | Partly fixed ([entry](bug-d13-sites-change-exit.md)). Left: a site leaves an exit where its own long download was slow, even if the site was the slow one. Expected to fail: `a_site_that_is_slow_itself_keeps_its_exit` |
 | trails lead | A restore just after a restart does not heal | Fixed: [entry](bug-trails-lead-restore-just-after-a-restart.md) |
 | mends 1 | A backup that spans a restarted log's first snapshot loses an epoch, or halts | Fixed: [entry](bug-mends-1-epoch-before-the-first-snapshot.md) |
 | mends 2 | A restore before a restarted log's first cosignature stays `rolled_back` | It halts, says so, and loses nothing by [the way out](../recovery.md): `a_restart_that_no_witness_has_cosigned_is_restored_by_another` |
@@ -578,7 +578,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | datagrams 1 | An IPv6 relay makes IPv4 relays unreachable | Fixed: [entry](bug-datagrams-1-helpers-of-another-family.md) |
 | datagrams 2 | A UDP flow stays dead, and paid for, after its exit's address changes | Fixed: [entry](bug-datagrams-2-flow-outlives-its-address.md) |
 | datagrams 4 | An IPv6 relay announces an address that it has lost | Fixed: [entry](bug-datagrams-4-renumbered-within-a-prefix.md) |
-| datagrams 6 | An exit's `source` is bypassed | Fixed: [entry](bug-datagrams-6-source-bypassed.md). Left: a `source` that is also the address in `listen` |
+| datagrams 6 | An exit's `source` is bypassed | Fixed: [entry](bug-datagrams-6-source-bypassed.md) |
 | datagrams 11 | Behind NAT66, a relay announces the first address of its /56 | Fixed: [entry](bug-datagrams-11-nat66.md) |
 | families 1a | A new IPv6 address costs a relay the rendezvous that its invitations name | Fixed: [entry](bug-families-1-3-new-ipv6-addresses.md) |
 | families 1b | Between two firewalls, an invitation fails after the relay's next IPv6 address | Open ([entry](bug-families-1-3-new-ipv6-addresses.md)) |
@@ -623,7 +623,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | stops 6 | A second signal within 0.2 s of the first cuts an upload, and the stop succeeds | Fixed: [entry](bug-n202-a-stop-cuts-an-answered-upload.md) |
 | stops 7 | A stop succeeds though it let an upload finish whose exit had just died | Fixed: [entry](bug-n202-a-stop-cuts-an-answered-upload.md) |
 | stops 8 | A busy client's stop drops plain requests that it had not read, and succeeds | Fixed: [entry](bug-n202-a-stop-cuts-an-answered-upload.md) |
-| routes 1 | After a crash and a reload, a dial from an ended server's port, or a tied socket to port 65535, goes out directly | Open, with no test: [entry](../routes-fail-closed.md) |
+| routes 1 | After a crash and a reload, a dial from an ended server's port, or a tied socket to port 65535, goes out directly | Fixed for programs that are not root's: [entry](../routes-fail-closed.md#dials-from-an-ended-servers-port-and-to-port-65535). Expected to fail: `not_even_root_dials_from_an_ended_servers_port_after_a_crash_and_a_firewall_reload` |
 | leaving 1 | `unstake relay` does not wait for receipts that the relay has yet to claim | Fixed: [entry](../held-pay.md) |
 | counts 1 | A relay that is killed in a halt forgets up to a minute of what it carried, and its statement shows none of those receipts | Fixed: [entry](../receipt-log.md#the-count-of-what-was-carried) |
 | backups 10 | `restore` cannot put back a `handover.bin` that is named without a folder | Fixed, with no test. The empty parent of that path was opened as a folder. |
@@ -638,7 +638,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | backups 12 | Nodes do not follow a restart after a repeated ceremony, or on a first day with a witness replaced | Fixed: [entry](../recovery.md#restarts-that-nodes-did-not-follow) |
 | routes 2 | A kill while the gate is being set again leaves none | Fixed, except at a start: [entry](../routes-fail-closed.md) |
 | hello 1 | Bytes that follow a hello inside its record reach the site twice when the connection moves | Fixed: [entry](../firewall-rules.md#a-silent-exit) |
-| freezes 1 | With most relays frozen, a first page over two hops or a first download over one can be lost, and `status` says "connected" | Open, with no test: [entry](../firewall-rules.md#a-connection-that-freezes-after-16-kb) |
+| freezes 1 | With most relays frozen, a first page over two hops or a first download over one can be lost, and `status` says "connected" | Fixed for two hops, and for `status`: [entry](../firewall-rules.md#two-hops-among-frozen-relays). Left: with one hop that download crawls. Expected to fail: `with_one_hop_a_download_from_a_frozen_exit_is_prompt` |
 | rest 2 | An idle client does not always rest while the ledger is unreachable | Fixed: the wallet's retries looked like uploads, and each began the 45 s again. Its test failed on 9 of 30 seeds, and now on none. We first blamed a granted opening, and then a missing timer |
 | backups 13 | Replaced witnesses, emptied with the validators, are appointed again and let settled epochs change | Fixed, and tested only in the simulation: [entry](../forgetful-witnesses.md) |
 | backups 14 | Empty and old disks on over a third of the witnesses, or founders' images from before a restart with its new witnesses emptied, drop payments silently | Fixed for empty disks, and for a restart that declared no loss: [entry](../forgetful-witnesses.md). No fix possible for old disks on over a third, or for a founding that is undone on every disk. Expected to fail: `validators_notice_that_over_a_third_of_the_witnesses_have_old_disks`, `founders_notice_that_they_and_every_witness_have_gone_back_to_the_founding` |
@@ -655,7 +655,8 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | alerts 1 | `UsersCutOff` clears while the blackout lasts, after 6 hours at most | Fixed, and so is `CountryCutOff`: [entry](../blackouts.md#the-alert) |
 | era change | A row that is read just as an era begins makes a validator call its epoch's file damaged, and fetch it again | Fixed: `an_era_that_begins_during_a_read_does_not_make_a_sound_file_look_damaged`. The cause was found by reading, after one failed run |
 | first era | On a network founded at version 4, released relays and clients know of no witnesses for 13 weeks, and not for a day | Fixed: [entry](bug-j84-to-j86-old-keys.md) |
-| bypass 1 | A `bypass` that was set by `/v1/tun` gives way to `client.toml` at a restart | Open, with no test |
+| bypass 1 | A `bypass` that was set by `/v1/tun` gives way to `client.toml` at a restart | Fixed: [entry](bug-bypass-1-list-lost-at-a-restart.md) |
+| restores of dials 1 | `--accept-lost-dials` leaves a restored user with no exit | Fixed: [entry](bug-p8-forgotten-dials.md#accepting-the-risk-left-no-exit) |
 | probers 1 | After every prober was paused for 15 s, none probed for five epochs | Open. It showed in 1 of 7 runs, whose logs were not kept, and reading found no cause. |
 | passes 1 | A client that was off for over a day can buy a pass that it does not need | Fixed: [entry](bug-passes-1-bought-without-the-ledger.md) |
 | money 1 | An outside check (seed 9701, at fa889ef9) could not find 64 MiB of a restored wallet | Not a bug: the check adds up readings from before and after a withdrawal ([entry](bug-checks-3-credit-unaccounted-for.md#seed-9701)) |

@@ -158,12 +158,12 @@ impl Client {
         if config.hops == Hops::Two && !lost.is_empty() {
             return Err(StartError::LostDials(lost));
         }
-        if let Some(account) = account.filter(|account| !dial_log.is_complete(*account)) {
+        if let Some(account) = account {
             if config.accept_lost_dials {
-                dial_log.assume_complete(account);
+                dial_log.accept_gaps(account);
                 // If this fails, the user is only asked again.
                 dial_log.save().await.ok();
-            } else if config.hops == Hops::Two {
+            } else if config.hops == Hops::Two && !dial_log.is_complete(account) {
                 return Err(StartError::RestoredWithoutDials(config.key.with_extension("dialled")));
             }
         }

@@ -76,6 +76,16 @@ pub enum ConnectError {
     NoRelay,
     #[error("no relay could be reached; check this device's connection, or use a newer invitation")]
     RelaysUnreachable,
+    #[error(
+        "frozen: a firewall stops each connection to the relays in use after a few kB, so pages crawl; others are \
+         being looked for, and a newer invitation may help"
+    )]
+    Frozen,
+    #[error(
+        "frozen exit: a firewall stops each connection to it after a few kB, so what began there crawls; start that \
+         again, or use `--hops auto`, which can go round"
+    )]
+    FrozenExit,
     #[error("no exit: none that is known allows this destination")]
     NoExit,
     #[error(

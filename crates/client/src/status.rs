@@ -17,7 +17,7 @@ pub struct Status {
     pub account: AccountId,
     /// The epoch that it should be by now.
     pub epoch: Option<Epoch>,
-    /// Whether a connection could be made at once.
+    /// Whether a connection could be made at once, by a path that no firewall freezes.
     pub ready: bool,
     /// What last went wrong, unless something has gone right since.
     pub trouble: Option<String>,

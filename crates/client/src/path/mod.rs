@@ -385,6 +385,14 @@ impl Paths {
         let epoch = wallet.epoch();
         let trouble = self.trouble(wallet);
         let state = self.state.lock();
+        let is_frozen = state.pool.is_every_path_frozen();
+        let freeze = if is_frozen {
+            Some(ConnectError::Frozen)
+        } else {
+            state.pool.has_stranded_connections().then_some(ConnectError::FrozenExit)
+        };
+        // Without credit, no other relay can be paid.
+        let trouble = trouble.clone().filter(ConnectError::is_empty_wallet).or(freeze).or(trouble);
         let has_session = state.pool.is_ready() || state.pool.direct_sessions().next().is_some();
         let have_relays_failed = match trouble {
             None => state.departures > 0 && !has_session,
@@ -423,7 +431,7 @@ impl Paths {
             network: wallet.network().id(),
             account: wallet.account(),
             epoch,
-            ready: state.pool.is_ready(),
+            ready: state.pool.is_ready() && !is_frozen,
             trouble: trouble.as_ref().map(ToString::to_string),
             is_out_of_credit: trouble.as_ref().is_some_and(ConnectError::is_empty_wallet),
             locked: None,

@@ -108,7 +108,8 @@ impl Supervisor {
     /// its relay has, by whatever dial.
     ///
     /// A recovered channel that the log neither has nor expects shows a gap in it. Its relay may have seen the
-    /// address or the destinations, so with two hops it is no exit, and is not shown that channel again.
+    /// address or the destinations, so with two hops it is no exit, and is not shown that channel again. If the user
+    /// has accepted such gaps, it is ruled out only if the channel was not a hidden one, and she can do without it.
     fn keep_channels_in_their_roles(&self) {
         let wallet = &self.treasury.wallet;
         // These are read first, so that one which is recovered meanwhile cannot pass for this device's.
@@ -126,8 +127,13 @@ impl Supervisor {
                 }
             }
             if found.is_empty() || !found.iter().all(|&id| log.is_exit_channel(id)) {
-                log.assume_dialled(relay);
-                is_changed = true;
+                let was_hidden = found.iter().all(|&id| wallet.lane_of(id) == Some(Lane::Hidden));
+                if !log.are_gaps_accepted(wallet.account())
+                    || !was_hidden && roster.can_spare_exit(relay)
+                {
+                    log.assume_dialled(relay);
+                    is_changed = true;
+                }
                 spoilt.extend(found);
             }
         }
@@ -266,6 +272,8 @@ impl Supervisor {
         let current: BTreeMap<_, _> = {
             let state = self.paths.state.lock();
             let tunnel = |id| Some((id, state.hops.get(&id)?.session.as_ref()?.tunnel().clone()));
+            let way = state.pool.way_past_freezes().and_then(tunnel);
+            self.access.freeze_bypass.set(way.map(|(_, tunnel)| tunnel));
             state.pool.direct_sessions().filter_map(tunnel).collect()
         };
         for (_, gone) in session_routes.iter().filter(|(id, _)| !current.contains_key(id)) {

@@ -32,6 +32,7 @@ use tollgate_uplink::{Direct, GatewayKeys, Route, Uplink};
 use tollgate_wallet::{Introduction, Invitation};
 
 use super::dial_log::DialLog;
+use super::freeze_bypass::FreezeBypass;
 use super::greeting::greet;
 use super::links::LinkCache;
 use super::membership;
@@ -47,6 +48,7 @@ pub struct Access {
     account_uplink: Uplink,
     pub(crate) roster: Arc<Mutex<RelayTable>>,
     pub(crate) links: LinkCache,
+    pub(crate) freeze_bypass: FreezeBypass,
     session_routes: Mutex<Vec<(Tunnel, Arc<dyn Route>)>>,
     validators: Vec<Arc<dyn Route>>,
     fallback: Arc<dyn Route>,
@@ -186,12 +188,14 @@ impl Access {
             gateway_keys.learn(&key);
         }
 
+        let freeze_bypass = FreezeBypass::default();
         let fallback = FallbackRoute {
             roster: roster.clone(),
             links: links.clone(),
             spares_exits,
             caller,
             unanswered: Mutex::default(),
+            freeze_bypass: freeze_bypass.clone(),
         };
         endpoints.shuffle(&mut tollgate_runtime::rng());
         let direct = |endpoint| {
@@ -211,6 +215,7 @@ impl Access {
             account_uplink,
             roster,
             links,
+            freeze_bypass,
             session_routes: Mutex::default(),
             validators,
             fallback,
@@ -330,7 +335,8 @@ impl Access {
     /// The newest comes first, as the one most lately known to be there.
     pub(crate) fn add_session_route(&self, tunnel: &Tunnel) {
         self.uplink.latest().inspect(|tip| self.gateway_keys.observe_checkpoint(tip));
-        let route = self.gateway_keys.through(SessionRoute(tunnel.clone()));
+        let route =
+            self.gateway_keys.through(SessionRoute(tunnel.clone(), self.freeze_bypass.clone()));
         let route = hooked(self.hook.as_ref(), Arc::new(route));
         self.change_session_routes(|session_routes| {
             session_routes.retain(|(other, _)| other.relay() != tunnel.relay());
@@ -463,12 +469,13 @@ fn hooked(hook: Option<&RouteHook>, route: Arc<dyn Route>) -> Arc<dyn Route> {
 }
 
 /// Through a relay that is in use.
-struct SessionRoute(Tunnel);
+struct SessionRoute(Tunnel, FreezeBypass);
 
 #[async_trait]
 impl Route for SessionRoute {
     async fn exchange(&self, request: Bytes) -> Result<Bytes, RpcError> {
-        self.0.rpc(request).await.map_err(unanswered)
+        let exchange = async { self.0.rpc(request.clone()).await.map_err(unanswered) };
+        self.1.beside(Some(self.0.relay()), request.clone(), exchange).await
     }
 }
 
@@ -481,6 +488,7 @@ struct FallbackRoute {
     caller: Caller,
     /// When each relay was last dialled or asked, unless it brought an answer. It may be cut off from the validators.
     unanswered: Mutex<BTreeMap<RelayId, Instant>>,
+    freeze_bypass: FreezeBypass,
 }
 
 impl FallbackRoute {
@@ -530,11 +538,8 @@ impl FallbackRoute {
         let attempts: FuturesUnordered<_> = (0..).zip(contacts).map(connect).collect();
         attempts.filter_map(std::future::ready).next().await
     }
-}
 
-#[async_trait]
-impl Route for FallbackRoute {
-    async fn exchange(&self, request: Bytes) -> Result<Bytes, RpcError> {
+    async fn exchange_by_link(&self, request: Bytes) -> Result<Bytes, RpcError> {
         let ready = self.links.ready(|relay| self.last_unanswered(relay));
         let (relay, link) = match ready {
             Some(ready) => ready,
@@ -550,6 +555,13 @@ impl Route for FallbackRoute {
             self.unanswered.lock().remove(&relay);
         }
         Ok(reply)
+    }
+}
+
+#[async_trait]
+impl Route for FallbackRoute {
+    async fn exchange(&self, request: Bytes) -> Result<Bytes, RpcError> {
+        self.freeze_bypass.beside(None, request.clone(), self.exchange_by_link(request)).await
     }
 }
 

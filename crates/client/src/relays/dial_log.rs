@@ -51,7 +51,16 @@ struct Contents {
     /// [mark](secret_mark).
     exit_channels: Vec<ChannelId>,
     /// For each key that has used this log, whether the log has all of its dials.
-    is_complete: BTreeMap<AccountId, bool>,
+    coverage: BTreeMap<AccountId, Coverage>,
+}
+
+/// Where two copies differ, the later variant counts.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+enum Coverage {
+    Incomplete,
+    Complete,
+    /// The user accepts that dials are missing.
+    GapsAccepted,
 }
 
 impl DialLog {
@@ -98,7 +107,9 @@ impl DialLog {
             current.spares_exits = !Self::lost_copies(owner, folder).is_empty();
         }
         if let Some(account) = account {
-            current.is_complete.entry(account).or_insert_with(|| !Wallet::is_restored(folder));
+            current.coverage.entry(account).or_insert_with(|| {
+                if Wallet::is_restored(folder) { Coverage::Incomplete } else { Coverage::Complete }
+            });
         }
         Ok(Self {
             current: Arc::new(Mutex::new(current)),
@@ -120,12 +131,21 @@ impl DialLog {
 
     /// Whether it has every dial of this key, as far as can be known.
     pub fn is_complete(&self, account: AccountId) -> bool {
-        self.current.lock().is_complete.get(&account) != Some(&false)
+        self.current.lock().coverage.get(&account) != Some(&Coverage::Incomplete)
     }
 
-    /// For a key that has just been made, or whose user accepts that dials are missing.
+    /// For a key that has just been made.
     pub fn assume_complete(&self, account: AccountId) {
-        self.current.lock().is_complete.insert(account, true);
+        self.current.lock().coverage.insert(account, Coverage::Complete);
+    }
+
+    /// The user of this key would rather have an exit that may have seen her address than none.
+    pub fn accept_gaps(&self, account: AccountId) {
+        self.current.lock().coverage.insert(account, Coverage::GapsAccepted);
+    }
+
+    pub fn are_gaps_accepted(&self, account: AccountId) -> bool {
+        self.current.lock().coverage.get(&account) == Some(&Coverage::GapsAccepted)
     }
 
     /// For a command whose log the key's client would never read.
@@ -267,12 +287,13 @@ impl Contents {
     fn load(path: &Path, account: Option<AccountId>) -> Result<Option<Self>, FileError> {
         match files::load(path, DialLog::FORMAT) {
             Err(FileError { problem: Problem::Format { found: 4, .. }, .. }) => {
-                let is_complete = account.into_iter().map(|account| (account, true)).collect();
+                let coverage =
+                    account.into_iter().map(|account| (account, Coverage::Complete)).collect();
                 Ok(files::load(path, 4)?.map(|(spares_exits, dialled, exit_channels)| Self {
                     spares_exits,
                     dialled,
                     exit_channels,
-                    is_complete,
+                    coverage,
                 }))
             }
             loaded => loaded,
@@ -283,8 +304,9 @@ impl Contents {
         self.spares_exits |= other.spares_exits;
         append_new(&mut self.dialled, other.dialled);
         append_new(&mut self.exit_channels, other.exit_channels);
-        for (account, is_complete) in other.is_complete {
-            *self.is_complete.entry(account).or_default() |= is_complete;
+        for (account, theirs) in other.coverage {
+            let own = self.coverage.entry(account).or_insert(theirs);
+            *own = theirs.max(*own);
         }
     }
 }

@@ -5,6 +5,7 @@ pub(crate) mod complaints;
 pub(crate) mod dial_log;
 pub(crate) mod directory;
 pub(crate) mod entry;
+mod freeze_bypass;
 mod greeting;
 pub(crate) mod links;
 mod longevity;

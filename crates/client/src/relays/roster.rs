@@ -163,6 +163,16 @@ pub(crate) struct RelayTable {
 }
 
 impl RelayTable {
+    /// Whether a relay can be dialled, and another exit is known that has not been.
+    pub fn can_spare_exit(&self, relay: RelayId) -> bool {
+        let relays = &self.known.relays;
+        let is_other_exit = |(&id, entry): (&RelayId, &Entry)| {
+            id != relay && entry.exit.is_some() && !self.history(entry).is_dialled
+        };
+        relays.get(&relay).is_some_and(|entry| !entry.is_second_hop_only())
+            && relays.iter().any(is_other_exit)
+    }
+
     /// A seized device gives away no more than this. As many approved exits are kept apart, since their addresses are no secret.
     const MAX_RELAYS: usize = 32;
     /// In a full table, invitations' relays displace others only until they are this many.

@@ -252,6 +252,26 @@ async fn a_hidden_channel_that_an_old_log_does_not_expect_still_costs_its_exit()
 }
 
 #[simulated]
+async fn a_user_who_accepts_lost_dials_keeps_an_exit_that_she_only_reached_by_a_first_hop() {
+    for (old_hops, is_second_hop_only) in [(Hops::Two, false), (Hops::Auto, true)] {
+        let mut world = World::new(&[false]).await;
+        world.second_hop_only = is_second_hop_only;
+        world.add_wired(1, true).await;
+        let client = world.client(invited_to(&world, &[0, 1], "lost", old_hops), 1).await;
+        world.fetch(&client, 1000).await.unwrap();
+        let exit = world.relays[1].id();
+        let used = client.wallet().channels().into_iter().find(|it| it.relay == exit).unwrap().id;
+        client.stop().await.unwrap();
+        drop(client);
+        let config = invited_to(&world, &[0, 1], "new", Hops::Two);
+        let client = world.client(Config { accept_lost_dials: true, ..config }, 0).await;
+        until("the recovery", || client.wallet().known_balance().is_some()).await;
+        world.fetch(&client, 1000).await.unwrap();
+        assert!(client.wallet().channels().iter().all(|it| it.id != used || !it.open));
+    }
+}
+
+#[simulated]
 async fn an_exit_that_was_dialled_while_the_client_was_off_is_not_shown_its_channel_again() {
     let mut world = World::new(&[false, true]).await;
     let config = invited_to(&world, &[0, 1], "data", Hops::Two);

@@ -1,7 +1,10 @@
 //! Which path carries a new connection, and what its fate says of that path.
 //!
-//! A site stays on its exit while that path is good, since logins are often tied to an address. It leaves one
-//! that is only slow once a download of its own has taken long. A new site goes where it can expect the most: `quality / (1 + other sites that are downloading there)`.
+//! A site stays on its exit while that path works, since logins are often tied to an address. It never moves to share
+//! the load out. It leaves a path that is only slow once a long download of its own has been slow there, and a relay
+//! that is no longer dealt once it has downloaded much from it.
+//!
+//! A new site goes where it can expect the most: `quality / (1 + other sites that are downloading there)`.
 //! A path that has not been timed wins a tie, so each is tried without any being favoured by its score.
 //! Ties among the rest are drawn at random, and are common, since speed counts only up to a point
 //! (`demand.rs`). Two hops are taken only if they are worth their price (`length.rs`).
@@ -15,6 +18,7 @@ use rand::seq::IndexedRandom;
 use tollgate_protocol::{ByteCount, RelayId};
 use tollgate_runtime::Instant;
 
+use super::health::POOR;
 use super::reputation::Evidence;
 use super::{Opening, Pool, Relay, ServiceRecord, SessionId, Stopwatch, Transfer};
 use crate::wire;
@@ -100,10 +104,11 @@ pub(super) enum Unanswered {
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Pin {
     exit: RelayId,
-    placed: Instant,
     used: Instant,
-    /// One of its downloads has lasted a whole lap.
-    is_bulk: bool,
+    /// Bytes a second in its last download from this exit that lasted a whole lap.
+    speed: Option<f64>,
+    /// What it has downloaded from this exit by a relay that was no longer dealt.
+    undealt_bytes: ByteCount,
     /// A slow site makes every path look slow, and must not be chased from exit to exit.
     settled_until: Instant,
 }
@@ -119,9 +124,8 @@ impl Pool {
     /// Streams that are kept for a session's own use.
     const OWN_STREAMS: usize = 16;
     const MAX_PINS: usize = 1024;
-    /// When a path is added, a site that downloads in bulk moves there between connections if it can
-    /// expect under this share of that where it is. Three such sites against one just qualify.
-    const CROWDED_OUT: f64 = 0.7;
+    /// A site may download so many opening fees' worth by a relay that is no longer dealt, which is a few pages.
+    const UNDEALT_FEES: u64 = 8;
     /// Expectations that are within this factor differ by chance.
     const AS_GOOD: f64 = 0.9;
     /// A path that is running out gives way to one with this many times its money.
@@ -232,7 +236,9 @@ impl Pool {
         let id = self.take_id();
         let site = to.site.clone();
         let connection = Connection { site, active: now, unanswered: None };
-        self.sessions.get_mut(&path)?.connections.insert(id, connection);
+        let session = self.sessions.get_mut(&path)?;
+        session.connections.insert(id, connection);
+        self.relays.get_mut(&session.relay)?.is_unused = false;
         Some(Assignment { path, connection: id })
     }
 
@@ -266,9 +272,8 @@ impl Pool {
             ConnectionEvent::Timed(transfer) => {
                 connection.active = now;
                 self.demand.record(transfer);
-                if let Some(pin) = self.pins.get_mut(&connection.site) {
-                    pin.is_bulk |= transfer.duration >= Stopwatch::LAP;
-                }
+                let site = connection.site.clone();
+                self.record_download(&site, at.path, transfer);
                 // Either hop may be the slow one.
                 for hop in self.hops(at.path) {
                     self.observe(self.sessions[&hop].relay, Evidence::Timed(transfer), now);
@@ -422,36 +427,54 @@ impl Pool {
         if home == best || now < pin.settled_until || !self.is_good(best) {
             return true;
         }
-        let share = |path| self.share(path, self.rivals(path, site, now));
         let is_in_use = self.sessions[&home].connections.values().any(|open| open.site == site);
-        let is_crowded_out = pin.is_bulk
-            && self.sessions[&best].funded > Some(pin.placed)
-            && self.rivals(home, site, now) > 0
-            && share(home) < Self::CROWDED_OUT * share(best);
         let length = |path| self.hops(path).count();
         let has_wrong_length = length(best) != length(home)
             && (self.class(best), length(best)) < (self.class(home), length(home));
-        let is_good_enough = self.is_good(home) || !pin.is_bulk && self.is_only_slow(home);
-        is_good_enough && (is_in_use || !(is_crowded_out || has_wrong_length))
+        self.is_good_enough(home, pin) && (is_in_use || !has_wrong_length)
     }
 
-    /// Until when a path that is only slow is kept for the sites that have not had to wait for it.
+    /// Whether a site has no reason of its own to leave a path, even if new sites avoid it.
+    fn is_good_enough(&self, path: SessionId, pin: Pin) -> bool {
+        let allowed = self.params.open_fee.buys().0.saturating_mul(Self::UNDEALT_FEES);
+        let has_waited = self.relative_to(path, pin.speed, ServiceRecord::conclusive_speed) <= POOR;
+        self.is_good(path)
+            || self.is_only_avoided(path) && !has_waited && pin.undealt_bytes.0 < allowed
+    }
+
+    /// Until when a path that new sites avoid is kept for those that stay on it.
     pub(super) fn needed_by_sites_until(&self, path: SessionId) -> Option<Instant> {
         let exit = self.sessions[&path].relay;
-        let pins = self.pins.values().filter(|pin| pin.exit == exit && !pin.is_bulk);
-        let used = self.is_only_slow(path).then(|| pins.map(|pin| pin.used).max())??;
-        Some(used + self.epoch())
+        let pins = self.pins.values().filter(|pin| pin.exit == exit);
+        let staying = pins.filter(|&&pin| self.is_good_enough(path, pin));
+        Some(staying.map(|pin| pin.used).max()? + self.epoch())
+    }
+
+    fn record_download(&mut self, site: &str, path: SessionId, transfer: Transfer) {
+        let exit = self.sessions[&path].relay;
+        let is_displaced = self.is_displaced(path);
+        let Some(pin) = self.pins.get_mut(site).filter(|pin| pin.exit == exit) else { return };
+        if transfer.duration >= Stopwatch::LAP {
+            pin.speed = Some(transfer.bytes.0 as f64 / transfer.duration.as_secs_f64());
+        }
+        pin.undealt_bytes =
+            if is_displaced { pin.undealt_bytes + transfer.bytes } else { ByteCount::ZERO };
     }
 
     fn pin(&mut self, site: &str, path: SessionId, now: Instant) {
         let exit = self.sessions[&path].relay;
         let epoch = self.epoch();
+        let new = Pin {
+            exit,
+            used: now,
+            speed: None,
+            undealt_bytes: ByteCount::ZERO,
+            settled_until: now,
+        };
         if let Some(pin) = self.pins.get_mut(site) {
             if pin.exit != exit {
-                pin.placed = now;
-                pin.settled_until = now + epoch;
+                *pin = Pin { settled_until: now + epoch, ..new };
             }
-            pin.exit = exit;
             pin.used = now;
             return;
         }
@@ -461,10 +484,7 @@ impl Pool {
                 self.pins.remove(&site);
             }
         }
-        self.pins.insert(
-            site.to_owned(),
-            Pin { exit, placed: now, used: now, is_bulk: false, settled_until: now },
-        );
+        self.pins.insert(site.to_owned(), new);
     }
 }
 

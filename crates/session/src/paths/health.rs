@@ -147,22 +147,28 @@ impl Pool {
 
     /// From 0 to 1. A path that has not been timed counts as being as fast as the best.
     pub(super) fn quality(&self, path: SessionId, read: ReadSpeed) -> f64 {
-        let scores = self.hops(path).map(|hop| self.relay_of(hop).candidate.score);
-        let speed = self.relative(self.speed(path, read), scores.min().flatten(), read);
+        let speed = self.relative_to(path, self.speed(path, read), read);
         let reliability = self.relay_of(path).reputation.service().reliability();
-        speed * reliability * if self.is_to_be_left(path) { POOR } else { 1.0 }
+        let is_avoided = self.is_to_be_left(path) || self.is_displaced(path);
+        speed * reliability * if is_avoided { POOR } else { 1.0 }
+    }
+
+    /// A speed as a share of what this path should give.
+    pub(super) fn relative_to(&self, path: SessionId, speed: Option<f64>, read: ReadSpeed) -> f64 {
+        let scores = self.hops(path).map(|hop| self.relay_of(hop).candidate.score);
+        self.relative(speed, scores.min().flatten(), read)
     }
 
     fn is_to_be_left(&self, path: SessionId) -> bool {
-        self.is_displaced(path)
+        self.is_outlived(path)
             || self.is_draining(path)
             || self.is_wasteful(path)
             || self.has_frozen_hop(path)
             || self.is_credit_blocked(path)
     }
 
-    /// Whether nothing but its speed can be wrong with a path.
-    pub(super) fn is_only_slow(&self, path: SessionId) -> bool {
+    /// Whether nothing can be wrong with a path but its speed, or that one of its relays is no longer dealt.
+    pub(super) fn is_only_avoided(&self, path: SessionId) -> bool {
         self.is_open(path) && self.is_reliable(path) && !self.is_to_be_left(path)
     }
 
@@ -197,7 +203,9 @@ impl Pool {
             }
             _ if self.is_wasteful(id) => Closing::Failing(Stall::Abandoned),
             _ if self.sessions[&id].status.is_draining => Closing::Draining,
-            _ if self.is_draining(id) || self.is_displaced(id) => Closing::Unneeded,
+            _ if self.is_draining(id) || self.is_displaced(id) || self.is_outlived(id) => {
+                Closing::Unneeded
+            }
             _ => Closing::Slow,
         }
     }
@@ -272,11 +280,13 @@ impl Pool {
         self.hops(path).any(|hop| self.sessions[&hop].status.is_draining)
     }
 
-    fn is_displaced(&self, path: SessionId) -> bool {
-        self.hops(path).any(|hop| {
-            self.relay_of(hop).candidate.is_displaced
-                || self.sessions[&hop].is_outlived && self.is_foreign(hop)
-        })
+    pub(super) fn is_displaced(&self, path: SessionId) -> bool {
+        self.hops(path).any(|hop| self.relay_of(hop).candidate.is_displaced)
+    }
+
+    /// Whether a hop has asked for a channel that would link two purses.
+    fn is_outlived(&self, path: SessionId) -> bool {
+        self.hops(path).any(|hop| self.sessions[&hop].is_outlived && self.is_foreign(hop))
     }
 
     pub(super) fn is_foreign(&self, id: SessionId) -> bool {

@@ -40,6 +40,8 @@ pub(super) enum Class {
     /// Its length is not what the network asks for, and a good path has that length. If that is one hop, it is also
     /// so fast that two could save little time.
     Dear,
+    /// It has one hop for good, and may freeze as other relays have.
+    Unproven,
     Hindered,
 }
 
@@ -90,7 +92,12 @@ impl Pool {
                 && !self.is_hindered(other)
                 && self.is_good(other)
         };
-        if self.settings.hops != Hops::Auto {
+        if self.settings.hops == Hops::One
+            && self.knows_of_freezes()
+            && !self.relay_of(path).reputation.has_outlasted_freeze()
+        {
+            Class::Unproven
+        } else if self.settings.hops != Hops::Auto {
             Class::Plain
         } else if self.is_hindered(path) {
             Class::Hindered

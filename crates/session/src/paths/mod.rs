@@ -337,6 +337,8 @@ struct Relay {
     is_dialled: bool,
     /// It is an exit for most destinations, or the best that is known.
     is_standing_exit: bool,
+    /// It had no channel when this pool asked for one, and has been given no connection since.
+    is_unused: bool,
 }
 
 #[derive(Debug)]
@@ -441,6 +443,7 @@ impl Pool {
                 reputation: Reputation::new(history.delivery),
                 is_dialled: history.is_dialled,
                 is_standing_exit: false,
+                is_unused: false,
             });
             if relay.candidate.address != candidate.address {
                 relay.reputation.handle_new_address();

@@ -182,7 +182,9 @@ impl Pool {
         let lacks_only_an_exit =
             tally.open == 0 && self.direct_sessions().any(|id| is_bare(id) && self.is_open(id));
         for id in building {
-            if self.hops(id).any(|hop| self.sessions[&hop].is_silent()) {
+            if self.hops(id).any(|hop| self.sessions[&hop].is_silent())
+                || self.has_doubtful_entrance(id)
+            {
                 continue;
             }
             let is_prompt = !self.is_overdue(id, tally.is_urgent, clock);
@@ -303,6 +305,10 @@ impl Pool {
                 self.next_trial = clock.now + self.epoch();
             }
         }
+        let relay = self.sessions[&id].relay;
+        if self.sessions[&id].funded.is_none() && !self.is_prepaid(relay) && !self.is_carrying(id) {
+            self.relay_mut(relay).is_unused = true;
+        }
         self.update(id, |session| session.opening = Opening::Granted);
         self.actions.push_back(Action::OpenChannel(id));
     }
@@ -394,6 +400,7 @@ impl Pool {
             .chain(searches.clone().filter(|_| insists).map(|it| self.dials_besides_volunteers(it)))
             .chain(searches.map(|search| self.shared_extensions(search)))
             .chain(std::iter::once_with(|| self.converted_exits(goal, tally, clock)))
+            .chain(std::iter::once_with(|| self.unused_exits(goal, tally, clock)))
             .find(|steps| !steps.is_empty());
         if steps.is_none() && fees > 0 && tally.prompt == 0 {
             // New relays are of no use to a client that cannot afford a channel at each hop.
@@ -479,8 +486,12 @@ impl Pool {
 
     /// The relays that could be an exit behind this first hop.
     fn exits<'a>(&'a self, first: RelayId, search: Search<'a>) -> impl Iterator<Item = &'a Relay> {
+        let only = self.only_exit(search.to);
         self.relays.values().filter(move |relay| {
             relay.candidate.id != first
+                && only.is_none_or(|only| {
+                    only == relay.candidate.id || self.session_with(relay.candidate.id).is_some()
+                })
                 && relay.serves(search.to)
                 && !(self.settings.hops == Hops::Two && relay.is_dialled)
                 && self.fees_at(relay) <= search.fees
@@ -506,6 +517,7 @@ impl Pool {
                 && !self.is_exit(id)
                 && !self.leads_to_exit(id)
                 && !self.is_dead_end(id, search)
+                && !self.has_doubtful_entrance(id)
         };
         self.sessions.iter().filter(is_coming).count()
     }
@@ -694,6 +706,20 @@ impl Pool {
         exits.into_iter().map(|exit| exit.step(None)).collect()
     }
 
+    /// With two hops and only frozen first hops, the exits that could become one since they have seen no destination.
+    /// A freeze shows that the user is online, so there is nothing to wait for.
+    fn unused_exits(&self, goal: &Goal, tally: Tally, clock: &Clock) -> Vec<Step> {
+        if self.settings.hops != Hops::Two
+            || !tally.is_urgent
+            || !self.has_only_frozen_entrances(clock)
+        {
+            return Vec::new();
+        }
+        let search = Search { to: goal.to.as_ref(), tally, fees: FEES_PER_PATH, clock };
+        let is_spare = |exit: &&Relay| exit.is_unused && self.is_eligible(exit, None, search);
+        self.undialled_exits().filter(is_spare).map(|exit| exit.step(None)).collect()
+    }
+
     /// A prepaid exit loses its channels when it is dialled. Until then, nothing tells a user whose first
     /// hops are blocked for good from one who is offline, or in a partition, and needs those channels.
     ///
@@ -768,7 +794,7 @@ impl Pool {
             && self.is_acceptable(relay, search)
             && (search.tally.working == 0 || !self.costs_a_link(relay, first.is_some()))
             && (first.is_some() || self.may_dial(relay))
-            && (first.is_some() || !relay.reputation.is_frozen() || !self.has_unfrozen_entrance())
+            && (first.is_some() || !relay.reputation.is_frozen() || self.needs_frozen_entrance())
             && (relay.reputation.was_out_of_reach()
                 && first.is_some_and(|it| self.has_own_tries(it, search))
                 || relay.reputation.backoff(Way::of(first)).is_over(clock, cap))

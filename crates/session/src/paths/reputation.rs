@@ -210,6 +210,10 @@ impl Reputation {
         matches!(self.freezing, Freezing::Suspected { .. })
     }
 
+    pub fn seems_frozen(&self) -> bool {
+        self.is_frozen() || self.may_be_frozen()
+    }
+
     /// Whether a direct connection has shown that it is not.
     pub fn has_outlasted_freeze(&self) -> bool {
         self.freezing == Freezing::Outlasted

@@ -84,23 +84,21 @@ fn small_requests_that_pile_up_on_overloaded_paths_buy_no_third() {
 }
 
 #[test]
-fn sites_that_began_on_two_paths_spread_to_the_third() {
+fn new_sites_fill_a_third_path_beside_those_that_began_on_two() {
     let unknown = Relay { is_known: false, ..exit(20.0) };
     let mut world = World::new(Hops::Auto, &[exit(20.0), exit(20.0), unknown], 0);
     world.run(5 * SECOND);
-    let mut round = || {
-        (0..6).for_each(|site| world.download(&format!("{site}.example"), 10 * MB));
+    let mut round = |sites: u32| {
+        (0..sites).for_each(|site| world.download(&format!("{site}.example"), 10 * MB));
         world.run(SECOND);
         world.relays[2].is_known = true;
-        480.0 / (SECOND + world.finish(HOUR).unwrap()).as_secs_f64()
+        80.0 * f64::from(sites) / (SECOND + world.finish(HOUR).unwrap()).as_secs_f64()
     };
-    let mbps = [round(), round(), round()];
+    let mbps = [round(4), round(6), round(6)];
     assert!(mbps[0] < 41.0 && mbps[1] > 50.0 && mbps[2] > 50.0, "{mbps:?}");
 }
 
-/// Open: see `journal/bugs/bug-d13-sites-change-exit.md`.
 #[test]
-#[should_panic(expected = "a site left a good exit")]
 fn a_site_that_downloads_keeps_its_good_exit_when_a_path_is_added() {
     let unknown = Relay { is_known: false, ..exit(20.0) };
     let mut world = World::new(Hops::Auto, &[exit(20.0), exit(20.0), unknown], 0);
@@ -1052,6 +1050,60 @@ fn a_site_that_needs_no_speed_keeps_a_slow_exit_while_others_download() {
         world.fetch("bank.example", 20);
         assert_eq!(world.last_exit(), home, "the bank moved after {other} downloads");
     }
+}
+
+#[test]
+fn a_site_whose_own_download_was_fast_keeps_an_exit_that_a_slow_site_has_made_look_slow() {
+    let mut world = busy(Hops::One, &[exit(20.0); 3], 0);
+    world.fetch("files.example", 10 * MB);
+    let home = world.last_exit();
+    let mut sites = (0..).map(|site| format!("{site}.example"));
+    let radio = sites.find(|site| {
+        world.fetch(site, 20);
+        world.last_exit() == home || {
+            world.fetch(site, 5 * MB);
+            false
+        }
+    });
+    world.relays[home].mbps = 0.5;
+    world.fetch(&radio.unwrap(), 2 * MB);
+    world.relays[home].mbps = 20.0;
+    world.fetch("files.example", 20);
+    assert_eq!(world.last_exit(), home);
+}
+
+/// Open: see `journal/bugs/bug-d13-sites-change-exit.md`.
+#[test]
+#[should_panic(expected = "a slow site left a good exit")]
+fn a_site_that_is_slow_itself_keeps_its_exit() {
+    let mut world = busy(Hops::One, &[exit(20.0); 3], 0);
+    world.routes.clear();
+    // Whichever exit it takes, the site sends 20 kB a second.
+    world.relays.iter_mut().for_each(|relay| relay.mbps = 0.16);
+    for _ in 0..5 {
+        world.fetch("radio.example", MB);
+    }
+    world.routes.dedup();
+    assert!(world.routes.len() <= 2, "it moved more than once in an epoch");
+    assert!(world.routes.len() == 1, "a slow site left a good exit");
+}
+
+#[test]
+fn a_site_keeps_an_exit_that_is_no_longer_dealt_until_it_has_downloaded_much() {
+    let mut world = busy(Hops::One, &[exit(20.0); 4], 0);
+    world.fetch("bank.example", 20);
+    let home = world.last_exit();
+    world.relays[home].is_displaced = true;
+    for other in 0..10 {
+        world.fetch(&format!("{other}.example"), 4 * MB);
+        world.run(60 * SECOND);
+        world.fetch("bank.example", 100_000);
+        assert_eq!(world.last_exit(), home, "the bank moved after {other} downloads");
+    }
+    for _ in 0..6 {
+        world.fetch("bank.example", 2 * MB);
+    }
+    assert_ne!(world.last_exit(), home);
 }
 
 #[test]
