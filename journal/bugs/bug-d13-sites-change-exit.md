@@ -14,6 +14,8 @@
 
 Eight more moves followed a failure at the old exit. The first row was meant to fire once, as a third path opened. But paths are replaced all the time, and one small request counted as a crowd.
 
+The same storm then ran once with the changes. The judge objected once in 2,209 cases, against 10 times in 1,829, and that move was to spare a purse. Two sites left an open path with no failure, against 29. The changes were not run apart.
+
 - **Wrong guess.** We had blamed slowness for most, by elimination, and had not thought of the second row.
 - **Cost.** Sites that began on two paths stay there, and only new ones fill the third. Six such downloads get 40 Mbps from three relays of 20, where they got over 50. A new client's first batch still waits for the third path. `new_sites_fill_a_third_path_beside_those_that_began_on_two` replaces the test of the deleted rule, with the same bounds.
 - **Left.** The client cannot tell a slow site from an exit that throttles it, and must leave the latter. So a stream at 20 kB/s can change its exit once an epoch. That was the third row's alarm. A site also leaves an exit that is nearly out of money, and a path of two hops for one of one, between its connections.
