@@ -536,7 +536,8 @@ impl Uplink {
         Arc::strong_count(&self.inner) == 1
     }
 
-    pub(crate) fn prefer_another_route(&self) {
+    /// Has the next call begin with another route than the last that answered.
+    pub fn prefer_another_route(&self) {
         self.inner.preferred.fetch_add(1, Relaxed);
     }
 

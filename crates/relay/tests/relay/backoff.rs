@@ -235,8 +235,8 @@ impl Route for Halting {
     }
 }
 
-/// Shows one checkpoint for ever, and otherwise is honest.
-struct Stale(Checkpoint, Arc<Halting>);
+/// Shows checkpoints from before the halt, each a block higher, and otherwise is honest.
+struct Stale(Mutex<Checkpoint>, Arc<Halting>);
 
 #[async_trait::async_trait]
 impl Route for Stale {
@@ -244,7 +244,9 @@ impl Route for Stale {
         if !matches!(rpc::decode_request(&request), Ok(Request::Tip)) {
             return self.1.exchange(request).await;
         }
-        Ok(rpc::encode(&rpc::Reply::Ok(Response::Tip(authority().certify(self.0)))).into())
+        let mut old = self.0.lock();
+        old.height += 1;
+        Ok(rpc::encode(&rpc::Reply::Ok(Response::Tip(authority().certify(*old)))).into())
     }
 }
 
@@ -253,7 +255,7 @@ async fn what_came_during_an_outage_is_claimed_at_the_postponed_end_though_no_cl
     for halt_ms in [5_100, 8_000, 17_000, 90_000] {
         let ledger = Arc::new(Halting { began: Instant::now(), halt_ms, saved: Mutex::default() });
         let uplink = Uplink::new(authority().network().clone(), Vec::new());
-        let liar = Arc::new(Stale(ledger.checkpoint(), ledger.clone()));
+        let liar = Arc::new(Stale(ledger.checkpoint().into(), ledger.clone()));
         let mut routes: Vec<Arc<dyn Route>> = vec![liar; 6];
         routes.push(ledger.clone());
         uplink.set_ranked_routes(routes);
