@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tokio::time::sleep;
 use tollgate_client::{Client, Session};
-use tollgate_protocol::{Action, Amount, Epoch, Params};
+use tollgate_protocol::{Action, Amount, Denomination, Epoch, Params};
 use tollgate_testkit::simulated;
 use tollgate_wallet::{ChannelSize, Gift, Wallet};
 
@@ -125,13 +125,15 @@ async fn an_overdue_epoch_makes_a_client_prepay_only_the_least_over_a_fifth() {
 
 #[simulated]
 async fn a_client_that_is_stopping_buys_no_notes_for_its_stock() {
-    let params = Params { channel_epochs: 9, ..Params::for_epoch_ms(1000) };
+    let params = Params { channel_epochs: 16, ..Params::for_epoch_ms(1000) };
     let world = World::under(params, &[true]).await;
     let client = world.client_with_ledger(world.config()).await;
     world.fetch(&client, 1000).await.unwrap();
     let wallet = client.wallet();
-    // Its stock goes back to the account, so it would restock within a second or two.
-    wallet.collect().await.unwrap();
+    until("a note in stock", || wallet.balance().notes > Denomination::LARGEST.value()).await;
+    // This takes that note, so it would restock within an eighth of a channel's life.
+    let size = ChannelSize::within(Denomination::LARGEST.value()).unwrap();
+    wallet.open_channel(world.relays[0].id(), size).await.unwrap();
     let account = || world.chain.ledger(|ledger| ledger.account(wallet.account())).balance;
     let before = account();
     world.relays[0].wire.is_deaf.send_replace(true);
