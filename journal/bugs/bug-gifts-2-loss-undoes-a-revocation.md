@@ -15,5 +15,6 @@
 | Allowances with no name here were revoked | The line has their serials and places |
 
 - **Tests.** `a_revocation_a_cap_and_a_reclaim_outlast_a_restart_and_their_giver_is_told_of_a_loss`, and the three after it in `crates/wallet/tests/wallet/allowances.rs`.
+- **On the real programs.** We ran the outside test once more. The giver's first listing after the restart warned her, and showed the link as revoked. Its holder's client was running, and had collected one period in the 10 s before.
 - **Rejected.** Only telling the giver would leave the money flowing until she read it, and these changes are safe to repeat. Replaying the outbox's lost transactions needs no new record, but a reclaim is not in the outbox, and a transaction lacks the places that had ended when it was signed.
 - **What is left.** The ledger cannot know what it lost. So a holder can collect between the restart and the giver's next command, and keeps that. A giver that has lost its campaigns' file too must revoke again by hand.
