@@ -198,6 +198,7 @@ With an hour to spare, read [sustained scores](sustained-scores.md), [paths](pat
 | [settlement-on-one-machine](settlement-on-one-machine.md) | How can one machine show whether settlement keeps up? |
 | [executor-pipeline](executor-pipeline.md) | What must the ledger's own thread do, and what can others? |
 | [full-blocks](full-blocks.md) | What held one validator below five times Driftway? |
+| [cost-of-a-newcomer](cost-of-a-newcomer.md) | Why did a crowd's first byte take 85 s, what did witnesses cost the flood, and do fewer batches help? |
 
 ## What the runs showed
 

@@ -106,4 +106,4 @@ The builds ran in turns on 32 EPYC cores. No run broke a promise. Other tenants 
 | eef442fd, with none | 245, 248, 141 | 245 |
 | eef442fd, with 4 that are 200 ms away | 163, 210, 144 | **163** |
 
-**The target is missed:** with witnesses it should match the first row, and reaches 0.80 of it. We did not profile it.
+**The target is missed:** with witnesses it should match the first row, and reaches 0.80 of it. [A profile](cost-of-a-newcomer.md#the-flood-with-witnesses) later showed that the lab had starved its witnesses.
