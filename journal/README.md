@@ -51,6 +51,7 @@ With an hour to spare, read [sustained scores](sustained-scores.md), [paths](pat
 | [where-the-time-goes](where-the-time-goes.md) | On 31 machines with witnesses, which stage takes a payout's time, and are validators busy or waiting? |
 | [whole-runs](whole-runs.md) | Does Driftway pass when it runs whole, and how many times Driftway do 31 validators carry? |
 | [against-the-release](against-the-release.md) | What did the flood and the crowd gain since e217baac? |
+| [measured-again](measured-again.md) | What does version 4 give, beside a99c1319, and what did the last checks find? |
 | [late-pay](late-pay.md) | Why had a fast relay no score, and were payouts really late when a validator was paused? |
 | [certified-outcomes](certified-outcomes.md) | How does anyone outside learn what the ledger did? **Partly superseded:** a channel's name by [channel-ids](channel-ids.md). |
 | [homes](homes.md) | How do 200,000 relays stay listed, and a pass get an honest deal, without calling every validator? |

@@ -1,0 +1,28 @@
+# The figures, measured again on the final design
+
+The manual had figures from several designs, so we took them again once protocol version 4 had its last rules. This entry has the runs. It decides nothing.
+
+## Models
+
+    tollgate-market attacks lab --seeds 4 --no-census
+    tollgate-market attacks lab --seeds 2 --only "Throttles to,Pauses,Shares"
+    tollgate-market attacks driftway --seeds 2 --no-census --only "Throttles to,Pauses,while it leads"
+    tollgate-market rings driftway --seeds 2
+
+These ran at d3e4aa82. A gain is the ring's bytes over its truthful twin's. In brackets is what it earns over an honest relay with its whole link.
+
+| The relay | Small relays, no census | Small relays, with a census | Driftway's relays, no census |
+| --- | ---: | ---: | ---: |
+| Throttles users to 0.6 of its link | 0.90 (0.62) | 1.20 (0.67) | 1.00 (0.95) |
+| To 0.3 | 0.69 (0.29) | **1.43** (0.31) | 1.01 (0.72) |
+| To 0.1 | 0.31 (0.04) | **1.81** (0.03) | 1.02 (0.34) |
+| Throttles while it leads | 1.09 (0.80) | Not run | 1.09 (1.02) |
+| Pauses for 11 s | 1.07 (0.10) | **10.2** (0.08) | **7.8** (0.14) |
+| Shares a link among prefixes | 1.29 (1.12) | **2.09** (1.18) | Not run |
+
+[Remembering a shortfall](shortfall.md) was tuned on the first column, and meets its targets only there. With a census it took the pause from 32 to 10, and the throttle to 0.1 from 7 to 1.8.
+The large gains are over twins that offer 1 to 5% of their links, and so earn almost nothing. Every relay that throttles to 0.3 or pauses earns less than it would honestly.
+
+With a census and blocks of 3 knees, a tenth of the capacity takes 19.5% of the bytes in 140 /16s, where it took 21.1% with 2 knees. With a gigabit on call for each prefix it takes 62.5%, and one IPv6 /29 takes 3.4%.
+
+`tollgate-lab censor` gave the same figures as before the caps on blocks, to a point.
