@@ -196,6 +196,7 @@ With an hour to spare, read [sustained scores](sustained-scores.md), [paths](pat
 | [overload-by-waiting](overload-by-waiting.md) | Why did validators collapse at twice their capacity, and what replaced shedding? |
 | [shedding-and-witnesses](shedding-and-witnesses.md) | What is shed in overload, when do reports close, how do distant witnesses keep up, and how fast may relays join? |
 | [payout-path](payout-path.md) | What did a payout wait for among 31 validators, and can witnesses cosign during execution? |
+| [late-payouts](late-payouts.md) | Why did late payouts get later, and how can a grace end without a starved validator? |
 | [settlement-on-one-machine](settlement-on-one-machine.md) | How can one machine show whether settlement keeps up? |
 | [executor-pipeline](executor-pipeline.md) | What must the ledger's own thread do, and what can others? |
 | [full-blocks](full-blocks.md) | What held one validator below five times Driftway? |

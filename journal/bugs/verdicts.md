@@ -248,7 +248,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | relays 3 | Saving a nearly spent quota freezes a busy relay's users | Fixed: [entry](bug-relays-3-lower-limit-freezes-users.md) |
 | owners lead 4 | Probers blame healthy relays in a restart's epoch | Fixed: [entry](bug-operator-13-restart-withholds-scores.md) |
 | core leads | Votes and resignations are miscounted as the committee shrinks | Fixed: [entry](bug-core-leads-shrinking-committee.md) |
-| J1 | Five times the target load overloads the ledger, with no recovery | Open ([entry](bug-j1-overload-and-memory.md)). Validators now [shed users' work](../shedding-and-witnesses.md), which no run has yet shown to cure it. Passes: `overload_ends_with_its_cause_though_callers_give_up_and_ask_again_throughout` |
+| J1 | Five times the target load overloads the ledger, with no recovery | Open ([entry](bug-j1-overload-and-memory.md)). Users' work now [waits for a window](../overload-by-waiting.md). At four times, 31 validators [paid after 34 s, and recovered within 40 s](../where-the-time-goes.md). Relays have since [stopped resending after slow answers](../late-payouts.md). Passes: `overload_ends_with_its_cause_though_callers_give_up_and_ask_again_throughout`, `slow_validators_are_sent_no_more_than_prompt_ones_even_in_a_grace` |
 | J2 | Witnesses keep only small blocks | Same as known 1 |
 | J3 | Old disks begin a second log | Same as known 2 |
 | J4 | With no witnesses, the real log is not revived once relays follow a fork | Fixed: [witnesses are required](../witnesses-by-default.md). A test network that opts out promises nothing. |
