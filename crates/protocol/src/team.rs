@@ -125,22 +125,11 @@ mod tests {
     use std::collections::BTreeSet;
 
     use super::*;
-    use crate::{RelayId, RosterRelay};
+    use crate::draw::tests::roster;
 
-    /// Relays of 100 Mbps, and probers with these stakes and links in Mbps.
+    /// Version 4's draw on that [`roster`].
     fn draw(relays: u16, probers: impl IntoIterator<Item = (u64, u64)>) -> Draw {
-        fn name<const N: usize>(index: u16) -> [u8; N] {
-            std::array::from_fn(|place| index.to_be_bytes()[place % 2])
-        }
-        let relay = |index| {
-            RosterRelay::new(RelayId(name(index)), Rate::mbps(100), AddressTag(name(index)))
-        };
-        let prober = |(index, (stake, mbps))| {
-            RosterProber::new(ProberId(name(index)), Amount(stake), Rate::mbps(mbps))
-        };
-        let relays = (0..relays).map(relay).collect();
-        let probers = (0..).zip(probers).map(prober).collect();
-        let mut roster = Roster { epoch: Epoch(3), relays, probers };
+        let mut roster = roster(relays, probers);
         let params = Params::for_epoch_ms(60_000);
         roster.pass_over_nobody(&params);
         Draw::new(&params, roster, Digest([7; 32]))
