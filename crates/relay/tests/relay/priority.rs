@@ -34,18 +34,22 @@ async fn rivals_bytes(
     relay: &Relay,
     claim: impl FnOnce(ChannelId) -> Signed<PriorityClaim>,
 ) -> u64 {
-    rivals_bytes_on(world, relay, &world.channel(relay.id(), 63 * MB), claim).await
+    rivals_bytes_on(world, relay, &world.channel(relay.id(), 63 * MB), None, claim).await
 }
 
-/// The same, on this channel.
+/// The same, on this channel and any that is `added`.
 async fn rivals_bytes_on(
     world: &World,
     relay: &Relay,
     funding: &Funding,
+    added: Option<Funding>,
     claim: impl FnOnce(ChannelId) -> Signed<PriorityClaim>,
 ) -> u64 {
     let (rival, _) = world.user(relay, 63 * MB).await;
     let (claimant, _) = world.attach(relay, funding).await.unwrap();
+    if let Some(added) = added {
+        claimant.attach(world.network(), added).await.unwrap();
+    }
     let mut stream = rival.open(&world.target()).await.unwrap();
     stream.write_u64(16 * MB).await.unwrap();
     let mut received = 0;
@@ -98,10 +102,25 @@ async fn a_claim_is_good_for_one_connection_and_its_prober_has_more_for_its_othe
     let claim =
         |channel| Signed::new(world.network().id(), &probers[0], PriorityClaim { epoch, channel });
     let partners = world.channel(relay.id(), 63 * MB);
-    let first = rivals_bytes_on(&world, &relay, &partners, claim).await;
-    let again = rivals_bytes_on(&world, &relay, &partners, claim).await;
+    let first = rivals_bytes_on(&world, &relay, &partners, None, claim).await;
+    let again = rivals_bytes_on(&world, &relay, &partners, None, claim).await;
     let leads = rivals_bytes(&world, &relay, claim).await;
     assert!(first < MB && again > MB && leads < MB, "{first}, {again}, {leads}");
+}
+
+/// Teams 6.
+#[simulated]
+#[should_panic(expected = "its own download went first")]
+async fn a_partner_has_no_priority_for_what_it_pays_for_itself() {
+    let world = World::new().await;
+    let relay = world.relay_with(0, |config| config.claim_mbps = 24.0).await;
+    let (probers, epoch) = draw_committee(&world);
+    let claim =
+        |channel| Signed::new(world.network().id(), &probers[0], PriorityClaim { epoch, channel });
+    let leads = world.channel(relay.id(), MB / 4);
+    let own = world.channel(relay.id(), 63 * MB);
+    let rivals = rivals_bytes_on(&world, &relay, &leads, Some(own), claim).await;
+    assert!(rivals > MB, "its own download went first, and a user got {rivals} bytes");
 }
 
 #[simulated]
