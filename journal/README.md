@@ -117,6 +117,7 @@ With an hour to spare, read [sustained scores](sustained-scores.md), [paths](pat
 | [stalls](stalls.md) | Why did users give up on relays that were not overloaded? **Partly superseded:** its rules for leaving a relay by [paths](paths.md). |
 | [relay-speed](relay-speed.md) | Can a paid relay cost a volunteer no more than an unpaid one? |
 | [session-cpu](session-cpu.md) | What does the new session cost a relay, with one stream and with 200 users? |
+| [cost-call-by-call](cost-call-by-call.md) | Where do a relay and a client spend more than shadowsocks-rust, and did the first byte get slower? |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | What did the bug fixes cost in speed? |
 | [nat](nat.md) | How is a volunteer behind NAT reached, with no central server? |
 | [port-mapping](port-mapping.md) | How does a home relay keep one outside port through restarts? |
