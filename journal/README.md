@@ -33,6 +33,7 @@ With an hour to spare, read [sustained scores](sustained-scores.md), [paths](pat
 | [probing-in-teams](probing-in-teams.md) | How can probers measure a relay that is faster than they are? ([The model](teams_model.py)) |
 | [scores-in-a-crowd](scores-in-a-crowd.md) | Why do scores fall in a stampede, how soon do they come back, and how long does a launch take? |
 | [lying-partners](lying-partners.md) | What can a lying lead or partner do to a team? |
+| [attacking-teams](attacking-teams.md) | What did a second attack on teams find, and what does the finished design score? |
 | [scoring-crate](scoring-crate.md) | Where does the scoring rule live, and how can it change without changing a public format? |
 
 ## Money and the ledger

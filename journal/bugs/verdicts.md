@@ -631,6 +631,10 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | teams 1 | A lying prober books every partner, so a fast relay scores one prober's link | Fixed: [entry](../probing-in-teams.md#a-liar-can-book-every-partner) |
 | teams 2 | A lying lead's unpaid fetches stall honest partners, and scores are withheld | Fixed: [entry](../lying-partners.md#a-lying-lead) |
 | teams 3 | Lying partners take 13% from an honest relay | Fixed, except near the limit of a team: [entry](../lying-partners.md#lying-partners) |
+| teams 4 | A partner that answers first takes its share of a pull with the lead's money, and none of it counts | Fixed: [entry](../attacking-teams.md#partners-that-smear) |
+| teams 5 | A partner shows its lead's claim on two connections | Fixed: [entry](../attacking-teams.md#partners-that-smear) |
+| teams 6 | A partner has its lead's priority for a download that it pays for itself, so a ring took 10% from relays in a run | Open: `a_partner_has_no_priority_for_what_it_pays_for_itself` |
+| teams 7 | In a new prefix, false counts and tip-offs gain more than their limits | Open, but smaller: [entry](../attacking-teams.md#cheats-in-a-new-prefix), and `tip_offs_gain_at_most_a_quarter_in_a_new_prefix` |
 | votes 1 | `approve exit` takes a prober's id, and the reverse; a non-member's vote is refused only after 20 s; an idle relay blames the hosting list though every relay is on it | Fixed: `the_hosting_list_is_not_blamed_where_every_relay_is_on_it`, and the start of `a_relay_goes_on_claiming_when_the_only_validator_in_its_file_has_left`. An id with no stake yet can still be approved in the wrong role |
 | exits 1 | An evicted exit keeps its users | Fixed: [entry](../entry-through-volunteers.md#an-evicted-exit-kept-its-users) |
 | redeem 2 | Two copies of a key that redeem one gift at the same moment can both report all of it | Fixed: [entry](bug-redeem-2-two-copies-report-one-gift.md) |
@@ -657,7 +661,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | first era | On a network founded at version 4, released relays and clients know of no witnesses for 13 weeks, and not for a day | Fixed: [entry](bug-j84-to-j86-old-keys.md) |
 | bypass 1 | A `bypass` that was set by `/v1/tun` gives way to `client.toml` at a restart | Fixed: [entry](bug-bypass-1-list-lost-at-a-restart.md) |
 | restores of dials 1 | `--accept-lost-dials` leaves a restored user with no exit | Fixed: [entry](bug-p8-forgotten-dials.md#accepting-the-risk-left-no-exit) |
-| probers 1 | After every prober was paused for 15 s, none probed for five epochs | Open. It showed in 1 of 7 runs, whose logs were not kept, and reading found no cause. |
+| probers 1 | After every prober was paused for 15 s, none probed for five epochs | Open, with no test. It showed in 1 of 7 runs, whose logs were not kept, and [not in 45 more pauses](../attacking-teams.md#probers-that-stopped-after-a-pause). |
 | passes 1 | A client that was off for over a day can buy a pass that it does not need | Fixed: [entry](bug-passes-1-bought-without-the-ledger.md) |
 | money 1 | An outside check (seed 9701, at fa889ef9) could not find 64 MiB of a restored wallet | Not a bug: the check adds up readings from before and after a withdrawal ([entry](bug-checks-3-credit-unaccounted-for.md#seed-9701)) |
 | halts 1 | In the same run five transfers failed in halts or outages with credit prepaid, one user stalled for 31 s, and receipts settled after 21.5 s where 18 are allowed | Partly fixed ([entry](bug-halts-1-seed-9701.md)): channels are no longer given back in a halt. The check counted its own pause in the stall. The four uploads and the wait are put down to an overloaded machine, which is not proved, and have no test. |
