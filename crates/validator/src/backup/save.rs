@@ -8,7 +8,7 @@ use tollgate_protocol::{Digest, Network, Version};
 use super::{
     Backup, BackupError, BackupReport, Contents, PARTS_DIR, Papers, Part, RECORDS, is_own,
 };
-use crate::head::appointment::WitnessChoice;
+use crate::head::appointment::{WitnessChoice, had_to_choose_witnesses};
 use crate::storage::data::{DataFolder, DiskFile};
 use crate::storage::disk::{Disk, SNAPSHOTS_DIR};
 use crate::storage::epoch_files::{self, EpochFiles, Summary};
@@ -182,7 +182,8 @@ impl Attempt<'_> {
         let choice = self.source.witnesses;
         let height = position.engine_state.height();
         if position.head_state.in_force(choice).is_empty() {
-            if position.head_state.wanted(choice).is_some_and(|wanted| !wanted.is_empty()) {
+            let had_to_choose = had_to_choose_witnesses(self.network.genesis());
+            if !position.head_state.has_opted_out(choice, had_to_choose) {
                 return Err(BackupError::BeforeWitnesses(height));
             }
             tracing::warn!(

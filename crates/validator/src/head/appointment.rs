@@ -89,6 +89,12 @@ impl HeadState {
         configured.or(self.appointed.as_ref()).or(founding)
     }
 
+    /// Whether the operator, a quorum or the founders have chosen to have none. An operator who has named none has not,
+    /// since the others can appoint some without her.
+    pub fn has_opted_out(&self, choice: &WitnessChoice, founders_had_to_choose: bool) -> bool {
+        self.wanted(choice).map_or(founders_had_to_choose, Witnesses::is_empty)
+    }
+
     /// What it should name in its next block. An idle block has no payload, so nothing is said twice.
     pub fn to_name(&self, me: ValidatorId, choice: &WitnessChoice) -> Option<Witnesses> {
         let on_record = self.named.get(&me).or(self.appointed.as_ref());
@@ -116,6 +122,16 @@ mod tests {
         let witnessed = HeadState { appointed: Some(only(2)), ..HeadState::default() };
         assert_eq!(witnessed.to_name(me, &opt_out), None);
         assert_eq!(witnessed.to_name(me, &dismissal), none);
+    }
+
+    #[test]
+    fn on_an_older_network_an_operator_who_names_no_witnesses_has_not_opted_out() {
+        let state = HeadState::default();
+        let opts_out = |configured, is_new| {
+            state.has_opted_out(&WitnessChoice { configured, ..WitnessChoice::default() }, is_new)
+        };
+        assert!(!opts_out(None, false) && !opts_out(Some(only(1)), true));
+        assert!(opts_out(None, true) && opts_out(Some(Witnesses::default()), false));
     }
 
     #[test]
