@@ -64,6 +64,7 @@ At any first start, empty witnesses now count only once every witness has answer
 - **Old disks on over a third of the witnesses,** if they are no older than the validators' own, and the rest lag or are away. Everyone who answers then says what they truly said at that earlier time. Only a relay's or a client's later head stops that. Expected to fail: `validators_notice_that_over_a_third_of_the_witnesses_have_old_disks`.
 - **Images of the founders from before the first block of a new network, or of a restart that declared a loss, with every witness emptied.** Each disk is then as it was at a first start that must work: a99c1319's `witness init` makes only a key, and such a restart may name witnesses that have lost their data. No earlier witnesses have to run. Only a relay's or a client's head is left, and it stops the founders if it comes first. Expected to fail: `founders_notice_that_they_and_every_witness_have_gone_back_to_the_founding`. A backup from before a network's first witnesses, with all of those emptied, is the same case.
 - **Operators who appoint new witnesses to get restored validators going.**
+- **A restart whose plan has `witnesses = []`,** which opts out. The last witnesses get no head of it, and founders' images from its ceremony dropped 19 of 24 payments in an outside test.
 
 ## Replacements that `witness init` did not make
 

@@ -17,7 +17,7 @@ Eight more moves followed a failure at the old exit. The first row was meant to 
 The same storm then ran once with the changes. The judge objected once in 2,209 cases, against 10 times in 1,829, and that move was to spare a purse. Two sites left an open path with no failure, against 29. The changes were not run apart.
 
 - **Wrong guess.** We had blamed slowness for most, by elimination, and had not thought of the second row.
-- **Cost.** Sites that began on two paths stay there, and only new ones fill the third. Six such downloads get 40 Mbps from three relays of 20, where they got over 50. A new client's first batch still waits for the third path. `new_sites_fill_a_third_path_beside_those_that_began_on_two` replaces the test of the deleted rule, with the same bounds.
+- **Cost.** Sites that began on two paths stay there, and only new ones fill the third. Six such downloads get 40 Mbps from three relays of 20, where they got over 50. A new client's first batch still waits for the third path. `new_sites_fill_a_third_path_beside_those_that_began_on_two` has the old test's bounds and an easier load, so the old one is kept as an expected failure.
 - **Left.** The client cannot tell a slow site from an exit that throttles it, and must leave the latter. So a stream at 20 kB/s can change its exit once an epoch. That was the third row's alarm. A site also leaves an exit that is nearly out of money, and a path of two hops for one of one, between its connections.
 - **The judge** sees only that the old path stayed funded. It would also object to a move off a throttling exit, or one that spares a purse, which other promises require. None of these 10 alarms was a mistake of its own.
 - **Tests.** `a_site_that_downloads_keeps_its_good_exit_when_a_path_is_added`, `a_site_keeps_an_exit_that_is_no_longer_dealt_until_it_has_downloaded_much`, and `a_site_whose_own_download_was_fast_keeps_…`. Expected to fail: `a_site_that_is_slow_itself_keeps_its_exit`.

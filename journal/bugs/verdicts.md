@@ -550,7 +550,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | turns 4 | Beside a second device, all connections are reset | Fixed: [entry](bug-turns-4-repeated-orders.md) |
 | checks 3 | A client gives back a channel during a halt | Fixed: [entry](bug-checks-3-channel-given-back-in-a-halt.md), for a halt that it can recognise |
 | W14 | A client renews a channel past a fifth of its wallet | Fixed: [entry](bug-w14-renewals-past-a-fifth.md) |
-| D13 | A site changes its exit though that path still works | Partly fixed ([entry](bug-d13-sites-change-exit.md)). Left: a site leaves an exit where its own long download was slow, even if the site was the slow one. Expected to fail: `a_site_that_is_slow_itself_keeps_its_exit` |
+| D13 | A site changes its exit though that path still works | Partly fixed ([entry](bug-d13-sites-change-exit.md)). Left: a site leaves an exit where its own long download was slow, even if the site was the slow one; and the fix leaves a new path idle until new sites come. Expected to fail: `a_site_that_is_slow_itself_keeps_its_exit`, `sites_that_began_on_two_paths_spread_to_the_third` |
 | trails lead | A restore just after a restart does not heal | Fixed: [entry](bug-trails-lead-restore-just-after-a-restart.md) |
 | mends 1 | A backup that spans a restarted log's first snapshot loses an epoch, or halts | Fixed: [entry](bug-mends-1-epoch-before-the-first-snapshot.md) |
 | mends 2 | A restore before a restarted log's first cosignature stays `rolled_back` | It halts, says so, and loses nothing by [the way out](../recovery.md): `a_restart_that_no_witness_has_cosigned_is_restored_by_another` |
@@ -655,7 +655,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | backups inside 1 | `validator backup` takes a folder inside `data` | Fixed: it is refused, also through a link or `..` |
 | messages 4 | A relay that has left is told that its pay is held; a month is shown in seconds; a user who has an allowance is only told to buy; `relay init`, `redeem` and `history` each leave something out | Fixed. `--every 1m` is still a minute, and is shown as `1min`. |
 | invitations 4 | The same named `gift --invite` fails once the `.campaigns` file is lost | As designed, and its message now says that they are found. Only that file has their relays, so printing them [costs new passes](bug-wallet-13-name-paid-again.md), and success with no links would mislead a script. |
-| backups 15 | A backup just after the first witnesses' appointment succeeds, though their copies begin after it | Fixed: `the_first_backup_that_succeeds_after_witnesses_are_named_brings_back_every_later_payment` ([entry](../backups.md#what-we-had-wrong)) |
+| backups 15 | A backup just after the first witnesses' appointment succeeds, though their copies begin after it | Fixed, unless the network or the validator has opted out of witnesses, when it warns: `the_first_backup_that_succeeds_after_witnesses_are_named_brings_back_every_later_payment` ([entry](../backups.md#what-we-had-wrong)) |
 | alerts 1 | `UsersCutOff` clears while the blackout lasts, after 6 hours at most | Fixed, and so is `CountryCutOff`: [entry](../blackouts.md#the-alert) |
 | era change | A row that is read just as an era begins makes a validator call its epoch's file damaged, and fetch it again | Fixed: `an_era_that_begins_during_a_read_does_not_make_a_sound_file_look_damaged`. The cause was found by reading, after one failed run |
 | first era | On a network founded at version 4, released relays and clients know of no witnesses for 13 weeks, and not for a day | Fixed: [entry](bug-j84-to-j86-old-keys.md) |

@@ -112,6 +112,7 @@ pub fn export(cluster: &Cluster, site: &Site, sources: &Sources) -> Result<Vec<u
         declares_loss: sources.declares_loss,
     };
     let exported = exporter.run()?;
+    assert!(sources.declares_loss || exported.declaration.loss.is_none(), "a loss unasked");
     let mut file = Vec::new();
     exported.handover.write(&exported.ledger, &mut file).unwrap();
     let own = OwnExport { handover: exported.handover.digest(), declaration: exported.declaration };

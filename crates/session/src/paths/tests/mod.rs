@@ -85,17 +85,31 @@ fn small_requests_that_pile_up_on_overloaded_paths_buy_no_third() {
 
 #[test]
 fn new_sites_fill_a_third_path_beside_those_that_began_on_two() {
+    let mbps = mbps_as_a_third_path_opens([4, 6, 6]);
+    assert!(mbps[0] < 41.0 && mbps[1] > 50.0 && mbps[2] > 50.0, "{mbps:?}");
+}
+
+/// The price of keeping sites on their exits: see `journal/bugs/bug-d13-sites-change-exit.md`.
+#[test]
+#[should_panic(expected = "the third path is unused")]
+fn sites_that_began_on_two_paths_spread_to_the_third() {
+    let mbps = mbps_as_a_third_path_opens([6, 6, 6]);
+    assert!(mbps[0] < 41.0 && mbps[1] > 38.0 && mbps[2] > 38.0, "past today's bound: {mbps:?}");
+    assert!(mbps[1] > 50.0 && mbps[2] > 50.0, "the third path is unused: {mbps:?}");
+}
+
+/// The speed of each round of downloads, from so many sites. A third exit becomes known in the first.
+fn mbps_as_a_third_path_opens(sites: [u32; 3]) -> [f64; 3] {
     let unknown = Relay { is_known: false, ..exit(20.0) };
     let mut world = World::new(Hops::Auto, &[exit(20.0), exit(20.0), unknown], 0);
     world.run(5 * SECOND);
-    let mut round = |sites: u32| {
+    let round = |sites: u32| {
         (0..sites).for_each(|site| world.download(&format!("{site}.example"), 10 * MB));
         world.run(SECOND);
         world.relays[2].is_known = true;
         80.0 * f64::from(sites) / (SECOND + world.finish(HOUR).unwrap()).as_secs_f64()
     };
-    let mbps = [round(4), round(6), round(6)];
-    assert!(mbps[0] < 41.0 && mbps[1] > 50.0 && mbps[2] > 50.0, "{mbps:?}");
+    sites.map(round)
 }
 
 #[test]
