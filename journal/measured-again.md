@@ -26,3 +26,9 @@ The large gains are over twins that offer 1 to 5% of their links, and so earn al
 With a census and blocks of 3 knees, a tenth of the capacity takes 19.5% of the bytes in 140 /16s, where it took 21.1% with 2 knees. With a gigabit on call for each prefix it takes 62.5%, and one IPv6 /29 takes 3.4%.
 
 `tollgate-lab censor` gave the same figures as before the caps on blocks, to a point.
+
+## A test that failed by a coincidence
+
+`a_host_that_has_lost_its_source_address_costs_no_probe` failed once the relays drew other random numbers. It also failed on 1 seed of 60 at d3e4aa82, and on 2 of 60 afterwards.
+In the failing run the lost host played no part. All three probers began within 0.3 s of each other, 1.4 s before the end of an epoch of 8 s. The third had nothing to time by then, and rightly made no report.
+The test now stops the other two once the relay has a score, and keeps its seed and its assertion. It passes on 120 seeds of 120.
