@@ -87,3 +87,16 @@ Among 10 validators, three ends took 2.23, 1.74 and 2.23 s, and now take 1.45, 1
 
 A relay already skips a last call while a batch is unanswered. Each call leaves the next a third as much, so dropping the one at 0.5 to 1.5 s would save one request of four, and up to triple the receipts that every payout waits for (arithmetic).
 At Driftway that is the wrong trade, and only a cluster could show where it turns.
+
+## `stutter` and `aftershocks`, with optimised programs
+
+    tollgate-lab run scenarios/stutter.toml --form live --no-control --out DIR
+
+Each cell is one run on 5 cores, with the four side by side. No run broke a promise, and honest pay was 1.000 in all.
+
+| Catch-up in epochs: the worst; the mean (the target is 1) | d3e4aa82 | 3527fda2 |
+| --- | --- | --- |
+| `stutter` | **1.03**; 0.72 | **1.20**; 0.67 |
+| `aftershocks` | **1.51**; 1.08 (void) | **1.07**; 0.78 |
+
+**Both builds miss the target at one healing or more,** which an earlier design met with 0.77 and 0.83. So the miss is older than this change, or is the machine's. We did not trace it.

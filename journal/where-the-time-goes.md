@@ -260,3 +260,37 @@ The first whole run was void, and three rules have changed since: lagging valida
 3. Does the checker still find every promise kept?
 
 We give the load 16 hosts, where 14 left one behind. We do not try a multiple again, since the rig misses 2.5 s at five times.
+
+## Driftway whole, again
+
+This is one run of eb21b0b5, with the same command, on new hosts of 8 cores with IFMA: 31 for validators, 16 of load and 2 for witnesses. **The checker found no violation** in 1.6 million acknowledgements. The lab does not call the run void.
+
+| Seconds after the end | Calm | Calm, after the crowd | Leader killed | Ten cut off | The limit |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| The settling block is proposed | 1.12 | 1.19 | 1.40 | 1.14 | 1.1 to 1.3 |
+| It is executed: half of the validators | 1.45 | 1.48 | 1.70 | 1.65 | |
+| Witnesses have cosigned it | 1.51 | 1.54 | 1.81 | 1.79 | |
+| Half of the relays have verified their payouts | 1.64 | 1.67 | 1.93 | 2.05 | 1.7 to 1.9 |
+| **99% are paid in full** (the target is 2.5) | 1.87 | **602** | 2.24 | **3.54** | |
+| The same without one load host's 2,500 relays | 1.75 | 1.85 | 2.17 | 2.16 | |
+| The last of those | 1.87 | 1.98 | 2.35 | 2.21 | |
+| Stolen from that load host, around the end, % | 62 | 77 | 47 | 66 | |
+| Stolen from the median validator; the most, % | 4; 49 | 6; 54 | 7; 36 | 5; 28 | |
+
+| Over the run | The first run | This one | Target |
+| --- | ---: | ---: | ---: |
+| Payout wait, 99%; the longest | 4.8 s; 604 s | **602 s; 1,236 s** | 2.5; 5 |
+| A newcomer's first byte, 95% | 85 s | 4.04 s | 5 |
+| A validator's memory | 2.85 GiB | 2.68 GiB | 3 |
+| Its cores: mean; peak | 2.3 | 1.7; 5.0 | 5 |
+| `honest_pay_share`; `scored_share`; `cheater_score_ratio` | 0.999; 1.000; 0.91 | 0.999; 1.000; 0.91 | 0.99; 0.95; 1.05 |
+
+- **The payout's target is missed, and every wait over 2.5 s was on one load host.** At the second end it had 4% of its cores idle, and its claims took 5 s at the median. So 1,892 of its relays were paid in full only an epoch later, and 7 of those two epochs later.
+  The other 15 hosts' relays were all paid within 2.35 s at every end. Leaving that host out was decided after seeing the result, so the target is not shown to be met.
+- **A relay that is seconds late with its last claims waits an epoch.** That is by design, since no single relay may hold up the rest. The first run had only two such payouts. Its grace lasted 1 s longer at three ends, and its worst load host lost less.
+- **The lab's test for a void run missed that host.** It judges the whole run, in which 0.4% of tasks were late, and not the seconds around an end.
+- **The settling block came at its limit at all four ends,** where the first run had that once. We cannot credit [abstentions](late-payouts.md#a-starved-validator) for it: validators logged only warnings, so we do not know whether any abstained, and these hosts lost less to other tenants.
+- **The crowd was served as it came.** [Its changes](cost-of-a-newcomer.md) and the quieter hosts came together, so this run does not divide the gain between them.
+- **Witnesses add 0.06 s when all is calm, and 0.11 and 0.14 s under the faults.** The target is 0.1.
+
+Four and five times Driftway were not run again.
