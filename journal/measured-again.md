@@ -32,3 +32,29 @@ With a census and blocks of 3 knees, a tenth of the capacity takes 19.5% of the 
 `a_host_that_has_lost_its_source_address_costs_no_probe` failed once the relays drew other random numbers. It also failed on 1 seed of 60 at d3e4aa82, and on 2 of 60 afterwards.
 In the failing run the lost host played no part. All three probers began within 0.3 s of each other, 1.4 s before the end of an epoch of 8 s. The third had nothing to time by then, and rightly made no report.
 The test now stops the other two once the relay has a score, and keeps its seed and its assertion. It passes on 120 seeds of 120.
+
+## Beside a99c1319
+
+The two ran in turns, three times each, on a quiet machine of 32 virtual EPYC cores without IFMA. No run was void, or broke a promise. Only the third command has witnesses.
+
+    tollgate-lab flood --channels 2000000 --relays 40000 --out DIR
+    tollgate-lab crowd --newcomers-per-s 1000 --regulars-per-s 200 --seconds 30 --warm-up-s 10 --out DIR
+    tollgate-lab flood --channels 2000000 --relays 40000 --witnesses 4 --witness-rtt-ms 200 --out DIR
+    scripts/relay-cpu target/release/tollgate --users 100 --turns 1
+
+| | a99c1319 | 3527fda2 |
+| --- | --- | --- |
+| Flood: thousand receipts saved a second | 201, 231, 232 | 234, 233, 224 |
+| The busiest validator's CPU, over bare verification | 1.86, 1.77, 1.73 | 1.74, 1.83, 1.78 |
+| The flood with witnesses | | **200, 195, 206** |
+| Its CPU | | 1.87, 1.95, 1.87 |
+| Crowd: first byte at 95%, s | 4.42, 4.43, 4.45 | 4.50, 4.50, 4.52 |
+| The busiest validator's cores | 2.02, 1.87, 1.90 | 1.86, 1.93, 1.91 |
+| One download's speed, over shadowsocks-rust 1.25's | 1.14, 1.17, 1.35 | 1.18, 1.35, 1.12 |
+| The relay's CPU for it | 0.96, 0.92, 0.77 | 0.88, 0.83, 0.87 |
+| A first byte | 1.26, 1.13, 1.34 | 1.26, 1.23, 1.15 |
+| The relay's CPU with 100 users | 3.34, 3.41, 3.32 | 3.15, 3.64, 3.47 |
+| Their clients' CPU | 8.1, 9.4, 9.2 | 7.8, 9.3, 9.2 |
+
+**Nothing here is faster than a99c1319,** and a newcomer's first byte is 0.07 s slower, which we did not trace. This round's gains are for 31 validators and for witnesses.
+With witnesses the flood reaches 0.87 of the release's rate without them, so that target is missed. The four witnesses share these cores, and the last block waits for their round trips.
