@@ -58,3 +58,21 @@ The two ran in turns, three times each, on a quiet machine of 32 virtual EPYC co
 
 **Nothing here is faster than a99c1319,** and a newcomer's first byte is 0.07 s slower, which we did not trace. This round's gains are for 31 validators and for witnesses.
 With witnesses the flood reaches 0.87 of the release's rate without them, so that target is missed. The four witnesses share these cores, and the last block waits for their round trips.
+
+## The last checks from outside
+
+All ran on 3527fda2, which has the final programs, with seeds that were chosen beforehand. They shared 32 cores with each other and with the release's build, at a load average of 45 to 100.
+
+| Check | Seed | Verdict |
+| --- | --- | --- |
+| Promises, with no witnesses, and 6 minutes of random faults before the trials | 11001 | **Failed.** Starved validators settled after 42 s, where 30 are allowed. A two-hop user bought 9 passes, where 8 are allowed, which is [J52](bugs/bug-j52-extra-passes.md). |
+| | 11002 | Passed |
+| | 11003 | **Failed.** Starved validators settled after 33 s. |
+| Peaks, with 7 validators and 4 witnesses, for 8 minutes | 11101 | **Failed.** Three sites changed their exit ([D13](bugs/bug-d13-sites-change-exit.md)), and a client signed for too little. |
+| | 11102 | **Failed.** 3.7 MB that a client had signed for were never saved. |
+| | 11103 | No violation, but **no verdict**: the judge missed one of the 34 faults that it plants, as it did on the other seeds |
+
+No acknowledged receipt was lost, and every unit of credit was found. Both alarms about bytes are [J34](bugs/bug-j34-j35-unclaimed-receipts.md), a receipt that a relay loses before the ledger has saved it:
+
+- In 11102 the relay's disk was wiped 3 s after those bytes began, and the client never came back to that channel. The judge excuses that, but dated the receipt by the channel's expiry, 84 s later.
+- In 11101 a relay was killed, and 6 s later the client's disk was wiped. Their channel then resumed 125,000 bytes below the highest total that the judge had seen, so it took the next 125,000 for unsigned. Every later stream was signed to the byte.
