@@ -76,3 +76,28 @@ No acknowledged receipt was lost, and every unit of credit was found. Both alarm
 
 - In 11102 the relay's disk was wiped 3 s after those bytes began, and the client never came back to that channel. The judge excuses that, but dated the receipt by the channel's expiry, 84 s later.
 - In 11101 a relay was killed, and 6 s later the client's disk was wiped. Their channel then resumed 125,000 bytes below the highest total that the judge had seen, so it took the next 125,000 for unsigned. Every later stream was signed to the byte.
+
+### Starved validators settle late
+
+In that trial all validators share 8% of one core, in epochs of 10 s, and the leader is killed. Seed 11002 gave them 15%, and settled in 6 s. We ran the other two seeds again as far as the trial, beside the programs from before today's rules.
+
+| Seconds until the last relay's receipts are settled (30 are allowed) | d3e4aa82 | 3527fda2 |
+| --- | --- | --- |
+| Seed 11001 | **None after 150,** when we stopped it | **42, and then 38** |
+| Seed 11003 | 15 | **33, and then 33** |
+| Seed 9701, earlier | 17 and 20 | |
+| The trial alone on a young network, three seeds | 4, 9, 6 | 4, 6, 11 |
+
+**The new programs probably made this worse,** though the old ones had the worst run. No validator abstained. The trial also counts bytes that were signed just after the epoch's end, which relays [used to resend](late-payouts.md) into a slow grace, and which now wait for the next epoch.
+We did not confirm that. To try: in short epochs, let the one extra sweep follow any late answer, and not only one that comes within 6 s. That changes nothing for epochs of 10 minutes.
+
+### The other checks
+
+| Check | Result |
+| --- | --- |
+| The 148 scripts of known bugs | 141 held. Two more held when run again: one had lacked a Python package, and one's set-up asks for that. |
+| Of the other five | One needs exFAT tools. One forks a network with no witnesses, which now promises nothing. Three cannot set up, since replacement witnesses need `witness init` and a blocked relay needs three complaints. Copies that allow for that held at eb21b0b5. |
+| What e217baac, c20f3a7e and a99c1319 stored | All opens whole |
+| The rolling upgrade from a99c1319 | Lost nothing |
+| The release's files | All were built. The client and relay of each platform ran, and were paid: ARM under qemu, and Windows under Wine. |
+| The main job, from the installed `.deb` | Passed |

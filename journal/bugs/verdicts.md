@@ -665,3 +665,6 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | passes 1 | A client that was off for over a day can buy a pass that it does not need | Fixed: [entry](bug-passes-1-bought-without-the-ledger.md) |
 | money 1 | An outside check (seed 9701, at fa889ef9) could not find 64 MiB of a restored wallet | Not a bug: the check adds up readings from before and after a withdrawal ([entry](bug-checks-3-credit-unaccounted-for.md#seed-9701)) |
 | halts 1 | In the same run five transfers failed in halts or outages with credit prepaid, one user stalled for 31 s, and receipts settled after 21.5 s where 18 are allowed | Partly fixed ([entry](bug-halts-1-seed-9701.md)): channels are no longer given back in a halt. The check counted its own pause in the stall. The four uploads and the wait are put down to an overloaded machine, which is not proved, and have no test. |
+| starved 1 | Validators on a twelfth of a core settle after 33 to 42 s, in epochs of 10 s | Open, with no test but the outside check. It is probably worse since relays stopped resending: [entry](../measured-again.md#starved-validators-settle-late) |
+| bypass 2 | While the page's switch for the TUN is on, a rule that is deleted from `client.toml` stays direct | Open, with no test. The page's list holds until the switch is off. |
+| floors 1 | A slow validator's consensus engine once panicked with "floor finalization epoch unavailable" after a restart | Open, not reproduced, with no test. Its supervisor started it again. |
