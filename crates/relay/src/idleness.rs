@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tokio::time::sleep;
 use tollgate_protocol::rpc::{Request, Response};
-use tollgate_protocol::{Entry, Prospects, Version};
+use tollgate_protocol::{Entry, Prospects};
 
 use crate::overview::Sources;
 use crate::{ExitConfig, Notice};
@@ -15,20 +15,18 @@ pub(crate) async fn follow_prospects(relay: Arc<Sources>) {
     let epoch = Duration::from_millis(relay.uplink.network().params().epoch_ms);
     let mut registration = relay.registration.clone();
     while registration.wait_for(|registration| registration.is_listed).await.is_ok() {
-        if relay.uplink.latest().is_some_and(|tip| tip.version >= Version::FOURTH) {
-            let read = |response| match response {
-                Response::Prospects(prospects) => Some(prospects),
-                _ => None,
-            };
-            if let Ok(prospects) = relay.uplink.ask(&Request::Prospects(relay.id), read).await {
-                *relay.prospects.lock() = Some(prospects);
-            }
+        let read = |response| match response {
+            Response::Prospects(prospects) => Some(prospects),
+            _ => None,
+        };
+        if let Ok(prospects) = relay.uplink.ask(&Request::Prospects(relay.id), read).await {
+            *relay.prospects.lock() = Some(prospects);
         }
         sleep(epoch.mul_f32(tollgate_runtime::random_range(0.5..1.5))).await;
     }
 }
 
-/// The gravest reason. Without `prospects`, only what holds under version 3 is known.
+/// The gravest reason. Until a validator has given `prospects`, only the relay's own settings are known.
 pub(crate) fn explain(
     exit: &ExitConfig,
     prospects: Option<Prospects>,

@@ -66,7 +66,6 @@ pub struct Overview {
     /// Connections that have shown a channel.
     pub clients: usize,
     /// Connections that have not.
-    #[serde(alias = "guests")]
     pub unpaid_connections: usize,
     /// Open streams.
     pub streams: usize,

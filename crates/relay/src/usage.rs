@@ -11,9 +11,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 use tollgate_protocol::rpc::{self, Request};
-use tollgate_protocol::{
-    ByteCount, ChannelId, Params, Rate, SecretKey, Signed, UsageReport, Version,
-};
+use tollgate_protocol::{ByteCount, ChannelId, Params, Rate, SecretKey, Signed, UsageReport};
 use tollgate_uplink::{Uplink, exchange};
 
 use crate::carry::probe_window;
@@ -124,8 +122,7 @@ impl Usage {
             sleep(due - Instant::now()).await;
             let report = self.take_report(Instant::now());
             let is_unused = report == UsageReport::default();
-            let is_understood = uplink.latest().is_some_and(|tip| tip.version >= Version::FOURTH);
-            if is_understood && !(is_unused && was_unused) {
+            if !(is_unused && was_unused) {
                 send(&uplink, Signed::new(uplink.network().id(), &key, report), period).await;
             }
             was_unused = is_unused;

@@ -27,8 +27,6 @@ use crate::Config;
 
 /// How often the log is to be [rewritten](PortLog::rewrite).
 pub(super) const REWRITE_EVERY: Duration = Duration::from_secs(10);
-/// The folder in `data` where earlier releases logged their ports.
-const OLD_FOLDER: &str = "recent-ports";
 
 /// A port, and the checksum of its destination.
 type Key = [u8; 3];
@@ -65,13 +63,11 @@ struct Flows {
 impl PortLog {
     pub fn load(config: &Config) -> Self {
         let place = place_of(config);
-        // An earlier release has run since the log was written. It waited for nothing.
-        let was_downgraded = std::fs::remove_dir_all(config.data.join(OLD_FOLDER)).is_ok();
         let content = place.as_ref().and_then(MemoryFile::read).unwrap_or_default();
         let mut rest = &content[..];
         let header = Header::deserialize(&mut rest).ok().filter(|header| {
             let age = Duration::from_millis(clock::now().0.abs_diff(header.written.0));
-            age < QUARANTINE && !was_downgraded
+            age < QUARANTINE
         });
         let now = Instant::now();
         let after = |seconds: u8| now + Duration::from_secs(seconds.into());
@@ -223,14 +219,10 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_log_is_not_trusted_if_another_run_may_have_served_since() {
         let folder = tempfile::tempdir().unwrap();
-        let (config, mut log) = first_run(&folder);
+        let (config, _log) = first_run(&folder);
         let written = Timestamp(clock::now().0 - 120_000);
         let old = codec::encode(&Header { written, seconds_until_complete: 0 });
         place_of(&config).unwrap().replace(&old).unwrap();
         assert!(!PortLog::load(&config).is_complete(), "a standby machine has had 2 minutes");
-
-        log.rewrite();
-        std::fs::create_dir(config.data.join(OLD_FOLDER)).unwrap();
-        assert!(!PortLog::load(&config).is_complete(), "an earlier release has run");
     }
 }

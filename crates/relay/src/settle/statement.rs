@@ -49,8 +49,7 @@ pub struct Statement {
     pub fee: Amount,
     /// Paid, and named as probes afterwards. What they earned has gone back from its account.
     pub returned_bytes: ByteCount,
-    /// [`Self::net_earnings`], for readers of the JSON. A relay of an earlier release leaves it out.
-    #[serde(default)]
+    /// [`Self::net_earnings`], for readers of the JSON.
     pub kept: Amount,
 }
 

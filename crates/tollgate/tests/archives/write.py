@@ -9,6 +9,7 @@ invitation. `expected.json` has what the old programs said. Run this in a networ
 | version2  | c20f3a7e             | Witnesses, held pay and a gift. Three validators have exported. |
 | version3  | a99c1319             | Witnesses, held pay and a gift                                  |
 | switched  | c20f3a7e, a99c1319   | The same, after the switch, and a backup from before it         |
+| version4  | 30d6a837             | As version3, with an allowance, votes, a backup and copies      |
 """
 
 import json
@@ -164,6 +165,28 @@ def exported_by_a_copy(validator: Node) -> str:
     return str(digest)
 
 
+def use_version_4(validators: list[Node], absent: Node) -> None:
+    """Leaves an allowance that is taken, a motion that has passed and one that waits, and a backup."""
+    giver = ["wallet", *NETWORK, "--key", str(FOLDER / "prober-1/prober.key")]
+    link = old(*giver, "gift", "50MB", "--every", "30d", "--cap", "1GB", "--name", "friends")["link"]
+    old("wallet", "redeem", link, "--config", config(absent))
+    keys = [["wallet", *NETWORK, "--key", str(config(node).with_name("validator.key"))] for node in validators]
+    for key in keys[:3]:
+        old(*key, "vote", "census", "off")
+    old(*keys[0], "vote", "entry", "any-relay")
+    old("validator", "backup", FOLDER / "backup", "--config", config(validators[0]))
+
+
+def export_copies(witnesses: list[Node]) -> None:
+    """From copies of the witnesses, since one that has exported cosigns no more."""
+    for witness in witnesses:
+        copy = FOLDER / "copy"
+        shutil.copytree(config(witness).parent, copy)
+        configure({"command": ["--config", str(copy / "witness.toml")]}, key=copy / "witness.key", data=copy / "data")
+        old("witness", "export-copies", FOLDER / f"{witness['name']}.copies", "--config", copy / "witness.toml")
+        shutil.rmtree(copy)
+
+
 def main() -> None:
     origin.serve()
     sizes = ["--epoch", "15s", "--clients", "2", "--relays", "2", "--probers", "5"]
@@ -182,6 +205,8 @@ def main() -> None:
         moved += download(user, 1_000_000) + download(absent, 1_000_000)
     if KIND == "switched":
         switch(nodes, validators)
+    if KIND == "version4":
+        use_version_4(validators, absent)
     if IS_FORMAT_1:
         validators.append(admit(validators))
     else:
@@ -199,6 +224,9 @@ def main() -> None:
     paths = [f"/v1/epochs/{epoch}{part}" for epoch in range(last + 1) for part in ("", "/payouts", "/probes")]
     expected["answers"] = {path: get(validators[0], path) for path in paths}
     assert IS_FORMAT_1 or any(row["held_bytes"] for row in expected["answers"][f"/v1/epochs/{last}/payouts"])
+    if KIND == "version4":
+        expected["answers"]["/v1/policy"] = get(validators[0], "/v1/policy")
+        expected["allowances"] = old("wallet", "allowances", "--config", config(absent))
     expected["issued"] = get(validators[0], "/v1/supply")["issued"]
     moved += download(user, 2_000_000)
     time.sleep(4)
@@ -221,6 +249,8 @@ def main() -> None:
         assert len(set(export(validators[:3], "upgrade.bin"))) == 1
     else:
         expected["export"] = exported_by_a_copy(validators[0])
+    if KIND == "version4":
+        export_copies([node for node in nodes if node["role"] == "witness"])
     devnet.terminate()
     devnet.wait()
     (FOLDER / "expected.json").write_text(json.dumps(expected))

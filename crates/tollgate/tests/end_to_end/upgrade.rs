@@ -39,6 +39,8 @@ struct Expected {
     gift: Option<String>,
     /// The digest of the first validator's export, by the program that ran it.
     export: Option<String>,
+    /// What the second client's `wallet allowances` said.
+    allowances: Option<Value>,
 }
 
 #[test]
@@ -66,6 +68,35 @@ fn a_network_of_version_2_loses_nothing() {
 #[test]
 fn a_network_of_version_3_loses_nothing_with_no_step() {
     in_own_network(|| loses_nothing("version3", |_| {}));
+}
+
+#[test]
+fn a_network_of_version_4_loses_nothing_with_no_step() {
+    in_own_network(|| loses_nothing("version4", |_| {}));
+}
+
+#[test]
+fn a_network_of_version_4_is_brought_back_by_its_backup_and_its_witnesses_copies() {
+    in_own_network(|| {
+        loses_nothing("version4", |net| {
+            let validators = net.all("validator");
+            validators.iter().for_each(|validator| fs::remove_dir_all(&validator.data).unwrap());
+            let backup = net.path("backup").display().to_string();
+            backups::run("restore", &validators[0], &backup, &[]).unwrap();
+        });
+    });
+}
+
+#[test]
+fn a_backup_and_files_of_copies_of_version_4_export_what_its_disk_did() {
+    let folder = unpack("version4");
+    let validator = folder.path().join("validator-1");
+    fs::remove_dir_all(validator.join("data")).unwrap();
+    let copies = [1, 2, 3, 4].map(|number| format!("../witness-{number}.copies"));
+    let mut arguments = vec!["validator", "export", "--backup", "../backup", "--copies"];
+    arguments.extend(copies.iter().map(String::as_str));
+    let export = json(run_in(&validator, &arguments));
+    assert_eq!(export["digest"], expected_in(folder.path()).export.unwrap());
 }
 
 #[test]
@@ -101,8 +132,8 @@ fn a_network_of_version_2_that_has_switched_heals_a_disk_from_before_the_switch(
 
 /// An export has the whole snapshot. From the older of a disk's two, the replay settles an epoch too.
 #[test]
-fn under_version_3_the_same_blocks_give_the_last_releases_snapshot_byte_for_byte() {
-    for archive in ["version3", "switched"] {
+fn the_same_blocks_give_an_earlier_releases_snapshot_byte_for_byte() {
+    for archive in ["version3", "switched", "version4"] {
         let folder = unpack(archive);
         let validator = folder.path().join("validator-1");
         let snapshots = validator.join("data/snapshots");
@@ -392,6 +423,14 @@ fn loses_nothing(archive: &str, step: impl FnOnce(&Devnet)) {
         });
         let audit = json(tollgate(&["--json", "verify", "--network", &network]));
         assert!(audit["era"].as_u64() > Some(0), "{audit}");
+    }
+    if let Some(old) = &expected.allowances {
+        let holder = &net.all("client")[1];
+        let new =
+            json(tollgate(&["--json", "wallet", "allowances", "--config", &holder.command[4]]));
+        for field in ["amount", "every_ms", "giver", "state"] {
+            assert_eq!(new["allowances"][0][field], old["allowances"][0][field], "{field}");
+        }
     }
     let found = restore(&expected.phrase, &net.path("restored"), &network);
     assert!(expected.balances[1] - found < FEES, "the phrase finds {found}");
