@@ -16,7 +16,7 @@ const RETRY: Duration = Duration::from_secs(1);
 /// What a file holds. One that is missing or damaged holds nothing, and its eras are fetched again.
 pub fn read(path: &Path) -> SavedEras {
     let bytes = std::fs::read(path).unwrap_or_default();
-    match codec::decode::<(u8, SavedEras, Digest)>(&bytes, bytes.len()) {
+    match codec::decode_stored::<(u8, SavedEras, Digest)>(&bytes) {
         Ok((FORMAT, saved, sum)) if sum == checksum(&saved) => saved,
         _ => SavedEras::default(),
     }

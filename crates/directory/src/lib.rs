@@ -28,7 +28,16 @@ pub use crate::probers::ProberDirectory;
 
 /// What validators sign to get a secret that they all share and no user knows. It decides what each
 /// pass reveals, so the signature must never leave them.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, borsh::BorshSerialize, borsh::BorshDeserialize)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    borsh::BorshSerialize,
+    borsh::BorshDeserialize,
+    borsh::BorshDeserializeBounded,
+)]
 pub struct DirectorySecret;
 
 impl Statement for DirectorySecret {
@@ -193,6 +202,10 @@ impl Directory {
     /// Anyone who was given a descriptor can repeat it, so only a new one is a sign of life. For the same
     /// reason, the one that outranks it is not shown here: its relay can [locate](Self::locate) itself.
     pub fn news(&self, descriptor: Signed<Descriptor>) -> Result<Option<News>, RpcError> {
+        // It would otherwise wait to be verified, and be charged to nobody once its sender has hung up.
+        if !descriptor.unverified().exit.as_ref().is_none_or(tollgate_protocol::ExitPolicy::fits) {
+            return Err(RpcError::Malformed("the exit's policy is too long".into()));
+        }
         if self.newest(descriptor.signer()) == Some(&descriptor) {
             return Ok(None);
         }

@@ -114,7 +114,9 @@ pub enum Quorum {
 }
 
 /// Something for the validators to sign together.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, borsh::BorshDeserializeBounded,
+)]
 pub enum Subject {
     /// A [`Statement`], for the network's key.
     Statement {
@@ -145,7 +147,10 @@ impl Subject {
     }
 
     /// The statement, if this is exactly one of that type for that network.
-    pub fn statement<T: Statement + BorshDeserialize>(&self, network: NetworkId) -> Option<T> {
+    pub fn statement<T: Statement + borsh::BorshDeserializeBounded>(
+        &self,
+        network: NetworkId,
+    ) -> Option<T> {
         let Self::Statement { message, .. } = self else { return None };
         let (_, statement): (NetworkId, T) = codec::decode(message, message.len()).ok()?;
         (Self::of(network, &statement) == *self).then_some(statement)

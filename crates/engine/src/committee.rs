@@ -87,6 +87,17 @@ impl BorshDeserialize for Committee {
     }
 }
 
+impl borsh::BorshDeserializeBounded for Committee {
+    fn deserialize_bounded_alloc<R: io::Read>(
+        reader: &mut R,
+        budget: &mut borsh::Budget,
+    ) -> io::Result<Self> {
+        let committee = Self::deserialize_reader(reader)?;
+        budget.charge_array::<ValidatorId>(committee.members().len())?;
+        Ok(committee)
+    }
+}
+
 /// A validator's key as Commonware has it, if it is a curve point.
 pub fn peer_key(validator: ValidatorId) -> Option<ed25519::PublicKey> {
     ed25519::PublicKey::decode_fixed(validator.0).ok()

@@ -16,8 +16,8 @@ use crate::consensus::Marshal;
 use crate::net::Mux;
 use crate::signing::{Demand, Signer};
 use crate::{
-    Application, Block, Config, EngineState, Host, Standstill, StartError, Status, Stop, Subject,
-    Timing, Watch,
+    Application, Block, Committee, Config, EngineState, Host, Standstill, StartError, Status, Stop,
+    Subject, Timing, Watch,
 };
 
 /// With more final blocks than this still to execute, a validator is catching up.
@@ -42,6 +42,9 @@ pub(crate) struct Shared {
     pub listed: Watch<u64>,
     /// The term after which peers' votes were cast on a fork, if they were.
     pub forked_after: Watch<Option<u64>>,
+    /// The committees of the floors that the marshal was given, by term. It checks each floor again, and panics if
+    /// the position has left that term behind meanwhile. Each jump to a snapshot adds one or two.
+    pub floor_committees: Mutex<BTreeMap<u64, Committee>>,
     pub marshal: Watch<Option<Marshal>>,
     /// The next block for the application, and the position after it.
     pub offer: Watch<Option<(Block, EngineState)>>,
@@ -106,6 +109,7 @@ impl Shared {
             timing,
             listed: Watch::default(),
             forked_after: Watch::default(),
+            floor_committees: Mutex::default(),
             marshal: Watch::default(),
             host,
             application,

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::LazyLock;
 use std::time::Duration;
 
-use borsh::BorshDeserialize;
+use borsh::BorshDeserializeBounded;
 use tokio::time::Instant;
 use tollgate_protocol::{ByteCount, ChannelId, Rate, Receipt};
 use tollgate_session::relay::{
@@ -100,7 +100,7 @@ pub fn from_relay(bytes: &[u8]) {
     }
 }
 
-pub fn messages<T: BorshDeserialize>(bytes: &[u8]) -> Vec<T> {
+pub fn messages<T: BorshDeserializeBounded>(bytes: &[u8]) -> Vec<T> {
     let mut deframer = Deframer::default();
     let mut messages = Vec::new();
     for piece in bytes.chunks(1 + bytes.len() % 61) {

@@ -1,6 +1,6 @@
 //! One fuzz target for each decoder that faces the network, and for the code right behind it.
 //!
-//! A target takes any bytes and must not panic. Signatures would stop a fuzzer at the first check, so the
+//! A target takes any bytes and must not panic, or take much more memory than they may decode to. Signatures would stop a fuzzer at the first check, so the
 //! targets behind one sign what the fuzzer makes up, as a hostile peer would. `crates/fuzz/run` runs
 //! them under libFuzzer. The test suite replays `findings/` and some mutations of the seeds.
 
@@ -24,10 +24,21 @@ mod world;
 pub struct Target {
     /// Its name on the command line, and its folder in `findings/`.
     pub name: &'static str,
-    /// Feeds it.
-    pub run: fn(&[u8]),
+    run: fn(&[u8]),
     /// Well-formed inputs to start from.
     pub seeds: fn() -> Vec<Vec<u8>>,
+}
+
+impl Target {
+    /// Feeds it, and checks the most memory that it held at once.
+    pub fn feed(&self, bytes: &[u8]) {
+        /// For the ledgers, relays and sessions that the targets set up.
+        const SET_UP_BYTES: usize = 8 << 20;
+        // A list that grows is held twice for a moment.
+        let allowed = SET_UP_BYTES + 2 * tollgate_protocol::codec::most_memory(bytes.len());
+        let peak = allocation_counter::measure(|| (self.run)(bytes)).bytes_max;
+        assert!(peak <= allowed as u64, "{} took {peak} bytes for {}", self.name, bytes.len());
+    }
 }
 
 /// Every target.

@@ -14,7 +14,7 @@ fn nothing_that_was_found_comes_back() {
     for target in TARGETS {
         for finding in fs::read_dir(findings.join(target.name)).into_iter().flatten().flatten() {
             println!("{}", finding.path().display());
-            (target.run)(&fs::read(finding.path()).unwrap());
+            target.feed(&fs::read(finding.path()).unwrap());
         }
     }
 }
@@ -24,7 +24,7 @@ fn every_target_takes_its_seeds_garbled_and_cut() {
     for target in TARGETS {
         let seeds = (target.seeds)();
         let mut rng = Xoshiro256PlusPlus::seed_from_u64(1);
-        seeds.iter().for_each(|seed| (target.run)(seed));
+        seeds.iter().for_each(|seed| target.feed(seed));
         for _ in 0..200 {
             let mut input = seeds.choose(&mut rng).unwrap().clone();
             for _ in 0..rng.random_range(1..4) {
@@ -32,7 +32,23 @@ fn every_target_takes_its_seeds_garbled_and_cut() {
                 input[place] = *[0, 1, 127, 255, rng.random()].choose(&mut rng).unwrap();
             }
             input.truncate(rng.random_range(0..8 * input.len()));
-            (target.run)(&input);
+            target.feed(&input);
+        }
+    }
+}
+
+/// Zeros are the shortest items of most lists, such as `None`.
+#[test]
+fn no_list_in_a_message_takes_more_memory_than_its_length_allows() {
+    const ITEMS: u32 = 200_000;
+    let decoders = ["request", "reply", "peer_message", "engine"];
+    for target in TARGETS.iter().filter(|target| decoders.contains(&target.name)) {
+        for seed in (target.seeds)() {
+            for place in 0..seed.len().min(400) {
+                let mut input = [&seed[..place], &ITEMS.to_le_bytes()].concat();
+                input.resize(input.len() + 2 * ITEMS as usize, 0);
+                target.feed(&input);
+            }
         }
     }
 }

@@ -4,7 +4,18 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::ProbeStatus;
 
 /// Why a flow failed. Only the relay's fault is ever reported, and among several flows' faults it is the greatest.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    BorshSerialize,
+    BorshDeserialize,
+    borsh::BorshDeserializeBounded,
+)]
 pub enum Fault {
     /// The prober lacked time or money, or lost its source address or its origin.
     Prober,

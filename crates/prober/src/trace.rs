@@ -9,7 +9,16 @@ use tollgate_protocol::{ByteCount, Params, Rate};
 use crate::short_probe::{confirming, hinting_at_rise};
 
 /// A curve of bytes against time.
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    borsh::BorshDeserializeBounded,
+)]
 pub struct Trace {
     /// Microseconds since the fetch was asked for, and the bytes that came then.
     arrivals: Vec<(u64, u64)>,

@@ -61,7 +61,7 @@ impl HostCredential {
 }
 
 /// What a connection to a host is for.
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(BorshSerialize, BorshDeserialize, borsh::BorshDeserializeBounded)]
 pub(crate) enum Purpose {
     /// Sizes follow, each answered with so many bytes.
     Download,
@@ -117,7 +117,7 @@ pub(crate) async fn send(
 }
 
 /// Receives one message of at most `limit` bytes.
-pub(crate) async fn receive<T: BorshDeserialize>(
+pub(crate) async fn receive<T: borsh::BorshDeserializeBounded>(
     from: &mut (impl AsyncRead + Unpin),
     limit: usize,
 ) -> io::Result<T> {

@@ -42,7 +42,16 @@ message! {
 
 /// Users have reached a relay through others, to say that they cannot reach it directly.
 #[derive(
-    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    borsh::BorshDeserializeBounded,
+    Serialize,
+    Deserialize,
 )]
 pub struct Blocked {
     /// When the first did.
@@ -115,6 +124,8 @@ impl BorshDeserialize for Mirror {
         mirror.ok_or(io::ErrorKind::InvalidData.into())
     }
 }
+
+bounded_by_its_input!(Mirror, |mirror| mirror.0.len());
 
 impl fmt::Display for Mirror {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {

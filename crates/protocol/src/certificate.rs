@@ -5,7 +5,7 @@
 
 use std::io::{self, Read, Write};
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserializeBounded, BorshSerialize, Budget};
 use commonware_codec::{DecodeFixed, EncodeFixed};
 use commonware_cryptography::bls12381::primitives::group::{G1, G2};
 use commonware_cryptography::bls12381::primitives::ops;
@@ -79,18 +79,22 @@ impl BorshSerialize for Seal {
     }
 }
 
-impl BorshDeserialize for Seal {
-    fn deserialize_reader<R: Read>(from: &mut R) -> io::Result<Self> {
-        let first = u8::deserialize_reader(from)?;
+impl BorshDeserializeBounded for Seal {
+    fn deserialize_bounded_alloc<R: Read>(from: &mut R, budget: &mut Budget) -> io::Result<Self> {
+        let first = u8::deserialize_bounded_alloc(from, budget)?;
         if first != Self::TAG {
-            let signature = ThresholdSignature::deserialize_reader(&mut [first].chain(from))?;
+            let signature =
+                ThresholdSignature::deserialize_bounded_alloc(&mut [first].chain(from), budget)?;
             return Ok(Self { era: EraNumber::GENESIS, inclusion: None, signature });
         }
-        let (era, inclusion, signature) = BorshDeserialize::deserialize_reader(from)?;
+        let (era, inclusion, signature) =
+            BorshDeserializeBounded::deserialize_bounded_alloc(from, budget)?;
         let seal = Self { era, inclusion, signature };
         seal.is_tagged().then_some(seal).ok_or_else(|| io::Error::other("era 0 is not named"))
     }
 }
+
+unbounded_when_stored!(Seal);
 
 impl<T: Statement> Certified<T> {
     /// Joins a statement to its signature in era 0: Commonware's `sign_message` for `MinSig`, with

@@ -73,6 +73,8 @@ impl BorshDeserialize for SiteName {
     }
 }
 
+bounded_by_its_input!(SiteName, |name| name.0.len());
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -217,6 +217,11 @@ impl BorshDeserialize for HostRule {
     }
 }
 
+bounded_by_its_input!(HostRule, |rule| match rule {
+    HostRule::Domain(name) => name.capacity(),
+    HostRule::Range(_) => 0,
+});
+
 #[cfg(test)]
 mod tests {
     use super::*;

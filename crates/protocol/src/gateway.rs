@@ -122,21 +122,23 @@ impl Gateway {
         GatewayKey { era: self.era, from: self.from, config }
     }
 
-    /// Opens a request, has it answered, and seals the reply.
+    /// Opens a request, has it answered, and seals the reply. `answer` is told how much memory the request holds.
     ///
     /// Errors that say only how the validator is doing are left in the clear, so that the relay can
     /// try another at once.
     pub async fn answer<Answer: Future<Output = Reply>>(
         &self,
         sealed: &Sealed,
-        answer: impl FnOnce(Request, Option<ProofOfWork>) -> Answer,
+        answer: impl FnOnce(Request, Option<ProofOfWork>, usize) -> Answer,
     ) -> Reply {
         let unreadable = || RpcError::Malformed("the sealed request does not open".into());
         let (padded, response) =
             self.server.decapsulate(&sealed.ciphertext).map_err(|_| unreadable())?;
-        let reply = match unpad(&padded).map(|request| rpc::decode_with_proof(&request)) {
-            Some(Ok((request, proof))) if may_be_forwarded(&request) => {
-                answer(request, proof).await
+        let opened = unpad(&padded).map(|request| rpc::decode_and_weigh(&request));
+        drop(padded);
+        let reply = match opened {
+            Some(Ok(((request, trailer), memory))) if may_be_forwarded(&request) => {
+                answer(request, trailer.proof, memory).await
             }
             Some(Ok(_)) => Err(RpcError::Forbidden),
             Some(Err(error)) => Err(RpcError::Malformed(error.to_string())),
@@ -206,7 +208,8 @@ mod tests {
 
     /// What the relay gets back from a validator that finds nothing.
     fn forward(gateway: &Gateway, sealed: &Sealed) -> Result<Vec<u8>, RpcError> {
-        let answer = std::pin::pin!(gateway.answer(sealed, |_, _| ready(Err(RpcError::NotFound))));
+        let answer =
+            std::pin::pin!(gateway.answer(sealed, |_, _, _| ready(Err(RpcError::NotFound))));
         match answer.poll(&mut Context::from_waker(Waker::noop())) {
             Poll::Ready(Ok(Response::Sealed(ciphertext))) => Ok(ciphertext),
             Poll::Ready(Err(error)) => Err(error),

@@ -129,6 +129,8 @@ impl BorshDeserialize for HostingList {
     }
 }
 
+bounded_by_its_input!(HostingList, |list| size_of_val(&*list.v4) + size_of_val(&*list.v6));
+
 impl FromStr for HostingList {
     type Err = BadHostingList;
 

@@ -185,6 +185,8 @@ impl BorshDeserialize for SecretKey {
     }
 }
 
+bounded_by_its_input!(SecretKey, |key| size_of_val(&*key.0));
+
 impl std::fmt::Debug for SecretKey {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         write!(f, "SecretKey(of {:.12})", self.public())

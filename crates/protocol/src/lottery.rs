@@ -20,7 +20,16 @@ byte_string! {
 }
 
 /// One prober's VRF output for one epoch, from a [`LotteryTicket`] that has been checked.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, borsh::BorshSerialize, borsh::BorshDeserialize)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    borsh::BorshSerialize,
+    borsh::BorshDeserialize,
+    borsh::BorshDeserializeBounded,
+)]
 pub struct Lottery {
     ticket: LotteryTicket,
     output: Digest,

@@ -3,7 +3,10 @@
 /// Gives an item the binary encoding and the comparisons that every message has.
 macro_rules! message {
     ($($item:item)*) => {$(
-        #[derive(Clone, Debug, PartialEq, Eq, borsh::BorshSerialize, borsh::BorshDeserialize)]
+        #[derive(
+            Clone, Debug, PartialEq, Eq,
+            borsh::BorshSerialize, borsh::BorshDeserialize, borsh::BorshDeserializeBounded,
+        )]
         $item
     )*};
 }
@@ -13,10 +16,41 @@ macro_rules! document {
     ($($item:item)*) => {$(
         #[derive(
             Clone, Debug, PartialEq, Eq,
-            borsh::BorshSerialize, borsh::BorshDeserialize, serde::Serialize, serde::Deserialize,
+            borsh::BorshSerialize, borsh::BorshDeserialize, borsh::BorshDeserializeBounded,
+            serde::Serialize, serde::Deserialize,
         )]
         $item
     )*};
+}
+
+/// Gives [`codec::decode`](crate::codec::decode) a type whose hand-written decoder keeps no more memory than it has
+/// read. The closure says how much that is.
+macro_rules! bounded_by_its_input {
+    ($name:ty, $memory:expr) => {
+        impl borsh::BorshDeserializeBounded for $name {
+            fn deserialize_bounded_alloc<R: std::io::Read>(
+                from: &mut R,
+                budget: &mut borsh::Budget,
+            ) -> std::io::Result<Self> {
+                let memory: fn(&Self) -> usize = $memory;
+                let value = borsh::BorshDeserialize::deserialize_reader(from)?;
+                budget.charge_bytes(memory(&value))?;
+                Ok(value)
+            }
+        }
+    };
+}
+
+/// Makes a hand-written bounded decoder serve for stored values too, with no bound.
+macro_rules! unbounded_when_stored {
+    ($name:ty $(where $parameter:ident: $bound:path)?) => {
+        impl$(<$parameter: $bound>)? borsh::BorshDeserialize for $name {
+            fn deserialize_reader<From: std::io::Read>(from: &mut From) -> std::io::Result<Self> {
+                let unlimited = &mut borsh::Budget::from_bytes(usize::MAX);
+                borsh::BorshDeserializeBounded::deserialize_bounded_alloc(from, unlimited)
+            }
+        }
+    };
 }
 
 /// A fixed string of bytes that people see as hexadecimal.
@@ -25,7 +59,7 @@ macro_rules! byte_string {
         $(#[$doc])*
         #[derive(
             Clone, Copy, PartialEq, Eq, Hash,
-            borsh::BorshSerialize, borsh::BorshDeserialize,
+            borsh::BorshSerialize, borsh::BorshDeserialize, borsh::BorshDeserializeBounded,
         )]
         pub struct $name(pub [u8; $len]);
 
@@ -90,7 +124,8 @@ macro_rules! integer {
     ($(#[$doc:meta])* $name:ident($inner:ty)) => {
         #[derive(
             Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash,
-            borsh::BorshSerialize, borsh::BorshDeserialize, serde::Serialize,
+            borsh::BorshSerialize, borsh::BorshDeserialize, borsh::BorshDeserializeBounded,
+            serde::Serialize,
         )]
         $(#[$doc])*
         #[serde(transparent)]

@@ -108,6 +108,8 @@ impl BorshDeserialize for Denomination {
     }
 }
 
+bounded_by_its_input!(Denomination, |_| 0);
+
 byte_string! {
     /// A note as the mint sees it: a curve point that says nothing about the note.
     BlindedMessage, 48

@@ -4,7 +4,7 @@
 //! answer is believed for coming from a validator: each carries a certificate, and an [`RpcError`]
 //! only means "ask another".
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserialize, BorshDeserializeBounded, BorshSerialize};
 
 use crate::codec::{self, DecodeError};
 use crate::{
@@ -23,7 +23,7 @@ pub const PATH: &str = "/v1/rpc";
 pub const VERSION: u8 = 12;
 /// The longest request.
 pub const MAX_REQUEST_BYTES: usize = Transaction::MAX_BYTES + 128;
-/// The longest response: a whole draw, of up to 1.8 million relays.
+/// The longest response: a whole draw, of up to 1.8 million relays. See [`max_reply_bytes`] for each request's.
 pub const MAX_RESPONSE_BYTES: usize = 128 << 20;
 /// The longest that a validator holds a request for something that is about to happen, before it
 /// answers [`RpcError::NotYet`].
@@ -103,7 +103,7 @@ message! {
         ReturnCopies(Box<Signed<crate::ReturnedCopies>>),
         /// Whether a pass would show any relay. From version 3.
         HasRelays,
-        /// Only witnesses of release a99c1319 send it, to give back an ended log. The answer is an empty `Behind`.
+        /// Retired, and refused. It keeps its number.
         ReturnEndedLog(Option<Box<Signed<crate::ReturnedCopies>>>),
         /// How a relay is dealt. Only a request from its own IP prefix is answered. From version 4.
         Prospects(RelayId),
@@ -285,7 +285,30 @@ pub fn decode_with_proof(bytes: &[u8]) -> Result<(Request, Option<ProofOfWork>),
 
 /// Decodes a request, and all that follows it.
 pub fn decode_with_trailer(bytes: &[u8]) -> Result<(Request, Trailer), DecodeError> {
+    decode_and_weigh(bytes).map(|(decoded, _)| decoded)
+}
+
+/// The same, with the bytes of memory that the request holds.
+pub fn decode_and_weigh(bytes: &[u8]) -> Result<((Request, Trailer), usize), DecodeError> {
     decode(bytes, MAX_REQUEST_BYTES)
+}
+
+/// The longest reply that an encoded request can need. A caller stops reading there.
+pub fn max_reply_bytes(request: &[u8]) -> usize {
+    /// Twice what a relay forwards, which has room for the longest query's proof or a page of eras.
+    const USUAL: usize = 4 << 20;
+    /// A piece of the largest committees' measurements. Or the listings of 1,024 relays, or every prober's contact.
+    const TABLE: usize = 48 << 20;
+    if is_claims(request) {
+        return USUAL;
+    }
+    match decode_request(request) {
+        Ok(
+            Request::Network | Request::Draw(..) | Request::Testify(_) | Request::ReturnCopies(_),
+        ) => MAX_RESPONSE_BYTES,
+        Ok(Request::Measurements(..) | Request::Locate(_) | Request::LocateProbers(_)) => TABLE,
+        _ => USUAL,
+    }
 }
 
 /// What follows a request, in this order. Either part may be missing.
@@ -312,10 +335,12 @@ impl BorshDeserialize for Trailer {
     }
 }
 
+bounded_by_its_input!(Trailer, |_| 0);
+
 /// The challenge, if an encoded reply is a demand for work. A long reply is not decoded.
 pub fn challenge_in(reply: &[u8]) -> Option<Challenge> {
     match decode::<Reply>(reply, 2 * Challenge::BYTES) {
-        Ok(Err(RpcError::WorkRequired(challenge))) => Some(challenge),
+        Ok((Err(RpcError::WorkRequired(challenge)), _)) => Some(challenge),
         _ => None,
     }
 }
@@ -328,19 +353,46 @@ pub fn is_claims(request: &[u8]) -> bool {
 
 /// Decodes a reply.
 pub fn decode_reply(bytes: &[u8]) -> Result<Reply, DecodeError> {
-    decode(bytes, MAX_RESPONSE_BYTES)
+    decode(bytes, MAX_RESPONSE_BYTES).map(|(reply, _)| reply)
 }
 
-fn decode<T: BorshDeserialize>(bytes: &[u8], limit: usize) -> Result<T, DecodeError> {
+fn decode<T: BorshDeserializeBounded>(
+    bytes: &[u8],
+    limit: usize,
+) -> Result<(T, usize), DecodeError> {
     match bytes.first() {
         Some(&version) if version != VERSION => Err(DecodeError::Version(version)),
-        _ => codec::decode::<(u8, T)>(bytes, limit).map(|(_, message)| message),
+        _ => codec::decode_and_weigh::<(u8, T)>(bytes, limit)
+            .map(|((_, message), memory)| (message, memory)),
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_a_request_for_a_table_may_get_a_long_reply() {
+        let limit = |request| max_reply_bytes(&as_backup(&encode(&request)));
+        assert_eq!(limit(Request::Draw(Epoch(1), None)), MAX_RESPONSE_BYTES);
+        assert!(limit(Request::Measurements(Epoch(1), 0)) < MAX_RESPONSE_BYTES / 2);
+        assert!(limit(Request::Tip) <= 4 << 20);
+    }
+
+    #[test]
+    fn the_longest_answer_to_a_query_fits_in_what_any_message_may_take() {
+        let largest = [
+            size_of::<Option<crate::swap::LockState>>(),
+            size_of::<Option<crate::ChannelState>>(),
+            size_of::<Option<crate::GivenAllowances>>(),
+            size_of::<crate::AccountState>(),
+            size_of::<crate::PurseState>(),
+            size_of::<crate::Motion>(),
+        ];
+        for size in largest {
+            assert!(Transaction::MAX_ITEMS * size + size_of::<Reply>() <= codec::most_memory(0));
+        }
+    }
 
     #[test]
     fn a_backups_mark_is_told_from_a_proof_that_begins_with_the_same_byte() {

@@ -156,7 +156,7 @@ impl Authority {
             Request::Eras(after) => Ok(Response::Eras(self.network.eras_after(after))),
             Request::Sealed(sealed) if sealed.era != self.era() => Err(RpcError::StaleKey),
             Request::Sealed(sealed) => {
-                let answer = async |request, _| match request {
+                let answer = async |request, _, _| match request {
                     Request::Inquire(inquiry) => self.attest(epoch, *inquiry, answer).await,
                     request => answer(request).await,
                 };

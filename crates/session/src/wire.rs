@@ -36,7 +36,9 @@ pub const MAX_PAID_STREAMS: u32 = 768;
 pub const MAX_HOST_BYTES: usize = 255;
 
 /// What a stream is for.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, borsh::BorshDeserializeBounded,
+)]
 #[allow(clippy::large_enum_variant, reason = "a request lives only while its stream is opened")]
 pub enum Request {
     /// On the control stream: a client's messages.
@@ -67,7 +69,9 @@ pub enum Request {
 pub type Answer = Result<Version, Denial>;
 
 /// Where a stream goes.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, borsh::BorshDeserializeBounded,
+)]
 #[allow(clippy::large_enum_variant, reason = "a target lives only while its stream is opened")]
 pub enum Target {
     /// The open internet, which only an exit will reach.
@@ -135,7 +139,9 @@ impl Statement for Binding {
 }
 
 /// What a client says on the control stream.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, borsh::BorshDeserializeBounded,
+)]
 pub enum FromClient {
     /// Offers a channel, to be used after those already attached.
     Attach(Box<Attach>),
@@ -152,7 +158,9 @@ pub enum FromClient {
 }
 
 /// A channel's credentials.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, borsh::BorshDeserializeBounded,
+)]
 pub struct Attach {
     /// Which channel.
     pub channel: ChannelId,
@@ -165,7 +173,9 @@ pub struct Attach {
 }
 
 /// New totals, and what they are for.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, borsh::BorshDeserializeBounded,
+)]
 pub struct Payment {
     /// More than one only when a channel runs out and its successor begins.
     pub receipts: Vec<Receipt>,
@@ -175,7 +185,9 @@ pub struct Payment {
 }
 
 /// What a relay says on the control stream.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, borsh::BorshDeserializeBounded,
+)]
 pub enum FromRelay {
     /// Answers each [`FromClient::Attach`], in order.
     Attached(Result<Highest, Rejection>),
@@ -200,7 +212,16 @@ pub enum FromRelay {
 }
 
 /// Asks for a [`FromClient::Yield`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    borsh::BorshDeserializeBounded,
+)]
 pub struct Revoke {
     /// Which channel.
     pub channel: ChannelId,
@@ -210,7 +231,9 @@ pub struct Revoke {
 }
 
 /// The relay's evidence for the total from which a channel resumes.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, borsh::BorshDeserializeBounded,
+)]
 pub enum Highest {
     /// It knows of no more than the client said.
     AsOffered,
@@ -221,7 +244,17 @@ pub enum Highest {
 }
 
 /// Why a relay will not take a channel. The connection stays open.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    borsh::BorshDeserializeBounded,
+    thiserror::Error,
+)]
 #[allow(missing_docs, reason = "each variant's message describes it")]
 pub enum Rejection {
     #[error("no quorum of this network certified the channel")]
@@ -245,7 +278,17 @@ pub enum Rejection {
 }
 
 /// Why a relay ended a session.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    borsh::BorshDeserializeBounded,
+    thiserror::Error,
+)]
 #[allow(missing_docs, reason = "each variant's message describes it")]
 pub enum Ending {
     #[error("a receipt's signature is forged")]
@@ -273,7 +316,17 @@ pub enum Ending {
 }
 
 /// Why a relay turned a request down. The connection stays open.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    borsh::BorshDeserializeBounded,
+    thiserror::Error,
+)]
 #[allow(missing_docs, reason = "each variant's message describes it")]
 pub enum Denial {
     #[error("the destination is not a host and port")]
@@ -327,7 +380,7 @@ impl<T> Default for Deframer<T> {
     }
 }
 
-impl<T: BorshDeserialize> Deframer<T> {
+impl<T: borsh::BorshDeserializeBounded> Deframer<T> {
     /// Takes more of the stream. Call [`Self::pop`] until it is empty before pushing again.
     pub fn push(&mut self, bytes: &[u8]) {
         self.buffer.extend_from_slice(bytes);

@@ -16,7 +16,7 @@
 /// Marks what is saved or sent.
 macro_rules! record {
     ($($item:item)*) => {$(
-        #[derive(Clone, Debug, PartialEq, Eq, borsh::BorshSerialize, borsh::BorshDeserialize)]
+        #[derive(Clone, Debug, PartialEq, Eq, borsh::BorshSerialize, borsh::BorshDeserialize, borsh::BorshDeserializeBounded)]
         $item
     )*};
 }

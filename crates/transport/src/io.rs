@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserializeBounded, BorshSerialize};
 use smallvec::SmallVec;
 use tokio::io::{AsyncBufRead, AsyncRead, AsyncWrite, ReadBuf};
 use tollgate_session::wire::{self, Deframer};
@@ -43,7 +43,7 @@ impl MessageSender {
 }
 
 /// The next message of a stream, for a reader that need not hold the sender back. It is safe to cancel.
-pub async fn next_message<T: BorshDeserialize>(
+pub async fn next_message<T: BorshDeserializeBounded>(
     messages: &mut Deframer<T>,
     from: &RawStream,
 ) -> Result<T, TunnelError> {

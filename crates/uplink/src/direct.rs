@@ -103,9 +103,10 @@ impl Direct {
     async fn post(&self, body: Bytes) -> Result<Bytes, Failure> {
         let is_separate = rpc::is_claims(&body) && self.broken.lately();
         let client = if is_separate { &self.claims_client } else { &self.client };
+        let limit = rpc::max_reply_bytes(&body);
         let request = hyper::Request::post(&self.url).body(Full::new(body))?;
         let body = client.request(request).await?.into_body();
-        Ok(Limited::new(body, rpc::MAX_RESPONSE_BYTES).collect().await?.to_bytes())
+        Ok(Limited::new(body, limit).collect().await?.to_bytes())
     }
 }
 

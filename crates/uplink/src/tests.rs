@@ -182,7 +182,7 @@ impl Route for FormerValidators {
             Request::Sealed(sealed) => {
                 let member = sealed.skip % 4;
                 let epoch = if member < self.count { 0 } else { 99 };
-                let read = |request: Request, _| {
+                let read = |request: Request, _, _| {
                     self.read.lock().push(request.clone());
                     std::future::ready(match request {
                         Request::Inquire(inquiry) => Ok(attest(&inquiry, &[member], epoch, &[])),
@@ -310,7 +310,7 @@ impl Route for Choosing {
     async fn exchange(&self, request: Bytes) -> Result<Bytes, RpcError> {
         let Ok(Request::Sealed(sealed)) = rpc::decode_request(&request) else { unreachable!() };
         let answer = self.0.get(usize::from(sealed.skip)).ok_or(RpcError::Unreachable)?;
-        let open = |request, _| {
+        let open = |request, _, _| {
             let Request::Inquire(inquiry) = request else { panic!("{request:?}") };
             std::future::ready(Ok(answer(&inquiry)))
         };
@@ -796,7 +796,7 @@ struct TurningRelay(Uplink);
 impl Route for TurningRelay {
     async fn exchange(&self, request: Bytes) -> Result<Bytes, RpcError> {
         let Ok(Request::Sealed(sealed)) = rpc::decode_request(&request) else { panic!() };
-        let answer = async |_, proof: Option<_>| match proof {
+        let answer = async |_, proof: Option<_>, _| match proof {
             None => Err(RpcError::WorkRequired(Challenge { seed: 0x0202_0202, hashes: 1 })),
             Some(_) => self
                 .0

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -29,10 +30,22 @@ pub struct Usage {
     reports: Mutex<BTreeMap<RelayId, (Duration, UsageReport)>>,
     /// Of each member's reports, this validator's among them.
     sums: Mutex<BTreeMap<ValidatorId, (Duration, UsageTotals)>>,
+    /// For how many sums in a row this validator has heard a quorum.
+    rounds_in_touch: AtomicU32,
 }
 
 /// The sum of some relays' reports.
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
+#[derive(
+    Clone,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    borsh::BorshDeserializeBounded,
+    Serialize,
+)]
 pub struct UsageTotals {
     /// What they carry for users.
     pub traffic_bps: Rate,
@@ -45,8 +58,8 @@ pub struct UsageTotals {
 impl Usage {
     pub fn start(context: Arc<Context>) -> Arc<Self> {
         let period = Duration::from_millis(UsageReport::period_ms(context.network.params()));
-        let this =
-            Arc::new(Self { context, period, reports: Mutex::default(), sums: Mutex::default() });
+        let (reports, sums, rounds_in_touch) = Default::default();
+        let this = Arc::new(Self { context, period, reports, sums, rounds_in_touch });
         this.context.spawn(this.clone().share());
         this
     }
@@ -69,18 +82,32 @@ impl Usage {
         self.sums.lock().insert(from, (self.context.now(), sum));
     }
 
-    /// Those of the whole network.
-    pub fn totals(&self) -> UsageTotals {
+    /// Those of the whole network. They are unknown until this validator has heard a quorum for a whole period, since
+    /// missing reports would pass for a blackout. A halted ledger does not hide them.
+    pub fn totals(&self) -> Option<UsageTotals> {
+        if self.rounds_in_touch.load(Relaxed) <= SUMS_PER_PERIOD || !self.hears_a_quorum() {
+            return None;
+        }
         let mut totals = UsageTotals::default();
         self.sums.lock().values().for_each(|(_, sum)| totals.add(sum));
-        totals
+        Some(totals)
     }
 
-    /// It sends nothing while no relay reports to it, which is so until version 4.
+    fn hears_a_quorum(&self) -> bool {
+        let committee = self.context.committee();
+        let reachable = self.context.engine.status().reachable;
+        let is_heard =
+            |member: &&ValidatorId| **member == self.context.me || reachable.contains(member);
+        committee.members().iter().filter(is_heard).count() >= committee.quorum()
+    }
+
+    /// It sends nothing while no relay reports to it.
     async fn share(self: Arc<Self>) {
         let Context { host, me, .. } = &*self.context;
         loop {
             host.sleep(self.period / SUMS_PER_PERIOD).await;
+            let rounds = self.rounds_in_touch.load(Relaxed).saturating_add(1);
+            self.rounds_in_touch.store(if self.hears_a_quorum() { rounds } else { 0 }, Relaxed);
             let now = self.context.now();
             // By then the relays of a silent member have reported to others.
             self.sums.lock().retain(|_, (heard, _)| now <= *heard + self.period);

@@ -18,7 +18,17 @@ use crate::link::{self, BadLink};
 /// let message = format!("Here you are: {gift}. Enjoy!");
 /// assert_eq!(message.parse(), Ok(gift));
 /// ```
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone,
+    Copy,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    BorshSerialize,
+    BorshDeserialize,
+    borsh::BorshDeserializeBounded,
+)]
 pub struct Gift {
     secret: [u8; 16],
     amount: Amount,

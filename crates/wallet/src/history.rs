@@ -139,7 +139,7 @@ impl History {
     fn parse(&self, text: &[u8]) -> Option<Entry> {
         let line: Line = serde_json::from_slice(text).ok()?;
         let bytes = line.order.and_then(|order| hex::decode(order).ok());
-        let signed = bytes.as_ref().and_then(|bytes| codec::decode(bytes, bytes.len()).ok());
+        let signed = bytes.as_ref().and_then(|bytes| codec::decode_stored(bytes).ok());
         let (signed_for, order): (Option<NetworkId>, Option<Order>) = signed.unzip();
         if line.owner.is_some_and(|owner| owner != self.account)
             || line.network.or(signed_for).is_some_and(|network| network != self.network.id())

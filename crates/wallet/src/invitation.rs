@@ -7,7 +7,7 @@ use std::fmt;
 use std::io::{self, Read, Write};
 use std::str::FromStr;
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserialize, BorshDeserializeBounded, BorshSerialize, Budget};
 use rand::seq::SliceRandom;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use tollgate_protocol::{Contact, Digest, EraNumber, Mirror, Network, NetworkId};
@@ -32,7 +32,7 @@ pub struct Invitation {
 }
 
 /// What follows an [`Invitation`]'s gift. It is left out if it is empty, as it always was in format 1.
-#[derive(Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Default, PartialEq, BorshSerialize, BorshDeserializeBounded)]
 #[allow(missing_docs, reason = "they are the invitation's fields")]
 pub struct InvitationEnd {
     pub era: Option<Digest>,
@@ -51,13 +51,16 @@ impl BorshSerialize for Invitation {
     }
 }
 
-impl BorshDeserialize for Invitation {
-    fn deserialize_reader<R: Read>(from: &mut R) -> io::Result<Self> {
-        let (network, relays, gift) = BorshDeserialize::deserialize_reader(from)?;
+impl BorshDeserializeBounded for Invitation {
+    fn deserialize_bounded_alloc<R: Read>(from: &mut R, budget: &mut Budget) -> io::Result<Self> {
+        let (network, relays, gift) = <_>::deserialize_bounded_alloc(from, budget)?;
         let mut rest = Vec::new();
         from.read_to_end(&mut rest)?;
-        let end: InvitationEnd =
-            if rest.is_empty() { Default::default() } else { borsh::from_slice(&rest)? };
+        let end: InvitationEnd = if rest.is_empty() {
+            Default::default()
+        } else {
+            borsh::from_slice_bounded(&rest, budget)?
+        };
         if !rest.is_empty() && end == InvitationEnd::default() {
             return Err(io::ErrorKind::InvalidData.into());
         }
@@ -66,7 +69,9 @@ impl BorshDeserialize for Invitation {
 }
 
 /// A relay on someone's word.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, BorshDeserializeBounded,
+)]
 pub struct Introduction {
     /// How to reach it.
     pub contact: Contact,

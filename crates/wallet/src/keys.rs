@@ -89,7 +89,7 @@ impl Keys {
     fn open_as<T: BorshDeserialize>(&self, domain: &str, memo: &Memo) -> Option<T> {
         let (nonce, sealed) = memo.0.split_first_chunk::<NONCE_BYTES>()?;
         let opened = self.cipher(domain).decrypt(&Nonce::from(*nonce), sealed).ok()?;
-        codec::decode(&opened, opened.len()).ok()
+        codec::decode_stored(&opened).ok()
     }
 
     fn cipher(&self, domain: &str) -> ChaCha20Poly1305 {

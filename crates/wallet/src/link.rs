@@ -1,7 +1,7 @@
 //! Values as text that survives a messenger: a prefix, then a version, the value and a checksum in
 //! Base58, which has no character that is taken for markup or punctuation.
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserializeBounded, BorshSerialize};
 use num_bigint::BigUint;
 use tollgate_protocol::{Digest, codec};
 
@@ -34,7 +34,10 @@ pub(crate) fn encode(prefix: &str, value: &impl BorshSerialize) -> String {
 
 /// Finds a link anywhere in a message, whatever was put around it or inside it: line breaks, quote
 /// marks, direction marks, or a capital letter at its start.
-pub(crate) fn decode<T: BorshDeserialize>(prefix: &'static str, text: &str) -> Result<T, BadLink> {
+pub(crate) fn decode<T: BorshDeserializeBounded>(
+    prefix: &'static str,
+    text: &str,
+) -> Result<T, BadLink> {
     // What is not ASCII may be inside the link, or be all that parts it from the next word.
     let spaced = text.chars().map(|character| if character.is_ascii() { character } else { ' ' });
     find(prefix, text.chars().filter(char::is_ascii))
@@ -56,7 +59,7 @@ pub(crate) fn opening(text: &str) -> Option<&str> {
     digits.bytes().all(|digit| BASE58.contains(&digit)).then_some(digits)
 }
 
-fn find<T: BorshDeserialize>(
+fn find<T: BorshDeserializeBounded>(
     prefix: &'static str,
     ascii: impl Iterator<Item = char>,
 ) -> Result<T, BadLink> {

@@ -12,7 +12,9 @@ use crate::gift::Gift;
 use crate::link::{self, BadLink};
 
 /// A network, and a stake for the first relay that uses it. It names no relay, and its credit cannot be spent.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, borsh::BorshDeserializeBounded,
+)]
 pub struct Sponsorship {
     /// The way to the network.
     pub entrance: Entrance,
@@ -23,7 +25,9 @@ pub struct Sponsorship {
 }
 
 /// What it takes to fetch a network's file, and to check it.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, borsh::BorshDeserializeBounded,
+)]
 pub struct Entrance {
     /// The hash of its genesis.
     pub genesis: NetworkId,

@@ -38,7 +38,7 @@ use crate::{EngineState, MAX_VALIDATORS};
 const ACKNOWLEDGE_EVERY: usize = 8;
 pub(super) const CACHE_SECTION_ITEMS: NonZeroU64 = NZU64!(64);
 
-/// The committees that the application's position vouches for.
+/// The committees that the application's position vouches for, or did when a floor was taken.
 #[derive(Clone)]
 pub(super) struct Committees(pub Arc<Shared>);
 
@@ -165,7 +165,8 @@ pub(super) async fn deliver(run: &Run, marshal: &Marshal) -> Failure {
                 return Failure::Damaged(format!("block {height} is gone"));
             };
             if next.inner().parent != at.digest() {
-                return Failure::Other(format!("block {height} does not follow the snapshot"));
+                // The log is set aside, and this block is not put back.
+                return Failure::Damaged(format!("block {height} does not follow the one before"));
             }
             let block = next.inner().block.clone();
             if next.inner().nonces.contains(&run.nonce) {
@@ -241,7 +242,9 @@ impl Provider for Committees {
     type Scheme = Scheme;
 
     fn scoped(&self, term: Epoch) -> Option<Scoped<Scheme>> {
-        let committee = self.0.position.read(|at| at.committee_of(term.get()).cloned())?;
+        let committee = self.0.position.read(|at| at.committee_of(term.get()).cloned());
+        let committee =
+            committee.or_else(|| self.0.floor_committees.lock().get(&term.get()).cloned())?;
         let scheme = Scheme::verifier(self.0.log, &committee);
         Some(Scoped::scheme(Arc::new(scheme)))
     }

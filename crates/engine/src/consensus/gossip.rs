@@ -8,14 +8,14 @@
 use std::convert::Infallible;
 use std::time::Duration;
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserializeBounded, BorshSerialize};
 use commonware_codec::{Copying, DecodeExt, Encode};
 use commonware_consensus::Epochable;
 use commonware_consensus::types::Height;
 use commonware_utils::vec::NonEmptyVec;
 use tollgate_protocol::{ValidatorId, codec};
 
-use super::archive::Committees;
+use super::branches::Branch;
 use super::limits::LastVotes;
 use super::vote_cache::KEPT_VOTES;
 use super::{Marshal, Run, Vote};
@@ -35,7 +35,7 @@ const STALLED: Duration = Duration::from_millis(500);
 /// After this long with no block, one peer's word that the next is pruned is worth following up.
 const STRANDED: Duration = Duration::from_secs(3);
 
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, BorshSerialize, BorshDeserializeBounded)]
 pub(crate) struct PeerStatus {
     pub finalized: u64,
     pub oldest: u64,
@@ -55,11 +55,12 @@ pub(super) struct Heard {
     at: Duration,
 }
 
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(BorshSerialize, BorshDeserializeBounded)]
 pub(crate) enum Gossip {
     PeerStatus(PeerStatus),
     Floor { finalization: Vec<u8>, block: Vec<u8> },
     Whereabouts(Vec<Whereabouts>),
+    Branch(Branch),
 }
 
 impl Run {
@@ -99,14 +100,16 @@ pub(super) async fn gossip(run: &Run, marshal: &Marshal) -> Infallible {
                         votes.truncate(KEPT_VOTES);
                         votes.shrink_to_fit();
                     }
+                    run.branches.hear_report(inbound.peer, report.nonce);
                     let heard = Heard { report, at: shared.host.uptime() };
                     run.heard.update(|all| all.insert(inbound.peer, heard));
                 }
-                Some(Gossip::Floor { finalization, block }) => {
+                Some(Gossip::Floor { finalization, block }) if run.shares_branch(inbound.peer) => {
                     take_floor(run, marshal, finalization, block);
                 }
+                Some(Gossip::Branch(branch)) => run.branches.hear(inbound.peer, branch),
                 Some(Gossip::Whereabouts(told)) => shared.mux.hear_whereabouts(inbound.peer, &told),
-                None => {}
+                Some(Gossip::Floor { .. }) | None => {}
             }
         }
     };
@@ -171,6 +174,7 @@ fn report(
     let mux = &run.shared.mux;
     let peers = mux.peers();
     run.heard.update(|heard| heard.retain(|peer, _| peers.contains(peer)));
+    run.branches.retain(&peers);
     run.peer_votes.retain(&peers);
     for peer in peers {
         let theirs = reports.iter().find(|(from, _)| *from == peer);
@@ -188,6 +192,7 @@ fn report(
             echo,
             wants_floor: floor.filter(|(asked, _)| *asked == peer).map(|(_, height)| height),
         };
+        run.tell_branch(peer);
         send(run, peer, &Gossip::PeerStatus(report));
     }
 }
@@ -216,6 +221,7 @@ fn fetch(
         let height = report.finalized.min(at.term_end());
         if height > progress.finalized.max(at.height())
             && height >= report.oldest
+            && run.shares_branch(*peer)
             && let Some(key) = run.shared.mux.key(*peer)
         {
             marshal.hint_finalized(Height::new(height), NonEmptyVec::new(key));
@@ -288,12 +294,15 @@ fn take_floor(run: &Run, marshal: &Marshal, finalization: Vec<u8>, block: Vec<u8
     let framed = Framed::decode(block).ok()?;
     let height = framed.block.height;
     (progress.stored.max(progress.oldest) + 1..=position + 1).contains(&height).then_some(())?;
-    Committees(shared.clone()).check(finalization, &framed).map(|finalization| {
-        marshal.set_floor(finalization);
-        shared.progress.update(|progress| progress.oldest = height);
-    })
+    let at = shared.position.get();
+    let finalization = at.check_finalization(shared.log, finalization, &framed)?;
+    let term = finalization.epoch().get();
+    shared.floor_committees.lock().insert(term, at.committee_of(term)?.clone());
+    marshal.set_floor(finalization);
+    shared.progress.update(|progress| progress.oldest = height);
+    Some(())
 }
 
-fn send(run: &Run, to: ValidatorId, message: &Gossip) {
+pub(super) fn send(run: &Run, to: ValidatorId, message: &Gossip) {
     run.shared.mux.send(Topic::Gossip, &[to], codec::encode(message).into());
 }

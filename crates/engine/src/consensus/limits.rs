@@ -33,7 +33,17 @@ const LONE_WORD_LASTS: Duration = Duration::from_secs(4);
 
 /// One view of one term.
 #[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    BorshSerialize,
+    BorshDeserialize,
+    borsh::BorshDeserializeBounded,
 )]
 pub(crate) struct ViewId {
     pub term: u64,
@@ -41,7 +51,9 @@ pub(crate) struct ViewId {
 }
 
 /// How far a validator has voted.
-#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize, borsh::BorshDeserializeBounded,
+)]
 pub(crate) struct LastVotes {
     /// It has cast no vote beyond this,
     pub voted: ViewId,

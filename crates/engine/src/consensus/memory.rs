@@ -59,9 +59,7 @@ impl<E: Runtime> Memory<E> {
         let notes = MetadataStore::init(context.child("notes"), config)
             .await
             .map_err(Failure::of_storage)?;
-        if let Some(Ok(saved)) =
-            notes.get(&VOTE_CACHE).map(|saved| codec::decode(saved, saved.len()))
-        {
+        if let Some(Ok(saved)) = notes.get(&VOTE_CACHE).map(|saved| codec::decode_stored(saved)) {
             shared.mux.vote_cache.lock().recall(saved);
         }
         Ok(Self { context, notes: Mutex::new(Some(notes)) })
@@ -118,7 +116,7 @@ impl<E: Runtime> Memory<E> {
     pub async fn forgotten(&self) -> Vec<Vec<u8>> {
         let notes = self.notes.lock().await;
         let saved = notes.as_ref().and_then(|notes| notes.get(&FORGOTTEN));
-        saved.and_then(|saved| codec::decode(saved, saved.len()).ok()).unwrap_or_default()
+        saved.and_then(|saved| codec::decode_stored(saved).ok()).unwrap_or_default()
     }
 
     /// Notes that votes are about to be cast in a term, and drops an old journal: not the last,

@@ -4,6 +4,7 @@
 //! blocks. Around them:
 //!
 //! - [`archive`] opens the marshal, and hands its blocks to the application;
+//! - [`branches`] keeps out the blocks that a restore has dropped;
 //! - [`builder`] makes and judges blocks;
 //! - [`copies`] lends final blocks to the application, and takes them back;
 //! - [`floor`] does the same for a backup;
@@ -13,6 +14,7 @@
 //!   views the [`pacemaker`] times.
 
 mod archive;
+mod branches;
 mod builder;
 pub(crate) mod copies;
 mod floor;
@@ -44,6 +46,7 @@ use parking_lot::Mutex;
 use rand::CryptoRng;
 use tollgate_protocol::ValidatorId;
 
+use self::branches::Branches;
 pub use self::builder::MAX_BACKLOG;
 pub use self::copies::{BlockCopy, CopiedBlock};
 pub use self::floor::{floor_files, read_copies, read_floor};
@@ -83,6 +86,7 @@ struct Run {
     nonce: RecoveryNonce,
     /// Each peer's latest report.
     heard: Watch<BTreeMap<ValidatorId, Heard>>,
+    branches: Branches,
     peer_votes: PeerVotes,
     outbox: Outbox,
     estimator: Mutex<Estimator>,
@@ -92,8 +96,9 @@ struct Run {
 pub(crate) async fn run<E: Runtime>(context: E, shared: Arc<Shared>) -> Failure {
     let nonce = *shared.host.random().first_chunk().expect("32 bytes hold 16");
     let pages = page_cache();
-    let (heard, peer_votes, outbox, estimator) = Default::default();
-    let run = Arc::new(Run { shared, pages, nonce, heard, peer_votes, outbox, estimator });
+    let (heard, branches, peer_votes, outbox, estimator) = Default::default();
+    let run =
+        Arc::new(Run { shared, pages, nonce, heard, branches, peer_votes, outbox, estimator });
     let opened = async {
         let memory = Memory::open(context.child("memory"), &run.shared).await?;
         let past = memory.past(&run).await?;
@@ -106,6 +111,7 @@ pub(crate) async fn run<E: Runtime>(context: E, shared: Arc<Shared>) -> Failure 
         Err(failure) => return failure,
     };
     run.shared.marshal.set(Some(marshal.clone()));
+    branches::find_tip(&run, &marshal).await;
     let vote = voter::vote(context.child("voter"), &run, &marshal, (&memory, past));
     tokio::select! {
         biased;
@@ -113,6 +119,7 @@ pub(crate) async fn run<E: Runtime>(context: E, shared: Arc<Shared>) -> Failure 
         Err(failure) = vote => failure,
         failure = memory.keep_vote_cache(&run) => failure,
         never = gossip::gossip(&run, &marshal) => match never {},
+        never = branches::compare(&run, &marshal) => match never {},
         never = run.outbox.listen(&run.shared.mux) => match never {},
         never = archive::prune(&run, &marshal) => match never {},
         () = actors => Failure::Other("the marshal stopped".into()),

@@ -183,8 +183,26 @@ impl Salvage {
         fs::remove_dir_all(folder.join(SPARE))
     }
 
+    /// Leaves out all from the first block after this one that does not follow its predecessor. It is of another branch.
+    fn cut_at_fork(&mut self, height: u64, digest: Digest) {
+        let digest_at =
+            |at| if at == height { Some(digest) } else { self.blocks.get(&at).map(Framed::digest) };
+        let mut later = self.blocks.range(height + 1..);
+        let stray = later
+            .find(|(at, framed)| digest_at(*at - 1).is_some_and(|before| before != framed.parent));
+        if let Some((&fork, _)) = stray {
+            self.blocks.split_off(&fork);
+            self.finalizations.split_off(&fork);
+        }
+    }
+
     /// Writes to the log what it lacks. Nothing else may have it open.
-    pub async fn put_back<E: Runtime>(&self, context: &E, at: &EngineState) -> Result<(), Failure> {
+    pub async fn put_back<E: Runtime>(
+        mut self,
+        context: &E,
+        at: &EngineState,
+    ) -> Result<(), Failure> {
+        self.cut_at_fork(at.height(), at.digest());
         let pages = page_cache();
         let blocks = archive_config(&pages, at, BLOCKS, ());
         fill(context, blocks, &self.blocks, Framed::digest).await?;
@@ -271,14 +289,28 @@ mod tests {
         [&encoded[..], &Crc32::checksum(&encoded).to_be_bytes()].concat()
     }
 
+    fn after(parent: &Framed, payload: Vec<u8>) -> Framed {
+        let mut next = Framed { parent: parent.digest(), ..parent.clone() };
+        next.block.height += 1;
+        next.block.payload = payload.into();
+        next
+    }
+
+    #[test]
+    fn blocks_of_another_branch_are_not_put_back() {
+        let genesis = Framed::genesis([0; 32]);
+        let own = after(&genesis, b"own".into());
+        let second = after(&after(&genesis, b"dropped".into()), Vec::new());
+        let third = after(&second, Vec::new());
+        let blocks = [(1, own.clone()), (2, second), (3, third)].into();
+        let mut salvage =
+            Salvage { blocks, finalizations: BTreeMap::new(), lacks_last_block: false };
+        salvage.cut_at_fork(0, genesis.digest());
+        assert_eq!(salvage.blocks, [(1, own)].into());
+    }
+
     #[test]
     fn a_block_that_a_leader_hid_in_its_own_is_not_salvaged_from_a_torn_write() {
-        let after = |parent: &Framed, payload: Vec<u8>| {
-            let mut next = Framed { parent: parent.digest(), ..parent.clone() };
-            next.block.height += 1;
-            next.block.payload = payload.into();
-            next
-        };
         let first = after(&Framed::genesis([0; 32]), Vec::new());
         let forged = after(&first, b"forged".into());
         let second = after(&first, record(&forged));

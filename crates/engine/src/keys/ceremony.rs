@@ -60,7 +60,7 @@ pub struct Founded {
 }
 
 /// All that one founder has to say to another.
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(BorshSerialize, BorshDeserialize, borsh::BorshDeserializeBounded)]
 pub(crate) struct CeremonyMessage {
     offer: Option<Offer>,
     acceptance: Option<Acceptance>,

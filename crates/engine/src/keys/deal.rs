@@ -17,7 +17,7 @@ const REPEAT_EVERY: Duration = Duration::from_secs(1);
 /// How long a dealer waits for the last sitting members, before it reveals their secrets to go on.
 const TIMEOUT: Duration = Duration::from_secs(15);
 
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(BorshSerialize, BorshDeserialize, borsh::BorshDeserializeBounded)]
 pub(crate) enum Message {
     Offer(Offer),
     Acceptance(Acceptance),

@@ -44,7 +44,9 @@ pub(crate) const KEY_COUNT: usize = 1 + Denomination::COUNT;
 pub(crate) type Dealings = BTreeMap<ValidatorId, Arc<Dealing>>;
 
 /// How the keys are shared among one committee. All of it is public.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, borsh::BorshDeserializeBounded,
+)]
 pub(crate) struct Keys {
     round: Round,
     dealings: Dealings,

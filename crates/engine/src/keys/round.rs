@@ -29,7 +29,9 @@ type Player = dkg::Player<MinSig, PrivateKey>;
 type ByKey = Vec<Vec<u8>>;
 
 /// Who deals to whom, and from what.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, borsh::BorshDeserializeBounded,
+)]
 pub(crate) struct Round {
     /// Sets one network's rounds apart from another's. The network's id cannot: it hashes the keys.
     label: Digest,
@@ -41,7 +43,9 @@ pub(crate) struct Round {
 }
 
 /// Format 1 has the first two.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, borsh::BorshDeserializeBounded,
+)]
 enum Task {
     /// Makes an era's keys.
     Renew,
@@ -52,28 +56,32 @@ enum Task {
 }
 
 /// From a dealer to one player, in private.
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, BorshSerialize, BorshDeserialize, borsh::BorshDeserializeBounded)]
 pub(crate) struct Offer {
     pub commitments: ByKey,
     pub secrets: ByKey,
 }
 
 /// A player's answer to a sound offer.
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, BorshSerialize, BorshDeserialize, borsh::BorshDeserializeBounded)]
 pub(crate) struct Acceptance {
     pub acknowledgements: ByKey,
     pub envelope: Envelope,
 }
 
 /// An offer's secrets, which their player has sealed for itself and vouches for.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, borsh::BorshDeserializeBounded,
+)]
 pub(crate) struct Envelope {
     sealed: Vec<u8>,
     signature: Signature,
 }
 
 /// What a dealer publishes.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, borsh::BorshDeserializeBounded,
+)]
 pub(crate) struct Dealing {
     pub(super) logs: ByKey,
     pub(super) envelopes: BTreeMap<ValidatorId, Envelope>,
@@ -261,7 +269,7 @@ impl Envelope {
 
     fn open(&self, identity: &SecretKey, deal: Deal) -> Option<ByKey> {
         let secrets = deal.cipher(identity).decrypt(&Nonce::default(), &self.sealed[..]).ok()?;
-        codec::decode(&secrets, secrets.len()).ok()
+        codec::decode_stored(&secrets).ok()
     }
 }
 

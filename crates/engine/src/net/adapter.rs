@@ -28,9 +28,11 @@ pub(crate) struct Link {
     term: Option<u64>,
     queue: Arc<Queue>,
     outlet: Option<Arc<Outlet>>,
+    filter: Option<Arc<Filter>>,
 }
 
 type Outlet = dyn Fn(&[ValidatorId], Bytes) + Send + Sync;
+type Filter = dyn Fn(ValidatorId) -> bool + Send + Sync;
 
 pub(crate) struct Addressed<'a> {
     link: &'a Link,
@@ -40,17 +42,22 @@ pub(crate) struct Addressed<'a> {
 impl Link {
     pub fn new(mux: &Arc<Mux>, topic: Topic) -> Self {
         let queue = mux.queue(topic).clone();
-        Self { mux: mux.clone(), topic, term: None, queue, outlet: None }
+        Self { mux: mux.clone(), topic, term: None, queue, outlet: None, filter: None }
     }
 
     pub fn in_term(mux: &Arc<Mux>, topic: Topic, term: u64) -> Self {
         let queue = mux.term_queue(term, topic);
-        Self { mux: mux.clone(), topic, term: Some(term), queue, outlet: None }
+        Self { mux: mux.clone(), topic, term: Some(term), queue, outlet: None, filter: None }
     }
 
     /// Hands what is sent to `outlet`, instead of to the mux.
     pub fn through(self, outlet: impl Fn(&[ValidatorId], Bytes) + Send + Sync + 'static) -> Self {
         Self { outlet: Some(Arc::new(outlet)), ..self }
+    }
+
+    /// Drops what comes from any other peers than these.
+    pub fn only_from(self, filter: impl Fn(ValidatorId) -> bool + Send + Sync + 'static) -> Self {
+        Self { filter: Some(Arc::new(filter)), ..self }
     }
 
     /// As a sender and a receiver.
@@ -113,7 +120,9 @@ impl Receiver for Link {
     async fn recv(&mut self) -> Result<Message<PublicKey>, Infallible> {
         loop {
             let inbound = self.queue.pop().await;
-            if let Some(key) = self.mux.key(inbound.peer) {
+            if self.filter.as_ref().is_none_or(|admits| admits(inbound.peer))
+                && let Some(key) = self.mux.key(inbound.peer)
+            {
                 return Ok((key, inbound.body.clone().into()));
             }
         }

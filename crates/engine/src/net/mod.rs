@@ -9,6 +9,7 @@ mod coalescing;
 mod mux;
 mod preauth;
 mod queue;
+mod right_of_way;
 pub(crate) mod tcp;
 pub(crate) mod whereabouts;
 

@@ -12,7 +12,7 @@
 //! own turns, which are apart for passwords that are no newer than its last. So a peer uses up no
 //! turn of another's, an eavesdropper none of a peer's, and a clock that was set back costs a second.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
@@ -33,6 +33,7 @@ use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 use tollgate_protocol::{Digest, SecretKey, Timestamp, ValidatorId, codec};
 
+use super::right_of_way::Calls;
 use crate::Host;
 use crate::committee::{MAX_PEERS, validator_id};
 
@@ -57,6 +58,8 @@ pub(crate) struct PreAuth {
     peers: Mutex<BTreeMap<ValidatorId, Peer>>,
     /// Where each peer's password last came from.
     pub callers: Arc<Mutex<BTreeMap<ValidatorId, IpAddr>>>,
+    /// Only those with new passwords, which nobody can replay.
+    calls: Mutex<Calls>,
 }
 
 /// A listener that gives only callers who knew a password.
@@ -69,7 +72,7 @@ pub(crate) struct Guarded<L: Listener> {
 #[derive(Clone)]
 pub(super) struct Introduced<H>(pub Arc<PreAuth>, pub H);
 
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(BorshSerialize, BorshDeserialize, borsh::BorshDeserializeBounded)]
 pub(crate) struct Password {
     caller: ValidatorId,
     time: Timestamp,
@@ -87,7 +90,13 @@ type Call<L> = (SocketAddr, <L as Listener>::Sink, <L as Listener>::Stream);
 
 impl PreAuth {
     pub fn new(identity: SecretKey, namespace: [u8; 32], host: Arc<dyn Host>) -> Self {
-        Self { identity, namespace, host, peers: Mutex::default(), callers: Arc::default() }
+        let (peers, callers, calls) = Default::default();
+        Self { identity, namespace, host, peers, callers, calls }
+    }
+
+    /// The peers that are [left to dial](super::right_of_way) just now.
+    pub(super) fn awaited(&self) -> BTreeSet<ValidatorId> {
+        self.calls.lock().awaited(self.identity.id(), self.host.uptime())
     }
 
     /// Opens to these, and to nobody else.
@@ -154,6 +163,9 @@ impl PreAuth {
         let blind = |hash: Digest| Digest::of("tollgate/password-check/1", &(peer.secret, hash));
         if now < peer.turns[kind] || blind(hash) != blind(self.hash(peer.secret, caller, time)) {
             return false;
+        }
+        if time > peer.newest {
+            self.calls.lock().note(caller, now);
         }
         (peer.newest, peer.turns[kind]) = (peer.newest.max(time), now + pause);
         true

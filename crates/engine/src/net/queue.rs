@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use borsh::BorshDeserialize;
+use borsh::BorshDeserializeBounded;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -82,7 +82,7 @@ impl Queue {
 
 impl Inbound {
     /// Its content. The topic has already limited its size.
-    pub fn decode<T: BorshDeserialize>(&self) -> Option<T> {
+    pub fn decode<T: BorshDeserializeBounded>(&self) -> Option<T> {
         codec::decode(&self.body, self.body.len()).ok()
     }
 }

@@ -3,7 +3,7 @@
 //! Its recommended settings suit a permissionless chain, and wait a minute to redial. Here
 //! every peer is staked and few are needed, so a broken connection is replaced in about a second.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::{Ipv4Addr, SocketAddr};
 use std::num::NonZeroUsize;
 use std::sync::Arc;
@@ -13,7 +13,9 @@ use bytes::Bytes;
 use commonware_cryptography::ChaCha20Poly1305;
 use commonware_cryptography::ed25519::{PrivateKey, PublicKey};
 use commonware_p2p::authenticated::lookup;
-use commonware_p2p::{Address, AddressableManager, Ingress, Receiver, Recipients, Sender};
+use commonware_p2p::{
+    Address, AddressableManager, AddressableTrackedPeers, Ingress, Receiver, Recipients, Sender,
+};
 use commonware_runtime::{Quota, Spawner, Supervisor, tokio as runtime};
 use commonware_stream::cups::{self, Cups};
 use commonware_stream::sake::{self, Sake};
@@ -31,6 +33,9 @@ use crate::monotonic::Monotonic;
 
 /// Where a peer whose address is unknown is dialled in vain, until it dials us.
 const NOWHERE: SocketAddr = SocketAddr::new(std::net::IpAddr::V4(Ipv4Addr::LOCALHOST), 0);
+
+/// How often one more peer is dialled, and so how often to look at who is calling.
+const DIAL_EVERY: Duration = Duration::from_millis(50);
 
 /// Who may connect, and where to find each if that is known.
 pub(crate) type Addresses = BTreeMap<ValidatorId, Option<String>>;
@@ -80,16 +85,22 @@ where
     let running = network.start();
     let follow = async move {
         let mut known = None;
-        for version in 0.. {
-            let now =
-                addresses.find(|now| (known.as_ref() != Some(now)).then(|| now.clone())).await;
-            let keys: BTreeMap<_, _> =
-                now.keys().filter_map(|&id| Some((id, peer_key(id)?))).collect();
-            let peers = keys.iter().map(|(id, key)| (key.clone(), address(now[id].as_deref())));
-            preauth.expect(keys.keys().copied());
-            oracle.track(version, Map::from_iter_dedup(peers));
-            *tcp.keys.lock() = keys;
-            known = Some(now);
+        let mut awaited = BTreeSet::new();
+        let mut version = 0;
+        loop {
+            let changed = addresses.find(|now| (known.as_ref() != Some(now)).then(|| now.clone()));
+            if let Ok(now) = tokio::time::timeout(DIAL_EVERY, changed).await {
+                let keys =
+                    BTreeMap::from_iter(now.keys().filter_map(|&id| Some((id, peer_key(id)?))));
+                preauth.expect(keys.keys().copied());
+                *tcp.keys.lock() = keys;
+                known = Some(now);
+            } else if awaited == preauth.awaited() {
+                continue;
+            }
+            awaited = preauth.awaited();
+            oracle.track(version, tcp.peers(known.iter().flatten(), &awaited));
+            version += 1;
         }
     };
     (transport, async move {
@@ -99,6 +110,24 @@ where
             () = follow => {}
         }
     })
+}
+
+impl Tcp {
+    /// Commonware dials its primary peers, and only takes the calls of its secondary ones.
+    fn peers<'a>(
+        &self,
+        addresses: impl Iterator<Item = (&'a ValidatorId, &'a Option<String>)>,
+        awaited: &BTreeSet<ValidatorId>,
+    ) -> AddressableTrackedPeers<PublicKey> {
+        let keys = self.keys.lock();
+        let mut primary = Vec::new();
+        let mut secondary = Vec::new();
+        for (id, text) in addresses {
+            let peers = if awaited.contains(id) { &mut secondary } else { &mut primary };
+            peers.extend(keys.get(id).map(|key| (key.clone(), address(text.as_deref()))));
+        }
+        AddressableTrackedPeers::new(Map::from_iter_dedup(primary), Map::from_iter_dedup(secondary))
+    }
 }
 
 impl Transport for Tcp {
@@ -156,7 +185,7 @@ fn config(
         allowed_handshake_rate_per_ip: Quota::per_second(handshakes),
         allowed_handshake_rate_per_subnet: Quota::per_second(handshakes),
         ping_frequency: Duration::from_secs(1),
-        dial_frequency: Duration::from_millis(50),
+        dial_frequency: DIAL_EVERY,
         tracked_peer_sets: NonZeroUsize::MIN,
         block_duration: Duration::from_secs(10),
     }

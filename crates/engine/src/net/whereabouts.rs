@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::ValidatorId;
 
 /// What is known at first hand of a validator's address.
-#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize, borsh::BorshDeserializeBounded)]
 pub(crate) struct Whereabouts {
     pub id: ValidatorId,
     /// What it says that it has bound, which may be every address or a private one.

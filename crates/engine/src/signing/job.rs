@@ -28,7 +28,7 @@ pub(super) const MAX_NOTES: usize = 2048;
 pub struct BadNotes;
 
 /// What a validator says when asked to sign.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize, borsh::BorshDeserializeBounded)]
 pub(crate) enum Reply {
     /// Each point times its share in this era.
     Part { era: EraNumber, values: Vec<ThresholdSignature> },

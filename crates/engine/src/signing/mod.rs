@@ -99,7 +99,7 @@ struct State {
 /// Each validator's latest word on one subject.
 type Replies = Watch<BTreeMap<ValidatorId, Reply>>;
 
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(BorshSerialize, BorshDeserialize, borsh::BorshDeserializeBounded)]
 pub(crate) enum Message {
     Ask { subject: Subject, evidence: Vec<u8> },
     Reply { id: Digest, reply: Reply },

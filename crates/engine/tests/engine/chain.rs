@@ -26,7 +26,16 @@ pub const PAID_AND_NOTED: &[u8] = b"paid, and noted";
 pub const ON_DISK: &[u8] = b"on disk";
 
 /// The state after one block.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    borsh::BorshDeserializeBounded,
+)]
 pub struct Link {
     pub height: u64,
     pub time: Timestamp,
@@ -37,7 +46,17 @@ impl Statement for Link {
     const DOMAIN: &'static str = "tollgate/test-link/1";
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    BorshSerialize,
+    BorshDeserialize,
+    borsh::BorshDeserializeBounded,
+)]
 pub enum Order {
     Note(Vec<u8>),
     /// Counts only if its serial is the highest yet.
@@ -198,7 +217,7 @@ impl Chain {
     fn publish(&self, state: &Snapshot) {
         let height = state.link.height;
         let encoded = codec::encode(&state.engine_state);
-        assert_eq!(codec::decode(&encoded, encoded.len()), Ok(state.engine_state.clone()));
+        assert_eq!(codec::decode_stored(&encoded), Ok(state.engine_state.clone()));
         let digest = Digest::of("engine_state", &encoded);
         let mut record = self.world.record.lock();
         assert_eq!(

@@ -65,7 +65,7 @@ impl Harness {
         let machine = self.simulation.machine(id, move |boot: Boot| {
             let saved = boot.disk.read("snapshot");
             let resume: Option<Snapshot> =
-                saved.map(|bytes| codec::decode(&bytes, bytes.len()).expect("a snapshot"));
+                saved.map(|bytes| codec::decode_stored(&bytes).expect("a snapshot"));
             let config = Config {
                 network: world.network.clone(),
                 founding: world.founding.clone(),

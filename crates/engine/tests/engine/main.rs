@@ -1,6 +1,7 @@
 //! The engine's tests, in one program: it is slow to link.
 
 mod chain;
+mod dropped_branches;
 mod eras;
 mod greed;
 mod harness;

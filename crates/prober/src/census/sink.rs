@@ -25,7 +25,7 @@ const PAUSE: Duration = Duration::from_secs(1);
 const OTHER_FILES: u64 = 8192;
 
 /// What a machine needs to stand for a prober in one census. It can sign nothing else with it.
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, BorshSerialize, BorshDeserialize, borsh::BorshDeserializeBounded)]
 pub struct SinkCredentials {
     network: NetworkId,
     ticket: Proof,
@@ -34,7 +34,7 @@ pub struct SinkCredentials {
 }
 
 /// The relays for which one machine is a sink.
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, BorshSerialize, BorshDeserialize, borsh::BorshDeserializeBounded)]
 pub struct SinkJob {
     /// Whom it stands for.
     pub credentials: SinkCredentials,
@@ -47,7 +47,7 @@ pub struct SinkJob {
 }
 
 /// One of them.
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, BorshSerialize, BorshDeserialize, borsh::BorshDeserializeBounded)]
 pub struct SinkTarget {
     /// Where it is.
     pub contact: Contact,
@@ -58,7 +58,7 @@ pub struct SinkTarget {
 }
 
 /// What came of a [`SinkJob`].
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize, borsh::BorshDeserializeBounded)]
 pub struct SinkOutcome {
     /// How it went for the machine.
     pub state: SinkState,

@@ -50,7 +50,7 @@ pub trait Flow: Send {
 }
 
 /// Whom to probe, and by what way.
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, BorshSerialize, BorshDeserialize, borsh::BorshDeserializeBounded)]
 pub struct ProbeJob {
     pub relay: RelayChannel,
     pub exit: bool,
@@ -60,7 +60,7 @@ pub struct ProbeJob {
 }
 
 /// A relay, and a channel to pay it with.
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, BorshSerialize, BorshDeserialize, borsh::BorshDeserializeBounded)]
 pub struct RelayChannel {
     pub contact: Contact,
     pub key: SecretKey,
@@ -68,7 +68,7 @@ pub struct RelayChannel {
 }
 
 /// Where a fetch stops.
-#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize, borsh::BorshDeserializeBounded)]
 pub struct Limits {
     /// Zero only opens the stream.
     pub size: ByteCount,
@@ -79,7 +79,7 @@ pub struct Limits {
 }
 
 /// When a fetch shows the relay its [`PriorityClaim`].
-#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize, borsh::BorshDeserializeBounded)]
 pub enum ClaimWhen {
     Never,
     /// After the first period that brings fewer bytes than this rate would.
@@ -92,7 +92,7 @@ pub enum ClaimWhen {
 }
 
 /// What came of a fetch.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize, borsh::BorshDeserializeBounded)]
 pub struct Fetched {
     pub trace: Trace,
     /// There is none if the bytes were right, however few.
@@ -102,7 +102,7 @@ pub struct Fetched {
 }
 
 /// How far a channel has been used.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize, borsh::BorshDeserializeBounded)]
 pub struct ChannelUsage {
     pub key: SecretKey,
     pub(crate) signed: ByteCount,

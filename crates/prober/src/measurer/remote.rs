@@ -64,7 +64,7 @@ pub async fn serve_sink(mut prober: impl Transport, local: &Local) -> io::Result
 }
 
 /// Hanging up is the command to leave.
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(BorshSerialize, BorshDeserialize, borsh::BorshDeserializeBounded)]
 enum Command {
     Connect(Option<Box<RelayChannel>>),
     Fetch(Limits),
@@ -125,7 +125,7 @@ impl Measurer for Remote {
 struct RemoteFlow<T>(Option<T>);
 
 impl<T: Transport> RemoteFlow<T> {
-    async fn ask<A: BorshDeserialize>(
+    async fn ask<A: borsh::BorshDeserializeBounded>(
         &mut self,
         command: Command,
         within: Duration,

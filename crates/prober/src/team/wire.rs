@@ -26,7 +26,7 @@ use crate::wire::{Purpose, greet, receive, send};
 pub const MAX_BYTES: usize = 1 << 20;
 
 /// What a lead tells a partner. All but `Pay` are answered, in order.
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(BorshSerialize, BorshDeserialize, borsh::BorshDeserializeBounded)]
 pub enum Order {
     /// Connect to the relay, unless connected.
     Connect,
@@ -40,7 +40,7 @@ pub enum Order {
 }
 
 /// What a partner says. `None` is a failure to reach the relay.
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(BorshSerialize, BorshDeserialize, borsh::BorshDeserializeBounded)]
 pub enum Answer {
     /// With the connection's [`Binding`](tollgate_transport::wire::Binding), and whether the connection is new.
     Connected(Option<([u8; 32], bool)>),
@@ -84,7 +84,7 @@ pub async fn invite(
 }
 
 /// Carries messages both ways, until the connection fails or either channel is closed.
-pub async fn carry<Out: BorshSerialize, In: BorshDeserialize>(
+pub async fn carry<Out: BorshSerialize, In: borsh::BorshDeserializeBounded>(
     connection: impl Transport,
     mut outgoing: mpsc::Receiver<Out>,
     incoming: mpsc::Sender<In>,

@@ -8,7 +8,7 @@ mod totals;
 
 use std::io::{self, Read, Write};
 
-use borsh::BorshDeserialize;
+use borsh::{BorshDeserialize, BorshDeserializeBounded, Budget};
 
 use self::format1::Leaf;
 pub use self::format1::{HasV1, MeasurementV1, PayoutV1};
@@ -141,7 +141,7 @@ impl Supply {
 }
 
 /// A line in one of an epoch's tables.
-pub trait Row: HasV1 + BorshDeserialize {
+pub trait Row: HasV1 + BorshDeserialize + BorshDeserializeBounded {
     /// The root of the table that it belongs to.
     fn table(summary: &EpochSummary) -> Digest;
 
@@ -154,8 +154,8 @@ pub trait Row: HasV1 + BorshDeserialize {
     }
 
     /// Reads them back.
-    fn unpack(from: &mut impl Read) -> io::Result<Vec<Self>> {
-        Vec::deserialize_reader(from)
+    fn unpack(from: &mut impl Read, budget: &mut Budget) -> io::Result<Vec<Self>> {
+        Vec::deserialize_bounded_alloc(from, budget)
     }
 
     /// The Merkle tree over a table of an epoch that this version settled.
@@ -183,8 +183,8 @@ impl Row for Measurement {
         piece::pack_measurements(rows, to)
     }
 
-    fn unpack(from: &mut impl Read) -> io::Result<Vec<Self>> {
-        piece::unpack_measurements(from)
+    fn unpack(from: &mut impl Read, budget: &mut Budget) -> io::Result<Vec<Self>> {
+        piece::unpack_measurements(from, budget)
     }
 
     fn relay(&self) -> RelayId {

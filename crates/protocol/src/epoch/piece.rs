@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 use std::io::{self, Read, Write};
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::{BorshDeserializeBounded, BorshSerialize, Budget};
 
 use crate::merkle::{Path, Tree};
 use crate::{EpochSummary, LotteryTicket, Measurement, ProberId, ProberReport, Row};
@@ -60,14 +60,22 @@ impl<R: Row> BorshSerialize for Piece<R> {
     }
 }
 
-impl<R: Row> BorshDeserialize for Piece<R> {
-    fn deserialize_reader<From: Read>(from: &mut From) -> io::Result<Self> {
-        Ok(Self { path: Path::deserialize_reader(from)?, rows: R::unpack(from)? })
+impl<R: Row> BorshDeserializeBounded for Piece<R> {
+    fn deserialize_bounded_alloc<From: Read>(
+        from: &mut From,
+        budget: &mut Budget,
+    ) -> io::Result<Self> {
+        Ok(Self {
+            path: Path::deserialize_bounded_alloc(from, budget)?,
+            rows: R::unpack(from, budget)?,
+        })
     }
 }
 
+unbounded_when_stored!(Piece<R> where R: Row);
+
 /// A measurement that names probers by their places in a list. Their keys would be two thirds of it.
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(BorshSerialize, BorshDeserializeBounded)]
 struct Numbered {
     committee: Vec<u32>,
     /// Each is a [`ProberReport`], with a number for its prober.
@@ -103,12 +111,22 @@ pub(super) fn pack_measurements(rows: &[Measurement], to: &mut impl Write) -> io
     (&probers, Vec::from_iter(rows.iter().map(numbered))).serialize(to)
 }
 
-pub(super) fn unpack_measurements(from: &mut impl Read) -> io::Result<Vec<Measurement>> {
-    let (probers, rows) = <(Vec<ProberId>, Vec<Numbered>)>::deserialize_reader(from)?;
-    let mut budget = 0..MAX_NAMES;
+pub(super) fn unpack_measurements(
+    from: &mut impl Read,
+    budget: &mut Budget,
+) -> io::Result<Vec<Measurement>> {
+    let (probers, rows) =
+        <(Vec<ProberId>, Vec<Numbered>)>::deserialize_bounded_alloc(from, budget)?;
+    budget.charge_array::<Measurement>(rows.len())?;
+    for row in &rows {
+        budget.charge_array::<ProberId>(row.committee.len())?;
+        budget.charge_array::<ProberReport>(row.reports.len())?;
+        budget.charge_array::<(ProberId, LotteryTicket)>(row.tickets.len())?;
+    }
+    let mut names_left = 0..MAX_NAMES;
     let mut used = vec![false; probers.len()];
     let mut name = |number: u32| {
-        budget.next()?;
+        names_left.next()?;
         *used.get_mut(number as usize)? = true;
         Some(probers[number as usize])
     };
@@ -116,6 +134,9 @@ pub(super) fn unpack_measurements(from: &mut impl Read) -> io::Result<Vec<Measur
         if names(&rest).next().is_some() {
             return None;
         }
+        rest.committee.reserve_exact(committee.len());
+        rest.reports.reserve_exact(reports.len());
+        rest.tickets.reserve_exact(tickets.len());
         for number in committee {
             rest.committee.push(name(number)?);
         }
@@ -135,6 +156,8 @@ pub(super) fn unpack_measurements(from: &mut impl Read) -> io::Result<Vec<Measur
 
 #[cfg(test)]
 mod tests {
+    use borsh::BorshDeserialize;
+
     use super::*;
     use crate::testing::{measurements, payout};
     use crate::{ByteCount, Digest, Payout, RelayId, Version, codec};

@@ -7,7 +7,7 @@ use std::future::poll_fn;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
-use borsh::BorshDeserialize;
+use borsh::BorshDeserializeBounded;
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::timeout;
@@ -186,7 +186,7 @@ impl StandbyTable {
     }
 }
 
-async fn admit<T: BorshDeserialize>(peer: &Peer, body: RawStream) -> Result<T, Denial> {
+async fn admit<T: BorshDeserializeBounded>(peer: &Peer, body: RawStream) -> Result<T, Denial> {
     if !peer.requests.lock().is_open(peer.age()) {
         return Err(Denial::Busy);
     }

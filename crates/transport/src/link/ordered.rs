@@ -37,7 +37,16 @@ const ROLES: [Role; 2] = [Role::Main, Role::Spare];
 const SMALL_BUFFER: usize = 4096;
 
 /// What a client says first on each connection.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    borsh::BorshDeserializeBounded,
+)]
 pub struct Join {
     /// Names the session.
     pub ticket: Digest,

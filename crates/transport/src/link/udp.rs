@@ -39,7 +39,9 @@ const DATAGRAM_BYTES: RangeInclusive<usize> = 1200..=1400;
 const SHORTEST_ID: usize = 4;
 
 /// A relay's answer to [`Request::Udp`](tollgate_session::wire::Request::Udp).
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, borsh::BorshDeserializeBounded,
+)]
 pub struct Offer {
     /// By this the relay knows the client's handshake from a stranger's.
     pub first_id: FirstId,

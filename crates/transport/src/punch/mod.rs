@@ -44,7 +44,16 @@ use crate::monitor::Socket;
 use crate::tls::{ServerInfo, TlsIdentity};
 
 /// The body of a [`Call`](tollgate_session::wire::Request::Call). It gets a [`PunchAnswer`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    borsh::BorshDeserializeBounded,
+)]
 pub struct PunchRequest {
     /// Who is wanted.
     pub relay: RelayId,
@@ -64,7 +73,9 @@ impl PunchRequest {
 }
 
 /// How a relay behind NAT takes a call.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, borsh::BorshDeserializeBounded,
+)]
 pub struct PunchAnswer {
     /// Its port, as seen from outside.
     pub port: u16,
@@ -119,7 +130,9 @@ impl Forwarder<'_> {
 }
 
 /// What a relay says on its [`Standby`](tollgate_session::wire::Request::Standby) stream.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, borsh::BorshDeserializeBounded,
+)]
 pub enum ToRendezvous {
     /// First, who it is, with its signature over [`Registration`].
     Register(RelayId, Signature),
@@ -130,7 +143,16 @@ pub enum ToRendezvous {
 }
 
 /// What the rendezvous relay says back.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    borsh::BorshDeserializeBounded,
+)]
 pub enum FromRendezvous {
     /// Answers [`ToRendezvous::Register`] and [`ToRendezvous::Ping`].
     Ready,

@@ -26,7 +26,16 @@ pub struct TlsIdentity {
 }
 
 /// All that a client needs to shake hands with one server.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    borsh::BorshDeserializeBounded,
+)]
 pub struct ServerInfo {
     /// The digest of the server's public key.
     pub pin: Digest,

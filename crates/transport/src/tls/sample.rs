@@ -23,7 +23,16 @@ pub const MESSAGE_HEADER_BYTES: usize = 4;
 
 /// The key in a site's certificate, as a `SubjectPublicKeyInfo` in DER.
 #[derive(
-    Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
+    Clone,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    BorshSerialize,
+    BorshDeserialize,
+    borsh::BorshDeserializeBounded,
 )]
 pub struct SiteKey(pub Vec<u8>);
 

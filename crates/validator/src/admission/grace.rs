@@ -154,7 +154,7 @@ impl Grace {
     ) -> Arc<Self> {
         let stored = context.disk.read(ABSTENTION_FILE, 0, size_of::<EpochEnd>());
         let grace = Arc::new(Self {
-            stored_abstention: stored.and_then(|bytes| codec::decode(&bytes, bytes.len()).ok()),
+            stored_abstention: stored.and_then(|bytes| codec::decode_stored(&bytes).ok()),
             context: context.clone(),
             admission,
             mempool,

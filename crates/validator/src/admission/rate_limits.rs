@@ -6,6 +6,10 @@ use serde::{Deserialize, Serialize};
 use tollgate_limit::rate::Limit;
 use tollgate_protocol::IpPrefix;
 
+use super::quota::Quota;
+
+const IN_FLIGHT_BYTES: usize = 768 << 20;
+
 /// How much one IP prefix may ask for without paying. Of rows and lookups, all IP prefixes together get
 /// three times as much.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -53,11 +57,17 @@ impl Default for RateLimits {
 pub struct ReadLimits {
     pub rows: Limit<IpPrefix>,
     pub lookups: Limit<IpPrefix>,
+    /// For requests and answers on their way.
+    pub memory: Quota,
 }
 
 impl ReadLimits {
     pub fn new(rate_limits: RateLimits) -> Self {
         let limit = |each: NonZeroU32| Limit::new(each.get(), each.get().saturating_mul(3));
-        Self { rows: limit(rate_limits.rows_per_s), lookups: limit(rate_limits.lookups_per_s) }
+        Self {
+            rows: limit(rate_limits.rows_per_s),
+            lookups: limit(rate_limits.lookups_per_s),
+            memory: Quota::new(IN_FLIGHT_BYTES),
+        }
     }
 }

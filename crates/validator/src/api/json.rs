@@ -28,7 +28,7 @@ pub fn routes() -> Router<ApiState> {
         .route("/v1/channels/{id}", get(channel))
         .route("/v1/relays/{id}", get(relay))
         .route("/v1/blocked", get(blocked))
-        .route("/v1/usage", get(async |api: State<ApiState>| Json(api.validator.usage.totals())))
+        .route("/v1/usage", get(usage))
         .route("/v1/supply", get(supply))
         .route("/v1/validators", get(validators))
         .route("/v1/policy", get(policy))
@@ -49,6 +49,10 @@ async fn endpoints(
         rpc::Response::Network(file) => Ok(Json(json!(file.endpoints))),
         _ => Err(RpcError::NotFound.into()),
     }
+}
+
+async fn usage(api: State<ApiState>) -> Result<Json<Value>, Failure> {
+    Ok(Json(json!(api.validator.usage.totals().ok_or(RpcError::CatchingUp)?)))
 }
 
 async fn blocked(

@@ -15,6 +15,7 @@ use tollgate_protocol::{
 
 use crate::admission::bonded;
 use crate::admission::charges::{Category, Payment, Requester};
+use crate::admission::quota::Grant;
 use crate::recovery::phase::Service;
 use crate::signing::deals;
 use crate::storage::epoch::Listed;
@@ -112,6 +113,16 @@ impl Validator {
         Ok(())
     }
 
+    /// The memory that callers' requests and answers are charged for just now.
+    pub fn charged_memory(&self) -> usize {
+        self.limits.memory.used()
+    }
+
+    /// Charges an IP prefix for memory, until the grant is dropped.
+    pub(crate) fn charge_memory(&self, from: IpPrefix, bytes: usize) -> Result<Grant, RpcError> {
+        self.limits.memory.take(from, bytes).ok_or(RpcError::Busy)
+    }
+
     fn charge_lookup(&self, from: IpPrefix) -> Result<(), RpcError> {
         if !self.limits.lookups.allows(from, 1, self.context.now()) {
             return Err(RpcError::Busy);
@@ -121,7 +132,8 @@ impl Validator {
 
     async fn open(&self, sealed: Sealed, from: Requester) -> Reply {
         let gateway = self.gateway.get(sealed.era, self.near(sealed.key)?).await?;
-        let dispatch = async |request, proof| {
+        let dispatch = async |request, proof, memory| {
+            let _opened = self.charge_memory(from.address, memory)?;
             if !self.standing().serves(service(&request)) {
                 return Err(RpcError::CatchingUp);
             }
@@ -153,7 +165,6 @@ impl Validator {
             Request::Testify(testimony) => Box::pin(self.heads.take_testimony(&testimony)).await?,
             Request::CopyPart(digest) => Box::pin(self.heads.copy_part(digest)).await?,
             Request::ReturnCopies(piece) => Box::pin(self.heads.take_copies(&piece)).await?,
-            Request::ReturnEndedLog(_) => Response::Behind(None),
             Request::Tip => Response::Tip(self.certifier.newest().await),
             // Relays send their last claims to those that answer this.
             Request::Clock if self.grace.is_abstaining() => return Err(RpcError::CatchingUp),
@@ -167,7 +178,9 @@ impl Validator {
             }
             Request::Withdraw(sent) => Box::pin(self.withdraw(sent, origin)).await?,
             Request::GatewayKey => Response::GatewayKey(Box::pin(self.gateway.current()).await),
-            Request::Sealed(_) | Request::ShowValidators(_) => return Err(RpcError::Forbidden),
+            Request::Sealed(_) | Request::ShowValidators(_) | Request::ReturnEndedLog(_) => {
+                return Err(RpcError::Forbidden);
+            }
             Request::Mint(era, notes) => Box::pin(self.mint(era, &notes, origin)).await?,
             Request::Epoch(epoch) => {
                 Response::Epoch(self.archive.show(&self.archive.summary(self.near(epoch)?).await?))
@@ -301,11 +314,11 @@ impl Validator {
     async fn attest(&self, inquiry: Inquiry) -> Result<Attested, RpcError> {
         let context = &self.context;
         let validators = self.list_signer.best().ok_or(RpcError::NotYet)?;
-        let listings = match inquiry.pass.clone() {
+        let question = inquiry.question();
+        let listings = match inquiry.pass {
             Some(pass) => self.directory.discover(pass).await?,
             None => Vec::new(),
         };
-        let question = inquiry.question();
         let dealt = listings.iter().map(|listing| &listing.descriptor);
         let own = question.attest(context.network.id(), &context.key, context.tip().epoch, dealt);
         let attestations = match question.pass {
@@ -484,7 +497,6 @@ fn service(request: &Request) -> Service {
         | Request::Testify(_)
         | Request::CopyPart(_)
         | Request::ReturnCopies(_)
-        | Request::ReturnEndedLog(_)
         | Request::Eras(_)
         | Request::ShowEras(_) => Service::Recovery,
         Request::Sighting(_) => Service::Sightings,

@@ -61,7 +61,6 @@ use crate::validator::{Status, Validator};
 
 /// Left for the validators' own port, and for the disk. A file that cannot be opened stops the validator.
 const RESERVED_FILES: u64 = tollgate_engine::MAX_SOCKETS as u64 + 1024;
-const IN_FLIGHT_BYTES: usize = 768 << 20;
 const UNREAD_BYTES: usize = 128 << 20;
 /// What HTTP/2 keeps of a short answer that is not being read.
 const SHORT_ANSWER_BYTES: usize = 2048;
@@ -180,8 +179,7 @@ pub fn routes(validator: &Arc<Validator>) -> Router {
     let history = RecentTotals::follow(validator);
     metrics.register_collector(Box::new(UsageMetrics(validator.clone(), history.clone())));
     let common = tollgate_web::common_routes(metrics, health);
-    let memory = Quota::new(IN_FLIGHT_BYTES);
-    let api = ApiState { validator: validator.clone(), history, memory };
+    let api = ApiState { validator: validator.clone(), history };
     let pages = json::routes().merge(explorer::routes()).with_state(api.clone()).merge(common);
     let pages = pages.route_layer(middleware::from_fn_with_state(api.clone(), show));
     tollgate_web::guard(pages.route(rpc::PATH, post(exchange).with_state(api)), Audience::Public)
@@ -326,7 +324,7 @@ async fn show(
     next: Next,
 ) -> Result<Response, StatusCode> {
     let busy = StatusCode::SERVICE_UNAVAILABLE;
-    let _waiting = api.memory.take(to, REQUEST_BYTES).ok_or(busy)?;
+    let _waiting = api.validator.charge_memory(to, REQUEST_BYTES).or(Err(busy))?;
     let (head, body) = next.run(request).await.into_parts();
     if head.extensions.get::<Charged>().is_some() {
         return Ok(Response::from_parts(head, body));
@@ -346,10 +344,13 @@ async fn exchange(
 ) -> Response {
     let reply = async {
         encrypted.ok_or_else(|| RpcError::Malformed("requests are taken only over TLS".into()))?;
-        let _waiting = api.memory.take(from, REQUEST_BYTES).ok_or(RpcError::Busy)?;
+        let mut waiting = api.validator.charge_memory(from, REQUEST_BYTES)?;
         let request = timeout(timers::SLOW_CALLER, read(&api, from, body)).await;
-        let (request, Trailer { is_backup, proof }) =
+        let ((request, Trailer { is_backup, proof }), memory) =
             request.map_err(|_| RpcError::Malformed("the request came too slowly".into()))??;
+        if !waiting.grow(memory) {
+            return Err(RpcError::Busy);
+        }
         if !matches!(
             request,
             Request::IpPrefix
@@ -391,15 +392,16 @@ fn work_elsewhere(request: &Request) -> Duration {
     }
 }
 
-/// Memory is charged as bytes arrive, so that merely announcing a large body costs nothing.
+/// Returns the request, and the memory that it holds. Its body is charged as it arrives, so that merely announcing a
+/// large one costs nothing.
 async fn read(
     api: &ApiState,
     from: IpPrefix,
     mut body: Body,
-) -> Result<(Request, Trailer), RpcError> {
+) -> Result<((Request, Trailer), usize), RpcError> {
     let malformed = |error: &dyn std::error::Error| RpcError::Malformed(error.to_string());
     let mut bytes = Vec::new();
-    let mut grant = api.memory.take(from, 0).ok_or(RpcError::Busy)?;
+    let mut grant = api.validator.charge_memory(from, 0)?;
     while bytes.len() <= rpc::MAX_REQUEST_BYTES
         && let Some(frame) = body.frame().await
     {
@@ -409,7 +411,7 @@ async fn read(
         }
         bytes.extend_from_slice(&data);
     }
-    rpc::decode_with_trailer(&bytes).map_err(|error| malformed(&error))
+    rpc::decode_and_weigh(&bytes).map_err(|error| malformed(&error))
 }
 
 #[cfg(test)]

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use tollgate_protocol::IpPrefix;
 use tollgate_protocol::rpc::RpcError;
 
-use crate::admission::quota::{Grant, Quota};
+use crate::admission::quota::Grant;
 use crate::api::history::RecentTotals;
 use crate::validator::Validator;
 
@@ -18,8 +18,6 @@ pub const REQUEST_BYTES: usize = 4352;
 pub struct ApiState {
     pub validator: Arc<Validator>,
     pub history: RecentTotals,
-    /// For requests and answers on their way.
-    pub memory: Quota,
 }
 
 /// An answer, charged to its asker until the last byte has left.
@@ -28,7 +26,7 @@ struct Charged(Vec<u8>, #[expect(dead_code, reason = "it is only held")] Grant);
 impl ApiState {
     /// An answer's bytes, unless the asker already has too many that it is not reading.
     pub fn charge(&self, to: IpPrefix, bytes: Vec<u8>) -> Result<Bytes, RpcError> {
-        let grant = self.memory.take(to, REQUEST_BYTES + bytes.len()).ok_or(RpcError::Busy)?;
+        let grant = self.validator.charge_memory(to, REQUEST_BYTES + bytes.len())?;
         Ok(Bytes::from_owner(Charged(bytes, grant)))
     }
 }

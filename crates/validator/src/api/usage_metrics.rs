@@ -17,19 +17,21 @@ impl Collector for UsageMetrics {
     fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
         let Self(validator, history) = self;
         let now = validator.usage.totals();
-        let mut gauges = vec![
-            (
-                "user_traffic_bps",
-                "What relays say that they carry for users now",
-                now.traffic_bps.0,
-            ),
-            ("relays_with_users", "Relays that say so", now.relays_with_users),
-            (
-                "blocked_relays",
-                "Relays that say that users cannot reach them",
-                validator.blocking.table().len() as u64,
-            ),
-        ];
+        let mut gauges = vec![(
+            "blocked_relays",
+            "Relays that say that users cannot reach them",
+            validator.blocking.table().len() as u64,
+        )];
+        if let Some(now) = &now {
+            gauges.extend([
+                (
+                    "user_traffic_bps",
+                    "What relays say that they carry for users now",
+                    now.traffic_bps.0,
+                ),
+                ("relays_with_users", "Relays that say so", now.relays_with_users),
+            ]);
+        }
         if let Some(last) = history.newest() {
             gauges.extend([
                 (
@@ -58,7 +60,7 @@ impl Collector for UsageMetrics {
         }
         let help = "Addresses that used a relay directly in its last epoch, rounded up and summed over relays";
         let mut family = encoder.encode_descriptor("users", help, None, MetricType::Gauge)?;
-        for (country, count) in now.users {
+        for (country, count) in now.into_iter().flat_map(|now| now.users) {
             gauge(count).encode(family.encode_family(&[("country", country.to_string())])?)?;
         }
         Ok(())

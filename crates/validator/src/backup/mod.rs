@@ -180,7 +180,7 @@ impl Position {
     /// That of the newest backup of the log on this disk. It blocks.
     pub fn load(disk: &dyn Disk) -> Option<Self> {
         let bytes = disk.read(POSITION_FILE, 0, usize::MAX)?;
-        codec::decode(&bytes, bytes.len()).ok()
+        codec::decode_stored(&bytes).ok()
     }
 
     fn save(self, data: &Folder) -> Result<(), FileError> {
@@ -206,7 +206,7 @@ impl Backup {
         };
         let whole = file.split_last_chunk().filter(|(body, sum)| checksum(body) == Digest(**sum));
         let Some((body, _)) = whole else { return Err(BackupError::Damaged(path)) };
-        match codec::decode(body, body.len()) {
+        match codec::decode_stored(body) {
             Ok((FORMAT, contents)) => Ok(Self { disk, contents }),
             _ => Err(BackupError::OtherFormat(path)),
         }

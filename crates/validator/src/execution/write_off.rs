@@ -54,11 +54,20 @@ pub struct WriteOffs {
 pub struct Pledges(BTreeMap<(Digest, ValidatorId), Signed<Pledge>>);
 
 /// A member's word that it executes the block of this [name](name_of) with no batches, or not at all.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    borsh::BorshDeserializeBounded,
+)]
 struct Pledge(Digest);
 
 /// What a member says of one block.
-#[derive(Default, BorshSerialize, BorshDeserialize)]
+#[derive(Default, BorshSerialize, BorshDeserialize, borsh::BorshDeserializeBounded)]
 struct Report {
     /// The batches that it waits for, and would give up.
     missing: Vec<Digest>,

@@ -34,7 +34,7 @@ impl Notices {
     /// It blocks.
     pub fn load(disk: &dyn Disk) -> Self {
         let bytes = disk.read(FILE, 0, usize::MAX).unwrap_or_default();
-        let saved: Vec<Vec<u8>> = codec::decode(&bytes, bytes.len()).unwrap_or_default();
+        let saved: Vec<Vec<u8>> = codec::decode_stored(&bytes).unwrap_or_default();
         let mut notices = Self::default();
         notices.take_back(saved.iter());
         notices
@@ -91,7 +91,7 @@ impl Notices {
             .returned
             .range(prefix.clone()..)
             .map_while(|bytes| bytes.strip_prefix(&prefix[..]));
-        on_topic.filter_map(|bytes| codec::decode(bytes, bytes.len()).ok()).collect()
+        on_topic.filter_map(|bytes| codec::decode_stored(bytes).ok()).collect()
     }
 }
 

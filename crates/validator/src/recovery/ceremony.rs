@@ -14,7 +14,9 @@ use crate::execution::restart::Handover;
 use crate::head::appointment::had_to_choose_witnesses;
 
 /// What a survivor says of its export. Its encoding is that founder's remark, and a newcomer's remark is empty.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, borsh::BorshDeserializeBounded,
+)]
 pub struct Declaration {
     /// Set if it accepts a loss, to any certificates that show one.
     pub loss: Option<Remembered>,
@@ -25,7 +27,16 @@ pub struct Declaration {
 }
 
 /// Why an export has every confirmed block.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    borsh::BorshDeserializeBounded,
+)]
 pub enum Evidence {
     /// Its disk was emptied or restored, and is only a copy of another's.
     None,

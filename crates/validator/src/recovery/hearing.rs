@@ -56,7 +56,7 @@ pub fn era_start(network: &Network) -> Option<Boundary> {
 /// The certified list of validators on a disk. It blocks.
 pub fn saved_list(network: &Network, disk: &dyn Disk) -> Option<Certified<ValidatorList>> {
     let bytes = disk.read(LIST_FILE, 0, usize::MAX)?;
-    let saved = codec::decode::<Certified<ValidatorList>>(&bytes, bytes.len()).ok();
+    let saved = codec::decode_stored::<Certified<ValidatorList>>(&bytes).ok();
     saved.filter(|list| list.verify(network).is_ok())
 }
 
@@ -64,7 +64,7 @@ impl Hearing {
     /// It blocks.
     pub fn open(prior: Prior, network: &Network, disk: &dyn Disk) -> Self {
         let remembered = disk.read(REMEMBERED_FILE, 0, usize::MAX).and_then(|bytes| {
-            codec::decode::<Remembered>(&bytes, bytes.len()).ok()?.verify(network).ok()
+            codec::decode_stored::<Remembered>(&bytes).ok()?.verify(network).ok()
         });
         let saved = saved_list(network, disk).map_or(0, |list| list.unverified().height);
         Self {

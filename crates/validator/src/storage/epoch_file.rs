@@ -77,8 +77,8 @@ fn frame_bytes(bytes: &[u8]) -> Option<usize> {
     Some(size_of::<u32>() + u32::from_le_bytes(*bytes.first_chunk()?) as usize)
 }
 
-fn read_frame<T: BorshDeserialize>(frame: &[u8]) -> Option<T> {
-    borsh::from_slice(&unpack(frame.get(size_of::<u32>()..)?)?).ok()
+fn read_frame<T: borsh::BorshDeserializeBounded>(frame: &[u8]) -> Option<T> {
+    codec::decode(&unpack(frame.get(size_of::<u32>()..)?)?, MAX_FRAME_BYTES).ok()
 }
 
 fn unpack(packed: &[u8]) -> Option<Vec<u8>> {

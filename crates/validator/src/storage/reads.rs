@@ -39,7 +39,7 @@ impl BlockReads {
     /// It blocks.
     pub fn load(disk: &dyn Disk, height: u64, block: Digest) -> Option<Self> {
         let bytes = disk.read(&name(height), 0, usize::MAX)?;
-        let (reads, checksum): (Self, Digest) = codec::decode(&bytes, bytes.len()).ok()?;
+        let (reads, checksum): (Self, Digest) = codec::decode_stored(&bytes).ok()?;
         (checksum == reads.checksum(block)).then_some(reads)
     }
 

@@ -95,7 +95,7 @@ pub fn seal(key: [u8; 32], random: [u8; 32], secret: &impl BorshSerialize) -> Ve
 pub fn open<T: BorshDeserialize>(key: [u8; 32], bytes: &[u8]) -> Option<T> {
     let (nonce, sealed) = bytes.split_first_chunk::<NONCE_BYTES>()?;
     let opened = ChaCha20Poly1305::new(&key.into()).decrypt(&Nonce::from(*nonce), sealed).ok()?;
-    codec::decode(&opened, opened.len()).ok()
+    codec::decode_stored(&opened).ok()
 }
 
 fn key(identity: &SecretKey, log: NetworkId, file: &str) -> [u8; 32] {

@@ -54,7 +54,16 @@ pub enum OtherRelease {
 }
 
 /// What validators certify of a snapshot.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    borsh::BorshDeserializeBounded,
+)]
 pub struct SnapshotDigest {
     pub height: u64,
     /// The protocol version in force. A program that does not know it may be unable to read the rest.

@@ -412,8 +412,9 @@ impl Archive {
     /// A peer's certified summaries of these epochs, which may be a fork's.
     async fn ask_summaries(&self, peer: ValidatorId, first: Epoch, count: u8) -> Vec<Summary> {
         let answer = self.peers.ask(peer, Fetch::Summaries { first, count }).await;
-        let summaries: Vec<Summary> =
-            answer.and_then(|bytes| borsh::from_slice(&bytes).ok()).unwrap_or_default();
+        let summaries: Vec<Summary> = answer
+            .and_then(|bytes| tollgate_protocol::codec::decode(&bytes, bytes.len()).ok())
+            .unwrap_or_default();
         let asked = first..first.plus(count.into());
         let network = self.context.network.clone();
         let is_genuine = move |it: &Summary| {

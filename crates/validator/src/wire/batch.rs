@@ -31,7 +31,16 @@ pub struct Batch {
 }
 
 /// How a block names a batch. The size lets a voter refuse an oversized block before fetching it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    borsh::BorshDeserializeBounded,
+)]
 pub struct Entry {
     /// Which batch.
     pub digest: Digest,
@@ -40,7 +49,16 @@ pub struct Entry {
 }
 
 /// What a leader puts in a block.
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    borsh::BorshDeserializeBounded,
+)]
 pub struct Payload {
     /// A quorum's signatures for the end of the grace, or none.
     pub drained: Vec<Signed<Drained>>,

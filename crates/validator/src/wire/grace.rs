@@ -8,7 +8,16 @@ use tollgate_ledger::Closing;
 use tollgate_protocol::{Digest, Epoch, Signed, Statement, Timestamp, ValidatorId, Version};
 
 /// Names a grace.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    borsh::BorshDeserializeBounded,
+)]
 pub struct EpochEnd {
     /// Which epoch.
     pub epoch: Epoch,
@@ -17,7 +26,9 @@ pub struct EpochEnd {
 }
 
 /// A validator's statement that a block may settle an epoch, on these conditions.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, borsh::BorshDeserializeBounded,
+)]
 pub struct Drained {
     /// Which epoch.
     pub of: EpochEnd,
@@ -28,7 +39,17 @@ pub struct Drained {
 }
 
 /// What must be in the log before an epoch settles.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    BorshSerialize,
+    BorshDeserialize,
+    borsh::BorshDeserializeBounded,
+)]
 pub enum After {
     /// The claims are executed.
     Nothing,
@@ -40,7 +61,9 @@ pub enum After {
 }
 
 /// Where a validator stands in a grace.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, borsh::BorshDeserializeBounded,
+)]
 pub enum Word {
     /// It still takes claims, or holds some that came in time.
     Waiting(EpochEnd),

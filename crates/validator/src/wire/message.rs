@@ -15,7 +15,9 @@ const VERSION: u8 = 5;
 pub const CHUNK_BYTES: usize = 256 << 10;
 
 /// One message on the engine's side channel.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, borsh::BorshDeserializeBounded,
+)]
 #[allow(missing_docs, reason = "each variant describes its fields")]
 pub enum PeerMessage {
     /// The sender's own batch. An eager one may be ordered without waiting to hear who holds it.
@@ -44,7 +46,9 @@ pub enum PeerMessage {
 }
 
 /// What one validator can fetch from another.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, borsh::BorshDeserializeBounded,
+)]
 #[allow(missing_docs, reason = "each variant describes its fields")]
 pub enum Fetch {
     /// A list of batches: as many of these as fit in an answer, and a few that were stored after the last.
@@ -82,7 +86,17 @@ pub enum Fetch {
 }
 
 /// A report's place among those that one validator has taken.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    borsh::BorshDeserializeBounded,
+)]
 pub struct ReportNumber {
     /// Drawn at each start, when the count begins again.
     pub run: u128,
@@ -92,7 +106,18 @@ pub struct ReportNumber {
 
 /// Names a segment: the nullifiers of the epochs from `start` until just before `end`, all of one era.
 /// An empty span names the run of idle channels whose sweep began in that epoch.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    BorshSerialize,
+    BorshDeserialize,
+    borsh::BorshDeserializeBounded,
+)]
 pub struct Span {
     /// The first.
     pub start: Epoch,

@@ -201,7 +201,7 @@ async fn the_table_of_blocked_relays_has_the_last_word_of_each_bonded_one() {
 async fn a_bonded_relays_usage_is_shown_by_every_validator_until_it_stops_reporting() {
     use tollgate_protocol::{Country, Rate, UsageReport};
 
-    let rig = Rig::started(40_000).await;
+    let mut rig = Rig::started(40_000).await;
     rig.bond_relay().await;
     let report = async |key: &SecretKey| {
         let users = vec![(Country::parse("IR").unwrap(), 8)];
@@ -218,5 +218,12 @@ async fn a_bonded_relays_usage_is_shown_by_every_validator_until_it_stops_report
     assert_eq!(report(&SecretKey::generate()).await, Err(RpcError::Forbidden.into()));
     let nothing = json!({ "traffic_bps": 0, "relays_with_users": 0, "users": {} });
     eventually("it to lapse", async || shows(nothing.clone()).await).await;
+
+    rig.stop(2).await;
+    rig.stop(3).await;
+    let is_unknown = async || (rig.http(1, "GET /v1/usage", &[]).await.0 == 503).then_some(());
+    eventually("a validator that hears no quorum to say that it does not know", is_unknown).await;
+    let (_, metrics) = rig.http(1, "GET /metrics", &[]).await;
+    assert!(!String::from_utf8(metrics).unwrap().contains("user_traffic_bps"));
     rig.finish().await;
 }

@@ -257,3 +257,33 @@ async fn readers_of_history_get_one_thread_even_if_they_hang_up() {
     rig.settle(0, 1).await;
     rig.finish().await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_sealed_request_is_charged_for_its_body_while_it_waits_for_a_key() {
+    use tollgate_protocol::{Epoch, Gateway, GatewaySecret};
+
+    const BODY_BYTES: usize = 500_000;
+    let rig = Rig::started(600_000).await;
+    let gateway = Gateway::new(&Authority::default().certify(GatewaySecret { from: Epoch(1) }));
+    let (sealed, _) = gateway.key().seal(&vec![0; BODY_BYTES], 0).unwrap();
+    let request = Request::Sealed(sealed);
+    let uplink = rig.through(0);
+    let wait = async {
+        loop {
+            _ = uplink.ask_all(&request).await;
+        }
+    };
+    // A body is also charged for the moment in which it arrives.
+    let is_charged = async || {
+        for _ in 0..20 {
+            (rig.validator(0).charged_memory() > BODY_BYTES).then_some(())?;
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+        Some(())
+    };
+    tokio::select! {
+        () = wait => {}
+        () = eventually("it to stay charged", is_charged) => {}
+    }
+    rig.finish().await;
+}

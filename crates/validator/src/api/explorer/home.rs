@@ -25,8 +25,11 @@ pub async fn show(api: State<ApiState>) -> (StatusCode, Html<String>) {
         );
     }
     let blocked = validator.blocking.table();
-    let usage =
-        super::usage::show(&validator.usage.totals(), api.history.newest().as_ref(), blocked.len());
+    let usage = super::usage::show(
+        validator.usage.totals().as_ref(),
+        api.history.newest().as_ref(),
+        blocked.len(),
+    );
     let figures = |ledger: &Ledger| {
         let status = validator.status();
         let epochs = api.history.epochs();

@@ -8,12 +8,15 @@ use crate::usage::UsageTotals;
 
 const COUNTRIES_SHOWN: usize = 50;
 
-pub fn show(now: &UsageTotals, last: Option<&Totals>, blocked: usize) -> Markup {
-    let mut figures = vec![(
-        "Traffic now",
-        speed("user_traffic_bps", now.traffic_bps),
-        html! { "on " (exact("relays_with_users", now.relays_with_users)) " relays" },
-    )];
+pub fn show(now: Option<&UsageTotals>, last: Option<&Totals>, blocked: usize) -> Markup {
+    let mut figures = vec![match now {
+        Some(now) => (
+            "Traffic now",
+            speed("user_traffic_bps", now.traffic_bps),
+            html! { "on " (exact("relays_with_users", now.relays_with_users)) " relays" },
+        ),
+        None => ("Traffic now", text("Unknown"), text("until every relay has had time to report")),
+    }];
     if let Some(last) = last {
         figures.push((
             "Carried",
@@ -31,13 +34,15 @@ pub fn show(now: &UsageTotals, last: Option<&Totals>, blocked: usize) -> Markup 
         exact("blocked_relays", blocked as u64),
         text("by their own word"),
     ));
-    let mut countries = Vec::from_iter(&now.users);
+    let mut countries = Vec::from_iter(now.iter().flat_map(|now| &now.users));
     countries.sort_by_key(|(_, count)| std::cmp::Reverse(**count));
     let rows = countries.into_iter().take(COUNTRIES_SHOWN);
     let rows = rows.map(|(country, count)| [text(country), exact("users", *count)]);
     let body = html! {
         (tiles(figures))
-        (table(["Country", "Users in the last epoch"], rows, "No relay with a GeoIP file has had users."))
+        @if now.is_some() {
+            (table(["Country", "Users in the last epoch"], rows, "No relay with a GeoIP file has had users."))
+        }
     };
     let hint = "Relays report their traffic and their users, and nothing checks that. Each rounds its users up to a \
                 multiple of 8, and a user counts at each relay that she dials. /v1/usage has every country.";
