@@ -7,6 +7,7 @@ use rand::rngs::Xoshiro256PlusPlus;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use tollgate_fuzz::TARGETS;
+use tollgate_protocol::codec::most_memory;
 
 #[test]
 fn nothing_that_was_found_comes_back() {
@@ -24,7 +25,7 @@ fn every_target_takes_its_seeds_garbled_and_cut() {
     for target in TARGETS {
         let seeds = (target.seeds)();
         let mut rng = Xoshiro256PlusPlus::seed_from_u64(1);
-        seeds.iter().for_each(|seed| target.feed(seed));
+        seeds.iter().for_each(|seed| _ = target.feed(seed));
         for _ in 0..200 {
             let mut input = seeds.choose(&mut rng).unwrap().clone();
             for _ in 0..rng.random_range(1..4) {
@@ -47,7 +48,12 @@ fn no_list_in_a_message_takes_more_memory_than_its_length_allows() {
             for place in 0..seed.len().min(400) {
                 let mut input = [&seed[..place], &ITEMS.to_le_bytes()].concat();
                 input.resize(input.len() + 2 * ITEMS as usize, 0);
-                target.feed(&input);
+                let peak = target.feed(&input);
+                assert!(
+                    peak <= 2 * most_memory(input.len()),
+                    "{}, at {place}: {peak}",
+                    target.name
+                );
             }
         }
     }

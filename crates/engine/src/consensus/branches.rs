@@ -37,7 +37,7 @@ pub(crate) struct Branch {
 }
 
 /// A validator's last final block.
-#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserializeBounded)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
 struct Tip {
     height: u64,
     digest: [u8; 32],
@@ -68,6 +68,8 @@ struct Peer {
     said: Option<Branch>,
     /// Whether its tip conflicts with this log, once that has been looked up in its present life.
     conflicts: Option<bool>,
+    /// This validator's tip and the peer's, when they last conflicted.
+    rival_tips: Option<(Tip, Tip)>,
 }
 
 impl Peer {
@@ -148,7 +150,9 @@ pub(super) async fn compare(run: &Run, marshal: &Marshal) -> Infallible {
         let reports = run.reports();
         for (id, peer) in known.read(|known| known.peers.clone()) {
             let is_voting = reports.iter().any(|(from, report)| *from == id && report.voting);
-            if let Some(said) = peer.said.filter(|_| !is_voting || peer.conflicts != Some(false)) {
+            if let Some(said) =
+                peer.said.filter(|_| !is_voting || peer.is_in_conflict(run.nonce) != Some(false))
+            {
                 look_up(run, marshal, id, said).await;
             }
         }
@@ -166,16 +170,23 @@ pub(super) async fn compare(run: &Run, marshal: &Marshal) -> Infallible {
 
 async fn look_up(run: &Run, marshal: &Marshal, id: ValidatorId, said: Branch) {
     let own = marshal.get_info(Height::new(said.tip.height)).await;
-    let conflicts = own.is_some_and(|(_, digest)| digest.0 != said.tip.digest);
-    let is_news = run.branches.0.update(|known| {
-        let peer = known.peers.get_mut(&id);
-        let peer = peer.filter(|peer| peer.said.is_some_and(|now| now.nonce == said.nonce));
-        peer.is_some_and(|peer| peer.conflicts.replace(conflicts) != Some(conflicts))
+    let news = run.branches.0.update(|known| {
+        let peer = known.peers.get_mut(&id)?;
+        peer.said.filter(|now| now.nonce == said.nonce)?;
+        let conflicts = match own {
+            Some((_, digest)) => digest.0 != said.tip.digest,
+            // One log has passed the other's end, or has pruned it. A dropped branch stays so until its tip changes.
+            None => {
+                peer.rival_tips.is_some_and(|(own, theirs)| own == known.tip || theirs == said.tip)
+            }
+        };
+        peer.rival_tips = conflicts.then_some((known.tip, said.tip));
+        (peer.conflicts.replace(conflicts) != Some(conflicts)).then_some(conflicts)
     });
-    if is_news {
-        if conflicts {
-            tracing::warn!(peer = %id, height = said.tip.height, "a peer has another final block");
-        }
+    if news == Some(true) {
+        tracing::warn!(peer = %id, height = said.tip.height, "a peer has another final block");
+    }
+    if news.is_some() {
         run.tell_branch(id);
     }
 }

@@ -111,8 +111,8 @@ impl Interceptor for Spoiler {
 
 #[test]
 fn two_of_seven_that_answer_quickly_with_useless_parts_delay_only_one_round() {
-    let late = [Spoiler::ERA, Spoiler::SECOND_NOTE].map(|place| {
-        Simulation::run(1, async |simulation| {
+    let late = |place, seed| {
+        Simulation::run(seed, async |simulation| {
             let mut harness = Harness::new(&simulation, 7);
             let spoilers = [(); 7].map(|()| Arc::<Spoiler>::default());
             (0..7).for_each(|identity| harness.enter(identity, Some(spoilers[identity].clone())));
@@ -123,6 +123,8 @@ fn two_of_seven_that_answer_quickly_with_useless_parts_delay_only_one_round() {
             late_of_five_rounds(&harness).await
         })
         .0
-    });
-    assert_eq!(late, [1, 1]);
+    };
+    // A liar that was slowest in the first round is not asked next, and then no round is late.
+    let worst = |place| (1..=3).map(|seed| late(place, seed)).max();
+    assert_eq!([Spoiler::ERA, Spoiler::SECOND_NOTE].map(worst), [Some(1), Some(1)]);
 }
