@@ -9,7 +9,7 @@ use std::time::Duration;
 use clap::{Args, ValueEnum};
 use serde_json::json;
 use tokio::time::sleep;
-use tollgate_client::{Access, Addresses, Client, Config, Hops, StartError};
+use tollgate_client::{Access, Addresses, Client, Config, Hops, KeptPorts, StartError, StopReason};
 use tollgate_platform::home::Ownership;
 use tollgate_platform::process::StopSignals;
 use tollgate_platform::{files, process};
@@ -24,6 +24,10 @@ use crate::restarts::{self, Ended};
 use crate::site::{Join, Server};
 use crate::status::UNKNOWN_CREDIT;
 use crate::{actions, api_address};
+
+/// How long uploads get once the network has been restarted. New connections wait meanwhile, and a user is promised
+/// something within 30 s.
+const UPLOADS_AT_RESTART: Duration = Duration::from_secs(10);
 
 /// Run a SOCKS5 and HTTP proxy that pays relays for what they carry.
 #[derive(Args, Clone)]
@@ -107,23 +111,32 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
     let again = Arguments { no_browser: true, ..arguments };
     let mut device = None;
     let mut signals = None;
+    let kept_ports = KeptPorts::default();
+    let mut stopped = Ok(());
     let outcome = restarts::run_across(runtime, async || {
         if signals.is_none() {
             signals = Some(StopSignals::listen()?);
         }
-        serve(replace(&mut next, again.clone()), &mut device, output).await
+        // A run reports the uploads that the last one cut.
+        stopped = Ok(());
+        serve(replace(&mut next, again.clone()), &mut device, &kept_ports, &mut stopped, output)
+            .await
     });
-    match device.zip(signals) {
+    let closed = match device.zip(signals) {
         Some((device, signals)) => {
             device.close(outcome, runtime()?.block_on(signals.was_requested()))
         }
         None => outcome,
-    }
+    };
+    closed.and(stopped)
 }
 
+/// What its last stop could not do goes in `stopped`, since that is no crash, and must not keep the machine offline.
 async fn serve(
     arguments: Arguments,
     device: &mut Option<Device>,
+    kept_ports: &KeptPorts,
+    stopped: &mut anyhow::Result<()>,
     output: Output,
 ) -> anyhow::Result<Ended> {
     let Arguments {
@@ -157,6 +170,7 @@ async fn serve(
     let is_remembered = kept.invite.is_some() && (invite.is_none() || invite == kept.invite);
     kept.invite = invite.or(kept.invite);
     let mut config = kept.clone().within(&folder);
+    config.kept_ports = kept_ports.clone();
     config.socks = socks.or(config.socks);
     config.http = http.or(config.http);
     config.api = api.or(config.api);
@@ -263,25 +277,34 @@ async fn serve(
     let Some(client) = client else { return Ok(Ended::ForGood) };
     device.carry(&client)?;
     let announced = announce(&client, server.as_ref(), &switch, output);
-    let ended = tokio::select! {
+    let mut ended = tokio::select! {
         _ = async { tokio::join!(announced, watch(&client), watch_detour(&client, &switch)) } => Ok(Ended::ForGood),
         lost = device.run(&client, &config) => lost.map(|()| Ended::ForGood),
-        ended = restarts::until_ended(stop, client.wallet().network(), client.log()) => Ok(ended),
+        ended = restarts::until_ended(stop.as_mut(), client.wallet().network(), client.log()) => Ok(ended),
     };
     drop((server, owner));
+    let is_restart = matches!(ended, Ok(Ended::ByRestart));
+    let mut second_signal = process::stop_request()?;
+    let deadline = async {
+        if is_restart {
+            tokio::select! {
+                () = sleep(UPLOADS_AT_RESTART) => return,
+                () = stop => ended = Ok(Ended::ForGood),
+            }
+            second_signal = process::stop_request().unwrap_or(second_signal);
+        }
+        second_signal.await;
+    };
+    let reason = if is_restart { StopReason::Restart } else { StopReason::Quit };
+    let report = client.stop_for(reason, deadline).await;
     if let Ok(Ended::ByRestart) = ended {
-        client.stop().await?;
-        return ended;
+        report.wallet?;
+    } else {
+        *stopped = report.wallet.map_err(anyhow::Error::from);
     }
-    // A second signal does not wait for them.
-    let second_stop = process::stop_request()?;
-    tokio::select! {
-        biased;
-        () = client.finish_uploads() => {}
-        () = second_stop => {}
+    if let (Ok(()), Err(cut)) = (&stopped, report.uploads) {
+        *stopped = Err(cut.into());
     }
-    client.stop().await?;
-    client.check_uploads()?;
     ended
 }
 

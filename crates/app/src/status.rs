@@ -14,8 +14,9 @@ use hyper_util::rt::TokioExecutor;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
+use tollgate_client::CutUploads;
 use tollgate_platform::files;
-use tollgate_protocol::{AccountId, Amount, Rivals, UpgradeNotice};
+use tollgate_protocol::{AccountId, Amount, Rivals, Timestamp, UpgradeNotice};
 use tollgate_uplink::WentBack;
 
 use tollgate_wallet::HeldAllowance;
@@ -56,6 +57,9 @@ struct ClientStatus {
     known_relays: usize,
     connections: u64,
     failed_connections: u64,
+    #[serde(default)]
+    cut_uploads: usize,
+    last_cut_ms: Option<Timestamp>,
 }
 
 /// A running node's `/v1/status`.
@@ -105,6 +109,14 @@ pub async fn of_client(arguments: Arguments, output: Output) -> anyhow::Result<(
     }
     if let Some(trouble) = status.trouble {
         write!(text, "\ntrouble      {trouble}")?;
+    }
+    if let Some(latest) = status.last_cut_ms {
+        write!(
+            text,
+            "\n\nThere are {}. The latest was at {}.",
+            CutUploads(status.cut_uploads),
+            latest.utc()
+        )?;
     }
     if let Some(rivals) = status.rivals {
         write!(text, "\n\n{rivals} {}", Rivals::ADVICE)?;

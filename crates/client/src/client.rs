@@ -20,10 +20,14 @@ use crate::config::{Config, Hooks};
 use crate::connection::Connection;
 use crate::detour::Detour;
 use crate::dial::Dialer;
+use crate::direct::Sites;
 use crate::early_data::EarlyData;
 use crate::error::{ConnectError, CutUploads, StartError};
 use crate::path::{Paths, Supervisor};
 use crate::proxy;
+use crate::proxy::cuts::Cuts;
+use crate::proxy::flow_limit::FlowLimit;
+use crate::proxy::ports::Port;
 use crate::proxy::uploads::Uploads;
 use crate::relays::access::{Access, Caller};
 use crate::relays::dial_log::DialLog;
@@ -33,6 +37,7 @@ use crate::relays::membership::hears_of_restart;
 use crate::rest::Rest;
 use crate::stand_ins::StandIns;
 use crate::status::{Locked, Status};
+use crate::stop::{StopReason, StopReport};
 use crate::tasks::Tasks;
 use crate::treasury::Treasury;
 
@@ -146,10 +151,12 @@ impl Client {
         {
             return Err(StartError::OpenProxy(address));
         }
-        let listen = |address: Option<SocketAddr>| address.map(tollgate_web::listen).transpose();
-        let socks = listen(config.socks)?;
-        let http = listen(config.http)?;
-        let local = |listener: &Option<TcpListener>| listener.as_ref()?.local_addr().ok();
+        let ports = [config.socks.map(Port::Socks), config.http.map(Port::Http)];
+        config.kept_ports.retain(&ports);
+        let listen = |port| config.kept_ports.listen(port).map(|listener| (port, listener));
+        let socks = ports[0].map(listen).transpose()?;
+        let http = ports[1].map(listen).transpose()?;
+        let local = |proxy: &Option<(Port, TcpListener)>| proxy.as_ref()?.1.local_addr().ok();
         let addresses = Addresses { socks: local(&socks), http: local(&http) };
 
         let account = key.as_ref().map(SecretKey::id);
@@ -204,7 +211,7 @@ impl Client {
             }
             dial_log.assume_complete(key.id());
         }
-        let (tasks, running) = Tasks::new();
+        let (tasks, running) = Tasks::new(Cuts::load(&config.data));
         let treasury =
             Arc::new(Treasury::new(wallet.clone(), config.first_channel_bytes, config.hops));
         let roster = access.roster.clone();
@@ -265,6 +272,7 @@ impl Client {
         tasks.serve(wallet.clone().keep_collecting());
         paths.wake();
         tasks.serve(directory.clone().run());
+        tasks.serve(tasks.cuts.clone().keep_saved());
         let is_optimistic = config.optimistic;
         let dialer = Arc::new(Dialer {
             paths,
@@ -274,16 +282,25 @@ impl Client {
             is_optimistic,
             password: config.proxy_password.clone(),
             bypass: Arc::new(Bypass::new(&config.bypass)).into(),
-            udp_flows: proxy::flow_limit::FlowLimit::default(),
+            udp_flows: FlowLimit::through_exits(),
+            direct_flows: FlowLimit::direct(),
+            direct_sites: Sites::default(),
             stand_ins: StandIns::new(&config.data),
             is_serving: AtomicBool::new(socks.is_some() || http.is_some()),
             on_connected: hooks.connected,
         });
+        config.kept_ports.retain(&[]);
+        let kept = || config.kept_ports.clone();
         if let Some(listener) = socks {
-            dialer.tasks.listen(proxy::serve(listener, dialer.clone(), proxy::socks::serve));
+            dialer.tasks.listen(proxy::serve(
+                listener,
+                kept(),
+                dialer.clone(),
+                proxy::socks::serve,
+            ));
         }
         if let Some(listener) = http {
-            dialer.tasks.listen(proxy::serve(listener, dialer.clone(), proxy::http::serve));
+            dialer.tasks.listen(proxy::serve(listener, kept(), dialer.clone(), proxy::http::serve));
         }
         Ok(Self {
             dialer,
@@ -308,6 +325,7 @@ impl Client {
 
     /// An empty set of connections, which can be finished without stopping the client.
     pub fn uploads(&self) -> Uploads {
+        proxy::raise_file_limit();
         Uploads { dialer: self.dialer.clone(), tasks: self.dialer.tasks.part() }
     }
 
@@ -375,6 +393,8 @@ impl Client {
         self.wake();
         let mut status = self.dialer.paths.status(self.wallet());
         status.balance = self.wallet().known_balance();
+        let cuts = self.dialer.tasks.cuts.known();
+        (status.cut_uploads, status.last_cut_ms) = (cuts.count, cuts.latest);
         if self.has_heard_of_restart.load(Relaxed) && !status.ready {
             status.is_restarted = true;
             status.trouble = Some(ConnectError::Restarted.to_string());
@@ -443,41 +463,54 @@ impl Client {
     /// Waits for the uploads that the proxies have taken, and takes no new connections.
     /// A stop begins with this, unless it has been called before.
     pub async fn finish_uploads(&self) {
+        self.dialer.tasks.cuts.handle_stop();
         self.all_uploads().finish().await;
     }
 
-    /// Fails if a stop, or the end of some [`Uploads`], has cut uploads whose applications had closed, and so were
-    /// not told.
+    /// Fails if a stop has cut uploads whose applications had closed, and so were not told. Those that were cut before
+    /// are in the [status](Status::cut_uploads).
     pub fn check_uploads(&self) -> Result<(), CutUploads> {
-        match self.dialer.tasks.cut_uploads() {
-            0 => Ok(()),
-            count => Err(CutUploads(count)),
-        }
+        self.dialer.tasks.cuts.check_stop()
     }
 
-    /// Pays what is owed and hangs up. Its channels stay open, so the next start needs no ledger.
+    /// [Quits](StopReason::Quit), however long its uploads take.
     pub async fn stop(&self) -> Result<(), WalletError> {
-        self.end(false).await
+        self.stop_for(StopReason::Quit, std::future::pending()).await.wallet
     }
 
-    /// Like [`Self::stop`], but has the channels in use closed. The next start collects the change.
+    /// [Leaves](StopReason::Leave), however long its uploads take.
     pub async fn leave(&self) -> Result<(), WalletError> {
-        self.end(true).await
+        self.stop_for(StopReason::Leave, std::future::pending()).await.wallet
     }
 
-    async fn end(&self, is_leaving: bool) -> Result<(), WalletError> {
+    /// Takes no new connections, and waits for uploads until the `deadline`. It then pays what is owed, and hangs up.
+    pub async fn stop_for(
+        &self,
+        reason: StopReason,
+        deadline: impl Future<Output = ()>,
+    ) -> StopReport {
+        let tasks = &self.dialer.tasks;
+        tasks.stop_reason.get_or_init(|| reason);
         // From here on it buys only the notes that an upload needs, and none for its stock.
         self.wallet().expect(tollgate_wallet::Usage::Idle);
-        self.finish_uploads().await;
-        if is_leaving {
+        let is_late = tokio::select! {
+            biased;
+            () = self.finish_uploads() => false,
+            () = deadline => true,
+        };
+        if is_late {
+            // This one only counts them.
+            self.finish_uploads().await;
+        }
+        if tasks.is_leaving() {
             // Only a session can have its channels closed.
             self.dialer.paths.awake().await;
         }
         // Closing channels takes several round trips more, and cutting it short locks money up.
-        let timeout = Liveness::MAX_TIMEOUT * if is_leaving { 4 } else { 1 };
-        self.dialer.tasks.stop(is_leaving, timeout).await;
+        tasks.stop(Liveness::MAX_TIMEOUT * if tasks.is_leaving() { 4 } else { 1 }).await;
+        tasks.cuts.clone().save().await;
         self.access.save().await;
-        self.wallet().stop().await
+        StopReport { uploads: self.check_uploads(), wallet: self.wallet().stop().await }
     }
 }
 

@@ -14,6 +14,7 @@ use tollgate_wallet::{ChannelSize, Invitation};
 
 use crate::detour::UpstreamProxy;
 use crate::proxy::password::ProxyPassword;
+use crate::proxy::ports::KeptPorts;
 use crate::relays::FailureReason;
 
 /// A client's configuration file. It needs `network`, `invite`, or a data folder that has had one.
@@ -70,6 +71,9 @@ pub struct Config {
     /// What to prepay at a new relay. It is rounded up to a standard size, and held to an eighth of
     /// the wallet.
     pub first_channel_bytes: ByteCount,
+    /// Carries the proxies' listeners across a restart of the network. It is no setting.
+    #[serde(skip)]
+    pub kept_ports: KeptPorts,
 }
 
 impl Default for Config {
@@ -97,6 +101,7 @@ impl Default for Config {
             keep_relays: true,
             optimistic: true,
             first_channel_bytes: ChannelSize::FIRST.value().buys(),
+            kept_ports: KeptPorts::default(),
         }
     }
 }

@@ -7,16 +7,14 @@ use std::task::{Context, Poll};
 
 use tokio::io::{AsyncBufRead, AsyncWrite};
 use tokio::time::Instant;
-use tokio_util::sync::CancellationToken;
 use tollgate_protocol::{ByteCount, RelayId};
 use tollgate_session::paths::{ConnectionEvent, Stall, Stopwatch, Transfer};
+use tollgate_transport::link::SendWatch;
 use tollgate_transport::{Stream, Target, TunnelError};
 use tracing::{Span, debug};
 
 use crate::path::{Route, Slot};
 use crate::proxy::framing::is_hello;
-use crate::proxy::upload::Upload;
-use crate::tasks::Tasks;
 
 /// A byte stream to a destination, through one relay or two.
 ///
@@ -30,7 +28,7 @@ pub struct Connection {
     is_udp: bool,
     opened: Instant,
     stopwatch: Stopwatch,
-    upload: Option<Upload>,
+    is_download_cancelled: bool,
     span: Span,
 }
 
@@ -73,7 +71,7 @@ impl Connection {
             is_udp,
             opened: Instant::now(),
             stopwatch,
-            upload: None,
+            is_download_cancelled: false,
             span: Span::current(),
         })
     }
@@ -82,15 +80,25 @@ impl Connection {
         self.stream.connected().await
     }
 
-    /// Has a stop wait for what is uploaded from now on.
-    pub(crate) fn linger(&mut self, tasks: &Tasks) -> Upload {
-        let upload = Upload::new(self.slot.tunnel.clone(), self.stream.watch(), tasks.clone());
-        self.upload.insert(upload).clone()
+    /// See [`Stream::watch`].
+    pub(crate) fn watch(&self) -> SendWatch {
+        self.stream.watch()
     }
 
-    /// See [`Stream::gone`].
-    pub(crate) fn gone(&self) -> CancellationToken {
-        self.stream.gone()
+    /// Whether its site or its tunnel is [gone](Stream::gone). Once the download is cancelled, a write says so at once.
+    pub(crate) fn is_gone(&self) -> bool {
+        !self.is_download_cancelled && self.stream.gone().is_cancelled()
+    }
+
+    /// See [`Stream::fail_upload`].
+    pub(crate) fn fail_upload(&self) {
+        self.stream.fail_upload();
+    }
+
+    /// See [`Stream::cancel_download`].
+    pub(crate) fn cancel_download(&mut self) {
+        self.is_download_cancelled = true;
+        self.stream.cancel_download();
     }
 
     /// Ends the connection, and counts that against its path.
@@ -157,14 +165,7 @@ impl AsyncWrite for Connection {
         let received = ByteCount(self.slot.received.load(Relaxed));
         let transfer = self.stopwatch.handle_write(Instant::now(), received);
         self.record(transfer);
-        let written = Pin::new(&mut self.stream).poll_write(cx, bytes)?;
-        if let Some(upload) = &self.upload {
-            match written {
-                Poll::Ready(written) => upload.handle_write(written),
-                Poll::Pending => upload.handle_blocked_write(),
-            }
-        }
-        written.map(Ok)
+        Pin::new(&mut self.stream).poll_write(cx, bytes)
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
@@ -172,9 +173,6 @@ impl AsyncWrite for Connection {
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        if let Some(upload) = &self.upload {
-            upload.handle_shutdown();
-        }
         Pin::new(&mut self.stream).poll_shutdown(cx)
     }
 }
@@ -182,9 +180,6 @@ impl AsyncWrite for Connection {
 impl Drop for Connection {
     fn drop(&mut self) {
         debug!(parent: &self.span, received = self.slot.taken.0, lasted = ?self.opened.elapsed(), "closed");
-        if let Some(upload) = &self.upload {
-            upload.handle_close();
-        }
         let transfer = self.stopwatch.finish();
         self.record(transfer);
     }

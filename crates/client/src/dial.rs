@@ -17,7 +17,7 @@ use tracing::{Instrument, debug, debug_span};
 
 use crate::bypass::Bypass;
 use crate::connection::Connection;
-use crate::direct::Bypassed;
+use crate::direct::{Bypassed, Sites};
 use crate::early_data::EarlyData;
 use crate::error::ConnectError;
 use crate::path::{Paths, Slot};
@@ -44,6 +44,8 @@ pub(crate) struct Dialer {
     pub password: Option<ProxyPassword>,
     pub bypass: Mutex<Arc<Bypass>>,
     pub udp_flows: FlowLimit,
+    pub direct_flows: FlowLimit,
+    pub direct_sites: Sites,
     pub stand_ins: StandIns,
     /// Applications have been served, whose sockets may hold uploads.
     pub is_serving: AtomicBool,
@@ -93,6 +95,8 @@ impl Dialer {
 
     /// Moves a connection away from any exit that falls silent, until it is tied to one: it has received
     /// something, or its application has said more than a TLS hello. It also returns when a stop begins.
+    ///
+    /// One that has said nothing stays, since its site may have spoken first, and would not say that again.
     pub async fn move_until_tied<R: AsyncRead + Unpin>(
         &self,
         connection: &mut Connection,
@@ -108,9 +112,10 @@ impl Dialer {
             if early_data.send(connection).await.is_err() && !is_lost() {
                 break;
             }
+            let may_move = early_data.has_sent_only_a_hello();
             tokio::select! {
                 biased;
-                read = connection.fill_buf() => if read.is_ok() || !is_lost() {
+                read = connection.fill_buf() => if read.is_ok() || !is_lost() || !may_move {
                     break;
                 },
                 more = early_data.listen() => {
@@ -118,7 +123,7 @@ impl Dialer {
                     continue;
                 }
                 () = stop_begins.cancelled() => break,
-                () = self.paths.until(|| (!self.paths.is_responsive(path)).then_some(())) => {}
+                () = self.paths.until(|| (!self.paths.is_responsive(path)).then_some(())), if may_move => {}
             }
             // The old exit is given up only once another has reached the destination.
             let is_back = || (self.paths.is_responsive(path) && !is_lost()).then_some(());
@@ -163,7 +168,7 @@ impl Dialer {
         };
         let host = host.trim_matches(['[', ']']).to_ascii_lowercase();
         let is_listed = host.parse().map_or_else(|_| bypass.names(&host), |ip| bypass.covers(ip));
-        is_listed.then(|| Bypassed { host, port: *port, is_for_guest: is_for_guest() })
+        is_listed.then(|| Bypassed::host(host, *port, is_for_guest()))
     }
 
     /// Under a TUN, an application that resolves names itself gives a proxy their stand-ins.
@@ -312,10 +317,13 @@ impl Dialer {
         }
     }
 
-    /// The same on any path, for a proxy that can accept no more. Such streams keep their sockets too.
-    pub fn free_sockets(&self) {
-        self.paths.evict(None, timers::EVICT_AFTER, 1);
-        self.paths.evict(None, timers::ABANDONED_AFTER, usize::MAX);
+    /// The same on any path or on none, for a proxy or a TUN that can accept no more. Such streams keep their sockets
+    /// too. Returns whether it has freed any.
+    pub fn free_sockets(&self) -> bool {
+        let evict = |silence, most| {
+            self.paths.evict(None, silence, most) | self.direct_sites.evict(silence, most)
+        };
+        evict(timers::ABANDONED_AFTER, usize::MAX) || evict(timers::EVICT_AFTER, 1)
     }
 
     /// Has a path built without delay, until `find` finds one. An empty wallet is not waited for.

@@ -27,7 +27,8 @@ impl EarlyData<Empty> {
 }
 
 impl<R: AsyncRead + Unpin> EarlyData<R> {
-    const LONGEST: usize = 16 << 10;
+    /// More than any hello, so that a connection never waits for its site while part of its hello is unread.
+    const LONGEST: usize = framing::LONGEST_HELLO + 1;
 
     pub fn new(application: R) -> Self {
         Self { application, said: Vec::new(), sent: 0, has_ended: false, is_datagram: false }
@@ -60,6 +61,11 @@ impl<R: AsyncRead + Unpin> EarlyData<R> {
         self.is_harmless(&self.said[..self.sent])
     }
 
+    /// Whether the site has been sent a hello and no more. It answers only that, and would answer a copy too.
+    pub fn has_sent_only_a_hello(&self) -> bool {
+        framing::is_only_a_hello(&self.said[..self.sent])
+    }
+
     /// Another exit is being tried, which has nothing yet.
     pub fn rewind(&mut self) {
         self.sent = 0;
@@ -71,13 +77,17 @@ impl<R: AsyncRead + Unpin> EarlyData<R> {
         to.write_all(&self.said[start..]).await
     }
 
-    /// Reads more. It is safe to cancel.
+    /// Reads more. It is safe to cancel. An application that fails once it has spoken is still to be heard, so its
+    /// socket must repeat that error to the next reader.
     pub async fn listen(&mut self) -> io::Result<()> {
         if self.has_ended || self.said.len() >= Self::LONGEST {
             return std::future::pending().await;
         }
         self.said.reserve(2048);
-        self.has_ended = self.application.read_buf(&mut self.said).await? == 0;
+        self.has_ended = match self.application.read_buf(&mut self.said).await {
+            Err(error) if self.said.is_empty() => return Err(error),
+            read => read.unwrap_or(0) == 0,
+        };
         Ok(())
     }
 

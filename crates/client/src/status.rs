@@ -58,6 +58,10 @@ pub struct Status {
     pub connections: u64,
     /// Those of them that it gave up on.
     pub failed_connections: u64,
+    /// Uploads that may not have reached their sites, in this run or the last.
+    pub cut_uploads: u64,
+    /// When the latest of those was cut, or was last known to be on its way.
+    pub last_cut_ms: Option<Timestamp>,
     /// Times that a relay failed or was left.
     pub departures: u64,
 }

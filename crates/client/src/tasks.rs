@@ -1,11 +1,13 @@
 //! The lifetime of a client's tasks.
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tokio_util::task::TaskTracker;
+
+use crate::proxy::cuts::{Cuts, UnconfirmedUpload};
+use crate::stop::StopReason;
 
 /// Spawns tasks that end with the client. Clones share them.
 #[derive(Clone)]
@@ -21,35 +23,14 @@ pub(crate) struct Tasks {
     delays: TaskTracker,
     /// For a [part](Self::part), the same of the whole.
     outer_delays: Option<TaskTracker>,
-    is_leaving: Arc<AtomicBool>,
-    unconfirmed_uploads: Arc<AtomicUsize>,
-}
-
-/// An upload that a stop is waiting for, and whose application has closed. Dropping it before the client has
-/// stopped says that it has arrived.
-pub(crate) struct UnconfirmedUpload {
-    count: Option<Arc<AtomicUsize>>,
-    stopping: CancellationToken,
-}
-
-impl UnconfirmedUpload {
-    /// Leaves it in the count.
-    pub fn give_up(mut self) {
-        self.count = None;
-    }
-}
-
-impl Drop for UnconfirmedUpload {
-    fn drop(&mut self) {
-        if let Some(count) = self.count.take().filter(|_| !self.stopping.is_cancelled()) {
-            count.fetch_sub(1, Relaxed);
-        }
-    }
+    /// The first that was given holds.
+    pub stop_reason: Arc<OnceLock<StopReason>>,
+    pub cuts: Arc<Cuts>,
 }
 
 impl Tasks {
     /// Dropping the guard ends every task at once.
-    pub fn new() -> (Self, DropGuard) {
+    pub fn new(cuts: Arc<Cuts>) -> (Self, DropGuard) {
         let dropped = CancellationToken::new();
         let tasks = Self {
             draining: dropped.child_token(),
@@ -59,8 +40,8 @@ impl Tasks {
             listeners: TaskTracker::new(),
             delays: TaskTracker::new(),
             outer_delays: None,
-            is_leaving: Arc::default(),
-            unconfirmed_uploads: Arc::default(),
+            stop_reason: Arc::default(),
+            cuts,
         };
         (tasks, dropped.drop_guard())
     }
@@ -104,14 +85,7 @@ impl Tasks {
     }
 
     pub fn unconfirmed_upload(&self) -> UnconfirmedUpload {
-        self.unconfirmed_uploads.fetch_add(1, Relaxed);
-        let count = Some(self.unconfirmed_uploads.clone());
-        UnconfirmedUpload { count, stopping: self.stopping.clone() }
-    }
-
-    /// How many [`UnconfirmedUpload`]s have not arrived.
-    pub fn cut_uploads(&self) -> usize {
-        self.unconfirmed_uploads.load(Relaxed)
+        self.cuts.doubt(self.stopping.clone())
     }
 
     /// Waits for the tasks that delay a stop, and for any that join them. It returns `None` if there are none.
@@ -126,8 +100,7 @@ impl Tasks {
     }
 
     /// Tells the tasks to finish, and ends those that have not within `timeout`.
-    pub async fn stop(&self, is_leaving: bool, timeout: Duration) {
-        self.is_leaving.store(is_leaving, Relaxed);
+    pub async fn stop(&self, timeout: Duration) {
         self.stopping.cancel();
         self.tracker.close();
         tokio::time::timeout(timeout, self.tracker.wait()).await.ok();
@@ -136,6 +109,11 @@ impl Tasks {
 
     /// Whether the client is stopping, and wants its channels closed too.
     pub fn is_leaving(&self) -> bool {
-        self.is_leaving.load(Relaxed)
+        self.stop_reason.get() == Some(&StopReason::Leave)
+    }
+
+    /// Whether it is stopping, and another will take its new connections.
+    pub fn is_restarting(&self) -> bool {
+        self.stop_reason.get() == Some(&StopReason::Restart)
     }
 }

@@ -63,5 +63,7 @@ pub const PAUSED_APPLICATION: Duration =
 pub const UNREAD_UPLOAD: Duration = Duration::from_millis(200);
 /// A stop gives up an upload that has had no credit for this long.
 pub const UNPAID_UPLOAD: Duration = OPEN_UPLOAD;
+/// And one of which its exit has passed nothing on for this long. By then an honest exit has given its site up.
+pub const STUCK_UPLOAD: Duration = Liveness::LONGEST_UPLOAD_PAUSE;
 /// An application that is still writing after so much of a stop is reset, and hears that.
 pub const OPEN_UPLOAD: Duration = Duration::from_secs(300);

@@ -7,24 +7,26 @@ use std::os::fd::OwnedFd;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use smoltcp::wire::TcpRepr;
-use tokio::sync::mpsc;
+use smoltcp::wire::{TcpControl, TcpRepr};
+use tokio::io::AsyncWriteExt;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
-use tollgate_client::{Client, Flow, Flows, Recipient, Uploads, direct};
+use tollgate_client::{Client, Flow, Flows, Uploads};
 use tollgate_protocol::HostRule;
 
 use crate::direct::Direct;
 use crate::dns::{DNS_PORT, Dns, GivenResolvers, Resolvers, Transport, is_made_up};
 use crate::fragments::Fragments;
 use crate::machine::is_private;
-use crate::tcp::{Connection, PAUSED_READER};
+use crate::tcp::Connection;
 use crate::tun::{Ends, MTU, Packet, Tun};
 
-/// Connections, queries and direct flows. Beyond it, new ones are refused.
-const MAX_TASKS: usize = 4096;
-/// Datagrams that may wait for a direct flow's lookup.
-const QUEUE: usize = 128;
+/// Beyond it new ones are refused, unless one that only its site keeps open can give way.
+const MAX_CONNECTIONS: usize = 4096;
+/// Beyond it new ones are dropped.
+const MAX_QUERIES: usize = 4096;
+/// How long a DNS connection that has failed waits for its application to take the answers so far.
+const LAST_ANSWERS: Duration = Duration::from_secs(10);
 /// How long a site may go on answering a delivered upload once the interface has gone.
 const LONGEST_ANSWER: Duration = Duration::from_secs(300);
 
@@ -82,8 +84,8 @@ async fn carry_among(
         uploads: uploads.clone(),
         dns: Dns { client, resolvers: Resolvers::install(settings), recent: Arc::default() },
         connections: HashMap::new(),
-        direct_flows: HashMap::new(),
         tasks: JoinSet::new(),
+        queries: JoinSet::new(),
     };
     let outcome = tokio::select! {
         failed = device.run() => failed,
@@ -93,6 +95,7 @@ async fn carry_among(
         device.finish_uploads().await;
     }
     device.tasks.shutdown().await;
+    device.queries.shutdown().await;
     outcome
 }
 
@@ -102,9 +105,9 @@ struct Device {
     dns: Dns,
     connections: HashMap<Ends, Weak<Connection>>,
     flows: Flows<Ends>,
-    direct_flows: HashMap<Ends, mpsc::Sender<Vec<u8>>>,
-    /// Each returns its ends.
+    /// One for each connection, which returns its ends.
     tasks: JoinSet<Ends>,
+    queries: JoinSet<()>,
 }
 
 enum Way {
@@ -125,10 +128,7 @@ impl Device {
             match Packet::parse(joined.as_deref().unwrap_or(packet)) {
                 Some(Packet::Tcp { ends, segment }) => self.handle_segment(ends, &segment),
                 Some(Packet::Udp { ends, payload }) => self.handle_datagram(ends, payload),
-                Some(Packet::Closed(ends)) => {
-                    self.flows.end(&ends);
-                    self.direct_flows.remove(&ends);
-                }
+                Some(Packet::Closed(ends)) => self.flows.end(&ends),
                 Some(Packet::TooBig { ends, first, segment_bytes }) => {
                     if let Some(connection) = self.connections.get(&ends).and_then(Weak::upgrade) {
                         connection.handle_too_big(first, segment_bytes);
@@ -159,6 +159,12 @@ impl Device {
         if known.is_some_and(|connection| connection.handle_segment(segment)) {
             return;
         }
+        // A SYN that has no answer is sent again.
+        if segment.control == TcpControl::Syn
+            && (self.uploads.is_restarting() || !self.has_room() && self.uploads.make_room())
+        {
+            return;
+        }
         // Dropping it answers with a reset.
         if let Some(connection) = Connection::new(&self.tun, ends, segment).map(Arc::new)
             && self.has_room()
@@ -167,7 +173,7 @@ impl Device {
             self.connections.insert(ends, Arc::downgrade(&connection));
             let uploads = self.uploads.clone();
             self.tasks.spawn(async move {
-                serve(&uploads, &connection, way).await.ok();
+                serve(&uploads, &connection, ends, way).await.ok();
                 ends
             });
         }
@@ -176,45 +182,29 @@ impl Device {
     fn handle_datagram(&mut self, ends: Ends, payload: &[u8]) {
         let tun = self.tun.clone();
         let deliver = move |answer: &[u8]| tun.answer(ends, answer);
-        match self.way_to(ends.destination) {
-            Some(Way::Tollgate(host, port)) => {
-                let association = ends.application.port();
-                self.flows.send(ends, payload, || Flow {
-                    host,
-                    port,
-                    association,
-                    application: Some(ends.application),
-                    deliver,
-                });
-            }
-            Some(Way::Direct(direct)) => {
-                if self.direct_flows.get(&ends).is_none_or(mpsc::Sender::is_closed)
-                    && self.has_room()
-                {
-                    let (queue, sent) = mpsc::channel(QUEUE);
-                    self.direct_flows.insert(ends, queue);
-                    self.tasks.spawn(async move {
-                        let recipient =
-                            Recipient::new(Some(ends.application), ends.destination.port());
-                        direct.carry(sent, &recipient, deliver).await.ok();
-                        ends
+        let (host, port, direct) = match self.way_to(ends.destination) {
+            Some(Way::Tollgate(host, port)) => (host, port, None),
+            Some(Way::Direct(direct)) => (String::new(), ends.destination.port(), Some(direct)),
+            Some(Way::Dns(dns, asked)) => {
+                while self.queries.try_join_next().is_some() {}
+                if self.queries.len() < MAX_QUERIES {
+                    let query = payload.to_vec();
+                    self.queries.spawn(async move {
+                        if let Some(answer) = dns.answer(&query, asked, Transport::Udp).await {
+                            deliver(&answer);
+                        }
                     });
                 }
-                if let Some(queue) = self.direct_flows.get(&ends) {
-                    queue.try_send(payload.to_vec()).ok();
-                }
+                return;
             }
-            Some(Way::Dns(dns, asked)) if self.has_room() => {
-                let query = payload.to_vec();
-                self.tasks.spawn(async move {
-                    if let Some(answer) = dns.answer(&query, asked, Transport::Udp).await {
-                        deliver(&answer);
-                    }
-                    ends
-                });
-            }
-            Some(Way::Dns(..)) | None => {}
-        }
+            None => return,
+        };
+        let association = ends.application.port();
+        self.flows.send_or_bypass(ends, payload, || {
+            let flow =
+                Flow { host, port, association, application: Some(ends.application), deliver };
+            (flow, direct.map(|direct| direct.between(ends, Transport::Udp)))
+        });
     }
 
     /// There is none to a stand-in whose name is not known.
@@ -228,18 +218,18 @@ impl Device {
         if !is_made_up(address) {
             // An app's TUN may have no routes that exempt the local network.
             if is_private(address) || resolvers.bypass.covers(address) {
-                return Some(Way::Direct(Direct::Address(destination)));
+                return Some(Way::Direct(Direct::Address));
             }
             return Some(Way::Tollgate(address.to_string(), port));
         }
         let name = client.stand_ins().name_of(address)?;
         if self.dns.is_bypassed(&name) {
-            return Some(Way::Direct(Direct::Name { name, port, resolvers: resolvers.clone() }));
+            return Some(Way::Direct(Direct::Name(name, resolvers.clone())));
         }
         Some(Way::Tollgate(name, port))
     }
 
-    /// Forgets what has ended, and says whether there is room for another task.
+    /// Forgets what has ended, and says whether there is room for another connection.
     fn has_room(&mut self) -> bool {
         while let Some(ended) = self.tasks.try_join_next() {
             let Ok(ends) = ended else { continue };
@@ -247,28 +237,33 @@ impl Device {
             {
                 self.connections.remove(&ends);
             }
-            if self.direct_flows.get(&ends).is_some_and(mpsc::Sender::is_closed) {
-                self.direct_flows.remove(&ends);
-            }
         }
-        self.tasks.len() < MAX_TASKS
+        self.tasks.len() < MAX_CONNECTIONS
     }
 }
 
 /// The handshake waits until there is a way, so that an application is told when there is none.
-async fn serve(uploads: &Uploads, application: &Connection, way: Way) -> io::Result<()> {
-    match way {
-        Way::Tollgate(host, port) => {
-            let accepted = uploads.accept(&host, port).await.map_err(io::Error::other)?;
-            application.serve(accepted.carry(application)).await
-        }
+async fn serve(
+    uploads: &Uploads,
+    application: &Connection,
+    ends: Ends,
+    way: Way,
+) -> io::Result<()> {
+    let accepted = match way {
+        Way::Tollgate(host, port) => uploads.accept(&host, port).await.map_err(io::Error::other)?,
         Way::Direct(direct) => {
-            let site = direct.connect().await?;
-            if uploads.is_finishing() {
-                return Err(io::ErrorKind::ConnectionRefused.into());
-            }
-            application.serve(direct::copy(application, site, uploads, PAUSED_READER)).await
+            uploads.accept_bypassed(direct.between(ends, Transport::Tcp)).await?
         }
-        Way::Dns(dns, asked) => application.serve(dns.serve(application, asked)).await,
-    }
+        Way::Dns(dns, asked) => {
+            let answered = async {
+                let served = dns.serve(application, asked).await;
+                if served.is_err() {
+                    timeout(LAST_ANSWERS, { application }.flush()).await.ok();
+                }
+                served
+            };
+            return application.serve(answered).await;
+        }
+    };
+    application.serve(accepted.carry(application)).await
 }

@@ -1,51 +1,74 @@
 //! Reaches what is on the bypass list, with no relay.
 
-use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
-use futures::stream;
-use tokio::sync::mpsc;
-use tollgate_client::{Recipient, direct};
-use tollgate_runtime::net::TcpStream;
+use tollgate_client::direct::Bypassed;
 
-use crate::dns::Resolvers;
-use crate::tun::MTU;
+use crate::dns::{Resolvers, Transport};
+use crate::tun::Ends;
 
 /// A destination that is reached directly.
 pub(crate) enum Direct {
-    Address(SocketAddr),
+    Address,
     /// The system's own lookup would come back to this interface.
-    Name {
-        name: String,
-        port: u16,
-        resolvers: Arc<Resolvers>,
-    },
+    Name(String, Arc<Resolvers>),
 }
 
 impl Direct {
-    pub async fn connect(&self) -> io::Result<TcpStream> {
-        direct::connect(self.addresses().await?).await
+    pub fn between(self, ends: Ends, transport: Transport) -> Bypassed {
+        let look_up = async move {
+            let Self::Name(name, resolvers) = self else { return Ok(vec![ends.destination]) };
+            let found = resolvers.look_up(&name).await?;
+            Ok(found.into_iter().map(|ip| SocketAddr::new(ip, ends.destination.port())).collect())
+        };
+        Bypassed::new(look_up, move || !has_socket_here(ends, transport))
     }
+}
 
-    /// Carries one flow until its recipient has gone, or its sender is dropped.
-    pub async fn carry(
-        self,
-        mut sent: mpsc::Receiver<Vec<u8>>,
-        recipient: &Recipient,
-        deliver: impl Fn(&[u8]),
-    ) -> io::Result<()> {
-        let sent = stream::poll_fn(|cx| sent.poll_recv(cx));
-        direct::carry_flow(self.addresses().await?, sent, MTU, recipient, deliver).await
+/// Whether a socket of this machine is connected between these ends. A source address would not tell, since a NAT on
+/// this machine gives its guests one of its own.
+fn has_socket_here(ends: Ends, transport: Transport) -> bool {
+    let tables = match transport {
+        Transport::Tcp => ["/proc/net/tcp", "/proc/net/tcp6"],
+        Transport::Udp => ["/proc/net/udp", "/proc/net/udp6"],
+    };
+    tables.iter().flat_map(std::fs::read_to_string).any(|table| is_listed(ends, &table))
+}
+
+fn is_listed(Ends { application, destination }: Ends, table: &str) -> bool {
+    let wanted = [application, destination].map(|end| Some((end.ip().to_canonical(), end.port())));
+    table.lines().any(|line| line.split_whitespace().skip(1).take(2).map(parse_end).eq(wanted))
+}
+
+/// An address is written as 32-bit words in the machine's byte order.
+fn parse_end(text: &str) -> Option<(IpAddr, u16)> {
+    let (words, port) = text.split_once(':')?;
+    let mut bytes = Vec::new();
+    for at in (0..words.len()).step_by(8) {
+        bytes.extend(u32::from_str_radix(words.get(at..at + 8)?, 16).ok()?.to_ne_bytes());
     }
+    let v4 = <[u8; 4]>::try_from(&bytes[..]).map(IpAddr::from);
+    let address = v4.or(<[u8; 16]>::try_from(&bytes[..]).map(IpAddr::from)).ok()?;
+    Some((address.to_canonical(), u16::from_str_radix(port, 16).ok()?))
+}
 
-    async fn addresses(&self) -> io::Result<Vec<SocketAddr>> {
-        match self {
-            Self::Address(address) => Ok(vec![*address]),
-            Self::Name { name, port, resolvers } => {
-                let found = resolvers.look_up(name).await?;
-                Ok(found.into_iter().map(|address| SocketAddr::new(address, *port)).collect())
-            }
-        }
+#[cfg(test)]
+mod tests {
+    use std::net::{TcpListener, TcpStream};
+
+    use super::*;
+
+    #[test]
+    fn only_a_socket_with_both_ends_is_this_machines() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let destination = listener.local_addr().unwrap();
+        let own = TcpStream::connect(destination).unwrap();
+        let ends = Ends { application: own.local_addr().unwrap(), destination };
+        assert!(has_socket_here(ends, Transport::Tcp));
+        assert!(!has_socket_here(ends, Transport::Udp));
+        // A guest behind a NAT here can choose a port that some local socket holds.
+        let elsewhere = ([198, 19, 0, 1], 631).into();
+        assert!(!has_socket_here(Ends { destination: elsewhere, ..ends }, Transport::Tcp));
     }
 }

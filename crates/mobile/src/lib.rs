@@ -18,7 +18,7 @@ use parking_lot::{MappedRwLockReadGuard, Mutex, RwLock, RwLockReadGuard};
 use tokio::runtime::Runtime;
 use tokio_util::sync::CancellationToken;
 use tollgate_app::Embedded;
-use tollgate_client::{Config, Hops};
+use tollgate_client::{Config, Hops, StopReason};
 use tollgate_device::{GivenResolvers, Settings, Tuns};
 use tollgate_protocol::Amount;
 use tollgate_runtime::protect::{Protector, protect_with, resolve_with};
@@ -214,11 +214,12 @@ impl Tollgate {
         self.stopping.cancel();
         let Some(running) = self.running.write().take() else { return Ok(()) };
         let stopped = self.runtime.block_on(async move {
-            let stopped = running.client().stop().await.map_err(anyhow::Error::from);
+            let report = running.client().stop_for(StopReason::Quit, std::future::pending()).await;
             let tuns = std::mem::take(&mut *self.tuns.lock());
             tuns.shutdown().await;
             resolve_with(None);
-            stopped.and(running.client().check_uploads().map_err(anyhow::Error::from))
+            report.wallet?;
+            anyhow::Ok(report.uploads?)
         });
         Ok(stopped?)
     }

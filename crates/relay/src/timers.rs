@@ -39,8 +39,6 @@ pub const DIAL: Duration = Duration::from_secs(15);
 pub const FAILING_AFTER: Duration = Duration::from_secs(2);
 /// That outlasts the dial which found it out.
 pub const FAILING_FOR: Duration = DIAL.saturating_mul(2);
-/// A destination that takes or acknowledges nothing for this long is given up.
-pub const SILENT_SITE: Duration = Liveness::GIVE_UP_AFTER;
 /// For the end of an upload to leave, once its client has gone: the longest queue, at 50 bytes a second. A site
 /// that stops reading is given up sooner.
 pub const LAST_BYTES: Duration = Duration::from_secs((512 << 10) / 50);

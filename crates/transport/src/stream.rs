@@ -89,6 +89,30 @@ impl Stream {
         self.is_refused.store(true, Relaxed);
     }
 
+    /// Ends the upload with an error, which its destination gets after the last byte. It outlasts this handle.
+    pub fn fail_upload(&self) {
+        self.raw.fail();
+    }
+
+    /// Gives the download up, as dropping the stream would, and leaves the upload open.
+    pub fn cancel_download(&mut self) {
+        self.report_end();
+        self.refuse_rest();
+        self.unread.clear();
+        self.raw.stop();
+    }
+
+    fn report_end(&self) {
+        self.tunnel.report(|session, now| {
+            if self.is_refused.load(Relaxed) {
+                session.handle_end(now);
+            } else {
+                self.raw.count_discarded(session.most_paid_when_cancelled());
+                session.handle_cancel(now);
+            }
+        });
+    }
+
     /// A stream that its relay has ended was not cancelled.
     fn fail(&self, error: TunnelError) -> TunnelError {
         self.refuse_rest();
@@ -173,13 +197,6 @@ impl AsyncWrite for Stream {
 
 impl Drop for Stream {
     fn drop(&mut self) {
-        self.tunnel.report(|session, now| {
-            if self.is_refused.load(Relaxed) {
-                session.handle_end(now);
-            } else {
-                self.raw.count_discarded(session.most_paid_when_cancelled());
-                session.handle_cancel(now);
-            }
-        });
+        self.report_end();
     }
 }

@@ -60,6 +60,10 @@ pub fn render(visitor: &Visitor, client: &Client, has_tun: bool) -> Html<String>
         @if status.went_back.is_some() {
             (page::notice(Tone::Bad, visitor.text("went-back"), visitor.text("went-back-advice")))
         }
+        @if let Some(latest) = status.last_cut_ms {
+            @let cuts = visitor.format("cut-uploads", &[("count", &status.cut_uploads), ("time", &latest.utc())]);
+            (page::notice(Tone::Bad, cuts, visitor.text("cut-uploads-advice")))
+        }
         @if status.rivals.is_some() {
             (page::notice(Tone::Bad, visitor.text("rivals"), visitor.text("rivals-advice")))
         }

@@ -240,7 +240,7 @@ impl Paths {
 
     /// Resets up to `most` connections whose uploads are over, and that have been silent for this long.
     /// The longest silent go first. With a destination, only the full paths that serve it are looked at.
-    pub fn evict(&self, to: Option<&Destination>, silence: Duration, most: usize) {
+    pub fn evict(&self, to: Option<&Destination>, silence: Duration, most: usize) -> bool {
         let state = self.state.lock();
         let paths: Vec<_> = match to {
             Some(to) => state.pool.full_paths(to).collect(),
@@ -253,7 +253,8 @@ impl Paths {
             streams.extend(silent.map(|(since, stream)| (since, stream, tunnel)));
         }
         streams.sort_by_key(|&(since, ..)| since);
-        streams.into_iter().take(most).for_each(|(_, stream, tunnel)| tunnel.evict(stream));
+        streams.iter().take(most).for_each(|(_, stream, tunnel)| tunnel.evict(*stream));
+        !streams.is_empty()
     }
 
     /// Waits if the pool would rather put a connection on a path that is about to open.
@@ -450,6 +451,8 @@ impl Paths {
             avoided: avoided.map(|(id, why)| (id, why.to_string())).collect(),
             connections: state.connections,
             failed_connections: state.failed_connections,
+            cut_uploads: 0,
+            last_cut_ms: None,
             departures: state.departures,
         }
     }

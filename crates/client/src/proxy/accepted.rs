@@ -8,11 +8,14 @@ use tokio::task::yield_now;
 use tollgate_runtime::net::TcpStream;
 use tollgate_transport::Target;
 
+use super::acknowledged_by;
+use super::onward::Onward;
+use super::pipe::Pipe;
 use super::read_ahead::Waiting;
 use super::upload::Opening;
-use super::{deadlock, pipe};
 use crate::connection::Connection;
 use crate::dial::Dialer;
+use crate::direct::{Bypassed, Site};
 use crate::early_data::EarlyData;
 use crate::error::ConnectError;
 use crate::tasks::Tasks;
@@ -21,10 +24,14 @@ use crate::tasks::Tasks;
 pub struct Accepted {
     dialer: Arc<Dialer>,
     tasks: Tasks,
-    target: Box<Target>,
-    /// It has none yet if the reply is optimistic.
-    connection: Option<Box<Connection>>,
+    way: Way,
     opening: Opening,
+}
+
+enum Way {
+    /// It has no connection yet if the reply is optimistic.
+    Exit(Box<Target>, Option<Box<Connection>>),
+    Direct(Site),
 }
 
 impl Accepted {
@@ -48,15 +55,28 @@ impl Accepted {
         Ok(Self {
             dialer: dialer.clone(),
             tasks: tasks.clone(),
-            target: Box::new(target),
-            connection,
+            way: Way::Exit(Box::new(target), connection),
             opening: Opening::new(tasks)?,
+        })
+    }
+
+    pub(super) async fn bypassing(
+        tasks: &Tasks,
+        dialer: &Arc<Dialer>,
+        bypassed: Bypassed,
+    ) -> io::Result<Self> {
+        let site = bypassed.connect(&dialer.direct_sites).await?;
+        Ok(Self {
+            dialer: dialer.clone(),
+            tasks: tasks.clone(),
+            way: Way::Direct(site),
+            opening: Opening::new(tasks).map_err(io::Error::other)?,
         })
     }
 
     /// Carries the connection until it ends, or the client stops. A stop first waits for its upload.
     ///
-    /// The application's socket is shut down only at the end of a whole download. After an error, reset it.
+    /// The application's socket is shut down only at the end of a whole download. After an error it has been flushed: reset it.
     pub async fn carry(self, application: impl AsyncRead + AsyncWrite + Unpin) -> io::Result<()> {
         let stopping = self.dialer.tasks.stopping.clone();
         let carried =
@@ -74,41 +94,47 @@ impl Accepted {
         reply: &[u8],
     ) -> io::Result<()> {
         application.reset_unless_shut_down()?;
-        self.pipe(application, deadlock::taken_by, early, reply).await
+        self.pipe(application, acknowledged_by, early, reply).await
     }
 
     async fn pipe<A: AsyncRead + AsyncWrite + Unpin>(
         self,
         mut application: A,
-        taken: impl Fn(&A) -> Option<u64>,
+        acknowledged: fn(&A) -> Option<u64>,
         early: &[u8],
         reply: &[u8],
     ) -> io::Result<()> {
+        let Self { dialer, tasks, way, opening } = self;
         let (reader, mut writer) = tokio::io::split(&mut application);
         let waiting = Waiting::new(early, reader);
         let mut early_data = EarlyData::new(&waiting);
-        let dialled = async {
-            match self.connection {
-                Some(connection) => Ok(*connection),
-                None => self.dialer.dial(&self.target, &mut early_data).await,
-            }
+        let opened = async {
+            let (target, connection) = match way {
+                Way::Exit(target, connection) => (target, connection),
+                Way::Direct(site) => return Ok(Onward::from(site)),
+            };
+            let mut connection = match connection {
+                Some(connection) => *connection,
+                None => dialer.dial(&target, &mut early_data).await.map_err(io::Error::other)?,
+            };
+            dialer
+                .move_until_tied(&mut connection, &target, &mut early_data, &tasks.draining)
+                .await?;
+            io::Result::Ok(Onward::from(connection))
         };
         // The request to the relay has much further to go, so it leaves first.
         let replied = async {
             yield_now().await;
             writer.write_all(reply).await
         };
-        let (connection, replied) = tokio::join!(waiting.during(&self.tasks, dialled), replied);
-        let mut connection = replied.and(connection.map_err(io::Error::other))?;
-        let stop_begins = &self.tasks.draining;
-        self.dialer
-            .move_until_tied(&mut connection, &self.target, &mut early_data, stop_begins)
-            .await?;
-        let (already_sent, mut unsent) = early_data.into_parts();
-        unsent.extend(waiting.into_unread()?);
-        let upload = connection.linger(&self.tasks);
-        upload.handle_write(already_sent.len());
-        drop(self.opening);
-        pipe::carry(application, taken, Some(upload), connection, &already_sent, &unsent).await
+        let (onward, replied) = tokio::join!(waiting.during(&tasks, opened), replied);
+        let onward = onward?;
+        let (already_sent, unsent) = early_data.into_parts();
+        let reader = waiting.into_unread(&unsent).then(application);
+        let upload = onward.linger(&tasks);
+        let pipe =
+            Pipe::new(reader, onward, Some(upload)).watching(acknowledged).after(&already_sent);
+        drop(opening);
+        pipe.carry(replied).await
     }
 }

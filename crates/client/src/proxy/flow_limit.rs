@@ -10,10 +10,14 @@ use tollgate_transport::wire;
 
 /// Half of the streams that one relay allows, so that flows cannot crowd out connections.
 const MAX_FLOWS: usize = wire::MAX_STREAMS as usize / 2;
+/// Each flow that takes no exit has a socket.
+const MAX_DIRECT_FLOWS: usize = 1024;
 
 /// The open flows of all associations.
-#[derive(Default)]
-pub(crate) struct FlowLimit(Mutex<Vec<Weak<Place>>>);
+pub(crate) struct FlowLimit {
+    flows: Mutex<Vec<Weak<Place>>>,
+    most: usize,
+}
 
 /// One flow's place, until it is dropped or evicted.
 pub(super) struct Place {
@@ -24,13 +28,21 @@ pub(super) struct Place {
 }
 
 impl FlowLimit {
+    pub fn through_exits() -> Self {
+        Self { flows: Mutex::default(), most: MAX_FLOWS }
+    }
+
+    pub fn direct() -> Self {
+        Self { flows: Mutex::default(), most: MAX_DIRECT_FLOWS }
+    }
+
     /// If there is no room, the flow with the greatest `idle time * its association's flows` gives way. So a
     /// program that sprays new flows evicts its own, and not a call or a query that awaits its answer.
     pub(super) fn enter(&self, association: u16) -> Arc<Place> {
         let now = Instant::now();
-        let mut flows = self.0.lock();
+        let mut flows = self.flows.lock();
         let mut open: Vec<_> = flows.iter().filter_map(Weak::upgrade).collect();
-        if open.len() >= MAX_FLOWS {
+        if open.len() >= self.most {
             let mut counts = BTreeMap::<u16, u32>::new();
             for place in &open {
                 *counts.entry(place.association).or_default() += 1;
@@ -69,7 +81,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_spray_of_flows_evicts_its_own_and_neither_a_call_nor_a_query() {
-        let flows = FlowLimit::default();
+        let flows = FlowLimit::through_exits();
         let query = flows.enter(1);
         let call = flows.enter(2);
         let mut spray = Vec::new();

@@ -78,7 +78,7 @@ impl<Key: Ord> Flows<Key> {
     }
 
     /// The same, where `open` may give a way that takes no exit.
-    pub(super) fn send_or_bypass<Deliver: Fn(&[u8]) + Send + Sync + 'static>(
+    pub fn send_or_bypass<Deliver: Fn(&[u8]) + Send + Sync + 'static>(
         &mut self,
         key: Key,
         payload: &[u8],
@@ -92,7 +92,9 @@ impl<Key: Ord> Flows<Key> {
         while self.tasks.try_join_next().is_some() {}
         self.queues.retain(|_, queue| !queue.is_closed());
         let (flow, bypassed) = open();
-        let place = self.dialer.udp_flows.enter(flow.association);
+        let limit =
+            if bypassed.is_some() { &self.dialer.direct_flows } else { &self.dialer.udp_flows };
+        let place = limit.enter(flow.association);
         let (queue, frames) = mpsc::channel(QUEUE);
         let evicted = place.evicted.clone();
         if let Some(bypassed) = bypassed {

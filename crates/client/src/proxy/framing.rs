@@ -48,6 +48,8 @@ const ALERT: u8 = 21;
 const HANDSHAKE: u8 = 22;
 const APPLICATION_DATA: u8 = 23;
 const LONGEST_RECORD: usize = (16 << 10) + 2048;
+/// The most bytes that can be [only a hello](is_only_a_hello).
+pub(crate) const LONGEST_HELLO: usize = HEADER + LONGEST_RECORD;
 
 impl Framing {
     /// The application wrote these bytes.

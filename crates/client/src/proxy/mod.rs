@@ -2,13 +2,15 @@
 
 mod accepted;
 mod address;
-mod deadlock;
+pub(crate) mod cuts;
 pub(crate) mod flow_limit;
 pub(crate) mod flows;
 pub(crate) mod framing;
 pub(crate) mod http;
+mod onward;
 pub(crate) mod password;
 mod pipe;
+pub(crate) mod ports;
 mod read_ahead;
 pub(crate) mod recipient;
 pub(crate) mod socks;
@@ -22,7 +24,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::Semaphore;
 use tokio::task::coop::unconstrained;
 use tokio::task::yield_now;
@@ -31,26 +32,31 @@ use tollgate_platform::files::is_out_of_files;
 use tollgate_runtime::net::{TcpListener, TcpStream};
 
 pub use self::accepted::Accepted;
-use self::uploads::Uploads;
+use self::ports::{KeptPorts, Port};
 use crate::dial::Dialer;
-use crate::{direct, timers};
+use crate::timers;
 
 /// For each of the two proxies.
 const MAX_CONNECTIONS: usize = 4096;
-/// Both proxies' connections, and as much again for UDP, relays and the disk.
+/// Both proxies' connections, and as much again for bypassed sites, UDP, relays and the disk.
 const WANTED_FILES: u64 = 4 * MAX_CONNECTIONS as u64;
 /// A download is paid for once it is in its application's socket, where Linux would let 4 MB wait.
 const UNSENT_BYTES: u32 = 128 << 10;
 
+/// The usual limit is 1,024 files, or 256 on macOS.
+pub(crate) fn raise_file_limit() {
+    let _ = rlimit::increase_nofile_limit(WANTED_FILES);
+}
+
 pub(crate) async fn serve<F>(
-    listener: TcpListener,
+    (port, listener): (Port, TcpListener),
+    kept_ports: KeptPorts,
     dialer: Arc<Dialer>,
     handle: impl Fn(TcpStream, Arc<Dialer>) -> F,
 ) where
     F: Future<Output = io::Result<()>> + Send + 'static,
 {
-    // The usual limit is 1,024 files, or 256 on macOS.
-    let _ = rlimit::increase_nofile_limit(WANTED_FILES);
+    raise_file_limit();
     let room = Arc::new(Semaphore::new(MAX_CONNECTIONS));
     let mut next_eviction = Instant::now();
     loop {
@@ -61,6 +67,7 @@ pub(crate) async fn serve<F>(
                     None => break,
                     Some(Err(error)) => is_out_of_files(&error),
                     Some(Ok((application, _))) => {
+                        next_eviction = Instant::now();
                         application.limit_unsent(UNSENT_BYTES);
                         watch_if_remote(&application);
                         let connection = handle(application, dialer.clone());
@@ -86,6 +93,9 @@ pub(crate) async fn serve<F>(
             break;
         }
     }
+    if dialer.tasks.is_restarting() {
+        return kept_ports.keep(port, listener);
+    }
     // The system has told the applications in the backlog that they are connected.
     yield_now().await;
     let waiting = || unconstrained(listener.accept()).now_or_never()?.ok();
@@ -110,22 +120,7 @@ fn is_remote(application: &TcpStream) -> bool {
     }
 }
 
-/// Tells an application that it is connected to a bypassed site, and carries that. `early` came with its request.
-async fn reply_and_copy(
-    mut application: TcpStream,
-    early: &[u8],
-    reply: &[u8],
-    site: TcpStream,
-    dialer: &Arc<Dialer>,
-) -> io::Result<()> {
-    application.reset_unless_shut_down()?;
-    application.write_all(reply).await?;
-    let (reader, writer) = application.split();
-    direct::copy(
-        tokio::io::join(early.chain(reader), writer),
-        site,
-        &Uploads::all(dialer),
-        timers::PAUSED_APPLICATION,
-    )
-    .await
+/// How much has reached the application's end of its socket, where the system tells.
+fn acknowledged_by(application: &TcpStream) -> Option<u64> {
+    application.info().map(|info| info.bytes_acked)
 }

@@ -1,4 +1,4 @@
-//! Lets a stop see whether an application has closed, when its close is queued behind an upload that is held up, or
+//! Sees whether an application has closed, when its close is queued behind an upload that is held up, or
 //! whose connection is still opening.
 
 use std::future::poll_fn;
@@ -13,15 +13,16 @@ use parking_lot::Mutex;
 use tokio::io::{AsyncRead, ReadBuf};
 use tokio_util::io::poll_read_buf;
 
-use super::upload::MOST_DURING_STOP;
+use super::framing::is_only_a_hello;
+use super::upload::{MOST_DURING_STOP, SMALLEST_UPLOAD};
 use crate::tasks::Tasks;
 
 /// An application's socket, and what has been read from it early.
 pub(super) struct ReadAhead<A> {
     pub application: A,
     ahead: BytesMut,
-    has_given_bytes: bool,
-    /// How the socket ended, after those bytes.
+    given_bytes: usize,
+    /// How the socket ended, after those bytes. It reports an error only once.
     end: Option<Result<(), io::ErrorKind>>,
 }
 
@@ -29,6 +30,7 @@ pub(super) struct ReadAhead<A> {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum Behind {
     Nothing,
+    /// A close or a reset.
     End,
     /// More than the limit.
     More,
@@ -36,13 +38,13 @@ pub(crate) enum Behind {
 
 impl<A: AsyncRead + Unpin> ReadAhead<A> {
     pub fn new(already_read: &[u8], application: A) -> Self {
-        Self { application, ahead: already_read.into(), has_given_bytes: false, end: None }
+        Self { application, ahead: already_read.into(), given_bytes: 0, end: None }
     }
 
     /// Reads all that is waiting, until it holds `limit` bytes.
     pub fn look(&mut self, cx: &mut Context<'_>, limit: usize) -> Behind {
         while self.end.is_none() && self.ahead.len() <= limit {
-            self.ahead.reserve(64 << 10);
+            self.ahead.reserve(self.ahead.len().clamp(2 << 10, 64 << 10));
             match poll_read_buf(Pin::new(&mut self.application), cx, &mut self.ahead) {
                 Poll::Pending => return Behind::Nothing,
                 Poll::Ready(Ok(0)) => self.end = Some(Ok(())),
@@ -50,11 +52,14 @@ impl<A: AsyncRead + Unpin> ReadAhead<A> {
                 Poll::Ready(Err(error)) => self.end = Some(Err(error.kind())),
             }
         }
-        match self.end {
-            Some(Ok(())) => Behind::End,
-            Some(Err(_)) => Behind::Nothing,
-            None => Behind::More,
-        }
+        if self.end.is_some() { Behind::End } else { Behind::More }
+    }
+}
+
+impl ReadAhead<()> {
+    /// Goes on with the socket that these bytes came from.
+    pub fn then<A>(self, application: A) -> ReadAhead<A> {
+        ReadAhead { application, ahead: self.ahead, given_bytes: 0, end: self.end }
     }
 }
 
@@ -72,9 +77,10 @@ impl<A: AsyncRead + Unpin> AsyncRead for ReadAhead<A> {
         } else if let Some(end) = self.end {
             end?;
         } else {
-            ready!(Pin::new(&mut self.application).poll_read(cx, buffer))?;
+            let read = ready!(Pin::new(&mut self.application).poll_read(cx, buffer));
+            read.inspect_err(|error| self.end = Some(Err(error.kind())))?;
         }
-        self.has_given_bytes |= buffer.filled().len() > filled;
+        self.given_bytes = self.given_bytes.saturating_add(buffer.filled().len() - filled);
         Poll::Ready(Ok(()))
     }
 }
@@ -87,8 +93,8 @@ impl<A: AsyncRead + Unpin> Waiting<A> {
         Self(Mutex::new(ReadAhead::new(already_read, application)))
     }
 
-    /// Runs the dial. If that fails or is cut during a stop, and the application has written and closed, the stop
-    /// counts its upload as cut.
+    /// Runs the dial. If that fails or is cut, and the application has written and may have closed, its upload is
+    /// counted as cut. A TLS hello is no upload.
     pub async fn during<T, E>(
         &self,
         tasks: &Tasks,
@@ -97,14 +103,23 @@ impl<A: AsyncRead + Unpin> Waiting<A> {
         let mut dial = pin!(dial);
         let mut stop_begins = pin!(tasks.draining.cancelled().fuse());
         let mut unconfirmed = None;
+        let mut hello_bytes = 0;
         let dialled = poll_fn(|cx| {
-            if stop_begins.is_terminated() || stop_begins.as_mut().poll(cx).is_ready() {
-                let mut reader = self.0.lock();
-                let has_closed = reader.look(cx, MOST_DURING_STOP) == Behind::End;
-                if has_closed && (reader.has_given_bytes || !reader.ahead.is_empty()) {
-                    unconfirmed.get_or_insert_with(|| tasks.unconfirmed_upload());
-                }
+            let is_stopping =
+                stop_begins.is_terminated() || stop_begins.as_mut().poll(cx).is_ready();
+            let mut reader = self.0.lock();
+            let behind = reader
+                .look(cx, if is_stopping { MOST_DURING_STOP } else { SMALLEST_UPLOAD as usize });
+            if reader.given_bytes == 0 && is_only_a_hello(&reader.ahead) {
+                hello_bytes = reader.ahead.len();
             }
+            let may_have_closed = behind == Behind::End || behind == Behind::More && !is_stopping;
+            if may_have_closed && reader.given_bytes + reader.ahead.len() > hello_bytes {
+                unconfirmed.get_or_insert_with(|| tasks.unconfirmed_upload());
+            } else {
+                unconfirmed = None;
+            }
+            drop(reader);
             dial.as_mut().poll(cx)
         });
         let dialled = dialled.await;
@@ -114,11 +129,11 @@ impl<A: AsyncRead + Unpin> Waiting<A> {
         dialled
     }
 
-    /// What the dial has left unread. A socket reports a reset only once, so one that was found is an error here.
-    pub fn into_unread(self) -> io::Result<Vec<u8>> {
-        let reader = self.0.into_inner();
-        reader.end.transpose()?;
-        Ok(reader.ahead.into())
+    /// What the dial has read and not sent, then what it has left unread, and how the socket ended if it has.
+    pub fn into_unread(self, unsent: &[u8]) -> ReadAhead<()> {
+        let ReadAhead { ahead, end, .. } = self.0.into_inner();
+        let ahead = BytesMut::from(&[unsent, &ahead].concat()[..]);
+        ReadAhead { application: (), ahead, given_bytes: 0, end }
     }
 }
 

@@ -10,7 +10,7 @@ use tollgate_transport::{Denial, Target, TunnelError};
 
 use super::address::{encode_address, read_address, read_counted};
 use super::password::ProxyPassword;
-use super::{Accepted, is_remote, reply_and_copy, socks4, udp};
+use super::{Accepted, is_remote, socks4, udp};
 use crate::dial::Dialer;
 use crate::error::ConnectError;
 use crate::timers;
@@ -61,15 +61,15 @@ pub(crate) async fn serve(application: TcpStream, dialer: Arc<Dialer>) -> io::Re
     let granted: &[u8] = if is_socks4 { &socks4::GRANTED } else { &Reply::Succeeded.encode() };
     let early = application.buffer().to_vec();
     let mut application = application.into_inner();
-    let refusal = match dialer.bypassed(&target, || is_remote(&application)) {
-        Some(bypassed) => match bypassed.connect().await {
-            Ok(site) => return reply_and_copy(application, &early, granted, site, &dialer).await,
-            Err(error) => Reply::to_direct(&error),
-        },
-        None => match Accepted::new(&dialer, target).await {
-            Ok(accepted) => return accepted.reply_and_carry(application, &early, granted).await,
-            Err(error) => Reply::to(&error),
-        },
+    let accepted = match dialer.bypassed(&target, || is_remote(&application)) {
+        Some(bypassed) => Accepted::bypassing(&dialer.tasks, &dialer, bypassed)
+            .await
+            .map_err(|error| Reply::to_direct(&error)),
+        None => Accepted::new(&dialer, target).await.map_err(|error| Reply::to(&error)),
+    };
+    let refusal = match accepted {
+        Ok(accepted) => return accepted.reply_and_carry(application, &early, granted).await,
+        Err(refusal) => refusal,
     };
     let refusal: &[u8] = if is_socks4 { &socks4::REJECTED } else { &refusal.encode() };
     application.write_all(refusal).await

@@ -4,8 +4,8 @@
 //! upload, however long the site pauses, and counts the upload as cut if that never comes. An application that is
 //! still open does hear a reset, so its upload is waited for only within limits.
 //!
-//! One rule gives the count, whether the stream was reset, its session was lost or the wait was cut short: an
-//! upload is cut if the exit has not confirmed its end, and some of it [may not have left](Progress::is_at_risk).
+//! One rule gives the count, whether the stream was reset, its session was lost, the wait was cut short or the client
+//! was killed: an upload is cut if it is [in doubt](Progress::is_in_doubt) when nothing more of it can be passed on.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -19,15 +19,19 @@ use tokio::time::{Instant, sleep};
 use tollgate_transport::Tunnel;
 use tollgate_transport::link::{Outgoing, SendState, SendWatch};
 
+use super::cuts::UnconfirmedUpload;
 use super::read_ahead::Behind;
+use crate::direct::SiteWatch;
 use crate::error::ConnectError;
-use crate::tasks::{Tasks, UnconfirmedUpload};
+use crate::tasks::Tasks;
 use crate::timers;
 
 /// Writes that are closer together than this are one burst.
 const PAUSE: Duration = Duration::from_secs(1);
 /// An exit's socket takes a smaller burst at once, whether or not the site is reading.
-const SMALLEST_UPLOAD: u64 = 32 << 10;
+pub(super) const SMALLEST_UPLOAD: u64 = 32 << 10;
+/// What a peer may send once the other is done, and only be saying goodbye, as with TLS's `close_notify`.
+pub(super) const GOODBYE_BYTES: u64 = 1 << 10;
 /// More than the sockets between an application and a proxy hold. An application that sends this much
 /// during a stop is still writing, and so hears the reset.
 pub(super) const MOST_DURING_STOP: usize = 16 << 20;
@@ -59,18 +63,49 @@ impl Opening {
 
 /// Follows what is written to one connection. Clones share it.
 #[derive(Clone)]
-pub(crate) struct Upload {
+pub(super) struct Upload {
     progress: Arc<Mutex<Progress>>,
-    tunnel: Tunnel,
-    stream: Arc<SendWatch>,
+    watch: Arc<Watch>,
     tasks: Tasks,
 }
 
+/// Tells how much of an upload has been passed on.
+pub(super) enum Watch {
+    Exit { tunnel: Tunnel, stream: SendWatch },
+    Direct(SiteWatch),
+}
+
+impl Watch {
+    fn outgoing(&self) -> Outgoing {
+        match self {
+            Self::Exit { stream, .. } => stream.outgoing(),
+            Self::Direct(site) => site.outgoing(),
+        }
+    }
+
+    /// Whether it is the site that has ended the upload.
+    fn is_refused(&self) -> bool {
+        match self {
+            Self::Exit { stream, .. } => stream.is_refused(),
+            Self::Direct(site) => matches!(site.outgoing().state, SendState::Reset(_)),
+        }
+    }
+
+    fn tunnel(&self) -> Option<&Tunnel> {
+        match self {
+            Self::Exit { tunnel, .. } => Some(tunnel),
+            Self::Direct(_) => None,
+        }
+    }
+}
+
 struct Progress {
-    /// All that has been written to the stream.
+    /// All that has been written to the stream, or discarded because that took no more.
     bytes: u64,
-    /// How many of the last of those only say goodbye.
-    goodbye_bytes: u64,
+    /// How many of the last of those only say hello or goodbye.
+    formal_bytes: u64,
+    /// How many had been passed on when the site last spoke.
+    answered_bytes: Option<u64>,
     burst_bytes: u64,
     moved: Instant,
     writer: Writer,
@@ -89,15 +124,16 @@ enum Writer {
     Endless,
     Closed,
     Reset,
-    /// It had closed, and a stop has counted its upload as cut.
+    /// Its upload has been counted as cut.
     Cut,
 }
 
 impl Upload {
-    pub fn new(tunnel: Tunnel, stream: SendWatch, tasks: Tasks) -> Self {
+    pub fn new(watch: Watch, tasks: Tasks) -> Self {
         let progress = Progress {
             bytes: 0,
-            goodbye_bytes: 0,
+            formal_bytes: 0,
+            answered_bytes: None,
             burst_bytes: 0,
             moved: Instant::now(),
             writer: Writer::Open,
@@ -105,7 +141,7 @@ impl Upload {
             is_followed: false,
             unconfirmed: None,
         };
-        Self { progress: Arc::new(Mutex::new(progress)), tunnel, stream: Arc::new(stream), tasks }
+        Self { progress: Arc::new(Mutex::new(progress)), watch: Arc::new(watch), tasks }
     }
 
     pub fn handle_write(&self, bytes: usize) {
@@ -115,7 +151,7 @@ impl Upload {
             progress.burst_bytes = 0;
         }
         progress.bytes += bytes as u64;
-        progress.goodbye_bytes = 0;
+        progress.formal_bytes = 0;
         progress.burst_bytes += bytes as u64;
         progress.moved = now;
         progress.is_blocked = false;
@@ -131,9 +167,17 @@ impl Upload {
         self.follow(&mut progress);
     }
 
-    /// The last bytes written are TLS's `close_notify`, which no site is waiting for.
-    pub fn handle_goodbye(&self, bytes: usize) {
-        self.progress.lock().goodbye_bytes = bytes as u64;
+    /// The last bytes written are TLS's hello or `close_notify`, which no site is waiting for.
+    pub fn handle_formality(&self, bytes: usize) {
+        self.progress.lock().formal_bytes = bytes as u64;
+    }
+
+    /// The site has said something.
+    pub fn handle_answer(&self) {
+        let mut progress = self.progress.lock();
+        if progress.answered_bytes != Some(progress.bytes) {
+            progress.answered_bytes = Some(self.watch.outgoing().taken);
+        }
     }
 
     /// The site has answered in full, and the application has more to send.
@@ -141,8 +185,8 @@ impl Upload {
         let mut progress = self.progress.lock();
         if progress.writer == Writer::Open {
             progress.writer = Writer::Answered;
+            self.follow(&mut progress);
         }
-        self.follow(&mut progress);
     }
 
     /// A stop has read past the write that is held up.
@@ -150,10 +194,11 @@ impl Upload {
         match behind {
             Behind::Nothing => {}
             Behind::End => self.handle_shutdown(),
-            Behind::More => self.progress.lock().writer = Writer::Endless,
+            Behind::More => self.progress.lock().stop_waiting(),
         }
     }
 
+    /// The application has closed or reset its connection, and so can be told nothing.
     pub fn handle_shutdown(&self) {
         let mut progress = self.progress.lock();
         if progress.writer == Writer::Cut {
@@ -165,9 +210,12 @@ impl Upload {
         }
     }
 
+    /// The connection has been dropped, which abandons an upload that has not ended.
     pub fn handle_close(&self) {
         let mut progress = self.progress.lock();
         if progress.writer != Writer::Closed {
+            self.review(&mut progress);
+            progress.give_up();
             progress.writer = Writer::Reset;
         }
     }
@@ -177,7 +225,7 @@ impl Upload {
     }
 
     fn follow(&self, progress: &mut Progress) {
-        if progress.writer == Writer::Endless {
+        if matches!(progress.writer, Writer::Endless | Writer::Cut) {
             return;
         }
         if !std::mem::replace(&mut progress.is_followed, true) {
@@ -189,16 +237,14 @@ impl Upload {
         }
     }
 
-    /// Keeps the upload in a stop's count while the rule says so. Returns whether more of it may be passed on,
+    /// Keeps the upload in the count while the rule says so. Returns whether more of it may be passed on,
     /// and how much has not been.
     fn review(&self, progress: &mut Progress) -> (bool, u64) {
-        let Outgoing { state, taken, .. } = self.stream.outgoing();
+        let Outgoing { state, taken, .. } = self.watch.outgoing();
         let unpassed = progress.bytes.saturating_sub(taken);
-        let is_cut_unless_confirmed = self.tasks.draining.is_cancelled()
-            && progress.writer == Writer::Closed
-            && state != SendState::Delivered
-            && progress.is_at_risk(unpassed);
-        if is_cut_unless_confirmed {
+        let is_complete = state == SendState::Delivered
+            || !state.is_live() && progress.has_only_said_goodbye() && self.watch.is_refused();
+        if !is_complete && progress.is_in_doubt(unpassed, self.tasks.draining.is_cancelled()) {
             progress.unconfirmed.get_or_insert_with(|| self.tasks.unconfirmed_upload());
         } else {
             progress.unconfirmed = None;
@@ -211,12 +257,13 @@ impl Upload {
         let mut bytes_before_stop = 0;
         let mut stop_began = Instant::now();
         let mut paid_at = Instant::now();
+        let mut passed = (0, Instant::now());
         let mut ping = pin!(Fuse::terminated());
         loop {
             sleep(PAUSE / 10).await;
             let is_draining = self.tasks.draining.is_cancelled();
-            let status = self.tunnel.status();
-            if !status.credit_blocked || !is_draining {
+            let status = self.watch.tunnel().map(Tunnel::status);
+            if !is_draining || status.as_ref().is_none_or(|status| !status.credit_blocked) {
                 paid_at = Instant::now();
             }
             let mut progress = self.progress.lock();
@@ -226,23 +273,29 @@ impl Upload {
             }
             let is_endless = stop_began.elapsed() > timers::OPEN_UPLOAD
                 || progress.burst_bytes > bytes_before_stop + MOST_DURING_STOP as u64;
-            if is_endless && progress.writer != Writer::Closed {
-                progress.writer = Writer::Endless;
+            if is_endless {
+                progress.stop_waiting();
             }
             let (is_live, unpassed) = self.review(&mut progress);
-            let is_lost = status.ended.is_some() || paid_at.elapsed() > timers::UNPAID_UPLOAD;
+            if !is_draining || passed.0 != progress.bytes - unpassed {
+                passed = (progress.bytes - unpassed, Instant::now());
+            }
+            let is_lost = status.is_some_and(|status| status.ended.is_some())
+                || paid_at.elapsed() > timers::UNPAID_UPLOAD
+                || passed.1.elapsed() > timers::STUCK_UPLOAD;
             if is_lost || !is_live || progress.is_over(unpassed) {
                 progress.is_followed = false;
-                if let Some(upload) = progress.unconfirmed.take() {
-                    upload.give_up();
-                    progress.writer = Writer::Cut;
-                }
+                progress.give_up();
                 return;
             }
             drop(progress);
             // The exit's acknowledgements wait for something else to send.
-            if is_draining && unpassed > 0 && ping.is_terminated() {
-                ping.set(self.tunnel.ping().fuse());
+            if let Some(tunnel) = self.watch.tunnel()
+                && is_draining
+                && unpassed > 0
+                && ping.is_terminated()
+            {
+                ping.set(tunnel.ping().fuse());
             }
             ping.as_mut().now_or_never();
         }
@@ -254,10 +307,36 @@ impl Progress {
         self.burst_bytes >= SMALLEST_UPLOAD
     }
 
-    /// Whether some of the upload may not have left the exit, which has yet to pass on `unpassed` bytes. What it has
-    /// passed on of a large one may still be in its socket.
-    fn is_at_risk(&self, unpassed: u64) -> bool {
-        self.is_large() || self.is_blocked || unpassed > self.goodbye_bytes
+    /// Whether the user is to be told if no more is passed on. `unpassed` bytes have not been.
+    fn is_in_doubt(&self, unpassed: u64, is_stopping: bool) -> bool {
+        match self.writer {
+            // What has been passed on of a large one may still be in the exit's socket.
+            Writer::Closed => self.is_large() || self.is_blocked || unpassed > self.formal_bytes,
+            // Its close may be unread behind the rest. A stop reads ahead, and so knows.
+            Writer::Open | Writer::Answered => {
+                !is_stopping && (self.is_blocked || self.is_large() && unpassed > 0)
+            }
+            Writer::Endless | Writer::Reset | Writer::Cut => false,
+        }
+    }
+
+    /// Whether the site has answered all but a few last words, which a site that has closed meets with a reset.
+    fn has_only_said_goodbye(&self) -> bool {
+        let since_answer = self.answered_bytes.map(|answered| self.bytes.saturating_sub(answered));
+        !self.is_blocked && matches!(since_answer, Some(1..=GOODBYE_BYTES))
+    }
+
+    fn stop_waiting(&mut self) {
+        if matches!(self.writer, Writer::Open | Writer::Answered) {
+            self.writer = Writer::Endless;
+        }
+    }
+
+    fn give_up(&mut self) {
+        if let Some(upload) = self.unconfirmed.take() {
+            upload.give_up();
+            self.writer = Writer::Cut;
+        }
     }
 
     /// Whether a stop need not wait, though the exit has not acknowledged the end.

@@ -1,14 +1,15 @@
 //! A set of connections whose uploads can be waited for while the client goes on, such as a TUN's.
 
+use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 use tollgate_transport::Target;
 
 use super::Accepted;
 use crate::dial::Dialer;
+use crate::direct::Bypassed;
 use crate::error::ConnectError;
 use crate::tasks::Tasks;
 use crate::timers;
@@ -31,22 +32,21 @@ impl Uploads {
         Accepted::among(&self.tasks, &self.dialer, Target::Host { host: host.into(), port }).await
     }
 
-    /// Counts an upload that the caller carries itself, until the result is dropped, or for 5 minutes of a stop.
-    pub fn hold(&self) -> impl Send + use<> {
-        let (hold, released) = oneshot::channel::<()>();
-        let draining = self.tasks.draining.clone();
-        self.tasks.delay_stop(async move {
-            let too_long = async {
-                draining.cancelled().await;
-                sleep(timers::OPEN_UPLOAD).await;
-            };
-            tokio::select! {
-                biased;
-                _ = released => {}
-                () = too_long => {}
-            }
-        });
-        hold
+    /// The same for a destination that is reached directly.
+    pub async fn accept_bypassed(&self, bypassed: Bypassed) -> io::Result<Accepted> {
+        self.dialer.is_serving.store(true, Relaxed);
+        Accepted::bypassing(&self.tasks, &self.dialer, bypassed).await
+    }
+
+    /// Resets some connection that only its site keeps open, for a caller that can take no more. Returns whether
+    /// there was any.
+    pub fn make_room(&self) -> bool {
+        self.dialer.free_sockets()
+    }
+
+    /// Whether another client will take new connections, so that they should wait and not be refused.
+    pub fn is_restarting(&self) -> bool {
+        self.tasks.is_restarting()
     }
 
     /// Whether it takes no new connections.

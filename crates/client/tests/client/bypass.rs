@@ -86,3 +86,26 @@ async fn bypassed_datagrams_take_no_exit_and_another_device_cannot_reach_loopbac
     assert!(private.recv(&mut [0; 64]).is_err());
     assert_eq!(*world.relays[0].conduct.targets.lock(), []);
 }
+
+/// Any server at such an address, the proxy included, would take the guest for a local program.
+#[cfg(target_os = "linux")]
+#[tokio::test(flavor = "multi_thread")]
+async fn another_device_reaches_no_address_of_this_machine() {
+    if tollgate_testkit::ran_apart(&["unshare", "--net"]) {
+        return;
+    }
+    tollgate_testkit::ip("link set lo up");
+    tollgate_testkit::ip("address add 192.0.2.1/32 dev lo");
+    let world = World::new(&[true]).await;
+    let client = client(&world, "192.0.2.0/24").await;
+    let server = std::net::TcpListener::bind("192.0.2.1:0").unwrap();
+    for (caller, status) in [([127, 0, 0, 1], "200"), ([127, 0, 0, 2], "403")] {
+        let socket = tokio::net::TcpSocket::new_v4().unwrap();
+        socket.bind((caller, 0).into()).unwrap();
+        let mut stream = socket.connect(client.addresses().http.unwrap()).await.unwrap();
+        let request = format!("CONNECT {} HTTP/1.1\r\n\r\n", server.local_addr().unwrap());
+        stream.write_all(request.as_bytes()).await.unwrap();
+        let head = read_head(&mut stream).await;
+        assert!(head.starts_with(&format!("HTTP/1.1 {status}")), "{head}");
+    }
+}

@@ -40,18 +40,37 @@ fn exit_in_use(world: &World) -> &Member {
 }
 
 #[simulated]
-async fn a_connection_that_has_sent_nothing_or_a_hello_goes_to_another_exit() {
-    for (said, optimistic) in [(HELLO, true), (HELLO, false), (b"", true)] {
+async fn a_connection_that_has_sent_only_a_hello_goes_to_another_exit() {
+    for (early, optimistic) in [(HELLO, true), (HELLO, false), (b"", true)] {
         let (world, client) = two_exits(optimistic).await;
         let listener = listen();
-        let (mut application, _first) = heard(&client, &listener, said).await;
+        let (mut application, _first) = heard(&client, &listener, early).await;
         sleep(SECOND / 10).await;
         exit_in_use(&world).reachable.send_replace(false);
-        let mut site = timeout(3 * SECOND, accept(&listener, said)).await.unwrap();
+        // A browser may connect before it has anything to ask.
+        application.write_all(&HELLO[early.len()..]).await.unwrap();
+        let mut site = timeout(3 * SECOND, accept(&listener, HELLO)).await.unwrap();
         site.write_all(b"!").await.unwrap();
         assert_eq!(application.read_u8().await.unwrap(), b'!');
         application.write_all(b"?").await.unwrap();
         assert_eq!(site.read_u8().await.unwrap(), b'?');
+    }
+}
+
+#[simulated]
+async fn a_listener_misses_nothing_that_its_site_says_while_its_exit_is_silent() {
+    for optimistic in [true, false] {
+        let (world, client) = two_exits(optimistic).await;
+        let listener = listen();
+        let (mut application, mut site) = heard(&client, &listener, b"").await;
+        sleep(SECOND / 10).await;
+        let wire = &exit_in_use(&world).wire;
+        *wire.hiccup.lock() = 8 * SECOND;
+        wire.is_deaf.send_replace(true);
+        site.write_all(b"!").await.unwrap();
+        timeout(7 * SECOND, listener.accept()).await.map(drop).expect_err("it was moved");
+        wire.is_deaf.send_replace(false);
+        assert_eq!(application.read_u8().await.unwrap(), b'!');
     }
 }
 

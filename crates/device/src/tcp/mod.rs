@@ -10,19 +10,14 @@ use std::future::poll_fn;
 use std::io;
 use std::pin::{Pin, pin};
 use std::task::{Context, Poll, Waker};
-use std::time::Duration;
 
 use parking_lot::Mutex;
 use smoltcp::wire::{TcpControl, TcpRepr, TcpSeqNumber};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep_until};
 
 pub use self::socket::Socket;
 use crate::tun::{Ends, Tun};
-
-/// How long a failed connection waits for its application to take more of the answer. One that reads only after
-/// its upload would wait for ever.
-pub(crate) const PAUSED_READER: Duration = Duration::from_secs(10);
 
 /// A connection that an application has asked for. Dropping it before both ends have closed resets it,
 /// so that a cut download cannot pass for a whole one.
@@ -89,16 +84,9 @@ impl Connection {
         self.0.lock().socket.awaits_answer()
     }
 
-    /// Accepts it, and keeps its timers while `work` uses it. If that fails, what it has written is delivered first.
+    /// Accepts it, and keeps its timers while `work` uses it.
     pub async fn serve(&self, work: impl Future<Output = io::Result<()>>) -> io::Result<()> {
         self.accept();
-        let work = async {
-            let outcome = work.await;
-            if outcome.is_err() {
-                self.deliver_rest().await;
-            }
-            outcome
-        };
         let timers = async {
             self.run().await;
             Ok(())
@@ -127,19 +115,6 @@ impl Connection {
             }
         })
         .await;
-    }
-
-    async fn deliver_rest(&self) {
-        let mut left = self.0.lock().socket.undelivered();
-        while left > 0 {
-            let less = poll_fn(|cx| {
-                self.with_socket(cx, |socket| match socket.undelivered() {
-                    less if less < left => Poll::Ready(less),
-                    _ => Poll::Pending,
-                })
-            });
-            left = timeout(PAUSED_READER, less).await.unwrap_or(0);
-        }
     }
 
     fn with_socket<T>(
@@ -203,8 +178,8 @@ impl AsyncWrite for &Connection {
         self.with_socket(cx, |socket| socket.write(bytes))
     }
 
-    fn poll_flush(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Poll::Ready(Ok(()))
+    fn poll_flush(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        self.with_socket(cx, |socket| socket.flush().map(Ok))
     }
 
     fn poll_shutdown(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {

@@ -4,6 +4,7 @@
 
 use std::io;
 use std::task::Poll;
+use std::time::Duration;
 
 use smoltcp::wire::{TcpControl, TcpRepr, TcpSeqNumber};
 use tokio::io::ReadBuf;
@@ -20,6 +21,10 @@ const WINDOW_SHIFT: u8 = (BUFFER_BYTES.ilog2() - 15) as u8;
 const LARGEST_SEGMENT: u16 = MTU as u16 - 60;
 /// After this many timeouts in silence, about 2 minutes, the application's address or device has gone.
 const MAX_TIMEOUTS: u8 = 41;
+/// An idle connection is probed this often, since a guest can vanish without closing it.
+const KEEPALIVE: Duration = Duration::from_secs(30);
+/// So a device may be away for 2 minutes, and is given up after 150 s, as by the proxies.
+const MAX_KEEPALIVES: u8 = 4;
 
 #[doc(hidden)]
 pub struct Socket {
@@ -30,6 +35,8 @@ pub struct Socket {
     peer_shift: Option<u8>,
     /// Since the application's last segment.
     timeouts: u8,
+    keepalives: u8,
+    next_keepalive: Option<Instant>,
     /// How much of the download has been thrown away since it was [detached](Self::detach).
     discarded: Option<usize>,
     upload: Upload,
@@ -53,6 +60,8 @@ impl Socket {
             first: syn.seq_number,
             peer_shift: syn.window_scale.map(|shift| shift.min(14)),
             timeouts: 0,
+            keepalives: 0,
+            next_keepalive: None,
             discarded: None,
             upload: Upload::after(syn.seq_number),
             download: Download::new(own_first, segment_bytes.into(), syn.sack_permitted),
@@ -92,7 +101,7 @@ impl Socket {
             _ if !is_near => {}
             (TcpControl::Rst, _) => self.state = State::Reset,
             (_, Some(ack)) => {
-                self.timeouts = 0;
+                (self.timeouts, self.keepalives, self.next_keepalive) = (0, 0, None);
                 if self.state == State::Accepted && ack == self.download.oldest + 1 {
                     self.state = State::Open;
                     self.download.advance(1);
@@ -133,7 +142,10 @@ impl Socket {
 
     pub fn write(&mut self, bytes: &[u8]) -> Poll<io::Result<usize>> {
         if self.state == State::Reset || self.download.end != End::NotYet {
-            return Poll::Ready(Err(reset()));
+            // As in Linux, which so tells a reset after a whole upload from one that has cut it.
+            let error =
+                if self.upload.has_ended { io::ErrorKind::BrokenPipe.into() } else { reset() };
+            return Poll::Ready(Err(error));
         }
         let room = BUFFER_BYTES - self.download.unacknowledged.len();
         if room == 0 {
@@ -148,6 +160,15 @@ impl Socket {
         let taken = &bytes[..bytes.len().min(room)];
         self.download.unacknowledged.extend(taken);
         Poll::Ready(Ok(taken.len()))
+    }
+
+    /// Waits until the application has all that it can still be given.
+    pub fn flush(&self) -> Poll<()> {
+        if self.undelivered() == 0 || self.discarded.is_some() {
+            Poll::Ready(())
+        } else {
+            Poll::Pending
+        }
     }
 
     pub fn shut_down(&mut self) {
@@ -174,7 +195,14 @@ impl Socket {
         if self.discarded.is_some() {
             self.timeouts = 0;
         }
-        if is_late && self.timeouts == MAX_TIMEOUTS {
+        let is_idle = self.state == State::Open
+            && self.download.len() == 0
+            && self.discarded.is_none()
+            && !self.is_over();
+        let needs_keepalive =
+            self.next_keepalive.take_if(|due| !is_idle || *due <= now).is_some() && is_idle;
+        self.keepalives += u8::from(needs_keepalive);
+        if is_late && self.timeouts == MAX_TIMEOUTS || self.keepalives > MAX_KEEPALIVES {
             self.abort(&mut send);
         } else if is_late {
             self.timeouts += 1;
@@ -195,7 +223,7 @@ impl Socket {
             State::Accepted => {}
             State::Open => {
                 self.send_download(now, &mut send);
-                if is_late && self.download.window == 0 {
+                if is_late && self.download.window == 0 || needs_keepalive {
                     // An old number draws an acknowledgement, in case the one that opened the window was lost.
                     let seq_number = self.download.oldest - 1;
                     send(TcpRepr { seq_number, ..self.header(TcpControl::None, 0) });
@@ -216,7 +244,10 @@ impl Socket {
         if self.state == State::Accepted || self.download.len() > 0 {
             self.download.start_timer(now);
         }
-        self.download.deadline
+        if is_idle {
+            self.next_keepalive.get_or_insert(now + KEEPALIVE);
+        }
+        self.download.deadline.into_iter().chain(self.next_keepalive).min()
     }
 
     /// Resets it, unless it is over.
@@ -306,8 +337,6 @@ fn reset() -> io::Error {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use rand::rngs::StdRng;
     use rand::{RngExt, SeedableRng};
 
@@ -492,14 +521,14 @@ mod tests {
         }
     }
 
-    /// How long a download lasts, up to an hour, if its application takes none of it.
-    fn lifetime(answers_probes: bool) -> Duration {
+    /// How long a connection lasts, up to an hour, if its application takes none of this download.
+    fn lifetime(download: &[u8], answers_probes: bool) -> Duration {
         let mut socket =
             Socket::new(&bare(TcpControl::Syn, TcpSeqNumber(0), None), TcpSeqNumber(0));
         let ack = bare(TcpControl::None, TcpSeqNumber(1), Some(TcpSeqNumber(1)));
         socket.accept();
         socket.handle_segment(&ack);
-        assert!(socket.write(b"page").is_ready());
+        assert!(socket.write(download).is_ready());
         let began = Instant::now();
         let mut now = began;
         while now - began < Duration::from_secs(3600)
@@ -516,7 +545,13 @@ mod tests {
 
     #[test]
     fn a_download_ends_if_its_application_has_gone_but_not_if_it_has_paused() {
-        assert!((120..130).contains(&lifetime(false).as_secs()));
-        assert!(lifetime(true).as_secs() >= 3600);
+        assert!((120..130).contains(&lifetime(b"page", false).as_secs()));
+        assert!(lifetime(b"page", true).as_secs() >= 3600);
+    }
+
+    #[test]
+    fn an_idle_connection_ends_only_if_its_application_has_gone() {
+        assert_eq!(lifetime(b"", false).as_secs(), 150);
+        assert!(lifetime(b"", true).as_secs() >= 3600);
     }
 }

@@ -366,6 +366,9 @@ impl AsyncWrite for Tampered {
         cx: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
+        if bytes.is_empty() {
+            return Pin::new(&mut self.inner).poll_write(cx, bytes);
+        }
         let (pace, junk) = ready!(self.poll_turn(UP, cx));
         let bytes = if pace < 1.0 { &bytes[..bytes.len().min(PIECE)] } else { bytes };
         // The start of a request goes through, or there would be no answer to pad.

@@ -10,20 +10,18 @@ use tokio::time::Instant;
 use tollgate_protocol::{ChannelId, Contact, Digest, Rate};
 use tollgate_runtime::net::{self, TcpStream};
 use tollgate_transport::punch::{Forwarder, WindowPool};
-use tollgate_transport::{Denial, RelayConnection, Target, Transport, tcp, tls};
+use tollgate_transport::{Denial, RelayConnection, SiteStream, Target, Transport, tls};
 use tollgate_uplink::Uplink;
 
 use super::datagram::UdpFlow;
 use super::open_exits::OpenExits;
 use super::own_network::AddressGuard;
 use super::resolver::Resolver;
-use super::site::SiteStream;
 use super::source_address::SourceAddresses;
 use super::udp_ports::UdpPorts;
 use crate::budget::Budget;
 use crate::reachability::CheckLimit;
 use crate::schedule::queue_bytes;
-use crate::timers;
 use crate::{Config, ExitConfig, PayingClient};
 
 /// Makes a relay's outgoing connections.
@@ -175,19 +173,13 @@ impl Internet {
     ) -> Result<impl Transport + use<>, Denial> {
         let allowed = self.allowed(asker, host, port).await?;
         let stream = TcpStream::connect_to_any(allowed.clone(), self.source).await;
-        let mut stream = stream.map_err(|_| Denial::Refused)?;
-        stream.reset_unless_shut_down().map_err(|_| Denial::Refused)?;
+        let stream = stream.and_then(SiteStream::new).map_err(|_| Denial::Refused)?;
+        let socket = stream.socket();
         // Or megabytes of an upload would wait here, paid for and out of the scheduler's reach.
-        stream.limit_unsent(queue_bytes(*self.limit.lock()));
-        // It shares the link with the tunnels, and a request that is lost 7 times on an overloaded
-        // one would otherwise wait a minute for its next try.
-        stream.limit_backoff(tcp::LONGEST_RTO, timers::SILENT_SITE);
-        // A site may vanish without a word, and so may a NAT's mapping.
-        stream.keep_alive(timers::SILENT_SITE / 5, timers::SILENT_SITE);
-        let source = stream.local_addr().map_err(|_| Denial::Refused)?.ip();
+        socket.limit_unsent(queue_bytes(*self.limit.lock()));
+        let source = socket.local_addr().map_err(|_| Denial::Refused)?.ip();
         // A site that has already reset the connection has no address, and may have answered first.
-        let site = stream.peer_addr().map_or(allowed, |site| vec![site]);
-        let stream = SiteStream::new(stream, timers::SILENT_SITE);
+        let site = socket.peer_addr().map_or(allowed, |site| vec![site]);
         let stream = self.sources.tie(stream, source, net::has_lost_address);
         Ok(self.open.add(stream, host, site, &self.guard))
     }

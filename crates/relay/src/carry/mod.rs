@@ -26,7 +26,6 @@ mod rendezvous;
 mod resolver;
 mod server;
 mod sink;
-mod site;
 mod source_address;
 mod udp;
 mod udp_ports;

@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
 
 use bytes::{Buf, BufMut, Bytes};
+use futures::FutureExt;
 use tokio::io::{AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::watch;
 use tokio::time::timeout;
@@ -15,6 +16,7 @@ use tokio_util::io::poll_read_buf;
 use tollgate_limit::connections::{ConnectionCap, Permit};
 use tollgate_protocol::{ChannelId, Contact};
 use tollgate_session::relay::Direction;
+use tollgate_transport::ending::{Closing, Ends, Step, Way};
 use tollgate_transport::{Buffer, Denial, RawStream, RelayConnection, Target, Transport, wire};
 
 use super::Dial;
@@ -111,27 +113,30 @@ impl Pipes {
         }
         let id = stream.id();
         let evicted = permit.evicted.clone();
+        let is_site = !is_udp && !is_lane;
         let mut pipe = Pipe {
             meter: &peer.meter,
             carried: &self.carried,
-            entry: self.uploads.add((!is_udp && !is_lane).then(|| stream.clone()), evicted.clone()),
+            entry: self.uploads.add(is_site.then(|| stream.clone()), evicted.clone()),
             stream,
             onward,
             permit: Some(permit),
             consent: is_udp.then(Consent::new),
             is_upload_short: true,
             is_download_short: true,
-            is_shutting_down: false,
+            is_site,
+            last_bytes: None,
             upload: Bytes::new(),
-            reading: true,
-            writing: true,
-            is_answered: false,
-            failure: None,
-            order: [Direction::Up, Direction::Down(id)],
+            copied: [0; 2],
         };
         peer.meter.handle_stream(StreamChange::Opened);
         tracing::debug!("connected");
-        let outcome = evicted.run_until_cancelled(poll_fn(|cx| pipe.poll(cx))).await;
+        let mut closing = Closing::new(Way::Up);
+        let carried = poll_fn(|cx| match pipe.poll_cancelled(cx) {
+            Poll::Ready(()) => Poll::Ready(Ok(())),
+            Poll::Pending => closing.poll(&mut pipe, cx),
+        });
+        let outcome = evicted.run_until_cancelled(carried).await;
         let outcome = outcome.unwrap_or_else(|| Err(io::ErrorKind::QuotaExceeded.into()));
         tracing::debug!(outcome = ?outcome.as_ref().map_err(io::Error::kind), "closed");
         if outcome.is_err() {
@@ -141,7 +146,7 @@ impl Pipes {
             peer.meter.handle_lane_closed();
         }
         match unproven {
-            Some(attempt) if pipe.is_answered => attempt.succeed(),
+            Some(attempt) if pipe.copied(Way::Down) > 0 => attempt.succeed(),
             Some(attempt) => attempt.note_failure(),
             None => {}
         }
@@ -224,121 +229,168 @@ struct Pipe<'a> {
     is_download_short: bool,
     onward: Box<dyn Transport>,
     permit: Option<Permit<ChannelId>>,
-    /// The whole upload has been written, and its end is waiting to leave.
-    is_shutting_down: bool,
+    /// It leads to a site by TCP, and not to a next hop or by UDP.
+    is_site: bool,
+    /// The whole upload has been written, and this is what its socket may still be waiting for.
+    last_bytes: Option<LastBytes>,
     /// From the client, and not yet passed on.
     upload: Bytes,
-    reading: bool,
-    writing: bool,
-    /// The destination has sent something.
-    is_answered: bool,
-    /// How the connection to the destination broke, if it has.
-    failure: Option<io::ErrorKind>,
-    /// The direction that carried last comes second.
-    order: [Direction; 2],
+    copied: [u64; 2],
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum LastBytes {
+    Leave,
+    /// Closing a socket resets it if its site is still sending, and that discards what is unacknowledged.
+    BeAcknowledged,
 }
 
 impl Drop for Pipe<'_> {
     /// The client takes its upload for delivered, and may have hung up. The socket still counts as a stream.
     fn drop(&mut self) {
-        if self.is_shutting_down
+        if let Some(last_bytes) = self.last_bytes
             && let Some(permit) = self.permit.take()
             && let Ok(runtime) = tokio::runtime::Handle::try_current()
+            && (last_bytes == LastBytes::Leave || self.onward.flush().now_or_never().is_none())
         {
             let mut onward = std::mem::replace(&mut self.onward, Box::new(tokio::io::empty()));
             let lingering = self.entry.linger();
             runtime.spawn(async move {
-                let delivered = timeout(timers::LAST_BYTES, onward.shutdown());
-                permit.evicted.run_until_cancelled(delivered).await;
+                let delivered = async {
+                    if last_bytes == LastBytes::Leave {
+                        onward.shutdown().await?;
+                    }
+                    onward.flush().await
+                };
+                permit.evicted.run_until_cancelled(timeout(timers::LAST_BYTES, delivered)).await;
                 drop((permit, lingering));
             });
         }
     }
 }
 
-impl Pipe<'_> {
+impl Ends for Pipe<'_> {
     /// Carries one chunk at most. Asking for more in the other direction would put the stream back in
     /// the queue ahead of those that have not been served.
-    fn poll(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        if self.stream.poll_cancelled(cx).is_ready() {
+    fn poll_copy(&mut self, way: Way, cx: &mut Context<'_>) -> Poll<Step> {
+        let (direction, carried) = match way {
+            Way::Up => (Direction::Up, self.poll_upload(cx)),
+            Way::Down => (Direction::Down(self.stream.id()), self.poll_download(cx)),
+        };
+        let bytes = match ready!(carried) {
+            Ok(bytes) => bytes,
+            Err(step) => return Poll::Ready(step),
+        };
+        self.meter.handle_carried(direction, bytes, cx);
+        self.carried.fetch_add(bytes as u64, Relaxed);
+        self.copied[way as usize] += bytes as u64;
+        Poll::Ready(Step::Yield)
+    }
+
+    fn poll_end(&mut self, way: Way, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        if way == Way::Down {
+            self.stream.finish();
             return Poll::Ready(Ok(()));
         }
-        let [first, second] = self.order;
-        for (direction, other) in [(first, second), (second, first)] {
-            let carried = match direction {
-                Direction::Up if self.writing => self
-                    .poll_upload(cx)
-                    .map(|sent| sent.unwrap_or_else(|error| self.stop_upload(&error))),
-                Direction::Down(_) if self.reading => self.poll_download(cx)?,
-                _ => continue,
-            };
-            match (carried, direction) {
-                (Poll::Pending, _) => {}
-                (Poll::Ready(0), Direction::Up) => {
-                    self.writing = false;
-                    self.entry.handle_upload_over();
-                }
-                (Poll::Ready(0), Direction::Down(_)) => self.reading = false,
-                (Poll::Ready(bytes), _) => {
-                    self.meter.handle_carried(direction, bytes, cx);
-                    self.carried.fetch_add(bytes as u64, Relaxed);
-                    self.order = [other, direction];
-                    return Poll::Pending;
-                }
-            }
+        self.last_bytes = Some(LastBytes::Leave);
+        ready!(Pin::new(&mut self.onward).poll_shutdown(cx))?;
+        self.last_bytes = self.is_site.then_some(LastBytes::BeAcknowledged);
+        self.stream.take_end();
+        self.entry.handle_upload_over();
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_delivered(&mut self, way: Way, cx: &mut Context<'_>) -> Poll<()> {
+        if way == Way::Down {
+            // The session delivers it.
+            self.stream.fail();
+            return Poll::Ready(());
         }
-        match self.failure {
-            _ if self.reading => Poll::Pending,
-            Some(failure) => Poll::Ready(Err(failure.into())),
-            None if self.writing => Poll::Pending,
-            None => Poll::Ready(Ok(())),
+        self.last_bytes = Some(LastBytes::BeAcknowledged);
+        match ready!(Pin::new(&mut self.onward).poll_flush(cx)) {
+            Ok(()) => self.stream.take_end(),
+            Err(_) => self.stream.stop(),
+        }
+        self.last_bytes = None;
+        self.entry.handle_upload_over();
+        Poll::Ready(())
+    }
+
+    fn refuse(&mut self, way: Way) {
+        match way {
+            // The stream lives on for its download. An application that is blocked in a write reads
+            // nothing, and would not learn of this otherwise.
+            Way::Up => {
+                self.stream.stop();
+                self.last_bytes = None;
+                self.entry.handle_upload_over();
+            }
+            Way::Down => {
+                let id = self.stream.id();
+                self.meter.with(|sessions, session| sessions.handle_stream_end(session, id));
+            }
         }
     }
 
-    /// A destination that stops listening may still have an answer on its way, so this returns 0.
-    ///
-    /// Linux reports a reset or a timeout once. If a write gets it, reads show a clean end.
-    /// The other errors mean that the destination finished first, or are still there for a read.
-    fn stop_upload(&mut self, error: &io::Error) -> usize {
-        use io::ErrorKind::{BrokenPipe, NotConnected};
-        if self.reading && !matches!(error.kind(), BrokenPipe | NotConnected) {
-            self.failure = Some(error.kind());
+    fn poll_discard(&mut self, way: Way, cx: &mut Context<'_>) -> Poll<u64> {
+        if way == Way::Up {
+            return Poll::Ready(0);
         }
-        // The stream lives on for its download. An application that is blocked in a write reads
-        // nothing, and would not learn of this otherwise.
-        self.stream.stop();
-        0
-    }
-
-    /// Passes a chunk on, and returns its size, or 0 at the end.
-    fn poll_upload(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<usize>> {
-        while self.upload.is_empty() {
-            let mut onward = Pin::new(&mut self.onward);
-            ready!(onward.as_mut().poll_flush(cx))?;
-            match ready!(self.stream.poll_chunk(cx)).map_err(io::Error::other)? {
-                Some(chunk) => {
-                    self.is_upload_short = chunk.len() < SHORT_CHUNK;
-                    self.upload = self.admit(chunk);
-                }
-                None => {
-                    let shut = onward.poll_shutdown(cx);
-                    self.is_shutting_down = shut.is_pending();
-                    ready!(shut)?;
-                    self.stream.take_end();
-                    return Poll::Ready(Ok(0));
-                }
-            }
-        }
+        let mut chunk = Buffer::wide();
         let onward = Pin::new(&mut self.onward);
+        let read = poll_read_buf(onward, cx, &mut (&mut *chunk).limit(LARGEST_READ));
+        read.map(|read| read.unwrap_or(0) as u64)
+    }
+
+    fn copied(&self, way: Way) -> u64 {
+        self.copied[way as usize]
+    }
+}
+
+/// For a direction that the client has stopped.
+fn stopped<E>(_: E) -> Step {
+    Step::Refused(io::ErrorKind::BrokenPipe.into())
+}
+
+impl Pipe<'_> {
+    /// A client that wants no more of a site's download may still have an upload on its way.
+    fn poll_cancelled(&self, cx: &mut Context<'_>) -> Poll<()> {
+        if self.is_site { self.stream.poll_abandoned(cx) } else { self.stream.poll_cancelled(cx) }
+    }
+
+    /// Keeps an eye on the destination while nothing is written to it. A site's flush would wait for acknowledgements.
+    fn poll_watch(&mut self, cx: &mut Context<'_>) -> Poll<Result<(), Step>> {
+        let onward = Pin::new(&mut self.onward);
+        if !self.is_site {
+            return onward.poll_flush(cx).map_err(Step::Refused);
+        }
+        match onward.poll_write(cx, &[]) {
+            Poll::Ready(Err(error)) => Poll::Ready(Err(Step::Refused(error))),
+            _ => Poll::Ready(Ok(())),
+        }
+    }
+
+    /// Passes a chunk on, and returns its size.
+    fn poll_upload(&mut self, cx: &mut Context<'_>) -> Poll<Result<usize, Step>> {
+        while self.upload.is_empty() {
+            ready!(self.poll_watch(cx))?;
+            let chunk = ready!(self.stream.poll_chunk(cx));
+            let chunk = chunk.map_err(|error| Step::Failed(io::Error::other(error)))?;
+            let chunk = chunk.ok_or(Step::End)?;
+            self.is_upload_short = chunk.len() < SHORT_CHUNK;
+            self.upload = self.admit(chunk);
+        }
         let Poll::Ready(room) = self.meter.poll_room(Direction::Up, self.is_upload_short, cx)
         else {
-            // Credit may be long in coming, and a flush watches the destination meanwhile.
-            ready!(onward.poll_flush(cx))?;
+            // Credit may be long in coming.
+            ready!(self.poll_watch(cx))?;
             return Poll::Pending;
         };
-        let bytes = ready!(onward.poll_write(cx, &self.upload[..room.min(self.upload.len())]))?;
+        let chunk = &self.upload[..room.min(self.upload.len())];
+        let bytes =
+            ready!(Pin::new(&mut self.onward).poll_write(cx, chunk)).map_err(Step::Refused)?;
         if bytes == 0 {
-            return Poll::Ready(Err(io::ErrorKind::WriteZero.into()));
+            return Poll::Ready(Err(Step::Refused(io::ErrorKind::WriteZero.into())));
         }
         self.upload.advance(bytes);
         self.stream.take(bytes);
@@ -354,9 +406,9 @@ impl Pipe<'_> {
         filtered.frames.into()
     }
 
-    /// Passes a chunk on to the client, and returns its size, or 0 at the end.
-    fn poll_download(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<usize>> {
-        let room = ready!(self.stream.poll_room(cx)).map_err(io::Error::other)?;
+    /// Passes a chunk on to the client, and returns its size.
+    fn poll_download(&mut self, cx: &mut Context<'_>) -> Poll<Result<usize, Step>> {
+        let room = ready!(self.stream.poll_room(cx)).map_err(stopped)?;
         let room = room.min(ready!(self.meter.poll_room(
             Direction::Down(self.stream.id()),
             self.is_download_short,
@@ -367,19 +419,15 @@ impl Pipe<'_> {
         let mut chunk = Buffer::wide();
         let onward = Pin::new(&mut self.onward);
         let read = ready!(poll_read_buf(onward, cx, &mut (&mut *chunk).limit(room)));
-        let bytes = read.inspect_err(|error| self.failure = Some(error.kind())).unwrap_or(0);
-        if bytes == 0 && self.failure.is_some() {
-            return Poll::Ready(Ok(0));
-        }
+        let bytes = read.map_err(Step::Failed)?;
         self.is_download_short = bytes < room.min(SHORT_CHUNK);
-        self.is_answered |= bytes > 0;
+        if bytes == 0 {
+            return Poll::Ready(Err(Step::End));
+        }
         if let Some(consent) = &mut self.consent {
             consent.handle_answer();
         }
         self.stream.write(chunk.freeze());
-        if bytes == 0 {
-            self.stream.finish();
-        }
         Poll::Ready(Ok(bytes))
     }
 }

@@ -196,6 +196,10 @@ impl host::Stream for Stream {
     fn info(&self) -> TcpInfo {
         self.with(|socket| socket.connection.info())
     }
+
+    fn unacknowledged_bytes(&self) -> u64 {
+        self.with(|socket| socket.connection.unacknowledged_bytes())
+    }
 }
 
 impl host::Listener for Listener {

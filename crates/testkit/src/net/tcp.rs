@@ -197,8 +197,16 @@ impl Connection {
         TcpInfo { unsent_bytes: self.unsent.len() as u32, ..self.info }
     }
 
+    pub fn unacknowledged_bytes(&self) -> u64 {
+        self.unsent.len() as u64 + self.bytes_sent - self.info.bytes_acked
+    }
+
     /// Returns how many of the bytes there was room for.
     pub fn write(&mut self, bytes: &[u8]) -> Result<usize, ErrorKind> {
+        // Linux tells a reset that follows the peer's end from one that cuts its stream.
+        if self.error == Some(ErrorKind::ConnectionReset) && self.has_received_fin {
+            return Err(ErrorKind::BrokenPipe);
+        }
         if let Some(error) = self.error.or(self.is_shut_down.then_some(ErrorKind::BrokenPipe)) {
             return Err(error);
         }

@@ -45,6 +45,11 @@ impl SendWatch {
         let watched = self.link.0.state.lock().mux.streams.watched(self.id);
         watched.expect("a watched stream is remembered")
     }
+
+    /// Whether the peer has said that its destination takes no more.
+    pub fn is_refused(&self) -> bool {
+        self.outgoing().state == SendState::Reset(FAILED)
+    }
 }
 
 impl Drop for SendWatch {
@@ -237,6 +242,14 @@ impl RawStream {
         cancelled.map(drop)
     }
 
+    /// Waits until the peer has abandoned its own direction, or the link is over. A change to this direction wakes it too.
+    pub fn poll_abandoned(&self, cx: &mut Context<'_>) -> Poll<()> {
+        let abandoned = self.wait(Half::Writer, cx, |streams, _| {
+            (streams.end_code(self.id()) == Some(CANCELLED)).then_some(Ok(()))
+        });
+        abandoned.map(drop)
+    }
+
     /// The next bytes, or nothing at the end. They fill the window until they are [taken](Self::take).
     pub fn poll_chunk(&self, cx: &mut Context<'_>) -> Poll<Result<Option<Bytes>, LinkError>> {
         self.wait(Half::Reader, cx, |streams, entry| {
@@ -255,9 +268,9 @@ impl RawStream {
         })
     }
 
-    /// Whether the peer has ended its direction cleanly, even if bytes are unread.
+    /// Whether the peer has ended its direction, cleanly or with an error, even if bytes are unread.
     pub fn has_ended(&self) -> bool {
-        self.0.link.0.state.lock().mux.streams.end_code(self.id()) == Some(CLEAN)
+        matches!(self.0.link.0.state.lock().mux.streams.end_code(self.id()), Some(CLEAN | FAILED))
     }
 
     /// So many more bytes have been passed on.

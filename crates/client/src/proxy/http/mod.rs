@@ -18,13 +18,14 @@ use tollgate_transport::{Denial, Target, TunnelError};
 
 use self::head::{Asked, HeadBuffer, Request};
 use self::plain::Exchange;
+use super::onward::Onward;
 use super::password::ProxyPassword;
-use super::read_ahead::Waiting;
+use super::pipe::Pipe;
+use super::read_ahead::{ReadAhead, Waiting};
 use super::upload::Opening;
-use super::uploads::Uploads;
-use super::{Accepted, deadlock, is_remote, pipe, reply_and_copy};
+use super::{Accepted, acknowledged_by, is_remote};
 use crate::dial::Dialer;
-use crate::direct::{self, Bypassed};
+use crate::direct::Bypassed;
 use crate::early_data::EarlyData;
 use crate::error::ConnectError;
 use crate::timers;
@@ -65,22 +66,25 @@ async fn answer(
         }
         Err(_) => None,
     };
-    let outcome = match (request, bypassed) {
-        (Ok((Asked::Tunnel(target), early)), None) => match Accepted::new(&dialer, target).await {
-            Ok(accepted) => return accepted.reply_and_carry(application, &early, GRANTED).await,
-            Err(error) => Err(error.into()),
-        },
-        (Ok((Asked::Tunnel(_), early)), Some(bypassed)) => match bypassed.connect().await {
-            Ok(site) => return reply_and_copy(application, &early, GRANTED, site, &dialer).await,
-            Err(error) => Err(Refusal::direct(&error)),
-        },
-        (Ok((Asked::Plain(target, request), early)), None) => {
-            forward(&mut application, &target, request, early, &dialer, opening).await?
+    let outcome = match request {
+        Ok((Asked::Tunnel(target), early)) => {
+            let accepted = match bypassed {
+                Some(bypassed) => Accepted::bypassing(&dialer.tasks, &dialer, bypassed)
+                    .await
+                    .map_err(|error| Refusal::direct(&error)),
+                None => Accepted::new(&dialer, target).await.map_err(Refusal::from),
+            };
+            match accepted {
+                Ok(accepted) => {
+                    return accepted.reply_and_carry(application, &early, GRANTED).await;
+                }
+                Err(refusal) => Err(refusal),
+            }
         }
-        (Ok((Asked::Plain(_, request), early)), Some(bypassed)) => {
-            forward_directly(&mut application, bypassed, request, early, &dialer, opening).await?
+        Ok((Asked::Plain(target, request), early)) => {
+            forward(&mut application, &target, bypassed, request, early, &dialer, opening).await?
         }
-        (Err(refusal), _) => Err(refusal),
+        Err(refusal) => Err(refusal),
     };
     if let Err(refusal) = outcome {
         application.write_all(refusal.encode().as_bytes()).await?;
@@ -119,6 +123,7 @@ async fn read_request(
 async fn forward(
     application: &mut TcpStream,
     target: &Target,
+    bypassed: Option<Bypassed>,
     request: Request,
     early: Vec<u8>,
     dialer: &Dialer,
@@ -126,48 +131,31 @@ async fn forward(
 ) -> io::Result<Result<(), Refusal>> {
     application.reset_unless_shut_down()?;
     let waiting = Waiting::new(&early, &mut *application);
+    let is_direct = bypassed.is_some();
     let connected = async {
         let _opening = opening;
         let mut nothing = EarlyData::new(tokio::io::empty());
-        let mut connection = dialer.dial(target, &mut nothing).await?;
-        let upload = connection.linger(&dialer.tasks);
-        Ok::<_, ConnectError>((connection, upload))
+        match bypassed {
+            Some(bypassed) => match bypassed.connect(&dialer.direct_sites).await {
+                Ok(site) => Ok(Onward::from(site)),
+                Err(error) => Err(Refusal::direct(&error)),
+            },
+            None => Ok(dialer.dial(target, &mut nothing).await?.into()),
+        }
     };
-    let (connection, upload) = match waiting.during(&dialer.tasks, connected).await {
-        Ok(connected) => connected,
-        Err(error) => return Ok(Err(error.into())),
+    let onward = match waiting.during(&dialer.tasks, connected).await {
+        Ok(onward) => onward,
+        Err(refusal) => return Ok(Err(refusal)),
     };
-    let early = waiting.into_unread()?;
-    let mut exchange = Exchange::new(application, request, early);
-    let taken = |exchange: &&mut Exchange<'_>| deadlock::taken_by(exchange.application());
-    match pipe::carry(&mut exchange, taken, Some(upload), connection, &[], &[]).await {
+    let upload = onward.linger(&dialer.tasks);
+    let mut exchange = Exchange::new(waiting.into_unread(&[]).then(application), request);
+    let pipe = Pipe::new(ReadAhead::new(&[], &mut exchange), onward, Some(upload));
+    match pipe.watching(|exchange| acknowledged_by(exchange.application())).carry(Ok(())).await {
+        Err(error) if !exchange.is_answered() && is_direct => Ok(Err(Refusal::direct(&error))),
         Err(error) if !exchange.is_answered() => {
             Ok(Err(Refusal(StatusCode::BAD_GATEWAY, error.to_string())))
         }
         carried => carried.map(Ok),
-    }
-}
-
-/// The same for a site on the bypass list.
-async fn forward_directly(
-    application: &mut TcpStream,
-    bypassed: Bypassed,
-    request: Request,
-    early: Vec<u8>,
-    dialer: &Arc<Dialer>,
-    opening: Option<Opening>,
-) -> io::Result<Result<(), Refusal>> {
-    application.reset_unless_shut_down()?;
-    let site = match bypassed.connect().await {
-        Ok(site) => site,
-        Err(error) => return Ok(Err(Refusal::direct(&error))),
-    };
-    drop(opening);
-    let mut exchange = Exchange::new(application, request, early);
-    match direct::copy(&mut exchange, site, &Uploads::all(dialer), timers::PAUSED_APPLICATION).await
-    {
-        Err(error) if !exchange.is_answered() => Ok(Err(Refusal::direct(&error))),
-        copied => copied.map(Ok),
     }
 }
 

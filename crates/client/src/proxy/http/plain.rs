@@ -13,21 +13,25 @@ use tollgate_runtime::net::TcpStream;
 
 use super::content::Content;
 use super::head::{Answer, HeadBuffer, Next, Request};
+use crate::proxy::read_ahead::ReadAhead;
 
 /// What a site may send after its answer before it is reset. Nobody wants it, and it is paid for.
 const MOST_STRAY_BYTES: usize = 1 << 20;
 
 /// Whoever writes to it has to poll its read again afterwards, as the pipe does.
 pub(super) struct Exchange<'a> {
-    application: &'a mut TcpStream,
+    reader: ReadAhead<&'a mut TcpStream>,
     request: Request,
     /// What is left of the request's rewritten head.
     head: Bytes,
-    /// Read from the application behind that head.
+    /// Read from the application, and not given out.
     early: Bytes,
     answer: Stage,
     is_answered: bool,
     is_shut_down: bool,
+    /// The site has closed without a word. Its application may be waiting for one before it sends more.
+    is_snubbed: bool,
+    has_write_failed: bool,
     stray_bytes: usize,
 }
 
@@ -43,21 +47,23 @@ enum Stage {
 }
 
 impl<'a> Exchange<'a> {
-    pub fn new(application: &'a mut TcpStream, mut request: Request, early: Vec<u8>) -> Self {
+    pub fn new(reader: ReadAhead<&'a mut TcpStream>, mut request: Request) -> Self {
         Self {
-            application,
+            reader,
             head: std::mem::take(&mut request.head).into(),
             request,
-            early: early.into(),
+            early: Bytes::new(),
             answer: Stage::ReadingHead(HeadBuffer::default()),
             is_answered: false,
             is_shut_down: false,
+            is_snubbed: false,
+            has_write_failed: false,
             stray_bytes: 0,
         }
     }
 
     pub fn application(&self) -> &TcpStream {
-        self.application
+        self.reader.application
     }
 
     /// Whether the application may have had part of an answer, so that the proxy cannot give its own.
@@ -75,7 +81,7 @@ impl<'a> Exchange<'a> {
         if is_early {
             buffer.put_slice(&self.early[..self.early.len().min(buffer.remaining())]);
         } else {
-            ready!(Pin::new(&mut *self.application).poll_read(cx, buffer))?;
+            ready!(Pin::new(&mut self.reader).poll_read(cx, buffer))?;
         }
         let read = &buffer.filled()[start..];
         // An application that has been answered may stop its upload, and read on (RFC 9112, 9.5).
@@ -107,10 +113,13 @@ impl<'a> Exchange<'a> {
                 // Whatever has come behind the request may belong to the next protocol.
                 _ if !self.request.wants_upgrade => {}
                 _ if self.early.is_empty() => {}
+                _ if self.has_write_failed => {
+                    return Poll::Ready(Err(io::ErrorKind::BrokenPipe.into()));
+                }
                 _ => return Poll::Pending,
             }
             let mut behind = ReadBuf::new(&mut space);
-            ready!(Pin::new(&mut *self.application).poll_read(cx, &mut behind))?;
+            ready!(Pin::new(&mut self.reader).poll_read(cx, &mut behind))?;
             if behind.filled().is_empty() {
                 return Poll::Ready(Ok(()));
             }
@@ -147,7 +156,9 @@ impl AsyncRead for Exchange<'_> {
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         let this = self.get_mut();
-        if !this.head.is_empty() {
+        if this.is_snubbed {
+            Poll::Ready(Err(silence()))
+        } else if !this.head.is_empty() {
             buffer.put_slice(&this.head.split_to(this.head.len().min(buffer.remaining())));
             Poll::Ready(Ok(()))
         } else if this.request.content.has_ended() {
@@ -166,7 +177,7 @@ impl AsyncWrite for Exchange<'_> {
     ) -> Poll<io::Result<usize>> {
         let this = self.get_mut();
         loop {
-            let application = Pin::new(&mut *this.application);
+            let application = Pin::new(&mut *this.reader.application);
             match &mut this.answer {
                 Stage::ReadingHead(head) => {
                     let taken = head.push(bytes);
@@ -191,7 +202,8 @@ impl AsyncWrite for Exchange<'_> {
                     return Poll::Ready(Ok(taken));
                 }
                 Stage::WritingHead { unsent, .. } => {
-                    let written = ready!(application.poll_write(cx, unsent))?;
+                    let written = ready!(application.poll_write(cx, unsent));
+                    let written = written.inspect_err(|_| this.has_write_failed = true)?;
                     unsent.advance(written);
                 }
                 Stage::Content(content) if content.has_ended() => {
@@ -215,18 +227,22 @@ impl AsyncWrite for Exchange<'_> {
     }
 
     fn poll_flush(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut *self.get_mut().application).poll_flush(cx)
+        Pin::new(&mut *self.get_mut().reader.application).poll_flush(cx)
     }
 
     fn poll_shutdown(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        if !self.is_answered {
-            let silence = "the site closed its connection without an answer";
-            return Poll::Ready(Err(io::Error::new(io::ErrorKind::UnexpectedEof, silence)));
-        }
         let this = self.get_mut();
+        if !this.is_answered {
+            this.is_snubbed = true;
+            return Poll::Ready(Err(silence()));
+        }
         if std::mem::replace(&mut this.is_shut_down, true) {
             return Poll::Ready(Ok(()));
         }
-        Pin::new(&mut *this.application).poll_shutdown(cx)
+        Pin::new(&mut *this.reader.application).poll_shutdown(cx)
     }
+}
+
+fn silence() -> io::Error {
+    io::Error::new(io::ErrorKind::UnexpectedEof, "the site closed its connection without an answer")
 }

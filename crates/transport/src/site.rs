@@ -1,4 +1,4 @@
-//! Keeps an exit from giving up on a site that is only waiting for its own answer to be read.
+//! Keeps an exit, or a client that bypasses it, from giving up on a site that is only waiting for its own answer to be read.
 //!
 //! Linux ends a connection whose peer's window has been shut for the user timeout, even if the peer
 //! answers every probe. But a site that answers as it reads stops reading while its answer is held up, and
@@ -18,8 +18,12 @@ use tokio::time::{Instant, Sleep, sleep};
 use tollgate_runtime::net::TcpStream;
 use tollgate_session::Liveness;
 
-/// A connection to a site. It is watched for as long as it is flushed, or a write or its shutdown waits.
-pub(super) struct SiteStream {
+use crate::tcp::LONGEST_RTO;
+
+/// A connection to a site. It is watched while a write, a flush or its shutdown waits, and by each empty write.
+///
+/// A flush waits until the site has acknowledged everything. Dropping it before a shutdown resets it.
+pub struct SiteStream {
     stream: TcpStream,
     give_up_after: Duration,
     /// For how long a site that answers probes may read nothing.
@@ -42,8 +46,29 @@ impl SiteStream {
     /// The longest user timeout that Linux takes.
     const NEVER: Duration = Duration::from_millis(i32::MAX as u64);
 
+    /// Sets up a new connection, which fails once its site has been silent for [`Liveness::GIVE_UP_AFTER`].
+    pub fn new(mut stream: TcpStream) -> io::Result<Self> {
+        let give_up_after = Liveness::GIVE_UP_AFTER;
+        stream.reset_unless_shut_down()?;
+        // It shares the link with the tunnels, and a request that is lost 7 times on an overloaded
+        // one would otherwise wait a minute for its next try.
+        stream.limit_backoff(LONGEST_RTO, give_up_after);
+        // A site may vanish without a word, and so may a NAT's mapping.
+        stream.probe_when_idle(give_up_after / 5, give_up_after);
+        // Android has Linux's timeout, and not the counters by which it is put off.
+        if !cfg!(target_os = "android") {
+            stream.keep_alive(give_up_after / 5, give_up_after);
+        }
+        Ok(Self::with_timeout(stream, give_up_after))
+    }
+
+    /// Its socket.
+    pub fn socket(&self) -> &TcpStream {
+        &self.stream
+    }
+
     /// Takes a stream that has this timeout.
-    pub fn new(stream: TcpStream, give_up_after: Duration) -> Self {
+    fn with_timeout(stream: TcpStream, give_up_after: Duration) -> Self {
         Self {
             stream,
             give_up_after,
@@ -117,6 +142,9 @@ impl AsyncWrite for SiteStream {
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
         self.watch(cx)?;
+        if bytes.is_empty() {
+            return Poll::Ready(Ok(0));
+        }
         let freed = std::mem::take(&mut self.freed).min(bytes.len());
         match Pin::new(&mut self.stream).poll_write(cx, bytes) {
             Poll::Pending if freed > 0 => self.stream.poll_write_past_limit(cx, &bytes[..freed]),
@@ -125,8 +153,11 @@ impl AsyncWrite for SiteStream {
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        self.watch(cx)?;
-        Pin::new(&mut self.stream).poll_flush(cx)
+        if Pin::new(&mut self.stream).poll_flush(cx)?.is_pending() {
+            self.watch(cx)?;
+            return Poll::Pending;
+        }
+        Poll::Ready(Ok(()))
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
@@ -152,7 +183,6 @@ mod tests {
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
     use tokio::net::TcpListener;
     use tokio::time::timeout;
-    use tollgate_transport::tcp::LONGEST_RTO;
 
     use super::*;
 
@@ -163,7 +193,7 @@ mod tests {
         let stream = TcpStream::connect(listener.local_addr().unwrap(), None).await.unwrap();
         stream.limit_backoff(LONGEST_RTO, TIMEOUT);
         stream.limit_silence(TIMEOUT);
-        let mut stream = SiteStream::new(stream, TIMEOUT);
+        let mut stream = SiteStream::with_timeout(stream, TIMEOUT);
         stream.longest_pause = 4 * TIMEOUT;
         (stream, listener.accept().await.unwrap().0)
     }
@@ -197,7 +227,7 @@ mod tests {
         let stream = TcpStream::connect(listener.local_addr().unwrap(), None).await.unwrap();
         stream.limit_unsent(512 << 10);
         stream.limit_backoff(LONGEST_RTO, TIMEOUT);
-        let mut stream = SiteStream::new(stream, TIMEOUT);
+        let mut stream = SiteStream::with_timeout(stream, TIMEOUT);
         let mut site = listener.accept().await.unwrap().0;
         while timeout(TIMEOUT / 3, stream.write(&[0; 1 << 14])).await.is_ok() {}
         site.read_exact(&mut [0; 1 << 14]).await.unwrap();
