@@ -55,4 +55,4 @@
   It also lost the count when an exit died just before the stop (stops 7): the task that counted was waiting for a pong when the application closed. It no longer waits for one.
   And a busy client dropped plain HTTP requests that had been written and closed (stops 8): those in the listener's backlog, and those that it had accepted and not read. A stop now empties the backlog, and a connection to the HTTP proxy holds a stop from when it is accepted. One that connects over 0.2 s after the signal, in the instant before the listener closes, is still lost.
   Tests: `a_stop_counts_a_blocked_upload_that_it_lets_finish_just_after_its_exit_has_died`, `a_stop_delivers_the_plain_requests_that_it_has_accepted_or_that_wait_in_its_backlog`, `a_second_signal_counts_the_upload_that_it_cuts_however_soon_it_comes`, `a_stop_counts_an_upload_that_its_site_resets_during_the_wait`, `a_stop_counts_only_the_unanswered_requests_at_an_exit_that_has_just_fallen_silent`.
-- **No fix is possible for J115.** Once the application has read the site's end and sent its own, the kernel has acknowledged everything and TCP has no error left to give. Holding the site's end back would hang every application that waits for it before it sends.
+- **The user is [now told](bug-j115-cut-upload-is-not-reported.md), but the application cannot be.** Once the application has read the site's end and sent its own, the kernel has acknowledged everything and TCP has no error left to give. Holding the site's end back would hang every application that waits for it before it sends.

@@ -35,22 +35,36 @@ pub fn run_real(test: Test) {
 ///
 /// `TOLLGATE_SEED` (by default 0) decides keys and every random choice. `RUST_LOG` turns the nodes' logs on.
 pub fn run_simulated(test: Test) {
+    run_simulated_for(LONGEST, test);
+}
+
+/// The same for a test that has to wait for over an hour.
+pub fn run_simulated_for(longest: Duration, test: Test) {
     let seed = std::env::var("TOLLGATE_SEED")
         .map_or(0, |seed| seed.parse().expect("TOLLGATE_SEED should be a number"));
-    run_seeded(seed, test);
+    run_on_thread(seed, longest, test);
 }
 
 /// The same with a given seed, for a test that tries several.
 pub fn run_seeded(seed: u64, test: impl FnOnce() -> LocalBoxFuture<'static, ()> + Send + 'static) {
+    run_on_thread(seed, LONGEST, test);
+}
+
+fn run_on_thread(
+    seed: u64,
+    longest: Duration,
+    test: impl FnOnce() -> LocalBoxFuture<'static, ()> + Send + 'static,
+) {
     let thread = std::thread::Builder::new().stack_size(STACK_BYTES);
-    let thread =
-        thread.spawn(move || simulate(seed, test)).expect("the system has room for a thread");
+    let thread = thread
+        .spawn(move || simulate(seed, longest, test))
+        .expect("the system has room for a thread");
     if let Err(panic) = thread.join() {
         std::panic::resume_unwind(panic);
     }
 }
 
-fn simulate(seed: u64, test: impl FnOnce() -> LocalBoxFuture<'static, ()>) {
+fn simulate(seed: u64, longest: Duration, test: impl FnOnce() -> LocalBoxFuture<'static, ()>) {
     // This seeds the thread's generator of temporary names, which must differ between tests.
     drop(tempfile::tempdir());
     libc_overrides::take_over(seed);
@@ -74,16 +88,16 @@ fn simulate(seed: u64, test: impl FnOnce() -> LocalBoxFuture<'static, ()>) {
             })
             .build()
             .expect("a runtime without I/O needs nothing from the system");
-        runtime.spawn(keep_timer_for(network, start));
-        runtime.block_on(async { timeout(LONGEST, test()).await }).expect("the test has hung");
+        runtime.spawn(keep_timer_for(network, start, longest));
+        runtime.block_on(async { timeout(longest, test()).await }).expect("the test has hung");
     });
 }
 
 /// Keeps a timer set for the network's next event, so that the clock does not jump over it.
-async fn keep_timer_for(network: SharedNetwork, start: Instant) {
+async fn keep_timer_for(network: SharedNetwork, start: Instant, longest: Duration) {
     let has_earlier_event = network.lock().has_earlier_event();
     loop {
-        let due = network.lock().next_event().unwrap_or(2 * LONGEST);
+        let due = network.lock().next_event().unwrap_or(2 * longest);
         timeout_at(start + due, has_earlier_event.notified()).await.ok();
         network.lock().advance_to(start.elapsed());
     }

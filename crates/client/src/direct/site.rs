@@ -34,7 +34,8 @@ struct State {
     written: u64,
     /// Some of that may not have been acknowledged.
     is_sending: bool,
-    is_shut_down: bool,
+    /// Nothing more will be written.
+    has_ended: bool,
     /// When the site was seen to have the whole upload.
     delivered_at: Option<Instant>,
     /// A read that is waiting, and since when.
@@ -48,7 +49,7 @@ impl Sites {
             stream: Ok(SiteStream::new(stream)?),
             written: 0,
             is_sending: false,
-            is_shut_down: false,
+            has_ended: false,
             delivered_at: None,
             reader: None,
             is_evicted: false,
@@ -87,6 +88,13 @@ impl Site {
         self.state.clone()
     }
 
+    /// Ends the upload, and waits until the site has all of it. Unless it was shut down, dropping it then resets the site.
+    pub fn poll_delivered(&self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        let mut site = self.state.0.lock();
+        site.has_ended = true;
+        site.stream()?.poll_flush(cx)
+    }
+
     /// Call it while there is nothing to write. Otherwise a pause in the site's reading counts as silence.
     pub fn watch_idle(&self, cx: &mut Context<'_>) {
         let mut site = self.state.0.lock();
@@ -109,7 +117,7 @@ impl SiteWatch {
         };
         let is_connected = socket.peer_addr().is_ok();
         let outstanding = socket.unacknowledged_bytes().unwrap_or(0).min(site.written);
-        let state = match (site.is_shut_down, is_connected) {
+        let state = match (site.has_ended, is_connected) {
             (true, _) if outstanding == 0 => SendState::Delivered,
             (_, false) => SendState::Reset(0),
             (true, true) => SendState::Finished(0),
@@ -166,14 +174,14 @@ impl AsyncWrite for Site {
         Poll::Ready(Ok(written))
     }
 
-    fn poll_flush(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        self.state.0.lock().stream()?.poll_flush(cx)
+    fn poll_flush(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
     }
 
     /// Waits until the site has everything, since nobody could be told of a later failure.
     fn poll_shutdown(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
         let mut site = self.state.0.lock();
-        site.is_shut_down = true;
+        site.has_ended = true;
         ready!(site.stream()?.poll_shutdown(cx))?;
         ready!(site.stream()?.poll_flush(cx))?;
         site.delivered_at = Some(Instant::now());

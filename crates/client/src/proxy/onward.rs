@@ -61,7 +61,7 @@ impl Onward {
                 connection.fail_upload();
                 Poll::Ready(())
             }
-            Self::Direct(site) => Pin::new(site).poll_flush(cx).map(drop),
+            Self::Direct(site) => site.get_ref().poll_delivered(cx).map(drop),
         }
     }
 

@@ -4,16 +4,16 @@ use std::time::Duration;
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::{sleep, timeout};
-use tollgate_client::{Client, Config, StopReason};
+use tollgate_client::{Client, StopReason};
 use tollgate_testkit::loopback::{TcpStream, connect};
-use tollgate_testkit::simulated;
+use tollgate_testkit::{run_simulated_for, simulated};
 
 use crate::endings::{client, pair};
 use crate::proxies::socks;
 use crate::world::{Act, World, content};
 
 const SECOND: Duration = Duration::from_secs(1);
-const SIZE: u64 = 600_000;
+const SIZE: u64 = 700_000;
 
 /// Its application has closed, and its site has read nothing.
 async fn closed_upload(client: &Client) -> TcpStream {
@@ -112,8 +112,12 @@ async fn a_stop_delivers_an_upload_to_a_bypassed_site_or_counts_it() {
     }
 }
 
-#[simulated]
-async fn an_exit_that_never_confirms_an_upload_does_not_hold_a_stop_for_ever() {
+#[test]
+fn an_exit_that_never_confirms_an_upload_does_not_hold_a_stop_for_ever() {
+    run_simulated_for(8000 * SECOND, || Box::pin(stop_at_an_exit_that_never_confirms()));
+}
+
+async fn stop_at_an_exit_that_never_confirms() {
     let world = World::new(&[true]).await;
     let client = client(&world, false).await;
     *world.relays[0].conduct.act.lock() = Act::Ponder(100_000 * SECOND);
@@ -128,7 +132,7 @@ async fn an_exit_that_never_confirms_an_upload_does_not_hold_a_stop_for_ever() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_restart_closes_no_proxy_and_reports_the_upload_that_it_cuts() {
     let world = World::new(&[true]).await;
-    let config: Config = world.config();
+    let config = world.config();
     let old = world.client(config.clone(), 1).await;
     let (mut application, _site) = pair(&old).await;
     while timeout(SECOND, application.write(&[0; 10_000])).await.is_ok() {}

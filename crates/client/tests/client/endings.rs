@@ -1,15 +1,17 @@
 //! How connections end. Seeded conversations are held directly, and then by each way through the client.
 
 use std::io;
+use std::pin::Pin;
+use std::task::{Context, Poll};
 use std::time::Duration;
 
 use futures::future::join_all;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::time::{sleep, timeout};
 use tollgate_client::{Client, Config};
-use tollgate_testkit::loopback::{TcpStream, connect, listen};
+use tollgate_testkit::loopback::{TcpListener, TcpStream, connect, listen};
 use tollgate_testkit::simulated;
 
 use crate::proxies::{read_head, socks};
@@ -120,10 +122,10 @@ impl Conversation {
     }
 }
 
-/// Holds each conversation on a connection that `open` makes to a port of `localhost`.
-async fn compare(way: &str, open: impl AsyncFn(u16) -> TcpStream) {
+/// Holds each conversation on a connection that `open` makes to a port of this machine.
+pub async fn compare(way: &str, open: impl AsyncFn(u16) -> TcpStream) {
     let hold = async |seed| {
-        let listener = listen();
+        let listener = TcpListener::bind(([0, 0, 0, 0], 0).into()).unwrap();
         let application = open(listener.local_addr().unwrap().port()).await;
         Conversation::new(seed).hold(application, listener.accept().await.unwrap().0).await
     };
@@ -172,34 +174,40 @@ async fn bypassed_connections_end_as_direct_ones_do() {
     compare_proxies(&client(&world, true).await).await;
 }
 
-/// `--tun`, `--app` and the library all carry a TUN so. It runs on the kernel's TCP, as the simulated tests do not.
-#[cfg(target_os = "linux")]
-#[tokio::test(flavor = "multi_thread")]
-async fn connections_through_a_tun_end_as_direct_ones_do() {
-    use std::os::fd::AsFd;
+/// Its writes fail as those of a socket that has timed out, whose reads then end as if all were well.
+struct TimedOut;
 
-    if tollgate_testkit::ran_apart(&["unshare", "--net"]) {
-        return;
+impl AsyncWrite for TimedOut {
+    fn poll_write(self: Pin<&mut Self>, _: &mut Context<'_>, _: &[u8]) -> Poll<io::Result<usize>> {
+        Poll::Ready(Err(io::ErrorKind::TimedOut.into()))
     }
-    tollgate_testkit::ip("link set lo up");
+
+    fn poll_flush(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+}
+
+#[simulated]
+async fn an_error_that_a_write_has_taken_is_given_in_place_of_the_end() {
     let world = World::new(&[true]).await;
-    let client = std::sync::Arc::new(client(&world, false).await);
-    let tun = tun_rs::DeviceBuilder::new().ipv4("198.18.0.1", 15, None).mtu(9000);
-    let tun = tun.build_sync().unwrap();
-    let settings = tollgate_device::Settings {
-        bypass: Vec::new(),
-        resolver: [127, 0, 0, 1].into(),
-        given_resolvers: tollgate_device::GivenResolvers::default(),
-    };
-    let descriptor = tun.as_fd().try_clone_to_owned().unwrap();
-    tokio::spawn(tollgate_device::carry(
-        client.clone(),
-        descriptor,
-        settings,
-        std::future::pending(),
-    ));
-    let address = client.stand_ins().address_of("localhost").unwrap();
-    compare("TUN", async |port| connect((address, port).into()).await.unwrap()).await;
+    let client = client(&world, false).await;
+    let listener = listen();
+    let port = listener.local_addr().unwrap().port();
+    let connection = client.connect("localhost", port).await.unwrap();
+    let mut site = listener.accept().await.unwrap().0;
+    let (mut application, socket) = tokio::io::duplex(100);
+    tokio::spawn(connection.carry(tokio::io::join(socket, TimedOut)));
+    site.write_all(b"greeting").await.unwrap();
+    sleep(SECOND).await;
+    application.write_all(b"part").await.unwrap();
+    drop(application);
+    let mut arrived = Vec::new();
+    site.read_to_end(&mut arrived).await.unwrap_err();
+    assert_eq!(arrived, b"part");
 }
 
 #[simulated]

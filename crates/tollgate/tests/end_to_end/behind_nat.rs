@@ -67,6 +67,11 @@ fn turning_the_tun_off_delivers_the_uploads_that_it_took() {
 }
 
 #[test]
+fn a_stop_that_cuts_an_upload_fails_and_leaves_the_machine_online() {
+    run("device_cases.sh", Some("cut_upload_at_a_stop"));
+}
+
+#[test]
 fn a_bypassed_sites_early_answer_arrives() {
     run("device_cases.sh", Some("early_answer"));
 }

@@ -102,6 +102,18 @@ switch_during_uploads() {
   done
 }
 
+cut_upload_at_a_stop() {
+  start --invite "$invitation"
+  router tc qdisc add dev wan root tbf rate 16kbit burst 2k latency 100ms
+  ask upload domestic.example 200000
+  kill -TERM $client
+  eventually grep 'waiting for uploads' user.log
+  kill -TERM $client
+  fails wait $client
+  grep -q 'may not have reached their sites' user.log
+  is_as_before
+}
+
 early_answer() {
   start --invite "$invitation"
   ask refused_upload domestic.example
