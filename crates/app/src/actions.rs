@@ -89,6 +89,7 @@ impl Cause {
                 _,
             ) => Self::BadInput,
             (_, Some(StartError::RestoredWithoutDials(_)), _) => Self::Conflict,
+            (.., Some(PaymentError::TinyGift(_))) => Self::BadInput,
             (.., Some(PaymentError::Short(_))) => Self::TooLittleCredit,
             (.., Some(PaymentError::ReusedId | PaymentError::UnconfirmedHistory)) => Self::Conflict,
             _ if error.is::<BadLink>() || error.is::<BadPhrase>() => Self::BadInput,
@@ -103,6 +104,7 @@ impl Cause {
         match error {
             SwapError::TooLittleCredit { .. } | SwapError::NoGas { .. } => Self::TooLittleCredit,
             SwapError::ReusedId
+            | SwapError::MayRepeat(_)
             | SwapError::JustSold(_)
             | SwapError::OtherSale(..)
             | SwapError::NoOffer(_) => Self::Conflict,
@@ -112,6 +114,7 @@ impl Cause {
             ) => Self::Unreachable,
             SwapError::File(_)
             | SwapError::Unreadable(_)
+            | SwapError::Unchecked(_)
             | SwapError::Chain(ChainError::Refused(_) | ChainError::Unreadable(_)) => Self::Other,
             _ => Self::BadInput,
         }

@@ -7,6 +7,7 @@ mod caller;
 #[cfg(test)]
 mod interruptions;
 mod service;
+mod trading;
 mod turn;
 mod wire;
 
@@ -28,6 +29,8 @@ use tollgate_wallet::{Balance, Gift, GiftRequest, Wallet, WalletError};
 pub(crate) use self::caller::{Caller, LedgerAccess};
 use self::service::{Holdings, Relays, collect};
 pub(crate) use self::service::{Service, search};
+pub use self::trading::customer_of_node;
+pub(crate) use self::trading::with_wallet;
 use self::wire::Peer;
 pub(crate) use self::wire::{GiftsAction, OwnersError, Reply, Report, Request};
 
@@ -79,8 +82,6 @@ pub async fn give(
     uplink: Uplink,
     request: GiftRequest,
 ) -> anyhow::Result<Gift> {
-    let home = Home::of(key, Some(data));
-    let caller = Caller::new(home, files::read_key(key)?, None, LedgerAccess::Given(uplink))?;
     let mut gift = None;
     let keep = |report| {
         if let Report::Gave { link, .. } = report {
@@ -88,10 +89,22 @@ pub async fn give(
         }
         Ok(())
     };
-    let reply = caller.ask_and_show(Request::Give(request), keep).await;
-    caller.finish().await;
-    reply?;
+    ask_once(Home::of(key, Some(data)), uplink, Request::Give(request), keep).await?;
     gift.context(Reply::WRONG)
+}
+
+/// Has one request carried out with a node's key, as a command in its folder would.
+pub(crate) async fn ask_once(
+    home: Home,
+    uplink: Uplink,
+    request: Request,
+    show: impl FnMut(Report) -> anyhow::Result<()> + Send,
+) -> anyhow::Result<Reply> {
+    let key = files::read_key(home.key())?;
+    let caller = Caller::new(home, key, None, LedgerAccess::Given(uplink))?;
+    let reply = caller.ask_and_show(request, show).await;
+    caller.finish().await;
+    reply
 }
 
 /// Moves what a stopped client or prober holds into its account, and has these `relays` close their channels for that.

@@ -1,27 +1,20 @@
 //! Sends a relay's earnings on as `wallet send` would, so that each transfer is in the key's history.
 
-use tollgate_platform::files;
 use tollgate_platform::home::Home;
 use tollgate_swap::{Transfer, TransferError};
 use tollgate_uplink::Uplink;
 use tollgate_wallet::{Origin, RequestId};
 
 use crate::Cause;
-use crate::owner::{Caller, LedgerAccess, Request};
+use crate::owner::{Request, ask_once};
 
 /// Makes the transfer once, however often it is called for it.
 pub async fn send(home: Home, uplink: Uplink, transfer: Transfer) -> Result<(), TransferError> {
     let Transfer { id, to, amount } = transfer;
     let request =
         Request::Send { request: RequestId::named(&id), to, amount, origin: Origin::Command };
-    let sent = async {
-        let key = files::read_key(home.key())?;
-        let caller = Caller::new(home, key, None, LedgerAccess::Given(uplink))?;
-        let reply = caller.ask(request).await;
-        caller.finish().await;
-        reply.map(drop)
-    };
-    sent.await.map_err(|error| match Cause::of(&error) {
+    let sent = ask_once(home, uplink, request, |_| Ok(())).await;
+    sent.map(drop).map_err(|error| match Cause::of(&error) {
         Cause::Unreachable => TransferError::Unconfirmed(format!("{error:#}")),
         _ => TransferError::Failed(format!("{error:#}")),
     })
@@ -34,13 +27,14 @@ mod tests {
     use std::time::Duration;
 
     use tokio::time::sleep;
+    use tollgate_platform::files;
     use tollgate_protocol::*;
     use tollgate_swap::{Customer, Destination, StandingOrder};
     use tollgate_testkit::{Chain, Fate, Pace};
     use tollgate_wallet::{Event, Outcome};
 
-    use super::{Caller, Home, LedgerAccess, Request, files, send};
-    use crate::owner::Reply;
+    use super::{Home, Request, send};
+    use crate::owner::{Caller, LedgerAccess, Reply};
 
     const GB: u64 = 1_000_000_000;
     const PAYEE: AccountId = AccountId([1; 32]);

@@ -12,7 +12,7 @@ use tollgate_uplink::{CallError, Uplink};
 
 use crate::chain::{Call, ChainError, Depth, Node, Readings};
 use crate::ledger::Release;
-use crate::machine::{Action, ChainView, LedgerView, RefundRule, Source, View};
+use crate::machine::{Action, ChainView, LedgerView, RefundRule, View};
 use crate::store::Store;
 use crate::{Message, Order, Side, Stage, Swap, SwapError, ledger, price};
 
@@ -267,13 +267,13 @@ impl Driver {
                         order.credit.saturating_add(uplink.network().params().transfer_fee());
                     ledger::top_up(uplink, key.id(), needed, release.as_ref()).await?;
                 }
-                // Credit that has been paid for is locked again whatever became of its name.
-                let is_named = order.side() == Side::Sell
-                    && swap.notes.source == Source::Named
-                    && !swap.has_revealed();
-                let name = is_named.then(|| ledger::name_of_sale(order.nonce));
-                act(name.map_or(SwapAction::Lock(terms), |name| SwapAction::NamedLock(terms, name)))
-                    .await?
+                // Every lock has a name, since the ledger may take no other from this key. Credit that has been paid
+                // for is locked again whatever became of its sale's name.
+                let name = match order.side() == Side::Sell && !swap.has_revealed() {
+                    true => ledger::name_of_sale(order.nonce),
+                    false => ledger::name_of_lock(terms),
+                };
+                act(SwapAction::NamedLock(terms, name)).await?
             }
             Action::TakeBack => act(SwapAction::Refund(order.id())).await?,
             Action::Unlock(preimage) => ledger::unlock(uplink, order.id(), preimage).await?,

@@ -39,6 +39,10 @@ pub enum SwapError {
     DiskFailing(String),
     #[error("that id has been used for another swap, here or by another copy of this key")]
     ReusedId,
+    #[error("{0}")]
+    MayRepeat(String),
+    #[error("the wallet's history could not be checked, so nothing was sold: {0}")]
+    Unchecked(String),
     #[error(
         "this wallet has lately sold {0} already; to sell as much again, add --id and a new name"
     )]

@@ -8,8 +8,8 @@ use tokio::time::timeout;
 use tollgate_protocol::rpc::RpcError;
 use tollgate_protocol::{
     AccountId, AccountTx, Action, Amount, Checkpoint, Digest, Letter, ListedOffer, LockId,
-    LockState, Preimage, Query, SecretKey, SwapQuery, SwapTx, Timestamp, Transaction, TxResult,
-    codec,
+    LockState, LockTerms, Preimage, Query, SecretKey, SwapQuery, SwapTx, Timestamp, Transaction,
+    TxResult, codec,
 };
 use tollgate_uplink::{Answer, CallError, Uplink};
 
@@ -102,6 +102,11 @@ pub async fn top_up(
 /// The name under which the ledger remembers that a customer has locked credit for the order with this nonce.
 pub fn name_of_sale(nonce: [u8; 16]) -> Digest {
     Digest::of("tollgate/swap/name/1", &nonce)
+}
+
+/// The name of any other lock. The ledger would not make the same terms twice anyway.
+pub fn name_of_lock(terms: LockTerms) -> Digest {
+    Digest::of("tollgate/swap/lock-name/1", &terms)
 }
 
 pub async fn has_used(

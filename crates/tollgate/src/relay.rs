@@ -146,7 +146,7 @@ pub fn run(Arguments { command, config: path }: Arguments, output: Output) -> an
 fn trade(config: &Config, uplink: &Uplink) -> anyhow::Result<Arc<Customer>> {
     let home = Home::of(&config.key, Some(&config.data));
     let key = files::read_key(&config.key)?;
-    let customer = Arc::new(Customer::of_daemon(key, uplink.clone(), &home));
+    let customer = Arc::new(tollgate_app::owner::customer_of_node(key, uplink, &home));
     let running = customer.clone();
     let uplink = uplink.clone();
     let send = move |transfer| tollgate_app::pass_on::send(home.clone(), uplink.clone(), transfer);

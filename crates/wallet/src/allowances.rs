@@ -5,6 +5,7 @@
 //! beside the key only spares the wallet from asking, which would name its account, until something is due.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -13,7 +14,7 @@ use tokio::time::{sleep, timeout};
 use tollgate_platform::{clock, files};
 use tollgate_protocol::{
     AccountId, Action, Allowance, AllowanceAction, AllowanceQuery, Amount, HeldAllowances,
-    NetworkId, Query, Refusal, Timestamp, Transaction, TxResult, Version,
+    NetworkId, Period, Query, Refusal, Timestamp, Transaction, TxResult, Version,
 };
 use tollgate_uplink::CallError;
 
@@ -27,6 +28,8 @@ const FORMAT: u32 = 1;
 const GIFTS_AT_ONCE: usize = Transaction::MAX_ITEMS - Allowance::MAX_HELD as usize;
 /// The first pause after a round that has left something to do. It doubles up to an epoch.
 const LEAST_PAUSE: Duration = Duration::from_millis(500);
+/// How long a holder whose account is being read anyway, as for an open page, goes without asking about revocations.
+const REVIEW_MS: u64 = 30_000;
 
 /// An allowance of this wallet's, as the ledger last showed it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -66,9 +69,12 @@ pub struct Collected {
     pub collected: Amount,
     /// How they stand now.
     pub allowances: Vec<HeldAllowance>,
+    /// How many more are on offer, and wait until the account has room for them.
+    #[serde(default)]
+    pub postponed: usize,
 }
 
-/// The ledger's last answer.
+/// The ledger's last answer, and after it the allowances that have been revoked since a new one last came.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct KnownAllowances {
     /// Its log and its time.
@@ -103,12 +109,17 @@ impl KnownAllowances {
         self.held.iter().filter_map(due).min()
     }
 
-    /// One that the ledger no longer lists is shown as revoked, for as long as there is no other.
-    fn replace(&mut self, held: Vec<(Allowance, AllowanceState)>) {
-        if held.is_empty() {
-            self.held.iter_mut().for_each(|(_, state)| *state = AllowanceState::Revoked);
-        } else {
-            self.held = held;
+    /// Has the next round ask whether this gift has an allowance on offer.
+    pub fn ask_again_about(&mut self, gift: AccountId) {
+        self.gifts.remove(&gift);
+    }
+
+    /// Forgets what another log than this one has said about gifts.
+    fn follow(&mut self, log: NetworkId) {
+        if self.read.is_some_and(|(read, _)| read != log) {
+            self.read = None;
+            self.gifts.clear();
+            self.postponed.clear();
         }
     }
 }
@@ -136,10 +147,35 @@ impl Wallet {
 
     /// Reads its allowances, accepts those of the gifts that it has taken, and collects whatever is due.
     pub async fn collect_allowances(&self) -> Result<Collected, PaymentError> {
+        self.follow_ledger().await?;
+        self.collect_due().await
+    }
+
+    /// Reads its allowances, and sends nothing.
+    pub async fn review_allowances(&self) -> Result<(), WalletError> {
+        let _turn = self.driver.allowance_lock.lock().await;
+        if !self.are_allowances_in_force().await? {
+            return Ok(());
+        }
+        let log = self.network().log();
+        let (answer, time) = self.read_allowances(&[]).await?;
+        let mut known = self.driver.allowances.lock().clone();
+        known.follow(log);
+        let unfunded = known.held.iter().filter(|(_, state)| *state == AllowanceState::Unfunded);
+        let unfunded = Vec::from_iter(unfunded.map(|(allowance, _)| allowance.next));
+        known.held = self.states_of(answer.held, &unfunded).await?;
+        known.read = Some((log, time));
+        self.keep_allowances(known).await;
+        Ok(())
+    }
+
+    async fn collect_due(&self) -> Result<Collected, PaymentError> {
         let _turn = self.driver.allowance_lock.lock().await;
         if !self.are_allowances_in_force().await? {
             return Ok(Collected::default());
         }
+        // If an answer tells of a restart, what this round learns about gifts must not count for the new log.
+        let log = self.network().log();
         let mut gifts = self.new_gifts();
         gifts.extend(&self.driver.allowances.lock().postponed);
         let (mut answer, mut time) = self.read_allowances(&gifts).await?;
@@ -163,19 +199,50 @@ impl Wallet {
         if due.len() > unfunded.len() || !answer.offered.is_empty() {
             (answer, time) = self.read_allowances(&[]).await?;
         }
+        let held = self.states_of(answer.held, &unfunded).await?;
+        let mut known = self.driver.allowances.lock().clone();
+        known.gifts.extend(gifts);
+        let count = postponed.len();
+        let read = Some((log, time));
+        self.keep_allowances(KnownAllowances { read, held, gifts: known.gifts, postponed }).await;
+        Ok(Collected { collected, allowances: self.allowances(), postponed: count })
+    }
+
+    /// What to show, now that the ledger lists these. One that has gone from its list may have been revoked, lost in a
+    /// restart, or pushed out by a new one after it had reached its cap.
+    async fn states_of(
+        &self,
+        listed: Vec<Allowance>,
+        unfunded: &[Period],
+    ) -> Result<Vec<(Allowance, AllowanceState)>, WalletError> {
+        let id = |it: &Allowance| (it.next.batch, it.next.place);
+        let mut gone = self.driver.allowances.lock().held.clone();
+        let has_new = listed.iter().any(|it| gone.iter().all(|(known, _)| id(known) != id(it)));
+        let is_full = listed.len() == usize::from(Allowance::MAX_HELD);
+        gone.retain(|(known, state)| match state {
+            AllowanceState::Revoked if has_new => false,
+            AllowanceState::Capped if has_new && is_full => false,
+            _ => listed.iter().all(|it| id(it) != id(known)),
+        });
         let with_state = |allowance: Allowance| match allowance {
             Allowance { is_capped: true, .. } => (allowance, AllowanceState::Capped),
             _ if unfunded.contains(&allowance.next) => (allowance, AllowanceState::Unfunded),
             _ => (allowance, AllowanceState::Running),
         };
-        let known = {
-            let mut known = self.driver.allowances.lock();
-            known.read = Some((self.network().log(), time));
-            known.gifts.extend(gifts);
-            known.postponed = postponed;
-            known.replace(answer.held.into_iter().map(with_state).collect());
-            known.clone()
-        };
+        let mut held = Vec::from_iter(listed.into_iter().map(with_state));
+        held.extend(gone.extract_if(.., |(_, state)| *state == AllowanceState::Revoked));
+        let batches = Vec::from_iter(gone.iter().map(|(allowance, _)| allowance.next.batch));
+        for ((allowance, _), given) in gone.into_iter().zip(self.read_given(&batches).await?) {
+            let used = given.and_then(|it| it.uses.get(usize::from(allowance.next.place)).copied());
+            if used.is_some_and(|used| used.is_ended) {
+                held.push((allowance, AllowanceState::Revoked));
+            }
+        }
+        Ok(held)
+    }
+
+    async fn keep_allowances(&self, known: KnownAllowances) {
+        *self.driver.allowances.lock() = known.clone();
         self.driver.account_used.notify_one();
         if let Some(history) = self.driver.history.clone() {
             let saved = (history.account, known);
@@ -183,23 +250,21 @@ impl Wallet {
                 move || history.ownership.write(EXTENSION, |it| files::save(it, FORMAT, &saved));
             on_disk(save).await.ok();
         }
-        Ok(Collected { collected, allowances: self.allowances() })
     }
 
     /// Collects each period when it falls due, however much credit is left, so that its giver learns nothing of that.
-    /// Any other question waits until the account has been used anyway.
+    /// Any other question waits until the account has been used anyway, unless the wallet cannot know when one is due.
     pub async fn keep_collecting(self) {
         let epoch = Duration::from_millis(self.network().params().epoch_ms);
         let used = || self.driver.account_used.notified();
         // A start is when a client's purses are busy too, and validators could link the two by their time.
-        if let Some((Duration::ZERO, every)) = self.until_due()
-            && !self.is_nearly_empty()
-        {
-            let longest = (epoch / 4).min(every / 8);
+        let mut is_used = self.may_lack_allowances();
+        let due = self.until_due();
+        if (is_used || due.is_some_and(|(wait, _)| wait.is_zero())) && !self.is_nearly_empty() {
+            let longest = (epoch / 4).min(due.map_or(epoch, |(_, every)| every / 8));
             timeout(longest.mul_f32(tollgate_runtime::random_range(0.0..1.0)), used()).await.ok();
         }
         let mut pause = LEAST_PAUSE;
-        let mut is_used = false;
         loop {
             let due = self.until_due();
             if !(due.is_some_and(|(wait, _)| wait.is_zero()) || is_used && self.is_stale()) {
@@ -211,7 +276,7 @@ impl Wallet {
                 };
                 continue;
             }
-            let outcome = self.collect_allowances().await;
+            let outcome = self.collect_due().await;
             match &outcome {
                 Ok(Collected { collected: Amount::ZERO, .. }) => {}
                 Ok(done) => {
@@ -250,9 +315,11 @@ impl Wallet {
             return Err(PaymentError::Short(Refusal::InsufficientFunds { needed, available }));
         }
         let action = Action::Allowance(AllowanceAction::Collect(next));
-        let payment = self.payment(RequestId::of_period(&next));
-        let paid = payment.pay(action, Event::Allowance { amount }, Origin::KeepsId).await?;
-        Ok(if paid.is_repeat { Amount::ZERO } else { amount })
+        let request = RequestId::of_period(&next);
+        self.payment(request).pay(action, Event::Allowance { amount }, Origin::KeepsId).await?;
+        // It may have been signed for in an earlier round, in which it was refused.
+        let outcome = self.driver.outbox.lock().get(request).map(|entry| entry.outcome);
+        Ok(if outcome == Some(Outcome::Done) { amount } else { Amount::ZERO })
     }
 
     /// With the ledger's time.
@@ -279,16 +346,20 @@ impl Wallet {
 
     /// The gifts that it has taken, and that the present log has not been asked about.
     fn new_gifts(&self) -> Vec<AccountId> {
+        self.driver.follow_losses();
         let mut known = self.driver.allowances.lock();
-        if known.read.is_some_and(|(log, _)| log != self.network().log()) {
-            known.read = None;
-            known.gifts.clear();
-            known.postponed.clear();
-        }
+        known.follow(self.network().log());
         let outbox = self.driver.outbox.lock();
         let taken = outbox.entries().filter(|entry| entry.outcome == Outcome::Done);
         let taken = taken.filter_map(|entry| Some(entry.gift?.account()));
         taken.filter(|gift| !known.gifts.contains(gift)).collect()
+    }
+
+    /// Whether it may hold one that it does not know of: its file is lost or from another log, or it was stopped just
+    /// after it took a gift.
+    fn may_lack_allowances(&self) -> bool {
+        !self.new_gifts().is_empty()
+            || self.driver.allowances.lock().read.is_none() && !self.driver.is_new_key.load(Relaxed)
     }
 
     /// Whether to ask though nothing is due: another device may have taken an allowance, or a giver have ended one.
@@ -301,7 +372,10 @@ impl Wallet {
         let has_new_gift = !self.new_gifts().is_empty();
         let read = self.driver.allowances.lock().read;
         let age_ms = read.map_or(u64::MAX, |(_, time)| self.ledger_time().ms_since(time));
-        has_new_gift || age_ms >= epochs.saturating_mul(params.epoch_ms)
+        let is_promised = self.allowances().iter().any(|it| it.state != AllowanceState::Revoked);
+        has_new_gift
+            || is_promised && age_ms >= REVIEW_MS
+            || age_ms >= epochs.saturating_mul(params.epoch_ms)
     }
 
     /// How long it is until a period is due, and the length of that period.

@@ -55,6 +55,8 @@ pub enum PaymentError {
     Short(Refusal),
     #[error("nothing was sent, because {0}")]
     MayRepeat(String),
+    #[error("nothing was sent, because the ledger keeps no gift of under {0}; give at least that")]
+    TinyGift(Amount),
     #[error("nothing was sent, because that id has been used for another payment")]
     ReusedId,
     #[error(

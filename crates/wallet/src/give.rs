@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tollgate_platform::files::{self, FileError};
-use tollgate_protocol::{AccountId, Amount, Digest};
+use tollgate_protocol::{AccountId, Amount, Denomination, Digest};
 
 use crate::store::on_disk;
 use crate::{
@@ -58,6 +58,10 @@ impl Wallet {
     pub async fn give(&self, asked: &GiftRequest) -> Result<Given, PaymentError> {
         let &GiftRequest { id, amount, origin, ref invitation } = asked;
         let is_known = self.driver.outbox.lock().get(id).is_some();
+        let least = Denomination::SMALLEST.value();
+        if amount < least && !is_known {
+            return Err(PaymentError::TinyGift(least));
+        }
         let mut request = id;
         if origin != Origin::KeepsId && !is_known {
             request = retry(|| self.interrupted_gift(amount)).await?.unwrap_or(id);

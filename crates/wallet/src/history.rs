@@ -13,7 +13,7 @@ use tollgate_protocol::{AccountId, Digest, Network, NetworkId, Timestamp, codec}
 
 use crate::outbox::{Confirmation, Entry, Event, Order, Outbox, Outcome, RequestId};
 
-const EXTENSION: &str = "history";
+pub(crate) const EXTENSION: &str = "history";
 /// The field of a line that covers all its others. Earlier releases wrote none.
 const CHECKSUM: &str = "checksum";
 

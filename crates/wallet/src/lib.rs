@@ -23,6 +23,7 @@ mod call;
 mod campaign;
 mod driver;
 mod error;
+mod follow;
 mod format1;
 mod gift;
 mod give;

@@ -80,14 +80,23 @@ impl Driver {
         Digest(self.keys.account.derive("tollgate/redemption-name/1", &gift.account()))
     }
 
-    /// What any copy of this key has taken from a gift by a transfer, going by the ledger.
-    pub(crate) async fn transferred(&self, gift: Gift) -> Result<Option<Amount>, CallError> {
-        let name_id = AccountTx::name_id(gift.account(), self.redemption_name(gift));
+    /// What any copy of this key has taken from each of these gifts by a transfer, going by the ledger.
+    pub(crate) async fn transferred(
+        &self,
+        gifts: &[Gift],
+    ) -> Result<Vec<Option<Amount>>, CallError> {
         let fee = self.ways.account.network().params().transfer_fee();
-        let amounts = [gift.amount(), gift.amount().saturating_sub(fee)];
-        let ids = amounts.map(|amount| AccountTx::payment_id(name_id, self.keys.id(), amount));
-        let mut answers = amounts.into_iter().zip(self.have_executed(&ids).await?);
-        Ok(answers.find_map(|(amount, has_run)| has_run.then_some(amount)))
+        let amounts = |gift: &Gift| [gift.amount(), gift.amount().saturating_sub(fee)];
+        let ids = gifts.iter().flat_map(|gift| {
+            let name_id = AccountTx::name_id(gift.account(), self.redemption_name(*gift));
+            amounts(gift).map(|amount| AccountTx::payment_id(name_id, self.keys.id(), amount))
+        });
+        let answers = self.have_executed(&Vec::from_iter(ids)).await?;
+        let taken = gifts.iter().zip(answers.chunks(2)).map(|(gift, answers)| {
+            let mut answers = amounts(gift).into_iter().zip(answers);
+            answers.find_map(|(amount, has_run)| has_run.then_some(amount))
+        });
+        Ok(taken.collect())
     }
 
     /// Those of these unsigned lines for which the ledger has an equal payment that the history lacks.

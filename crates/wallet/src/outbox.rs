@@ -146,6 +146,11 @@ impl Confirmation {
         Self { era, height: u64::MAX, time_ms: Timestamp::default() }
     }
 
+    /// Whether it stands for a block that is [yet to come](Self::awaited).
+    pub fn is_awaited(&self) -> bool {
+        self.height == u64::MAX
+    }
+
     /// Whether its log was restarted from before it. The time tells a second log's blocks from the true one's.
     pub fn is_lost(&self, network: &Network) -> bool {
         let mut later = (self.era.next().0..).map_while(|it| network.era_at(EraNumber(it)));

@@ -4,6 +4,7 @@
 //! ledger has certified that, and from then on the phrase alone finds it.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use tollgate_platform::clock;
 use tollgate_protocol::{Action, Amount, Digest, Refusal, Timestamp, Transaction};
@@ -14,6 +15,7 @@ use crate::error::WalletError;
 use crate::gift::Gift;
 use crate::machine::{ATTEMPTS, Request};
 use crate::outbox::{self, Confirmation, Entry, Event, Outcome, RequestId};
+use crate::retry::retry;
 
 impl Driver {
     /// Takes a gift, and returns what arrived unless that has been reported. If the ledger does not answer,
@@ -25,6 +27,7 @@ impl Driver {
     ) -> Result<Amount, WalletError> {
         let _gifts = self.gift_lock.lock().await;
         self.follow_losses();
+        self.allowances.lock().ask_again_about(gift.account());
         let entry = self.entry_of(gift).unwrap_or_else(|| Entry::of_gift(gift, self.now()));
         if let (Outcome::Done, Event::Redeemed { amount }) = (entry.outcome, entry.event) {
             return Ok(if entry.is_unreported { amount } else { Amount::ZERO });
@@ -52,6 +55,28 @@ impl Driver {
         }
     }
 
+    /// Takes again each gift whose taking a restart has lost, unless someone else has been quicker.
+    pub(crate) async fn retake_lost_gifts(self: &Arc<Self>) -> Result<(), WalletError> {
+        self.follow_losses();
+        let lost = || self.outbox.lock().pending().filter(|it| it.is_lost).find_map(|it| it.gift);
+        while lost().is_some() {
+            let _gifts = self.gift_lock.lock().await;
+            let Some(gift) = lost() else { break };
+            let undone = format!(
+                "A restart of the network undid this wallet's taking of a gift of {}",
+                gift.amount()
+            );
+            match retry(|| self.take(gift, false)).await {
+                Ok(_) => tracing::warn!("{undone}. It has been taken again."),
+                Err(error) if error.is_empty_gift() => {
+                    tracing::warn!("{undone}, and that gift is now empty.")
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(())
+    }
+
     /// Learns who got each gift whose transfer was cut short, and which is now empty.
     pub(crate) async fn settle_gifts(self: &Arc<Self>) -> Result<(), WalletError> {
         let signed = |entry: &Entry| entry.gift.filter(|_| entry.order.is_some());
@@ -74,11 +99,20 @@ impl Driver {
         let joined = || {
             let amount = self.machine.lock().joined_with(gift.account())?;
             // If the withdrawal has survived, some of it may have been spent since.
-            Some(if let Some(Event::Redeemed { amount }) = lost { amount } else { amount })
+            Some(match lost {
+                Some(Event::Redeemed { amount }) => amount,
+                // If its answer was lost, other credit may have come before the account was read.
+                _ if gift.amount() > Amount::ZERO => amount.min(gift.amount()),
+                _ => amount,
+            })
         };
         let is_signed = || self.entry_of(gift).is_some_and(|entry| entry.order.is_some());
-        // A newcomer's first withdrawal takes it, which saves her three requests.
-        if !is_signed()
+        // A newcomer's first withdrawal takes it, which saves her three requests. The answer shows only her balance
+        // afterwards, so that is for a key which has just been made, and which nobody else can have paid.
+        let has_begun_joining = || self.machine.lock().first_gift() == Some(gift.account());
+        let may_join = is_only_copy || self.is_new_key.load(Relaxed) && has_begun_joining();
+        if may_join
+            && !is_signed()
             && let Err(error) = self.request(Request::Join(gift)).await
             && error.is_unanswered()
             && error.refusal().is_none()
@@ -96,7 +130,7 @@ impl Driver {
         let mut earlier = None;
         if moved == Amount::ZERO {
             if !is_only_copy {
-                earlier = self.transferred(gift).await?;
+                earlier = self.transferred(&[gift]).await?[0];
             }
             if earlier.is_none() {
                 moved = joined().unwrap_or_default();

@@ -115,7 +115,7 @@ impl Wallet {
     fn start(driver: Arc<Driver>) -> Self {
         driver.start();
         if driver.history.is_some() {
-            driver.spawn(Box::pin(Self { driver: driver.clone(), running: None }.keep_decisions()));
+            driver.spawn(Box::pin(Self { driver: driver.clone(), running: None }.keep_following()));
         }
         Self { running: Some(Arc::new(driver.stop.clone().drop_guard())), driver }
     }

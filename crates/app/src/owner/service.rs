@@ -20,6 +20,7 @@ use tollgate_wallet::{
     SINGLES, Transfer, Wallet, WalletError, retry, retry_while_advancing,
 };
 
+use super::trading::with_wallet;
 use super::turn::{self, TURN_TIMEOUT};
 use super::wire::{GiftsAction, Reply, Report, Reporter, Request};
 
@@ -89,7 +90,7 @@ impl Service {
         self.holdings.set(holdings).ok();
     }
 
-    pub fn serve_client(&self, client: &Arc<Client>) {
+    pub fn serve_client(self: &Arc<Self>, client: &Arc<Client>) {
         self.serve(Holdings {
             wallet: client.wallet().clone(),
             relays: Relays::Client(client.clone()),
@@ -101,9 +102,10 @@ impl Service {
                 wallet.account_uplink().clone(),
                 self.ownership.home(),
             );
-            let customer = Arc::new(customer.with_notes(move |amount| {
-                let wallet = wallet.clone();
-                async move { drop(wallet.release(amount).await) }
+            let service = Arc::downgrade(self);
+            let customer = Arc::new(with_wallet(customer, wallet.network(), move |request| {
+                let service = service.upgrade().ok_or(WalletError::Stopped);
+                async move { service?.handle(request).await }
             }));
             let running = customer.clone();
             let rest = client.rest();
@@ -182,7 +184,7 @@ impl Service {
             );
             return Ok(Reply::Busy);
         }
-        match self.carry_out(holdings, request, reporter).await {
+        match self.carry_out_up_to_date(holdings, request, reporter).await {
             Err(error)
                 if is_unanswered(&error) && hears_of_restart(holdings.wallet.uplink()).await =>
             {
@@ -190,6 +192,40 @@ impl Service {
             }
             reply => reply,
         }
+    }
+
+    /// Whatever is asked of a wallet, it [follows the ledger](Wallet::follow_ledger).
+    async fn carry_out_up_to_date(
+        &self,
+        holdings: &Holdings,
+        request: Request,
+        reporter: Option<&Reporter<'_>>,
+    ) -> anyhow::Result<Reply> {
+        let wallet = &holdings.wallet;
+        match request {
+            Request::FollowLedger
+            | Request::Balance { .. }
+            | Request::History { .. }
+            | Request::CheckHistory => wallet.follow_ledger().await?,
+            // These must be able to say, in an outage, what an earlier try has sent. Their own answers tell of a restart.
+            Request::Send { .. }
+            | Request::SendList { .. }
+            | Request::Give(_)
+            | Request::Act { .. }
+            | Request::ConfirmHistory
+            | Request::BuyInvitation(_)
+            | Request::Redeem { .. } => {
+                let reply = self.carry_out(holdings, request, reporter).await?;
+                // A running wallet does this by itself.
+                if !wallet.has_notes() {
+                    wallet.redo_losses().await;
+                }
+                return Ok(reply);
+            }
+            // Gifts and allowances are read only by way of that, and the rest need nothing that can be lost.
+            _ => {}
+        }
+        self.carry_out(holdings, request, reporter).await
     }
 
     async fn carry_out(
@@ -203,7 +239,7 @@ impl Service {
             turn.ok().context("other gifts are being made; nothing was changed")
         };
         Ok(match request {
-            Request::StepDown | Request::HasNames => Reply::Done,
+            Request::StepDown | Request::FollowLedger => Reply::Done,
             Request::Genesis => {
                 let network = wallet.network();
                 Reply::Encoded(codec::encode(&(network.genesis(), network.saved_eras().proofs)))
@@ -213,7 +249,7 @@ impl Service {
                 Reply::Encoded(rpc::encode(&forward(wallet.account_uplink(), &request).await))
             }
             Request::Balance { data } => {
-                wallet.redo_lost_decisions().await;
+                wallet.review_allowances().await?;
                 Reply::Statement(retry(|| wallet.statement(data.as_ref())).await?)
             }
             Request::History { data } => history(wallet, data.as_deref().map(Path::new)).await?,
@@ -412,7 +448,6 @@ async fn redeem(
 }
 
 async fn history(wallet: &Wallet, data: Option<&Path>) -> anyhow::Result<Reply> {
-    retry(|| wallet.account_uplink().tip()).await?;
     let mut remarks = Vec::new();
     if let Err(error) = retry(|| wallet.settle()).await {
         remarks.push(format!("This may not be up to date: {error}."));

@@ -72,8 +72,8 @@ pub enum Request {
         data: OsString,
     },
     StepDown,
-    /// Release a99c1319's commands ask this before they pay. It can go once they need no longer work.
-    HasNames,
+    /// Only brings the wallet up to date with the ledger.
+    FollowLedger,
     /// Has notes put back into the account, if it can then send this much.
     Release(Amount),
     /// Fails if the history must be confirmed before an id is paid.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{bail, ensure};
 use tollgate_platform::clock;
-use tollgate_protocol::{AllowanceTerms, Amount};
+use tollgate_protocol::{Allowance, AllowanceTerms, Amount};
 use tollgate_wallet::{
     AllowanceState, CampaignError, Collected, HeldAllowance, describe_period, periods_within,
 };
@@ -15,7 +15,7 @@ use crate::owner::{Reply, Request};
 impl Session {
     pub async fn allowances(&self) -> anyhow::Result<()> {
         let done = self.collect_allowances().await?;
-        let mut lines = Vec::from_iter(done.allowances.iter().map(describe));
+        let mut lines = describe_all(&done);
         if done.collected > Amount::ZERO {
             lines.insert(0, format!("Collected {}.", done.collected));
         } else if lines.is_empty() {
@@ -45,6 +45,20 @@ pub fn terms(
         every_ms: every.as_millis().try_into().unwrap_or(u64::MAX),
         max_periods: cap.map(|cap| periods_within(cap, amount)),
     }))
+}
+
+/// A line for each, and one for those that wait for room.
+pub fn describe_all(done: &Collected) -> Vec<String> {
+    let mut lines = Vec::from_iter(done.allowances.iter().map(describe));
+    if done.postponed > 0 {
+        lines.push(format!(
+            "An account holds at most {} allowances, so {} more will renew only once one of these has ended or reached \
+             its cap. Keep their links: after a restore, they must be redeemed again.",
+            Allowance::MAX_HELD,
+            done.postponed
+        ));
+    }
+    lines
 }
 
 /// One sentence or two, for its holder.

@@ -16,13 +16,14 @@ use tollgate_swap::Customer;
 use tollgate_uplink::Uplink;
 use tollgate_wallet::{
     Balance, GiftRequest, Invitation, Kind, Origin, RequestId, Transfer, Wallet, WalletError,
-    key_of, predates_names, retry,
+    key_of, retry,
 };
 
 use super::recipient::{self, Recipient};
 use super::{
     RoleName, Stake, allowances, balance, gifts, history, install_key, leaving, list, read_key,
 };
+use crate::Cause;
 use crate::output::{Output, error_line, spinner};
 use crate::owner::{self, Caller, LedgerAccess, Owner, Reply, Report, Request};
 
@@ -106,6 +107,7 @@ impl Session {
 
     pub async fn balance(&self) -> anyhow::Result<()> {
         let Some(data) = &self.files.data else {
+            self.follow_ledger().await?;
             let account = self.account().await?;
             return balance::show_account(self.key.id(), account, &self.uplink, self.output);
         };
@@ -159,10 +161,6 @@ impl Session {
         options: gifts::Options,
     ) -> anyhow::Result<()> {
         let allowance = allowances::terms(amount, renewal.every, renewal.cap)?;
-        if allowance.is_some() {
-            // An earlier release's client would make plain gifts, and refuses this.
-            self.collect_allowances().await?;
-        }
         // A machine with no client knows no relays, and has to buy some.
         if !options.is_single()
             || allowance.is_some()
@@ -229,7 +227,7 @@ impl Session {
         }
         match self.collect_allowances().await {
             Ok(_) if self.output.json => {}
-            Ok(done) => done.allowances.iter().map(allowances::describe).for_each(error_line),
+            Ok(done) => allowances::describe_all(&done).into_iter().for_each(error_line),
             Err(error) => error_line(format_args!(
                 "If that gift renews, run `tollgate wallet allowances` or start the client: {error:#}"
             )),
@@ -238,15 +236,12 @@ impl Session {
     }
 
     pub async fn trade(&self, command: super::trade::Command) -> anyhow::Result<()> {
-        if command.is_sale_with_id() && predates_names(self.uplink.network()) {
-            self.owner.ask(Request::CheckHistory).await?;
-        }
         let home = self.files.home();
         let customer = Customer::of_command(self.key.clone(), self.uplink.clone(), &home).await?;
         let owner = self.owner.clone();
-        let customer = customer.with_notes(move |amount| {
+        let customer = owner::with_wallet(customer, self.uplink.network(), move |request| {
             let owner = owner.clone();
-            async move { drop(owner.ask(Request::Release(amount)).await) }
+            async move { owner.ask(request).await }
         });
         super::trade::run(command, &customer, (&self.key, &self.uplink), self.output).await
     }
@@ -369,6 +364,22 @@ impl Session {
         self.owner.ask(request).await
     }
 
+    /// Has the key's owner bring it up to date, for a command that asks the ledger itself. That command must work even
+    /// where the key's files cannot be written.
+    async fn follow_ledger(&self) -> anyhow::Result<()> {
+        if !Wallet::has_past(&self.files.home()) {
+            return Ok(());
+        }
+        match self.ask(WAITING, Request::FollowLedger).await {
+            Err(error) if Cause::of(&error) == Cause::Unreachable => return Err(error),
+            Err(error) => error_line(format_args!(
+                "If a restart of the network has lost a revocation, cap or reclaim, it was not made again: {error:#}"
+            )),
+            Ok(_) => {}
+        }
+        Ok(())
+    }
+
     async fn account(&self) -> Result<AccountState, WalletError> {
         let _progress = spinner("Reading the account");
         retry(|| self.uplink.account(self.key.id())).await
@@ -466,5 +477,73 @@ fn show_payment(report: Report, output: Output) -> anyhow::Result<()> {
             &json!({ "amount": amount, "is_repeat": false }),
             format_args!("Redeemed {amount}."),
         ),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tollgate_protocol::{AllowanceTerms, Params};
+    use tollgate_testkit::Chain;
+    use tollgate_wallet::Order;
+
+    use super::*;
+    use crate::owner::GiftsAction;
+
+    /// A command that is given only a key and a network, as a treasury's is.
+    fn treasury(chain: &Arc<Chain>, key_file: &Path) -> Session {
+        let files = Files {
+            key: key_file.into(),
+            data: None,
+            nodes_data: None,
+            is_prober: false,
+            client: Config::default(),
+            network: None,
+        };
+        let key = read_key(key_file).unwrap();
+        let uplink = chain.uplink();
+        let access = LedgerAccess::Given(uplink.clone());
+        let owner = Caller::new(files.home(), key.clone(), None, access).unwrap();
+        Session { files, key, client: owner.clone(), owner, uplink, output: Output { json: true } }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_treasurys_balance_or_payment_makes_a_lost_revocation_again() {
+        const AMOUNT: Amount = Amount(1 << 30);
+        for is_balance in [true, false] {
+            let key = SecretKey::generate();
+            let chain = Chain::start(Params::for_epoch_ms(60_000), &[(key.id(), Amount(1 << 40))]);
+            let balance = || chain.ledger(|ledger| ledger.account(key.id())).balance;
+            let folder = tempfile::tempdir().unwrap();
+            let key_file = folder.path().join("treasury.key");
+            files::write_key(&key_file, &key).unwrap();
+            let session = treasury(&chain, &key_file);
+            let order = Order {
+                name: "office".into(),
+                is_named: true,
+                kind: Kind::Gift,
+                amount: AMOUNT,
+                count: 1,
+                labels: Vec::new(),
+                life_ms: None,
+                allowance: Some(AllowanceTerms { every_ms: 60_000, max_periods: None }),
+            };
+            session.owner.ask(Request::GiveMany(order)).await.unwrap();
+            let (backup, unrevoked) = (chain.backup(), balance());
+            let action = GiftsAction::Revoke(Some(vec![1]));
+            session.owner.ask(Request::Gifts { name: "office".into(), action }).await.unwrap();
+            session.finish().await;
+
+            chain.restart_from(&backup);
+            let session = treasury(&chain, &key_file);
+            if is_balance {
+                session.balance().await.unwrap();
+            } else {
+                let (request, to) = (RequestId::random(), AccountId([1; 32]));
+                let send =
+                    Request::Send { request, to, amount: Amount(1), origin: Origin::Command };
+                session.pay(send).await.unwrap();
+            }
+            assert!(balance() > unrevoked, "its gift has not come back");
+        }
     }
 }

@@ -177,9 +177,7 @@ impl Session {
                     bail!(Reply::WRONG)
                 };
                 self.output.show(&all, table(&all))?;
-                // An earlier release's client does not know the request.
-                if let Ok(Reply::Count(count @ 1..)) =
-                    self.ask(WAITING, Request::CountUnlisted).await
+                if let Reply::Count(count @ 1..) = self.ask(WAITING, Request::CountUnlisted).await?
                 {
                     error_line(format_args!(
                         "This account also pays {count} allowances that were given from another machine, or before a \
@@ -321,10 +319,14 @@ fn table(all: &[Summary]) -> String {
 }
 
 fn describe_allowances(Summary { name, taken, allowance, .. }: &Summary) -> Option<String> {
-    let AllowanceSummary { amount, every_ms, cap, running, paid } = (*allowance)?;
+    let AllowanceSummary { amount, every_ms, cap, running, paid, shortfall } = (*allowance)?;
     let cap = cap.map_or("no cap".into(), |cap| format!("a cap of {cap} each"));
+    let shortfall = shortfall.map(|lacking| {
+        format!(" This account is {lacking} short of their next period, and holders wait while it cannot pay.")
+    });
+    let shortfall = shortfall.unwrap_or_default();
     Some(format!(
-        "`{name}` pays {amount} every {}, with {cap}. Still renewing: {running} of {taken} taken. Paid so far: {paid}.",
+        "`{name}` pays {amount} every {}, with {cap}. Still renewing: {running} of {taken} taken. Paid so far: {paid}.{shortfall}",
         describe_period(every_ms)
     ))
 }

@@ -107,12 +107,6 @@ pub struct Node {
     rpc: Option<String>,
 }
 
-impl Command {
-    pub fn is_sale_with_id(&self) -> bool {
-        matches!(self, Self::Sell { run: Run { id: Some(_), .. }, .. })
-    }
-}
-
 pub async fn run(
     command: Command,
     customer: &Customer,

@@ -14,6 +14,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::BoxFuture;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
 use tokio::time::sleep;
@@ -81,10 +82,13 @@ pub struct Customer {
     /// Where the key may have other folders, which it [adopts](Self::adopt).
     home: Option<Home>,
     release: Option<Release>,
+    check_history: Option<CheckHistory>,
     round: Mutex<(Driver, BTreeMap<String, Node>)>,
     swaps_trouble: Trouble,
     earnings_trouble: Trouble,
 }
+
+type CheckHistory = Box<dyn Fn() -> BoxFuture<'static, Result<(), SwapError>> + Send + Sync>;
 
 /// What went wrong in a loop's last round.
 #[derive(Default)]
@@ -110,6 +114,7 @@ impl Customer {
             store,
             home: None,
             release: None,
+            check_history: None,
             round,
             swaps_trouble: Trouble::default(),
             earnings_trouble: Trouble::default(),
@@ -123,6 +128,16 @@ impl Customer {
     {
         self.release = Some(Arc::new(move |amount| Box::pin(release(amount))));
         self.round.get_mut().0.release.clone_from(&self.release);
+        self
+    }
+
+    /// Has a sale under a new id begin only if `check` passes. It is to fail while the key may have sold under ids that
+    /// neither the ledger nor this machine remembers.
+    pub fn with_history<F>(mut self, check: impl Fn() -> F + Send + Sync + 'static) -> Self
+    where
+        F: Future<Output = Result<(), SwapError>> + Send + 'static,
+    {
+        self.check_history = Some(Box::new(move || Box::pin(check())));
         self
     }
 

@@ -136,6 +136,9 @@ impl Customer {
         if let Some(swap) = self.earlier(request)? {
             return Ok(self.report(&swap));
         }
+        if let Some(check) = self.check_history.as_ref().filter(|_| source == Source::Named) {
+            check().await?;
+        }
         let decimals = self.check_sale(chain, sale).await?;
         if let Some(name) = id.map(|id| ledger::name_of_sale(self.nonce(id)))
             && ledger::has_used(&self.uplink, self.key.id(), name).await?

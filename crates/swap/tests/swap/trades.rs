@@ -55,6 +55,25 @@ async fn on_anvil_a_user_with_nothing_buys_by_a_plain_transfer_and_gets_back_wha
 }
 
 #[tokio::test]
+async fn on_anvil_keys_that_may_make_no_unnamed_payment_still_buy_and_sell() {
+    let rig = Rig::start();
+    for name in ["exchange", "volunteer"] {
+        let (to, amount) = (key(name).id(), Amount(1));
+        rig.act(name, Action::NamedTransfer { to, amount, name: AccountTx::NAMES_ONLY }).await;
+    }
+    let mut exchange = rig.exchange("exchange").await;
+    claim(&rig, &mut exchange).await;
+    finish(&rig, &mut exchange, "user").await;
+    assert_eq!(rig.credit("user"), Amount(5 * GB));
+
+    let volunteer = rig.customer("volunteer");
+    volunteer.use_node(&rig.evm.url()).await.unwrap();
+    volunteer.sell_once(Amount(GB), rig.sale()).await.unwrap();
+    volunteer.advance().await.unwrap();
+    assert_eq!(rig.locked(), Amount(GB));
+}
+
+#[tokio::test]
 async fn on_anvil_a_volunteer_sells_and_a_sale_that_cannot_work_locks_nothing() {
     let rig = Rig::start();
     let mut exchange = rig.exchange("exchange").await;

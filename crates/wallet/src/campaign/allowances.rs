@@ -29,6 +29,9 @@ pub struct AllowanceSummary {
     pub running: u32,
     /// What they have all paid so far, without fees.
     pub paid: Amount,
+    /// What the giver's account lacks to pay each of those that renew once more, with fees.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub shortfall: Option<Amount>,
 }
 
 impl Wallet {
@@ -39,6 +42,10 @@ impl Wallet {
         cap: Option<Amount>,
     ) -> Result<Gifts, CampaignError> {
         let mut campaign = self.open_allowances(name).await?;
+        // The ledger has nothing to hold the cap yet. Otherwise the rest will take it from the batches that have it.
+        if campaign.caps().next().is_none() {
+            return Err(CampaignError::Unfinished(name.into()));
+        }
         let max_periods = cap.map(|cap| periods_within(cap, campaign.order.amount));
         self.decide(Some(&mut campaign), Change::Cap(max_periods)).await?;
         Ok(Gifts::Campaign(campaign.into()))
@@ -118,7 +125,7 @@ impl Wallet {
         Ok(self.read_batches(campaign).await?)
     }
 
-    pub(super) async fn read_given(
+    pub(crate) async fn read_given(
         &self,
         ids: &[Digest],
     ) -> Result<Vec<Option<GivenAllowances>>, WalletError> {
@@ -133,8 +140,18 @@ impl Wallet {
         stream::iter(queries).map(read).buffered(BATCHES_AT_ONCE).try_concat().await
     }
 
+    /// Reads the account, if any of a campaign's allowances will ask it for more.
+    pub(super) async fn read_funds(&self, campaign: &mut Campaign) -> Result<(), WalletError> {
+        if campaign.allowance_summary().is_some_and(|summary| summary.running > 0) {
+            let (account, _) = retry(|| self.driver.read_account(self.account())).await?;
+            campaign.funds = Some((account.balance, self.network().params().transfer_fee()));
+        }
+        Ok(())
+    }
+
     /// The allowances of no campaign here that have not ended, as the places in each serial's batch.
     async fn unlisted(&self) -> Result<Vec<(Digest, Vec<u16>)>, WalletError> {
+        self.follow_ledger().await?;
         let mut serials = Vec::new();
         let mut has_more = self.are_allowances_in_force().await?;
         while has_more {
@@ -206,11 +223,30 @@ impl Campaign {
         let AllowanceUse { periods, is_ended } = self.use_of(place)?;
         let most = self.allowances[(place / BATCH) as usize].as_ref()?.terms.max_periods;
         match periods {
-            0 => is_ended.then_some(State::Returned),
+            0 if self.taken_back.contains_key(&place) => Some(State::Returned),
+            0 if !is_ended || self.state_of_gift(place) != State::Taken => None,
             _ if is_ended => Some(State::Revoked),
             _ if most.is_some_and(|most| periods >= most) => Some(State::Capped),
             _ => Some(State::Taken),
         }
+    }
+
+    /// How many periods a link has paid. The ledger does not count a gift that its holder spent without moving it.
+    pub(super) fn periods_of(&self, place: u32) -> u32 {
+        let Some(used) = self.use_of(place) else { return 0 };
+        used.periods.max(self.state(place).is_taken().into())
+    }
+
+    /// The cap of each batch that renews.
+    pub(super) fn caps(&self) -> impl Iterator<Item = Option<u32>> {
+        self.allowances.iter().flatten().map(|given| given.terms.max_periods)
+    }
+
+    /// The terms for the batches that have yet to renew. The cap may have been changed since the order.
+    pub(super) fn terms_for_rest(&self) -> Option<AllowanceTerms> {
+        let ordered = self.order.allowance.filter(|_| self.lacks_allowances())?;
+        let lowest = self.caps().min_by_key(|cap| cap.unwrap_or(u32::MAX));
+        Some(AllowanceTerms { max_periods: lowest.unwrap_or(ordered.max_periods), ..ordered })
     }
 
     /// How many of its gifts have yet to be made to renew.
@@ -225,18 +261,23 @@ impl Campaign {
 
     pub(super) fn allowance_summary(&self) -> Option<AllowanceSummary> {
         let ordered = self.order.allowance?;
-        let terms = self.allowances.iter().flatten().next().map_or(ordered, |given| given.terms);
+        let highest = self.caps().max_by_key(|cap| cap.unwrap_or(u32::MAX));
         let amount = self.order.amount;
         let worth = |periods: u64| Amount(amount.0.saturating_mul(periods));
         let places = || 0..self.order.count;
-        let uses = places().filter_map(|place| self.use_of(place));
         let is_running = |&place: &u32| self.state_of_allowance(place) == Some(State::Taken);
+        let running = places().filter(is_running).count() as u32;
+        let shortfall = self.funds.map(|(balance, fee)| {
+            let needed = amount.saturating_add(fee).0.saturating_mul(running.into());
+            Amount(needed).saturating_sub(balance)
+        });
         Some(AllowanceSummary {
             amount,
-            every_ms: terms.every_ms,
-            cap: terms.max_periods.map(|periods| worth(periods.into())),
-            running: places().filter(is_running).count() as u32,
-            paid: worth(uses.map(|it| u64::from(it.periods)).sum()),
+            every_ms: ordered.every_ms,
+            cap: highest.unwrap_or(ordered.max_periods).map(|periods| worth(periods.into())),
+            running,
+            paid: worth(places().map(|place| u64::from(self.periods_of(place))).sum()),
+            shortfall: shortfall.filter(|lacking| *lacking > Amount::ZERO),
         })
     }
 }

@@ -1,16 +1,15 @@
 //! A giver's revocations, caps and reclaims, which must outlast a restart of the network that loses their blocks.
 //!
 //! Each is saved before it is sent, and again with the block that confirmed it. Unlike a payment, one does no harm if
-//! it runs twice, so the wallet sends a lost one again unasked, and tells its user.
+//! it runs twice, so the wallet sends a lost one again unasked, and tells its user. One whose command was cut short
+//! stands only if the ledger has it when the wallet next looks, or if a restart has made that unknowable.
 
-use std::collections::BTreeSet;
-use std::time::Duration;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use tokio::time::sleep;
 use tollgate_protocol::{
-    AccountId, AllowanceAction, AllowanceTerms, Digest, GiftTx, GivenAllowances, NetworkId,
-    Timestamp, Transaction,
+    AccountId, AllowanceAction, AllowanceTerms, Digest, EraNumber, GiftTx, GivenAllowances,
+    NetworkId, Timestamp, Transaction,
 };
 
 use super::{BATCH, Campaign, CampaignError};
@@ -40,6 +39,16 @@ enum Status {
     Dormant,
     /// A restart has lost this cap, and another device has since set a lower one.
     Overruled,
+    /// Its command was cut short before it took effect.
+    Dropped,
+}
+
+/// When a link was revoked by its number, or as unlisted.
+#[derive(Clone, Copy)]
+pub(super) struct Revocation {
+    pub time: Timestamp,
+    /// See [`Decision::names_returns`].
+    pub names_returns: bool,
 }
 
 /// A line of the campaigns' file. A later one for the same [subject](Self::has_subject_of) replaces it.
@@ -54,9 +63,17 @@ struct Decision {
     /// The caps that this one, and those before it, have replaced.
     former_caps: BTreeSet<Option<u32>>,
     was_lost: bool,
+    /// Whether it [takes back](Wallet::take_back) the gifts that wait. That needs their campaign, and release 30d6a837
+    /// did not.
+    #[serde(default)]
+    names_returns: bool,
 }
 
 impl Decision {
+    fn is_awaited(&self) -> bool {
+        matches!(self.status, Status::Sent(block) if block.is_awaited())
+    }
+
     fn has_subject_of(&self, other: &Self) -> bool {
         let are_caps = matches!((&self.change, &other.change), (Change::Cap(_), Change::Cap(_)));
         self.campaign == other.campaign && (are_caps || self.change == other.change)
@@ -74,9 +91,8 @@ impl Decision {
 }
 
 impl Wallet {
-    /// A sentence for each revocation, cap or reclaim that a restart of the network has lost. It first makes them again.
+    /// A sentence for each revocation, cap or reclaim that a restart of the network has lost.
     pub async fn lost_decisions(&self) -> Result<Vec<String>, WalletError> {
-        self.redo_lost_decisions().await;
         let remarks = self.decisions()?.into_iter().filter_map(|it| self.remark_on(&it));
         Ok(remarks.collect())
     }
@@ -96,6 +112,7 @@ impl Wallet {
             status: Status::Sent(Confirmation::awaited(self.network().era())),
             former_caps: campaign.iter().flat_map(|campaign| campaign.caps()).collect(),
             was_lost: false,
+            names_returns: campaign.is_some(),
         };
         if let Some(earlier) = self.decisions()?.into_iter().find(|it| it.has_subject_of(&decision))
         {
@@ -103,15 +120,17 @@ impl Wallet {
         }
         self.append_to_campaigns(&decision).await?;
         decision.status = self.carry_out(campaign, &decision.change).await?;
-        // If this fails, any restart only has it looked into again.
+        // If this fails, it is only looked into again.
         self.append_to_campaigns(&decision).await.ok();
         Ok(())
     }
 
-    /// Makes again each revocation, cap or reclaim that a restart has lost, and returns whether none is left.
-    pub async fn redo_lost_decisions(&self) -> bool {
-        let redone = self.redo(|decision| self.is_lost(decision)).await;
-        redone.inspect_err(|error| tracing::warn!("{error}")).is_ok()
+    /// Makes again each decision that a restart has lost, or whose gifts have been paid for again since. It also settles
+    /// those that were cut short.
+    pub(crate) async fn redo_decisions(&self) -> Result<(), CampaignError> {
+        let is_due =
+            |it: &Decision| self.is_lost(it) || it.is_awaited() || it.status == Status::Dormant;
+        self.redo(is_due).await.map(drop)
     }
 
     /// Applies what was decided about a campaign that a restart has lost, and that has now been paid for again.
@@ -128,18 +147,20 @@ impl Wallet {
         }))
     }
 
-    /// Looks for lost decisions at the start, and after each restart of the network.
-    pub(crate) async fn keep_decisions(self) {
-        const PAUSE: (Duration, Duration) = (Duration::from_secs(4), Duration::from_secs(600));
-        loop {
-            let log = self.network().log();
-            let mut pause = PAUSE.0;
-            while !self.redo_lost_decisions().await {
-                sleep(pause).await;
-                pause = (2 * pause).min(PAUSE.1);
+    /// The first revocation of each of a campaign's places that has one of its own.
+    pub(super) fn revocations(
+        &self,
+        campaign: &Campaign,
+    ) -> Result<BTreeMap<u32, Revocation>, WalletError> {
+        let mut first = BTreeMap::new();
+        for Decision { change, time_ms: time, status, names_returns, .. } in self.decisions()? {
+            if let (Change::Revoke(batches), Status::Sent(_)) = (change, status) {
+                for place in campaign.places_in(&batches) {
+                    first.entry(place).or_insert(Revocation { time, names_returns });
+                }
             }
-            self.network().leave(log).await;
         }
+        Ok(first)
     }
 
     /// Returns whether any was due. One that fails holds up no other.
@@ -161,6 +182,14 @@ impl Wallet {
             Some(name) => Some(self.read_campaign(name).await?.campaign),
             None => None,
         };
+        if decision.is_awaited() {
+            let is_in_force = self.is_in_force(campaign.as_ref(), &decision.change).await?;
+            // Those answers may have told of a restart.
+            if !self.is_lost(&decision) {
+                return Ok(self.settle_decision(decision, is_in_force).await?);
+            }
+        }
+        let was_dormant = decision.status == Status::Dormant;
         let caps = Vec::from_iter(campaign.iter().flat_map(Campaign::caps));
         // A cap that this device has never seen is another's, and may be newer. The lower of the two stands.
         let overrules = |cap: &Option<u32>| {
@@ -175,12 +204,53 @@ impl Wallet {
         if let Some(campaign) = campaign.filter(|_| decision.status != Status::Overruled)
             && (campaign.batches.contains(&None) || campaign.lacks_allowances())
         {
+            if was_dormant {
+                return Ok(());
+            }
             decision.status = Status::Dormant;
         }
         decision.was_lost = true;
         self.append_to_campaigns(&decision).await?;
         self.remark_on(&decision).inspect(|remark| tracing::warn!("{remark}"));
         Ok(())
+    }
+
+    /// Records how a decision whose command was cut short has ended. If it never took effect, the one before it stands.
+    async fn settle_decision(
+        &self,
+        mut decision: Decision,
+        is_in_force: bool,
+    ) -> Result<(), WalletError> {
+        let mut lines = self.own_decisions()?.into_iter();
+        if is_in_force {
+            decision.status = self.as_of_now(self.network().era());
+        } else if let Some(earlier) =
+            lines.rfind(|it| it.has_subject_of(&decision) && !it.is_awaited())
+        {
+            decision = earlier;
+        } else {
+            decision.status = Status::Dropped;
+        }
+        self.append_to_campaigns(&decision).await
+    }
+
+    /// Whether the ledger has all of a change.
+    async fn is_in_force(
+        &self,
+        campaign: Option<&Campaign>,
+        change: &Change,
+    ) -> Result<bool, WalletError> {
+        Ok(match (change, campaign) {
+            (Change::Revoke(batches), _) => self.still_live(batches).await?.is_empty(),
+            (Change::RevokeAll, Some(campaign)) => {
+                campaign.allowances.iter().flatten().flat_map(|it| &it.uses).all(|it| it.is_ended)
+            }
+            (Change::Cap(cap), Some(campaign)) => campaign.caps().all(|it| it == *cap),
+            (Change::Reclaim, Some(campaign)) => {
+                campaign.batches.iter().flatten().all(|batch| batch.closed.is_some())
+            }
+            (_, None) => true,
+        })
     }
 
     /// Sends whatever part of a change the ledger lacks. All but `Revoke` need their campaign.
@@ -191,7 +261,12 @@ impl Wallet {
     ) -> Result<Status, CampaignError> {
         let era = self.network().era();
         match (change, campaign) {
-            (Change::Revoke(batches), _) => self.revoke_live(batches).await?,
+            (Change::Revoke(batches), campaign) => {
+                if let Some(campaign) = campaign {
+                    self.take_back(campaign, campaign.places_in(batches)).await?;
+                }
+                self.revoke_live(batches).await?;
+            }
             (Change::RevokeAll, Some(campaign)) => {
                 let places = Vec::from_iter(0..campaign.order.count);
                 self.revoke_live(&campaign.by_batch(&places)).await?;
@@ -204,11 +279,27 @@ impl Wallet {
             (Change::Reclaim, Some(campaign)) => self.send_batches(campaign, None).await?,
             (_, None) => {}
         }
+        Ok(self.as_of_now(era))
+    }
+
+    /// The status of a decision that the newest block has, which is of this era or a later one.
+    fn as_of_now(&self, era: EraNumber) -> Status {
         let block = self.account_uplink().latest();
-        Ok(Status::Sent(block.map_or(Confirmation::awaited(era), |it| Confirmation::new(era, &it))))
+        Status::Sent(block.map_or(Confirmation::awaited(era), |it| Confirmation::new(era, &it)))
     }
 
     async fn revoke_live(&self, batches: &[(Digest, Vec<u16>)]) -> Result<(), CampaignError> {
+        for batches in self.still_live(batches).await?.chunks(Transaction::MAX_BATCHES) {
+            self.act_as_giver(AllowanceAction::Revoke(batches.to_vec())).await?;
+        }
+        Ok(())
+    }
+
+    /// Those of these allowances that have not ended.
+    async fn still_live(
+        &self,
+        batches: &[(Digest, Vec<u16>)],
+    ) -> Result<Vec<(Digest, Vec<u16>)>, WalletError> {
         let id = |(serial, _): &(Digest, _)| GiftTx::batch_id(self.account(), *serial);
         let given = self.read_given(&Vec::from_iter(batches.iter().map(id))).await?;
         let live = batches.iter().zip(given).filter_map(|((serial, places), given)| {
@@ -218,10 +309,7 @@ impl Wallet {
             let places = Vec::from_iter(places.iter().copied().filter(is_live));
             (!places.is_empty()).then_some((*serial, places))
         });
-        for batches in Vec::from_iter(live).chunks(Transaction::MAX_BATCHES) {
-            self.act_as_giver(AllowanceAction::Revoke(batches.to_vec())).await?;
-        }
-        Ok(())
+        Ok(live.collect())
     }
 
     fn is_lost(&self, decision: &Decision) -> bool {
@@ -232,6 +320,7 @@ impl Wallet {
         let since = match decision.status {
             _ if self.is_lost(decision) => "It has not been made again yet.",
             _ if !decision.was_lost => return None,
+            Status::Dropped => return None,
             Status::Sent(_) => "It has been made again. What holders took meanwhile stays theirs.",
             Status::Dormant => {
                 "Gifts were lost with it, and it applies if they are paid for again."
@@ -244,15 +333,20 @@ impl Wallet {
     /// The newest line on each subject, in the order of their first.
     fn decisions(&self) -> Result<Vec<Decision>, WalletError> {
         let mut newest = Vec::<Decision>::new();
-        let giver = (self.network().id(), self.account());
-        for line in self.read_from_campaigns::<Decision>()? {
+        for line in self.own_decisions()? {
             match newest.iter_mut().find(|known| known.has_subject_of(&line)) {
-                _ if line.giver != giver => {}
                 Some(known) => *known = line,
                 None => newest.push(line),
             }
         }
         Ok(newest)
+    }
+
+    /// Every line of this key's, oldest first.
+    fn own_decisions(&self) -> Result<Vec<Decision>, WalletError> {
+        let mut lines = self.read_from_campaigns::<Decision>()?;
+        lines.retain(|line| line.giver == (self.network().id(), self.account()));
+        Ok(lines)
     }
 }
 
@@ -266,7 +360,13 @@ impl Campaign {
         places.chunk_by(|a, b| a / BATCH == b / BATCH).map(of_batch).collect()
     }
 
-    fn caps(&self) -> impl Iterator<Item = Option<u32>> {
-        self.allowances.iter().flatten().map(|given| given.terms.max_periods)
+    /// The reverse. Other campaigns' batches are passed over.
+    fn places_in(&self, batches: &[(Digest, Vec<u16>)]) -> Vec<u32> {
+        let numbers = 0..self.order.count.div_ceil(BATCH);
+        let firsts = BTreeMap::from_iter(numbers.map(|it| (self.seed.serial(it), it * BATCH)));
+        let own =
+            batches.iter().filter_map(|(serial, within)| Some((*firsts.get(serial)?, within)));
+        own.flat_map(|(first, within)| within.iter().map(move |&it| first + u32::from(it)))
+            .collect()
     }
 }

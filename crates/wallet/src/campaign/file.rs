@@ -12,7 +12,7 @@ use super::{Campaign, Order, Seed};
 use crate::store::on_disk;
 use crate::{Invitation, Wallet, WalletError};
 
-const EXTENSION: &str = "campaigns";
+pub(crate) const EXTENSION: &str = "campaigns";
 
 /// `id` is its first batch's serial, which tells it from the campaigns of other keys and networks.
 #[derive(Serialize, Deserialize)]
@@ -69,6 +69,8 @@ impl Saved {
             batches: Vec::new(),
             allowances: Vec::new(),
             volunteers: BTreeMap::new(),
+            taken_back: BTreeMap::new(),
+            funds: None,
         };
         Self {
             campaign,

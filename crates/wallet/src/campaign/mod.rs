@@ -9,6 +9,7 @@ mod decisions;
 mod file;
 mod order;
 mod relays;
+mod returns;
 mod run;
 mod singles;
 mod volunteers;
@@ -22,6 +23,7 @@ use tollgate_protocol::{
 };
 
 pub use self::allowances::{AllowanceSummary, describe_period, periods_within};
+pub(crate) use self::file::EXTENSION;
 pub use self::order::{CampaignError, Kind, Order};
 use crate::{Entrance, Gift, Invitation, Sponsorship};
 
@@ -48,6 +50,12 @@ pub struct Campaign {
     /// The relay that took the stake at each place.
     #[serde(default)]
     volunteers: BTreeMap<u32, RelayId>,
+    /// The places of the allowances whose gifts came back before their batch closed, and when they were revoked.
+    #[serde(default)]
+    taken_back: BTreeMap<u32, Option<Timestamp>>,
+    /// The giver's balance and the fee for a period, if they have been read.
+    #[serde(default)]
+    funds: Option<(Amount, Amount)>,
 }
 
 /// What a name stands for.
@@ -154,15 +162,7 @@ impl Campaign {
     }
 
     fn state(&self, place: u32) -> State {
-        if let Some(state) = self.state_of_allowance(place) {
-            return state;
-        }
-        match &self.batches[(place / BATCH) as usize] {
-            None => State::Empty,
-            Some(batch) if batch.is_taken((place % BATCH) as usize) => State::Taken,
-            Some(batch) if batch.closed.is_some() => State::Returned,
-            Some(_) => State::Waiting,
-        }
+        self.state_of_allowance(place).unwrap_or_else(|| self.state_of_gift(place))
     }
 
     fn is_over(&self) -> bool {
@@ -185,7 +185,7 @@ impl Campaign {
             }),
         };
         let label = labels.get(place as usize).cloned().unwrap_or_default();
-        let periods = self.order.allowance.map(|_| self.use_of(place).unwrap_or_default().periods);
+        let periods = self.order.allowance.map(|_| self.periods_of(place));
         let relay = (kind == Kind::Volunteer).then(|| self.volunteers.get(&place).copied());
         Row { number: place + 1, label, amount, state, link, periods, relay }
     }

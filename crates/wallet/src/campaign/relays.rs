@@ -13,11 +13,9 @@ use tollgate_protocol::{
 use tollgate_uplink::CallError;
 
 use super::file::{Saved, Step, Tickets};
+use super::returns::AT_ONCE;
 use super::{Campaign, CampaignError, Kind, State};
 use crate::{Introduction, Invitation, RequestId, Wallet, WalletError, retry};
-
-/// Fewer than one connection to a relay may have under way.
-const AT_ONCE: usize = 24;
 
 impl Campaign {
     /// `n` invitations have about `√n` passes. A validator shows one address only a few hundred for free.

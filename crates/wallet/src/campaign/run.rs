@@ -63,9 +63,12 @@ impl Wallet {
         if paid > 0 && !renews && order.allowance.is_some() {
             return Err(CampaignError::OtherPeriod { name: order.name, every_ms: None });
         }
-        self.ensure_funds(&saved).await?;
-        if paid == 0 && saved.lacks_deals() {
-            self.ensure_relays().await?;
+        // Gifts that are paid for already must be found again even by an account that is empty.
+        if paid == 0 {
+            self.ensure_funds(&saved).await?;
+            if saved.lacks_deals() {
+                self.ensure_relays().await?;
+            }
         }
         saved.record(self, Step::Ordered(order.clone())).await?;
         Ok(order.name)
@@ -97,7 +100,7 @@ impl Wallet {
             earlier.unwrap_or(GiftTerms { amount, last_epoch, is_stake: kind == Kind::Volunteer });
         self.send_batches(&mut campaign, Some(terms)).await?;
         campaign.check_batches()?;
-        if let Some(terms) = campaign.order.allowance.filter(|_| campaign.lacks_allowances()) {
+        if let Some(terms) = campaign.terms_for_rest() {
             self.set_terms(&mut campaign, terms, false).await?;
         }
         if self.redo_dormant_decisions(name).await? {
@@ -116,7 +119,9 @@ impl Wallet {
         if name == SINGLES {
             return Ok(Gifts::Singles(self.show_singles().await?));
         }
-        Ok(self.show(self.open_campaign(name).await?).await)
+        let mut saved = self.open_campaign(name).await?;
+        self.read_funds(&mut saved.campaign).await?;
+        Ok(self.show(saved).await)
     }
 
     /// A campaign for a user who will see its links. It then answers no new order unasked.
@@ -134,10 +139,10 @@ impl Wallet {
     /// The totals for every name that has cost anything, oldest first.
     pub async fn gift_summaries(&self) -> Result<Vec<Summary>, WalletError> {
         let mut summaries = vec![Gifts::Singles(self.singles().await?).summary()];
-        self.redo_lost_decisions().await;
         summaries.retain(|singles| singles.count > 0);
         for Saved { mut campaign, .. } in self.saved_campaigns()? {
             self.read_batches(&mut campaign).await?;
+            self.read_funds(&mut campaign).await?;
             if campaign.batches.iter().any(Option::is_some) || !campaign.deals.is_empty() {
                 summaries.push(Gifts::Campaign(campaign.into()).summary());
             }
@@ -178,26 +183,18 @@ impl Wallet {
             let Order { amount, is_named, .. } = campaign.order;
             let batches = || campaign.batches.iter().flatten();
             let Some(opened) = batches().map(|batch| batch.opened).min() else { continue };
-            let closed = batches().filter_map(|batch| batch.closed).max();
+            let time_ms = self.account_uplink().start_of(opened).unwrap_or_default();
             let paid: u32 = batches().map(|batch| batch.count).sum();
-            let movement = |epoch, event, gifts| Movement {
-                time_ms: self.account_uplink().start_of(epoch).unwrap_or_default(),
-                event,
-                outcome: Outcome::Done,
-                is_lost: false,
-                gifts,
+            let gave = |amount, gifts| {
+                let event = Event::Gave { amount };
+                Movement { time_ms, event, outcome: Outcome::Done, is_lost: false, gifts }
             };
             if is_named {
-                let amount = Amount(amount.0.saturating_mul(paid.into()));
-                history.push(movement(opened, Event::Gave { amount }, Some(paid)));
+                history.push(gave(Amount(amount.0.saturating_mul(paid.into())), Some(paid)));
             } else {
-                history.extend(vec![movement(opened, Event::Gave { amount }, None); paid as usize]);
+                history.extend(vec![gave(amount, None); paid as usize]);
             }
-            let Summary { returned, returned_amount: amount, .. } =
-                Gifts::Campaign(campaign.into()).summary();
-            let closed = closed.filter(|_| returned > 0);
-            history
-                .extend(closed.map(|it| movement(it, Event::Redeemed { amount }, Some(returned))));
+            history.extend(self.returns_of(&campaign, time_ms));
         }
         Ok(history)
     }
@@ -214,11 +211,7 @@ impl Wallet {
 
     /// A campaign as the ledger has it, once that has all that was decided about it.
     pub(super) async fn open_campaign(&self, name: &str) -> Result<Saved, CampaignError> {
-        // Any answer tells of a restart.
-        if self.account_uplink().latest().is_none() {
-            retry(|| self.account_uplink().tip()).await?;
-        }
-        self.redo_lost_decisions().await;
+        self.follow_ledger().await?;
         self.read_campaign(name).await
     }
 
@@ -257,6 +250,7 @@ impl Wallet {
             && self.account_uplink().latest().is_some_and(|tip| tip.version >= Version::FOURTH);
         if may_renew || campaign.order.allowance.is_some() {
             campaign.allowances = self.read_given(&ids).await?;
+            self.read_returns(campaign).await?;
         }
         if campaign.order.kind == Kind::Volunteer {
             self.read_volunteers(campaign).await?;

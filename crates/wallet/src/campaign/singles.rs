@@ -3,8 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use tollgate_protocol::{AccountId, Amount, Query, Transaction, TxResult};
-use tollgate_uplink::CallError;
+use tollgate_protocol::{AccountId, Amount, Denomination};
 
 use super::file::Saved;
 use super::{Gifts, Row, State};
@@ -70,22 +69,14 @@ impl Wallet {
     }
 
     async fn read_singles(&self) -> Result<Vec<(KeptLink, State)>, WalletError> {
+        self.follow_ledger().await?;
         retry(|| self.settle()).await?;
         let wallet = self.clone();
         let links = tollgate_runtime::spawn_blocking(move || wallet.kept_singles()).await;
         let links = links.or(Err(WalletError::Stopped))??;
-        let mut balances = Vec::new();
-        for links in links.chunks(Transaction::MAX_ITEMS) {
-            let ids = links.iter().map(|(link, _)| link.gift.account()).collect();
-            let query = Transaction::query(Query::Accounts(ids));
-            let answer = retry(|| self.account_uplink().submit(query.clone())).await?;
-            let TxResult::Accounts(accounts) = answer.result else {
-                return Err(CallError::Forged.into());
-            };
-            balances.extend(accounts.iter().map(|account| account.balance));
-        }
-        let states = links.into_iter().zip(balances).filter_map(|((link, payment), balance)| {
-            let state = self.state_of(link.gift, payment, balance)?;
+        let accounts = self.read_gifts(links.iter().map(|(link, _)| link.gift).collect()).await?;
+        let states = links.into_iter().zip(accounts).filter_map(|((link, payment), account)| {
+            let state = self.state_of(link.gift, payment, account.balance)?;
             Some((link, state))
         });
         Ok(states.collect())
@@ -97,13 +88,17 @@ impl Wallet {
         let redeemed = outbox.get(RequestId::of_gift(gift.account()));
         let returned = redeemed.filter(|it| it.outcome == Outcome::Done).map(|entry| entry.event);
         let amount = gift.amount();
+        let least = amount.saturating_sub(self.network().params().transfer_fee());
+        let is_whole = |event| matches!(event, Event::Redeemed { amount } if amount >= least);
         Some(match payment {
             None if balance == amount => State::Waiting,
             None if returned == Some(Event::Redeemed { amount }) => State::Returned,
             None => return None,
             _ if balance >= amount.max(Amount(1)) => State::Waiting,
-            _ if returned.is_some() => State::Returned,
-            Some(Outcome::Done) => State::Taken,
+            // Its holder may have left only a part of it.
+            _ if returned.is_some_and(is_whole) => State::Returned,
+            // The ledger forgets a smaller one by itself.
+            Some(Outcome::Done) if amount >= Denomination::SMALLEST.value() => State::Taken,
             _ => State::Empty,
         })
     }

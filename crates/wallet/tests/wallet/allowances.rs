@@ -1,5 +1,8 @@
 //! Allowances that are given and collected through kills, lost files, restarts and second devices.
 
+mod givers;
+mod holders;
+
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -341,9 +344,12 @@ async fn an_allowance_for_which_there_is_no_room_holds_up_no_other_and_is_accept
         wallet.collect_allowances().await.unwrap();
     }
     sleep(EVERY).await;
-    assert_eq!(wallet.collect_allowances().await.unwrap().collected.0, most as u64 * AMOUNT.0);
+    let done = wallet.collect_allowances().await.unwrap();
+    assert_eq!((done.collected.0, done.postponed), (most as u64 * AMOUNT.0, 1));
     world.giver().await.revoke_allowances(NAME, Some(&[1, 2])).await.unwrap();
-    assert_eq!(wallet.collect_allowances().await.unwrap().allowances.len(), most - 1);
+    assert_eq!(wallet.collect_allowances().await.unwrap().postponed, 0);
+    let expected = [vec![AllowanceState::Running; most - 1], vec![AllowanceState::Revoked; 2]];
+    assert_eq!(Vec::from_iter(wallet.allowances().iter().map(|it| it.state)), expected.concat());
 }
 
 #[tokio::test(start_paused = true)]

@@ -338,6 +338,19 @@ async fn invitations_whose_file_is_lost_are_found_for_nothing_and_printed_for_ne
 }
 
 #[tokio::test(start_paused = true)]
+async fn invitations_whose_file_is_lost_are_found_by_an_account_that_is_empty() {
+    let world = World::new(2).await;
+    let order = named(Kind::Invitation, 4);
+    give(world.wallet().await, order.clone()).await.unwrap();
+    let rest = single(FUNDS - Amount(world.spent() + FEE));
+    world.wallet().await.give(&rest).await.unwrap();
+    std::fs::remove_file(world.folder.path().join("wallet.campaigns")).unwrap();
+    let said = give(world.wallet().await, order).await.unwrap_err().to_string();
+    assert!(said.contains("found again"), "{said}");
+    assert_eq!(states(&world, "launch").await, [State::Waiting; 4]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn finding_no_relay_costs_nothing() {
     let world = World::new(0).await;
     give(world.wallet().await, named(Kind::Invitation, 1000)).await.unwrap_err();

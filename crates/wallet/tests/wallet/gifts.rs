@@ -104,6 +104,27 @@ async fn of_two_copies_of_a_key_that_redeem_one_gift_together_only_one_reports_i
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_first_gift_is_not_confused_with_credit_that_the_wallet_has_not_seen_arrive() {
+    for is_spent in [false, true] {
+        let world = World::new(FUNDS).await;
+        let key = SecretKey::generate();
+        let uplink = world.chain.uplink();
+        let wallet = Wallet::open(key.clone(), world.folder.path(), uplink.clone()).unwrap();
+        wallet.assume_new_key();
+        wallet.expect(CLIENT);
+        wallet.refresh().await.unwrap();
+        let send = Action::Transfer { to: key.id(), amount: world.gift.amount() };
+        uplink.submit(uplink.sign_order(&world.key, send).await.unwrap()).await.unwrap();
+        let gift = if is_spent { Gift::new(world.gift.amount()) } else { world.gift };
+        let told = wallet.payment(RequestId::of_gift(gift.account())).redeem(gift).await;
+        match is_spent {
+            true => assert!(matches!(told, Err(WalletError::SpentGift)), "{told:?}"),
+            false => assert_eq!(told.unwrap(), gift.amount()),
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_newcomer_with_a_spent_gift_is_told_so() {
     let world = World::new(Amount::ZERO).await;
     let wallet = world.wallet().await;

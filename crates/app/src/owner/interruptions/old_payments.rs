@@ -113,6 +113,22 @@ async fn a_restored_relay_asks_before_it_pays_an_id_on_a_ledger_without_names() 
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_relay_sells_under_no_new_id_until_its_history_is_confirmed() {
+    use tollgate_swap::{Sale, SwapError};
+    let world = World::upgraded(0);
+    let home = Home::of(&world.key_file(), None);
+    let uplink = world.uplink(Fate::Answered);
+    let customer = crate::owner::customer_of_node(world.key.clone(), &uplink, &home);
+    let [token, to] = [1, 2].map(|byte| ChainAddress([byte; 20]));
+    let sale = Sale { token, min_price: "1".parse().unwrap(), to, exchange: None };
+    let refused = customer.sell("march", AMOUNT, sale).await.unwrap_err();
+    assert!(refused.to_string().contains("confirm-history"), "{refused}");
+    assert_eq!(crate::Cause::of(&refused.into()), crate::Cause::Conflict);
+    world.command(Fate::Answered, Request::ConfirmHistory).await.unwrap();
+    assert!(matches!(customer.sell("march", AMOUNT, sale).await, Err(SwapError::NoNode)));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_backup_that_an_earlier_release_has_run_on_asks_before_it_pays_an_id() {
     for is_from_phrase in [false, true] {
         let world = World::upgraded(0);
