@@ -10,7 +10,9 @@
 //! | That is under way | Made to wait for that result |
 //! | That is new, failed, or was cut short | Carried out, under the same name at every try |
 //!
-//! Each is answered by a redirect to a page that shows the result, so reloading that page sends nothing. A script that
+//! Each is answered by a redirect to a page that shows the result, so reloading that page sends nothing. That page has the
+//! form too, and a browser stays on it until the next answer comes. So once it has shown its own success, it shows the
+//! form's newest submission instead, and an old result is never taken for the answer to a new one. A script that
 //! sends no hidden fields makes a new submission each time. [`serve`](crate::serve) hides a form's body from any
 //! handler that is not made by [`route`].
 
@@ -18,6 +20,7 @@ mod log;
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::{FromRequest, FromRequestParts, Query, RawForm, Request, State};
@@ -126,6 +129,7 @@ impl<F: Form> FromRequestParts<Arc<F::Site>> for Shown<F> {
     async fn from_request_parts(page: &mut Parts, site: &Arc<F::Site>) -> Result<Self, Infallible> {
         let mut query = query_of(&page.uri);
         let (sent, is_repeat) = (take(&mut query, SENT), take(&mut query, AGAIN).is_some());
+        let entry = submission_to_show::<F>(forms::<F>(site), sent.as_deref()).await;
         let mut shown = Self {
             outcome: None,
             typed: None,
@@ -133,8 +137,8 @@ impl<F: Form> FromRequestParts<Arc<F::Site>> for Shown<F> {
             id: new_id(),
             basis: basis::<F>(site),
         };
-        let entry = sent.and_then(|name| forms::<F>(site).find(&name));
-        let Some(entry) = entry.filter(|entry| entry.action == F::ACTION) else { return Ok(shown) };
+        let Some(entry) = entry else { return Ok(shown) };
+        let is_repeat = is_repeat && sent.as_ref() == Some(&entry.name);
         if entry.basis != shown.basis {
             shown.outcome = Some(Outcome::Outdated);
         } else if let Some(done) = entry.result::<F>() {
@@ -148,6 +152,23 @@ impl<F: Form> FromRequestParts<Arc<F::Site>> for Shown<F> {
         }
         Ok(shown)
     }
+}
+
+/// The submission whose result belongs on a page that names the one that was `sent`, if any.
+async fn submission_to_show<F: Form>(forms: &Forms, sent: Option<&str>) -> Option<Entry> {
+    /// Enough for work to notice that its browser has left, or else to end.
+    const TIMEOUT: Duration = Duration::from_secs(2);
+    if let Some(name) = forms.last_begun(F::ACTION).filter(|_| !F::OUTLIVES_BROWSER) {
+        tokio::time::timeout(TIMEOUT, forms.take_turn(&name)).await.ok();
+    }
+    let entry = match sent.and_then(|name| forms.find(name)).filter(|it| it.action == F::ACTION) {
+        Some(own) if own.done.is_some() && !own.is_unseen => forms.newest(F::ACTION),
+        // Such a result is worthless unless it is seen.
+        None if !F::OUTLIVES_BROWSER => forms.newest(F::ACTION).filter(|it| it.is_unseen),
+        own => own,
+    }?;
+    forms.set_unseen(&entry.name, false);
+    Some(entry)
 }
 
 /// A form's body, where only [`receive`] can find it.
@@ -239,6 +260,7 @@ impl<F: Form> Submission<F> {
         let has_settings = F::settings(&site).is_some();
         let _turn = forms.take_turn(if has_settings { F::ACTION } else { &name }).await;
         let current = basis::<F>(&site);
+        forms.set_unseen(&name, true);
         let mut entry = match forms.find(&name) {
             Some(earlier) if earlier.basis != current => return Handled::NotDone,
             Some(earlier) if earlier.done.is_some() => return Handled::Repeated,
@@ -254,6 +276,7 @@ impl<F: Form> Submission<F> {
                 entry
             }
         };
+        forms.begin(F::ACTION, &entry.name);
         let result = fields.carry_out(site.clone(), entry.name.clone()).await;
         entry.basis = basis::<F>(&site);
         (entry.done, entry.failure) = match result.and_then(|it| Ok(serde_json::to_string(&it)?)) {

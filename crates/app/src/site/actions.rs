@@ -95,7 +95,8 @@ impl Form for Backup {
         None
     }
 
-    async fn carry_out(self, _: Arc<Site>, _: String) -> anyhow::Result<()> {
+    async fn carry_out(self, site: Arc<Site>, _: String) -> anyhow::Result<()> {
+        site.may_show_phrase.store(true, Relaxed);
         Ok(())
     }
 }
@@ -203,7 +204,8 @@ pub async fn backup_page(
     Running(client): Running,
     form: Shown<Backup>,
 ) -> Page {
-    let body = match form.done().map(|()| actions::seed_phrase(&site.wallet_key)) {
+    let is_asked_for = form.done().is_some() && site.may_show_phrase.swap(false, Relaxed);
+    let body = match is_asked_for.then(|| actions::seed_phrase(&site.wallet_key)) {
         None => form.around(html! { button.main { (visitor.text("backup-button")) } }),
         Some(Ok(phrase)) => html! {
             ol #phrase dir="ltr" lang="en" translate="no" {

@@ -39,6 +39,12 @@ pub fn notice(visitor: &Visitor, error: &anyhow::Error) -> Markup {
         let advice = visitor.format("error-phrase-word", &[("place", place)]);
         return page::notice(Tone::Bad, visitor.text("failed"), advice);
     }
+    if let Some(PaymentError::TinyGift(least)) = error.downcast_ref() {
+        let gigabytes = least.0 as f64 / 1e9;
+        let advice =
+            visitor.format("error-too-little", &[("least", &format_args!("{gigabytes:.4}"))]);
+        return page::notice(Tone::Bad, visitor.text("failed"), advice);
+    }
     let id = message(error);
     let advice = visitor.format(id, &[("reason", &format_args!("{error:#}"))]);
     if id == UNCONFIRMED {

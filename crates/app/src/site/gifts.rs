@@ -318,6 +318,9 @@ fn table(visitor: &Visitor, all: &[Summary], change: &Shown<Change>) -> Markup {
                 }
                 @if let Some(allowance) = summary.allowance {
                     (visitor.format("gifts-renewing", &[("count", &allowance.running), ("paid", &allowance.paid)]))
+                    @if let Some(lacking) = allowance.shortfall {
+                        " " strong { (visitor.format("gifts-short", &[("amount", &lacking)])) }
+                    }
                     @if allowance.running > 0 {
                         details { summary { (visitor.text("gifts-revoke")) } (button(true, true, "gifts-confirm")) }
                     }

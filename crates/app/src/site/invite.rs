@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use axum::extract::State;
 use axum::response::Html;
+use futures::future::join_all;
 use serde::Deserialize;
 use tokio::time::timeout;
 use tollgate_client::Client;
@@ -19,6 +20,9 @@ use super::state::{Running, Site};
 use super::visitor::{Owner, Visitor};
 use crate::actions;
 use crate::owner::Request;
+
+/// How many earlier invitations the page looks at. "Invite many" lists them all.
+const OTHERS_SHOWN: usize = 5;
 
 #[derive(Default, Deserialize)]
 #[serde(default)]
@@ -71,16 +75,19 @@ pub async fn page(
     Running(client): Running,
     form: Shown<Fields>,
 ) -> Html<String> {
+    let all = site.forms.results::<Fields>();
     let (invitation, title) = match form.done() {
-        Some(made) => (Some(made.clone()), "invite-made"),
-        None => (site.forms.results::<Fields>().into_iter().next(), "invite-last"),
+        Some(made) => (Some(made), "invite-made"),
+        None => (all.first(), "invite-last"),
     };
-    let made = match invitation {
-        Some(invitation) if !is_spent(&client, &invitation).await => {
-            show(&visitor, title, &invitation)
-        }
-        _ => html! {},
-    };
+    let others =
+        all.iter().filter(|it| it.gift.is_some() && it.gift != invitation.and_then(|it| it.gift));
+    let unspent = async |invitation| (!is_spent(&client, invitation).await).then_some(invitation);
+    let (invitation, others) = tokio::join!(
+        async { unspent(invitation?).await },
+        join_all(others.take(OTHERS_SHOWN).map(&unspent))
+    );
+    let others = Vec::from_iter(others.into_iter().flatten());
     let fee = client.wallet().network().params().transfer_fee();
     let mut hint = visitor.format("invite-hint", &[("fee", &fee)]);
     if client.wallet().known_balance().is_some() {
@@ -96,8 +103,9 @@ pub async fn page(
     };
     let body = html! {
         (failure::outcome(&visitor, &form))
-        (made)
+        @if let Some(invitation) = invitation { (show(&visitor, title, invitation)) }
         (section(&visitor.text("invite-title"), &hint, form.around(fields)))
+        @if !others.is_empty() { (list(&visitor, &others)) }
     };
     inner_page(&visitor, &client, body)
 }
@@ -137,4 +145,16 @@ fn show(visitor: &Visitor, title: &str, invitation: &Invitation) -> Markup {
     };
     let hint = visitor.format("invite-made-hint", &[("amount", &amount)]);
     section(&visitor.text(title), &hint, body)
+}
+
+fn list(visitor: &Visitor, invitations: &[&Invitation]) -> Markup {
+    let links = html! {
+        @for (place, invitation) in invitations.iter().enumerate() {
+            details {
+                summary { (invitation.gift.map(|gift| gift.amount()).unwrap_or_default()) }
+                (visitor.copyable(&format!("waiting-{place}"), "join-link", invitation))
+            }
+        }
+    };
+    section(&visitor.text("invite-others"), &visitor.text("invite-others-hint"), links)
 }

@@ -70,6 +70,7 @@ impl Server {
             client: OnceLock::new(),
             joins: sender,
             is_joining: false.into(),
+            may_show_phrase: false.into(),
             forms: Forms::open(&config.data),
         });
         let listeners = listener.into_iter().chain([owners_listener]).collect();

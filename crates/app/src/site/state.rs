@@ -40,6 +40,8 @@ pub struct Site {
     pub joins: mpsc::Sender<Join>,
     /// Whether one of those is being tried.
     pub is_joining: AtomicBool,
+    /// Whether the seed phrase has been asked for, and not yet shown. Going back to that page must not show it again.
+    pub may_show_phrase: AtomicBool,
     pub forms: Forms,
 }
 

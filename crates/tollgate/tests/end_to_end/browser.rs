@@ -66,6 +66,17 @@ impl Browser {
         wait("the next page", || (self.run(is_loaded) == true).then_some(()));
     }
 
+    /// Sends the form of this button, and reloads the page before the answer has taken its place.
+    pub fn send_and_reload(&self, button: &str) {
+        self.run(&format!(
+            "const button = document.querySelector({});
+            const body = new URLSearchParams(new FormData(button.form, button));
+            return fetch(button.form.getAttribute('action'), {{ method: 'POST', body, redirect: 'manual' }}).then(() => null)",
+            json!(button)
+        ));
+        self.call("/refresh", json!({}));
+    }
+
     /// Checks that nothing is cut off on a phone or a laptop. With `TOLLGATE_SCREENSHOTS=FOLDER`, it
     /// also saves a picture of each.
     pub fn assert_fits(&self, name: &str) {

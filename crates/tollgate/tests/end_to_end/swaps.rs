@@ -15,7 +15,7 @@ use tollgate_testkit::evm::Evm;
 use tollgate_wallet::Invitation;
 
 use crate::browser::Browser;
-use crate::devnet::{Devnet, Node, tollgate, wait};
+use crate::devnet::{Devnet, Node, list, tollgate, wait};
 use crate::origin::{Origin, Proxy};
 use crate::user::{Home, User, friend, home, text, wallet};
 
@@ -216,6 +216,12 @@ fn on_anvil_a_volunteer_sells_by_command_and_through_the_page_and_has_earnings_p
         403
     );
     wait("the second sale", || (evm.tokens(SAVINGS) == 60_000).then_some(()));
+    browser.fill("#sell [name=amount]", "1.5");
+    browser.send_and_reload("[value=sell]");
+    browser.text(".notice.good");
+    assert_eq!(list(call(page, "swaps", None).1).len(), 3);
+    wait("the third sale", || (evm.tokens(SAVINGS) == 90_000).then_some(()));
+    browser.fill("#sell [name=amount]", "1");
     browser.follow("[value=sell-always]");
     browser.assert_fits("earnings");
     wait("the rest to be sold", || (evm.tokens(SAVINGS) > 159_000).then_some(()));

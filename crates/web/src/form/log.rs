@@ -23,6 +23,8 @@ pub struct Forms {
     file: PathBuf,
     /// Newest first.
     entries: Mutex<VecDeque<Entry>>,
+    /// For each action, the submission that this run last began to carry out.
+    begun: Mutex<BTreeMap<&'static str, String>>,
     turns: Mutex<BTreeMap<String, Weak<Turn<()>>>>,
 }
 
@@ -38,6 +40,9 @@ pub(super) struct Entry {
     /// It may have a seed phrase, so it is not saved.
     #[borsh(skip)]
     pub failure: Option<Failure>,
+    /// Whether no page has shown it since it was last sent.
+    #[borsh(skip)]
+    pub is_unseen: bool,
 }
 
 #[derive(Clone)]
@@ -54,7 +59,8 @@ impl Forms {
             tracing::warn!("the results of earlier forms are forgotten: {error}");
             None
         });
-        Self { file, entries: Mutex::new(entries.unwrap_or_default()), turns: Mutex::default() }
+        let entries = Mutex::new(entries.unwrap_or_default());
+        Self { file, entries, begun: Mutex::default(), turns: Mutex::default() }
     }
 
     /// The results of a form's successes, newest first.
@@ -64,6 +70,29 @@ impl Forms {
 
     pub(super) fn find(&self, name: &str) -> Option<Entry> {
         self.entries.lock().iter().find(|entry| entry.name == name).cloned()
+    }
+
+    pub(super) fn begin(&self, action: &'static str, name: &str) {
+        self.begun.lock().insert(action, name.into());
+    }
+
+    pub(super) fn last_begun(&self, action: &str) -> Option<String> {
+        self.begun.lock().get(action).cloned()
+    }
+
+    /// The last submission of a form to be carried out, unless that is under way or was cut short.
+    pub(super) fn newest(&self, action: &str) -> Option<Entry> {
+        let is_success = |entry: &&Entry| entry.action == action && entry.done.is_some();
+        match self.last_begun(action) {
+            Some(name) => self.find(&name),
+            None => self.entries.lock().iter().find(is_success).cloned(),
+        }
+    }
+
+    pub(super) fn set_unseen(&self, name: &str, is_unseen: bool) {
+        if let Some(entry) = self.entries.lock().iter_mut().find(|entry| entry.name == name) {
+            entry.is_unseen = is_unseen;
+        }
     }
 
     /// Whether a submission of the form with this id left the settings so.
@@ -98,7 +127,7 @@ impl Forms {
 
 impl Entry {
     pub fn new(action: &str, name: String, id: String, basis: Option<String>) -> Self {
-        Self { action: action.into(), name, id, basis, done: None, failure: None }
+        Self { action: action.into(), name, id, basis, done: None, failure: None, is_unseen: true }
     }
 
     pub fn result<F: Form>(&self) -> Option<F::Done> {

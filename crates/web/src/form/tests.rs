@@ -149,6 +149,39 @@ async fn a_form_whose_browser_has_left_is_finished_and_its_repeat_gets_the_resul
 }
 
 #[tokio::test]
+async fn a_result_page_that_is_loaded_again_does_not_pass_its_success_off_as_the_next_submissions()
+{
+    let data = tempfile::tempdir().unwrap();
+    let (site, browser) = start(data.path(), "a");
+    let first = browser.post(&browser.new_form().await, "a").await;
+    let (form, outcome) = browser.open(&first).await;
+    assert_eq!([outcome, browser.open(&first).await.1], ["done 1"; 2]);
+
+    let halt = site.halt.write().await;
+    let reload = async {
+        while site.tries.lock().len() < 2 {
+            tokio::task::yield_now().await;
+        }
+        assert_eq!(browser.open(&first).await.1, "");
+        drop(halt);
+    };
+    tokio::join!(browser.post(&form, "a"), reload);
+    let (form, outcome) = browser.open(&first).await;
+    assert_eq!(outcome, "done 2");
+    browser.post(&form, "bad").await;
+    assert_eq!(browser.open(&first).await.1, "refused bad");
+}
+
+#[tokio::test]
+async fn two_tabs_that_send_a_form_together_each_show_their_own_result() {
+    let data = tempfile::tempdir().unwrap();
+    let (_, browser) = start(data.path(), "a");
+    let one = browser.post(&browser.new_form().await, "a").await;
+    let other = browser.post(&browser.new_form().await, "a").await;
+    assert_eq!([browser.open(&one).await.1, browser.open(&other).await.1], ["done 1", "done 2"]);
+}
+
+#[tokio::test]
 async fn an_older_form_undoes_no_setting_whoever_made_it() {
     let data = tempfile::tempdir().unwrap();
     let (site, browser) = start(data.path(), "a");

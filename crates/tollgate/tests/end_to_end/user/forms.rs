@@ -3,7 +3,7 @@
 use std::fs;
 
 use rustix::process::Signal;
-use tollgate_protocol::AccountId;
+use tollgate_protocol::{AccountId, Amount};
 
 use super::{User, friend, home, post_link, request, text, wallet};
 use crate::browser::Browser;
@@ -82,6 +82,60 @@ fn in_a_browser_a_reload_shows_the_same_invitation_and_going_back_brings_a_form_
     assert_ne!(second, first);
     assert_eq!(invite("lots"), second);
     browser.assert_fits("invite-refused");
+}
+
+#[test]
+fn a_paying_form_that_is_sent_from_its_own_result_page_shows_its_new_result_after_a_reload() {
+    let net = Devnet::without_validators(1);
+    let client = net.client();
+    let key = fs::read_to_string(client.data.join("page.key")).unwrap();
+    wallet(&friend(&net), &["send", &net.all("relay")[0].id, "8GB"]);
+    let browser = relays_own_page(&net);
+    let open = |path| browser.open(&format!("{}{path}?key={}", client.api, key.trim()));
+    let invite_twice = || {
+        const BUTTON: &str = "[action^='/invite'] button";
+        browser.fill("[name=amount]", "0.5");
+        browser.follow(BUTTON);
+        let first = browser.text("#invitation");
+        browser.fill("[name=amount]", "0.5");
+        browser.send_and_reload(BUTTON);
+        assert_ne!(browser.text("#invitation"), first, "it shows the first friend's link");
+        first
+    };
+    invite_twice();
+    open("/invite");
+    let first = invite_twice();
+    assert_eq!(browser.text("#waiting-0"), first);
+    browser.assert_fits("invite-others");
+
+    open("/redeem");
+    browser.fill("[name=link]", &first);
+    browser.follow("form button");
+    browser.text(".notice.good");
+    browser.fill("[name=link]", &tollgate_wallet::Gift::new(Amount(1 << 30)).to_string());
+    browser.send_and_reload("form button");
+    assert!(browser.text(".notice").contains("did not work"), "{}", browser.text(".notice"));
+
+    const MAKE: &str = "[action^='/gifts'] button";
+    let fill = |amount| {
+        browser.run("document.querySelector('[name=kind]').value = 'gift'");
+        for (field, typed) in [("name", "class"), ("amount", amount), ("count", "2")] {
+            browser.fill(&format!("[name={field}]"), typed);
+        }
+    };
+    open("/gifts");
+    fill("0.1");
+    browser.follow(MAKE);
+    fill("0.2");
+    browser.send_and_reload(MAKE);
+    assert_eq!(typed(&browser, "[name=amount]"), "0.2", "its refusal is not shown");
+
+    open("/backup");
+    browser.follow("form button");
+    browser.text("#phrase");
+    browser.follow("main nav a");
+    browser.run("history.back()");
+    browser.text("[action^='/backup'] button");
 }
 
 #[test]
