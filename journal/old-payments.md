@@ -59,4 +59,4 @@ c20f3a7e founded a devnet and paid an id, and the network was then upgraded to v
 ## What else went with version 2
 
 The wallet and swaps no longer ask which version runs, and always sign named transfers, dated passes and named locks. Swap files are written in format 2 only, and format 1 is still read.
-An owner still answers `HasNames`, which a99c1319's commands ask before they pay. Tests of old histories now write an earlier release's lines themselves, and send a plain `Transfer` to a current ledger.
+Tests of old histories now write an earlier release's lines themselves, and send a plain `Transfer` to a current ledger.
