@@ -3,6 +3,8 @@
 //! Unpaid connections have not shown a channel. They are a [`ConnectionCap`], in which a flood from one IP prefix pushes out
 //! only itself. Clients have paid an opening fee. When they fill the relay, the one that has been
 //! idle longest gives way. Only traffic that it pays for keeps a client from being idle.
+//!
+//! The committee has places of its own. A prober in one evicts nobody, and nobody evicts it while it waits to fetch.
 
 use std::collections::HashMap;
 use std::net::IpAddr;
@@ -36,7 +38,15 @@ struct Client {
     /// When it came, or last paid the whole of [`Admission::BUSY_BYTES`].
     busy_at: Instant,
     paid_since: ByteCount,
+    /// Until then it is in one of the committee's places.
+    probes_until: Option<Instant>,
     evicted: CancellationToken,
+}
+
+impl Client {
+    fn is_prober(&self, now: Instant) -> bool {
+        self.probes_until.is_some_and(|until| now < until)
+    }
 }
 
 /// One connection's slot, until it is dropped.
@@ -96,7 +106,11 @@ impl Slot {
         if clients.len() < self.admission.max_clients || clients.contains_key(&self.number) {
             return true;
         }
-        let idlest = clients.iter().map(|(number, client)| (client.busy_at, *number)).min();
+        let users = clients.iter().filter(|(_, client)| !client.is_prober(now));
+        if users.clone().count() < self.admission.max_clients {
+            return true;
+        }
+        let idlest = users.map(|(number, client)| (client.busy_at, *number)).min();
         let idlest = idlest.filter(|(busy_at, _)| now >= *busy_at + Admission::IDLE);
         let Some(client) = idlest.and_then(|(_, number)| clients.remove(&number)) else {
             return false;
@@ -120,8 +134,16 @@ impl Slot {
         self.admission.table.lock().clients.entry(self.number).or_insert_with(|| Client {
             busy_at: now,
             paid_since: ByteCount::ZERO,
+            probes_until: None,
             evicted: self.evicted.clone(),
         });
+    }
+
+    /// It has attached in one of the committee's places. Afterwards it is a client like any other.
+    pub fn mark_prober(&self, until: Instant) {
+        if let Some(client) = self.admission.table.lock().clients.get_mut(&self.number) {
+            client.probes_until = Some(until);
+        }
     }
 
     /// It is a sink, of which a census admits only so many. Neither a flood nor a user may push it out, and it
@@ -199,6 +221,21 @@ mod tests {
         old.mark_attached(last);
         old.mark_paid(ByteCount(1), last);
         assert!(new.make_room(last));
+    }
+
+    #[test]
+    fn a_waiting_prober_is_not_evicted_and_takes_no_users_place_until_its_time_is_up() {
+        let admission = Arc::new(Admission::new(&Budget::within(1 << 16, 1)));
+        let began = Instant::now();
+        let [prober, user, late] = [(); 3].map(|()| admission.enter([192, 0, 2, 1].into()));
+        let until = began + 10 * Admission::IDLE;
+        prober.mark_attached(began);
+        prober.mark_prober(until);
+        let later = began + Admission::IDLE;
+        assert!(user.make_room(later));
+        user.mark_attached(later);
+        assert!(!late.make_room(later) && !prober.evicted.is_cancelled());
+        assert!(late.make_room(until) && prober.evicted.is_cancelled());
     }
 
     #[test]

@@ -8,9 +8,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::sync::{MappedMutexGuard, Mutex, MutexGuard};
+use tokio::sync::{MappedMutexGuard, Mutex, MutexGuard, OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 use tollgate_protocol::{
     ChannelId, Epoch, Params, PriorityClaim, ProberId, RelayId, Reports, Signed,
@@ -32,12 +33,19 @@ struct Committee {
     members: BTreeMap<ProberId, Member>,
 }
 
-#[derive(Default)]
 struct Member {
     first_claim: Option<Instant>,
     /// The channels whose claims have been honoured.
     claimed: BTreeSet<ChannelId>,
-    admissions: usize,
+    /// For its connections to a full relay. One that has ended leaves its place to the next.
+    places: Arc<Semaphore>,
+}
+
+impl Default for Member {
+    fn default() -> Self {
+        let places = Arc::new(Semaphore::new(Reports::CHANNELS_PER_PROBE));
+        Self { first_claim: None, claimed: BTreeSet::new(), places }
+    }
 }
 
 impl Priority {
@@ -59,11 +67,13 @@ impl Priority {
         Some(began..began + probe_window(self.uplink.network().params()))
     }
 
-    /// Whether this claim lets a connection into a full relay. It starts no window: the probe may come much later.
-    pub async fn admits(&self, signed: &Signed<PriorityClaim>, channel: ChannelId) -> bool {
-        let Some(mut member) = self.member(signed, channel).await else { return false };
-        member.admissions += 1;
-        member.admissions <= Reports::CHANNELS_PER_PROBE
+    /// A place at a full relay, if this claim is good for one. It starts no window: the probe may come much later.
+    pub async fn admit(
+        &self,
+        signed: &Signed<PriorityClaim>,
+        channel: ChannelId,
+    ) -> Option<OwnedSemaphorePermit> {
+        self.member(signed, channel).await?.places.clone().try_acquire_owned().ok()
     }
 
     async fn member(
