@@ -1,6 +1,6 @@
 //! What an operator decides.
 
-use std::net::{IpAddr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
@@ -8,6 +8,8 @@ use tollgate_config::anchor;
 use tollgate_platform::files::FileError;
 use tollgate_protocol::{Amount, Rate};
 use tollgate_wallet::Invitation;
+
+use crate::StartError;
 
 /// A prober's configuration, `prober.toml`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -123,6 +125,16 @@ impl Config {
         anchor(path, [&mut config.network, &mut config.key, &mut config.data]);
         Ok(config)
     }
+}
+
+/// Refuses an origin that can only be listened on, such as `0.0.0.0:8444`.
+pub fn check_origin(origin: SocketAddr) -> Result<(), StartError> {
+    let address = origin.ip().to_canonical();
+    let is_group = address.is_multicast() || address == Ipv4Addr::BROADCAST;
+    if address.is_unspecified() || is_group || origin.port() == 0 {
+        return Err(StartError::BadOrigin(origin));
+    }
+    Ok(())
 }
 
 impl HostConfig {

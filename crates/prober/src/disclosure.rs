@@ -36,11 +36,13 @@ impl UndisclosedChannels {
         known.delivery = delivery.or(known.delivery.take());
     }
 
-    /// Takes as many as fit in one transaction.
+    /// Takes as many as fit in one transaction. An allowance covers only so many channels, so unused ones come last.
     pub fn take(&self) -> Disclosures {
         let mut waiting = self.0.lock();
-        let all = std::iter::from_fn(|| waiting.pop_first()).map(|(_, channel)| channel);
-        Disclosures(all.take(Transaction::MAX_ITEMS).collect())
+        let mut ids = Vec::from_iter(waiting.keys().copied());
+        ids.sort_by_key(|id| waiting[id].total == ByteCount::ZERO);
+        ids.truncate(Transaction::MAX_ITEMS);
+        Disclosures(ids.iter().filter_map(|id| waiting.remove(id)).collect())
     }
 
     /// Keeps for another epoch those that the ledger has not acknowledged.
@@ -70,5 +72,19 @@ impl Disclosures {
             delivery: delivery.clone(),
         };
         self.0.iter().map(disclose).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn channels_that_carried_bytes_are_disclosed_before_unused_ones() {
+        let undisclosed = UndisclosedChannels::default();
+        for seed in 0..16 {
+            undisclosed.add(SecretKey::from_seed([seed; 32]), ByteCount(u64::from(seed % 2)), None);
+        }
+        assert!(undisclosed.take().0[..8].iter().all(|channel| channel.total > ByteCount::ZERO));
     }
 }

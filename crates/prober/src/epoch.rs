@@ -19,6 +19,7 @@ use tollgate_protocol::{
 use tollgate_uplink::{Backoff, CallError};
 use tollgate_wallet::{ChannelSize, Lane, Usage};
 
+use crate::channels::SpareChannels;
 use crate::round::ProbeRound;
 use crate::state::ProberState;
 use crate::timers;
@@ -28,10 +29,6 @@ use crate::{Disclosures, Plan, PlannedProbe, UndisclosedChannels, census, probe,
 pub async fn work(prober: Arc<ProberState>, draw: Arc<Draw>, is_first: bool) {
     let epoch = draw.roster().epoch;
     let window = census::join(&prober, &draw).await;
-    // A probe would otherwise take up an earlier epoch's channel, which has that epoch's allowance.
-    if let Err(error) = prober.wallet.finish_purchases().await {
-        tracing::debug!(%error, "a channel is still being opened");
-    }
     prober.spawn(prober.clone().disclose_earlier(epoch, epoch));
     let mut done = BTreeSet::new();
     if is_first {
@@ -42,15 +39,21 @@ pub async fn work(prober: Arc<ProberState>, draw: Arc<Draw>, is_first: bool) {
             channels.filter(|channel| channel.expires >= expires).map(|channel| channel.relay),
         );
     }
+    let spare = Arc::default();
     let mut planned_for = Timestamp(0);
     // Overtime is short, and all of it is needed.
     let pause = Duration::from_millis((prober.uplink.network().params().epoch_ms / 80).min(1_000));
     loop {
         match prober.uplink.tip().await {
-            Ok(tip) if tip.epoch > draw.roster().epoch => return,
+            Ok(tip) if tip.epoch > epoch => {
+                if planned_for == Timestamp(0) {
+                    tracing::warn!(%epoch, "an epoch was over before the prober could plan its probes");
+                }
+                return;
+            }
             Ok(tip) if tip.epoch == draw.roster().epoch && tip.epoch_ends > planned_for => {
                 planned_for = tip.epoch_ends;
-                pass(&prober, &draw, tip, &window, &mut done).await;
+                pass(&prober, &draw, tip, &window, &spare, &mut done).await;
             }
             _ => sleep(pause).await,
         }
@@ -62,6 +65,7 @@ async fn pass(
     draw: &Arc<Draw>,
     tip: Checkpoint,
     census: &Range<Timestamp>,
+    spare: &Arc<SpareChannels>,
     done: &mut BTreeSet<RelayId>,
 ) {
     let network = prober.uplink.network();
@@ -78,7 +82,8 @@ async fn pass(
     prober.partnering.open(prober, draw.clone(), start, plan.spare.clone());
     let has_teams = tip.version >= Version::FOURTH;
     let round =
-        Arc::new(ProbeRound::new(prober.clone(), draw.clone(), start..ends, &plan, has_teams));
+        ProbeRound::new(prober.clone(), draw.clone(), start..ends, &plan, has_teams, spare.clone());
+    let round = Arc::new(round);
     let channels = |probe: &PlannedProbe| {
         let has_team = has_teams && team_link(&probe.relays) > prober.pool.link();
         probe.relays.len() * (1 + usize::from(has_team) * TeamInvite::MAX_PARTNERS)
@@ -87,6 +92,7 @@ async fn pass(
     prober.wallet.expect(Usage::Prober(Amount(channels * ChannelSize::FIRST.value().0)));
 
     let (deliver, mut delivered) = mpsc::channel(plan.probes.len().max(1));
+    let (has_probes, done_before) = (!plan.probes.is_empty(), done.len());
     let counts = Arc::new(Mutex::new(ProbeCounts::default()));
     for planned in plan.probes {
         let this = round.clone();
@@ -117,12 +123,23 @@ async fn pass(
         let reports: Vec<_> =
             reports.filter_map(|report| round.prober.conduct.report(tip.epoch, report)).collect();
         done.extend(reports.iter().map(|report| report.relay));
+        for report in &reports {
+            spare.disclose(report.relay, &round.undisclosed);
+        }
         send(&round, &reports);
         let latest = if Instant::now() < last_reports { last_reports } else { ends };
         sleep_until((Instant::now() + epoch / 40).min(latest)).await;
     }
+    if has_probes && done.len() == done_before {
+        let problem = prober.status.view().problem;
+        tracing::warn!(epoch = %tip.epoch, problem, "none of the epoch's probes gave a report");
+    }
     // An allowance covers one probe, even if an outage has cut it short.
-    done.append(&mut round.fetched_from.lock());
+    for relay in std::mem::take(&mut *round.fetched_from.lock()) {
+        spare.disclose(relay, &round.undisclosed);
+        done.insert(relay);
+    }
+    send(&round, &[]);
 }
 
 /// Sends these reports, and discloses all the round's channels that are waiting.

@@ -14,6 +14,8 @@ pub enum StartError {
          or name one in origins"
     )]
     NoOrigin,
+    #[error("relays cannot reach the origin {0}: give this machine's public address, and a port")]
+    BadOrigin(std::net::SocketAddr),
     #[error("{0} is not an https address")]
     BadUrl(String),
     #[error(transparent)]

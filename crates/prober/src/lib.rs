@@ -17,7 +17,9 @@
 #![cfg_attr(not(test), warn(clippy::disallowed_methods, clippy::disallowed_types))]
 
 mod census;
+mod channels;
 mod config;
+mod dial_policy;
 mod disclosure;
 mod epoch;
 mod error;
@@ -25,8 +27,10 @@ mod fault;
 mod first_hops;
 mod hooks;
 mod host;
+mod intake;
 #[cfg(test)]
 mod launch;
+mod limit;
 mod measurer;
 mod origin;
 mod page;
@@ -37,6 +41,7 @@ mod probe;
 mod prober;
 mod round;
 mod short_probe;
+mod standstill;
 mod state;
 mod status;
 mod target;
@@ -46,7 +51,7 @@ mod trace;
 mod wire;
 
 pub use census::{SinkCredentials, SinkJob, SinkOutcome, SinkTarget};
-pub use config::{Config, HostConfig, MeasurerConfig, RemoteMeasurer};
+pub use config::{Config, HostConfig, MeasurerConfig, RemoteMeasurer, check_origin};
 pub use disclosure::{Disclosures, UndisclosedChannels};
 pub use error::StartError;
 pub use hooks::{Conduct, Hooks, ProbeNotice, TeamNotice};

@@ -7,8 +7,9 @@ use tokio::sync::watch;
 use tokio::time::sleep;
 use tollgate_protocol::{ByteCount, ChannelId, Contact, Rate};
 
+use crate::channels::{Holder, PaidChannel};
 use crate::fault::Fault;
-use crate::measurer::{ChannelUsage, ClaimWhen, Fetched, Flow, Limits, RelayChannel};
+use crate::measurer::{ClaimWhen, Fetched, Flow, Limits};
 use crate::pool::Machine;
 use crate::round::ProbeRound;
 use crate::team::Account;
@@ -20,12 +21,12 @@ pub struct PaidFlow<'a> {
     pub weight: Rate,
     pub contact: Contact,
     /// The first channel, and any that was added for a pull.
-    pub channels: Vec<ChannelUsage>,
+    pub channels: Vec<PaidChannel>,
+    /// How many of them the flow has been given.
+    pub given: usize,
     pub hop_channel: Option<ChannelId>,
-    /// What its channels can pay for.
-    pub funds: ByteCount,
-    /// The channel for a pull, until the relay is shown it.
-    pub top_up: Option<RelayChannel>,
+    /// The best rate of any of its fetches, if it is the prober's own.
+    pub best: Rate,
     /// The shortest round trip so far, or why it is not connected.
     pub round_trip: Result<Duration, Fault>,
 }
@@ -65,6 +66,10 @@ impl PaidFlow<'_> {
         matches!(self.member, Member::Own(_))
     }
 
+    pub fn holder(&self) -> Holder {
+        if self.is_own() { Holder::Own } else { Holder::Partner }
+    }
+
     pub fn account(&self) -> Option<Arc<Account>> {
         match &self.member {
             Member::Own(_) => None,
@@ -78,9 +83,15 @@ impl PaidFlow<'_> {
         }
     }
 
-    /// What its channels can pay for, less the origin's framing.
+    /// What its channels can pay for.
+    pub fn funds(&self) -> ByteCount {
+        self.channels.iter().map(|channel| channel.funds).sum()
+    }
+
+    /// The same, less the origin's framing.
     pub fn payload_funds(&self) -> ByteCount {
-        ByteCount(self.funds.0 - self.funds.0 / 128)
+        let ByteCount(funds) = self.funds();
+        ByteCount(funds - funds / 128)
     }
 
     /// Its part of a fetch by a team with this `whole` weight.
@@ -109,12 +120,31 @@ impl PaidFlow<'_> {
         self.fetch(limits).await
     }
 
+    /// Connects, unless it is connected, and attaches the channels that are new.
     pub async fn connect(&mut self) {
-        let measured = self.flow.connect(self.top_up.take()).await;
-        self.round_trip = measured.map(|now| self.round_trip.unwrap_or(now).min(now));
-        if measured == Err(Fault::Machine) {
-            self.note_lost();
+        loop {
+            let top_up = self.channels.get(self.given).map(|channel| channel.payment.clone());
+            self.given += usize::from(top_up.is_some());
+            let measured = self.flow.connect(top_up).await;
+            self.round_trip = measured.map(|now| self.round_trip.unwrap_or(now).min(now));
+            if measured == Err(Fault::Machine) {
+                self.note_lost();
+            }
+            if measured.is_err() || self.given == self.channels.len() {
+                return;
+            }
         }
+    }
+
+    /// Opens its stream to the origin. A machine dials again by itself if a full relay has evicted it, and a partner
+    /// must be told to.
+    pub async fn open_stream(&mut self, limits: Limits) -> Option<Fault> {
+        let fault = self.fetch(limits).await.fault;
+        if fault.is_none() || self.is_own() || self.round_trip.is_err() {
+            return fault;
+        }
+        self.connect().await;
+        self.fetch(limits).await.fault
     }
 
     pub async fn fetch(&mut self, limits: Limits) -> Fetched {
@@ -134,7 +164,7 @@ impl PaidFlow<'_> {
             self.channels.iter_mut().zip(self.flow.finish().await.unwrap_or_default())
         {
             round.prober.wallet.resume(now.key.id(), now.total());
-            *known = now;
+            known.usage = now;
         }
     }
 }

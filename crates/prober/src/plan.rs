@@ -288,6 +288,9 @@ struct Times {
     probe_ms: u64,
     /// With its short probe.
     pull_ms: u64,
+    /// For how long a relay can put a pull off, by meeting each timeout just in time. A routine pull leaves that much of the
+    /// epoch, since one that is skipped is not ordered again.
+    stalling_ms: u64,
 }
 
 impl Times {
@@ -309,6 +312,7 @@ impl Times {
             latency_ms,
             probe_ms,
             pull_ms: probe_ms + pull_window(params).as_millis() as u64,
+            stalling_ms: (params.epoch_ms / 10).min(60_000),
         }
     }
 }
@@ -475,12 +479,14 @@ impl LinkSchedule {
         kind: PullKind,
         times: &Times,
     ) -> Option<u64> {
-        let part = match kind {
-            PullKind::Routine => times.span.clone(),
-            PullKind::Ordered => assignment.part(times, assignment.place),
-        };
-        let aligned = kind == PullKind::Ordered;
-        self.book(assignment, room, times.pull_ms, part, aligned)
+        if kind == PullKind::Ordered {
+            let part = assignment.part(times, assignment.place);
+            return self.book(assignment, room, times.pull_ms, part, true);
+        }
+        let Range { start, end } = times.span;
+        [end.saturating_sub(times.stalling_ms), end]
+            .into_iter()
+            .find_map(|end| self.book(assignment, room, times.pull_ms, start..end, false))
     }
 
     /// Books a short probe, and narrows it if it must.

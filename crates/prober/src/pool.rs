@@ -14,6 +14,7 @@ use tokio::sync::{Notify, Semaphore, SemaphorePermit, watch};
 use tokio::time::{sleep, timeout};
 use tollgate_protocol::{ByteCount, Rate, Reports};
 
+use crate::intake::Intake;
 use crate::measurer::Measurer;
 use crate::timers;
 
@@ -25,6 +26,7 @@ pub struct Machine {
     pub name: String,
     pub link: Rate,
     pub measurer: Arc<dyn Measurer>,
+    pub intake: Intake,
     /// In kilobits a second.
     free: Semaphore,
     /// What is arriving for other probers' teams.
@@ -91,11 +93,15 @@ impl MeasurerPool {
         }
     }
 
+    /// The machines that are not known to be lost.
+    pub fn up(&self) -> Vec<&Machine> {
+        self.0.iter().filter(|machine| machine.is_up()).collect()
+    }
+
     /// The machines that answer now.
     pub async fn answering(&self) -> Vec<&Machine> {
-        let up = || self.0.iter().filter(|machine| machine.is_up());
-        join_all(up().map(Machine::check)).await;
-        up().collect()
+        join_all(self.up().into_iter().map(Machine::check)).await;
+        self.up()
     }
 
     /// Chooses machines for a probe that needs so much room. All of them have just answered.
@@ -137,6 +143,7 @@ impl Machine {
             name,
             link,
             measurer,
+            intake: Intake::default(),
             free,
             lent,
             recall: Notify::new(),

@@ -3,15 +3,20 @@
 //! A prober reports what a relay did, and keeps silent about what it could not find out through a
 //! fault of its own: no channel, no measurer, no time, or a partition that cuts it from the ledger too.
 
+use std::pin::pin;
 use std::time::Duration;
 
 use futures::future::join_all;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use tollgate_protocol::{
-    Descriptor, Network, ProbeStatus, Rate, Report, RosterRelay, RoutedPrefix,
+    Contact, Descriptor, Network, Params, ProbeStatus, Rate, Report, RosterRelay, RoutedPrefix,
 };
 
+use crate::dial_policy::may_dial;
+use crate::intake::Taken;
+use crate::limit::{Figure, Finding, Means};
+use crate::pool::SelectedMeasurers;
 use crate::round::ProbeRound;
 use crate::target::ProbeTarget;
 use crate::team::Team;
@@ -41,12 +46,12 @@ pub async fn make(round: &ProbeRound, probe: &PlannedProbe, deliver: impl FnOnce
         round.finish_routine_pull().await;
     }
     for target in &targets {
-        target.disclose_channels(round);
+        target.hand_over_channels(round);
     }
     deliver(reports);
 
-    sleep(Duration::from_millis(probe.linger_ms)).await;
-    join_all(targets.iter_mut().map(ProbeTarget::leave)).await;
+    let linger = Duration::from_millis(probe.linger_ms);
+    join_all(targets.iter_mut().map(|target| target.leave(linger))).await;
 }
 
 async fn measure<'a>(
@@ -83,7 +88,14 @@ async fn measure<'a>(
     // are not waited for again while others did.
     let nobody = !targets.iter().any(ProbeTarget::is_connected);
     let worth_trying = targets.iter_mut().filter(|target| nobody || target.is_connected());
-    join_all(worth_trying.map(ProbeTarget::connect)).await;
+    let connect = async |target: &mut ProbeTarget<'a>| {
+        target.connect().await;
+        // A relay that missed the first dial is pulled like any other.
+        if probe.pull.is_some() && target.fund_pull(round).await {
+            target.connect().await;
+        }
+    };
+    join_all(worth_trying.map(connect)).await;
     join_all(targets.iter_mut().map(ProbeTarget::open_stream)).await;
     if targets.iter().any(ProbeTarget::is_connected) {
         let pause = Duration::from_millis(plan::pause_ms(round.params()));
@@ -94,8 +106,13 @@ async fn measure<'a>(
     let Ok(room) = timeout_at(round.ends, selection.reserve(team.own_room(&present))).await else {
         return reports;
     };
-    let ceiling = room.ceiling + team.partners_link();
-    let link = selection.link() + team.partners_link();
+    if !present.is_empty() && Instant::now() >= round.ends {
+        // It may have waited for a halted ledger. Then the epoch is extended, and the allowance is still whole.
+        return reports;
+    }
+    let (link, partners) = (selection.link(), team.partners_link());
+    let lacks_partners = round.has_teams && link + partners < team_link(&probe.relays);
+    let means = Means { link, free: room.ceiling, partners, lacks_partners, is_on_plateau: false };
     let lease = async {
         if let Some(lease_ms) = probe.lease_ms {
             sleep(Duration::from_millis(lease_ms)).await;
@@ -103,63 +120,77 @@ async fn measure<'a>(
         }
         std::future::pending().await
     };
-    tokio::select! {
+    let findings = tokio::select! {
         biased;
-        read = fetch(round, probe, targets, ceiling, link) => reports.extend(read),
-        () = lease => {}
-    }
+        findings = fetch(round, probe, targets) => findings,
+        never = lease => never,
+    };
+    let means = Means { is_on_plateau: note_intake(round, &selection, targets), ..means };
+    reports.extend(means.reports(&findings).into_iter().map(|report| probe.report(report)));
     reports
 }
 
-/// Makes the short probes and any pull. `ceiling` is how much of the `link` was free when they began.
+/// Makes the short probes and any pull.
 async fn fetch(
     round: &ProbeRound,
     probe: &PlannedProbe,
     targets: &mut [ProbeTarget<'_>],
-    ceiling: Rate,
-    link: Rate,
-) -> Vec<Report> {
+) -> Vec<Finding> {
     let probing = watch::Sender::new(targets.len());
     let probes = targets.iter_mut().map(async |target| {
-        let report = target.probe(round).await;
+        let figure = target.probe(round).await;
         probing.send_modify(|left| *left -= 1);
         if probe.pull.is_some() {
             target.keep_busy_until(round, probing.subscribe().wait_for(|left| *left == 0)).await;
         }
-        report
+        Finding { relay: target.relay, probe: figure, pull: None }
     });
-    let probed = join_all(probes).await;
-    let window = pull_window(round.params());
-    let mut pulled = vec![None; targets.len()];
-    if probe.pull.is_some() && Instant::now() + window <= round.ends {
-        // One moment and one length for all, so that relays on one link cannot take turns with it.
-        pulled = join_all(targets.iter_mut().map(|target| target.pull(round))).await;
-    }
-    let was_full = fills(probed.iter().flatten().map(|report| report.bps).sum(), ceiling);
-    let was_pull_full = fills(pulled.iter().flatten().copied().sum(), link);
-    let lacks_partners = round.has_teams && link < team_link(&probe.relays);
-    if was_pull_full {
-        // A low figure is then the prober's own rate. It would only outvote pulls by faster ones.
-        for (ProbeTarget { relay, .. }, pull_bps) in targets.iter().zip(&mut pulled) {
-            pull_bps.take_if(|rate| !relay.newcomer && *rate < relay.expected);
+    let mut findings = join_all(probes).await;
+    if probe.pull.is_some() {
+        for (finding, pulled) in findings.iter_mut().zip(pull(round, targets).await) {
+            finding.pull = Some(pulled);
         }
     }
-    let mut reports = Vec::new();
-    for (report, mut pull_bps) in probed.into_iter().zip(pulled) {
-        let Some(mut report) = report else { continue };
-        if was_full && report.status == ProbeStatus::Measured {
-            report.status = ProbeStatus::ProberLimited;
-        }
-        if let Some(pull) =
-            pull_bps.as_mut().filter(|_| was_full && was_pull_full && lacks_partners)
-        {
-            // Equal figures tell the ledger that both were cut, so it orders more pulls if whole teams read higher.
-            report.bps = report.bps.min(*pull);
-            *pull = report.bps;
-        }
-        reports.push(probe.report(Report { pull_bps, ..report }));
+    findings
+}
+
+/// Pulls at one moment and for one length from all, so that relays on one link cannot take turns with it.
+async fn pull(round: &ProbeRound, targets: &mut [ProbeTarget<'_>]) -> Vec<Figure> {
+    let lengths = targets.iter().map(|target| target.affordable_pull_ms(round.params()));
+    let pull_ms = lengths.fold(round.params().pull_ms, u64::min);
+    let params = Params { pull_ms, ..round.params().clone() };
+    if Instant::now() + pull_window(&params) > round.ends {
+        return vec![Figure::missed(); targets.len()];
     }
-    reports
+    let mut pulls = pin!(join_all(targets.iter_mut().map(|target| target.pull(round, &params))));
+    let (pulled, was_cut_off) = tokio::select! {
+        biased;
+        pulled = &mut pulls => (pulled, false),
+        () = round.until_cut_off() => (pulls.await, true),
+    };
+    let figure =
+        |(figure, was_silent)| if was_silent && was_cut_off { Figure::missed() } else { figure };
+    pulled.into_iter().map(figure).collect()
+}
+
+/// Notes what each machine got from a prefix, and says whether one is on a plateau under what was due to it there.
+fn note_intake(round: &ProbeRound, selection: &SelectedMeasurers, targets: &[ProbeTarget]) -> bool {
+    let Some(tag) = targets.first().map(|target| target.relay.tag) else { return false };
+    let mut is_on_plateau = false;
+    for machine in &selection.0 {
+        let [mut got, mut expected, mut due] = [Rate::ZERO; 3];
+        for target in targets {
+            let Some((rate, share)) = target.intake(machine) else { continue };
+            got += rate;
+            expected += share;
+            // What is expected of a newcomer is only its own word.
+            due += if target.relay.newcomer { Rate::ZERO } else { share };
+        }
+        machine.intake.note(tag, Taken { epoch: round.epoch(), got, due: due.min(machine.link) });
+        let plateau = machine.intake.plateau(Some(tag));
+        is_on_plateau |= plateau.is_some_and(|rate| !fills(rate, expected.min(machine.link)));
+    }
+    is_on_plateau
 }
 
 /// Whether a reading is so near what the prober could take in that it is only a floor.
@@ -177,9 +208,41 @@ pub fn check(
     let certificate = descriptor.prefix.as_ref().ok_or(ProbeStatus::WrongAddress)?;
     let prefix = certificate.verify(network).ok();
     let is_there = prefix == Some(&RoutedPrefix::of(descriptor.contact.address.ip()));
-    if is_there && certificate.tag() == relay.tag {
+    let Contact { address, via, .. } = descriptor.contact;
+    let may_call = via.is_none_or(|via| may_dial(via.address.ip(), address.ip()));
+    if is_there && may_call && certificate.tag() == relay.tag {
         Ok(descriptor)
     } else {
         Err(ProbeStatus::WrongAddress)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tollgate_protocol::testing::Authority;
+    use tollgate_protocol::{BridgeSecret, Digest, RelayId, Rendezvous};
+
+    use super::*;
+
+    #[test]
+    fn a_public_relay_is_not_called_by_way_of_a_private_rendezvous() {
+        let authority = Authority::default();
+        let address = ([11, 0, 0, 1], 443).into();
+        let prefix = authority.certify(RoutedPrefix::of([11, 0, 0, 1].into()));
+        let listed = RosterRelay::new(RelayId([1; 32]), Rate::mbps(10), prefix.tag());
+        let is_taken = |via: [u8; 4]| {
+            let (relay, pin, disguise) = (listed.id, Digest::ZERO, Default::default());
+            let bridge_secret = BridgeSecret(Digest::ZERO.prefix());
+            let via =
+                Rendezvous { relay, address: (via, 443).into(), pin, bridge_secret, disguise };
+            let contact = Contact { relay, address, pin, bridge_secret, disguise, via: Some(via) };
+            let descriptor =
+                Descriptor { contact, exit: None, prefix: Some(prefix.clone()), serial: 1 };
+            check(authority.network(), &listed, Some(descriptor)).is_ok()
+        };
+        assert_eq!(
+            [[12, 0, 0, 1], [127, 0, 0, 1], [10, 0, 0, 1]].map(is_taken),
+            [true, false, false]
+        );
     }
 }

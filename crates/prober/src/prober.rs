@@ -90,6 +90,7 @@ fn launch(
         source: config.source,
         signed: hooks.signed,
         partnering: Default::default(),
+        contacts: Default::default(),
         conduct,
         status,
         stop,

@@ -1,21 +1,23 @@
 //! What the probes of one pass share: the clock, the directory's answers and the wallet.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::IpAddr;
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::{Barrier, OnceCell};
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tollgate_protocol::{
-    Contact, Descriptor, Draw, Epoch, Lottery, LotteryTicket, Network, Params, RelayId,
-    RosterRelay, Transaction,
+    ChannelTerms, Contact, Descriptor, Draw, Epoch, Lottery, LotteryTicket, Network, Params,
+    RelayId, RosterRelay, Transaction,
 };
 use tollgate_transport::Funding;
 use tollgate_uplink::{Backoff, CallError};
 use tollgate_wallet::{ChannelSize, WalletError};
 
+use crate::channels::SpareChannels;
 use crate::state::{ChannelUse, ProberState};
 use crate::timers;
 use crate::{Plan, PullKind, UndisclosedChannels, probe};
@@ -25,13 +27,14 @@ pub struct ProbeRound {
     pub prober: Arc<ProberState>,
     /// The channels that its probes have finished with.
     pub undisclosed: UndisclosedChannels,
+    /// Shared with the epoch's other passes.
+    pub spare: Arc<SpareChannels>,
     /// The relays that it has begun to fetch from, whether or not a report came of that.
     pub fetched_from: Mutex<BTreeSet<RelayId>>,
     /// After this no byte may be fetched.
     pub ends: Instant,
     /// Whether the network's version lets a prober invite partners.
     pub has_teams: bool,
-    pub contacts: crate::team::Contacts,
     draw: Arc<Draw>,
     /// Where the plan's times count from: an epoch's length before its end.
     start: Instant,
@@ -51,16 +54,17 @@ impl ProbeRound {
         span: Range<Instant>,
         plan: &Plan,
         has_teams: bool,
+        spare: Arc<SpareChannels>,
     ) -> Self {
         let relays = plan.probes.iter().flat_map(|probe| &probe.relays).map(|relay| relay.id);
         let routine = plan.probes.iter().filter(|probe| probe.pull == Some(PullKind::Routine));
         Self {
             prober,
             undisclosed: UndisclosedChannels::default(),
+            spare,
             fetched_from: Mutex::default(),
             ends: span.end,
             has_teams,
-            contacts: Default::default(),
             draw,
             start: span.start,
             relays: relays.collect(),
@@ -121,6 +125,14 @@ impl ProbeRound {
         relays.iter().map(|relay| find(relay.id)).collect()
     }
 
+    /// The address of one of these relays that is where its tag says.
+    pub async fn address_of_any(&self, relays: &[RosterRelay]) -> Option<IpAddr> {
+        let network = self.prober.uplink.network();
+        let mut located = relays.iter().zip(self.locate(relays).await);
+        let found = located.find_map(|(relay, found)| probe::check(network, relay, found?).ok());
+        Some(found?.contact.address.ip())
+    }
+
     /// Where a relay is now, if that is in its prefix. It may have changed its port, secret or rendezvous.
     pub async fn relocate(&self, relay: &RosterRelay) -> Option<Contact> {
         let found =
@@ -135,6 +147,21 @@ impl ProbeRound {
         timeout(timers::LEDGER_ALIVE, account).await.is_ok_and(|answer| answer.is_ok())
     }
 
+    /// Returns once no validator has answered for a while, though they need no quorum for that.
+    pub async fn until_cut_off(&self) {
+        let uplink = self.prober.uplink.with_hedge_delay(timers::LEDGER_ALIVE / 4);
+        let answer = async || {
+            let mut backoff = Backoff::default();
+            while uplink.tip().await.is_err() {
+                backoff.pause().await;
+            }
+        };
+        sleep(timers::STALL).await;
+        while timeout(timers::LEDGER_ALIVE, answer()).await.is_ok() {
+            sleep(timers::STALL).await;
+        }
+    }
+
     /// Opens a channel, trying for as long as the epoch lasts.
     ///
     /// The ledger gives a probe back only within the allowance of the epoch in which its channel opened.
@@ -145,7 +172,7 @@ impl ProbeRound {
         relay: RelayId,
         size: ChannelSize,
         used_for: ChannelUse,
-    ) -> Option<Funding> {
+    ) -> Option<(Funding, ChannelTerms)> {
         let is_allowed = |epoch| matches!(used_for, ChannelUse::FirstHop) || epoch == self.epoch();
         let mut backoff = Backoff::default();
         while self.prober.uplink.latest().is_none_or(|tip| is_allowed(tip.epoch)) {
@@ -156,9 +183,12 @@ impl ProbeRound {
                 Err(WalletError::Ledger(CallError::Refused(_))) => return None,
                 Err(_) => backoff.pause().await,
                 Ok(funding) => {
-                    let state = funding.proof.unverified().result.channel(funding.key.id())?;
-                    let opened_in = self.params().opening(state.terms.expires);
-                    return is_allowed(opened_in).then_some(funding);
+                    let terms = funding.proof.unverified().result.channel(funding.key.id())?.terms;
+                    let opened_in = self.params().opening(terms.expires);
+                    // The wallet answers first with what an earlier epoch ordered, and did not wait for.
+                    if opened_in >= self.epoch() || is_allowed(opened_in) {
+                        return is_allowed(opened_in).then_some((funding, terms));
+                    }
                 }
             }
         }

@@ -32,6 +32,7 @@ pub(crate) struct ProberState {
     /// Told of each total that is signed for a partner.
     pub signed: Option<tollgate_transport::ReceiptObserver>,
     pub partnering: crate::team::Partnering,
+    pub contacts: crate::team::Contacts,
     pub conduct: Arc<dyn Conduct>,
     pub status: Status,
     pub stop: CancellationToken,

@@ -3,26 +3,24 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use tokio::sync::watch;
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tollgate_protocol::{
-    ByteCount, ChannelId, Contact, Descriptor, Params, PriorityClaim, ProbeStatus, Rate, Report,
-    Reports, RosterRelay, Signed,
+    ByteCount, ChannelId, Descriptor, Params, PriorityClaim, ProbeStatus, Rate, Reports,
+    RosterRelay, Signed,
 };
-use tollgate_transport::Funding;
-use tollgate_wallet::ChannelSize;
 
+use crate::channels::{Holder, MAX_CHANNELS, Need, PaidChannel, top_ups};
 use crate::fault::Fault;
-use crate::measurer::{ChannelUsage, ClaimWhen, Fetched, Flow, Limits, ProbeJob, RelayChannel};
+use crate::limit::Figure;
+use crate::measurer::{ClaimWhen, Fetched, Flow, Limits, ProbeJob, RelayChannel};
 use crate::paid_flow::{Member, PaidFlow, Step, share};
 use crate::pool::{Machine, SelectedMeasurers};
 use crate::round::ProbeRound;
 use crate::short_probe::{self, ShortProbe};
 use crate::state::ChannelUse;
 use crate::team::{Partner, Takeover, Tally, Team};
-use crate::timers;
 use crate::trace::pull_window;
-use crate::{PlannedProbe, ProbeNotice, Trace, plan};
+use crate::{PlannedProbe, ProbeNotice, Trace, plan, standstill, timers};
 
 /// A relay, and a flow to it from each machine of the selection and from each partner.
 pub struct ProbeTarget<'a> {
@@ -36,10 +34,21 @@ pub struct ProbeTarget<'a> {
     absent: Vec<Rate>,
     /// The largest fetch of the probe, for one flow to take its share of.
     largest: ByteCount,
-    /// A channel for the pull could not be opened.
-    lacks_money: bool,
+    pull_funds: PullFunds,
+    /// Whether a short probe has begun, after which the allowance has no room for another.
+    has_fetched: bool,
     /// A machine of the selection has no flow, so the others fetch too little.
     lacks_flow: bool,
+}
+
+/// Where the channels for a pull stand.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum PullFunds {
+    /// A relay that has not answered gets none, since they could stay locked for days.
+    Unopened,
+    Open,
+    /// One could not be opened.
+    Lacking,
 }
 
 impl<'a> ProbeTarget<'a> {
@@ -60,30 +69,31 @@ impl<'a> ProbeTarget<'a> {
         let whole = own_weight + team.partners_link();
         let heaviest = team.partners.iter().map(|partner| partner.weight).max();
         let reduced = whole - heaviest.unwrap_or_default();
-        // Of one prober's claims, a relay of version 3 serves the last connection first. That must be the lead's,
-        // since partners count only in proportion to it.
-        let has_partners_connected = watch::Sender::new(false);
         let own = selection.0.iter().map(|&machine| {
             let weight = machine.link.part(own_weight, selection.link());
-            let turn = has_partners_connected.subscribe();
             let weights = [weight, whole, reduced];
-            Self::open_flow(round, probe, &relay, &descriptor, machine, weights, turn)
+            Self::open_flow(round, probe, &relay, &descriptor, machine, weights)
         });
         let partners = team.partners.iter().map(|partner| {
             Self::open_partners_flow(round, probe, &relay, &descriptor, partner, whole)
         });
-        let partners = async {
-            let flows = join_all(partners).await;
-            has_partners_connected.send_replace(true);
-            flows
-        };
-        let (own, partners) = tokio::join!(join_all(own), partners);
+        let (own, partners) = tokio::join!(join_all(own), join_all(partners));
         let mut flows = Vec::from_iter(own.into_iter().flatten());
         let lacks_flow = flows.is_empty() || flows.len() < selection.0.len();
         let absent = team.partners.iter().zip(&partners).filter(|(_, flow)| flow.is_none());
         let absent = absent.map(|(partner, _)| partner.weight).collect();
         flows.extend(partners.into_iter().flatten());
-        Self { relay, flows, whole, reduced, absent, largest, lacks_money: false, lacks_flow }
+        Self {
+            relay,
+            flows,
+            whole,
+            reduced,
+            absent,
+            largest,
+            pull_funds: PullFunds::Unopened,
+            has_fetched: false,
+            lacks_flow,
+        }
     }
 
     async fn open_partners_flow(
@@ -96,14 +106,15 @@ impl<'a> ProbeTarget<'a> {
     ) -> Option<PaidFlow<'a>> {
         let weight = partner.weight;
         let need = |with_pull| share(relay.allowance(round.params(), with_pull), weight, whole);
-        let (payment, funds, claim) = first_channel(round, descriptor, need(false)).await?;
-        let channel = ChannelUsage::new(payment.key.clone());
+        let (channel, claim) =
+            first_channel(round, descriptor, Holder::Partner, need(false)).await?;
+        let payment = channel.payment.clone();
         let most = need(probe.pull.is_some());
         let due = round.at(probe.open_ms).max(Instant::now());
         let Some((flow, account)) =
             partner.begin(&round.prober, descriptor, payment, claim, most).await
         else {
-            channel.disclose(&round.undisclosed);
+            round.spare.put(Holder::Partner, channel);
             return None;
         };
         let mut paid = PaidFlow {
@@ -113,9 +124,9 @@ impl<'a> ProbeTarget<'a> {
             weight,
             contact: descriptor.contact.clone(),
             channels: vec![channel],
+            given: 1,
             hop_channel: None,
-            funds,
-            top_up: None,
+            best: Rate::ZERO,
         };
         // The wait for its answer counts too.
         account.patience.spend(due.elapsed());
@@ -130,17 +141,16 @@ impl<'a> ProbeTarget<'a> {
         descriptor: &Descriptor,
         machine: &'a Machine,
         [weight, whole, reduced]: [Rate; 3],
-        mut may_connect: watch::Receiver<bool>,
     ) -> Option<PaidFlow<'a>> {
         let prober = &round.prober;
         let need =
             |with_pull, team| share(relay.allowance(round.params(), with_pull), weight, team);
-        let (payment, funds, claim) = first_channel(round, descriptor, need(false, whole)).await?;
-        let channel = ChannelUsage::new(payment.key.clone());
+        let (channel, claim) =
+            first_channel(round, descriptor, Holder::Own, need(false, whole)).await?;
+        let payment = channel.payment.clone();
         let mut job =
             ProbeJob { relay: payment, exit: descriptor.exit.is_some(), first_hop: None, claim };
         let hop_bytes = need(probe.pull.is_some(), reduced);
-        may_connect.wait_for(|&may| may).await.ok();
         let mut begun = begin(round, machine, &job, hop_bytes).await;
         if let Some(failed) = &mut begun
             && failed.round_trip == Err(Fault::Relay(ProbeStatus::Unreachable))
@@ -155,7 +165,7 @@ impl<'a> ProbeTarget<'a> {
             begun = begin(round, machine, &job, hop_bytes).await;
         }
         let Some(Begun { flow, hop_channel, round_trip }) = begun else {
-            channel.disclose(&round.undisclosed);
+            round.spare.put(Holder::Own, channel);
             return None;
         };
         Some(PaidFlow {
@@ -164,38 +174,42 @@ impl<'a> ProbeTarget<'a> {
             weight,
             contact: job.relay.contact,
             channels: vec![channel],
+            given: 1,
             hop_channel,
-            funds,
-            top_up: None,
+            best: Rate::ZERO,
             round_trip,
         })
     }
 
-    /// Opens the second channels that a pull needs. They are attached at the next [`Self::connect`].
-    pub async fn fund_pull(&mut self, round: &ProbeRound) {
-        if !self.is_connected() {
-            return;
+    /// Opens the further channels that a pull needs, once the relay has answered, and says whether it has just opened
+    /// any. They are attached at the next [`Self::connect`].
+    pub async fn fund_pull(&mut self, round: &ProbeRound) -> bool {
+        if !self.is_connected() || self.pull_funds != PullFunds::Unopened {
+            return false;
         }
         let allowance = self.relay.allowance(round.params(), true);
-        // A partner may yet be let in, once it can show the claim.
-        let flows = self.flows.iter_mut().filter(|paid| paid.round_trip.is_ok() || !paid.is_own());
-        let funded = flows.map(async |paid| {
-            let missing = share(allowance, paid.weight, self.reduced)
-                .min(allowance)
-                .saturating_sub(paid.funds);
-            if missing > ByteCount::ZERO {
-                let (payment, funds) =
-                    pay(round, &paid.contact, missing, ChannelUse::Probe).await?;
-                let channel = payment.key.id();
-                let notice = ProbeNotice { epoch: round.epoch(), relay: self.relay.id, channel };
-                round.prober.conduct.before_probe(&notice);
-                paid.channels.push(ChannelUsage::new(payment.key.clone()));
-                paid.funds += funds;
-                paid.top_up = Some(payment);
-            }
-            Some(())
+        let need = |paid: &PaidFlow| Need {
+            weight: paid.weight,
+            funds: paid.funds(),
+            wanted: share(allowance, paid.weight, self.reduced).min(allowance),
+        };
+        let most = MAX_CHANNELS.saturating_sub(self.flows.len());
+        let planned = top_ups(round.params(), self.flows.iter().map(need).collect(), most);
+        let opening = planned.iter().map(|&(place, bytes)| {
+            let paid = &self.flows[place];
+            round.probe_channel(&paid.contact, paid.holder(), bytes)
         });
-        self.lacks_money = join_all(funded).await.contains(&None);
+        let opened = join_all(opening).await;
+        self.pull_funds = PullFunds::Open;
+        for (&(place, _), channel) in planned.iter().zip(opened) {
+            let Some(channel) = channel else {
+                self.pull_funds = PullFunds::Lacking;
+                continue;
+            };
+            notify(round, &channel);
+            self.flows[place].channels.push(channel);
+        }
+        !planned.is_empty()
     }
 
     /// Whether any of the prober's own machines is.
@@ -223,17 +237,18 @@ impl<'a> ProbeTarget<'a> {
             let timeout_ms = timeout.as_millis() as u64;
             let limits =
                 Limits { size: ByteCount::ZERO, largest, timeout_ms, claim: ClaimWhen::Never };
-            let opened = step.take(paid.account(), paid.fetch(limits)).await;
-            if let Some(fault) = opened.map_or(Some(Fault::Partner), |opened| opened.fault) {
+            let opened = step.take(paid.account(), paid.open_stream(limits)).await;
+            if let Some(fault) = opened.unwrap_or(Some(Fault::Partner)) {
                 paid.round_trip = Err(fault);
             }
         });
         join_all(opening).await;
     }
 
-    /// Makes a short probe. It gives no report if the fault for getting nothing is the prober's.
-    pub async fn probe(&mut self, round: &ProbeRound) -> Option<Report> {
+    /// Makes a short probe.
+    pub async fn probe(&mut self, round: &ProbeRound) -> Figure {
         if self.is_connected() {
+            self.has_fetched = true;
             round.fetched_from.lock().insert(self.relay.id);
         }
         let link = self.flows.iter().map(|paid| paid.weight).sum();
@@ -248,33 +263,44 @@ impl<'a> ProbeTarget<'a> {
             let fetched = self.fetch(round, size, timeouts, claim).await;
             claim = ClaimWhen::Now;
             fault = fetched.fault;
+            let round_trip = self.round_trip();
+            let rate_of = |trace: &Trace| match fetched.is_whole {
+                true => trace.peak_rate(expected, round_trip),
+                false => trace.mean_rate(timeout),
+            };
+            self.note_rates(&fetched, rate_of);
+            let reading = fetched.tally.read(expected, rate_of);
             if fetched.is_whole {
-                let round_trip = self.round_trip();
-                let reading =
-                    fetched.tally.read(expected, |trace| trace.peak_rate(expected, round_trip));
                 is_short_handed |= reading.is_short_handed;
                 probe.record(size, reading.bps);
             } else if Instant::now() >= round.ends {
                 // The epoch ended. A score is better withheld than made of such figures.
                 fault = Some(Fault::Prober);
             } else {
-                let reading = fetched.tally.read(expected, |trace| trace.mean_rate(timeout));
                 probe.record(size, reading.bps);
                 break;
             }
         }
         let bps = probe.reading().min(self.relay.ceiling());
-        let status = match fault {
-            None if is_short_handed && bps < short_probe::confirming(expected) => {
-                ProbeStatus::ProberLimited
-            }
-            None => ProbeStatus::Measured,
-            Some(Fault::Relay(status)) => return Some(Report::failed(self.relay.id, status)),
-            Some(_) if bps == Rate::ZERO => return None,
-            // A floor does the relay more good than silence, which counts as zero.
-            Some(_) => ProbeStatus::ProberLimited,
-        };
-        Some(Report { relay: self.relay.id, bps, status, pull_bps: None })
+        Figure {
+            bps,
+            own_bps: self.flows.iter().map(|paid| paid.best).sum(),
+            fault,
+            is_short_handed: is_short_handed && bps < short_probe::confirming(expected),
+        }
+    }
+
+    fn note_rates(&mut self, fetched: &TeamFetch, rate_of: impl Fn(&Trace) -> Rate) {
+        for (paid, trace) in self.flows.iter_mut().filter(|paid| paid.is_own()).zip(&fetched.own) {
+            paid.best = paid.best.max(rate_of(trace));
+        }
+    }
+
+    /// The best rate that one of the prober's machines has had from the relay, and its share of the expected rate.
+    pub fn intake(&self, machine: &Machine) -> Option<(Rate, Rate)> {
+        let is_its = |paid: &&PaidFlow| matches!(paid.member, Member::Own(own) if std::ptr::eq(own, machine));
+        let paid = self.flows.iter().find(is_its).filter(|paid| paid.best > Rate::ZERO)?;
+        Some((paid.best, self.relay.expected.part(paid.weight, self.whole)))
     }
 
     /// Fetches a byte now and then. A relay takes a pause of 2 s for the end of a download, so a slow
@@ -290,13 +316,27 @@ impl<'a> ProbeTarget<'a> {
         }
     }
 
-    /// Makes a long pull. It gives no figure if a fault of the prober's own spoiled it.
-    pub async fn pull(&mut self, round: &ProbeRound) -> Option<Rate> {
-        let params = round.params();
-        if self.lacks_money {
-            return None;
+    /// For how long its channels can pay for a pull. Only at several Gbps is that less than the whole length.
+    pub fn affordable_pull_ms(&self, params: &Params) -> u64 {
+        if self.pull_funds != PullFunds::Open {
+            return params.pull_ms;
         }
-        let size = self.relay.pull_bytes(params).min(self.affordable());
+        let whole = |paid: &PaidFlow| share(paid.payload_funds(), self.whole, paid.weight);
+        let funds = self.flows.iter().map(whole).min().unwrap_or_default();
+        let affordable = funds.saturating_sub(self.relay.probe_bytes());
+        let size = self.relay.pull_bytes(params);
+        if affordable >= size {
+            return params.pull_ms;
+        }
+        (params.pull_ms.saturating_mul(affordable.0) / size.0).max(1)
+    }
+
+    /// Makes a long pull of the length that `params` give. It also says whether bytes stopped coming for a while.
+    pub async fn pull(&mut self, round: &ProbeRound, params: &Params) -> (Figure, bool) {
+        if self.pull_funds == PullFunds::Lacking {
+            return (Figure::missed(), false);
+        }
+        let size = self.relay.pull_bytes(params);
         // With no pause to earn it priority, a pull would find only a user's share of a rise.
         let may_have_risen =
             self.relay.pulls > 0 && self.relay.claim.0 / 5 * 4 > self.relay.expected.0;
@@ -307,13 +347,19 @@ impl<'a> ProbeTarget<'a> {
         } else {
             self.claim_if_slow(params)
         };
-        let fetched = self.fetch_pull(round, size, claim).await;
-        // A partner that lagged is no excuse, since a relay can starve one.
-        match fetched.fault {
-            None => Some(fetched.tally.sustained(params, size, self.relay.expected).bps),
-            Some(Fault::Relay(_)) => Some(Rate::ZERO),
-            Some(_) => None,
-        }
+        let window = pull_window(params);
+        let fetched = self.fetch_pull(round, size, window, claim).await;
+        self.note_rates(&fetched, |trace| trace.mean_rate(window));
+        let (own, _) = &fetched.tally.lead;
+        let figure = Figure {
+            bps: fetched.tally.sustained(params, size, self.relay.expected).bps,
+            own_bps: own.mean_rate(window),
+            fault: fetched.fault,
+            // A partner that lagged is no excuse, since a relay can starve one.
+            is_short_handed: false,
+        };
+        let took = if fetched.is_whole { Duration::ZERO } else { window };
+        (figure, own.longest_silence(took) > timers::LEDGER_ALIVE)
     }
 
     /// A fetch claims priority once it has run slow for longer than a short probe should take: the
@@ -334,13 +380,6 @@ impl<'a> ProbeTarget<'a> {
 
     fn round_trip(&self) -> Duration {
         self.flows.iter().filter_map(|paid| paid.round_trip.ok()).max().unwrap_or_default()
-    }
-
-    /// The largest pull whose every share its flow can pay for, after a short probe and the origin's framing.
-    fn affordable(&self) -> ByteCount {
-        let whole = |paid: &PaidFlow| share(paid.payload_funds(), self.whole, paid.weight);
-        let funds = self.flows.iter().map(whole).min().unwrap_or_default();
-        funds.saturating_sub(self.relay.probe_bytes())
     }
 
     /// How long partners get for a try of this size. One that stalls must not hold up the team.
@@ -368,7 +407,7 @@ impl<'a> ProbeTarget<'a> {
             let fetched = step.take(paid.account(), paid.fetch_in(latency, limits)).await;
             fetched.unwrap_or(Fetched::nothing(Fault::Partner))
         });
-        let fetched = join_all(fetches).await;
+        let fetched = standstill::watch(join_all(fetches)).await;
         self.add_up(round, size, fetched)
     }
 
@@ -377,9 +416,9 @@ impl<'a> ProbeTarget<'a> {
         &mut self,
         round: &ProbeRound,
         size: ByteCount,
+        window: Duration,
         claim: ClaimWhen,
     ) -> TeamFetch {
-        let window = pull_window(round.params());
         let latency = self.latency();
         let mut takeover = Takeover::default();
         for paid in self.flows.iter().filter(|paid| !paid.is_own()) {
@@ -410,7 +449,7 @@ impl<'a> ProbeTarget<'a> {
             let second = paid.fetch(Limits { size, timeout_ms, ..limits }).await;
             Fetched { trace: Trace::sum([&first.trace, &second.trace.delayed(delay)]), ..first }
         });
-        let fetched = join_all(fetches).await;
+        let fetched = standstill::watch(join_all(fetches)).await;
         self.add_up(round, size, fetched)
     }
 
@@ -419,14 +458,20 @@ impl<'a> ProbeTarget<'a> {
         self.flows.iter().map(|paid| paid.flow.latency()).max().unwrap_or_default()
     }
 
-    /// `fetched` is in the order of the flows.
-    fn add_up(&self, round: &ProbeRound, size: ByteCount, fetched: Vec<Fetched>) -> TeamFetch {
+    /// `fetched` is in the order of the flows. A lead that `stood_still` has paid no partner, and cannot place its hosts' traces.
+    fn add_up(
+        &self,
+        round: &ProbeRound,
+        size: ByteCount,
+        (fetched, stood_still): (Vec<Fetched>, bool),
+    ) -> TeamFetch {
         let (own, partners): (Vec<_>, Vec<_>) =
             self.flows.iter().zip(fetched).partition(|(paid, _)| paid.is_own());
         let trace = Trace::sum(own.iter().map(|(_, flow)| &flow.trace));
         round.prober.status.fetched(round.epoch(), trace.bytes());
         let faults = own.iter().filter_map(|(_, flow)| flow.fault);
         let fault = faults.chain(self.lacks_flow.then_some(Fault::Prober)).max();
+        let fault = if stood_still { Some(Fault::Prober) } else { fault };
         let is_whole = !own.is_empty() && own.iter().all(|(_, flow)| flow.is_whole);
         let partners = partners.into_iter().map(|(paid, flow)| (flow.trace, paid.weight));
         let absent = self.absent.iter().map(|&weight| (Trace::default(), weight));
@@ -434,7 +479,8 @@ impl<'a> ProbeTarget<'a> {
         let own_weight = self.whole - partners.iter().map(|&(_, weight)| weight).sum();
         let tally = Tally { lead: (trace, own_weight), partners };
         tracing::trace!(target: "traces", relay = %self.relay.id, size = size.0, ?fault, ?tally);
-        TeamFetch { tally, fault, is_whole }
+        let own = own.into_iter().map(|(_, flow)| flow.trace).collect();
+        TeamFetch { tally, own, fault, is_whole }
     }
 
     /// Ends the fetching, and notes how far its channels are used.
@@ -442,11 +488,15 @@ impl<'a> ProbeTarget<'a> {
         join_all(self.flows.iter_mut().map(|paid| paid.finish(round))).await;
     }
 
-    /// Hands its channels over to be disclosed as probes, and gives back those to a first hop.
-    pub fn disclose_channels(&self, round: &ProbeRound) {
+    /// Hands its channels over to be disclosed as probes, or kept for another try, and gives back those to a first hop.
+    pub fn hand_over_channels(&self, round: &ProbeRound) {
         for paid in &self.flows {
             for channel in &paid.channels {
-                channel.disclose(&round.undisclosed);
+                if self.has_fetched {
+                    channel.usage.disclose(&round.undisclosed);
+                } else {
+                    round.spare.put(paid.holder(), channel.clone());
+                }
             }
             if let Some(id) = paid.hop_channel {
                 round.prober.wallet.give_back(id);
@@ -454,7 +504,11 @@ impl<'a> ProbeTarget<'a> {
         }
     }
 
-    pub async fn leave(&mut self) {
+    /// Lingers for so long, like any user, and leaves. Channels that are kept for another try are let go at once.
+    pub async fn leave(&mut self, linger: Duration) {
+        if self.has_fetched {
+            sleep(linger).await;
+        }
         join_all(self.flows.iter_mut().map(|paid| paid.flow.leave())).await;
     }
 }
@@ -462,6 +516,8 @@ impl<'a> ProbeTarget<'a> {
 /// What came of a fetch on all of a target's flows.
 struct TeamFetch {
     tally: Tally,
+    /// The trace of each of the prober's own machines.
+    own: Vec<Trace>,
     /// Of the prober's own machines. A partner's word never fails a relay.
     fault: Option<Fault>,
     /// Likewise.
@@ -498,7 +554,8 @@ async fn begin(
     let hops = round.prober.first_hops.towards(job.relay.contact.relay);
     let mut has_paid_a_hop = false;
     for hop in &hops {
-        let Some((payment, _)) = pay(round, &hop.contact, hop_bytes, ChannelUse::FirstHop).await
+        let Some(PaidChannel { payment, .. }) =
+            round.pay(&hop.contact, hop_bytes, ChannelUse::FirstHop).await
         else {
             continue;
         };
@@ -523,34 +580,26 @@ async fn begin(
     attempt(None).await.ok()
 }
 
-/// Opens a flow's first channel, says what it can pay for, and signs its claim of priority. It is the same with a pull
-/// as without, so it tells the relay nothing.
+/// Gets a flow's first channel, and signs its claim of priority. It is the same with a pull as without, so it tells the
+/// relay nothing.
 async fn first_channel(
     round: &ProbeRound,
     Descriptor { contact, .. }: &Descriptor,
+    holder: Holder,
     bytes: ByteCount,
-) -> Option<(RelayChannel, ByteCount, Signed<PriorityClaim>)> {
+) -> Option<(PaidChannel, Signed<PriorityClaim>)> {
     let prober = &round.prober;
-    let (payment, funds) = pay(round, contact, bytes, ChannelUse::Probe).await?;
-    let epoch = round.epoch();
-    let channel = payment.key.id();
-    prober.conduct.before_probe(&ProbeNotice { epoch, relay: contact.relay, channel });
-    let claim = PriorityClaim { epoch, channel };
-    Some((payment, funds, Signed::new(prober.uplink.network().id(), &prober.key, claim)))
+    let channel = round.probe_channel(contact, holder, bytes).await?;
+    notify(round, &channel);
+    let claim = PriorityClaim { epoch: round.epoch(), channel: channel.payment.key.id() };
+    Some((channel, Signed::new(prober.uplink.network().id(), &prober.key, claim)))
 }
 
-/// Opens a channel of a usual size for so many bytes, or the largest, and says what it can pay for.
-async fn pay(
-    round: &ProbeRound,
-    contact: &Contact,
-    bytes: ByteCount,
-    used_for: ChannelUse,
-) -> Option<(RelayChannel, ByteCount)> {
-    let Params { open_fee, .. } = *round.params();
-    let size = ChannelSize::covering(bytes + open_fee.buys()).max(ChannelSize::FIRST);
-    let Funding { key, proof, .. } = round.open_channel(contact.relay, size, used_for).await?;
-    Some((
-        RelayChannel { contact: contact.clone(), key, proof },
-        size.value().saturating_sub(open_fee).buys(),
-    ))
+fn notify(round: &ProbeRound, PaidChannel { payment, .. }: &PaidChannel) {
+    let notice = ProbeNotice {
+        epoch: round.epoch(),
+        relay: payment.contact.relay,
+        channel: payment.key.id(),
+    };
+    round.prober.conduct.before_probe(&notice);
 }

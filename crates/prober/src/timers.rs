@@ -4,6 +4,8 @@
 
 use std::time::Duration;
 
+use tollgate_protocol::Params;
+
 // Relays.
 
 /// For a connection and its first round trip. A user would have gone elsewhere by then.
@@ -24,8 +26,10 @@ pub const MEASURER_JOB: Duration = CONNECT.saturating_mul(2).saturating_add(MEAS
 pub const MEASURER_RETRY: Duration = Duration::from_secs(10);
 /// For a stream to one origin, before the next is tried beside it.
 pub const NEXT_ORIGIN: Duration = Duration::from_secs(2);
-/// A fetch that ends after so long a silence has failed. One that ends so much too late was suspended.
+/// A fetch that ends after so long a silence has failed.
 pub const STALL: Duration = Duration::from_secs(1);
+/// A machine whose timer is so late has stood still.
+pub const STANDSTILL: Duration = Duration::from_millis(250);
 /// A measurer takes a prober that has said nothing for longer than any epoch to be gone.
 pub const SILENT_PROBER: Duration = Duration::from_secs(3_600);
 /// For a connection to a host to show the password.
@@ -42,6 +46,16 @@ const _: () = assert!(GREETING.as_millis() > PROBE.as_millis());
 pub const PARTNER_LATE: Duration = Duration::from_millis(1_500);
 /// For all that one partner delays a probe before its pull. From 300 ms away, an honest one takes about half of this.
 pub const PARTNER_DELAYS: Duration = Duration::from_secs(4);
+
+/// Between a prober's announcements of its address, and between a lead's requests for those that it lacks.
+pub fn contacts_refresh(params: &Params) -> Duration {
+    Duration::from_millis(params.epoch_ms / 8)
+}
+
+/// The same, after an announcement that failed, or while a lead knows too few for a team.
+pub fn contacts_retry(params: &Params) -> Duration {
+    Duration::from_millis(params.epoch_ms / 80)
+}
 
 // The ledger.
 

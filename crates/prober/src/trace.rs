@@ -97,6 +97,13 @@ impl Trace {
         ByteCount(early.map(|(_, bytes)| bytes).sum())
     }
 
+    /// The longest wait for bytes in a fetch that took so long.
+    pub(crate) fn longest_silence(&self, took: Duration) -> Duration {
+        let times = || self.arrivals.iter().map(|&(at_us, _)| Duration::from_micros(at_us));
+        let waits = [Duration::ZERO].into_iter().chain(times()).zip(times().chain([took]));
+        waits.map(|(from, to)| to.saturating_sub(from)).max().unwrap_or_default()
+    }
+
     /// All that came, over this time.
     pub fn mean_rate(&self, time: Duration) -> Rate {
         rate(self.bytes().0, time.as_micros() as u64)

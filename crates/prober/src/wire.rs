@@ -121,11 +121,40 @@ pub(crate) async fn receive<T: BorshDeserialize>(
     from: &mut (impl AsyncRead + Unpin),
     limit: usize,
 ) -> io::Result<T> {
-    let size = from.read_u32_le().await? as usize;
+    let size = read_size(from, limit).await?;
+    read_rest(from, Vec::new(), size).await
+}
+
+/// Receives one message of an enum, whose variant decides its `limit`.
+pub(crate) async fn receive_variant<T: BorshDeserialize>(
+    from: &mut (impl AsyncRead + Unpin),
+    limit: impl FnOnce(u8) -> usize,
+) -> io::Result<T> {
+    let size = read_size(from, usize::MAX).await?;
+    let variant = from.read_u8().await?;
+    read_rest(from, vec![variant], within(size, limit(variant))?).await
+}
+
+async fn read_size(from: &mut (impl AsyncRead + Unpin), limit: usize) -> io::Result<usize> {
+    within(from.read_u32_le().await? as usize, limit)
+}
+
+fn within(size: usize, limit: usize) -> io::Result<usize> {
     if size > limit {
         return Err(io::Error::other(codec::DecodeError::Oversized { size, limit }));
     }
-    let mut message = vec![0; size];
-    from.read_exact(&mut message).await?;
-    codec::decode(&message, limit).map_err(io::Error::other)
+    Ok(size)
+}
+
+/// It holds only the bytes that have come, whatever size was announced.
+async fn read_rest<T: BorshDeserialize>(
+    from: &mut (impl AsyncRead + Unpin),
+    mut message: Vec<u8>,
+    size: usize,
+) -> io::Result<T> {
+    from.take(size.saturating_sub(message.len()) as u64).read_to_end(&mut message).await?;
+    if message.len() != size {
+        return Err(io::ErrorKind::UnexpectedEof.into());
+    }
+    codec::decode(&message, size).map_err(io::Error::other)
 }

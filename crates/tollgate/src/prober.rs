@@ -128,6 +128,7 @@ fn init(
     output: Output,
 ) -> anyhow::Result<()> {
     anyhow::ensure!(!path.exists(), "{} already exists; edit it, or name another", path.display());
+    tollgate_prober::check_origin(origin)?;
     let stake = tollgate_config::load_network(&network)?.0.params().prober_stake;
     let anywhere = if origin.is_ipv4() { [0u8; 4].into() } else { [0u8; 16].into() };
     let config = Config {

@@ -7,20 +7,21 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use async_trait::async_trait;
+use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use tollgate_protocol::{
     ByteCount, Contact, Descriptor, Network, PriorityClaim, ProbeStatus, SecretKey, Signed,
 };
-use tollgate_runtime::net::has_lost_address;
+use tollgate_runtime::net::{has_lost_address, local_ip_towards};
 use tollgate_transport::wire::Rejection;
 use tollgate_transport::{Funding, ReceiptObserver, Target, Tunnel, TunnelError, TunnelOptions};
 
 use super::{ChannelUsage, ClaimWhen, Fetched, Flow, Limits, Measurer, ProbeJob, RelayChannel};
 use crate::fault::{Fault, MeasurerLost};
 use crate::origin::{OwnHosts, WebFiles};
-use crate::timers;
 use crate::{Download, MeasurerConfig, Origin, SinkJob, SinkOutcome, StartError, Trace};
+use crate::{check_origin, standstill, timers};
 
 /// Makes flows from this machine.
 pub struct Local {
@@ -44,6 +45,7 @@ impl Local {
         observer: Option<ReceiptObserver>,
     ) -> Result<Self, StartError> {
         let mut origins = config.origins.clone();
+        origins.iter().copied().try_for_each(check_origin)?;
         if origins.is_empty() {
             origins.extend(listening.filter(|address| !address.ip().is_unspecified()));
         }
@@ -70,7 +72,7 @@ impl Local {
 
     /// Connects to a relay, as a partner.
     pub async fn dial(&self, relay: &Contact) -> Result<Tunnel, TunnelError> {
-        Tunnel::connect(relay, &self.next_options()).await
+        Tunnel::connect(relay, &self.next_options(relay)).await
     }
 
     /// A flow for fetching on a tunnel that somebody else pays for.
@@ -83,8 +85,14 @@ impl Local {
         let contact = relay.contact.clone();
         Box::new(LocalFlow {
             network: self.network.clone(),
-            relay: Hop { contact, channels: Vec::new(), tunnel: Some((tunnel, 0)) },
+            relay: Hop {
+                contact,
+                channels: Vec::new(),
+                tunnel: Some((tunnel, 0)),
+                was_reached: true,
+            },
             download: None,
+            has_fetched: false,
             claim,
             first_hop: None,
             options: TunnelOptions::default(),
@@ -96,9 +104,13 @@ impl Local {
         if is_exit { &self.through_exits } else { &self.through_others }.clone()
     }
 
-    /// How to connect, from the next source address.
-    fn next_options(&self) -> TunnelOptions {
-        let sources = self.usable_sources();
+    /// How to connect to a relay, from the next source address that can reach it.
+    fn next_options(&self, to: &Contact) -> TunnelOptions {
+        let mut sources = self.usable_sources();
+        let is_of_family = |source: &IpAddr| source.is_ipv4() == to.address.is_ipv4();
+        if sources.iter().any(is_of_family) {
+            sources.retain(is_of_family);
+        }
         let next = self.probes.fetch_add(1, Ordering::Relaxed).checked_rem(sources.len());
         let source = next.map(|index| sources[index]);
         TunnelOptions { source, observer: self.observer.clone(), uses_udp: true }
@@ -125,13 +137,15 @@ impl Measurer for Local {
 
     async fn begin(&self, job: ProbeJob) -> Result<Box<dyn Flow>, MeasurerLost> {
         let ProbeJob { relay, exit, first_hop, claim } = job;
+        let options = self.next_options(&first_hop.as_ref().unwrap_or(&relay).contact);
         Ok(Box::new(LocalFlow {
             network: self.network.clone(),
             relay: relay.into(),
             download: None,
+            has_fetched: false,
             claim: Some(claim),
             first_hop: first_hop.map(Hop::from),
-            options: self.next_options(),
+            options,
             origin: self.origin(exit),
         }))
     }
@@ -145,6 +159,8 @@ struct LocalFlow {
     first_hop: Option<Hop>,
     /// The stream of the last fetch, if that came whole.
     download: Option<Box<dyn Download>>,
+    /// Whether any fetch has brought bytes.
+    has_fetched: bool,
     /// Until the relay has been shown it.
     claim: Option<Signed<PriorityClaim>>,
 }
@@ -154,11 +170,18 @@ struct Hop {
     channels: Vec<Funding>,
     /// With how many of the channels are attached to it.
     tunnel: Option<(Tunnel, usize)>,
+    /// Whether the last try got as far as a tunnel. Until then, only a first hop can deny anything.
+    was_reached: bool,
 }
 
 impl From<RelayChannel> for Hop {
     fn from(payment: RelayChannel) -> Self {
-        let mut hop = Self { contact: payment.contact.clone(), channels: Vec::new(), tunnel: None };
+        let mut hop = Self {
+            contact: payment.contact.clone(),
+            channels: Vec::new(),
+            tunnel: None,
+            was_reached: false,
+        };
         hop.add(payment);
         hop
     }
@@ -166,7 +189,7 @@ impl From<RelayChannel> for Hop {
 
 impl Hop {
     fn add(&mut self, RelayChannel { key, proof, .. }: RelayChannel) {
-        // Nothing is fetched before the last connection is made, so no total has to be carried over.
+        // Only handshakes come before the last connection is made, and the relay shows their receipt.
         self.channels.push(Funding { key, proof, signed: ByteCount::ZERO });
     }
 
@@ -174,7 +197,7 @@ impl Hop {
         self.tunnel.as_ref().map(|(tunnel, _)| tunnel)
     }
 
-    /// Times a round trip, after connecting if the last connection is gone and attaching what is new.
+    /// Times a round trip. It dials again if its connection turns out to be dead, as after the relay's reboot.
     async fn ping(
         &mut self,
         network: &Network,
@@ -182,7 +205,26 @@ impl Hop {
         through: Option<&Tunnel>,
         claim: Option<&Signed<PriorityClaim>>,
     ) -> Result<Duration, TunnelError> {
-        self.tunnel.take_if(|(tunnel, _)| tunnel.status().ended.is_some());
+        loop {
+            let is_new = self.tunnel.is_none();
+            let outcome = self.ping_once(network, options, through, claim).await;
+            self.was_reached = self.tunnel.is_some();
+            // The next connection is offered every channel again.
+            self.tunnel.take_if(|_| outcome.is_err());
+            if outcome.is_ok() || is_new {
+                return outcome;
+            }
+        }
+    }
+
+    /// Times a round trip, after connecting if there is no connection and attaching what is new.
+    async fn ping_once(
+        &mut self,
+        network: &Network,
+        options: &TunnelOptions,
+        through: Option<&Tunnel>,
+        claim: Option<&Signed<PriorityClaim>>,
+    ) -> Result<Duration, TunnelError> {
         let (tunnel, attached) = match (&mut self.tunnel, through) {
             (Some(connected), _) => connected,
             (none, None) => none.insert((Tunnel::connect(&self.contact, options).await?, 0)),
@@ -208,9 +250,9 @@ impl Hop {
         tunnel.ping().await
     }
 
-    async fn leave(&mut self) {
+    async fn leave(&mut self, closes_channels: bool) {
         if let Some((tunnel, _)) = self.tunnel.take() {
-            for funding in &self.channels {
+            for funding in self.channels.iter().filter(|_| closes_channels) {
                 // A relay that does not hear this keeps the change locked up until its row lists it.
                 let _ = tunnel.release(funding.key.id()).await;
             }
@@ -224,9 +266,19 @@ impl LocalFlow {
         self.options.source.is_some_and(has_lost_address)
     }
 
+    /// Whether it can send to the relay's address at all. Many machines have no IPv6.
+    fn has_route(&self) -> bool {
+        let to = self.relay.contact.address;
+        match self.options.source {
+            Some(source) => source.is_ipv4() == to.is_ipv4(),
+            // Its own port is the relay's to choose, and one of 0 has no route on some systems.
+            None => local_ip_towards(SocketAddr::new(to.ip(), Contact::HTTPS_PORT)).is_ok(),
+        }
+    }
+
     /// What has failed at the prober's end of the way to the relay, if anything.
     async fn own_fault(&mut self) -> Option<Fault> {
-        if self.has_lost_source() {
+        if self.has_lost_source() || self.first_hop.is_none() && !self.has_route() {
             return Some(Fault::Prober);
         }
         let hop = self.first_hop.as_ref()?.tunnel()?;
@@ -283,15 +335,9 @@ impl LocalFlow {
             () = sleep_until(deadline) => Some(ProbeStatus::Measured),
         }
     }
-}
 
-#[async_trait]
-impl Flow for LocalFlow {
-    async fn connect(&mut self, top_up: Option<RelayChannel>) -> Result<Duration, Fault> {
+    async fn dial(&mut self, deadline: impl FnOnce() -> Instant) -> Result<Duration, Fault> {
         let Self { network, options, relay, first_hop, claim, .. } = self;
-        if let Some(payment) = top_up {
-            relay.add(payment);
-        }
         if let Some(hop) = first_hop {
             let pinged = timeout(timers::CONNECT, hop.ping(network, options, None, None)).await;
             if !matches!(pinged, Ok(Ok(_))) {
@@ -299,26 +345,42 @@ impl Flow for LocalFlow {
             }
         }
         let through = first_hop.as_ref().and_then(Hop::tunnel);
-        let deadline = Instant::now() + timers::CONNECT;
-        let status =
-            match timeout_at(deadline, relay.ping(network, options, through, claim.as_ref())).await
+        let pinging = relay.ping(network, options, through, claim.as_ref());
+        let status = match timeout_at(deadline(), pinging).await {
+            Ok(Ok(round_trip)) => return Ok(round_trip),
+            Ok(Err(TunnelError::Rejected(_) | TunnelError::Ended(_))) => ProbeStatus::Refused,
+            Ok(Err(error @ TunnelError::Denied(_)))
+                if !relay.was_reached && !error.is_destinations_fault() =>
             {
-                Ok(Ok(round_trip)) => return Ok(round_trip),
-                _ if was_suspended(deadline) => return Err(Fault::Prober),
-                Ok(Err(TunnelError::Rejected(_) | TunnelError::Ended(_))) => ProbeStatus::Refused,
-                // Until there is a tunnel to the relay, only the first hop can deny anything.
-                Ok(Err(error @ TunnelError::Denied(_)))
-                    if relay.tunnel().is_none() && !error.is_destinations_fault() =>
-                {
-                    return Err(Fault::NotForwarded);
-                }
-                _ => ProbeStatus::Unreachable,
-            };
+                return Err(Fault::NotForwarded);
+            }
+            _ => ProbeStatus::Unreachable,
+        };
         Err(self.own_fault().await.unwrap_or(Fault::Relay(status)))
     }
 
-    async fn fetch(&mut self, limits: Limits) -> Fetched {
+    /// Whether the connection has ended while the probe was waiting to begin, as when a full relay evicts an idle one.
+    fn was_dropped_idle(&self) -> bool {
+        let has_ended = self.relay.tunnel().is_some_and(|tunnel| tunnel.status().ended.is_some());
+        has_ended && !self.has_fetched && !self.relay.channels.is_empty()
+    }
+
+    /// Fetches, and dials once more if it [was dropped](Self::was_dropped_idle). The time for that counts against the relay.
+    async fn fetch_or_redial(&mut self, limits: Limits) -> Fetched {
         let began = Instant::now();
+        let claim = self.claim.clone();
+        let fetched = self.fetch_since(began, limits).await;
+        if fetched.is_whole || !self.was_dropped_idle() {
+            return fetched;
+        }
+        self.claim = claim;
+        if let Err(fault) = self.dial(|| began + Duration::from_millis(limits.timeout_ms)).await {
+            return Fetched::nothing(fault);
+        }
+        self.fetch_since(began, limits).await
+    }
+
+    async fn fetch_since(&mut self, began: Instant, limits: Limits) -> Fetched {
         let deadline = began + Duration::from_millis(limits.timeout_ms);
         let opened = match self.download.take() {
             Some(download) => Ok(download),
@@ -330,34 +392,78 @@ impl Flow for LocalFlow {
         let mut download = match opened {
             Ok(download) => download,
             Err(status) => {
-                if was_suspended(deadline) || self.origin.is_down().await {
+                if self.origin.is_down().await {
                     return Fetched::nothing(Fault::Prober);
                 }
                 return Fetched::nothing(self.own_fault().await.unwrap_or(Fault::Relay(status)));
             }
         };
         let mut trace = Trace::default();
-        let mut last_arrival = began;
+        let last_arrival = Mutex::new(began);
         let mut arrived = |bytes| {
-            last_arrival = Instant::now();
-            trace.push(last_arrival - began, bytes);
+            let now = Instant::now();
+            *last_arrival.lock() = now;
+            trace.push(now - began, bytes);
         };
-        let status = match self.download(&mut *download, limits, deadline, &mut arrived).await {
-            None => {
+        let is_silent = || last_arrival.lock().elapsed() > timers::STALL;
+        let server = download.server();
+        let is_origin_down = async || match &server {
+            Some(server) => server.is_down().await,
+            None => false,
+        };
+        // An origin that stands still may be back by the end.
+        let origin_failure = async {
+            while !(is_silent() && is_origin_down().await) {
+                sleep(timers::STALL).await;
+            }
+        };
+        let outcome = tokio::select! {
+            biased;
+            status = self.download(&mut *download, limits, deadline, &mut arrived) => Ok(status),
+            () = origin_failure => Err(Fault::Prober),
+        };
+        self.has_fetched |= trace.bytes() > ByteCount::ZERO;
+        let status = match outcome {
+            Err(fault) => return Fetched { trace, fault: Some(fault), is_whole: false },
+            Ok(None) => {
                 self.download = Some(download);
                 return Fetched { trace, fault: None, is_whole: true };
             }
-            Some(ProbeStatus::Measured) if trace.bytes() == ByteCount::ZERO => ProbeStatus::Stalled,
-            Some(status) => status,
+            Ok(Some(ProbeStatus::Measured)) if trace.bytes() == ByteCount::ZERO => {
+                ProbeStatus::Stalled
+            }
+            Ok(Some(status)) => status,
         };
         let mut fault = (status != ProbeStatus::Measured).then_some(Fault::Relay(status));
-        let has_stopped = fault.is_some() || last_arrival.elapsed() > timers::STALL;
-        if was_suspended(deadline) || has_stopped && download.is_origin_down().await {
+        let has_stopped = fault.is_some() || is_silent();
+        if has_stopped && is_origin_down().await {
             fault = Some(Fault::Prober);
         } else if has_stopped {
             fault = self.own_fault().await.or(fault);
         }
         Fetched { trace, fault, is_whole: false }
+    }
+}
+
+#[async_trait]
+impl Flow for LocalFlow {
+    async fn connect(&mut self, top_up: Option<RelayChannel>) -> Result<Duration, Fault> {
+        if let Some(payment) = top_up {
+            self.relay.add(payment);
+        }
+        match standstill::watch(self.dial(|| Instant::now() + timers::CONNECT)).await {
+            (Err(_), true) => Err(Fault::Prober),
+            (outcome, _) => outcome,
+        }
+    }
+
+    async fn fetch(&mut self, limits: Limits) -> Fetched {
+        let (mut fetched, stood_still) = standstill::watch(self.fetch_or_redial(limits)).await;
+        // A stream that has only been opened is as good as any.
+        if stood_still && (limits.size > ByteCount::ZERO || !fetched.is_whole) {
+            fetched.fault = Some(Fault::Prober);
+        }
+        fetched
     }
 
     async fn finish(&mut self) -> Result<Vec<ChannelUsage>, MeasurerLost> {
@@ -374,15 +480,11 @@ impl Flow for LocalFlow {
     }
 
     async fn leave(&mut self) {
-        for hop in std::iter::once(&mut self.relay).chain(&mut self.first_hop) {
-            hop.leave().await;
+        self.relay.leave(self.has_fetched).await;
+        if let Some(hop) = &mut self.first_hop {
+            hop.leave(true).await;
         }
     }
-}
-
-/// Whether this machine stood still past a deadline, so that the relay never had its time.
-fn was_suspended(deadline: Instant) -> bool {
-    deadline.elapsed() > timers::STALL
 }
 
 fn show_claim(claim: &mut Option<Signed<PriorityClaim>>, tunnel: &Tunnel) {

@@ -40,7 +40,7 @@ pub trait Flow: Send {
     /// Closes the stream, signs for all that came, and says how far each channel to the relay is used.
     async fn finish(&mut self) -> Result<Vec<ChannelUsage>, MeasurerLost>;
 
-    /// Has the relay close the channels, and hangs up.
+    /// Hangs up. If it has fetched, it first has the relay close the channels, which may otherwise be used again.
     async fn leave(&mut self);
 
     /// How long after [`Self::fetch`] is called its trace begins.
@@ -111,6 +111,9 @@ pub struct ChannelUsage {
 }
 
 impl Fetched {
+    /// With a trace of a minute.
+    pub const MAX_BYTES: usize = 1 << 20;
+
     /// A fetch that could not begin.
     pub fn nothing(fault: Fault) -> Self {
         Self { trace: Trace::default(), fault: Some(fault), is_whole: false }

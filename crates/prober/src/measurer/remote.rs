@@ -71,8 +71,7 @@ enum Command {
     Finish,
 }
 
-/// A trace of a minute.
-const MAX_BYTES: usize = 1 << 20;
+const MAX_BYTES: usize = Fetched::MAX_BYTES;
 /// The contacts of 200,000 relays.
 const MAX_SINK_BYTES: usize = 64 << 20;
 

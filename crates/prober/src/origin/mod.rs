@@ -55,9 +55,9 @@ pub trait Download: Send {
         arrived: &mut (dyn FnMut(usize) + Send),
     ) -> Result<(), ProbeStatus>;
 
-    /// Whether its server is known to be down, so that a failed fetch says nothing of the relay.
-    async fn is_origin_down(&mut self) -> bool {
-        false
+    /// Its server alone, if that can be asked whether it [is down](Origin::is_down).
+    fn server(&self) -> Option<Arc<dyn Origin>> {
+        None
     }
 }
 
@@ -164,8 +164,8 @@ struct HostDownload<T> {
 
 #[async_trait]
 impl<T: Transport> Download for HostDownload<T> {
-    async fn is_origin_down(&mut self) -> bool {
-        self.host.is_down().await
+    fn server(&self) -> Option<Arc<dyn Origin>> {
+        Some(Arc::new(OwnHosts { hosts: vec![self.host.clone()], as_relay: false }))
     }
 
     async fn fetch(

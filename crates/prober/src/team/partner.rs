@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::mem::replace;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -22,6 +23,7 @@ use tollgate_transport::{Transport, Tunnel, TunnelError};
 
 use super::quota::Quotas;
 use super::wire::{self, Answer, Order};
+use crate::channels::MAX_CHANNELS;
 use crate::fault::Fault;
 use crate::measurer::{Fetched, Flow, Limits, Local};
 use crate::plan::SpareRoom;
@@ -108,7 +110,9 @@ impl Partnering {
         let place = draw.committee(group).position(|drawn| drawn == lead)?;
         draw.partners(lead, invite.tag).iter().find(|partner| partner.id == prober.id)?;
         let lead_link = draw.roster().probers[group.committee[place] as usize].link;
-        let wanted = invite.room.min(lead_link).min(prober.pool.own()?.link);
+        let machine = prober.pool.own()?;
+        let link = machine.intake.plateau(None).unwrap_or(machine.link);
+        let wanted = invite.room.min(lead_link).min(link);
         let start_ms = starts.saturating_duration_since(*start).as_millis() as u64;
         let bytes = |room: Rate, length: Duration| {
             room.over_ms((length + timers::PARTNER_LATE).as_millis() as u64)
@@ -138,40 +142,47 @@ impl Partnering {
         booking
     }
 
-    /// Sets aside as much of what is `wanted` as both the booking and its lead's quota have left.
-    fn take(&self, booking: &Booking, wanted: ByteCount) -> ByteCount {
-        let mut left = booking.bytes_left.lock();
-        let mut taken = wanted.min(*left);
-        if !booking.is_reserved {
-            taken = self.quotas.lock().take(booking.lead, taken);
-        }
-        *left -= taken;
-        taken
+    /// What both the booking and its lead's quota have left.
+    fn left(&self, booking: &Booking) -> ByteCount {
+        let left = *booking.bytes_left.lock();
+        if booking.is_reserved { left } else { left.min(self.quotas.lock().left(booking.lead)) }
     }
 
-    fn refund(&self, booking: &Booking, unused: ByteCount) {
-        *booking.bytes_left.lock() += unused;
+    /// Charges both for bytes that have come, and says whether they had that many left.
+    ///
+    /// Nothing is set aside beforehand, since a relay that claims too much would leave its neighbours none.
+    fn charge(&self, booking: &Booking, bytes: ByteCount) -> bool {
+        let fits = bytes <= self.left(booking);
+        let mut left = booking.bytes_left.lock();
+        *left = left.saturating_sub(bytes);
         if !booking.is_reserved {
-            self.quotas.lock().refund(booking.lead, unused);
+            self.quotas.lock().take(booking.lead, bytes);
         }
+        fits
     }
 }
 
-/// Tells every validator where this prober takes invitations, once in each epoch.
+/// Keeps telling every validator where this prober takes invitations, since one that restarts forgets. It does so
+/// at once when an epoch begins, or an outage has extended one.
 pub async fn announce(prober: Arc<ProberState>, contact: Contact) {
     let uplink = &prober.uplink;
-    let pause = Duration::from_millis(uplink.network().params().epoch_ms / 16);
-    let mut announced: Option<Epoch> = None;
+    let params = uplink.network().params();
+    let mut announced = None;
+    let mut due = Instant::now();
     loop {
         let tip = uplink.latest().filter(|tip| tip.version >= Version::FOURTH);
-        if let Some(epoch) = tip.map(|tip| tip.epoch).filter(|&epoch| Some(epoch) != announced) {
-            let contact = ProberContact { epoch, contact: contact.clone() };
+        if let Some(tip) = tip
+            && (Instant::now() >= due || announced != Some(tip.epoch_ends))
+        {
+            let contact = ProberContact { epoch: tip.epoch, contact: contact.clone() };
             let signed = Signed::new(uplink.network().id(), &prober.key, contact);
-            if uplink.ask_all(&Request::AnnounceProber(signed.into())).await.is_ok() {
-                announced = Some(epoch);
-            }
+            let is_heard = uplink.ask_all(&Request::AnnounceProber(signed.into())).await.is_ok();
+            announced = Some(tip.epoch_ends);
+            let pause = if is_heard { timers::contacts_refresh } else { timers::contacts_retry };
+            due = Instant::now() + pause(params);
         }
-        sleep(pause.mul_f32(tollgate_runtime::random_range(0.5..1.0))).await;
+        sleep(timers::contacts_retry(params).mul_f32(tollgate_runtime::random_range(0.5..1.0)))
+            .await;
     }
 }
 
@@ -206,7 +217,7 @@ pub async fn serve(
     Accepted { invite, booking, draw }: Accepted,
 ) -> io::Result<()> {
     let descriptor: Descriptor =
-        timeout(timers::GREETING, receive(&mut connection, wire::MAX_BYTES)).await??;
+        timeout(timers::GREETING, receive(&mut connection, wire::MAX_DESCRIPTOR_BYTES)).await??;
     let listed = draw.relay_place(descriptor.contact.relay).map(|at| &draw.roster().relays[at]);
     let listed = listed.filter(|relay| relay.tag == invite.tag);
     let network = prober.uplink.network();
@@ -215,7 +226,7 @@ pub async fn serve(
     let members = draw.group(invite.tag).map_or(1, |group| group.members.len()) as u64;
 
     let (answers, outgoing) = mpsc::channel(8);
-    let (incoming, orders) = mpsc::channel(8);
+    let (incoming, orders) = mpsc::channel(1);
     let mut job = Job {
         prober,
         local,
@@ -227,6 +238,7 @@ pub async fn serve(
         channels: Vec::new(),
         claim: None,
         flow: None,
+        has_fetched: false,
     };
     let lingers_until = booking.ends + Duration::from_millis(network.params().epoch_ms / 2);
     tokio::select! {
@@ -251,6 +263,8 @@ struct Job<'a> {
     claim: Option<Signed<PriorityClaim>>,
     /// From the first fetch on.
     flow: Option<Box<dyn Flow>>,
+    /// Until then its channels stay open, for the lead to use again.
+    has_fetched: bool,
 }
 
 impl Job<'_> {
@@ -292,7 +306,9 @@ impl Job<'_> {
 
     async fn attach(&mut self, channels: Vec<Attach>) -> Option<Duration> {
         let tunnel = self.tunnel.clone()?;
-        for credentials in channels.into_iter().take(2usize.saturating_sub(self.channels.len())) {
+        for credentials in
+            channels.into_iter().take(MAX_CHANNELS.saturating_sub(self.channels.len()))
+        {
             let channel = credentials.channel;
             let notice = ProbeNotice { epoch: self.epoch, relay: self.relay(), channel };
             self.prober.conduct.before_probe(&notice);
@@ -326,6 +342,7 @@ impl Job<'_> {
         let asked = limits.size;
         if asked > ByteCount::ZERO {
             sleep_until(self.booking.starts - timers::PARTNER_LATE).await;
+            self.has_fetched = true;
         }
         // Its lead may have had to wait for room.
         let left = (self.booking.ends + timers::PROBE).checked_duration_since(Instant::now())?;
@@ -334,8 +351,13 @@ impl Job<'_> {
         let conduct = &self.prober.conduct;
         let machine = self.prober.pool.own()?;
         let wanted = conduct.partner_fetch(self.epoch, relay, asked);
-        limits.size = self.prober.partnering.take(&self.booking, wanted);
-        let before = tunnel.counted();
+        let partnering = &self.prober.partnering;
+        let ByteCount(left) = partnering.left(&self.booking);
+        // The origin's TLS record headers are charged too.
+        limits.size = wanted.min(ByteCount(left - left / 64));
+        let mut charged = tunnel.counted();
+        let mut charge =
+            |total| partnering.charge(&self.booking, total - replace(&mut charged, total));
         let flow = self.flow.get_or_insert_with(|| {
             self.local.flow_on(tunnel.clone(), &self.descriptor, self.claim.take())
         });
@@ -348,12 +370,11 @@ impl Job<'_> {
             biased;
             fetched = flow.fetch(limits) => fetched,
             () = pay => return None,
-            () = count(&tunnel, &self.answers).map(drop) => return None,
+            () = count(&tunnel, &self.answers, &mut charge).map(drop) => Fetched::nothing(Fault::Partner),
             () = machine.lend(self.booking.room, || tunnel.counted()) => Fetched::nothing(Fault::Partner),
         };
+        charge(tunnel.counted());
         self.answers.send(Answer::Owes(tunnel.counted())).await.ok()?;
-        let unused = limits.size.saturating_sub(tunnel.counted() - before);
-        self.prober.partnering.refund(&self.booking, unused);
         self.prober.status.fetched(self.epoch, fetched.trace.bytes());
         fetched.trace = conduct.partner_count(self.epoch, relay, asked, fetched.trace);
         Some(fetched)
@@ -368,7 +389,7 @@ impl Job<'_> {
 
     async fn leave(self) {
         let Some(tunnel) = self.tunnel else { return };
-        for channel in self.channels {
+        for channel in self.channels.into_iter().filter(|_| self.has_fetched) {
             // A relay that does not hear this keeps the lead's change locked up until its row lists it.
             let _ = timeout(timers::CONNECT, tunnel.release(channel)).await;
         }
@@ -376,8 +397,12 @@ impl Job<'_> {
     }
 }
 
-/// Tells the lead what a tunnel owes, about as often as any client would sign for it.
-async fn count(tunnel: &Tunnel, answers: &mpsc::Sender<Answer>) -> Option<()> {
+/// Tells the lead what a tunnel owes, about as often as any client would sign for it, until `charge` refuses.
+async fn count(
+    tunnel: &Tunnel,
+    answers: &mpsc::Sender<Answer>,
+    mut charge: impl FnMut(ByteCount) -> bool,
+) -> Option<()> {
     const TICK: Duration = Duration::from_millis(20);
     const LEAST_STEP: u64 = 64 << 10;
     const LONGEST_WAIT: Duration = Duration::from_millis(250);
@@ -386,9 +411,11 @@ async fn count(tunnel: &Tunnel, answers: &mpsc::Sender<Answer>) -> Option<()> {
     loop {
         sleep(TICK).await;
         let total = tunnel.counted();
+        charge(total).then_some(())?;
         let owed = (total - told).0;
-        if owed >= LEAST_STEP || owed > 0 && told_at.elapsed() >= LONGEST_WAIT {
-            answers.send(Answer::Owes(total)).await.ok()?;
+        let is_due = owed >= LEAST_STEP || owed > 0 && told_at.elapsed() >= LONGEST_WAIT;
+        // A lead that does not read must not stop the charging.
+        if is_due && answers.try_send(Answer::Owes(total)).is_ok() {
             told = total;
             told_at = Instant::now();
         }

@@ -51,11 +51,6 @@ impl Quotas {
         self.buckets.entry(lead).and_modify(|bucket| bucket.used += taken);
         taken
     }
-
-    /// Undoes the charge for bytes that never came.
-    pub fn refund(&mut self, lead: ProberId, bytes: ByteCount) {
-        self.buckets.entry(lead).and_modify(|it| it.used = it.used.saturating_sub(bytes));
-    }
 }
 
 #[cfg(test)]

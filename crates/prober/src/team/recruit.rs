@@ -1,19 +1,19 @@
 //! How a lead finds partners that have room at its moment.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::sync::Mutex;
-use tokio::time::{Instant, sleep_until, timeout, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use tollgate_protocol::rpc::{Request, Response};
 use tollgate_protocol::{
-    Contact, LocateProbers, ProberContact, ProberId, Rate, Reports, RosterProber, RosterRelay,
-    Signed, TeamInvite,
+    Contact, Epoch, LocateProbers, ProberContact, ProberId, Rate, Reports, RosterProber,
+    RosterRelay, Signed, TeamInvite,
 };
 
 use super::wire::{self, Granted};
+use crate::dial_policy::may_dial;
 use crate::round::ProbeRound;
 use crate::{PlannedProbe, plan, team_link, timers};
 
@@ -31,20 +31,22 @@ impl Team {
     pub async fn gather(round: &ProbeRound, planned: &PlannedProbe) -> Self {
         let mut probe = planned.clone();
         let narrowed_to = probe.narrowed_to();
-        let link = round.prober.pool.link();
+        let lead_ms = timers::MEASURER_ANSWER.as_millis() as u64;
+        sleep_until(round.at(probe.connect_ms.saturating_sub(lead_ms))).await;
+        let machines = round.prober.pool.up();
+        let link =
+            machines.iter().map(|machine| machine.link).fold(Rate::ZERO, Rate::saturating_add);
         let draw = round.draw();
         let places = probe.relays.iter().filter_map(|relay| draw.relay_place(relay.id));
         let listed = Vec::from_iter(places.map(|place| draw.roster().relays[place]));
-        let lacks = team_link(&listed).saturating_sub(narrowed_to.unwrap_or(link));
+        let lacks = team_link(&listed).saturating_sub(narrowed_to.unwrap_or(link).min(link));
         // A relay lets one prober have only so many connections.
-        let machines = round.prober.pool.machines().len();
-        let most =
-            Reports::CHANNELS_PER_PROBE.saturating_sub(machines).min(TeamInvite::MAX_PARTNERS);
-        if !round.has_teams || lacks == Rate::ZERO || most == 0 {
+        let most = Reports::CHANNELS_PER_PROBE
+            .saturating_sub(machines.len())
+            .min(TeamInvite::MAX_PARTNERS);
+        if !round.has_teams || lacks == Rate::ZERO || most == 0 || machines.is_empty() {
             return Self { probe, partners: Vec::new(), narrowed_to };
         }
-        let lead_ms = timers::MEASURER_ANSWER.as_millis() as u64;
-        sleep_until(round.at(probe.connect_ms.saturating_sub(lead_ms))).await;
         let partners = recruit(round, &probe, link, lacks, most).await;
         if let Some(own) = narrowed_to {
             let whole = own + partners.iter().map(|partner| partner.weight).sum();
@@ -78,7 +80,7 @@ pub struct Partner {
     pub weight: Rate,
 }
 
-/// Where the other probers are.
+/// Where the other probers are. It outlasts an epoch, and so an outage in which validators forget.
 #[derive(Default)]
 pub struct Contacts(Mutex<Listed>);
 
@@ -86,7 +88,7 @@ pub struct Contacts(Mutex<Listed>);
 struct Listed {
     known: BTreeMap<ProberId, Signed<ProberContact>>,
     /// When validators were last asked.
-    asked: Option<Instant>,
+    asked: Option<(Epoch, Instant)>,
 }
 
 impl Contacts {
@@ -102,31 +104,59 @@ impl Contacts {
         let uplink = &round.prober.uplink;
         let network = uplink.network().id();
         let Listed { known, asked } = &mut *self.0.lock().await;
-        let is_due = asked
-            .is_none_or(|at| at.elapsed() > Duration::from_millis(round.params().epoch_ms / 8));
-        if is_due && probers.iter().any(|prober| !known.contains_key(&prober.id)) {
+        let found = probers.iter().filter(|prober| known.contains_key(&prober.id)).count();
+        let pause = if found < TeamInvite::MAX_PARTNERS {
+            timers::contacts_retry(round.params())
+        } else {
+            timers::contacts_refresh(round.params())
+        };
+        let is_due = asked.is_none_or(|(epoch, at)| {
+            epoch < round.epoch() || found < probers.len() && at.elapsed() >= pause
+        });
+        if is_due {
             let request = LocateProbers { epoch: round.epoch() };
             let request = Request::LocateProbers(Signed::new(network, &round.prober.key, request));
             let asking = timeout(timers::LEDGER_ALIVE, uplink.ask_some(Self::VALIDATORS, &request));
             let responses = asking.await.ok().and_then(Result::ok).unwrap_or_default();
-            *asked = Some(Instant::now());
+            *asked = Some((round.epoch(), Instant::now()));
             for response in responses {
                 let Response::Probers(listed) = response else { continue };
                 for signed in listed.into_iter().take(round.draw().roster().probers.len()) {
-                    let is_news = known
-                        .get(&signed.signer())
-                        .is_none_or(|old| old.unverified().epoch < signed.unverified().epoch);
+                    let is_news = known.get(&signed.signer()).is_none_or(|old| {
+                        *old != signed && old.unverified().epoch <= signed.unverified().epoch
+                    });
                     if is_news && signed.verify(network).is_ok() {
                         known.insert(signed.signer(), signed);
                     }
                 }
             }
+            known.retain(|&id, _| round.draw().roster().prober_place(id).is_some());
         }
         let contact = |prober: &RosterProber| {
             Some((*prober, known.get(&prober.id)?.unverified().contact.clone()))
         };
         probers.iter().filter_map(contact).collect()
     }
+}
+
+/// The drawn partners that may be invited, in order. After a power cut they may be a moment later than the lead.
+async fn candidates(round: &ProbeRound, probe: &PlannedProbe) -> Vec<(RosterProber, Contact)> {
+    const ASKS: u32 = 3;
+    let drawn = round.draw().partners(round.prober.id, probe.relays[0].tag);
+    let pause = timers::contacts_retry(round.params());
+    let mut contacts = round.prober.contacts.of(round, &drawn).await;
+    for _ in 1..ASKS {
+        let is_late = Instant::now() + pause + timers::MEASURER_ANSWER > round.at(probe.open_ms);
+        if is_late || contacts.len() >= drawn.len().min(TeamInvite::MAX_PARTNERS) {
+            break;
+        }
+        sleep(pause).await;
+        contacts = round.prober.contacts.of(round, &drawn).await;
+    }
+    let relay = round.address_of_any(&probe.relays).await;
+    contacts
+        .retain(|(_, contact)| relay.is_some_and(|relay| may_dial(contact.address.ip(), relay)));
+    contacts
 }
 
 /// Invites the drawn partners in order, until the team has the links that it `wants`, or the `most` partners, or time is up.
@@ -139,8 +169,7 @@ async fn recruit(
     mut wants: Rate,
     most: usize,
 ) -> Vec<Partner> {
-    let drawn = round.draw().partners(round.prober.id, probe.relays[0].tag);
-    let mut candidates = round.contacts.of(round, &drawn).await.into_iter();
+    let mut candidates = candidates(round, probe).await.into_iter();
     let deadline = round.at(probe.open_ms).max(Instant::now() + timers::MEASURER_ANSWER);
     let mut partners = Vec::new();
     let mut invited = FuturesUnordered::new();

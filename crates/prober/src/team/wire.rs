@@ -12,18 +12,40 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 use tollgate_protocol::{
-    ByteCount, Contact, Delivery, PriorityClaim, Rate, Receipt, Signed, TeamInvite,
+    ByteCount, Contact, Delivery, ExitPolicy, PriorityClaim, Rate, Receipt, Signed, TeamInvite,
 };
 use tollgate_runtime::net::TcpStream;
 use tollgate_transport::tls::{self, ServerInfo};
-use tollgate_transport::wire::Attach;
+use tollgate_transport::wire::{Attach, MAX_MESSAGE_BYTES};
 use tollgate_transport::{Transport, tcp};
 
 use crate::measurer::{Fetched, Limits};
-use crate::wire::{Purpose, greet, receive, send};
+use crate::wire::{Purpose, greet, receive, receive_variant, send};
 
-/// A trace of a minute.
-pub const MAX_BYTES: usize = 1 << 20;
+/// For a few fixed fields, or a receipt or a statement on each of a probe's channels.
+const SMALL_BYTES: usize = 2 << 10;
+pub const MAX_DESCRIPTOR_BYTES: usize = ExitPolicy::MAX_BYTES + SMALL_BYTES;
+
+/// An enum of which each variant has only the room that it can need.
+pub trait Message: BorshDeserialize {
+    /// The limit for the variant with this index.
+    fn max_bytes(variant: u8) -> usize;
+}
+
+impl Message for Order {
+    fn max_bytes(variant: u8) -> usize {
+        const ATTACH: u8 = 1;
+        // That is all that a relay takes for one channel, and enough for all of a probe's.
+        if variant == ATTACH { MAX_MESSAGE_BYTES } else { SMALL_BYTES }
+    }
+}
+
+impl Message for Answer {
+    fn max_bytes(variant: u8) -> usize {
+        const FETCHED: u8 = 2;
+        if variant == FETCHED { Fetched::MAX_BYTES } else { SMALL_BYTES }
+    }
+}
 
 /// What a lead tells a partner. All but `Pay` are answered, in order.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -84,7 +106,7 @@ pub async fn invite(
 }
 
 /// Carries messages both ways, until the connection fails or either channel is closed.
-pub async fn carry<Out: BorshSerialize, In: BorshDeserialize>(
+pub async fn carry<Out: BorshSerialize, In: Message>(
     connection: impl Transport,
     mut outgoing: mpsc::Receiver<Out>,
     incoming: mpsc::Sender<In>,
@@ -97,8 +119,9 @@ pub async fn carry<Out: BorshSerialize, In: BorshDeserialize>(
         Some(())
     };
     let read = async {
-        while let Ok(message) = receive(&mut from, MAX_BYTES).await {
-            incoming.send(message).await.ok()?;
+        // Nothing is read until there is room for it, so the sender's own socket holds what has to wait.
+        while let Ok(room) = incoming.reserve().await {
+            room.send(receive_variant(&mut from, In::max_bytes).await.ok()?);
         }
         Some(())
     };
@@ -106,5 +129,41 @@ pub async fn carry<Out: BorshSerialize, In: BorshDeserialize>(
         biased;
         _ = write => {}
         _ = read => {}
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tollgate_protocol::{NetworkId, SecretKey, codec};
+
+    use super::*;
+    use crate::Trace;
+    use crate::channels::MAX_CHANNELS;
+
+    /// Whether a connection hands this message on.
+    async fn is_taken<T: Message + BorshSerialize>(message: T) -> bool {
+        let (mut near, far) = tokio::io::duplex(2 * Fetched::MAX_BYTES);
+        send(&mut near, &message).await.unwrap();
+        drop(near);
+        let (_said, outgoing) = mpsc::channel::<()>(1);
+        let (incoming, mut heard) = mpsc::channel::<T>(2);
+        carry(far, outgoing, incoming).await;
+        heard.recv().await.is_some()
+    }
+
+    #[tokio::test]
+    async fn only_a_trace_may_be_as_long_as_a_trace() {
+        let key = SecretKey::from_seed([1; 32]);
+        let receipt = *Receipt::sign(NetworkId([0; 32]), &key, ByteCount(1));
+        assert!(is_taken(Order::Pay(vec![receipt; MAX_CHANNELS])).await);
+        assert!(!is_taken(Order::Pay(vec![receipt; 100])).await);
+
+        let mut trace = Trace::default();
+        for ms in 0..60_000 {
+            trace.push(Duration::from_millis(ms), 1);
+        }
+        assert!(is_taken(Answer::Fetched(Fetched { trace, fault: None, is_whole: true })).await);
+        let attach = codec::encode(&Order::Attach(Vec::new(), None));
+        assert_eq!(Order::max_bytes(attach[0]), MAX_MESSAGE_BYTES);
     }
 }

@@ -1,5 +1,6 @@
 //! Probers that are each far slower than their relay. A slow origin stands for each one's link.
 
+use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use tollgate_prober::{TeamNotice, Trace};
@@ -11,12 +12,12 @@ const LINK: Rate = Rate(3_200_000);
 const PROBERS: [u8; 6] = [17, 18, 19, 20, 21, 22];
 
 /// A site that sends each stream what it asks for, at [`LINK`].
-struct SlowSite(Target);
+pub struct SlowSite(Target);
 
 struct SlowDownload(tollgate_transport::Stream);
 
 impl SlowSite {
-    fn start() -> Arc<Self> {
+    pub fn start() -> Arc<Self> {
         let site = listen();
         let target = Target::from(site.local_addr().unwrap());
         tokio::spawn(Self::serve(site));
@@ -198,4 +199,71 @@ async fn a_lead_replaces_partners_that_have_died_since_they_announced() {
     let rows = rows(&world, 2).await;
     let reports = Vec::from_iter(rows.iter().flat_map(|row| &row.reports));
     assert!(reports.len() > 1 && reports.iter().all(|it| it.bps > Rate::mbps(7)), "{reports:?}");
+}
+
+#[simulated]
+async fn teams_form_in_an_epoch_that_a_restart_of_all_validators_has_extended() {
+    /// A validator that knows only the probers that have announced themselves since it started.
+    struct Forgetful(Arc<Chain>, Mutex<BTreeSet<ProberId>>);
+    #[async_trait]
+    impl Route for Forgetful {
+        async fn exchange(&self, request: Bytes) -> Result<Bytes, rpc::RpcError> {
+            let reply = self.0.exchange(request.clone()).await?;
+            let request = rpc::decode_request(&request).unwrap();
+            if let rpc::Request::AnnounceProber(contact) = &request {
+                self.1.lock().insert(contact.signer());
+            }
+            if !matches!(request, rpc::Request::LocateProbers(_)) {
+                return Ok(reply);
+            }
+            let mut reply = self.0.reply(request, ANY_PORT.ip()).await;
+            if let Ok(rpc::Response::Probers(listed)) = &mut reply {
+                listed.retain(|contact| self.1.lock().contains(&contact.signer()));
+            }
+            Ok(rpc::encode(&reply).into())
+        }
+    }
+
+    let world = world();
+    let _relay = world.relay(10, true).await;
+    let validator = Arc::new(Forgetful(world.chain.clone(), Mutex::default()));
+    let _probers = PROBERS.map(|id| {
+        let mut config = Config { data: world.folder.path().join(id.to_string()), ..alone() };
+        config.measurer.link_mbps = LINK.0 as f64 / 1e6;
+        let hooks = Hooks { origin: Some(SlowSite::start()), ..Hooks::default() };
+        let uplink = world.chain.uplink_over(vec![validator.clone()]);
+        tollgate_prober::start(&config, key(id), uplink, hooks).unwrap()
+    });
+    rows(&world, 2).await;
+    tokio::time::sleep(Duration::from_secs(4)).await;
+    world.halt(Duration::from_secs(60)).await;
+    validator.1.lock().clear();
+    let row = rows(&world, 1).await.remove(0);
+    assert!(row.capacity_bps > Some(Rate::mbps(7)), "{row:?}");
+}
+
+#[simulated]
+async fn a_lead_that_is_too_slow_even_with_partners_blames_no_relay_when_one_of_them_is_idle() {
+    let world =
+        World::with_params(Params { committee_size: 5, ..world().network.params().clone() });
+    let relay = world.relay(10, true).await;
+    relay.set_claim(Rate::mbps(16));
+    let idle = Liar::new(0, 0);
+    let start = |id, link_mbps, hooks| {
+        let mut config = alone();
+        config.measurer.link_mbps = link_mbps;
+        world.prober(id, config, hooks).unwrap()
+    };
+    let slow_site = || Hooks { origin: Some(SlowSite::start()), ..Hooks::default() };
+    let slow = [18, 19].map(|id| start(id, LINK.0 as f64 / 1e6, slow_site()));
+    let fast = || Hooks { conduct: Some(idle.clone()), ..Hooks::default() };
+    let _fast = [20, 21, 22].map(|id| start(id, 100.0, fast()));
+    let rows = rows(&world, 6).await;
+    assert!(idle.teams.load(Relaxed) > 0);
+    for row in &rows[1..] {
+        for report in slow.iter().filter_map(|prober| row.report_by(prober.id())) {
+            let is_floor = report.status == ProbeStatus::ProberLimited && report.pull_bps.is_none();
+            assert!(is_floor, "{row:?}");
+        }
+    }
 }
