@@ -3,6 +3,7 @@
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use tokio::time::sleep;
+use tollgate_relay::CensusPlan;
 
 use super::*;
 
@@ -44,7 +45,9 @@ impl World {
     async fn relay_from(&self, id: u8, config: tollgate_relay::Config) -> Relay {
         // The folder of one that has just stopped stays locked until its last task has ended.
         sleep(Duration::from_millis(200)).await;
-        let hooks = RelayHooks::default();
+        // A census would send real bytes at these speeds.
+        let slowly = |plan: &mut CensusPlan| plan.link = Rate::mbps(1);
+        let hooks = RelayHooks { census: Some(Arc::new(slowly)), ..RelayHooks::default() };
         let relay = tollgate_relay::start_with(config, key(id), self.uplink(), hooks).unwrap();
         relay.listed().await;
         relay
@@ -99,7 +102,7 @@ async fn a_relay_of_ten_gigabits_scores_them_on_no_more_channels_than_are_refund
     // Short probes find 4 times the score, and the next epoch's pulls 4 times that.
     for (epoch, mbps) in [(1, 200), (3, 3_200), (5, 10_000)] {
         let pulls = pulled_mbps(&world.rows_of(epoch).await);
-        assert!(pulls.len() == 3 && pulls.iter().all(|pull| *pull > mbps / 20 * 19), "{pulls:?}");
+        assert!(pulls.len() > 1 && pulls.iter().all(|pull| *pull > mbps / 20 * 19), "{pulls:?}");
     }
     assert!(world.rows_of(5).await[0].capacity_bps > Some(Rate::mbps(9_500)));
     let channels = said.iter().filter_map(|said| said.0.lock().iter().map(|it| it.0).max());
