@@ -23,7 +23,7 @@ enum Limit {
     Links,
     /// The lead had too little help.
     Partners,
-    /// A machine is on a [plateau](crate::intake) under what the relays should give.
+    /// A machine is on a [plateau](crate::intake), which it reached or which is under what the relays should give.
     Plateau,
     /// The prober lacked money or time, stood still, or lost a machine, its origin or its way there.
     Prober,

@@ -173,22 +173,23 @@ async fn pull(round: &ProbeRound, targets: &mut [ProbeTarget<'_>]) -> Vec<Figure
     pulled.into_iter().map(figure).collect()
 }
 
-/// Notes what each machine got from a prefix, and says whether one is on a plateau under what was due to it there.
+/// Notes what each machine got from a prefix, and says whether a plateau kept one from more.
 fn note_intake(round: &ProbeRound, selection: &SelectedMeasurers, targets: &[ProbeTarget]) -> bool {
     let Some(tag) = targets.first().map(|target| target.relay.tag) else { return false };
     let mut is_on_plateau = false;
     for machine in &selection.0 {
-        let [mut got, mut expected, mut due] = [Rate::ZERO; 3];
+        let [mut got, mut due] = [Rate::ZERO; 2];
+        let mut shares = Vec::new();
         for target in targets {
             let Some((rate, share)) = target.intake(machine) else { continue };
             got += rate;
-            expected += share;
-            // What is expected of a newcomer is only its own word.
-            due += if target.relay.newcomer { Rate::ZERO } else { share };
+            due += Rate((target.relay.expected.0 as f64 * share) as u64);
+            shares.push((target.relay.id, share));
         }
-        machine.intake.note(tag, Taken { epoch: round.epoch(), got, due: due.min(machine.link) });
-        let plateau = machine.intake.plateau(Some(tag));
-        is_on_plateau |= plateau.is_some_and(|rate| !fills(rate, expected.min(machine.link)));
+        machine.intake.note(tag, Taken { epoch: round.epoch(), got, shares });
+        let plateau = machine.intake.plateau(machine.link, round.draw(), Some(tag));
+        // The machine's other fetches may have had the rest of it.
+        is_on_plateau |= plateau.is_some_and(|rate| fills(got, rate) || !fills(rate, due));
     }
     is_on_plateau
 }

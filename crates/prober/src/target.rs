@@ -126,7 +126,7 @@ impl<'a> ProbeTarget<'a> {
             channels: vec![channel],
             given: 1,
             hop_channel: None,
-            best: Rate::ZERO,
+            intake: Rate::ZERO,
         };
         // The wait for its answer counts too.
         account.patience.spend(due.elapsed());
@@ -176,7 +176,7 @@ impl<'a> ProbeTarget<'a> {
             channels: vec![channel],
             given: 1,
             hop_channel,
-            best: Rate::ZERO,
+            intake: Rate::ZERO,
             round_trip,
         })
     }
@@ -268,7 +268,9 @@ impl<'a> ProbeTarget<'a> {
                 true => trace.peak_rate(expected, round_trip),
                 false => trace.mean_rate(timeout),
             };
-            self.note_rates(&fetched, rate_of);
+            for (paid, trace) in self.own_flows().zip(&fetched.own) {
+                paid.intake = rate_of(trace);
+            }
             let reading = fetched.tally.read(expected, rate_of);
             if fetched.is_whole {
                 is_short_handed |= reading.is_short_handed;
@@ -284,23 +286,21 @@ impl<'a> ProbeTarget<'a> {
         let bps = probe.reading().min(self.relay.ceiling());
         Figure {
             bps,
-            own_bps: self.flows.iter().map(|paid| paid.best).sum(),
+            own_bps: self.flows.iter().map(|paid| paid.intake).sum(),
             fault,
             is_short_handed: is_short_handed && bps < short_probe::confirming(expected),
         }
     }
 
-    fn note_rates(&mut self, fetched: &TeamFetch, rate_of: impl Fn(&Trace) -> Rate) {
-        for (paid, trace) in self.flows.iter_mut().filter(|paid| paid.is_own()).zip(&fetched.own) {
-            paid.best = paid.best.max(rate_of(trace));
-        }
+    fn own_flows(&mut self) -> impl Iterator<Item = &mut PaidFlow<'a>> {
+        self.flows.iter_mut().filter(|paid| paid.is_own())
     }
 
-    /// The best rate that one of the prober's machines has had from the relay, and its share of the expected rate.
-    pub fn intake(&self, machine: &Machine) -> Option<(Rate, Rate)> {
+    /// What one of the prober's machines has taken in from the relay, and its share of the bytes.
+    pub fn intake(&self, machine: &Machine) -> Option<(Rate, f64)> {
         let is_its = |paid: &&PaidFlow| matches!(paid.member, Member::Own(own) if std::ptr::eq(own, machine));
-        let paid = self.flows.iter().find(is_its).filter(|paid| paid.best > Rate::ZERO)?;
-        Some((paid.best, self.relay.expected.part(paid.weight, self.whole)))
+        let paid = self.flows.iter().find(is_its).filter(|paid| paid.intake > Rate::ZERO)?;
+        Some((paid.intake, paid.weight.0 as f64 / self.whole.0 as f64))
     }
 
     /// Fetches a byte now and then. A relay takes a pause of 2 s for the end of a download, so a slow
@@ -349,7 +349,9 @@ impl<'a> ProbeTarget<'a> {
         };
         let window = pull_window(params);
         let fetched = self.fetch_pull(round, size, window, claim).await;
-        self.note_rates(&fetched, |trace| trace.mean_rate(window));
+        for (paid, trace) in self.own_flows().zip(&fetched.own) {
+            paid.intake = paid.intake.max(trace.mean_rate(window));
+        }
         let (own, _) = &fetched.tally.lead;
         let figure = Figure {
             bps: fetched.tally.sustained(params, size, self.relay.expected).bps,

@@ -111,7 +111,7 @@ impl Partnering {
         draw.partners(lead, invite.tag).iter().find(|partner| partner.id == prober.id)?;
         let lead_link = draw.roster().probers[group.committee[place] as usize].link;
         let machine = prober.pool.own()?;
-        let link = machine.intake.plateau(None).unwrap_or(machine.link);
+        let link = machine.intake.plateau(machine.link, draw, None).unwrap_or(machine.link);
         let wanted = invite.room.min(lead_link).min(link);
         let start_ms = starts.saturating_duration_since(*start).as_millis() as u64;
         let bytes = |room: Rate, length: Duration| {

@@ -238,7 +238,9 @@ async fn probes_beside_an_unanswered_purchase(epochs: u64) -> usize {
     let prober = tollgate_prober::start(&config, key(20), uplink, Hooks::default()).unwrap();
     world.rows_of(0).await;
     let wallet = prober.wallet().clone();
-    tokio::spawn(async move { wallet.open_channel_in(Lane::Probe, other, ChannelSize::FIRST).await });
+    tokio::spawn(
+        async move { wallet.open_channel_in(Lane::Probe, other, ChannelSize::FIRST).await },
+    );
     let mut probed = 0;
     for epoch in 2..2 + epochs {
         let rows = world.rows_of(epoch).await;

@@ -244,8 +244,11 @@ async fn teams_form_in_an_epoch_that_a_restart_of_all_validators_has_extended() 
 
 #[simulated]
 async fn a_lead_that_is_too_slow_even_with_partners_blames_no_relay_when_one_of_them_is_idle() {
-    let world =
-        World::with_params(Params { committee_size: 5, ..world().network.params().clone() });
+    let world = World::with_params(Params {
+        committee_size: 5,
+        pull_epochs: 1,
+        ..world().network.params().clone()
+    });
     let relay = world.relay(10, true).await;
     relay.set_claim(Rate::mbps(16));
     let idle = Liar::new(0, 0);

@@ -1,13 +1,16 @@
 //! `tollgate relay status`, `statement` and `explain`, which ask a running relay.
 
 use std::fmt::Write;
+use std::future::ready;
 
 use anyhow::Context;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use serde::de::DeserializeOwned;
-use serde_json::json;
+use serde_json::{Value, json};
 use tollgate_app::output::{self, Output};
 use tollgate_app::status;
-use tollgate_protocol::{ByteCount, Rate};
+use tollgate_protocol::{ByteCount, Endpoint, Rate};
 use tollgate_relay::{Config, EpochRecord, Overview};
 
 pub async fn status(config: &Config, output: Output) -> anyhow::Result<()> {
@@ -77,6 +80,7 @@ pub async fn statement(config: &Config, csv: bool, output: Output) -> anyhow::Re
 pub async fn explain(config: &Config, epoch: Option<u64>, output: Output) -> anyhow::Result<()> {
     let epochs: Vec<EpochRecord> = ask(config, "/v1/epochs").await?;
     let Overview { latest, .. } = ask(config, "/v1/status").await?;
+    let is_newest = epoch.is_none();
     let newest_first = latest.iter().chain(epochs.iter().rev());
     let wanted = newest_first.filter(|record| epoch.is_none_or(|epoch| record.epoch.0 == epoch));
     let mut measured = wanted.filter_map(|record| Some((record, record.measurement.as_ref()?)));
@@ -94,7 +98,12 @@ pub async fn explain(config: &Config, epoch: Option<u64>, output: Output) -> any
     );
     writeln!(text, "{}", measurement.pull_summary())?;
     let dealt_bps = payout.and_then(|row| row.dealt_bps);
-    let census = measurement.census.explanation(measurement.capacity_bps, dealt_bps);
+    let mut record = measurement.census.clone();
+    // The last census stays in the rows until it expires, though nobody is dealt by it.
+    if is_newest && record.status.in_force.is_some() && is_census_off(config).await {
+        record.status.in_force = None;
+    }
+    let census = record.explanation(measurement.capacity_bps, dealt_bps);
     writeln!(text, "{census}")?;
     for prober in &measurement.committee {
         match measurement.reports.iter().find(|report| report.prober == *prober) {
@@ -120,6 +129,17 @@ pub async fn explain(config: &Config, epoch: Option<u64>, output: Output) -> any
         "dealt_bps": dealt_bps, "census": census,
     });
     output.show(&value, text)
+}
+
+/// Whether the first validator to answer says that the census has been voted off. No row says so.
+async fn is_census_off(config: &Config) -> bool {
+    let Ok((_, endpoints)) = tollgate_config::load_network(&config.network) else { return false };
+    let ask = async |endpoint: &Endpoint| {
+        let api = tokio::net::lookup_host(&endpoint.api).await.ok()?.next()?;
+        status::ask::<Value>(api, "/v1/policy").await.ok()
+    };
+    let mut answers = FuturesUnordered::from_iter(endpoints.iter().map(ask)).filter_map(ready);
+    answers.next().await.is_some_and(|policy| policy["in_force"]["census"] == false)
 }
 
 fn score(score: Option<Rate>) -> String {

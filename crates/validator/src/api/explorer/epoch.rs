@@ -40,6 +40,10 @@ pub async fn relay(
     let Ok(Path((epoch, relay))) = path else { return bad_address(validator) };
     let settled = validator.if_settled(epoch, validator.archive.get(epoch)).await;
     let is_newest = validator.archive.newest() == Some(epoch);
+    // The last census stays in the rows until it expires, though nobody is dealt by it.
+    let is_census_off = is_newest
+        && validator.read_ledger(|ledger| ledger.governance().in_force().policy.census).await
+            == Ok(false);
     let body = settled.and_then(|settled| {
         let id = relay.to_string();
         let paid = settled.payouts.search(&id).first();
@@ -54,7 +58,7 @@ pub async fn relay(
                 (neighbours(epoch, is_newest, &format!("/relays/{relay}")))
             }
             @if let Some(payout) = paid { (statement(payout)) }
-            @if let Some(measurement) = probed { (committee(measurement, paid.and_then(|payout| payout.dealt_bps))) }
+            @if let Some(measurement) = probed { (committee(measurement, paid.and_then(|payout| payout.dealt_bps), is_census_off)) }
         })
     });
     frame_or_excuse(validator, body)
@@ -156,7 +160,9 @@ fn statement(row: &Payout) -> Markup {
     section("Statement", &hint, table(["", "Bytes"], lines, ""))
 }
 
-fn committee(row: &Measurement, dealt_bps: Option<Rate>) -> Markup {
+fn committee(row: &Measurement, dealt_bps: Option<Rate>, is_census_off: bool) -> Markup {
+    let mut census = row.census.clone();
+    census.status.in_force.take_if(|_| is_census_off);
     let report = |prober: &ProberId| row.reports.iter().find(|report| report.prober == *prober);
     let labels: Vec<_> = row.committee.iter().map(|prober| format!("prober {prober:.8}")).collect();
     let series = [
@@ -184,7 +190,7 @@ fn committee(row: &Measurement, dealt_bps: Option<Rate>) -> Markup {
         p { "Score " (score(row.capacity_bps)) ", of a claim of " (speed("claim_bps", row.claim_bps)) "." }
         p { "Its last long pulls sustained " (speed("sustained_bps", row.sustained_bps)) "." }
         (page::notice(tone, row.explanation(), row.remedy()))
-        p { (row.census.explanation(row.capacity_bps, dealt_bps)) }
+        p { (census.explanation(row.capacity_bps, dealt_bps)) }
         (chart(&labels, &series, |rate| Rate(rate).to_string()))
         (table(["Prober", "Short probe", "Long pull", "Remark"], row.committee.iter().map(prober_row), "No prober was drawn."))
     };
