@@ -224,7 +224,7 @@ fn newest_snapshot(disk: &dyn Disk) -> Option<Chunks<'_>> {
     /// The format, the height, the version, the hash of the list, the certificate, and the list of chunks.
     type Manifest = (u8, u64, Version, Digest, ThresholdSignature, Vec<Digest>);
     snapshot::heights(&disk.list(SNAPSHOTS_DIR)).into_iter().rev().find_map(|height| {
-        let file = disk.read(&snapshot::manifest_name(height), 0, usize::MAX)?;
+        let file = disk.load(&snapshot::manifest_name(height))?;
         let (.., chunks) = borsh::from_slice::<Manifest>(&file).ok()?;
         u8::deserialize_reader(&mut Chunks::new(disk, height, chunks.clone())).ok()?;
         Some(Chunks::new(disk, height, chunks))

@@ -152,7 +152,7 @@ impl Grace {
         mempool: Arc<Mempool>,
         peers: Arc<Peers>,
     ) -> Arc<Self> {
-        let stored = context.disk.read(ABSTENTION_FILE, 0, size_of::<EpochEnd>());
+        let stored = context.disk.load(ABSTENTION_FILE);
         let grace = Arc::new(Self {
             stored_abstention: stored.and_then(|bytes| codec::decode(&bytes, bytes.len()).ok()),
             context: context.clone(),

@@ -137,7 +137,7 @@ impl Attempt<'_> {
         }
         self.copied.iter().for_each(|&bytes| report.count(bytes));
 
-        let record = |name: &str| Some((name.to_owned(), data.read(name, 0, usize::MAX)?));
+        let record = |name: &str| Some((name.to_owned(), data.load(name)?));
         let contents = Contents {
             log: network.log(),
             height: manifest.height(),
@@ -155,7 +155,7 @@ impl Attempt<'_> {
     /// Unlike a start, it leaves unfinished snapshots alone.
     fn newest_manifest(&self) -> Result<Manifest, BackupError> {
         let heights = snapshot::heights(&self.data.list(SNAPSHOTS_DIR));
-        let read = |height| self.data.read(&snapshot::manifest_name(height), 0, usize::MAX);
+        let read = |height| self.data.load(&snapshot::manifest_name(height));
         let finished = Vec::from_iter(heights.into_iter().rev().filter_map(read));
         // A snapshot's era is saved before it.
         eras::restore(self.network, &**self.data);

@@ -82,7 +82,7 @@ impl Pledges {
     /// Those on a disk. It blocks.
     pub fn load(network: &Network, disk: &dyn Disk) -> Self {
         let mut pledges = Self::default();
-        pledges.add_encoded(network, &disk.read(FILE, 0, usize::MAX).unwrap_or_default());
+        pledges.add_encoded(network, &disk.load(FILE).unwrap_or_default());
         pledges
     }
 

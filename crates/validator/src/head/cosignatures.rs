@@ -22,7 +22,7 @@ pub async fn save(context: &Context) {
 
 /// What was saved last, the lowest first, and unchecked. It blocks.
 pub fn load(context: &Context) -> Vec<Signed<Ancestry>> {
-    let bytes = context.disk.read(FILE, 0, usize::MAX).unwrap_or_default();
+    let bytes = context.disk.load(FILE).unwrap_or_default();
     let mut saved: Vec<_> = codec::decode(&bytes, bytes.len()).unwrap_or_default();
     saved.reverse();
     saved

@@ -33,7 +33,7 @@ pub struct Notices {
 impl Notices {
     /// It blocks.
     pub fn load(disk: &dyn Disk) -> Self {
-        let bytes = disk.read(FILE, 0, usize::MAX).unwrap_or_default();
+        let bytes = disk.load(FILE).unwrap_or_default();
         let saved: Vec<Vec<u8>> = codec::decode(&bytes, bytes.len()).unwrap_or_default();
         let mut notices = Self::default();
         notices.take_back(saved.iter());

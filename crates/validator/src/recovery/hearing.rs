@@ -55,7 +55,7 @@ pub fn era_start(network: &Network) -> Option<Boundary> {
 
 /// The certified list of validators on a disk. It blocks.
 pub fn saved_list(network: &Network, disk: &dyn Disk) -> Option<Certified<ValidatorList>> {
-    let bytes = disk.read(LIST_FILE, 0, usize::MAX)?;
+    let bytes = disk.load(LIST_FILE)?;
     let saved = codec::decode::<Certified<ValidatorList>>(&bytes, bytes.len()).ok();
     saved.filter(|list| list.verify(network).is_ok())
 }

@@ -128,7 +128,7 @@ impl Export<'_> {
             match self.snapshot(ended, self.base_of(ended, Base::Whole))? {
                 Some(loaded) => InitialState::of_snapshot(loaded),
                 None => {
-                    let founding = disk.read(FOUNDING_FILE, 0, usize::MAX).unwrap_or_default();
+                    let founding = disk.load(FOUNDING_FILE).unwrap_or_default();
                     let Ok(founding) = Founding::from_bytes(&founding) else { return Ok(None) };
                     let handover = DiskFile::new(&disk, INITIAL_STATE_FILE);
                     let initial = if ended.origin().restart.is_some() {

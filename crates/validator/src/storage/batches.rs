@@ -52,9 +52,10 @@ impl BatchStore {
         let mut segments: Vec<u64> = disk.list(DIR).iter().flat_map(|name| name.parse()).collect();
         segments.sort_unstable();
         for segment in segments {
-            let content = disk.read(&name(segment), 0, usize::MAX).unwrap_or_default();
-            tail.expiries.insert(segment, 0);
             tail.segment = segment + 1;
+            // One that cannot be read is not pruned, since the next start may read it.
+            let Some(content) = disk.read(&name(segment), 0, usize::MAX) else { continue };
+            tail.expiries.insert(segment, 0);
             let content = Bytes::from(content);
             let mut offset = 0;
             while offset < content.len() {

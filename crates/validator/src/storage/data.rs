@@ -116,6 +116,10 @@ impl Disk for DiskFile {
         self.disk.read(&self.name, offset, limit)
     }
 
+    fn load(&self, _: &str) -> Option<Vec<u8>> {
+        self.disk.load(&self.name)
+    }
+
     fn exists(&self, _: &str) -> bool {
         self.disk.exists(&self.name)
     }

@@ -1,8 +1,8 @@
 //! The few things that a validator asks of a disk, so that a simulation can supply its own.
 //!
 //! Writes cannot fail: after a failed write or sync the disk's state is unknown, and the process
-//! stops. Reads can, and can return garbage. Every reader checks what it gets, and treats the rest
-//! as missing, to be fetched from other validators.
+//! stops. Reads can return garbage, so every reader checks what it gets. A file that cannot be read never
+//! passes for an absent one. It is either damaged, and fetched from other validators, or the process stops.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File, OpenOptions};
@@ -14,6 +14,7 @@ use tollgate_platform::files::{self, FileError, Problem};
 use tollgate_platform::process::halt;
 use tollgate_protocol::Network;
 
+use crate::storage::reading;
 use crate::wire::message::CHUNK_BYTES;
 
 pub const EPOCHS_DIR: &str = "epochs";
@@ -47,8 +48,14 @@ pub trait Disk: Send + Sync + 'static {
     /// Replaces a file, durably and all at once.
     fn write(&self, name: &str, bytes: &[u8]);
 
-    /// Up to `limit` bytes from `offset` on, unless the file is missing or unreadable.
+    /// Up to `limit` bytes from `offset` on, of a file that can be fetched or made again. `None` means that it is
+    /// missing or damaged, and only [`Self::exists`] tells which.
     fn read(&self, name: &str, offset: u64, limit: usize) -> Option<Vec<u8>>;
+
+    /// A whole file, unless there is none. If it cannot be read, the process stops.
+    fn load(&self, name: &str) -> Option<Vec<u8>> {
+        self.read(name, 0, usize::MAX)
+    }
 
     /// So many bytes from each of these offsets on, unless any read fails or is short.
     fn read_each(&self, name: &str, offsets: &[u64], length: usize) -> Option<Vec<Vec<u8>>> {
@@ -59,7 +66,7 @@ pub trait Disk: Send + Sync + 'static {
     /// Whether there is such a file, even if it cannot be read.
     fn exists(&self, name: &str) -> bool;
 
-    /// A file's length, unless it is missing or unreadable.
+    /// A file's length, unless there is none.
     fn size(&self, name: &str) -> Option<u64> {
         Some(self.read(name, 0, usize::MAX)?.len() as u64)
     }
@@ -69,7 +76,7 @@ pub trait Disk: Send + Sync + 'static {
         name.into()
     }
 
-    /// The names on a directory, without the directory's own, in any order.
+    /// The names on a directory, without the directory's own, in any order. If it cannot be read, the process stops.
     fn list(&self, dir: &str) -> Vec<String>;
 
     /// Puts a file in the place of another on the same directory, durably and all at once.
@@ -175,24 +182,27 @@ impl Disk for Folder {
     }
 
     fn read(&self, name: &str, offset: u64, limit: usize) -> Option<Vec<u8>> {
-        let mut file = File::open(self.path(name)).ok()?;
-        let length = file.metadata().ok()?.len().saturating_sub(offset).min(limit as u64);
-        let mut bytes = vec![0; length as usize];
-        file.seek(SeekFrom::Start(offset)).ok()?;
-        file.read_exact(&mut bytes).ok()?;
-        Some(bytes)
+        reading::or_damaged(&self.path(name), |path| {
+            let mut file = File::open(path)?;
+            let length = file.metadata()?.len().saturating_sub(offset).min(limit as u64);
+            read_at(&mut file, offset, length as usize)
+        })
+    }
+
+    fn load(&self, name: &str) -> Option<Vec<u8>> {
+        reading::or_halt(&self.path(name), |path| fs::read(path))
     }
 
     /// Opening a file takes longer than reading a page of it from the cache.
     fn read_each(&self, name: &str, offsets: &[u64], length: usize) -> Option<Vec<Vec<u8>>> {
-        let mut file = File::open(self.path(name)).ok()?;
-        let read = |&offset| {
-            let mut bytes = vec![0; length];
-            file.seek(SeekFrom::Start(offset)).ok()?;
-            file.read_exact(&mut bytes).ok()?;
-            Some(bytes)
-        };
-        offsets.iter().map(read).collect()
+        let pieces = reading::or_damaged(&self.path(name), |path| {
+            let mut file = File::open(path)?;
+            match offsets.iter().map(|&offset| read_at(&mut file, offset, length)).collect() {
+                Err::<_, io::Error>(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(None),
+                pieces => pieces.map(Some),
+            }
+        });
+        pieces.flatten()
     }
 
     fn exists(&self, name: &str) -> bool {
@@ -200,7 +210,7 @@ impl Disk for Folder {
     }
 
     fn size(&self, name: &str) -> Option<u64> {
-        Some(fs::metadata(self.path(name)).ok()?.len())
+        reading::or_halt(&self.path(name), |path| Ok(fs::metadata(path)?.len()))
     }
 
     fn locate(&self, name: &str) -> PathBuf {
@@ -208,8 +218,9 @@ impl Disk for Folder {
     }
 
     fn list(&self, dir: &str) -> Vec<String> {
-        let entries = fs::read_dir(self.path(dir)).into_iter().flatten().flatten();
-        entries.filter_map(|entry| entry.file_name().into_string().ok()).collect()
+        let list = |path: &Path| fs::read_dir(path)?.map(|entry| Ok(entry?.file_name())).collect();
+        let names: Vec<_> = reading::or_halt(&self.path(dir), list).unwrap_or_default();
+        names.into_iter().filter_map(|name| name.into_string().ok()).collect()
     }
 
     fn rename(&self, from: &str, to: &str) {
@@ -225,6 +236,13 @@ impl Disk for Folder {
             tracing::warn!(name, %error, "cannot delete a file that is no longer needed");
         }
     }
+}
+
+fn read_at(file: &mut File, offset: u64, length: usize) -> io::Result<Vec<u8>> {
+    let mut bytes = vec![0; length];
+    file.seek(SeekFrom::Start(offset))?;
+    file.read_exact(&mut bytes)?;
+    Ok(bytes)
 }
 
 impl Clone for MemoryDisk {

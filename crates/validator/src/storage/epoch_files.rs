@@ -55,7 +55,7 @@ impl<'a> EpochFiles<'a> {
 
     /// Every sound record of the file of summaries. Some may be a fork's.
     pub fn summaries(self) -> Vec<Summary> {
-        let file = self.disk.read(SUMMARIES, 0, usize::MAX).unwrap_or_default();
+        let file = self.disk.load(SUMMARIES).unwrap_or_default();
         let mut summaries = Vec::new();
         let mut rest = &file[..];
         while let [_, skipped @ ..] = rest {

@@ -12,7 +12,7 @@ pub const FILE: &str = "committee/eras";
 ///
 /// They are checked again, so a damaged file only has them fetched from peers.
 pub fn restore(network: &Network, disk: &dyn Disk) -> SavedEras {
-    let bytes = disk.read(FILE, 0, usize::MAX).unwrap_or_default();
+    let bytes = disk.load(FILE).unwrap_or_default();
     let saved = codec::decode(&bytes, bytes.len()).unwrap_or_default();
     network.restore(&saved);
     saved

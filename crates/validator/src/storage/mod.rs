@@ -10,6 +10,7 @@ pub mod epoch_files;
 pub mod eras;
 pub mod idle;
 pub mod page;
+mod reading;
 pub mod reads;
 pub mod secrets;
 pub mod segment;

@@ -38,7 +38,7 @@ impl BlockReads {
 
     /// It blocks.
     pub fn load(disk: &dyn Disk, height: u64, block: Digest) -> Option<Self> {
-        let bytes = disk.read(&name(height), 0, usize::MAX)?;
+        let bytes = disk.load(&name(height))?;
         let (reads, checksum): (Self, Digest) = codec::decode(&bytes, bytes.len()).ok()?;
         (checksum == reads.checksum(block)).then_some(reads)
     }

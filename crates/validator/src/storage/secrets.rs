@@ -33,7 +33,7 @@ pub fn load_from<T: BorshDeserialize>(
     log: NetworkId,
     file: &str,
 ) -> Option<T> {
-    open(key(identity, log, file), &disk.read(file, 0, usize::MAX)?)
+    open(key(identity, log, file), &disk.load(file)?)
 }
 
 pub async fn save(context: &Context, file: &'static str, secret: &impl BorshSerialize) {
@@ -65,7 +65,7 @@ pub fn bequeath_copy_key(
 /// The key to the copies of the log before the last restart, if this validator exported that log. It blocks.
 pub fn inherited_copy_key(context: &Context) -> Option<[u8; 32]> {
     let ended = context.network.before_restart()?.log();
-    open_copy_key(&context.key, ended, &context.disk.read(&bequest_file(ended), 0, usize::MAX)?)
+    open_copy_key(&context.key, ended, &context.disk.load(&bequest_file(ended))?)
 }
 
 /// Encrypts the key to an ended log's copies for whoever has the `next` log's. It follows what [`seal_copy_key`] gives.
