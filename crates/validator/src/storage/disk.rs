@@ -198,7 +198,9 @@ impl Disk for Folder {
         let pieces = reading::or_damaged(&self.path(name), |path| {
             let mut file = File::open(path)?;
             match offsets.iter().map(|&offset| read_at(&mut file, offset, length)).collect() {
-                Err::<_, io::Error>(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(None),
+                Err::<_, io::Error>(error) if error.kind() == io::ErrorKind::UnexpectedEof => {
+                    Ok(None)
+                }
                 pieces => pieces.map(Some),
             }
         });
