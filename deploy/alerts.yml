@@ -72,7 +72,15 @@ groups:
         annotations:
           summary: >-
             The copies of witness {{ $labels.instance }} do not reach back to any backup, so losing the validators'
-            disks could lose the ledger. Back up now and more often, or give it more `copy_hours` and disk.
+            disks could lose the ledger. Back up now and more often, or give it more disk.
+      - alert: WitnessDropsCopies
+        expr: tollgate_witness_dropped_uncovered == 1
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: >-
+            Witness {{ $labels.instance }} is out of room, and deletes blocks that too few backups cover. Have over a
+            third of the validators back up now, or give it more disk or `max_copy_bytes`.
       - alert: UpgradeDue
         expr: tollgate_validator_upgrade_due == 1
         labels: { severity: warning }

@@ -7,8 +7,8 @@
 use std::collections::BTreeSet;
 
 use crate::{
-    BadCertificate, Certified, Checkpoint, Digest, Epoch, EraNumber, Loss, Network, Signed,
-    Statement, Timestamp, ValidatorId, WitnessId,
+    BadCertificate, Certified, Checkpoint, Digest, Epoch, EraNumber, Loss, Network, NetworkId,
+    Signed, Statement, Timestamp, ValidatorId, WitnessId,
 };
 
 message! {
@@ -74,7 +74,7 @@ message! {
         /// A quorum's, on that way, for a witness whose own head is before it.
         pub cosignatures: Vec<Signed<Ancestry>>,
         /// An [`OfferedCopy`](crate::OfferedCopy) of each of those blocks, by height. From version 4 there is also the
-        /// sender's encrypted key to them, at [`Self::KEY_HEIGHT`].
+        /// sender's encrypted key to them, at [`Self::KEY_HEIGHT`], and any [word of its backup](Self::backup).
         pub copies: Vec<(u64, Vec<u8>)>,
     }
 }
@@ -190,6 +190,20 @@ impl Extension {
     pub const KEY_HEIGHT: u64 = 0;
     /// The longest encrypted key.
     pub const MAX_KEY_BYTES: usize = 128;
+    /// Nor has any block this one, so a witness of an earlier release passes over it.
+    const BACKUP_HEIGHT: u64 = u64::MAX;
+
+    /// The item of `copies` which says that the sender has a backup of this log, as of this block.
+    pub fn backup_item(log: NetworkId, height: u64) -> (u64, Vec<u8>) {
+        (Self::BACKUP_HEIGHT, crate::codec::encode(&(log, height)))
+    }
+
+    /// The height of the sender's newest backup of this log, by its own word.
+    pub fn backup(&self, log: NetworkId) -> Option<u64> {
+        let (_, item) = self.copies.iter().find(|(of, _)| *of == Self::BACKUP_HEIGHT)?;
+        let (of, height): (NetworkId, u64) = borsh::from_slice(item).ok()?;
+        (of == log).then_some(height)
+    }
 
     /// Each block from `from` on.
     pub fn way(&self) -> Vec<Ancestry> {

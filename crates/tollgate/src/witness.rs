@@ -55,7 +55,8 @@ enum Command {
         /// Its configuration.
         #[arg(long, default_value = "witness.toml", value_name = "FILE")]
         config: PathBuf,
-        /// Leave out the blocks up to this one, which the validators' backup has.
+        /// Leave out the blocks up to this one, which the validators' backup has. After a restart of the network, a
+        /// block that an earlier log also reached is taken for that log's.
         // Off by default, since an older backup may have to serve. It makes the file smaller by what came before. See
         // journal/recovery.md.
         #[arg(long, value_name = "BLOCK")]
@@ -97,6 +98,11 @@ pub fn run(Arguments { command }: Arguments, output: Output) -> anyhow::Result<(
             let exported = tollgate_witness::export_copies(&Config::load(&config)?, &file, after)?;
             let content = if exported.has_forgotten {
                 "which says only that this witness's data is empty".to_owned()
+            } else if exported.missing_blocks > 0 {
+                format!(
+                    "with {} blocks up to block {}; it lacks {} among them, which other witnesses may have",
+                    exported.blocks, exported.height, exported.missing_blocks
+                )
             } else {
                 format!("with the last {} blocks up to block {}", exported.blocks, exported.height)
             };

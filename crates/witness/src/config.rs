@@ -21,8 +21,8 @@ pub struct Config {
     pub data: PathBuf,
     /// Where to serve its page, status and metrics.
     pub api: Option<SocketAddr>,
-    /// How many hours of the log it keeps, as far as its disk has room, and at least 4 GB. Validators' backups from
-    /// before that are of no use alone.
+    /// How many hours of the log it keeps, and at least 4 GB, as far as its disk has room. It also keeps all that
+    /// validators' backups do not cover.
     pub copy_hours: u32,
     /// The most that it keeps, beyond the last 16 MiB.
     pub max_copy_bytes: Option<u64>,

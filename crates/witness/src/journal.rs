@@ -5,10 +5,9 @@
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
 use tollgate_platform::files::{self, FileError, FolderLock};
-use tollgate_protocol::{Digest, NetworkId, codec};
+use tollgate_protocol::{Digest, Network, NetworkId, codec};
 
 use crate::archive::{self, Archive, Retention, Span};
 use crate::copies::copies_from;
@@ -27,26 +26,42 @@ pub struct Journal {
     file: File,
     length: usize,
     archive: Archive,
-    retention: Retention,
+    /// Nothing is deleted until it is set.
+    retention: Option<Retention>,
     _lock: FolderLock,
 }
 
-/// The copies to give back, from this height on. A journal may be written meanwhile. It blocks.
+/// The copies to give back, from this height on, as far as they can be read. A journal may be written meanwhile.
+/// It blocks.
 pub fn read_copies(folder: &Path, log: NetworkId, first: u64) -> Vec<Vec<u8>> {
-    copies_from(entries_from(folder, log, first), first)
+    let warn = |error: &FileError| tracing::warn!("copies cannot be given back: {error}");
+    let entries = entries_from(folder, log, first).map_while(|it| it.inspect_err(warn).ok());
+    copies_from(entries, first)
 }
 
 /// Oldest first, from the file that has this height. Each file is read only when it is reached.
-pub fn entries_from(folder: &Path, log: NetworkId, first: u64) -> impl Iterator<Item = Entry> {
-    let entries = |path: PathBuf| read(&path).unwrap_or_default().0;
-    let archived = archive::list(folder, log).unwrap_or_default().into_iter();
-    let archived = archived.filter(move |file| file.span.last >= first.max(1));
+pub fn entries_from(
+    folder: &Path,
+    log: NetworkId,
+    first: u64,
+) -> impl Iterator<Item = Result<Entry, FileError>> {
+    let entries = |path: PathBuf| read(&path).map(|(entries, _)| entries);
+    let archived = each(archive::list(folder, log).map_err(FileError::at(folder)))
+        .filter(move |file| !file.as_ref().is_ok_and(|file| file.span.last < first.max(1)))
+        .map(move |file| entries(file?.path));
     let newest = std::iter::once_with(move || {
-        let mut halves = paths(folder, log).map(entries);
+        let [one, other] = paths(folder, log).map(entries);
+        let mut halves = [one?, other?];
         halves.sort_by_key(|half| half.last().map(Entry::height));
-        halves
+        Ok(Vec::from_iter(halves.into_iter().flatten()))
     });
-    archived.map(move |file| entries(file.path)).chain(newest.flatten()).flatten()
+    archived.chain(newest).flat_map(each)
+}
+
+/// The items, or else the error.
+fn each<T>(all: Result<Vec<T>, FileError>) -> impl Iterator<Item = Result<T, FileError>> {
+    let (items, error) = all.map_or_else(|error| (Vec::new(), Some(error)), |items| (items, None));
+    items.into_iter().map(Ok).chain(error.map(Err))
 }
 
 impl Journal {
@@ -67,16 +82,31 @@ impl Journal {
             paths: [active, idle],
             spans,
             length,
-            archive: Archive::open(folder, log).map_err(FileError::at(folder))?,
-            retention: Retention { time: Duration::MAX, max_bytes: u64::MAX },
+            archive: Archive::open(folder, &[log]).map_err(FileError::at(folder))?,
+            retention: None,
             _lock: lock,
         };
         Ok((journal, record))
     }
 
-    /// Limits the archive's size.
-    pub fn keeping(self, retention: Retention) -> Self {
-        Self { retention, ..self }
+    /// Limits the archive's size from now on, and makes room at once if the disk is full.
+    pub fn keeping(mut self, retention: Retention, network: &Network) -> Result<Self, FileError> {
+        let ended = std::iter::successors(network.before_restart(), Network::before_restart);
+        let logs = Vec::from_iter([self.log].into_iter().chain(ended.map(|it| it.log())));
+        self.archive = Archive::open(&self.folder, &logs).map_err(FileError::at(&self.folder))?;
+        self.retention = Some(retention);
+        self.make_room(0)?;
+        Ok(self)
+    }
+
+    /// Takes the height that backups have reached. Later blocks are kept for as long as there is room.
+    pub fn cover(&mut self, height: Option<u64>) {
+        self.archive.covered = height;
+    }
+
+    /// Whether it has deleted blocks that backups still do not cover.
+    pub fn has_dropped_uncovered(&self) -> bool {
+        self.archive.has_dropped_uncovered()
     }
 
     /// How many blocks it could give back, counted from its head.
@@ -88,19 +118,25 @@ impl Journal {
 
     /// Archives the older file, and begins a new one in its place.
     fn turn(&mut self) -> Result<(), FileError> {
-        let Self { folder, log, paths, spans, archive, retention, .. } = self;
+        let Self { folder, log, paths, spans, archive, .. } = self;
         paths.reverse();
-        if paths[0].exists() {
-            let archived = spans[1].file(folder, *log);
-            fs::rename(&paths[0], &archived).map_err(FileError::at(&paths[0]))?;
-            archive.add(spans[1], archived).map_err(FileError::at(folder))?;
+        let archived = spans[1].file(folder, *log);
+        match fs::rename(&paths[0], &archived) {
+            Ok(()) => archive.add(spans[1], archived).map_err(FileError::at(folder))?,
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+            Err(error) => return Err(FileError::at(&paths[0])(error)),
         }
-        let free_bytes = files::free_bytes(folder).unwrap_or(u64::MAX);
-        archive.prune(*retention, free_bytes).map_err(FileError::at(folder))?;
         *spans = [Span::default(), spans[0]];
         self.file = open_at(&paths[0], 0)?;
         self.length = 0;
         Ok(())
+    }
+
+    /// Prunes the archive, as if so many more bytes were written. Other programs may share the disk.
+    fn make_room(&mut self, coming: usize) -> Result<(), FileError> {
+        let Some(retention) = self.retention else { return Ok(()) };
+        let free = files::free_bytes(&self.folder).map(|free| free.saturating_sub(coming as u64));
+        self.archive.prune(retention, free).map_err(FileError::at(&self.folder))
     }
 
     /// Makes entries durable, with one sync. It blocks.
@@ -113,6 +149,7 @@ impl Journal {
             codec::encode(&(&bytes, checksum(&bytes)))
         };
         let bytes = Vec::from_iter(entries.iter().map(frame)).concat();
+        self.make_room(bytes.len())?;
         self.length += bytes.len();
         self.spans[0] = entries.iter().fold(self.spans[0], Span::with);
         let written = self.file.write_all(&bytes).and_then(|()| self.file.sync_data());
@@ -186,6 +223,8 @@ fn checksum(body: &[u8]) -> Digest {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use tollgate_protocol::testing::Authority;
     use tollgate_protocol::{Ancestry, Head, Timestamp};
 
@@ -232,11 +271,12 @@ mod tests {
     fn the_files_take_turns_and_stay_bounded_and_every_copy_in_them_is_given_back() {
         const COPY: usize = FILE_BYTES / 4;
         let folder = tempfile::tempdir().unwrap();
+        let retention = Retention { time: Duration::MAX, max_bytes: FILE_BYTES as u64 * 3 / 2 };
+        let network = Authority::default().network().clone();
         for height in 1..=21 {
             let (journal, record) = Journal::open(folder.path(), GENESIS).unwrap();
             assert_eq!(record.head().map_or(0, Head::height), height - 1);
-            let mut journal = journal
-                .keeping(Retention { time: Duration::MAX, max_bytes: FILE_BYTES as u64 * 3 / 2 });
+            let mut journal = journal.keeping(retention, &network).unwrap();
             journal.append(&[entry(height, COPY)]).unwrap();
             assert!(journal.length < FILE_BYTES + 2 * COPY);
             let kept = height.min(9 + (height - 1) % 4);

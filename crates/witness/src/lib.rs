@@ -7,6 +7,7 @@
 //! `docs/design/validators.md` has the design.
 
 mod archive;
+mod backups;
 mod config;
 mod copies;
 mod export;

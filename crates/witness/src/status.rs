@@ -21,6 +21,7 @@ pub struct Status {
     events: Mutex<Events>,
     height: Gauge,
     oldest_copy: Gauge,
+    dropped_uncovered: Gauge,
     heads: Counter,
     refused_heads: Counter,
     unanswered_requests: Counter,
@@ -67,6 +68,7 @@ impl Default for Status {
             events: Mutex::default(),
             height: Gauge::default(),
             oldest_copy: Gauge::default(),
+            dropped_uncovered: Gauge::default(),
             heads: Counter::default(),
             refused_heads: Counter::default(),
             unanswered_requests: Counter::default(),
@@ -84,6 +86,11 @@ impl Status {
             "The first block that it could give back",
             self.oldest_copy.clone(),
         );
+        all.register(
+            "dropped_uncovered",
+            "1 if it has deleted copies that too few validators have backed up",
+            self.dropped_uncovered.clone(),
+        );
         all.register("heads", "Heads cosigned", self.heads.clone());
         all.register("refused_heads", "Heads that were refused", self.refused_heads.clone());
         all.register(
@@ -98,6 +105,10 @@ impl Status {
     /// Takes note of what its journal has: so many blocks, up to this height.
     pub fn keeps(&self, restorable_blocks: u64, height: u64) {
         self.oldest_copy.set((height + 1).saturating_sub(restorable_blocks).cast_signed());
+    }
+
+    pub fn has_dropped_uncovered(&self, has: bool) {
+        self.dropped_uncovered.set(has.into());
     }
 
     /// What to make of a validator that lacks this witness's head, and asks for the copies from this height on.

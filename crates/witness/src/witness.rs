@@ -19,6 +19,7 @@ use tollgate_protocol::{
 use tollgate_uplink::{CallError, Route, Uplink, exchange};
 use tollgate_web::ListenError;
 
+use crate::backups::Backups;
 use crate::copies::give_back;
 use crate::journal::{self, Journal};
 use crate::prefetch::Prefetcher;
@@ -54,6 +55,10 @@ pub enum StartError {
     #[error(transparent)]
     Listen(#[from] ListenError),
     #[error(
+        "{0}; nothing is exported, so try again, or move that file away to export without its blocks"
+    )]
+    UnreadableCopies(FileError),
+    #[error(
         "this witness has approved a restart, and serves the old log no more; give it that restart's network file"
     )]
     EndedLog,
@@ -84,6 +89,7 @@ pub(crate) struct Shared {
     log: NetworkId,
     /// A restart with its approval, for every validator.
     approved: Option<EraProof>,
+    backups: Mutex<Backups>,
     data: PathBuf,
     record: Mutex<Record>,
     offered: Notify,
@@ -110,7 +116,7 @@ pub fn start_with(config: &Config, uplink: Uplink) -> Result<Witness, StartError
     record.keys = keys::load(&config.data, log)?;
     record.has_forgotten =
         record.head().is_none() && memory::has_forgotten(&config.data, key.id())?;
-    let journal = journal.keeping(config.retention());
+    let journal = journal.keeping(config.retention(), &network)?;
     let api = config.api.map(tollgate_web::listen).transpose()?;
     let api_address = api.as_ref().and_then(|api| api.local_addr().ok());
     let (unsaved, entries) = mpsc::channel(WAITING_REQUESTS);
@@ -122,6 +128,7 @@ pub fn start_with(config: &Config, uplink: Uplink) -> Result<Witness, StartError
         key,
         log,
         approved,
+        backups: Mutex::default(),
         saved_height: watch::Sender::new(record.head().map_or(0, Head::height)),
         data: config.data.clone(),
         record: Mutex::new(record),
@@ -328,6 +335,7 @@ impl Shared {
         if self.uplink.network().log() != self.log {
             return Answer::Fine;
         }
+        self.backups.lock().hear(from, &extension, self.log);
         let height = extension.head.unverified().height();
         let offered =
             self.record.lock().offer(self.uplink.network(), self.key.id(), from, extension);
@@ -362,6 +370,7 @@ impl Shared {
                 let save = move || keys::save(&this.data, this.log, &keys);
                 tokio::task::spawn_blocking(save).await.expect("it does not panic")?;
             }
+            journal.cover(self.backups.lock().covered_among(&self.uplink));
             let append = move || journal.append(&entries).map(|()| (journal, entries));
             (journal, entries) =
                 tokio::task::spawn_blocking(append).await.expect("it does not panic")?;
@@ -370,6 +379,7 @@ impl Shared {
             self.restorable_blocks.store(journal.restorable_blocks(), Relaxed);
             let head = record.head().expect("an entry was just added");
             self.status.keeps(journal.restorable_blocks(), head.height());
+            self.status.has_dropped_uncovered(journal.has_dropped_uncovered());
             self.status.cosigned(head, began.elapsed());
             self.saved_height.send_replace(head.height());
         }

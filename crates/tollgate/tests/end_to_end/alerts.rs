@@ -98,6 +98,7 @@ fn each_alert_fires_for_its_own_fault() {
         (&[("tollgate_validator_witness_lag_blocks", "0+60x60")], "WitnessBehind"),
         (&[("tollgate_validator_backup_height", "0x60")], "BackupMissing"),
         (&[("tollgate_validator_backup_age_seconds", "1500+60x60")], "BackupStale"),
+        (&[("tollgate_witness_dropped_uncovered", "1x60")], "WitnessDropsCopies"),
         (&[("tollgate_validator_upgrade_due", "1x60")], "UpgradeDue"),
         (
             &[(r#"tollgate_validator_replies_total{result="busy"}"#, "0+1x60")],

@@ -12,6 +12,7 @@ use tollgate_protocol::{
 };
 
 use crate::context::Context;
+use crate::head::backed_up::BackedUp;
 use crate::head::chain::Chain;
 use crate::head::copies::Copies;
 use crate::head::cosignatures;
@@ -30,6 +31,7 @@ const HOLD: Duration = Duration::from_secs(4);
 const ANNOUNCED_PROPOSALS: usize = 16;
 
 pub struct Heads {
+    backed_up: Arc<BackedUp>,
     context: Arc<Context>,
     copies: Arc<Copies>,
     /// Testimony that has this was given after the start.
@@ -83,6 +85,7 @@ impl Heads {
             nonce: context.random(),
             offers: Watch::default(),
             restoring: Default::default(),
+            backed_up: BackedUp::start(&context),
             context,
         });
         heads.context.spawn(heads.clone().hear());
@@ -407,6 +410,7 @@ impl Heads {
             extension
                 .copies
                 .extend(self.copies.sealed_key().map(|key| (Extension::KEY_HEIGHT, key)));
+            extension.copies.extend(self.backed_up.item(context));
         }
         Response::Extension(extension.into())
     }
