@@ -96,7 +96,12 @@ impl Replay {
         self.blocks.front().map(|next| &next.block)
     }
 
-    /// That block's [digest](crate::Log::digest).
+    /// That block, and all the later ones that it has.
+    pub fn coming(&self) -> impl Iterator<Item = &Block> {
+        self.blocks.iter().map(|framed| &framed.block)
+    }
+
+    /// The next block's [digest](crate::Log::digest).
     pub fn digest(&self) -> Option<Digest> {
         self.blocks.front().map(|next| Digest(next.digest().0))
     }

@@ -122,8 +122,12 @@ fn copied(report: &BackupReport) -> String {
 }
 
 fn show(output: Output, report: &BackupReport, mut text: String) -> anyhow::Result<()> {
+    const NAMED: usize = 20;
     if !report.lacking.is_empty() {
-        text += &format!("\nLeft out, as damaged or missing: {}.", report.lacking.join(", "));
+        let (named, others) = report.lacking.split_at(NAMED.min(report.lacking.len()));
+        let more =
+            if others.is_empty() { String::new() } else { format!(", and {} more", others.len()) };
+        text += &format!("\nLeft out, as damaged or missing: {}{more}.", named.join(", "));
     }
     output.show(report, text)
 }

@@ -56,10 +56,13 @@ enum Command {
         /// Its configuration.
         #[arg(long, default_value = "validator.toml", value_name = "FILE")]
         config: PathBuf,
+        /// Its data folder, if it runs with another than the configuration's.
+        #[arg(long, value_name = "FOLDER")]
+        data: Option<PathBuf>,
         /// The file to write.
         #[arg(long, default_value = "handover.bin", value_name = "FILE")]
         out: PathBuf,
-        /// Begin from this backup, which may be any validator's, and not from the data folder.
+        /// Begin from this backup, which may be any validator's, unless the data folder leads further.
         #[arg(long, value_name = "FOLDER")]
         backup: Option<PathBuf>,
         /// The files from `tollgate witness export-copies`. It takes those of a quorum of the witnesses.
@@ -97,12 +100,13 @@ pub async fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
         }
         Command::Backup(backup) => backup.run(output),
         Command::Restore(restore) => restore.run(output),
-        Command::Export { config, out, backup, copies, declare_loss } => {
+        Command::Export { config, data, out, backup, copies, declare_loss } => {
             if let Some(backup) = &backup {
                 tollgate_validator::put_back_files(&config, backup)?;
             }
             let options = ExportOptions { backup, copies, declares_loss: declare_loss };
-            export(&Config::load(&config)?, out, &options, output)
+            let file = Config::load(&config)?;
+            export(&Config { data: data.unwrap_or(file.data), ..file }, out, &options, output)
         }
         Command::Upgrade(arguments) => crate::upgrade::run(&arguments, output),
     }

@@ -94,7 +94,7 @@ pub fn restore(
 pub fn put_back_files(config_file: &Path, backup: &Path) -> Result<(), BackupError> {
     let backup = Backup::open(Arc::new(Folder::new(backup)))?;
     let papers = &backup.contents.papers;
-    if !config_file.exists() {
+    if !exists(config_file)? {
         // Its list of witnesses may be out of date, and would appoint them again. The ledger has the true list.
         let draft = config_file.with_added_extension("restoring");
         put_back(&draft, &papers.config_file)?;
@@ -109,18 +109,29 @@ pub fn put_back_files(config_file: &Path, backup: &Path) -> Result<(), BackupErr
         return Ok(());
     }
     put_back(&config.founding, &papers.founding_file)?;
-    let gone = config.genesis_snapshot.as_deref().filter(|path| !path.exists());
-    if let Some(path) = gone
+    if let Some(path) = &config.genesis_snapshot
+        && !exists(path)?
         && let Some(to) = DiskFile::real(path)
     {
-        tracing::info!("writing {} from the backup", path.display());
-        backup.copy_handover(&network, &to)?;
+        match backup.copy_handover(&network, &to) {
+            Ok(()) => tracing::info!("wrote {} from the backup", path.display()),
+            Err(_) => tracing::warn!(
+                "the backup has no sound copy of {}; only a validator with no snapshot needs that, so restore this \
+                 backup on each such one, or give it another's copy",
+                path.display()
+            ),
+        }
     }
     Ok(())
 }
 
+/// A file that cannot be looked at must not be replaced.
+fn exists(path: &Path) -> Result<bool, FileError> {
+    path.try_exists().map_err(FileError::at(path))
+}
+
 fn put_back(path: &Path, content: &[u8]) -> Result<(), FileError> {
-    if path.exists() {
+    if exists(path)? {
         return Ok(());
     }
     tracing::info!("writing {} from the backup", path.display());

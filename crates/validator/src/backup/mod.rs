@@ -10,6 +10,7 @@
 mod folders;
 mod restore;
 mod save;
+mod witnessed;
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
@@ -33,25 +34,19 @@ use crate::head::cosignatures;
 use crate::storage::data::DiskFile;
 use crate::storage::disk::{Disk, Folder, LIST_FILE};
 use crate::storage::epoch_files::{self, EpochFiles, Summary};
+use crate::storage::secrets;
 use crate::storage::segment::Segment;
 use crate::storage::snapshot::{self, Loaded, Manifest, OtherRelease};
-use crate::storage::{eras, secrets};
 use crate::sync::epochs::History;
 
 const CONTENTS_FILE: &str = "backup.manifest";
 const FORMAT: u32 = 2;
 const PARTS_DIR: &str = "backup.parts";
-/// In the data folder. It has the [`Position`] of the newest backup of this log.
+/// In the data folder. It has the [`Position`] of the newest backup of this log that was made from it.
 const POSITION_FILE: &str = "committee/backed-up";
 /// Small files that are copied as they are. The validator checks each one's signatures or seal when it reads it.
-const RECORDS: [&str; 6] = [
-    eras::FILE,
-    LIST_FILE,
-    cosignatures::FILE,
-    write_off::FILE,
-    secrets::DIRECTORY,
-    secrets::GATEWAY,
-];
+const RECORDS: [&str; 5] =
+    [LIST_FILE, cosignatures::FILE, write_off::FILE, secrets::DIRECTORY, secrets::GATEWAY];
 
 /// A finished backup, which is not checked yet.
 pub struct Backup {
@@ -162,7 +157,7 @@ struct Contents {
     summaries: Vec<Summary>,
     /// The size of each part, by its [name](Part::name).
     parts: BTreeMap<String, u64>,
-    /// Those of the [`RECORDS`] that existed.
+    /// The eras, and those of the [`RECORDS`] that existed.
     records: BTreeMap<String, Vec<u8>>,
     papers: Papers,
 }

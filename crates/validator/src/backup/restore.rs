@@ -4,11 +4,9 @@
 //! folder, and can be run again.
 
 use tollgate_engine::Founding;
-use tollgate_protocol::{Network, Version, codec};
+use tollgate_protocol::{Digest, Epoch, Network, Version};
 
-use super::{
-    Backup, BackupError, BackupReport, CONTENTS_FILE, POSITION_FILE, Part, RECORDS, is_own,
-};
+use super::{Backup, BackupError, BackupReport, CONTENTS_FILE, Part, RECORDS, is_own};
 use crate::storage::data::{DataFolder, DiskFile};
 use crate::storage::disk::{Disk, FOUNDING_FILE, MemoryDisk, SNAPSHOTS_DIR};
 use crate::storage::epoch_files::{self, EpochFiles};
@@ -24,6 +22,8 @@ pub struct CheckedBackup<'a> {
     manifest: Manifest,
     /// The sound epochs and segments.
     history: Vec<Part<'static>>,
+    /// The epochs that it lists, and whose files fail their checks.
+    pub(crate) damaged_epochs: Vec<(Epoch, Digest)>,
     pub(crate) report: BackupReport,
 }
 
@@ -57,6 +57,7 @@ impl Backup {
 
         let mut report = BackupReport::of(&network, &loaded);
         let mut sound = Vec::new();
+        let mut damaged_epochs = Vec::new();
         let named = Part::named_by(&network, &loaded, &contents.summaries, history);
         for part in named.into_iter().map(|(part, _)| part).chain(Part::handover(&network)) {
             let file = part.within(&self.disk);
@@ -66,12 +67,22 @@ impl Backup {
                 sound.push(part);
             } else if is_partial {
                 report.lacking.push(part.file());
+                if let Part::Epoch(epoch, root) = part {
+                    damaged_epochs.push((epoch, root));
+                }
             } else {
                 return Err(BackupError::DamagedHistory(file.location()));
             }
         }
         sound.retain(|part| !matches!(part, Part::Handover(_)));
-        Ok(CheckedBackup { backup: self, network, manifest, history: sound, report })
+        Ok(CheckedBackup {
+            backup: self,
+            network,
+            manifest,
+            history: sound,
+            damaged_epochs,
+            report,
+        })
     }
 
     /// Copies the handover that the backup's log began from, if that log is a restart's. It blocks.
@@ -101,7 +112,7 @@ impl CheckedBackup<'_> {
         let contents = &self.backup.contents;
         let files = data.files(&self.network);
         files.write(FOUNDING_FILE, &contents.papers.founding_file);
-        for name in RECORDS {
+        for name in RECORDS.into_iter().chain([eras::FILE]) {
             // What the folder has already is later.
             if let Some(record) = contents.records.get(name).filter(|_| !files.exists(name)) {
                 files.write(name, record);
@@ -112,7 +123,6 @@ impl CheckedBackup<'_> {
             report.count(self.copy(part, &DiskFile::new(&files, part.file()))?);
         }
         data.put_floor(&self.network, &contents.floor);
-        files.write(POSITION_FILE, &codec::encode(&report.position()));
         self.manifest.save(&*files);
         Ok(report)
     }

@@ -1,20 +1,22 @@
 //! Makes a backup. The validator may be running, so any of its files may go at any moment.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use tollgate_protocol::{Digest, Network, Version};
+use tollgate_protocol::{Digest, Epoch, Network, Version, codec};
 
 use super::{
     Backup, BackupError, BackupReport, Contents, PARTS_DIR, Papers, Part, RECORDS, is_own,
+    witnessed,
 };
-use crate::head::appointment::{WitnessChoice, had_to_choose_witnesses};
+use crate::head::appointment::WitnessChoice;
 use crate::storage::data::{DataFolder, DiskFile};
 use crate::storage::disk::{Disk, SNAPSHOTS_DIR};
 use crate::storage::epoch_files::{self, EpochFiles, Summary};
 use crate::storage::eras;
 use crate::storage::snapshot::{self, Loaded, Manifest};
 use crate::sync::epochs::History;
+use crate::wire::message::Span;
 
 /// The validator may prune a snapshot while it is being copied. A later attempt has less left to copy.
 const ATTEMPTS: usize = 3;
@@ -89,8 +91,10 @@ impl Source<'_> {
             }
         }
         match Backup::open(backup.clone()) {
-            Ok(kept) => delete_parts_except(&*backup, &kept.contents.parts),
-            Err(BackupError::Absent(_)) => delete_parts_except(&*backup, &BTreeMap::new()),
+            Ok(kept) => {
+                delete_parts_except(&*backup, |name| kept.contents.parts.contains_key(name))
+            }
+            Err(BackupError::Absent(_)) => delete_parts_except(&*backup, |_| false),
             Err(_) => {}
         }
         outcome
@@ -103,19 +107,24 @@ impl Attempt<'_> {
         let manifest = self.newest_manifest()?;
         self.check_replaces_former(&manifest)?;
         let state = Part::State(&manifest);
-        self.add(state).ok_or_else(|| BackupError::Incomplete(state.file()))?;
-        let copy = state.within(backup);
-        let loaded = manifest.load(network, copy.as_disk())?;
-        let loaded = loaded.ok_or_else(|| BackupError::Damaged(copy.location()))?;
-        self.check_is_witnessed(&loaded)?;
+        let loaded = match manifest.load(network, &**data)? {
+            None => manifest.load(network, state.within(backup).as_disk())?,
+            loaded => loaded,
+        };
+        let loaded = loaded.ok_or_else(|| BackupError::Incomplete(state.file()))?;
         let log = source.data.log(network);
+        witnessed::check(network, source.witnesses, &loaded, &*log)?;
         let floor = tollgate_engine::read_floor(network, &loaded.0.engine_state, &*log);
         let floor = floor.ok_or(BackupError::Incomplete(format!("block {}", manifest.height())))?;
 
         let mut report = BackupReport::of(network, &loaded);
         let summaries = self.summaries(&loaded);
+        let named = Part::named_by(network, &loaded, &summaries, source.history);
+        let wanted = named.iter().map(|&(part, _)| part).chain([state]);
+        self.delete_leftovers(wanted.chain(Part::handover(network)));
+        self.add(state).ok_or_else(|| BackupError::Incomplete(state.file()))?;
         let mut room = source.history.max_bytes;
-        for (part, is_needed) in Part::named_by(network, &loaded, &summaries, source.history) {
+        for (part, is_needed) in named {
             let is_epoch = matches!(part, Part::Epoch(..));
             if is_epoch && room == 0 && !is_needed {
                 break;
@@ -123,9 +132,10 @@ impl Attempt<'_> {
             match self.add(part) {
                 Some(bytes) if is_epoch => room = room.saturating_sub(bytes),
                 Some(_) => {}
-                None if is_needed => return Err(BackupError::Incomplete(part.file())),
-                // The validator has pruned it.
-                None if is_epoch && !data.exists(&part.file()) => {}
+                None if is_needed || self.would_drop_sources_of(part) => {
+                    return Err(BackupError::Incomplete(part.file()));
+                }
+                None if self.is_given_up(part, room, &report) => {}
                 None => report.lacking.push(part.file()),
             }
         }
@@ -138,6 +148,9 @@ impl Attempt<'_> {
         self.copied.iter().for_each(|&bytes| report.count(bytes));
 
         let record = |name: &str| Some((name.to_owned(), data.load(name)?));
+        let mut records = BTreeMap::from_iter(RECORDS.into_iter().filter_map(record));
+        // These are checked, unlike the file. A restore cannot check the snapshot without them.
+        records.insert(eras::FILE.to_owned(), codec::encode(&network.saved_eras()));
         let contents = Contents {
             log: network.log(),
             height: manifest.height(),
@@ -145,7 +158,7 @@ impl Attempt<'_> {
             floor,
             summaries,
             parts: self.parts,
-            records: RECORDS.into_iter().filter_map(record).collect(),
+            records,
             papers: source.papers.clone(),
         };
         contents.save(&**backup);
@@ -177,20 +190,33 @@ impl Attempt<'_> {
         }
     }
 
-    /// Witnesses' copies begin at their appointment, so they could never bring an earlier snapshot up to date.
-    fn check_is_witnessed(&self, (position, _): &Loaded) -> Result<(), BackupError> {
-        let choice = self.source.witnesses;
-        let height = position.engine_state.height();
-        if position.head_state.in_force(choice).is_empty() {
-            let had_to_choose = had_to_choose_witnesses(self.network.genesis());
-            if !position.head_state.has_opted_out(choice, had_to_choose) {
-                return Err(BackupError::BeforeWitnesses(height));
-            }
-            tracing::warn!(
-                "the network had no witnesses at block {height}, so a restore from this backup loses every later block"
-            );
-        }
-        Ok(())
+    /// Deletes what runs that failed have left, since it takes the room that this one needs.
+    fn delete_leftovers<'a>(&self, wanted: impl Iterator<Item = Part<'a>>) {
+        let mut kept = BTreeSet::from_iter(wanted.map(Part::name));
+        kept.extend(self.former.into_iter().flat_map(|former| former.parts.keys().cloned()));
+        delete_parts_except(&**self.backup, |name| kept.contains(name));
+    }
+
+    /// Whether the former backup has files of notes that were merged into this one, and may be their last copies.
+    fn would_drop_sources_of(&self, part: Part) -> bool {
+        let Part::Segment(merged) = part else { return false };
+        let span_of = |name: &String| Span::parse(name.strip_prefix("notes-")?.rsplit_once('-')?.0);
+        let is_source = |span: Span| {
+            let is_within = merged.span.start <= span.start && span.end <= merged.span.end;
+            is_within && span != merged.span && !span.is_run()
+        };
+        self.former.is_some_and(|former| former.parts.keys().filter_map(span_of).any(is_source))
+    }
+
+    /// Whether this is an epoch that the validator has pruned, or its operator has declared lost. The backup has so much
+    /// `room` left, and the validator's also holds the epochs after the snapshot.
+    fn is_given_up(&self, part: Part, room: u64, report: &BackupReport) -> bool {
+        let Part::Epoch(epoch, _) = part else { return false };
+        let files = EpochFiles { network: self.network, disk: &**self.data };
+        let first_later = report.settled_epoch.map_or(0, |settled| settled.0 + 1);
+        let later = (first_later..).map_while(|later| files.size(Epoch(later)));
+        !self.data.exists(&part.file())
+            && (epoch < self.source.history.lost_before || room <= later.sum::<u64>())
     }
 
     /// The former backup, if what it has checked still counts. A restart voids some of the old log's certificates.
@@ -229,7 +255,8 @@ impl Attempt<'_> {
         let kept = part.within(self.backup);
         let mut size = kept.len();
         let listed = self.checked().and_then(|former| former.parts.get(&part.name()).copied());
-        let is_trusted = size.is_some() && size == listed && !self.is_sampled(&part.name());
+        let is_read = matches!(part, Part::State(_)) || self.is_sampled(&part.name());
+        let is_trusted = size.is_some() && size == listed && !is_read;
         if !is_trusted && !part.is_sound(self.network, &kept) {
             let original = match part {
                 Part::Handover(_) => self.source.handover?.clone(),
@@ -243,7 +270,7 @@ impl Attempt<'_> {
     }
 }
 
-fn delete_parts_except(backup: &dyn Disk, kept: &BTreeMap<String, u64>) {
-    let others = backup.list(PARTS_DIR).into_iter().filter(|name| !kept.contains_key(name));
+fn delete_parts_except(backup: &dyn Disk, is_kept: impl Fn(&str) -> bool) {
+    let others = backup.list(PARTS_DIR).into_iter().filter(|name| !is_kept(name));
     others.for_each(|name| backup.remove(&format!("{PARTS_DIR}/{name}")));
 }

@@ -85,7 +85,9 @@ impl CopiesFile {
         let mut rewound = Some(source.seek(SeekFrom::Start(*first_copy)).map(drop));
         let all = std::iter::from_fn(move || {
             let copy = rewound.take().unwrap_or(Ok(())).and_then(|()| FiledCopy::read(source));
-            copy.inspect_err(|_| tracing::warn!("{name} is damaged or cut short")).ok()?
+            let warn =
+                |error: &_| tracing::warn!("{name} is damaged, cut short or unreadable: {error}");
+            copy.inspect_err(warn).ok()?
         });
         all.skip_while(move |copy| copy.log != log).take_while(move |copy| copy.log == log).fuse()
     }

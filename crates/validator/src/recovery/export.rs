@@ -1,6 +1,6 @@
 //! Replays a log to its end with no running validator, and gives the [`Handover`] for a restart.
 //!
-//! It begins at a certified snapshot: a backup's, or the data folder's. The later blocks come from the witnesses'
+//! It begins at a certified snapshot: a backup's, or the data folder's, [whichever serves](super::best_base). The later blocks come from the witnesses'
 //! [files](super::copies_file), which also prove that none is missing. Without those files they come from the data
 //! folder, and the proof is that over a third of the members export the same.
 
@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use tollgate_engine::{EngineState, Founding, Replay};
 use tollgate_ledger::Snapshot;
 use tollgate_protocol::{
-    Epoch, Network, Remembered, SecretKey, UnknownVersion, Version, WitnessId,
+    Digest, Epoch, Network, Remembered, SecretKey, UnknownVersion, Version, WitnessId,
 };
 
 use crate::assembly::newest_sound;
@@ -19,19 +19,18 @@ use crate::backup::{Backup, CheckedBackup};
 use crate::config::StartError;
 use crate::execution::executor::tip_of;
 use crate::execution::replay::{Replayer, Step};
-use crate::execution::restart::{Carried, Handover, InitialState};
-use crate::execution::uncertified::Uncertified;
+use crate::execution::restart::{Handover, InitialState};
 use crate::head::appointment::WitnessChoice;
 use crate::head::copies;
 use crate::head::notices::Notices;
 use crate::recovery::ceremony::{Declaration, Evidence};
 use crate::recovery::copies_file::{CopiesFile, FinalHeads, Reached};
 use crate::recovery::hearing::{Hearing, Prior, REMEMBERED_FILE};
+use crate::recovery::replayed_epochs::ReplayedEpochs;
 use crate::recovery::tail::{Branches, Tail};
 use crate::storage::batches::BatchStore;
 use crate::storage::data::DataFolder;
 use crate::storage::disk::{BATCHES_DIR, Disk};
-use crate::storage::epoch::Settled;
 use crate::storage::epoch_files::EpochFiles;
 use crate::storage::segment::{Damaged, Segment};
 use crate::storage::snapshot::{self, Loaded};
@@ -80,6 +79,8 @@ pub(super) struct Export<'a> {
     pub exporter: Exporter<'a>,
     backup: Option<CheckedBackup<'a>>,
     notices: Mutex<Notices>,
+    /// Those of the last replay.
+    pub lacks: Vec<Shortfall>,
 }
 
 /// Which snapshot a replay begins at. If there is none, it begins at the log's first block.
@@ -92,8 +93,17 @@ pub(super) enum Base {
     Whole,
 }
 
-/// A replay, and the newest file of spent notes that it has to do without.
-type Begun = (Replayer, Option<Segment>);
+/// A replay, and what is known of it.
+pub(super) struct Replayed {
+    pub replayer: Replayer,
+    /// The height that it began at.
+    pub base: u64,
+    /// The newest file of spent notes that it has to do without.
+    lost_notes: Option<Segment>,
+    pub evidence: Evidence,
+    /// How far the log is known to have come.
+    remembered: Remembered,
+}
 
 /// Why a disk gave no handover.
 #[derive(Debug, thiserror::Error)]
@@ -107,6 +117,11 @@ pub enum ExportError {
     Damaged(String),
     #[error("{0}; {advice}, export again with --declare-loss", advice = .0.advice())]
     Undeclared(Shortfall),
+    #[error(
+        "the backup falls short, but this validator's data and the witnesses' files have every block, so nothing is \
+         lost; export again without --declare-loss"
+    )]
+    NothingLost,
     #[error(
         "{} is damaged, and said how far the log has come; export with the witnesses' --copies, or run this validator \
          until relays have told it again, or delete the file if none is left",
@@ -158,6 +173,10 @@ pub enum Shortfall {
         "the final block {0} read {1}, and without it reclaimed notes may be taken back, with any payment made from them"
     )]
     Lookup(u64, String),
+    #[error(
+        "the backup's {0} is damaged, and without it that epoch's payouts and measurements are lost"
+    )]
+    Epoch(String),
     #[error("this disk ends at block {height}, and the network has certified block {known}")]
     Behind { height: u64, known: u64 },
     #[error("a witness has cosigned block {cosigned}, and no file has block {lacking}")]
@@ -190,11 +209,12 @@ impl Shortfall {
             Self::Block(..) | Self::Batch(_) | Self::Behind { .. } => {
                 "export with every witness's --copies, or run beside a survivor that has more; only if nobody has those blocks"
             }
-            Self::Notes(_) | Self::Channels(_) | Self::Lookup(..) => {
+            Self::Notes(_) | Self::Channels(_) | Self::Lookup(..) | Self::Epoch(_) => {
                 "export from a --backup that has it, or copy it from another survivor; only if nobody has it"
             }
             Self::Copies { .. } => {
-                "use a later --backup, or add the files of the other witnesses, also of former ones; only if there are none"
+                "use a later --backup, which `tollgate validator backup` can make on any survivor that has its data, or add \
+                 the files of the other witnesses, also of former ones; only if there are none"
             }
             Self::Witnesses { .. } => "add their files; only if those are lost",
             Self::Forgotten(_) => "add a fresh file from every witness; only if that is not enough",
@@ -209,7 +229,7 @@ impl Shortfall {
 impl Exporter<'_> {
     /// It fails on any [`Shortfall`], unless a loss is declared. It blocks.
     pub fn run(self) -> Result<Exported, StartError> {
-        let Self { network, data, history, prior, declares_loss, .. } = self;
+        let Self { network, data, history, declares_loss, .. } = self;
         let disk = data.files(network);
         eras::restore(network, &*disk);
         let heads = FinalHeads::of(network, &self.copies)?;
@@ -218,14 +238,42 @@ impl Exporter<'_> {
         if let Some(backup) = &backup {
             backup.restore_history(data, network)?;
         }
-        let mut hearing = Hearing::open(prior, network, &*disk);
-        let mut export = Export { exporter: self, backup, notices: Mutex::default() };
-        let (begun, evidence) = if export.exporter.copies.is_empty() {
-            export.replay_own_log()?
-        } else {
-            export.replay_copies(&heads, hearing.known_height(network))?
+        let mut export =
+            Export { exporter: self, backup, notices: Mutex::default(), lacks: Vec::new() };
+        let Replayed { replayer, lost_notes, evidence, remembered, .. } =
+            export.replay_best(&heads)?;
+        let (handover, ledger) = export.seal(replayer, lost_notes)?;
+        if let (Some(identity), Ok(key)) = (export.exporter.key, export.copy_key(network)) {
+            secrets::bequeath_copy_key(&*disk, identity, network.log(), key);
+        }
+        let declaration = Declaration {
+            loss: declares_loss.then_some(remembered),
+            evidence,
+            names_no_witnesses: !export.exporter.witnesses.names_any(),
         };
-        if evidence == Evidence::Witnesses {
+        Ok(Exported { handover, ledger, declaration })
+    }
+}
+
+impl Export<'_> {
+    /// Replays from one base, and notes what it [`lacks`](Self::lacks). Some snapshot has the `certified` height.
+    pub(super) fn replay(
+        &mut self,
+        base: Base,
+        heads: &FinalHeads,
+        certified: u64,
+    ) -> Result<Replayed, StartError> {
+        let Exporter { network, data, prior, .. } = self.exporter;
+        let disk = data.files(network);
+        self.lacks.clear();
+        let mut hearing = Hearing::open(prior, network, &*disk);
+        hearing.see_height(certified);
+        let mut replayed = if self.exporter.copies.is_empty() {
+            self.replay_own_log(base)?
+        } else {
+            self.replay_copies(base, heads, hearing.known_height(network), certified)?
+        };
+        if replayed.evidence == Evidence::Witnesses {
             // If that is beyond the export, no quorum has cosigned it.
             hearing.remembered.head.take_if(|head| heads.has(head.unverified().ancestry));
         } else if hearing.has_forgotten {
@@ -235,77 +283,94 @@ impl Exporter<'_> {
         {
             hearing.remembered = Remembered { head: Some(head.clone()), checkpoint: None };
         }
-        let height = tip_of(&begun.0.ledger).height;
+        let height = tip_of(&replayed.replayer.ledger).height;
         let known = hearing.known_height(network);
         if height < known {
-            export.lack(Shortfall::Behind { height, known })?;
+            self.lacks.push(Shortfall::Behind { height, known });
         }
-        let (handover, ledger) = export.seal(begun)?;
-        if let (Some(identity), Ok(key)) = (export.exporter.key, export.copy_key(network)) {
-            secrets::bequeath_copy_key(&*disk, identity, network.log(), key);
+        if let Some((height, segment)) = replayed.replayer.first_guess {
+            self.lacks.push(Shortfall::Lookup(height, segment.span.file()));
         }
-        let declaration = Declaration {
-            loss: declares_loss.then_some(hearing.remembered),
-            evidence,
-            names_no_witnesses: !export.exporter.witnesses.names_any(),
-        };
-        Ok(Exported { handover, ledger, declaration })
+        self.check_epochs(&replayed.replayer)?;
+        replayed.remembered = hearing.remembered;
+        Ok(replayed)
     }
-}
 
-impl Export<'_> {
+    /// Another survivor may have the rows that this disk lacks, and may not join the new network.
+    fn check_epochs(
+        &mut self,
+        Replayer { ledger, carried, .. }: &Replayer,
+    ) -> Result<(), ExportError> {
+        let Exporter { network, data, history, .. } = self.exporter;
+        ledger.version().check_known(Version::NEWEST)?;
+        let files = EpochFiles { network, disk: &*data.files(network) };
+        let is_lacking =
+            |&(epoch, root): &(Epoch, Digest)| !carried.has(epoch) && !files.is_sound(epoch, root);
+        let roots = (0..).map(Epoch).zip(ledger.roots().iter().copied());
+        let first_needed = history.oldest_needed(ledger.roots().len());
+        if let Some((epoch, _)) = roots.skip(first_needed.0 as usize).find(is_lacking) {
+            return Err(ExportError::Damaged(EpochFiles::name(epoch)));
+        }
+        let damaged = self.backup.iter().flat_map(|backup| &backup.damaged_epochs).copied();
+        let older =
+            damaged.filter(|(epoch, _)| (history.lost_before..first_needed).contains(epoch));
+        let lost =
+            older.filter(is_lacking).map(|(epoch, _)| Shortfall::Epoch(EpochFiles::name(epoch)));
+        self.lacks.extend(lost);
+        Ok(())
+    }
+
     /// Executes the disk's blocks for as long as they and their batches are there. A final block that is not may have
     /// been signed for here, and damaged since.
-    fn replay_own_log(&mut self) -> Result<(Begun, Evidence), StartError> {
+    fn replay_own_log(&mut self, base: Base) -> Result<Replayed, StartError> {
         let Exporter { network, data, .. } = self.exporter;
-        let base = self.base_of(network, Base::Newest);
-        let (mut replayer, lost_notes) = self.begin(base)?;
+        let mut replayed = self.begin(base)?;
+        let replayer = &mut replayed.replayer;
         let stored = data.log(network);
         // An empty log is no damage beside a backup.
         let has_own_log = base != Base::Backup || stored.has_voted();
         if has_own_log {
             replayer.log = Replay::after(network, replayer.log.engine_state().clone(), &*stored)?;
         }
-        let store = BatchStore::open(data.files(network));
+        let disk = data.files(network);
+        let store = BatchStore::open(disk.clone());
+        let mut epochs = ReplayedEpochs::new(EpochFiles { network, disk: &*disk }, None);
         loop {
             let step = replayer.step(|digest| store.read(digest, 0).pop());
+            if epochs.has_new(&replayer.carried.uncertified) {
+                epochs.store_certified(&mut replayer.carried.uncertified);
+            }
             let next = replayer.log.engine_state().height() + 1;
             match (step.map_err(ExportError::from)?, replayer.log.peek(), replayer.log.incomplete())
             {
                 (Step::Executed, ..) => continue,
-                (Step::LacksBatch, ..) => self.lack(Shortfall::Batch(next))?,
+                (Step::LacksBatch, ..) => self.lacks.push(Shortfall::Batch(next)),
                 (Step::Ended, None, Some(folder)) => {
-                    self.lack(Shortfall::Block(next, folder.into()))?;
+                    self.lacks.push(Shortfall::Block(next, folder.into()));
                 }
                 (Step::Ended, ..) => {}
             }
             let evidence = if stored.has_voted() { Evidence::OwnVotes } else { Evidence::None };
-            return Ok(((replayer, lost_notes), evidence));
+            return Ok(Replayed { evidence, ..replayed });
         }
     }
 
     /// Executes the witnesses' copies. The disk's own blocks fill gaps, up to the highest that anyone is `known` to have.
     fn replay_copies(
         &mut self,
+        base: Base,
         heads: &FinalHeads,
         known: u64,
-    ) -> Result<(Begun, Evidence), StartError> {
-        let network = self.exporter.network;
-        let last = heads.highest().map_or(0, |head| head.unverified().height()).max(known);
-        let base = self.base_of(network, Base::Whole);
-        let (mut begun, mut reached) = self.search(base, heads, last)?;
-        let snapshots = snapshot::survey(network, &*self.exporter.data.files(network));
-        let has_newer = snapshots.last().is_some_and(|newest| newest.height() > reached.base);
-        if base == Base::Whole && has_newer && heads.shortfall(&reached).is_some() {
-            // To lose a file is better than to lose every block since the last whole snapshot.
-            drop(begun);
-            (begun, reached) = self.search(Base::Newest, heads, last)?;
-        }
-        let Some(shortfall) = heads.shortfall(&reached) else {
-            return Ok((begun, Evidence::Witnesses));
-        };
-        self.lack(shortfall)?;
-        Ok((begun, Evidence::None))
+        certified: u64,
+    ) -> Result<Replayed, StartError> {
+        let highest = heads.highest().map_or(0, |head| head.unverified().height());
+        let (replayed, reached) = self.search(base, heads, highest.max(known))?;
+        // A quorum cosigned every snapshot, also those that this replay did not begin at.
+        let are_old = (highest < certified).then_some(Shortfall::OldCopies(certified));
+        let shortfall = heads.shortfall(&reached).or(are_old);
+        let evidence = if shortfall.is_none() { Evidence::Witnesses } else { Evidence::None };
+        self.lacks.extend(shortfall);
+        Ok(Replayed { evidence, ..replayed })
     }
 
     /// Replays the branch that the witnesses' heads are on, or else the latest.
@@ -314,25 +379,35 @@ impl Export<'_> {
         base: Base,
         heads: &FinalHeads,
         last: u64,
-    ) -> Result<(Begun, Reached), StartError> {
+    ) -> Result<(Replayed, Reached), StartError> {
         let network = self.exporter.network;
+        let disk = self.exporter.data.files(network);
+        let files = EpochFiles { network, disk: &*disk };
         let mut branches = Branches::default();
         loop {
-            let (mut replayer, lost_notes) = self.begin(base)?;
-            let base = replayer.head_state.ancestry.height;
+            self.lacks.clear();
+            let mut replayed = self.begin(base)?;
+            let base = replayed.base;
+            let replayer = &mut replayed.replayer;
             let appointed_at_base = replayer.head_state.appointed.clone();
             let mut passed = BTreeSet::new();
             let mut pass = |replayer: &Replayer| {
                 let ancestry = replayer.head_state.ancestry;
                 passed.extend(heads.has(ancestry).then_some((ancestry.height, ancestry.chain)));
             };
-            pass(&replayer);
+            pass(replayer);
             if heads.highest().is_some_and(|head| head.unverified().height() > base) {
                 let key = self.copy_key(network)?;
-                let replayed = self.with_tail(network, key, last, |tail| {
-                    tail.replay(&mut replayer, &mut branches, pass)
+                let outcome = self.with_tail(network, key, last, |tail| {
+                    let mut epochs = ReplayedEpochs::new(files, Some(tail.notices));
+                    tail.replay(replayer, &mut branches, |replayer| {
+                        pass(replayer);
+                        if epochs.has_new(&replayer.carried.uncertified) {
+                            epochs.store_certified(&mut replayer.carried.uncertified);
+                        }
+                    })
                 });
-                replayed.map_err(ExportError::from)?;
+                outcome.map_err(ExportError::from)?;
             }
             let tip = tip_of(&replayer.ledger);
             let witnesses = replayer.head_state.in_force(&self.exporter.witnesses).clone();
@@ -346,13 +421,13 @@ impl Export<'_> {
                 witnesses,
             };
             if heads.shortfall(&reached).is_none() || !branches.try_another() {
-                return Ok(((replayer, lost_notes), reached));
+                return Ok((replayed, reached));
             }
         }
     }
 
     /// A replayer of the present log that has no block yet.
-    fn begin(&mut self, base: Base) -> Result<Begun, StartError> {
+    fn begin(&mut self, base: Base) -> Result<Replayed, StartError> {
         let Exporter { network, founding, data, initial, .. } = self.exporter;
         let (position, head_state, mut state) = match self.snapshot(network, base)? {
             Some(loaded) => InitialState::of_snapshot(loaded),
@@ -372,9 +447,9 @@ impl Export<'_> {
             // The new ledger would stop at the first lookup in a page that nobody has.
             if segment.span.is_run() {
                 replayer.lose_run(segment).map_err(ExportError::from)?;
-                self.lack(Shortfall::Channels(segment.span.file()))?;
+                self.lacks.push(Shortfall::Channels(segment.span.file()));
             } else if replayer.carried.catalogue.is_hot(&segment) {
-                self.lack(Shortfall::Notes(segment.span.file()))?;
+                self.lacks.push(Shortfall::Notes(segment.span.file()));
                 lost_notes = Some(segment);
             } else {
                 tracing::warn!(
@@ -383,13 +458,18 @@ impl Export<'_> {
                 );
             }
         }
-        Ok((replayer, lost_notes))
+        Ok(Replayed {
+            base: replayer.head_state.ancestry.height,
+            replayer,
+            lost_notes,
+            evidence: Evidence::None,
+            remembered: Remembered::default(),
+        })
     }
 
-    /// The backup comes first, so that all who export from the same files come to the same handover.
-    pub(super) fn base_of(&self, network: &Network, otherwise: Base) -> Base {
-        let is_of_log = |backup: &CheckedBackup| backup.network.log() == network.log();
-        if self.backup.as_ref().is_some_and(is_of_log) { Base::Backup } else { otherwise }
+    /// The backup, if it is of this network's present log.
+    pub(super) fn backup_of(&self, network: &Network) -> Option<&CheckedBackup<'_>> {
+        self.backup.as_ref().filter(|backup| backup.network.log() == network.log())
     }
 
     pub(super) fn snapshot(
@@ -435,30 +515,21 @@ impl Export<'_> {
         work(&mut Tail { network, files: copies, key, disk, stored, last, notices })
     }
 
-    fn seal(&self, (mut replayer, lost_notes): Begun) -> Result<(Handover, Snapshot), ExportError> {
-        let Exporter { network, data, history, .. } = self.exporter;
-        if let Some((height, segment)) = replayer.first_guess {
-            self.lack(Shortfall::Lookup(height, segment.span.file()))?;
-        }
+    fn seal(
+        &self,
+        mut replayer: Replayer,
+        lost_notes: Option<Segment>,
+    ) -> Result<(Handover, Snapshot), ExportError> {
+        let Exporter { network, data, ref copies, .. } = self.exporter;
         replayer.close_lost_runs();
         let Replayer { ledger, mut carried, .. } = replayer;
-        ledger.version().check_known(Version::NEWEST)?;
         let disk = &*data.files(network);
-        let files = EpochFiles { network, disk };
-        let has_changed = |it: &&Uncertified| {
-            files.head(it.epoch()).is_some_and(|stored| *stored.unverified() != it.summary)
-        };
-        if let Some(changed) = carried.uncertified.iter().find(has_changed) {
+        let notices = (!copies.is_empty()).then_some(&self.notices);
+        let epochs = ReplayedEpochs::new(EpochFiles { network, disk }, notices);
+        if let Some(changed) = carried.uncertified.iter().find(|it| epochs.has_changed(it)) {
             return Err(ExportError::Diverged(changed.epoch()));
         }
-        self.store_certified(files, &mut carried);
-        // Another survivor may have these rows, and may not join the new network.
-        let roots = (0..).map(Epoch).zip(ledger.roots());
-        for (epoch, &root) in roots.skip(history.oldest_needed(ledger.roots().len()).0 as usize) {
-            if !carried.has(epoch) && !files.is_sound(epoch, root) {
-                return Err(ExportError::Damaged(EpochFiles::name(epoch)));
-            }
-        }
+        epochs.store_certified(&mut carried.uncertified);
 
         // Flushing makes the result the same whichever snapshot the replay began from.
         let mut snapshot = ledger.snapshot();
@@ -467,37 +538,6 @@ impl Export<'_> {
             carried.catalogue.forfeit_through(&lost);
         }
         Handover::seal(network, disk, snapshot, flushed, carried)
-    }
-
-    /// Leaves to the new committee only the epochs whose certificates are not found. With the witnesses' files, only
-    /// theirs count, since validators' disks may differ.
-    fn store_certified(&self, files: EpochFiles, carried: &mut Carried) {
-        if self.exporter.copies.is_empty() {
-            return carried
-                .uncertified
-                .retain(|it| files.read(it.epoch(), it.summary.root()).is_none());
-        }
-        for replayed in std::mem::take(&mut carried.uncertified) {
-            let found = self.notices.lock().certificate(files.network, replayed.epoch());
-            let Some(summary) = found.filter(|found| *found.unverified() == replayed.summary)
-            else {
-                carried.uncertified.push(replayed);
-                continue;
-            };
-            if !files.is_sound(replayed.epoch(), replayed.summary.root()) {
-                files.append_summaries(std::slice::from_ref(&summary));
-                let (settlement, draw) = replayed.into_parts();
-                files.write(&Settled::of(summary, settlement, draw));
-            }
-        }
-    }
-
-    fn lack(&self, shortfall: Shortfall) -> Result<(), ExportError> {
-        if !self.exporter.declares_loss {
-            return Err(ExportError::Undeclared(shortfall));
-        }
-        tracing::warn!("declaring a loss: {shortfall}");
-        Ok(())
     }
 }
 

@@ -16,10 +16,12 @@ use crate::execution::restart::InitialState;
 use crate::execution::uncertified::Uncertified;
 use crate::head::copies;
 use crate::recovery::export::{Base, Export, ExportError};
+use crate::recovery::replayed_epochs::ReplayedEpochs;
 use crate::recovery::tail::Branches;
 use crate::storage::data::DiskFile;
 use crate::storage::disk::{FOUNDING_FILE, INITIAL_STATE_FILE};
 use crate::storage::epoch_files::{self, EpochFiles};
+use crate::storage::snapshot;
 
 /// How many of each witness's copies a key is tried on.
 const KEY_SAMPLES: usize = 64;
@@ -89,8 +91,9 @@ impl Export<'_> {
         let is_true =
             |it: &Uncertified| roots.get(it.epoch().0 as usize) == Some(&it.summary.root());
         let mut branches = Branches::default();
+        let mut base = if self.backup_of(ended).is_some() { Base::Backup } else { Base::Whole };
         let Replayer { ledger, carried, .. } = loop {
-            let Some(mut replayer) = self.ended_log(ended)? else { return Ok(Vec::new()) };
+            let Some(mut replayer) = self.ended_log(ended, base)? else { return Ok(Vec::new()) };
             let Some(key) = key else {
                 tracing::warn!(
                     "no witness has the key to the log before the restart; export on a member from then"
@@ -98,16 +101,33 @@ impl Export<'_> {
                 return Ok(Vec::new());
             };
             let replayed = self.with_tail(ended, key, last, |tail| {
-                tail.replay(&mut replayer, &mut branches, |_| {})
+                let mut epochs = ReplayedEpochs::new(files, Some(tail.notices));
+                tail.replay(&mut replayer, &mut branches, |Replayer { carried, .. }| {
+                    let made = &mut carried.uncertified;
+                    if epochs.has_new(made) && made.iter().all(is_true) {
+                        made.retain(|it| is_lacking(it.epoch()));
+                        epochs.store_certified(made);
+                    }
+                })
             });
             replayed.map_err(ExportError::from)?;
             let tip = tip_of(&replayer.ledger);
             let is_whole = replayer.carried.uncertified.iter().all(is_true)
                 && tip.settled >= last_lacking
                 && (tip.epoch >= wanted.flushed || !lacks_segments);
-            if is_whole || !branches.try_another() {
+            if !is_whole && branches.try_another() {
+                continue;
+            }
+            // The copies may reach back only to the disk's snapshot.
+            let own = snapshot::survey(ended, &*self.exporter.data.files(ended));
+            if is_whole
+                || base == Base::Whole
+                || own.last().is_none_or(|own| own.height() <= tip.height)
+            {
                 break replayer;
             }
+            base = Base::Whole;
+            branches = Branches::default();
         };
         if lacks_segments && tip_of(&ledger).epoch == wanted.flushed {
             let mut flushed = ledger.snapshot().flush_nullifiers();
@@ -122,10 +142,10 @@ impl Export<'_> {
     }
 
     /// A replayer at the backup's or the disk's newest whole state of the ended log, if there is any.
-    fn ended_log(&self, ended: &Network) -> Result<Option<Replayer>, StartError> {
+    fn ended_log(&self, ended: &Network, base: Base) -> Result<Option<Replayer>, StartError> {
         let disk = self.exporter.data.files(ended);
         let (position, head_state, InitialState { ledger, carried, .. }) =
-            match self.snapshot(ended, self.base_of(ended, Base::Whole))? {
+            match self.snapshot(ended, base)? {
                 Some(loaded) => InitialState::of_snapshot(loaded),
                 None => {
                     let founding = disk.load(FOUNDING_FILE).unwrap_or_default();

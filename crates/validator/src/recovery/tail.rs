@@ -60,7 +60,7 @@ impl Tail<'_> {
         &mut self,
         replayer: &mut Replayer,
         branches: &mut Branches,
-        mut executed: impl FnMut(&Replayer),
+        mut executed: impl FnMut(&mut Replayer),
     ) -> Result<(), Damaged> {
         let Self { network, files, key, disk, stored, last, notices } = self;
         let first = replayer.log.engine_state().height() + 1;

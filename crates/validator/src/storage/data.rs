@@ -4,10 +4,12 @@ use std::io::{self, Read};
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use tollgate_engine::{BlockCopy, StoredLog};
 use tollgate_protocol::Network;
 
 use crate::storage::disk::{Disk, Folder, SYNC_BYTES};
+use crate::storage::reading;
 
 /// The engine's part of a log's folder.
 pub const ENGINE: &str = "engine";
@@ -31,6 +33,9 @@ pub struct DiskFile {
     name: String,
 }
 
+/// Its readers take a failed read for a log with no blocks, so it is tried again, and logged.
+struct EngineFolder(PathBuf);
+
 struct Reader {
     file: DiskFile,
     offset: u64,
@@ -42,13 +47,33 @@ impl DataFolder for PathBuf {
     }
 
     fn log(&self, network: &Network) -> Box<dyn StoredLog> {
-        Box::new(Folder::of(network, self).path(ENGINE))
+        Box::new(EngineFolder(Folder::of(network, self).path(ENGINE)))
     }
 
     fn put_floor(&self, network: &Network, floor: &[BlockCopy]) {
         for (name, content) in tollgate_engine::floor_files(floor) {
             self.files(network).write(&format!("{ENGINE}/{}", name.display()), &content);
         }
+    }
+}
+
+impl StoredLog for EngineFolder {
+    fn read_archive(&self, name: &str, visit: &mut dyn FnMut(Bytes)) -> io::Result<()> {
+        match reading::attempt(&self.0, |_| self.0.read_archive(name, visit)) {
+            Ok(read) => read.ok_or(io::ErrorKind::NotFound.into()),
+            Err(error) => {
+                tracing::warn!("the log's blocks cannot be read: {error}");
+                Err(io::Error::other(error))
+            }
+        }
+    }
+
+    fn has_voted(&self) -> bool {
+        self.0.has_voted()
+    }
+
+    fn blocks_folder(&self) -> PathBuf {
+        self.0.blocks_folder()
     }
 }
 
@@ -89,17 +114,24 @@ impl DiskFile {
         };
         let draft = Self::new(&to.disk, name);
         to.disk.remove(&draft.name);
+        let size = self.append_to(&draft).filter(|_| is_sound(&draft));
+        match size {
+            Some(_) => to.disk.rename(&draft.name, &to.name),
+            None => to.disk.remove(&draft.name),
+        }
+        size
+    }
+
+    fn append_to(&self, to: &Self) -> Option<u64> {
         let mut size = 0;
         loop {
             let bytes = self.disk.read(&self.name, size, SYNC_BYTES)?;
-            to.disk.append(&draft.name, &bytes);
+            to.disk.append(&to.name, &bytes);
             size += bytes.len() as u64;
             if bytes.len() < SYNC_BYTES {
-                break;
+                return Some(size);
             }
         }
-        is_sound(&draft).then(|| to.disk.rename(&draft.name, &to.name))?;
-        Some(size)
     }
 }
 

@@ -287,6 +287,34 @@ fn a_backup_and_the_witnesses_copies_restart_a_network_that_has_only_keys_left_e
 }
 
 #[test]
+fn a_backup_whose_handover_is_damaged_still_serves() {
+    let mut operators = Operators::new("4");
+    operators.carry_out(Restart);
+    let first = &operators.net.all("validator")[0];
+    let backup = backups::back_up(first);
+    operators.net.stop(first, Signal::KILL);
+    let handover = Config::load(config_file(first)).unwrap().genesis_snapshot.unwrap();
+    fs::remove_file(&handover).unwrap();
+    let parts = fs::read_dir(Path::new(&backup).join("backup.parts")).unwrap().flatten();
+    for part in parts.filter(|part| part.file_name().to_string_lossy().starts_with("handover")) {
+        fs::write(part.path(), "rotten").unwrap();
+    }
+    fs::remove_dir_all(&first.data).unwrap();
+    let refusal = backups::run("restore", first, &backup, &[]).unwrap_err();
+    assert!(refusal.contains("--partial"), "{refusal}");
+
+    let elsewhere = file(first, "elsewhere");
+    let flags = ["--backup", &backup, "--data", &elsewhere, "--declare-loss"];
+    export(first, "rescued.bin", &flags).unwrap();
+    assert!(Path::new(&elsewhere).join("epochs").exists() && !first.data.exists());
+
+    backups::run("restore", first, &backup, &["--partial"]).unwrap();
+    assert!(!handover.exists());
+    operators.net.restart(first);
+    wait("the validator", || first.is_healthy().then_some(()));
+}
+
+#[test]
 fn witnesses_that_a_restart_has_dropped_are_neither_saved_nor_awaited_from_an_older_network_file() {
     use tollgate_config::network_file::Contents;
     let mut operators = Operators::new("4");
