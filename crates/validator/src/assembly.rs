@@ -129,7 +129,7 @@ impl Validator {
                 Some((engine_state, head_state, state)) => (Some(engine_state), head_state, state),
                 None => (None, Default::default(), genesis()?.into()),
             };
-        let Carried { draw, catalogue, uncertified } = carried;
+        let Carried { draw, catalogue, uncertified, successors } = carried;
         let store = Arc::new(BatchStore::open(disk.clone()));
         let adapter = Arc::new(EngineAdapter::default());
         let (engine, log, inbox) = launch(adapter.clone(), resume)?;
@@ -148,9 +148,11 @@ impl Validator {
             Charges::new(rate_limits, network.params(), Challenges::new(id, host.random()));
         let chain = Chain::new(witnesses, head_state, executor::head_of(&ledger), host.uptime());
         let hearing = Hearing::open(prior, &network, &*disk);
+        let mut recovery = Recovery::new(network.clone(), id, hearing, lacking, host.uptime());
+        recovery.last_witnesses.replace(&network, successors);
         let context = Arc::new(Context {
             chain: Watch::new(chain),
-            recovery: Recovery::new(network.clone(), id, hearing, lacking, host.uptime()).into(),
+            recovery: recovery.into(),
             notices: Notices::load(&*disk).into(),
             progress: Watch::new(progress),
             is_executing: false.into(),

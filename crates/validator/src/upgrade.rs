@@ -211,7 +211,7 @@ fn read_export(network: &Network, file: File) -> Result<(Digest, Handover, Ledge
     let export = Digest::of("tollgate/handover/1", &handover);
     let OldHandover { genesis, checkpoint, draw, flushed, segments, uncertified, .. } = handover;
     let catalogue = Catalogue { flushed, segments, keysets: ledger.keysets().clone() };
-    let carried = Carried { draw, catalogue, uncertified };
+    let carried = Carried { draw, catalogue, uncertified, successors: None };
     Ok((
         export,
         Handover { genesis, checkpoint, ledger: digest, carried, eras: Vec::new() },

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use tollgate_platform::files::{self, FileError, FolderLock};
 
-use super::{Backup, BackupError, BackupReport, Papers};
+use super::{Backup, BackupError, BackupReport, Papers, is_founding_of};
 use crate::config::Config;
 use crate::storage::data::DiskFile;
 use crate::storage::disk::{Folder, SNAPSHOTS_DIR};
@@ -108,7 +108,11 @@ pub fn put_back_files(config_file: &Path, backup: &Path) -> Result<(), BackupErr
     if network.log() != backup.contents.log {
         return Ok(());
     }
-    put_back(&config.founding, &papers.founding_file)?;
+    if is_founding_of(&network, &papers.founding_file) {
+        put_back(&config.founding, &papers.founding_file)?;
+    } else {
+        tracing::warn!("the backup's founding file is damaged; any validator's copy serves");
+    }
     if let Some(path) = &config.genesis_snapshot
         && !exists(path)?
         && let Some(to) = DiskFile::real(path)

@@ -18,7 +18,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
-use tollgate_engine::BlockCopy;
+use tollgate_engine::{BlockCopy, Founding};
 use tollgate_platform::files::{self, FileError};
 use tollgate_protocol::{Digest, Epoch, Network, NetworkId, Timestamp, codec};
 
@@ -325,6 +325,10 @@ impl Part<'_> {
             Self::Handover(digest) => Handover::is_whole(digest, file.reader()),
         }
     }
+}
+
+fn is_founding_of(network: &Network, file: &[u8]) -> bool {
+    Founding::from_bytes(file).is_ok_and(|founding| founding.founded(network))
 }
 
 /// Whether a summary is of the snapshot's log.

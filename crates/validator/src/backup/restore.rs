@@ -3,10 +3,11 @@
 //! The snapshot's manifest is written last. So a restore that is killed leaves what a validator takes for an empty
 //! folder, and can be run again.
 
-use tollgate_engine::Founding;
 use tollgate_protocol::{Digest, Epoch, Network, Version};
 
-use super::{Backup, BackupError, BackupReport, CONTENTS_FILE, Part, RECORDS, is_own};
+use super::{
+    Backup, BackupError, BackupReport, CONTENTS_FILE, Part, RECORDS, is_founding_of, is_own,
+};
 use crate::storage::data::{DataFolder, DiskFile};
 use crate::storage::disk::{Disk, FOUNDING_FILE, MemoryDisk, SNAPSHOTS_DIR};
 use crate::storage::epoch_files::{self, EpochFiles};
@@ -45,9 +46,7 @@ impl Backup {
         let manifest = Manifest::check(&network, &contents.manifest).ok_or_else(damaged)?;
         manifest.version().check_known(Version::NEWEST).map_err(OtherRelease::from)?;
         let loaded = self.load(&network, &manifest)?;
-        let founding = Founding::from_bytes(&contents.papers.founding_file);
-        let is_genuine = founding.is_ok_and(|founding| founding.founded(&network))
-            && loaded.0.engine_state.has_floor_in(&network, &contents.floor)
+        let is_genuine = loaded.0.engine_state.has_floor_in(&network, &contents.floor)
             && (contents.summaries.iter()).all(|summary| {
                 is_own(summary, &loaded) && epoch_files::is_signed(&network, summary)
             });
@@ -111,7 +110,10 @@ impl CheckedBackup<'_> {
         let mut report = self.report.clone();
         let contents = &self.backup.contents;
         let files = data.files(&self.network);
-        files.write(FOUNDING_FILE, &contents.papers.founding_file);
+        // An earlier release copied it unchecked. Every validator has its own, and a start saves that.
+        if is_founding_of(&self.network, &contents.papers.founding_file) {
+            files.write(FOUNDING_FILE, &contents.papers.founding_file);
+        }
         for name in RECORDS.into_iter().chain([eras::FILE]) {
             // What the folder has already is later.
             if let Some(record) = contents.records.get(name).filter(|_| !files.exists(name)) {

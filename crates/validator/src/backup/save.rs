@@ -6,12 +6,12 @@ use std::sync::Arc;
 use tollgate_protocol::{Digest, Epoch, Network, Version, codec};
 
 use super::{
-    Backup, BackupError, BackupReport, Contents, PARTS_DIR, Papers, Part, RECORDS, is_own,
-    witnessed,
+    Backup, BackupError, BackupReport, Contents, PARTS_DIR, Papers, Part, RECORDS, is_founding_of,
+    is_own, witnessed,
 };
 use crate::head::appointment::WitnessChoice;
 use crate::storage::data::{DataFolder, DiskFile};
-use crate::storage::disk::{Disk, SNAPSHOTS_DIR};
+use crate::storage::disk::{Disk, FOUNDING_FILE, SNAPSHOTS_DIR};
 use crate::storage::epoch_files::{self, EpochFiles, Summary};
 use crate::storage::eras;
 use crate::storage::snapshot::{self, Loaded, Manifest};
@@ -104,6 +104,7 @@ impl Source<'_> {
 impl Attempt<'_> {
     fn run(mut self) -> Result<BackupReport, BackupError> {
         let Self { source, network, data, backup, .. } = self;
+        let founding_file = self.founding_file()?;
         let manifest = self.newest_manifest()?;
         self.check_replaces_former(&manifest)?;
         let state = Part::State(&manifest);
@@ -159,10 +160,25 @@ impl Attempt<'_> {
             summaries,
             parts: self.parts,
             records,
-            papers: source.papers.clone(),
+            papers: Papers { founding_file, ..source.papers.clone() },
         };
         contents.save(&**backup);
         Ok(report)
+    }
+
+    /// A sound copy. The validator reads its own only as it starts, so that may have been damaged since.
+    fn founding_file(&self) -> Result<Vec<u8>, BackupError> {
+        let own = self.source.papers.founding_file.clone();
+        if is_founding_of(self.network, &own) {
+            return Ok(own);
+        }
+        tracing::warn!(
+            "this validator's founding file is damaged; replace it before the next start"
+        );
+        let former = self.former.map(|former| former.papers.founding_file.clone());
+        let mut others = former.into_iter().chain(self.data.load(FOUNDING_FILE));
+        let sound = others.find(|other| is_founding_of(self.network, other));
+        sound.ok_or_else(|| BackupError::Incomplete("its founding file".into()))
     }
 
     /// Unlike a start, it leaves unfinished snapshots alone.

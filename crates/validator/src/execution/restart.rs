@@ -18,7 +18,7 @@ use tollgate_engine::EngineState;
 use tollgate_ledger::{BadSnapshot, FlushedNullifiers, Ledger, Nullifier, Settlement, Snapshot};
 use tollgate_protocol::{
     BadGenesis, Boundary, Checkpoint, Digest, DrawProof, Epoch, Era, EraProof, Genesis, Loss,
-    Network, Restart, Version,
+    Network, Restart, Version, Witnesses,
 };
 
 use crate::execution::uncertified::Uncertified;
@@ -30,6 +30,8 @@ use crate::storage::disk::Disk;
 use crate::storage::snapshot::{Loaded, Position};
 
 const HEADER: [u8; 19] = *b"tollgate/handover/7";
+/// Of a file that also has [`Carried::successors`]. Others keep the earlier format, so that releases agree on them.
+const HEADER_WITH_SUCCESSORS: [u8; 19] = *b"tollgate/handover/8";
 
 /// The state from which a network's log begins.
 pub struct InitialState {
@@ -47,6 +49,10 @@ pub(crate) struct Carried {
     pub catalogue: Catalogue,
     /// Oldest first.
     pub uncertified: Vec<Uncertified>,
+    /// The witnesses that sat at the end of the last log that had blocks, if they had replaced too many of those that
+    /// its last era names. They follow the eras in the file.
+    #[borsh(skip)]
+    pub successors: Option<Witnesses>,
 }
 
 /// The head of a handover file, which the ledger's snapshot follows.
@@ -88,7 +94,7 @@ impl InitialState {
     /// A snapshot's, with the rest of its position.
     pub(crate) fn of_snapshot((position, catalogue): Loaded) -> (EngineState, HeadState, Self) {
         let Position { engine_state, head_state, draw, ledger } = position;
-        let carried = Carried { draw, catalogue, uncertified: Vec::new() };
+        let carried = Carried { draw, catalogue, ..Carried::default() };
         (engine_state, head_state, Self { carried, ..ledger.into() })
     }
 
@@ -128,10 +134,14 @@ impl InitialState {
 impl Handover {
     /// Reads the head of a handover file.
     pub fn read(from: &mut impl Read) -> Result<Self, BadSnapshot> {
-        if <[u8; HEADER.len()]>::deserialize_reader(from)? != HEADER {
+        let header = <[u8; HEADER.len()]>::deserialize_reader(from)?;
+        if ![HEADER, HEADER_WITH_SUCCESSORS].contains(&header) {
             return Err(BadSnapshot::Format);
         }
-        let (handover, eras) = BorshDeserialize::deserialize_reader(from)?;
+        let (mut handover, eras): (Self, _) = BorshDeserialize::deserialize_reader(from)?;
+        if header == HEADER_WITH_SUCCESSORS {
+            handover.carried.successors = Some(Witnesses::deserialize_reader(from)?);
+        }
         Ok(Self { eras, ..handover })
     }
 
@@ -154,9 +164,11 @@ impl Handover {
     /// Names the whole file. Validators that have executed the same blocks export the same, unless
     /// only some of them have the last epoch's certificate.
     pub fn digest(&self) -> Digest {
-        match self.eras.last() {
-            Some(last) => Digest::of("tollgate/handover/2", &(self, last.era.digest())),
-            None => Digest::of("tollgate/handover/1", self),
+        let last = self.eras.last().map(|last| last.era.digest());
+        match (&self.carried.successors, last) {
+            (Some(successors), _) => Digest::of("tollgate/handover/3", &(self, last, successors)),
+            (None, Some(last)) => Digest::of("tollgate/handover/2", &(self, last)),
+            (None, None) => Digest::of("tollgate/handover/1", self),
         }
     }
 
@@ -237,7 +249,12 @@ impl Handover {
 
     /// Writes the whole file.
     pub fn write(&self, ledger: &Snapshot, mut to: impl Write) -> io::Result<()> {
-        to.write_all(&borsh::to_vec(&(HEADER, self, &self.eras))?)?;
+        to.write_all(&match &self.carried.successors {
+            Some(successors) => {
+                borsh::to_vec(&(HEADER_WITH_SUCCESSORS, self, &self.eras, successors))?
+            }
+            None => borsh::to_vec(&(HEADER, self, &self.eras))?,
+        })?;
         ledger.write(to).map(drop)
     }
 }

@@ -26,6 +26,7 @@ use crate::head::notices::Notices;
 use crate::recovery::ceremony::{Declaration, Evidence};
 use crate::recovery::copies_file::{CopiesFile, FinalHeads, Reached};
 use crate::recovery::hearing::{Hearing, Prior, REMEMBERED_FILE};
+use crate::recovery::last_witnesses;
 use crate::recovery::replayed_epochs::ReplayedEpochs;
 use crate::recovery::tail::{Branches, Tail};
 use crate::storage::batches::BatchStore;
@@ -522,7 +523,13 @@ impl Export<'_> {
     ) -> Result<(Handover, Snapshot), ExportError> {
         let Exporter { network, data, ref copies, .. } = self.exporter;
         replayer.close_lost_runs();
-        let Replayer { ledger, mut carried, .. } = replayer;
+        let Replayer { ledger, mut carried, head_state, .. } = replayer;
+        if head_state.ancestry.height > 0 {
+            // A ledger from before the last era's start knows nothing of that era's witnesses.
+            let is_current = ledger.era() >= network.era();
+            let appointed = head_state.appointed.filter(|_| is_current);
+            carried.successors = last_witnesses::successors(network, appointed);
+        }
         let disk = &*data.files(network);
         let notices = (!copies.is_empty()).then_some(&self.notices);
         let epochs = ReplayedEpochs::new(EpochFiles { network, disk }, notices);

@@ -18,11 +18,29 @@ pub struct LastWitnesses {
     holders: BTreeSet<WitnessId>,
 }
 
+/// The `appointed` witnesses, if they lack a quorum of those that the last era names. An appointment ends its era, but
+/// the log may halt before the next begins, and those that were replaced may be gone for good.
+pub fn successors(network: &Network, appointed: Option<Witnesses>) -> Option<Witnesses> {
+    let named = &network.newest_era().witnesses;
+    let have_left = |appointed: &Witnesses| {
+        named.iter().filter(|&witness| appointed.contains(witness)).count() < named.quorum()
+    };
+    appointed.filter(|appointed| !named.is_empty() && have_left(appointed))
+}
+
 impl LastWitnesses {
     pub fn of(network: &Network) -> Self {
         let ended = network.lossless_restarts().filter_map(|it| it.before_restart());
         let lists = ended.map(|it| it.newest_era().witnesses.clone()).collect();
         Self { lists, holders: BTreeSet::new() }
+    }
+
+    /// Awaits the [`successors`] that the handover names, in the place of the witnesses that they had replaced.
+    pub fn replace(&mut self, network: &Network, successors: Option<Witnesses>) {
+        let had_blocks = network.lossless_restarts().position(|it| it.origin().start.height > 0);
+        if let Some((place, successors)) = had_blocks.zip(successors) {
+            self.lists[place] = successors;
+        }
     }
 
     pub fn contains(&self, witness: WitnessId) -> bool {

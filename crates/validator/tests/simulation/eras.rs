@@ -34,7 +34,7 @@ async fn follower(cluster: &Cluster, site: &Site) -> Network {
 }
 
 /// Four validators whose eras last 13 epochs, and whose witnesses get a say from epoch 2 on.
-fn short_eras(simulation: &Simulation, witnesses: Witnesses) -> Cluster {
+pub fn short_eras(simulation: &Simulation, witnesses: Witnesses) -> Cluster {
     let _ = tracing_subscriber::fmt::try_init();
     let mut cluster = Cluster::new(simulation, 4);
     let genesis = cluster.network.genesis().clone();
@@ -45,7 +45,7 @@ fn short_eras(simulation: &Simulation, witnesses: Witnesses) -> Cluster {
     cluster
 }
 
-async fn reach(cluster: &Cluster, sites: &[Site], era: u64) {
+pub async fn reach(cluster: &Cluster, sites: &[Site], era: u64) {
     let is_there = |site: &Site| site.status().era == EraNumber(era) && site.status().voting;
     cluster.simulation.expect("the era", 2 * IN_CALM, || sites.iter().all(is_there)).await;
 }

@@ -7,19 +7,21 @@ use tollgate_engine::simulation::Simulation;
 use tollgate_protocol::rpc::{Request, Response};
 use tollgate_protocol::{Epoch, codec};
 use tollgate_validator::{
-    Backup, BackupError, BackupReport, DataFolder, ExportError, MemoryDisk, Papers, Shortfall,
-    Source, StartError,
+    BackupError, BackupReport, DataFolder, ExportError, MemoryDisk, Papers, Shortfall, Source,
+    StartError,
 };
 
-use crate::IN_CALM;
 use crate::clients::Clients;
 use crate::cluster::{Cluster, Site};
+use crate::eras::{reach, short_eras};
 use crate::operators::{
-    BackupFolder, Sources, destroy, export, gather_copies, make_backup, restart, restore_backup,
+    BackupFolder, Sources, destroy, export, gather_copies, make_backup, restart, restart_without,
+    restore_backup,
 };
 use crate::restores::{assert_nothing_is_lost, customers, with_witnesses};
 use crate::way_out::{outdated_backup, shortfall};
 use crate::witnesses::{Witness, ids, witnessed, witnesses};
+use crate::{IN_CALM, soon};
 
 const PARTS: &str = "backup.parts";
 const POSITION: &str = "committee/backed-up";
@@ -77,9 +79,8 @@ fn survivors_disks_serve_where_the_copies_do_not_reach_back_to_the_backup() {
     with_witnesses(async |cluster, clients, all| {
         let all = &all[..4];
         let backup = Some(outdated_backup(cluster, clients).await);
-        // Validators prune their own logs 1,024 blocks at a time.
-        let has_pruned = || cluster.hosts[0].status().height > 2_600;
-        cluster.simulation.expect("a long log", 100 * IN_CALM, has_pruned).await;
+        // By then validators have pruned the blocks after the backup.
+        settle(cluster, 12).await;
         forget_copies(all);
         assert_nothing_is_lost(cluster, clients, &cluster.hosts).await;
         let copies = gather_copies(cluster, all);
@@ -231,51 +232,88 @@ fn a_backup_deletes_what_a_failed_run_left_before_it_copies_and_a_restore_counts
     });
 }
 
-/// Replaces the witnesses, which ends the era, and so merges its files of notes into one.
-async fn end_era(cluster: &Cluster, clients: &Clients<'_>, successors: &[Witness]) {
-    cluster.hosts.iter().for_each(|site| site.name_witnesses(ids(successors)));
-    let has_ended = || cluster.hosts[0].status().era.0 > 0;
-    cluster.simulation.expect("a new era", 3 * IN_CALM, has_ended).await;
-    for _ in 0..3 {
-        assert_nothing_is_lost(cluster, clients, &cluster.hosts).await;
-    }
+/// The first four witnesses are appointed. The first era ends with epoch 2, and the second names them.
+fn with_short_eras(story: impl AsyncFnOnce(&Cluster, &Clients, &[Witness])) {
+    Simulation::run(0, async |simulation| {
+        let all = witnesses([0, 1, 2, 3, 4, 5]);
+        let cluster = short_eras(&simulation, ids(&all[..4]));
+        witnessed(&cluster, &all, async {
+            story(&cluster, &customers(&cluster).await, &all).await
+        })
+        .await;
+    });
 }
 
 #[test]
-fn a_backup_keeps_the_notes_that_a_lost_file_was_merged_from_and_copies_no_damaged_eras() {
-    with_witnesses(async |cluster, clients, all| {
+fn a_backup_keeps_the_notes_that_a_lost_file_was_merged_from_and_copies_no_damaged_paper() {
+    with_short_eras(async |cluster, clients, all| {
         let site = &cluster.hosts[0];
-        outdated_backup(cluster, clients).await;
-        let former = make_backup(cluster, site).await;
-        end_era(cluster, clients, &all[4..]).await;
+        reach(cluster, &cluster.hosts, 1).await;
+        soon(&cluster.simulation, "a channel", clients.open_channel()).await;
+        let former = empty_folder();
+        let has_notes = || {
+            back_up(cluster, site, &former).ok();
+            former.list(PARTS).iter().any(|name| name.starts_with("notes-2-"))
+        };
+        cluster.simulation.expect("the second era's notes", IN_CALM, has_notes).await;
+        settle(cluster, site.status().epoch.0 + 1).await;
+        // That ends the era, whose files of notes then become one.
+        cluster.hosts.iter().for_each(|site| site.name_witnesses(ids(&all[1..5])));
+        reach(cluster, &cluster.hosts, 2).await;
+        settle(cluster, site.status().epoch.0 + 2).await;
         site.machine.kill();
         let disk = site.data().files(&cluster.network);
 
+        let founding = site.settings.lock().founding.to_bytes();
         let eras = disk.load("committee/eras").unwrap();
         disk.write("committee/eras", b"damaged");
         let folder = empty_folder();
-        let source = Source {
-            network: &cluster.network,
-            data: &site.data(),
-            history: cluster.history,
-            witnesses: &site.choice.lock().clone(),
-            papers: &Papers {
-                founding_file: site.settings.lock().founding.to_bytes(),
-                ..Papers::default()
-            },
-            handover: None,
+        let back_up_with = |founding_file| {
+            let source = Source {
+                network: &cluster.network,
+                data: &site.data(),
+                history: cluster.history,
+                witnesses: &site.choice.lock().clone(),
+                papers: &Papers { founding_file, ..Papers::default() },
+                handover: None,
+            };
+            source.back_up(folder.clone(), false).unwrap();
         };
-        source.back_up(folder.clone(), false).unwrap();
-        let bare = site.settings.lock().network();
-        Backup::open(folder).unwrap().check(&bare, cluster.history, false).map(drop).unwrap();
+        back_up_with(founding.clone());
+        back_up_with(b"damaged".to_vec());
+        destroy(cluster, &cluster.hosts[1..2]);
+        restore_backup(cluster, &cluster.hosts[1], &folder);
+        assert!(cluster.hosts[1].machine.disk().read("committee/founding").unwrap() == founding);
         disk.write("committee/eras", &eras);
 
         let parts = former.list(PARTS);
-        let of_era = disk.list("notes").into_iter().filter(|name| name.starts_with("0-"));
-        of_era.for_each(|name| disk.remove(&format!("notes/{name}")));
+        let is_kept =
+            |name: &&String| parts.iter().any(|it| it.starts_with(&format!("notes-{name}-")));
+        let notes = disk.list("notes");
+        let merged = notes.iter().filter(|name| !is_kept(name)).min().unwrap();
+        disk.remove(&format!("notes/{merged}"));
         let refusal = back_up(cluster, site, &former);
-        assert!(matches!(refusal, Err(BackupError::Incomplete(_))), "{refusal:?}");
+        assert!(matches!(refusal, Err(BackupError::Incomplete(_))), "{refusal:?} of {parts:?}");
         assert_eq!(former.list(PARTS), parts);
+    });
+}
+
+#[test]
+fn a_restart_before_the_era_that_names_new_witnesses_does_not_wait_for_the_replaced_ones() {
+    with_short_eras(async |cluster, clients, all| {
+        reach(cluster, &cluster.hosts, 1).await;
+        let (gone, sitting) = all.split_at(2);
+        cluster.hosts.iter().for_each(|site| site.name_witnesses(ids(sitting)));
+        let have_cosigned = || sitting.iter().all(|witness| witness.height() > 0);
+        cluster.simulation.expect("the appointment", IN_CALM, have_cosigned).await;
+        assert_eq!(cluster.hosts[0].status().era.0, 1);
+        let sources = Sources { copies: gather_copies(cluster, sitting), ..Sources::default() };
+        let files =
+            Vec::from_iter(cluster.hosts.iter().map(|it| export(cluster, it, &sources).unwrap()));
+        // Their approvals stand for the new network file, which nodes would be given.
+        restart_without(cluster, &files[0], &cluster.hosts, (gone, sitting));
+        gone.iter().for_each(|witness| witness.is_down.set(true));
+        soon(&cluster.simulation, "a payment", clients.pay()).await;
     });
 }
 
