@@ -3,11 +3,10 @@
 //! The snapshot's manifest is written last. So a restore that is killed leaves what a validator takes for an empty
 //! folder, and can be run again.
 
-use tollgate_engine::Founding;
-use tollgate_protocol::{Network, Version, codec};
+use tollgate_protocol::{Digest, Epoch, Network, Version};
 
 use super::{
-    Backup, BackupError, BackupReport, CONTENTS_FILE, POSITION_FILE, Part, RECORDS, is_own,
+    Backup, BackupError, BackupReport, CONTENTS_FILE, Part, RECORDS, is_founding_of, is_own,
 };
 use crate::storage::data::{DataFolder, DiskFile};
 use crate::storage::disk::{Disk, FOUNDING_FILE, MemoryDisk, SNAPSHOTS_DIR};
@@ -24,6 +23,8 @@ pub struct CheckedBackup<'a> {
     manifest: Manifest,
     /// The sound epochs and segments.
     history: Vec<Part<'static>>,
+    /// The epochs that it lists, and whose files fail their checks.
+    pub(crate) damaged_epochs: Vec<(Epoch, Digest)>,
     pub(crate) report: BackupReport,
 }
 
@@ -45,9 +46,7 @@ impl Backup {
         let manifest = Manifest::check(&network, &contents.manifest).ok_or_else(damaged)?;
         manifest.version().check_known(Version::NEWEST).map_err(OtherRelease::from)?;
         let loaded = self.load(&network, &manifest)?;
-        let founding = Founding::from_bytes(&contents.papers.founding_file);
-        let is_genuine = founding.is_ok_and(|founding| founding.founded(&network))
-            && loaded.0.engine_state.has_floor_in(&network, &contents.floor)
+        let is_genuine = loaded.0.engine_state.has_floor_in(&network, &contents.floor)
             && (contents.summaries.iter()).all(|summary| {
                 is_own(summary, &loaded) && epoch_files::is_signed(&network, summary)
             });
@@ -57,6 +56,7 @@ impl Backup {
 
         let mut report = BackupReport::of(&network, &loaded);
         let mut sound = Vec::new();
+        let mut damaged_epochs = Vec::new();
         let named = Part::named_by(&network, &loaded, &contents.summaries, history);
         for part in named.into_iter().map(|(part, _)| part).chain(Part::handover(&network)) {
             let file = part.within(&self.disk);
@@ -66,12 +66,22 @@ impl Backup {
                 sound.push(part);
             } else if is_partial {
                 report.lacking.push(part.file());
+                if let Part::Epoch(epoch, root) = part {
+                    damaged_epochs.push((epoch, root));
+                }
             } else {
                 return Err(BackupError::DamagedHistory(file.location()));
             }
         }
         sound.retain(|part| !matches!(part, Part::Handover(_)));
-        Ok(CheckedBackup { backup: self, network, manifest, history: sound, report })
+        Ok(CheckedBackup {
+            backup: self,
+            network,
+            manifest,
+            history: sound,
+            damaged_epochs,
+            report,
+        })
     }
 
     /// Copies the handover that the backup's log began from, if that log is a restart's. It blocks.
@@ -100,8 +110,11 @@ impl CheckedBackup<'_> {
         let mut report = self.report.clone();
         let contents = &self.backup.contents;
         let files = data.files(&self.network);
-        files.write(FOUNDING_FILE, &contents.papers.founding_file);
-        for name in RECORDS {
+        // An earlier release copied it unchecked. Every validator has its own, and a start saves that.
+        if is_founding_of(&self.network, &contents.papers.founding_file) {
+            files.write(FOUNDING_FILE, &contents.papers.founding_file);
+        }
+        for name in RECORDS.into_iter().chain([eras::FILE]) {
             // What the folder has already is later.
             if let Some(record) = contents.records.get(name).filter(|_| !files.exists(name)) {
                 files.write(name, record);
@@ -112,7 +125,6 @@ impl CheckedBackup<'_> {
             report.count(self.copy(part, &DiskFile::new(&files, part.file()))?);
         }
         data.put_floor(&self.network, &contents.floor);
-        files.write(POSITION_FILE, &codec::encode(&report.position()));
         self.manifest.save(&*files);
         Ok(report)
     }
