@@ -143,7 +143,6 @@ impl Validator {
         let files = Files {
             lacks_recent_epochs: !self.archive.has_recent(),
             lacks_copy_key: !self.heads.has_copy_key(),
-            is_fetching_snapshot: self.snapshots.fetching().is_some(),
         };
         self.context.recover(|recovery, view| recovery.phase(view, files))
     }

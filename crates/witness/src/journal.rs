@@ -221,11 +221,9 @@ mod tests {
     }
 
     #[test]
-    fn three_full_blocks_are_given_back_together_in_no_more_than_their_version_takes() {
-        for mib in [16, 32] {
-            let full = (1..=5).map(|height| entry(height, (mib << 20) + 1_000));
-            assert_eq!(copies_from(full, 1).len(), 3);
-        }
+    fn three_full_blocks_are_given_back_together_in_no_more_than_a_validator_takes() {
+        let full = (1..=5).map(|height| entry(height, (32 << 20) + 1_000));
+        assert_eq!(copies_from(full, 1).len(), 3);
     }
 
     #[test]

@@ -168,26 +168,20 @@ impl Record {
         self.saved.as_ref()
     }
 
-    /// Its request to a validator, with as many of these copies as fit.
+    /// Its request to a validator.
     pub fn testify(
         &self,
         network: NetworkId,
         key: &SecretKey,
         (to, nonce): (ValidatorId, u128),
-        copies: Vec<Vec<u8>>,
     ) -> rpc::Request {
-        let mut room = rpc::MAX_REQUEST_BYTES / 2;
-        let copies = copies.into_iter().map_while(|copy| {
-            room = room.checked_sub(size_of::<u32>() + copy.len())?;
-            Some(copy)
-        });
         let own = self.head().map_or(Ancestry::ORIGIN, |head| head.ancestry);
         let testimony = Testimony {
             to,
             nonce,
             remembered: Remembered { head: self.saved.clone(), checkpoint: None },
             cosignature: (!self.has_forgotten).then(|| Signed::new(network, key, own)),
-            copies: copies.collect(),
+            copies: Vec::new(),
         };
         rpc::Request::Testify(Signed::new(network, key, testimony).into())
     }

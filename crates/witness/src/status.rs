@@ -130,6 +130,11 @@ impl Status {
         self.events.lock().answers.insert(validator, (answer, Instant::now()));
     }
 
+    /// Whether it has cosigned a head within this long.
+    pub fn has_cosigned_within(&self, time: Duration) -> bool {
+        self.events.lock().cosigned.is_some_and(|at| at.elapsed() < time)
+    }
+
     pub fn unanswered(&self) {
         self.unanswered_requests.inc();
     }

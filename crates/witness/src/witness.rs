@@ -16,6 +16,7 @@ use tollgate_protocol::rpc::{self, Request, Response, RpcError};
 use tollgate_protocol::{
     EraProof, Extension, Head, Network, NetworkId, Rivals, SecretKey, ValidatorId, WitnessId,
 };
+use tollgate_transfer::Clock;
 use tollgate_uplink::{CallError, Route, Uplink, exchange};
 use tollgate_web::ListenError;
 
@@ -33,6 +34,8 @@ pub const WAITING_REQUESTS: usize = 4;
 const PAUSE: Duration = Duration::from_millis(500);
 /// For other validators to offer the same head. A request then asks again.
 const BACKED_WITHIN: Duration = Duration::from_secs(2);
+/// Even an idle log has a block about every second.
+const HALTED_AFTER: Duration = Duration::from_secs(3);
 const REVIEW_EVERY: Duration = Duration::from_secs(2);
 
 /// A running witness. Dropping it stops it.
@@ -175,6 +178,10 @@ impl Shared {
     pub fn view(&self) -> View {
         let restorable = self.restorable_blocks.load(Relaxed);
         let mut view = self.status.view(self.key.id(), &self.record.lock(), restorable);
+        if view.problem.is_some() && self.prefetcher.is_fetching_head() {
+            view.problem =
+                Some("This witness is behind, and is fetching the blocks that it lacks.".into());
+        }
         if let Some(rivals) = self.uplink.network().rivals() {
             view.problem = Some(format!("{rivals} {}", Rivals::ADVICE));
         }
@@ -211,16 +218,16 @@ impl Shared {
         // The validator's nonce when it was last shown the approval. It has another after each start.
         let mut shown = None;
         loop {
-            let mut copies = Vec::new();
             // While the log runs, a validator has its peers to ask.
             if let Some((first, head)) = wanted.take()
                 && gives_back
                 && head == *self.saved_height.borrow()
+                && !self.status.has_cosigned_within(HALTED_AFTER)
+                && !self.prefetcher.is_fetching_head()
             {
-                copies = self.return_copies((validator, nonce), first).await;
+                self.return_copies((validator, nonce), first).await;
             }
-            let request =
-                self.record.lock().testify(network, &self.key, (validator, nonce), copies);
+            let request = self.record.lock().testify(network, &self.key, (validator, nonce));
             let next = tokio::time::Instant::now() + PAUSE;
             // A validator that has given its nonce is there to be shown the approval.
             if let Some(restart) =
@@ -257,16 +264,13 @@ impl Shared {
         }
     }
 
-    /// Gives a validator the copies from this height on. If it takes none in pieces, they are returned for the next
-    /// testimony.
-    async fn return_copies(&self, to: (ValidatorId, u128), first: u64) -> Vec<Vec<u8>> {
+    /// Gives a validator the copies from this height on.
+    async fn return_copies(&self, to: (ValidatorId, u128), first: u64) {
         let copies = self.read_copies(first).await;
-        let network = self.uplink.network().id();
-        let ask = |request| self.ask(to.0, request);
-        if copies.is_empty() || give_back(network, &self.key, to, &copies, ask).await {
-            return Vec::new();
+        if !copies.is_empty() {
+            let ask = |request| self.ask(to.0, request);
+            give_back(self.uplink.network().id(), &self.key, to, &copies, ask).await;
         }
-        copies
     }
 
     async fn commit_approval(&self) -> bool {
@@ -288,18 +292,6 @@ impl Shared {
         exchange(&**route, rpc::encode(&request).into()).await.ok()
     }
 
-    async fn ask_after(
-        &self,
-        delay: Duration,
-        validator: ValidatorId,
-        request: Request,
-    ) -> Option<Response> {
-        if !delay.is_zero() {
-            sleep(delay).await;
-        }
-        self.ask(validator, request).await
-    }
-
     async fn accept_heads(self: Arc<Self>) {
         let accept = async {
             loop {
@@ -307,15 +299,14 @@ impl Shared {
                 self.accept_backed().await;
             }
         };
-        let ask = |delay, validator, request| self.ask_after(delay, validator, request);
-        join(accept, self.prefetcher.run(ask)).await;
+        let ask = |validator, request| self.ask(validator, request);
+        join(accept, self.prefetcher.run(Clock::tokio(), ask)).await;
     }
 
     /// Has the highest backed head written, once the copies of all its blocks are here.
     async fn accept_backed(&self) -> Option<()> {
         let backed = self.record.lock().backed(self.uplink.max_liars())?;
-        let ask = |delay, validator, request| self.ask_after(delay, validator, request);
-        let entry = backed.fetch(&self.prefetcher, ask).await?;
+        let entry = backed.fetch(&self.prefetcher).await?;
         let writer = self.unsaved.reserve().await.ok()?;
         self.record.lock().accept(&entry);
         writer.send(entry);
@@ -339,7 +330,10 @@ impl Shared {
         self.prefetcher.hear(from, parts, self.uplink.max_liars());
         self.offered.notify_one();
         let mut saved = self.saved_height.subscribe();
-        timeout(BACKED_WITHIN, saved.wait_for(|saved| *saved >= height)).await.ok();
+        // To ask again while parts are coming would only bring more offers, through a link that is full already.
+        while timeout(BACKED_WITHIN, saved.wait_for(|saved| *saved >= height)).await.is_err()
+            && self.prefetcher.is_fetching_head()
+        {}
         Answer::Fine
     }
 
@@ -388,68 +382,5 @@ impl Shared {
             }
             logged = problem;
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use axum::body::Bytes;
-    use tollgate_protocol::rpc::Reply;
-    use tollgate_protocol::testing::Authority;
-    use tollgate_protocol::{Ancestry, Digest, Timestamp};
-
-    use super::*;
-
-    /// A validator that lacks every block, and takes no piece.
-    struct Restored {
-        refusal: RpcError,
-        testified: mpsc::UnboundedSender<Vec<Vec<u8>>>,
-    }
-
-    #[async_trait::async_trait]
-    impl Route for Restored {
-        async fn exchange(&self, request: Bytes) -> Result<Bytes, RpcError> {
-            let reply: Reply = match rpc::decode_request(&request).unwrap() {
-                Request::Testify(signed) => {
-                    let copies = &signed.unverified().copies;
-                    if !copies.is_empty() {
-                        self.testified.send(copies.clone()).ok();
-                    }
-                    Ok(Response::Behind(Some(1)))
-                }
-                _ => Err(self.refusal.clone()),
-            };
-            Ok(rpc::encode(&reply).into())
-        }
-
-        fn validator(&self) -> Option<ValidatorId> {
-            Some(ValidatorId([1; 32]))
-        }
-    }
-
-    /// What a witness with two copies of block 1, and two of block 2, puts in its testimony.
-    async fn testimony_after(refusal: RpcError) -> Vec<Vec<u8>> {
-        let folder = tempfile::tempdir().unwrap();
-        let [key, data] = ["key", "data"].map(|name| folder.path().join(name));
-        let config = Config { key, data, ..Config::default() };
-        files::read_or_create_key(&config.key).unwrap();
-        let authority = Authority::default();
-        let network = authority.network().clone();
-        let ancestry = Ancestry { height: 2, chain: Digest::ZERO };
-        let head =
-            Head { ancestry, time: Timestamp(0), settled: None, witnesses: Default::default() };
-        let copies = vec![(1, vec![10]), (1, vec![11]), (2, vec![20]), (2, vec![21])];
-        let entry = Entry { head: authority.certify(head), copies };
-        Journal::open(&config.data, network.log()).unwrap().0.append(&[entry]).unwrap();
-
-        let (testified, mut testimonies) = mpsc::unbounded_channel();
-        let uplink = Uplink::new(network, vec![Arc::new(Restored { refusal, testified })]);
-        let _witness = start_with(&config, uplink).unwrap();
-        testimonies.recv().await.unwrap()
-    }
-
-    #[tokio::test]
-    async fn a_validator_that_takes_no_pieces_is_given_every_copy_in_the_testimony() {
-        assert_eq!(testimony_after(RpcError::Busy).await, [[10], [11], [20], [21]]);
     }
 }

@@ -33,6 +33,9 @@ pub(super) struct Network {
     /// From which machine to which nothing passes.
     cut: BTreeSet<(usize, usize)>,
     last_arrival: BTreeMap<(usize, usize), Duration>,
+    /// The machines with slow links: each one's Mbit/s, and until when it is receiving.
+    downlinks: BTreeMap<usize, (u64, Duration)>,
+    received_bytes: BTreeMap<usize, usize>,
     dishonest: BTreeSet<ValidatorId>,
     stances: BTreeMap<(ValidatorId, Round), VotesCast>,
     contradictions: usize,
@@ -70,6 +73,16 @@ impl Simulation {
         self.0.network.lock().distances = Some(one_way);
     }
 
+    /// Has all that is sent to a machine queue for one link of this rate.
+    pub fn set_downlink(&self, machine: &Machine, mbps: u64) {
+        self.0.network.lock().downlinks.insert(machine.place(), (mbps, Duration::ZERO));
+    }
+
+    /// How much has been sent to a machine.
+    pub fn received_bytes(&self, machine: &Machine) -> usize {
+        self.0.network.lock().received_bytes.get(&machine.place()).copied().unwrap_or(0)
+    }
+
     /// Loses all that some machines send to others, but not the other way, until [`Self::heal`].
     pub fn cut(&self, from: &[Machine], to: &[Machine]) {
         let pairs = from.iter().flat_map(|from| to.iter().map(|to| (from.place(), to.place())));
@@ -103,14 +116,19 @@ impl Simulation {
     }
 
     /// When a message sent now would arrive, if it does.
-    fn arrival(&self, path: (usize, usize)) -> Option<Duration> {
+    fn arrival(&self, path: (usize, usize), bytes: usize) -> Option<Duration> {
         let network = &mut *self.0.network.lock();
         let NetworkFaults { delay, jitter, loss_per_mille } = network.network_faults;
         if network.cut.contains(&path) || self.roll(0..1000) < loss_per_mille {
             return None;
         }
         let delay = network.distances.map_or(delay, |one_way| one_way(path.0, path.1));
-        let due = self.0.host.uptime() + delay + self.roll(Duration::ZERO..=jitter);
+        let mut due = self.0.host.uptime() + delay + self.roll(Duration::ZERO..=jitter);
+        *network.received_bytes.entry(path.1).or_default() += bytes;
+        if let Some((mbps, busy_until)) = network.downlinks.get_mut(&path.1) {
+            due = due.max(*busy_until) + Duration::from_micros(8 * bytes as u64 / *mbps);
+            *busy_until = due;
+        }
         let last = network.last_arrival.entry(path).or_default();
         // Further apart than one pass over the tasks, whose order is random.
         *last = due.max(*last + Duration::from_micros(50));
@@ -127,9 +145,8 @@ impl Transport for Wire {
         {
             // A message belongs to one connection, so no later life of its recipient gets it.
             let Some(connection) = machine.mux() else { continue };
-            let Some(due) = self.simulation.arrival((self.from.place(), machine.place())) else {
-                continue;
-            };
+            let path = (self.from.place(), machine.place());
+            let Some(due) = self.simulation.arrival(path, body.len()) else { continue };
             let delay = host.sleep(due - host.uptime());
             let body = body.clone();
             let simulation = self.simulation.clone();

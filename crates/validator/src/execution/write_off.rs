@@ -188,6 +188,7 @@ impl WriteOffs {
     async fn ask_for_all(&self) -> Pledges {
         let context = &self.context;
         let ends = *self.asking_ends.get_or_init(|| context.now() + timers::PEER_ANSWER);
+        context.recovery.lock().inflow.pause_replay_until(ends);
         let ask = async |member| {
             while !context.engine.status().reachable.contains(&member) {
                 context.host.sleep(CONNECTION_POLL).await;
@@ -209,6 +210,7 @@ impl WriteOffs {
         while context.now() < ends && self.may_be_behind_witnesses(stored) {
             context.host.sleep(CONNECTION_POLL).await;
         }
+        context.recovery.lock().inflow.pause_replay_until(context.now());
         let network = context.network.clone();
         let check = move || {
             let mut heard = Pledges::default();

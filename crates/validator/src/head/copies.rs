@@ -1,8 +1,8 @@
 //! Copies of blocks, which witnesses keep and cannot read, and give back if no validator's disk has them.
 //!
-//! Every validator sends a small block with its head. Of a large one it sends only the votes, and the digests of its
+//! Every validator sends a nearly empty block with its head. Of any other it sends only the votes, and the digests of its
 //! parts, each of which a witness fetches from one validator. Sealing is deterministic, so those digests agree.
-//! From version 4 the parts are named as soon as the block is proposed, so a witness has them by the time of its head.
+//! The parts are named as soon as the block is proposed, so a witness has them by the time of its head.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -23,8 +23,9 @@ use crate::mempool::dissemination::Mempool;
 use crate::storage::secrets;
 use crate::wire::batch::{Batch, Payload};
 
-/// Every member sends each witness its own copy of a small block. Together they send at most this.
-const COMMITTEE_BYTES: usize = 256 << 10;
+/// Every member sends each witness its own copy of a small block, with each head until that is cosigned. Together their
+/// copies have at most this much of batches, which is about what their heads and votes take.
+const COMMITTEE_BYTES: usize = 4 << 10;
 /// Batches are added until a part is this long.
 const PART_BYTES: usize = 256 << 10;
 /// A witness that lags is offered this much of what a quorum of the others has already.
@@ -214,10 +215,9 @@ impl Copies {
     async fn seal_block(&self, height: u64, block: &Recent) -> Option<Sealed> {
         let mut framed = self.context.engine.copy_block(height).await?;
         let is_proved = framed.is_proved();
-        let small = self.small_bytes();
-        if block.size <= small
+        if block.size <= self.small_bytes()
             && let sealed = self.seal(framed.clone(), &block.parts[0], &block.notices).await?
-            && sealed.len() <= small
+            && sealed.len() <= Extension::MAX_COPY_BYTES
         {
             return Some(Sealed {
                 copy: OfferedCopy { parts: Vec::new(), sealed },
@@ -232,7 +232,7 @@ impl Copies {
     }
 
     fn small_bytes(&self) -> usize {
-        (COMMITTEE_BYTES / self.context.committee().members().len()).min(Extension::MAX_COPY_BYTES)
+        COMMITTEE_BYTES / self.context.committee().members().len()
     }
 
     /// Those of its proposal, if that was seen, so that they are named only once.

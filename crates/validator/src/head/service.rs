@@ -2,13 +2,14 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tollgate_engine::{Block, BlockCopy, Watch};
 use tollgate_protocol::rpc::{self, Reply, Response, RpcError};
 use tollgate_protocol::{
     Ancestry, Certified, Digest, Disowned, Epoch, Extension, Head, PublicKey, Remembered,
-    ReturnedCopies, Role, Signed, Testimony, Version, WitnessId, Witnesses, codec,
+    ReturnedCopies, Role, Signed, Testimony, WitnessId, Witnesses, codec,
 };
 
 use crate::context::Context;
@@ -28,6 +29,10 @@ const TICK: Duration = Duration::from_millis(250);
 const HOLD: Duration = Duration::from_secs(4);
 /// More than can be proposed within a witness's round trip.
 const ANNOUNCED_PROPOSALS: usize = 16;
+/// A long way gets this much time for each block to reach a witness, before it is sent again with a newer head.
+const TIME_PER_BLOCK: Duration = Duration::from_millis(10);
+/// By then the request has timed out.
+const LONGEST_DELIVERY: Duration = Duration::from_secs(30);
 
 pub struct Heads {
     context: Arc<Context>,
@@ -74,6 +79,8 @@ struct Offered {
     height: u64,
     /// The serial of the last proposal whose parts one was given.
     serial: u64,
+    /// Until then, or until it has another head, a long way is taken to be on its way to it.
+    quiet_until: Duration,
 }
 
 impl Heads {
@@ -100,8 +107,7 @@ impl Heads {
 
     /// Tells witnesses of a valid proposal's parts, so that they fetch those while it becomes final and is executed.
     pub fn proposed(self: &Arc<Self>, block: &Block, copy: BlockCopy) {
-        let is_wanted = self.context.tip().version >= Version::FOURTH
-            && self.context.chain.read(Chain::is_witnessed);
+        let is_wanted = self.context.chain.read(Chain::is_witnessed);
         let payload = Payload::decode(&block.payload);
         let Some(payload) = payload.filter(|it| is_wanted && self.copies.is_large(it)) else {
             return;
@@ -118,16 +124,14 @@ impl Heads {
     /// Has a final block's head certified before the block is executed, so that witnesses cosign meanwhile.
     ///
     /// Only a settling block's execution adds to its head, with the epoch's root. Until then the head has the root
-    /// before, which programs older than version 4 would take for a fork's.
+    /// before.
     pub fn finalized(self: &Arc<Self>, block: Digest, head: Head, payload: &Payload) {
         let before = self.context.chain.update(|chain| {
             chain.begin(block);
             chain.tip().clone()
         });
         self.copies.add(head.height(), payload);
-        if head.settled == before.settled || self.context.tip().version >= Version::FOURTH {
-            self.certify_if_due(&before, head);
-        }
+        self.certify_if_due(&before, head);
     }
 
     /// Has a settling block's whole head certified.
@@ -334,6 +338,7 @@ impl Heads {
             return Err(RpcError::Forbidden);
         }
         let piece = signed.verify(context.network.id()).or(Err(RpcError::Forbidden))?;
+        context.recover(|recovery, view| recovery.hear_piece(witness, piece.offset, view.now));
         Ok(match self.copies.pieces.assemble(witness, piece) {
             Some(copies) => Response::Behind(self.restore(witness, copies).await),
             None => Response::Shown,
@@ -360,7 +365,8 @@ impl Heads {
                 context.host.within(HOLD, context.reach(height)).await?;
             }
         }
-        context.recover(|recovery, view| recovery.ask_witnesses(view))
+        let is_executing = context.is_executing.load(Relaxed);
+        context.recover(|recovery, view| recovery.ask_witnesses(view, is_executing))
     }
 
     /// Waits for a head or for parts that the witness has not been told of, or gives it the newest head again.
@@ -378,23 +384,27 @@ impl Heads {
                     .retain(|other, _| chain.knows(*other) || chain.awaits_appointment());
             });
             let offered = offers.witnesses.entry(witness).or_default();
-            offered.own = own;
+            if std::mem::replace(&mut offered.own, own) != own {
+                offered.quiet_until = Duration::ZERO;
+            }
             offered.is_owed_head = is_owed_head;
         });
         // A block that is cosigned with no copy could never be given back, and nor could any after it.
         if context.host.within(HOLD / 2, self.copies.until_able_to_seal()).await.is_none() {
             return Response::Shown;
         }
+        let take = |may_repeat| {
+            self.offers.update(|offers| offers.take(witness, may_repeat, context.now()))
+        };
         let news = async {
             loop {
-                self.offers.until(|offers| offers.has_news_for(witness)).await;
-                if let Some(taken) = self.offers.update(|offers| offers.take(witness, false)) {
+                self.offers.until(|offers| offers.has_news_for(witness, context.now())).await;
+                if let Some(taken) = take(false) {
                     return taken;
                 }
             }
         };
-        let taken = context.host.within(HOLD, news).await;
-        let taken = taken.or_else(|| self.offers.update(|offers| offers.take(witness, true)));
+        let taken = context.host.within(HOLD, news).await.or_else(|| take(true));
         let (own, head) = match taken {
             Some(News::Head(own, head)) => (own, *head),
             Some(News::Parts(parts)) => return Response::ComingParts(parts),
@@ -402,12 +412,13 @@ impl Heads {
         };
         let height = head.unverified().height();
         let mut extension = context.chain.read(|chain| chain.extension(own, head));
-        extension.copies = self.copies.between(extension.from.height, height).await;
-        if context.tip().version >= Version::FOURTH {
-            extension
-                .copies
-                .extend(self.copies.sealed_key().map(|key| (Extension::KEY_HEIGHT, key)));
+        let blocks = extension.blocks.len();
+        if blocks > Extension::MAX_COPIES {
+            let until = context.now() + (TIME_PER_BLOCK * blocks as u32).min(LONGEST_DELIVERY);
+            self.offers.update(|offers| offers.keep_quiet(witness, own, until));
         }
+        extension.copies = self.copies.between(extension.from.height, height).await;
+        extension.copies.extend(self.copies.sealed_key().map(|key| (Extension::KEY_HEIGHT, key)));
         Response::Extension(extension.into())
     }
 
@@ -490,12 +501,18 @@ impl Offers {
         self.coming.push_back(Coming { serial, height, parts });
     }
 
-    fn has_news_for(&self, witness: WitnessId) -> bool {
-        self.next_for(witness, false).is_some() || self.coming_for(witness).next().is_some()
+    fn keep_quiet(&mut self, witness: WitnessId, own: Option<Ancestry>, until: Duration) {
+        if let Some(offered) = self.witnesses.get_mut(&witness).filter(|it| it.own == own) {
+            offered.quiet_until = until;
+        }
     }
 
-    fn take(&mut self, witness: WitnessId, may_repeat: bool) -> Option<News> {
-        if let Some(head) = self.next_for(witness, may_repeat).cloned() {
+    fn has_news_for(&self, witness: WitnessId, now: Duration) -> bool {
+        self.next_for(witness, false, now).is_some() || self.coming_for(witness).next().is_some()
+    }
+
+    fn take(&mut self, witness: WitnessId, may_repeat: bool, now: Duration) -> Option<News> {
+        if let Some(head) = self.next_for(witness, may_repeat, now).cloned() {
             let offered = self.witnesses.get_mut(&witness)?;
             offered.height = head.unverified().height();
             return Some(News::Head(offered.own, head.into()));
@@ -513,12 +530,18 @@ impl Offers {
         })
     }
 
-    fn next_for(&self, witness: WitnessId, may_repeat: bool) -> Option<&Certified<Head>> {
+    fn next_for(
+        &self,
+        witness: WitnessId,
+        may_repeat: bool,
+        now: Duration,
+    ) -> Option<&Certified<Head>> {
         let (&height, head) = self.certified.last_key_value()?;
         let offered = self.witnesses.get(&witness)?;
         let is_named = head.unverified().witnesses.contains(witness);
         let is_due = (is_named || offered.is_owed_head || self.for_successors == Some(height))
             && height > offered.own.map_or(0, |own| own.height)
+            && now >= offered.quiet_until
             && (may_repeat || height > offered.height);
         is_due.then_some(head)
     }

@@ -441,6 +441,8 @@ impl Mempool {
     /// theirs again. Returns the transactions of this validator's own.
     pub fn clear(&self) -> Vec<Digest> {
         let own = self.pool.lock().expire(u64::MAX);
+        self.unordered.lock().refund_all();
+        self.buffered.lock().refund_all();
         self.room.notify_waiters();
         contents(&own)
     }
@@ -613,7 +615,9 @@ impl Mempool {
                         return Some(false);
                     }
                     let now = self.context.now();
-                    if !is_final && !self.unordered.lock().admits(block.proposer, &batch, now) {
+                    if is_final {
+                        self.context.recovery.lock().inflow.take_batch(now);
+                    } else if !self.unordered.lock().admits(block.proposer, &batch, now) {
                         return None;
                     }
                     self.unwritten.update(|unwritten| unwritten.push(batch));

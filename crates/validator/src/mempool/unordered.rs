@@ -47,6 +47,13 @@ impl Unordered {
         }
     }
 
+    /// Refunds every batch, since the blocks that a snapshot skips may have executed it.
+    pub fn refund_all(&mut self) {
+        for (peer, bytes) in std::mem::take(&mut self.charges).into_values() {
+            self.limit.refund(peer, bytes);
+        }
+    }
+
     /// Forgets what no block above this height can name. It is never refunded.
     pub fn expire(&mut self, height: u64) {
         self.charges = self.charges.split_off(&(height + 1, Digest::ZERO));
@@ -56,6 +63,19 @@ impl Unordered {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_jump_to_a_snapshot_gives_a_peer_its_whole_allowance_again() {
+        let peer = ValidatorId([1; 32]);
+        let mut unordered = Unordered::new(8 << 20);
+        let mut batches = (0..).map(|height| Batch::new(peer, height, &[vec![0; 700_000]]));
+        let mut fill = |unordered: &mut Unordered| {
+            (&mut batches).take_while(|it| unordered.admits(peer, it, Duration::ZERO)).count()
+        };
+        let allowance = fill(&mut unordered);
+        unordered.refund_all();
+        assert_eq!(fill(&mut unordered), allowance);
+    }
 
     #[test]
     fn a_peer_whose_batches_are_executed_is_never_refused() {

@@ -4,6 +4,7 @@
 //! only in a [`Phase`] that allows it, and the engine adds one condition of its own: that the validator cannot
 //! contradict a vote that it has forgotten.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tollgate_engine::{BlockCopy, CopiedBlock, Standstill, Status};
@@ -14,6 +15,7 @@ use tollgate_protocol::{
 use crate::head::appointment::had_to_choose_witnesses;
 use crate::head::chain::Chain;
 use crate::recovery::hearing::{Heard, Hearing};
+use crate::recovery::inflow::Inflow;
 use crate::recovery::last_witnesses::LastWitnesses;
 use crate::recovery::phase::{Awaited, Duty, Phase, Reason, Source, Standing};
 use crate::recovery::returns::{Jury, Returns};
@@ -25,6 +27,7 @@ use crate::timers;
 /// All that a validator has learnt, since its start, of where the log ends.
 pub struct Recovery {
     pub hearing: Hearing,
+    pub inflow: Inflow,
     pub last_witnesses: LastWitnesses,
     /// What the ledger needs, and no member has.
     pub lost: Option<Lost>,
@@ -33,9 +36,17 @@ pub struct Recovery {
     network: Network,
     me: ValidatorId,
     started: Duration,
-    /// The block that witnesses were last asked for, and when they were first asked for it.
-    asked: Option<(u64, Duration)>,
+    asked: Option<Asked>,
     returns: Returns,
+}
+
+/// The block that witnesses were last asked for.
+struct Asked {
+    height: u64,
+    /// When they were first asked for it, or one last got further with its answer.
+    since: Duration,
+    /// The furthest piece of each one's answer.
+    offsets: BTreeMap<WitnessId, u64>,
 }
 
 /// What the rest of the validator shows at one moment.
@@ -54,7 +65,6 @@ pub struct View<'a> {
 pub struct Files {
     pub lacks_recent_epochs: bool,
     pub lacks_copy_key: bool,
-    pub is_fetching_snapshot: bool,
 }
 
 impl Recovery {
@@ -69,6 +79,7 @@ impl Recovery {
         let last_witnesses = LastWitnesses::of(&network);
         Self {
             hearing,
+            inflow: Inflow::default(),
             lost: None,
             passed_over,
             network,
@@ -168,18 +179,34 @@ impl Recovery {
     }
 
     /// The first block to ask witnesses for, once the disk and the peers have had their turns.
-    pub fn ask_witnesses(&mut self, view: View) -> Option<u64> {
-        // To ask is to tell the witnesses that this disk has gone back, so a replay of its own log does not.
-        let is_replaying = view.engine.finalized >= self.known_height()
-            && view.since_last_block < timers::OWN_LOG_FIRST
-            && self.asked.is_none();
-        if is_replaying || self.awaits_peers(view) {
+    ///
+    /// To ask is to tell the witnesses that this disk has gone back, and their answers fill its link.
+    pub fn ask_witnesses(&mut self, view: View, is_executing: bool) -> Option<u64> {
+        if self.inflow.has_snapshot_coming() {
+            self.asked = None;
             return None;
         }
-        let lacking = view.engine.acknowledged + 1;
-        self.asked.take_if(|(height, _)| *height != lacking);
-        self.asked.get_or_insert((lacking, view.now));
-        Some(lacking)
+        let is_advancing =
+            view.since_last_block < timers::OWN_LOG_FIRST || self.inflow.is_from_peers(view.now);
+        let is_replaying = view.engine.finalized >= self.known_height()
+            && (is_executing || self.inflow.is_replay_paused(view.now));
+        if ((is_advancing || is_replaying) && self.asked.is_none()) || self.awaits_peers(view) {
+            return None;
+        }
+        let height = view.engine.acknowledged + 1;
+        self.asked.take_if(|asked| asked.height != height);
+        self.asked.get_or_insert(Asked { height, since: view.now, offsets: BTreeMap::new() });
+        Some(height)
+    }
+
+    /// A witness has sent the piece of its copies at this offset. On a slow link the rest may take minutes.
+    pub fn hear_piece(&mut self, witness: WitnessId, offset: u64, now: Duration) {
+        let Some(asked) = &mut self.asked else { return };
+        let furthest = asked.offsets.entry(witness).or_default();
+        if offset > *furthest {
+            *furthest = offset;
+            asked.since = now;
+        }
     }
 
     /// Those of a witness's copies that may go into the log.
@@ -231,6 +258,7 @@ impl Recovery {
         let is_stuck = view.is_hopeless() && engine.voters <= usize::from(engine.voting);
         let lacks_witness_choice = self.lacks_witness_choice(view.chain);
         match self.doubt(view) {
+            Some(_) if self.inflow.is_from_peers(view.now) => Phase::Fetching(Source::Peers),
             Some(doubt) if is_halted => doubt,
             Some(doubt @ Phase::Fetching(Source::Witnesses)) if is_stuck => doubt,
             Some(_) => Phase::Fetching(Source::Peers),
@@ -299,24 +327,32 @@ impl Recovery {
 
     /// Why no source is left, if none is. The validator still takes whatever comes.
     fn dead_end(&self, phase: Phase, view: View, files: Files) -> Option<Reason> {
-        let is_overdue = |&(lacking, since): &(u64, Duration)| {
-            lacking > view.engine.acknowledged && view.now > since + timers::COPIES_OVERDUE
+        let is_overdue = |asked: &&Asked| {
+            asked.height > view.engine.acknowledged
+                && view.now > asked.since + timers::COPIES_OVERDUE
         };
         // Founders may take any time to gather.
         let has_begun = view.engine.acknowledged.max(self.known_height()) > 0;
-        let is_still = has_begun && view.is_hopeless() && !files.is_fetching_snapshot;
-        match (phase, self.asked.filter(is_overdue)) {
+        let is_still = has_begun
+            && view.is_hopeless()
+            && self.inflow.snapshot().is_none()
+            && !self.inflow.is_from_peers(view.now);
+        let is_answered =
+            self.asked.as_ref().is_some_and(|it| it.height > view.engine.acknowledged);
+        match (phase, self.asked.as_ref().filter(is_overdue)) {
             (Phase::Fetching(Source::Witnesses), Some(_)) if files.lacks_copy_key => {
                 Some(Reason::NoKey)
             }
-            (Phase::Fetching(Source::Witnesses), Some((lacking, _))) => {
-                Some(Reason::NoCopy(lacking))
-            }
+            (Phase::Fetching(Source::Witnesses), Some(asked)) => Some(Reason::NoCopy(asked.height)),
             (
                 Phase::Gathering(awaited @ (Awaited::WitnessesThatKnow | Awaited::LastWitnesses)),
                 _,
             ) => view.is_hopeless().then_some(Reason::Awaits(awaited)),
-            (Phase::Fetching(Source::Witnesses), None) if self.awaits_peers(view) => None,
+            (Phase::Fetching(Source::Witnesses), None)
+                if is_answered || self.awaits_peers(view) =>
+            {
+                None
+            }
             (
                 Phase::Fetching(Source::Peers | Source::Witnesses)
                 | Phase::Gathering(Awaited::Quorum)
@@ -424,6 +460,12 @@ mod tests {
             recovery.phase(view, Files::default())
         }
 
+        fn ask_witnesses(&mut self, is_executing: bool) -> Option<u64> {
+            let Self { recovery, engine, chain, now } = self;
+            let view = View { now: *now, engine, chain, since_last_block: *now, is_admitted: true };
+            recovery.ask_witnesses(view, is_executing)
+        }
+
         fn standing(&self) -> Standing {
             self.phase().standing()
         }
@@ -523,6 +565,47 @@ mod tests {
         assert!(!unwitnessed(None).votes());
         let reappointing = unwitnessed(Some(witnesses(4..8)));
         assert!(reappointing.votes() && reappointing.phase().problem().is_some());
+    }
+
+    #[test]
+    fn a_replay_that_is_slow_or_waits_for_pledges_tells_witnesses_of_no_rollback() {
+        let mut scene = after_a_power_cut(witnesses(0..4));
+        scene.engine.finalized = 200;
+        assert_eq!(scene.ask_witnesses(true), None);
+        scene.recovery.inflow.pause_replay_until(scene.now);
+        assert_eq!(scene.ask_witnesses(false), None);
+        scene.now += timers::OWN_LOG_FIRST;
+        assert_eq!(scene.ask_witnesses(false), Some(101), "it may lack that block's batches");
+    }
+
+    #[test]
+    fn a_validator_that_is_fetching_a_snapshot_raises_no_alarm_unless_peers_lack_part_of_it() {
+        let mut scene = after_a_power_cut(witnesses(0..4));
+        scene.recovery.hearing.see_height(500);
+        assert_eq!(scene.ask_witnesses(false), Some(101));
+        scene.recovery.inflow.begin_snapshot(500);
+        scene.now = 2 * timers::HOPELESS_AFTER;
+        assert_eq!(scene.ask_witnesses(false), None);
+        assert_eq!(scene.phase(), Phase::Fetching(Source::Peers));
+        scene.recovery.inflow.lack_snapshot();
+        scene.recovery.inflow.end_snapshot(scene.now);
+        scene.recovery.inflow.begin_snapshot(500);
+        assert_eq!(scene.ask_witnesses(false), Some(101));
+        assert_eq!(scene.standing(), Standing::RolledBack);
+    }
+
+    #[test]
+    fn copies_are_overdue_only_when_no_witness_gets_further_with_them() {
+        let mut scene = after_a_power_cut(witnesses(0..4));
+        scene.recovery.hearing.see_height(500);
+        scene.ask_witnesses(false);
+        let mut after_piece = |offset| {
+            scene.now += 2 * timers::COPIES_OVERDUE;
+            scene.recovery.hear_piece(WitnessId([1; 32]), offset, scene.now);
+            scene.phase()
+        };
+        assert_eq!([1, 2, 3].map(&mut after_piece), [Phase::Fetching(Source::Witnesses); 3]);
+        assert_eq!(after_piece(1), Phase::NeedsOperator(Reason::NoCopy(101)));
     }
 
     #[test]

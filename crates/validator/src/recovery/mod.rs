@@ -7,6 +7,7 @@ pub mod ceremony;
 pub mod copies_file;
 pub mod export;
 pub mod hearing;
+mod inflow;
 mod inherited;
 mod last_witnesses;
 pub mod lifecycle;

@@ -14,9 +14,11 @@ use futures::{FutureExt, Stream, StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tollgate_protocol::{Digest, ValidatorId, codec};
+use tollgate_transfer::Paces;
 
 use crate::context::Context;
 use crate::sync::peers::Peers;
+use crate::timers;
 use crate::wire::batch::{Batch, Payload};
 use crate::wire::message::{CHUNK_BYTES, Fetch};
 
@@ -25,8 +27,10 @@ pub const ANSWER_BYTES: usize = 12 * CHUNK_BYTES;
 /// The most batches that one request names.
 pub const MAX_WANTED: usize = Payload::MAX_BATCHES.div_ceil(FETCHES_AT_ONCE as usize);
 
-/// How long one peer gets before the next is asked as well.
+/// How long one peer gets before the next is asked as well, unless even the quickest takes longer.
 const HEDGE: Duration = Duration::from_millis(700);
+/// A backlog takes this long at 1 Mbit/s, and a silent peer is left long before.
+const BACKLOG_TIMEOUT: Duration = Duration::from_secs(30);
 const FETCHES_AT_ONCE: u32 = 16;
 const LOOKAHEAD_BYTES: u64 = 32 << 20;
 
@@ -36,6 +40,8 @@ pub struct BatchFetcher {
     /// A request for a backlog takes them all, since its answer may well have what the others want.
     turns: Semaphore,
     lookahead: Mutex<Lookahead>,
+    /// For a few batches, and for a backlog.
+    paces: Mutex<[Paces<ValidatorId>; 2]>,
 }
 
 /// Batches that a peer sent along with one that was asked for. No block is known to name them, so
@@ -56,7 +62,7 @@ impl BatchFetcher {
     pub fn new(context: Arc<Context>, peers: Arc<Peers>) -> Arc<Self> {
         let turns = Semaphore::new(FETCHES_AT_ONCE as usize);
         let lookahead = Mutex::default();
-        Arc::new(Self { context, peers, turns, lookahead })
+        Arc::new(Self { context, peers, turns, lookahead, paces: Mutex::default() })
     }
 
     /// Those of the batches that any peer sends, in any order. `first` is asked before the others.
@@ -94,7 +100,7 @@ impl BatchFetcher {
         self.context.metrics.fetched_batches.inc_by(wanted.len() as u64);
         let mut peers = self.peers.shuffled();
         peers.sort_by_key(|peer| Some(*peer) != first);
-        let mut untried = peers.into_iter();
+        let mut untried = peers.iter().copied();
         let mut asked = FuturesUnordered::new();
         while !wanted.is_empty() {
             if let Some(peer) = untried.next() {
@@ -102,8 +108,11 @@ impl BatchFetcher {
                     true => Fetch::Backlog(wanted[0]),
                     false => Fetch::Batches(wanted.clone()),
                 };
-                asked.push(self.peers.ask(peer, want).map(move |answer| (peer, answer)));
+                asked.push(self.ask(peer, want).map(move |answer| (peer, answer)));
             }
+            let hedge = self.paces.lock()[usize::from(is_backlog)].hedge_delay(&peers, hedge);
+            // Several peers that are late with a backlog are more likely queued in this validator's link.
+            let hedge = if is_backlog { hedge * (asked.len() as u32).pow(2).max(1) } else { hedge };
             let Some(answer) = self.context.host.within(hedge, asked.next()).await else {
                 continue;
             };
@@ -113,6 +122,24 @@ impl BatchFetcher {
         found
     }
 
+    /// One peer's answer. On a slow link a long one takes more than the usual timeout.
+    async fn ask(&self, peer: ValidatorId, want: Fetch) -> Option<Vec<u8>> {
+        let context = &self.context;
+        let is_backlog = matches!(want, Fetch::Backlog(_));
+        let kind = usize::from(is_backlog);
+        let least = if is_backlog { BACKLOG_TIMEOUT } else { timers::PEER_ANSWER };
+        let began = context.now();
+        let timeout = self.paces.lock()[kind].timeout(peer, least);
+        let answer = context.host.within(timeout, self.peers.ask_for_as_long(peer, want)).await;
+        let paces = &mut self.paces.lock()[kind];
+        match answer {
+            Some(Some(_)) => paces.answered(peer, context.now() - began, context.now()),
+            Some(None) => {}
+            None => paces.unanswered(peer, timeout, context.now()),
+        }
+        answer?
+    }
+
     /// Asks for what comes next, in the background, unless enough is waiting to be used. A peer
     /// that is slow about it is dropped, and whoever next misses a batch starts another trail.
     fn follow_trail(self: &Arc<Self>) {
@@ -120,8 +147,10 @@ impl BatchFetcher {
         let (this, Some((peer, last))) = (self.clone(), trail.flatten()) else { return };
         self.context.spawn(async move {
             let turn = this.turns.acquire_many(FETCHES_AT_ONCE).await;
-            let answer = this.peers.ask(peer, Fetch::Backlog(last));
-            let answer = this.context.host.within(3 * HEDGE, answer).await.flatten();
+            let peers = this.peers.shuffled();
+            let limit = this.paces.lock()[1].hedge_delay(&peers, 3 * HEDGE);
+            let answer = this.ask(peer, Fetch::Backlog(last));
+            let answer = this.context.host.within(limit, answer).await.flatten();
             this.lookahead.lock().add(peer, &mut vec![last], answer);
             drop(turn);
             this.follow_trail();

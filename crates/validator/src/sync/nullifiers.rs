@@ -32,7 +32,7 @@ use crate::context::Context;
 use crate::storage::catalogue::{Catalogue, Found};
 use crate::storage::disk::{Disk, NOTES_DIR, SYNC_BYTES};
 use crate::storage::segment::{self, Damaged, Index, Segment};
-use crate::sync::peers::Peers;
+use crate::sync::peers::{self, Peers};
 use crate::timers;
 use crate::wire::message::{CHUNK_BYTES, Fetch, Span};
 
@@ -98,12 +98,11 @@ struct Download {
 }
 
 impl Download {
-    /// 10 MiB in flight, which fills 1 Gbit/s at 80 ms.
     fn for_snapshot() -> Self {
         Self {
             file: "notes/incoming",
             lock: Arc::default(),
-            concurrent_chunks: 40,
+            concurrent_chunks: peers::MAX_WINDOW,
             keeps_part: false,
         }
     }
@@ -503,8 +502,7 @@ impl NullifierStore {
             return Ok(bytes);
         }
         let want = Fetch::Nullifiers { span, offset: chunk * CHUNK_BYTES as u64 };
-        if let Some(bytes) = self.peers.ask_any(want, |bytes| index.check_chunk(chunk, bytes)).await
-        {
+        if let Some(bytes) = self.peers.pull(want, |bytes| index.check_chunk(chunk, bytes)).await {
             return Ok(bytes);
         }
         let local = index.clone();

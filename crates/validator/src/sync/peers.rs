@@ -1,6 +1,8 @@
 //! Fetching from other validators. Nothing that comes back is believed until its caller has checked
 //! it against a digest or a certificate.
 //!
+//! Files are [pulled](Peers::pull) in chunks, as fast as this validator's link allows.
+//!
 //! A liar can also answer, but slowly. So peers that lag far behind the quickest are asked last, and
 //! a file that can be checked only as a whole is fetched in [turns](Attempts) of limited length.
 
@@ -8,9 +10,11 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tollgate_protocol::ValidatorId;
+use tollgate_transfer::{Clock, Link, Missed};
 
 use crate::context::Context;
 use crate::timers;
@@ -19,10 +23,16 @@ use crate::wire::message::{Fetch, PeerMessage};
 /// A laggard takes this long for a chunk, and four times the quickest peer's time as well.
 const LAG: Duration = Duration::from_millis(100);
 const MAX_DOUBLINGS: u32 = 8;
+/// 10 MiB in flight, which fills 1 Gbit/s at 80 ms.
+pub const MAX_WINDOW: usize = 40;
+/// A download outlasts an outage of this long.
+const SILENCE: Duration = timers::HOPELESS_AFTER;
+const RETRY: Duration = Duration::from_millis(500);
 
 pub struct Peers {
     context: Arc<Context>,
     asked: Mutex<Asked>,
+    link: Link<ValidatorId>,
     /// What each peer's last chunk took.
     paces: Mutex<BTreeMap<ValidatorId, Duration>>,
 }
@@ -56,7 +66,8 @@ impl Peers {
         // An answer to an earlier run's question must not pass for one to this run's.
         let serial = context.random() as u64;
         let asked = Mutex::new(Asked { serial, open: BTreeMap::new() });
-        Self { context, asked, paces: Mutex::default() }
+        let link = Link::new(clock(&context), MAX_WINDOW, timers::PEER_ANSWER);
+        Self { context, asked, link, paces: Mutex::default() }
     }
 
     /// Those that can be reached, starting from a random one so that no liar is always asked first.
@@ -89,6 +100,33 @@ impl Peers {
         self.context.host.within(left, self.ask_chunk(attempt.peer, want)).await?
     }
 
+    /// A chunk that passes `check`, from whichever peer is quickest. Silence does not end the attempt soon, since all
+    /// that has come before it would be lost.
+    pub async fn pull<T>(&self, want: Fetch, check: impl Fn(Vec<u8>) -> Option<T>) -> Option<T> {
+        let context = &self.context;
+        let ask = |peer| self.ask_for_as_long(peer, want.clone()).map(|bytes| check(bytes?));
+        let mut silent_since = None;
+        loop {
+            let slot = self.link.slot().await;
+            let peers = self.shuffled();
+            let refusals = match slot.pull(&peers, ask).await {
+                Ok(chunk) => return Some(chunk),
+                Err(Missed { refusals }) => refusals,
+            };
+            let is_gone = refusals > context.committee().max_faults()
+                || (refusals > 0 && refusals == peers.len());
+            if is_gone || context.now() > *silent_since.get_or_insert(context.now()) + SILENCE {
+                return None;
+            }
+            context.host.sleep(RETRY).await;
+        }
+    }
+
+    /// A window of its own, for a file that one peer must send whole. The caller limits that peer's turn.
+    pub fn link_for_turn(&self, max_window: usize) -> Link<ValidatorId> {
+        Link::new(clock(&self.context), max_window, SILENCE)
+    }
+
     /// The first answer that passes `check`. Peers are asked one at a time from a random start, so
     /// many such calls are spread over all of them. One whose answer fails is then asked last.
     pub async fn ask_any<T>(&self, want: Fetch, check: impl Fn(Vec<u8>) -> Option<T>) -> Option<T> {
@@ -104,7 +142,7 @@ impl Peers {
     }
 
     /// A chunk of a file, by which the peer's pace is judged.
-    pub async fn ask_chunk(&self, peer: ValidatorId, want: Fetch) -> Option<Vec<u8>> {
+    async fn ask_chunk(&self, peer: ValidatorId, want: Fetch) -> Option<Vec<u8>> {
         let began = self.context.now();
         let chunk = self.ask(peer, want).await;
         self.note_pace(
@@ -121,6 +159,12 @@ impl Peers {
 
     /// The same, which tells a peer that is too slow from one that says that it has none.
     pub async fn answer_of(&self, peer: ValidatorId, want: Fetch) -> Option<Option<Vec<u8>>> {
+        let answer = self.exchange(Duration::ZERO, peer, want);
+        self.context.host.within(timers::PEER_ANSWER, answer).await
+    }
+
+    /// Like [`Self::ask`], for as long as the caller waits.
+    pub async fn ask_for_as_long(&self, peer: ValidatorId, want: Fetch) -> Option<Vec<u8>> {
         self.exchange(Duration::ZERO, peer, want).await
     }
 
@@ -131,15 +175,10 @@ impl Peers {
         peer: ValidatorId,
         want: Fetch,
     ) -> Option<Vec<u8>> {
-        self.exchange(wait, peer, want).await?
+        self.context.host.within(timers::PEER_ANSWER, self.exchange(wait, peer, want)).await?
     }
 
-    async fn exchange(
-        &self,
-        wait: Duration,
-        peer: ValidatorId,
-        want: Fetch,
-    ) -> Option<Option<Vec<u8>>> {
+    async fn exchange(&self, wait: Duration, peer: ValidatorId, want: Fetch) -> Option<Vec<u8>> {
         let (sender, answer) = oneshot::channel();
         let serial = {
             let mut asked = self.asked.lock();
@@ -150,7 +189,7 @@ impl Peers {
             serial
         };
         self.context.engine.send_within(wait, &[peer], PeerMessage::Ask(serial, want).encode());
-        self.context.host.within(timers::PEER_ANSWER, answer).await?.ok()
+        answer.await.ok()?
     }
 
     pub fn answered(&self, peer: ValidatorId, serial: u64, answer: Option<Vec<u8>>) {
@@ -166,6 +205,11 @@ impl Peers {
             paces.retain(|peer, _| reachable.contains(peer));
         }
     }
+}
+
+fn clock(context: &Context) -> Clock {
+    let [reads, sleeps] = [context.host.clone(), context.host.clone()];
+    Clock::new(move || reads.uptime(), move |length| sleeps.sleep(length))
 }
 
 impl Iterator for Attempts<'_> {

@@ -19,7 +19,6 @@ use tollgate_ledger::{Ledger, Snapshot};
 use tollgate_protocol::{Checkpoint, Epoch, Params, ValidatorId};
 
 use crate::context::Context;
-use crate::head::chain::Chain;
 use crate::head::cosignatures;
 use crate::storage::batches::BatchStore;
 use crate::storage::catalogue::Catalogue;
@@ -29,7 +28,7 @@ use crate::storage::snapshot::{self, Loaded, Manifest, Position, SnapshotDigest}
 use crate::sync::epochs::Archive;
 use crate::sync::eras;
 use crate::sync::nullifiers::NullifierStore;
-use crate::sync::peers::Peers;
+use crate::sync::peers::{self, Peers};
 use crate::wire::batch::Batch;
 use crate::wire::message::{Fetch, PeerMessage};
 
@@ -50,7 +49,6 @@ const LAST_CALL: Duration = Duration::from_secs(2);
 const FIRST_OF_ERA_LAST_CALL: Duration = Duration::from_secs(30);
 /// A round trip to the far side of the world.
 const LAST_OFFERS: Duration = Duration::from_millis(300);
-const CHUNKS_AT_ONCE: usize = 8;
 
 pub struct Snapshots {
     context: Arc<Context>,
@@ -61,8 +59,7 @@ pub struct Snapshots {
     due: Watch<Option<(Position<Snapshot>, Option<Epoch>)>>,
     /// Oldest first. The log is kept back to the first. Those that no peer needs may have lost their files.
     kept: Mutex<Vec<Manifest>>,
-    /// The height of the one that is being fetched.
-    fetching: Mutex<Option<u64>>,
+    cosignatures: Arc<cosignatures::Saver>,
     /// The height from which each peer that is behind needs the log, and when it said so.
     needs: Mutex<BTreeMap<ValidatorId, (u64, Duration)>>,
 }
@@ -98,10 +95,10 @@ impl Snapshots {
     ) -> Arc<Self> {
         let due = Watch::new(None);
         let kept = Mutex::new(kept);
-        let fetching = Mutex::default();
+        let cosignatures = cosignatures::Saver::start(context.clone());
         let needs = Mutex::default();
         let this =
-            Arc::new(Self { context, peers, archive, nullifiers, due, kept, fetching, needs });
+            Arc::new(Self { context, peers, archive, nullifiers, due, kept, cosignatures, needs });
         this.context.spawn(this.clone().keep(batches));
         this
     }
@@ -124,7 +121,7 @@ impl Snapshots {
 
     /// The height of the snapshot that is being fetched.
     pub fn fetching(&self) -> Option<u64> {
-        *self.fetching.lock()
+        self.context.recovery.lock().inflow.snapshot()
     }
 
     /// Asks peers to keep what this validator is catching up from.
@@ -161,7 +158,6 @@ impl Snapshots {
         let context = &self.context;
         let peers = self.peers.shuffled();
         let offers = self.offers(&peers, context.tip().height, enough).await;
-        let silent = peers.iter().copied().filter(|peer| !offers.contains_key(peer)).collect();
         let manifest = offers.values().max_by_key(|manifest| manifest.height())?.clone();
         context.require(manifest.version()).await;
         // A fork's snapshot is certified too, and this disk may have the only copy of the real log.
@@ -169,10 +165,19 @@ impl Snapshots {
         self.archive.is_shared_with(holders.map(|(peer, _)| *peer)).await.then_some(())?;
         // Blocks may have been executed meanwhile.
         let height = Some(manifest.height()).filter(|height| *height > context.tip().height)?;
-        let _fetching = Fetching::new(&self.fetching, height);
+        let _fetching = Fetching::new(context, height);
         tracing::info!(height, chunks = manifest.chunks.len(), "fetching a snapshot");
-        let unfinished = Unfinished::new(context, height);
-        self.download(&manifest, &peers, silent).await?;
+        let fetched = self.fetch_files(manifest).await;
+        if fetched.is_none() && !self.peers.shuffled().is_empty() {
+            context.recovery.lock().inflow.lack_snapshot();
+        }
+        fetched
+    }
+
+    async fn fetch_files(&self, manifest: Manifest) -> Option<(Manifest, Loaded)> {
+        let context = &self.context;
+        let unfinished = Unfinished::new(context, manifest.height());
+        self.download(&manifest).await?;
         let disk = context.disk.clone();
         let network = context.network.clone();
         let load = move || Some((manifest.load(&network, &*disk).ok()??, manifest));
@@ -259,38 +264,17 @@ impl Snapshots {
         offers
     }
 
-    /// Peers that have `failed`, before or meanwhile, are asked last.
-    async fn download(
-        &self,
-        manifest: &Manifest,
-        peers: &[ValidatorId],
-        failed: Vec<ValidatorId>,
-    ) -> Option<()> {
+    async fn download(&self, manifest: &Manifest) -> Option<()> {
         let height = manifest.height();
-        let failed = Mutex::new(failed);
-        let fetch = async |chunk: usize| {
-            let mut turns: Vec<_> =
-                peers.iter().cycle().skip(chunk).take(peers.len()).copied().collect();
-            self.peers.put_laggards_last(&mut turns);
-            turns.sort_by_key(|peer| failed.lock().contains(peer));
-            for peer in &turns {
-                match self
-                    .peers
-                    .ask_chunk(*peer, Fetch::Snapshot { height, chunk: chunk as u32 })
-                    .await
-                {
-                    Some(bytes) if manifest.covers(chunk, &bytes) => return Some(bytes),
-                    _ if failed.lock().contains(peer) => {}
-                    _ => failed.lock().push(*peer),
-                }
-            }
-            None
+        let fetch = |chunk: usize| {
+            let want = Fetch::Snapshot { height, chunk: chunk as u32 };
+            self.peers.pull(want, move |bytes| manifest.covers(chunk, &bytes).then_some(bytes))
         };
         let disk = self.context.disk.clone();
         self.context.host.compute(move || snapshot::delete(&*disk, height)).await;
         let count = manifest.chunks.len();
         let mut unsynced = Vec::new();
-        let mut chunks = stream::iter(0..count).map(fetch).buffered(CHUNKS_AT_ONCE).enumerate();
+        let mut chunks = stream::iter(0..count).map(fetch).buffered(peers::MAX_WINDOW).enumerate();
         while let Some((chunk, bytes)) = chunks.next().await {
             unsynced.extend(bytes?);
             if unsynced.len() >= SYNC_BYTES || chunk + 1 == count {
@@ -307,12 +291,7 @@ impl Snapshots {
         let context = &self.context;
         let host = &self.context.host;
         loop {
-            let later = context.chain.read(Chain::cosigned) + cosignatures::SAVE_EVERY_BLOCKS;
-            tokio::select! {
-                biased;
-                () = self.due.until(Option::is_some) => {}
-                () = context.cosigned(later) => cosignatures::save(context).await,
-            }
+            self.due.until(Option::is_some).await;
             let Some((mut position, settled)) = self.due.update(Option::take) else { continue };
             let height = position.engine_state.height();
             let version = position.ledger.version();
@@ -344,7 +323,7 @@ impl Snapshots {
                 _ = async { futures::join!(self.due.until(Option::is_some), host.sleep(last_call)) } => continue,
             };
             unfinished.keep();
-            cosignatures::save(context).await;
+            self.cosignatures.save().await;
             if let Some(oldest) = self.finish(Manifest { seal, chunks }, flushed).await {
                 context.engine.prune(oldest);
                 let batches = batches.clone();
@@ -396,18 +375,18 @@ impl Snapshots {
 }
 
 /// Shows a height for as long as its snapshot is being fetched.
-struct Fetching<'a>(&'a Mutex<Option<u64>>);
+struct Fetching<'a>(&'a Context);
 
 impl<'a> Fetching<'a> {
-    fn new(shown: &'a Mutex<Option<u64>>, height: u64) -> Self {
-        *shown.lock() = Some(height);
-        Self(shown)
+    fn new(context: &'a Context, height: u64) -> Self {
+        context.recovery.lock().inflow.begin_snapshot(height);
+        Self(context)
     }
 }
 
 impl Drop for Fetching<'_> {
     fn drop(&mut self) {
-        *self.0.lock() = None;
+        self.0.recovery.lock().inflow.end_snapshot(self.0.now());
     }
 }
 

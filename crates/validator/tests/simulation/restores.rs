@@ -113,7 +113,7 @@ async fn log_a_large_block(cluster: &Cluster, clients: &Clients<'_>) {
 }
 
 /// Each `number` gives another transaction.
-async fn log_large_claims(cluster: &Cluster, clients: &Clients<'_>, number: usize) {
+pub async fn log_large_claims(cluster: &Cluster, clients: &Clients<'_>, number: usize) {
     let receipts = vec![clients.receipt(1); Transaction::MAX_ITEMS - number];
     let claims = tollgate_protocol::Claims { receipts, close: Vec::new() };
     let claims = Transaction::Claims(Signed::new(cluster.network.id(), &key(RELAY), claims));
@@ -223,9 +223,8 @@ fn a_distant_witness_that_was_away_catches_up_while_large_blocks_keep_coming() {
 }
 
 #[test]
-fn witnesses_that_fetch_no_parts_give_back_a_block_of_50_kb() {
-    with_witnesses(async |cluster, clients, all| {
-        all.iter().for_each(|witness| witness.fetches_no_parts.set(true));
+fn witnesses_give_back_a_block_of_50_kb() {
+    with_witnesses(async |cluster, clients, _| {
         let images = back_up(cluster, clients).await;
         log_large_claims(cluster, clients, Transaction::MAX_ITEMS - 480).await;
         restore(cluster, images);

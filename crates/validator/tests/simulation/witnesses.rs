@@ -5,11 +5,12 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tollgate_engine::Watch;
-use tollgate_protocol::rpc::{Request, Response};
+use tollgate_protocol::rpc::{self, Request, Response};
 use tollgate_protocol::{
     Ancestry, Approval, Certified, Digest, Era, Extension, Head, Network, NetworkId, Remembered,
     SecretKey, Signed, Testimony, Witnesses,
 };
+use tollgate_transfer::Clock;
 use tollgate_witness::{
     Entry, KeptLog, Prefetcher, Record, WAITING_REQUESTS, copies_from, give_back, write_copies,
 };
@@ -18,6 +19,8 @@ use crate::cluster::{Cluster, Site, key};
 use crate::payout_wait::one_way;
 
 const PAUSE: Duration = Duration::from_millis(500);
+/// As in the uplink.
+const TIMEOUT: Duration = Duration::from_secs(30);
 
 pub struct Witness {
     key: SecretKey,
@@ -29,12 +32,15 @@ pub struct Witness {
     pub delay: Cell<Duration>,
     /// Its place among Driftway's regions, which adds to that.
     pub region: Cell<Option<usize>>,
+    /// The rate of the link that all answers to it queue for, if that is slow.
+    pub mbps: Cell<Option<u64>>,
+    busy_until: Cell<Duration>,
+    pub received_bytes: Cell<usize>,
+    pub was_asked_for_copies: Cell<bool>,
     saved: Watch<()>,
     pub is_down: Cell<bool>,
     /// It cosigns other chains, and claims heads that were never certified.
     pub lies: Cell<bool>,
-    /// As before protocol 3.
-    pub fetches_no_parts: Cell<bool>,
     /// It answers, and cosigns nothing more.
     pub accepts_nothing: Cell<bool>,
     /// What it had of each log that a restart has ended, the newest last.
@@ -53,10 +59,13 @@ pub fn witnesses<const N: usize>(numbers: [usize; N]) -> [Witness; N] {
         prefetcher: Prefetcher::default(),
         delay: Cell::default(),
         region: Cell::default(),
+        was_asked_for_copies: Cell::default(),
         saved: Watch::default(),
         is_down: Cell::default(),
         lies: Cell::default(),
-        fetches_no_parts: Cell::default(),
+        mbps: Cell::default(),
+        busy_until: Cell::default(),
+        received_bytes: Cell::default(),
         accepts_nothing: Cell::default(),
         ended: RefCell::default(),
         stayed_on: RefCell::default(),
@@ -143,11 +152,12 @@ impl Witness {
             if !self.is_down.get() {
                 let to = (site.machine.id(), nonce);
                 if let Some(first) = wanted.take().filter(|_| gives_back && !self.lies.get()) {
+                    self.was_asked_for_copies.set(true);
                     let copies = copies_from(self.journal.borrow().iter().cloned(), first);
                     let ask = |request| self.ask(cluster, site, request);
                     give_back(network.id(), &self.key, to, &copies, ask).await;
                 }
-                let request = self.record.borrow().testify(network.id(), &self.key, to, Vec::new());
+                let request = self.record.borrow().testify(network.id(), &self.key, to);
                 answer = self.ask(cluster, site, request).await;
             }
             match answer {
@@ -176,14 +186,24 @@ impl Witness {
         cluster.simulation.wait(delay).await;
         let answer = site.ask(self.distort(cluster, request)).await;
         cluster.simulation.wait(delay).await;
-        answer.filter(|_| !self.is_down.get())
+        self.receive(cluster, answer.filter(|_| !self.is_down.get())?).await
+    }
+
+    async fn receive(&self, cluster: &Cluster, answer: Response) -> Option<Response> {
+        let bytes = rpc::encode(&answer).len();
+        self.received_bytes.update(|received| received + bytes);
+        let Some(mbps) = self.mbps.get() else { return Some(answer) };
+        let host = cluster.simulation.host();
+        let now = host.uptime();
+        let due = self.busy_until.get().max(now) + Duration::from_micros(8 * bytes as u64 / mbps);
+        self.busy_until.set(due);
+        host.within(TIMEOUT, host.sleep(due - now)).await.map(|()| answer)
     }
 
     async fn accept_heads(&self, cluster: &Cluster) {
-        let ask = |delay, validator, request| async move {
-            cluster.simulation.wait(delay).await;
+        let ask = |validator, request| async move {
             let site = cluster.hosts.iter().find(|site| site.machine.id() == validator)?;
-            self.ask(cluster, site, request).await.filter(|_| !self.fetches_no_parts.get())
+            self.ask(cluster, site, request).await
         };
         let accept = async {
             loop {
@@ -195,12 +215,14 @@ impl Witness {
                 let Some(backed) = self.record.borrow().backed(max_liars(cluster)) else {
                     continue;
                 };
-                let Some(entry) = backed.fetch(&self.prefetcher, ask).await else { continue };
+                let Some(entry) = backed.fetch(&self.prefetcher).await else { continue };
                 self.saved.update(|()| self.record.borrow_mut().add(&entry));
                 self.journal.borrow_mut().push(entry);
             }
         };
-        futures::future::join(accept, self.prefetcher.run(ask)).await;
+        let [reads, sleeps] = [(); 2].map(|()| cluster.simulation.host());
+        let clock = Clock::new(move || reads.uptime(), move |length| sleeps.sleep(length));
+        futures::future::join(accept, self.prefetcher.run(clock, ask)).await;
     }
 
     async fn cosign(&self, cluster: &Cluster, site: &Site, extension: Extension) -> bool {
@@ -212,8 +234,10 @@ impl Witness {
         }
         self.prefetcher.hear(from, self.record.borrow().parts_offered_by(from), max_liars(cluster));
         self.offered.set(true);
-        let saved = self.saved.until(|()| self.height() >= height);
-        cluster.simulation.host().within(4 * PAUSE, saved).await;
+        let saved = || self.saved.until(|()| self.height() >= height);
+        while cluster.simulation.host().within(4 * PAUSE, saved()).await.is_none()
+            && self.prefetcher.is_fetching_head()
+        {}
         true
     }
 

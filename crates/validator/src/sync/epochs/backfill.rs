@@ -23,15 +23,16 @@ use crate::head::chain::Chain;
 use crate::storage::epoch::Settled;
 use crate::storage::epoch_file::{self, Unpacker};
 use crate::storage::epoch_files::EpochFiles;
-use crate::sync::peers::Attempt;
 use crate::wire::message::{CHUNK_BYTES, Fetch};
 
 const FETCHES_AT_ONCE: usize = 4;
 /// For each fetch. All of them together stay within the reads that one peer serves at a time.
 const CHUNKS_AT_ONCE: usize = 8;
-/// Every holder gets a short turn before any gets a longer one. The last is 500 MB across 200 ms.
+/// Every holder gets a short turn before any gets a longer one.
 const TURNS: [Duration; 3] =
     [Duration::from_secs(2), Duration::from_secs(10), Duration::from_secs(60)];
+/// A longer turn goes on while chunks come at most so many times more slowly than in the best short one.
+const MUCH_SLOWER: u32 = 4;
 /// The one member that still has an epoch's rows may be the last to connect.
 const AWAIT_ALL_PEERS: Duration = Duration::from_secs(60);
 /// All that a silent peer can add to the first round.
@@ -45,6 +46,28 @@ const UNAWAITED_RETRY: Duration = Duration::from_secs(20);
 pub enum Age {
     Recent,
     Old,
+}
+
+/// One peer's time to send an epoch's file.
+struct Turn {
+    peer: ValidatorId,
+    ends: Duration,
+    /// What each chunk adds to it.
+    per_chunk: Duration,
+    chunks: u32,
+}
+
+impl Turn {
+    async fn wait_for<T>(
+        &mut self,
+        context: &Context,
+        chunk: impl Future<Output = Option<T>>,
+    ) -> Option<T> {
+        let chunk = context.host.within(self.ends.saturating_sub(context.now()), chunk).await??;
+        self.chunks += 1;
+        self.ends += self.per_chunk;
+        Some(chunk)
+    }
 }
 
 /// One try at each gap.
@@ -230,11 +253,19 @@ impl Round<'_> {
         holders.retain(|(peer, holdings)| {
             !holdings.lacks_rows(epoch) && self.failures.lock().get(peer) < Some(&FETCHES_AT_ONCE)
         });
-        for turn in TURNS {
+        let mut most_chunks = 1;
+        for length in TURNS {
             for (peer, holdings) in std::mem::take(&mut holders) {
-                let attempt = Attempt { peer, ends: archive.context.now() + turn };
-                let Some(fetched) = self.download(attempt, epoch, root).await else {
-                    if archive.context.now() >= attempt.ends && Some(&turn) != TURNS.last() {
+                let is_short = length == TURNS[0];
+                let per_chunk =
+                    if is_short { Duration::ZERO } else { MUCH_SLOWER * TURNS[0] / most_chunks };
+                let mut turn =
+                    Turn { peer, ends: archive.context.now() + length, per_chunk, chunks: 0 };
+                let Some(fetched) = self.download(&mut turn, epoch, root).await else {
+                    if is_short {
+                        most_chunks = most_chunks.max(turn.chunks);
+                    }
+                    if archive.context.now() >= turn.ends && Some(&length) != TURNS.last() {
                         holders.push((peer, holdings));
                     } else {
                         *self.failures.lock().entry(peer).or_default() += 1;
@@ -246,7 +277,7 @@ impl Round<'_> {
                         self.failures.lock().remove(&peer);
                         return archive.store(Arc::new(settled)).await;
                     }
-                    None if turn == TURNS[0] => {}
+                    None if is_short => {}
                     None => *self.failures.lock().entry(peer).or_default() += 1,
                 }
                 unsound.insert(peer);
@@ -257,13 +288,18 @@ impl Round<'_> {
     /// `None` if the peer fails to answer, and `Some(None)` as soon as its file proves to be unsound.
     async fn download(
         &self,
-        attempt: Attempt,
+        turn: &mut Turn,
         epoch: Epoch,
         root: Digest,
     ) -> Option<Option<Settled>> {
         let archive = self.archive;
-        let ask = |chunk| archive.peers.ask_in(attempt, Fetch::Epoch { epoch, chunk });
-        let first = ask(0).await?;
+        let link = &archive.peers.link_for_turn(CHUNKS_AT_ONCE);
+        let peer = turn.peer;
+        let ask = |chunk| async move {
+            let ask = |peer| archive.peers.ask_for_as_long(peer, Fetch::Epoch { epoch, chunk });
+            link.slot().await.pull(&[peer], ask).await.ok()
+        };
+        let first = turn.wait_for(&archive.context, ask(0)).await?;
         let mut is_over = first.len() != CHUNK_BYTES;
         let start = move |files: EpochFiles| {
             (epoch_file::root_of(&first)? == root)
@@ -272,7 +308,7 @@ impl Round<'_> {
         let mut unpacker = archive.on_disk(start).await;
         let mut chunks = stream::iter(1..).map(ask).buffered(CHUNKS_AT_ONCE);
         while let Some(sound) = unpacker.take_if(|_| !is_over) {
-            let chunk = chunks.next().await??;
+            let chunk = turn.wait_for(&archive.context, chunks.next()).await??;
             is_over = chunk.len() != CHUNK_BYTES;
             unpacker = archive.context.host.compute(move || sound.push(&chunk)).await;
         }
