@@ -8,6 +8,7 @@ use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
+use crate::paces::MUCH_SLOWER;
 use crate::{Clock, Paces};
 
 /// As many pieces are in flight as have arrived in this long. So a full link has about this much queued, whatever its
@@ -54,8 +55,8 @@ struct State<Peer> {
     /// Whom each open request has gone to and when, by its serial.
     open: BTreeMap<u64, (Peer, Duration)>,
     serial: u64,
-    /// The highest serial that has brought a piece.
-    answered: u64,
+    /// The highest serial that has brought a piece, and what that took.
+    answered: (u64, Duration),
     /// The last arrival or probe, and how many probes have followed the last arrival.
     quiet_since: Duration,
     probes: u32,
@@ -79,7 +80,7 @@ impl<Peer: Ord + Copy> Link<Peer> {
             paces: Paces::default(),
             open: BTreeMap::new(),
             serial: 0,
-            answered: 0,
+            answered: (0, Duration::ZERO),
             quiet_since: Duration::ZERO,
             probes: 0,
         };
@@ -218,7 +219,7 @@ impl<Peer: Ord + Copy> State<Peer> {
         self.paces.answered(request.peer, latency, now);
         self.arrivals.push_back(now);
         self.has_room = latency < QUEUE;
-        self.answered = self.answered.max(request.serial);
+        self.answered = self.answered.max((request.serial, latency));
         self.quiet_since = now;
         self.probes = 0;
     }
@@ -233,10 +234,12 @@ impl<Peer: Ord + Copy> State<Peer> {
         holders: &[Peer],
         now: Duration,
     ) -> bool {
-        let delay = self.paces.hedge_delay(holders, LEAST_HEDGE_DELAY);
+        let (newest, latency) = self.answered;
+        // The paces lag when a burst fills the link.
+        let delay = self.paces.hedge_delay(holders, LEAST_HEDGE_DELAY).max(MUCH_SLOWER * latency);
         if now < sent + delay {
             return false;
-        } else if serial < self.answered {
+        } else if serial < newest {
             return true;
         }
         let is_probe_due = now >= self.quiet_since + delay * (1 << self.probes.min(4));

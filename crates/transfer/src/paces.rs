@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 /// A peer is left when it has taken so many times as long as the quickest.
-const MUCH_SLOWER: u32 = 4;
+pub(crate) const MUCH_SLOWER: u32 = 4;
 /// No request is waited for longer.
 const LONGEST_WAIT: Duration = Duration::from_secs(60);
 /// A pace is forgotten after this long, so that a peer that was left gets another chance.

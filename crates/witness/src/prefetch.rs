@@ -55,6 +55,8 @@ struct State {
 struct Needed {
     holders: Vec<ValidatorId>,
     bytes: Option<Vec<u8>>,
+    /// How many of the head's blocks have it.
+    uses: usize,
 }
 
 /// The last digests of many: the newer, and the older.
@@ -162,10 +164,11 @@ impl State {
         self.unasked.clear();
         for Part { digest, holders, .. } in parts {
             self.begun.insert(*digest);
-            let needed = Needed { holders: holders.clone(), bytes: None };
-            if self.needed.insert(*digest, needed).is_none() {
+            let needed = self.needed.entry(*digest).or_insert_with(|| {
                 self.unasked.push_back(*digest);
-            }
+                Needed { holders: holders.clone(), bytes: None, uses: 0 }
+            });
+            needed.uses += 1;
         }
         self.awaited = self.needed.len();
         self.spare_bytes = 0;
@@ -229,8 +232,14 @@ impl State {
         if self.needed.values().any(|needed| needed.bytes.is_none()) {
             return None;
         }
-        let needed = std::mem::take(&mut self.needed);
-        parts.iter().map(|part| Some((part.height, needed[&part.digest].bytes.clone()?))).collect()
+        let mut all = std::mem::take(&mut self.needed);
+        let take = |part: &Part| {
+            let needed = all.get_mut(&part.digest)?;
+            needed.uses -= 1;
+            let bytes = if needed.uses == 0 { needed.bytes.take() } else { needed.bytes.clone() };
+            Some((part.height, bytes?))
+        };
+        parts.iter().map(take).collect()
     }
 }
 
@@ -300,7 +309,7 @@ mod tests {
         let prefetcher = Prefetcher::default();
         assert_eq!(gather(&prefetcher, &[0, 1, 2, 3], 3).await, (false, 4));
         assert!(!prefetcher.is_fetching_head());
-        assert_eq!(gather(&prefetcher, &[0, 1, 2, 3, 4], 5).await, (true, 2));
+        assert_eq!(gather(&prefetcher, &[0, 1, 2, 3, 4, 4], 5).await, (true, 2));
     }
 
     #[test]

@@ -427,7 +427,11 @@ impl Heads {
         if chain.read(|chain| chain.is_news(cosignature))
             && cosignature.verify(network.id()).is_ok()
         {
+            let before = chain.read(Chain::cosigned);
             chain.update(|chain| chain.add(cosignature.clone()));
+            if chain.read(Chain::cosigned) > before {
+                self.context.recovery.lock().inflow.take_cosignatures(self.context.now());
+            }
         }
     }
 

@@ -616,7 +616,7 @@ impl Mempool {
                     }
                     let now = self.context.now();
                     if is_final {
-                        self.context.recovery.lock().inflow.take_batch(now);
+                        self.context.recovery.lock().inflow.take_batches(now, Duration::ZERO);
                     } else if !self.unordered.lock().admits(block.proposer, &batch, now) {
                         return None;
                     }

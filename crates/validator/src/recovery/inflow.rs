@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use crate::timers;
 
-/// What it is waiting for, from its peers or by its own choice.
+/// What it is waiting for, from peers or witnesses or by its own choice.
 #[derive(Default)]
 pub struct Inflow {
     /// The height of the snapshot that is being fetched.
@@ -14,6 +14,8 @@ pub struct Inflow {
     /// Until then it counts as busy with what peers last sent.
     fed_until: Duration,
     replay_resumes: Option<Duration>,
+    /// Until then the log may still be starting again, after a wait for witnesses.
+    resuming_until: Duration,
 }
 
 impl Inflow {
@@ -38,9 +40,19 @@ impl Inflow {
         self.snapshot = None;
     }
 
-    /// A peer has sent a batch of a final block.
-    pub fn take_batch(&mut self, now: Duration) {
-        self.fed_until = now + timers::STALLED_AFTER;
+    /// A peer has sent batches of final blocks, and the next may take this much longer than usual.
+    pub fn take_batches(&mut self, now: Duration, delay: Duration) {
+        self.fed_until = self.fed_until.max(now + timers::STALLED_AFTER + delay);
+    }
+
+    /// A quorum of witnesses has cosigned a later block.
+    pub fn take_cosignatures(&mut self, now: Duration) {
+        self.resuming_until = now + timers::STALLED_AFTER;
+    }
+
+    /// Whether nothing is coming that could bring another block.
+    pub fn is_dry(&self, now: Duration) -> bool {
+        self.snapshot.is_none() && now >= self.fed_until.max(self.resuming_until)
     }
 
     /// The executor waits for pledges, and for nothing that its disk may have lost.

@@ -9,7 +9,8 @@ use std::time::Duration;
 
 use tollgate_engine::{BlockCopy, CopiedBlock, Standstill, Status};
 use tollgate_protocol::{
-    Certified, EraNumber, Head, Network, Remembered, Testimony, ValidatorId, WitnessId, Witnesses,
+    Certified, EraNumber, Head, Network, Remembered, ReturnedCopies, Testimony, ValidatorId,
+    WitnessId, Witnesses,
 };
 
 use crate::head::appointment::had_to_choose_witnesses;
@@ -23,6 +24,9 @@ use crate::recovery::testimony::{Memory, Tally};
 use crate::storage::disk::EPOCHS_DIR;
 use crate::sync::torn::Lost;
 use crate::timers;
+
+/// Half of an honest witness's piece. So a liar cannot put off an alarm for ever.
+const LEAST_PIECE_BYTES: u64 = 128 << 10;
 
 /// All that a validator has learnt, since its start, of where the log ends.
 pub struct Recovery {
@@ -203,7 +207,7 @@ impl Recovery {
     pub fn hear_piece(&mut self, witness: WitnessId, offset: u64, now: Duration) {
         let Some(asked) = &mut self.asked else { return };
         let furthest = asked.offsets.entry(witness).or_default();
-        if offset > *furthest {
+        if (*furthest + LEAST_PIECE_BYTES..ReturnedCopies::MAX_BYTES as u64).contains(&offset) {
             *furthest = offset;
             asked.since = now;
         }
@@ -333,10 +337,7 @@ impl Recovery {
         };
         // Founders may take any time to gather.
         let has_begun = view.engine.acknowledged.max(self.known_height()) > 0;
-        let is_still = has_begun
-            && view.is_hopeless()
-            && self.inflow.snapshot().is_none()
-            && !self.inflow.is_from_peers(view.now);
+        let is_still = has_begun && view.is_hopeless() && self.inflow.is_dry(view.now);
         let is_answered =
             self.asked.as_ref().is_some_and(|it| it.height > view.engine.acknowledged);
         match (phase, self.asked.as_ref().filter(is_overdue)) {
@@ -601,7 +602,7 @@ mod tests {
         scene.ask_witnesses(false);
         let mut after_piece = |offset| {
             scene.now += 2 * timers::COPIES_OVERDUE;
-            scene.recovery.hear_piece(WitnessId([1; 32]), offset, scene.now);
+            scene.recovery.hear_piece(WitnessId([1; 32]), offset << 20, scene.now);
             scene.phase()
         };
         assert_eq!([1, 2, 3].map(&mut after_piece), [Phase::Fetching(Source::Witnesses); 3]);

@@ -117,7 +117,24 @@ impl BatchFetcher {
                 continue;
             };
             let Some((peer, answer)) = answer else { break };
-            found.extend(self.lookahead.lock().add(peer, &mut wanted, answer));
+            found.extend(self.take_answer(peer, &mut wanted, answer));
+        }
+        found
+    }
+
+    /// Moves what an answer has out of `wanted`.
+    fn take_answer(
+        &self,
+        peer: ValidatorId,
+        wanted: &mut Vec<Digest>,
+        answer: Option<Vec<u8>>,
+    ) -> Vec<Batch> {
+        let is_long = answer.as_ref().is_some_and(|answer| answer.len() > CHUNK_BYTES);
+        let found = self.lookahead.lock().add(peer, wanted, answer);
+        if is_long && !found.is_empty() && self.context.is_behind() {
+            // The next blocks may queue behind another such answer.
+            let delay = self.paces.lock()[1].hedge_delay(&[peer], Duration::ZERO);
+            self.context.recovery.lock().inflow.take_batches(self.context.now(), delay);
         }
         found
     }
@@ -151,7 +168,7 @@ impl BatchFetcher {
             let limit = this.paces.lock()[1].hedge_delay(&peers, 3 * HEDGE);
             let answer = this.ask(peer, Fetch::Backlog(last));
             let answer = this.context.host.within(limit, answer).await.flatten();
-            this.lookahead.lock().add(peer, &mut vec![last], answer);
+            this.take_answer(peer, &mut vec![last], answer);
             drop(turn);
             this.follow_trail();
         });

@@ -25,6 +25,8 @@ const LAG: Duration = Duration::from_millis(100);
 const MAX_DOUBLINGS: u32 = 8;
 /// 10 MiB in flight, which fills 1 Gbit/s at 80 ms.
 pub const MAX_WINDOW: usize = 40;
+/// A late chunk fills the link all the same, so it is waited for, beside the next peer's.
+const CHUNK_TIMEOUT: Duration = Duration::from_secs(15);
 /// A download outlasts an outage of this long.
 const SILENCE: Duration = timers::HOPELESS_AFTER;
 const RETRY: Duration = Duration::from_millis(500);
@@ -66,7 +68,7 @@ impl Peers {
         // An answer to an earlier run's question must not pass for one to this run's.
         let serial = context.random() as u64;
         let asked = Mutex::new(Asked { serial, open: BTreeMap::new() });
-        let link = Link::new(clock(&context), MAX_WINDOW, timers::PEER_ANSWER);
+        let link = Link::new(clock(&context), MAX_WINDOW, CHUNK_TIMEOUT);
         Self { context, asked, link, paces: Mutex::default() }
     }
 
@@ -108,13 +110,11 @@ impl Peers {
         let mut silent_since = None;
         loop {
             let slot = self.link.slot().await;
-            let peers = self.shuffled();
-            let refusals = match slot.pull(&peers, ask).await {
+            let refusals = match slot.pull(&self.shuffled(), ask).await {
                 Ok(chunk) => return Some(chunk),
                 Err(Missed { refusals }) => refusals,
             };
-            let is_gone = refusals > context.committee().max_faults()
-                || (refusals > 0 && refusals == peers.len());
+            let is_gone = refusals > context.committee().max_faults();
             if is_gone || context.now() > *silent_since.get_or_insert(context.now()) + SILENCE {
                 return None;
             }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tollgate_engine::simulation::{NetworkFaults, Simulation};
+use tollgate_protocol::rpc::Request;
 use tollgate_protocol::{
     AccountId, Allocation, Amount, ChannelId, Claims, Digest, Genesis, Network, Params, Query,
     Signed, Transaction, codec,
@@ -11,7 +12,7 @@ use tollgate_protocol::{
 use tollgate_validator::{Standing, Status};
 
 use crate::clients::Clients;
-use crate::cluster::{Cluster, RELAY, Site, key};
+use crate::cluster::{Cluster, RELAY, Site, TERM_BLOCKS, key};
 use crate::restores::{assert_nothing_is_lost, back_up, customers, restore, with_witnesses};
 use crate::witnesses::{Witness, ids, witnessed, witnesses};
 use crate::{IN_CALM, soon};
@@ -28,7 +29,8 @@ fn with_epochs_of(
     let _ = tracing_subscriber::fmt::try_init();
     Simulation::run(0, async |simulation| {
         let all = witnesses([0, 1, 2, 3]);
-        let mut cluster = Cluster::with(&simulation, 4, Params::for_epoch_ms(epoch_ms), 1024);
+        let mut cluster =
+            Cluster::with(&simulation, 4, Params::for_epoch_ms(epoch_ms), TERM_BLOCKS);
         let mut genesis: Genesis = cluster.network.genesis().clone();
         genesis.accounts.extend((0..accounts).map(|number| Allocation {
             account: AccountId(Digest::of("account", &number).0),
@@ -70,6 +72,13 @@ async fn submit_every(
     join_all((0..).zip(claims).map(submit)).await
 }
 
+/// The lengths of a validator's files in a folder.
+fn sizes(site: &Site, folder: &str) -> Vec<usize> {
+    let disk = site.machine.disk();
+    let files = disk.list().into_iter().filter(|name| name.starts_with(folder));
+    files.map(|name| disk.read(&name).unwrap().len()).collect()
+}
+
 fn time_for(bytes: usize, mbps: u64) -> Duration {
     Duration::from_micros(8 * bytes as u64 / mbps)
 }
@@ -78,18 +87,25 @@ fn time_for(bytes: usize, mbps: u64) -> Duration {
 fn a_burst_clears_though_two_witnesses_have_slow_links() {
     const MBPS: u64 = 1;
     for one_way in ONE_WAY {
-        with_epochs_of(600_000, 0, async |cluster, clients, all| {
+        with_epochs_of(600_000, 0, async |cluster, _, all| {
             for witness in &all[..2] {
                 witness.mbps.set(Some(MBPS));
                 witness.delay.set(one_way);
             }
-            let (burst, bytes) = claims(cluster, 250);
+            let (burst, _) = claims(cluster, 300);
             let before = all[0].received_bytes.get();
-            let submit = submit_every((cluster, clients), Duration::ZERO, burst);
-            let waits = cluster.simulation.host().within(2 * time_for(bytes, MBPS), submit).await;
+            for (claim, site) in burst.into_iter().zip(cluster.hosts.iter().cycle()) {
+                site.ask_and_forget(Request::Submit(claim));
+                cluster.simulation.wait(Duration::from_millis(10)).await;
+            }
+            cluster.simulation.wait(Duration::from_secs(10)).await;
+            assert_eq!(cluster.hosts[0].status().standing, Standing::Unwitnessed);
+            let bytes = sizes(&cluster.hosts[0], "batches/").iter().sum();
+            assert!(time_for(bytes, MBPS) > Duration::from_secs(60), "only {bytes} were logged");
+            expect_a_quiet_return(cluster, &cluster.hosts[0], time_for(bytes, MBPS) * 3 / 2).await;
             let received = all[0].received_bytes.get() - before;
-            println!("{received} bytes for {bytes} in {:?}", waits.iter().flatten().max());
-            assert!(waits.is_some() && received < bytes * 3 / 2);
+            println!("{received} bytes for {bytes}");
+            assert!(received < bytes * 3 / 2);
         });
     }
 }
@@ -199,29 +215,30 @@ async fn expect_a_quiet_return(cluster: &Cluster, site: &Site, limit: Duration) 
 
 #[test]
 fn a_wiped_validator_on_a_slow_link_fetches_its_state_once_and_raises_no_alarm() {
-    const MBPS: u64 = 1;
+    const MBPS: u64 = 2;
     for one_way in ONE_WAY {
-        with_epochs_of(20_000, 160_000, async |cluster, _, _| {
+        with_epochs_of(20_000, 80_000, async |cluster, _, _| {
             let simulation = &cluster.simulation;
             let site = &cluster.hosts[3];
-            simulation.wait(Duration::from_secs(55)).await;
-            let disk = site.machine.disk();
-            let size = |folder| {
-                let files = disk.list().into_iter().filter(|name| name.starts_with(folder));
-                Vec::from_iter(files.map(|name| disk.read(&name).unwrap().len()))
-            };
-            let bytes = *size("snapshots/").iter().chain(&size("notes/")).max().unwrap();
-            println!("{:?} {:?}", size("snapshots/"), size("notes/"));
+            simulation.wait(Duration::from_secs(95)).await;
+            // What the idle log takes of the link.
+            let per_second = simulation.received_bytes(&site.machine) / 95;
+            let share = time_for(per_second, MBPS).as_secs_f64();
+            let bytes = sizes(site, "snapshots/").into_iter().max().unwrap();
             site.machine.restore(Default::default());
             simulation.excuse(site.machine.id());
             simulation.set_network_faults(NetworkFaults { delay: one_way, ..Default::default() });
             simulation.set_downlink(&site.machine, MBPS);
             let before = simulation.received_bytes(&site.machine);
             site.machine.boot();
-            expect_a_quiet_return(cluster, site, 2 * time_for(bytes, MBPS)).await;
+            let began = simulation.host().uptime();
+            let limit = 2 * time_for(bytes, MBPS).div_f64(1.0 - share);
+            expect_a_quiet_return(cluster, site, limit).await;
+            let took = simulation.host().uptime() - began;
+            let lacked = bytes + per_second * took.as_secs() as usize;
             let received = simulation.received_bytes(&site.machine) - before;
-            println!("{received} bytes for {bytes}");
-            assert!(received < bytes * 3 / 2);
+            println!("{received} bytes for {lacked}, in {took:?} of {limit:?}");
+            assert!(received < lacked * 3 / 2);
         });
     }
 }
@@ -234,8 +251,9 @@ fn a_validator_that_was_away_fetches_the_log_once_over_a_slow_link() {
             let simulation = &cluster.simulation;
             let site = &cluster.hosts[3];
             site.machine.kill();
-            let (load, bytes) = claims(cluster, 900);
+            let (load, _) = claims(cluster, 500);
             submit_every((cluster, clients), Duration::from_millis(15), load).await;
+            let bytes = sizes(&cluster.hosts[0], "batches/").iter().sum();
             simulation.set_network_faults(NetworkFaults { delay: one_way, ..Default::default() });
             simulation.set_downlink(&site.machine, MBPS);
             let before = simulation.received_bytes(&site.machine);
