@@ -600,7 +600,7 @@ mod tests {
         let mut scene = after_a_power_cut(witnesses(0..4));
         scene.recovery.hearing.see_height(500);
         scene.ask_witnesses(false);
-        let mut after_piece = |offset| {
+        let mut after_piece = |offset: u64| {
             scene.now += 2 * timers::COPIES_OVERDUE;
             scene.recovery.hear_piece(WitnessId([1; 32]), offset << 20, scene.now);
             scene.phase()
