@@ -25,4 +25,4 @@ A link is `returned` if the ledger has that name, or if its batch closed with th
 
 ## What it costs, and what is left
 
-Revoking a waiting link by number is one more transaction, and three digests that the ledger keeps. A link that one of those two older ways returned is listed as `revoked` on a machine that lacks the decision. One that they revoked after its holder had kept it is listed as `returned` once the ledger has forgotten its account. Only a new rule, which counts any debit of a gift as its taking, can mend those.
+Revoking a waiting link by number is one more transaction, and three digests that the ledger keeps. A link that one of those two older ways returned is listed as `revoked` on a machine that lacks the decision. One that they revoked after its holder had kept it is listed as `returned` once the ledger has forgotten its account. Only a new rule, which counts any debit of a gift as its taking, can mend those. `a_kept_gift_that_was_revoked_as_unlisted_is_not_listed_as_returned` is expected to fail until then.

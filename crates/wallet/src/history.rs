@@ -161,6 +161,10 @@ impl History {
         // A transfer that never ran is not why its gift is empty.
         let is_void =
             line.outcome == Outcome::NotDone && matches!(line.event, Event::Redeemed { .. });
+        let mut confirmation = line.confirmation.filter(|_| is_believed);
+        if let Some(order) = &order {
+            confirmation = confirmation.map(|it| it.of_nonce(order.unverified().nonce));
+        }
         Some(Entry {
             version: line.version,
             outcome: if is_believed { line.outcome } else { Outcome::Pending },
@@ -171,7 +175,7 @@ impl History {
             list_end: line.list_end,
             serial: line.serial,
             asked: line.asked_ms,
-            confirmation: line.confirmation.filter(|_| is_believed),
+            confirmation,
             is_lost: line.is_lost,
             ..Entry::new(id, request, line.time_ms, line.event)
         })

@@ -21,6 +21,7 @@
 mod allowances;
 mod call;
 mod campaign;
+mod confirmation;
 mod driver;
 mod error;
 mod follow;

@@ -34,7 +34,7 @@ impl Wallet {
             let action = Action::NamedTransfer { to: self.account(), amount: Amount(1), name };
             self.payment(RequestId::random()).act(action).await?;
         }
-        let block = uplink.latest().map(|it| Confirmation::new(self.network().era(), &it));
+        let block = uplink.latest().map(|it| Confirmation::awaited(self.network()).by(&it));
         self.driver.confirm_history(block);
         Ok(self.driver.save_outbox().await?)
     }

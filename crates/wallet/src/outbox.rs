@@ -19,11 +19,12 @@ use borsh::BorshSerialize;
 use serde::{Deserialize, Serialize};
 use tollgate_protocol::rpc::RpcError;
 use tollgate_protocol::{
-    AccountId, AccountState, AccountTx, Action, Amount, ByteCount, Checkpoint, Digest, Epoch,
-    EraNumber, Network, NetworkId, Period, Refusal, RelayId, SecretKey, Signed, Timestamp,
+    AccountId, AccountState, AccountTx, Action, Amount, ByteCount, Digest, Epoch, EraNumber,
+    Network, NetworkId, Period, Refusal, RelayId, SecretKey, Signed, Timestamp,
 };
 use tollgate_uplink::CallError;
 
+pub(crate) use crate::confirmation::Confirmation;
 use crate::error::PaymentError;
 use crate::gift::Gift;
 
@@ -127,38 +128,6 @@ pub enum Outcome {
     Unknown,
 }
 
-/// A block by which a transaction had run.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Confirmation {
-    /// The block's era, or an earlier one.
-    era: EraNumber,
-    height: u64,
-    time_ms: Timestamp,
-}
-
-impl Confirmation {
-    pub fn new(era: EraNumber, checkpoint: &Checkpoint) -> Self {
-        Self { era, height: checkpoint.height, time_ms: checkpoint.time }
-    }
-
-    /// Stands for a block that is yet to come, and so is lost by any restart after this era.
-    pub fn awaited(era: EraNumber) -> Self {
-        Self { era, height: u64::MAX, time_ms: Timestamp::default() }
-    }
-
-    /// Whether it stands for a block that is [yet to come](Self::awaited).
-    pub fn is_awaited(&self) -> bool {
-        self.height == u64::MAX
-    }
-
-    /// Whether its log was restarted from before it. The time tells a second log's blocks from the true one's.
-    pub fn is_lost(&self, network: &Network) -> bool {
-        let mut later = (self.era.next().0..).map_while(|it| network.era_at(EraNumber(it)));
-        let kept = later.find(|era| era.restart.is_some()).map(|era| era.start);
-        kept.is_some_and(|kept| self.height > kept.height || self.time_ms > kept.time)
-    }
-}
-
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) struct Entry {
     pub id: Digest,
@@ -221,8 +190,8 @@ pub(crate) struct Outbox {
     awaited: Vec<RequestId>,
     /// Where a saved entry could not be read. It may be any request's.
     damage: Option<String>,
-    /// No restart up to this era has lost an entry's confirmation.
-    followed: EraNumber,
+    /// No restart up to this log and era has lost an entry's confirmation.
+    followed: Option<(NetworkId, EraNumber)>,
 }
 
 /// Signs an account's next transaction.
@@ -350,8 +319,8 @@ impl Outbox {
 
     /// Takes back each confirmation that a restart has lost, and says whether there was any.
     pub fn follow(&mut self, network: &Network) -> bool {
-        let era = network.era();
-        if std::mem::replace(&mut self.followed, era) == era {
+        let present = (network.log(), network.era());
+        if self.followed.replace(present) == Some(present) {
             return false;
         }
         let is_lost = |entry: &&Entry| entry.confirmation.is_some_and(|it| it.is_lost(network));
@@ -554,7 +523,7 @@ impl Outbox {
     fn index(&mut self, entry: Entry) {
         let id = entry.id;
         if let Some(confirmation) = entry.confirmation {
-            self.followed = self.followed.min(confirmation.era);
+            self.followed.take_if(|(log, _)| !confirmation.is_of(*log));
         }
         if let Some(old) = self.entries.get(&id)
             && self.requests.get(&old.request) == Some(&id)

@@ -399,7 +399,7 @@ impl Driver {
         order: Order,
         reading: &Reading,
     ) -> (Outcome, Result<Reading, WalletError>) {
-        let era = self.ways.anonymous.network().era();
+        let awaited = Confirmation::awaited(self.ways.anonymous.network());
         let is_over = outbox::is_remembered(&order) && reading.1 > order.unverified().valid_through;
         let mut answer = self.order(order).await;
         // Validators turn away what comes from an account that they have forgotten, and certify nothing.
@@ -409,7 +409,7 @@ impl Driver {
         {
             answer = Err(Refusal::TxExpired.into());
         }
-        let confirmation = answer.as_ref().map(|(_, block)| Confirmation::new(era, block));
+        let confirmation = answer.as_ref().map(|(_, block)| awaited.by(block));
         let now = self.latest_now();
         let outcome = self.outbox.lock().handle_answer(id, confirmation, reading, now);
         let reading = answer.map(|(account, checkpoint)| (account, checkpoint.epoch));

@@ -150,7 +150,8 @@ impl Driver {
             (Outcome::NotDone, Err(WalletError::SpentGift))
         };
         let uplink = &self.ways.account;
-        let confirmation = uplink.latest().map(|it| Confirmation::new(uplink.network().era(), &it));
+        let confirmation =
+            uplink.latest().map(|it| Confirmation::awaited(uplink.network()).by(&it));
         self.change_entry_of(gift, |entry| {
             entry.outcome = outcome;
             if let Ok(amount) = result {

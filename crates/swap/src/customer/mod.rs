@@ -18,10 +18,11 @@ use futures::future::BoxFuture;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
 use tokio::time::sleep;
+use tollgate_platform::clock;
 use tollgate_platform::files::{FileError, Problem};
 use tollgate_platform::home::Home;
 use tollgate_protocol::{
-    AccountId, Amount, ChainAddress, LockId, LockStatus, NetworkId, Preimage, SecretKey,
+    AccountId, Amount, ChainAddress, LockId, LockStatus, NetworkId, Preimage, SecretKey, Timestamp,
 };
 use tollgate_uplink::Uplink;
 
@@ -31,7 +32,7 @@ use crate::driver::Driver;
 use crate::ledger::Release;
 use crate::machine::LedgerView;
 use crate::store::{Loaded, Store};
-use crate::{Decimal, Quote, Report, Side, Swap, SwapError, ledger};
+use crate::{Decimal, Quote, Report, Side, Stage, Swap, SwapError, ledger};
 
 const SETTINGS: &str = "settings";
 /// The file that says when the standing order was last set or stopped.
@@ -84,6 +85,8 @@ pub struct Customer {
     release: Option<Release>,
     check_history: Option<CheckHistory>,
     round: Mutex<(Driver, BTreeMap<String, Node>)>,
+    /// The time of the newest block that it has seen, and this machine's when it first did.
+    last_block: parking_lot::Mutex<Option<(Timestamp, Timestamp)>>,
     swaps_trouble: Trouble,
     earnings_trouble: Trouble,
 }
@@ -116,6 +119,7 @@ impl Customer {
             release: None,
             check_history: None,
             round,
+            last_block: Default::default(),
             swaps_trouble: Trouble::default(),
             earnings_trouble: Trouble::default(),
         }
@@ -243,6 +247,8 @@ impl Customer {
                 driver.note(node.ensure_gas().await);
             }
         }
+        // This dates the newest block, in case the ledger is not heard from again.
+        self.ledger_time();
         driver.end_round()
     }
 
@@ -297,7 +303,23 @@ impl Customer {
     }
 
     fn report(&self, swap: &Swap) -> Report {
-        Report::new(swap, self.store.load(&label_name(swap)).unwrap_or_default())
+        let mut report = Report::new(swap, self.store.load(&label_name(swap)).unwrap_or_default());
+        // The saved stage moves only in a round that reaches the ledger, and the time to pay runs out without one.
+        let is_late = self.ledger_time() > report.pay_by_ms;
+        if is_late && (report.side, report.stage) == (Side::Buy, Stage::AwaitingPayment) {
+            report.stage = Stage::AwaitingLock;
+        }
+        report
+    }
+
+    /// The ledger's time, counted on from its newest block. Unlike the uplink's, it goes on while the machine sleeps.
+    fn ledger_time(&self) -> Timestamp {
+        let now = clock::now();
+        let Some(block) = self.uplink.latest() else { return now };
+        let mut last = self.last_block.lock();
+        last.take_if(|(time, _)| *time != block.time);
+        let (time, seen) = *last.get_or_insert((block.time, now));
+        time.plus_ms(now.ms_since(seen)).max(self.uplink.now().unwrap_or_default())
     }
 
     fn settings(&self) -> Result<Settings, SwapError> {

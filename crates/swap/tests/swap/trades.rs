@@ -55,6 +55,15 @@ async fn on_anvil_a_user_with_nothing_buys_by_a_plain_transfer_and_gets_back_wha
 }
 
 #[tokio::test]
+async fn on_anvil_a_purchase_asks_for_no_payment_once_its_time_is_over_though_no_round_has_run() {
+    let rig = Rig::start();
+    drop(rig.exchange("exchange").await);
+    assert_eq!(rig.order().await.stage, Stage::AwaitingPayment);
+    rig.skip(3 * HOUR_MS);
+    assert_eq!(rig.order().await.stage, Stage::AwaitingLock);
+}
+
+#[tokio::test]
 async fn on_anvil_keys_that_may_make_no_unnamed_payment_still_buy_and_sell() {
     let rig = Rig::start();
     for name in ["exchange", "volunteer"] {

@@ -8,8 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use tollgate_protocol::{
-    AccountId, AllowanceAction, AllowanceTerms, Digest, EraNumber, GiftTx, GivenAllowances,
-    NetworkId, Timestamp, Transaction,
+    AccountId, AllowanceAction, AllowanceTerms, Digest, GiftTx, GivenAllowances, NetworkId,
+    Timestamp, Transaction,
 };
 
 use super::{BATCH, Campaign, CampaignError};
@@ -109,7 +109,7 @@ impl Wallet {
             campaign: campaign.as_ref().map(|campaign| campaign.order.name.clone()),
             change,
             time_ms: self.driver.earliest_now(),
-            status: Status::Sent(Confirmation::awaited(self.network().era())),
+            status: Status::Sent(Confirmation::awaited(self.network())),
             former_caps: campaign.iter().flat_map(|campaign| campaign.caps()).collect(),
             was_lost: false,
             names_returns: campaign.is_some(),
@@ -223,7 +223,7 @@ impl Wallet {
     ) -> Result<(), WalletError> {
         let mut lines = self.own_decisions()?.into_iter();
         if is_in_force {
-            decision.status = self.as_of_now(self.network().era());
+            decision.status = self.as_of_now(Confirmation::awaited(self.network()));
         } else if let Some(earlier) =
             lines.rfind(|it| it.has_subject_of(&decision) && !it.is_awaited())
         {
@@ -259,7 +259,7 @@ impl Wallet {
         campaign: Option<&mut Campaign>,
         change: &Change,
     ) -> Result<Status, CampaignError> {
-        let era = self.network().era();
+        let awaited = Confirmation::awaited(self.network());
         match (change, campaign) {
             (Change::Revoke(batches), campaign) => {
                 if let Some(campaign) = campaign {
@@ -279,13 +279,13 @@ impl Wallet {
             (Change::Reclaim, Some(campaign)) => self.send_batches(campaign, None).await?,
             (_, None) => {}
         }
-        Ok(self.as_of_now(era))
+        Ok(self.as_of_now(awaited))
     }
 
-    /// The status of a decision that the newest block has, which is of this era or a later one.
-    fn as_of_now(&self, era: EraNumber) -> Status {
+    /// The status of a decision that the newest block has.
+    fn as_of_now(&self, awaited: Confirmation) -> Status {
         let block = self.account_uplink().latest();
-        Status::Sent(block.map_or(Confirmation::awaited(era), |it| Confirmation::new(era, &it)))
+        Status::Sent(block.map_or(awaited, |it| awaited.by(&it)))
     }
 
     async fn revoke_live(&self, batches: &[(Digest, Vec<u16>)]) -> Result<(), CampaignError> {

@@ -22,6 +22,18 @@ impl World {
         uplink.submit(uplink.sign_order(key, action).await.unwrap()).await.unwrap();
     }
 
+    /// The holder spends a gift without moving it first.
+    async fn lock_all(&self, gift: Gift) {
+        let terms = LockTerms {
+            tag: Digest::ZERO,
+            to: self.holder.id(),
+            amount: AMOUNT - Amount(FEE),
+            hash: Preimage([1; 32]).hash(),
+            expires: Epoch(1000),
+        };
+        self.act(&gift.key(), Action::Swap(SwapAction::Lock(terms))).await;
+    }
+
     /// Runs a giver's work, and kills it just before it first sends anything but a question.
     async fn stop_in_time<T>(&self, work: impl AsyncFnOnce(Wallet) -> T) {
         let uplink = self.chain.uplink_with(|request| match request.transaction() {
@@ -99,17 +111,10 @@ async fn a_gift_that_its_holder_has_kept_is_never_listed_as_returned() {
     for is_by_number in [false, true] {
         let world = World::new();
         let gifts = give(world.giver().await, order(2)).await.unwrap();
-        let keys = [gifts[0].key(), gifts[1].key()];
-        world.act(&keys[0], Action::Transfer { to: world.giver.id(), amount: Amount(1) }).await;
-        world.move_all(&keys[0], &world.holder);
-        let terms = LockTerms {
-            tag: Digest::ZERO,
-            to: world.holder.id(),
-            amount: AMOUNT - Amount(FEE),
-            hash: Preimage([1; 32]).hash(),
-            expires: Epoch(1000),
-        };
-        world.act(&keys[1], Action::Swap(SwapAction::Lock(terms))).await;
+        let key = gifts[0].key();
+        world.act(&key, Action::Transfer { to: world.giver.id(), amount: Amount(1) }).await;
+        world.move_all(&key, &world.holder);
+        world.lock_all(gifts[1]).await;
         let giver = world.giver().await;
         match is_by_number {
             true => giver.revoke_allowances(NAME, Some(&[1, 2])).await.unwrap(),
@@ -123,6 +128,21 @@ async fn a_gift_that_its_holder_has_kept_is_never_listed_as_returned() {
         drop(giver);
         world.assert_history_adds_up().await;
     }
+}
+
+/// It needs a new rule of the ledger. See journal/returned-gifts.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a kept gift is listed as returned")]
+async fn a_kept_gift_that_was_revoked_as_unlisted_is_not_listed_as_returned() {
+    let mut world = World::new();
+    world.lock_all(give(world.giver().await, order(1)).await.unwrap()[0]).await;
+    world.givers_folder = tempdir().unwrap();
+    let giver = world.giver().await;
+    giver.revoke_unlisted_allowances().await.unwrap();
+    giver.order_gifts(order(1)).await.unwrap();
+    assert_eq!(states(&giver).await, [State::Revoked]);
+    sleep(20 * EPOCH).await;
+    assert_eq!(states(&giver).await, [State::Revoked], "a kept gift is listed as returned");
 }
 
 #[tokio::test(start_paused = true)]
@@ -199,4 +219,69 @@ async fn a_giver_is_told_what_her_account_lacks_for_the_next_period() {
     assert_eq!(shortfall().await, None);
     world.move_all(&world.giver, &SecretKey::generate());
     assert_eq!(shortfall().await, Some(AMOUNT + Amount(FEE)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_payment_and_a_revocation_are_known_to_be_lost_though_the_restart_reuses_their_eras_number()
+ {
+    for (is_restarted_before, is_old_history) in [(false, false), (false, true), (true, false)] {
+        let mut world = World::new();
+        let params = world.chain.network().params().clone();
+        let heir = Chain::start(params, &[(world.giver.id(), FUNDS)]);
+        give(world.giver().await, order(1)).await.unwrap();
+        let backup = world.chain.backup();
+        sleep(Duration::from_secs(1)).await;
+        if is_restarted_before {
+            world.giver().await.refresh().await.unwrap();
+            world.chain.restart_from(&world.chain.backup());
+        } else {
+            (0..2).for_each(|_| world.chain.begin_era());
+        }
+        let pay = async |giver: Wallet, to| {
+            let payment = giver.payment(RequestId::named("order-1"));
+            payment.send(to, AMOUNT, Origin::KeepsId).await.unwrap().is_repeat
+        };
+        pay(world.giver().await, world.holder.id()).await;
+        world.giver().await.revoke_allowances(NAME, Some(&[1])).await.unwrap();
+        heir.restart_from(&backup);
+        let era = heir.network().era();
+        assert_eq!(era, world.chain.network().era());
+        world.chain = heir;
+        if is_old_history {
+            let path = world.givers_folder.path().join("wallet.history");
+            let mut lines = String::new();
+            for line in std::fs::read_to_string(&path).unwrap().trim().lines() {
+                let mut line: serde_json::Value = line.parse().unwrap();
+                line.as_object_mut().unwrap().remove("checksum");
+                if let Some(block) = line.get_mut("confirmation").and_then(|it| it.as_object_mut())
+                {
+                    block.remove("log");
+                    block.insert("era".into(), serde_json::json!(era));
+                }
+                lines += &format!("\n{line}");
+            }
+            std::fs::write(path, lines).unwrap();
+        }
+        assert!(world.giver().await.history(&[]).iter().all(|it| it.is_lost));
+        assert!(!pay(world.giver().await, world.holder.id()).await);
+        assert_eq!(world.balance(&world.holder), AMOUNT);
+        assert_eq!(states(&world.giver().await).await, [State::Returned]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_first_listing_after_a_restart_does_not_call_an_undone_gift_taken() {
+    let mut world = World::new();
+    let heir = Chain::start(world.chain.network().params().clone(), &[(world.giver.id(), FUNDS)]);
+    world.chain.uplink().tip().await.unwrap();
+    let backup = world.chain.backup();
+    world.giver().await.give(&single(AMOUNT)).await.unwrap();
+    // Its first answer is what tells this wallet of the restart.
+    let stale = world.chain.network().detached();
+    heir.restart_from(&backup);
+    world.chain = heir;
+    let uplink = Uplink::new(stale, vec![world.chain.clone()]);
+    let giver = World::account(&world.giver, world.givers_folder.path(), uplink).await;
+    let row = giver.gifts(SINGLES).await.unwrap().rows(None).next().unwrap();
+    assert_eq!(row.state, State::Empty);
 }
