@@ -21,7 +21,7 @@ use crate::round::ProbeRound;
 use crate::target::ProbeTarget;
 use crate::team::Team;
 use crate::trace::pull_window;
-use crate::{PlannedProbe, PullKind, plan, team_link};
+use crate::{PlannedProbe, PullKind, plan, team_link, timers};
 
 /// Makes a probe, hands its reports to `deliver`, and then lingers like any user.
 pub async fn make(round: &ProbeRound, probe: &PlannedProbe, deliver: impl FnOnce(Vec<Report>)) {
@@ -82,7 +82,15 @@ async fn measure<'a>(
     if probe.pull.is_some() {
         join_all(targets.iter_mut().map(|target| target.fund_pull(round))).await;
     }
-    sleep_until(round.at(probe.open_ms)).await;
+    let opens = round.at(probe.open_ms);
+    let absent = targets.iter().filter(|target| !target.is_connected()).count();
+    if (1..targets.len()).contains(&absent) && Instant::now() + timers::CONNECT < opens {
+        // They may be back by now, and this is the last dial that keeps no neighbour waiting.
+        sleep_until(opens - timers::CONNECT).await;
+        let absent = targets.iter_mut().filter(|target| !target.is_connected());
+        join_all(absent.map(ProbeTarget::connect)).await;
+    }
+    sleep_until(opens).await;
 
     // Anyone can also copy another's address. Those that did not answer there take no room either, and
     // are not waited for again while others did.

@@ -41,6 +41,8 @@ pub struct ProbeRound {
     relays: Vec<RelayId>,
     /// As the directory had them when the round began.
     listed: OnceCell<BTreeMap<RelayId, Descriptor>>,
+    /// When a validator last answered [`Self::until_cut_off`]. One question serves all the pulls that are under way.
+    heard: tokio::sync::Mutex<Instant>,
     routine_pulls: Barrier,
     /// The prober's lottery ticket, once it has made all the routine pulls that it gives away.
     ticket: OnceLock<LotteryTicket>,
@@ -69,6 +71,7 @@ impl ProbeRound {
             start: span.start,
             relays: relays.collect(),
             listed: OnceCell::new(),
+            heard: span.start.into(),
             routine_pulls: Barrier::new(routine.count()),
             ticket: OnceLock::new(),
         }
@@ -151,9 +154,13 @@ impl ProbeRound {
     pub async fn until_cut_off(&self) {
         let uplink = self.prober.uplink.with_hedge_delay(timers::LEDGER_ALIVE / 4);
         let answer = async || {
+            let mut heard = self.heard.lock().await;
             let mut backoff = Backoff::default();
-            while uplink.tip().await.is_err() {
-                backoff.pause().await;
+            while heard.elapsed() >= timers::STALL {
+                match uplink.tip().await {
+                    Ok(_) => *heard = Instant::now(),
+                    Err(_) => backoff.pause().await,
+                }
             }
         };
         sleep(timers::STALL).await;

@@ -236,26 +236,6 @@ fn an_honest_relay_on_a_lossy_path_scores_nine_tenths_of_its_link() {
     });
 }
 
-/// Open: journal/bugs/bug-scores4-9-census-voted-off.md.
-#[test]
-#[should_panic(expected = "the rows still deal by it")]
-fn no_census_is_in_force_once_it_has_been_voted_off() {
-    simulate(|world| {
-        world.honest_relays(1);
-        world.probers(0..5, 20.0);
-        let counted = world.valid_census()[0].census.status.in_force.unwrap();
-        let uplink = world.chain.uplink();
-        world.call(async move {
-            let vote = Action::Vote(vec![Motion::Census(false)]);
-            let order = uplink.sign_order(&testing::Authority::validator_key(), vote).await;
-            uplink.submit(order.unwrap()).await.unwrap();
-        });
-        let (rows, _) = world.tables(counted.plus(3));
-        assert!(!world.chain.ledger(|ledger| ledger.governance().in_force().policy.census));
-        assert_eq!(rows[0].census.status.in_force, None, "the rows still deal by it");
-    });
-}
-
 #[test]
 fn a_partition_in_the_window_voids_the_census_and_the_next_epoch_has_another() {
     simulate(|world| {

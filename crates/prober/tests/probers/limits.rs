@@ -42,7 +42,7 @@ fn world(epoch_s: u64, pull_s: u64) -> World {
 }
 
 impl World {
-    async fn relay_from(&self, id: u8, config: tollgate_relay::Config) -> Relay {
+    pub async fn relay_from(&self, id: u8, config: tollgate_relay::Config) -> Relay {
         // The folder of one that has just stopped stays locked until its last task has ended.
         sleep(Duration::from_millis(200)).await;
         // A census would send real bytes at these speeds.
@@ -53,7 +53,7 @@ impl World {
         relay
     }
 
-    fn exit_config(&self, id: u8, claim_mbps: f64) -> tollgate_relay::Config {
+    pub fn exit_config(&self, id: u8, claim_mbps: f64) -> tollgate_relay::Config {
         let mut config = tollgate_relay::Config { claim_mbps, ..self.relay_config(id) };
         config.exit.enabled = true;
         config
@@ -111,7 +111,17 @@ async fn a_relay_of_ten_gigabits_scores_them_on_no_more_channels_than_are_refund
 
 #[simulated]
 async fn a_relay_that_misses_the_first_dial_is_pulled_in_full() {
+    assert_pulled_in_full_after_a_reboot(&world(120, 15)).await;
+}
+
+#[simulated]
+async fn a_relay_that_misses_the_first_dial_is_pulled_in_full_though_its_neighbour_answered() {
     let world = world(120, 15);
+    let _neighbour = world.relay_from(11, world.exit_config(11, 120.0)).await;
+    assert_pulled_in_full_after_a_reboot(&world).await;
+}
+
+async fn assert_pulled_in_full_after_a_reboot(world: &World) {
     let config = world.exit_config(10, 120.0);
     let relay = world.relay_from(10, config.clone()).await;
     let config = tollgate_relay::Config { listen: relay.contact().address, ..config };
@@ -121,8 +131,10 @@ async fn a_relay_that_misses_the_first_dial_is_pulled_in_full() {
     until(|| world.tip().epoch == Epoch(1)).await;
     drop(relay);
     until(|| !said.1.lock().is_empty()).await;
-    let _relay = world.relay_from(10, config).await;
-    let pulls = pulled_mbps(&world.rows_of(1).await);
+    let relay = world.relay_from(10, config).await;
+    let mut rows = world.rows_of(1).await;
+    rows.retain(|row| row.relay == relay.id());
+    let pulls = pulled_mbps(&rows);
     assert!(pulls.len() == 3 && pulls.iter().all(|pull| *pull > 110), "{pulls:?}");
 }
 

@@ -249,8 +249,7 @@ async fn a_lead_that_is_too_slow_even_with_partners_blames_no_relay_when_one_of_
         pull_epochs: 1,
         ..world().network.params().clone()
     });
-    let relay = world.relay(10, true).await;
-    relay.set_claim(Rate::mbps(16));
+    let _relay = world.relay_from(10, world.exit_config(10, 16.0)).await;
     let idle = Liar::new(0, 0);
     let start = |id, link_mbps, hooks| {
         let mut config = alone();
