@@ -1,9 +1,10 @@
 //! Votes on the policy and the hosting list.
 
 use tollgate_ledger::Ledger;
+use tollgate_protocol::census::{CensusReport, Findings, SinkState};
 use tollgate_protocol::*;
 
-use crate::world::{World, bytes_of, params, prober, relay, user};
+use crate::world::{PROBERS, RELAYS, World, bytes_of, params, prober, relay, user};
 
 fn member(number: u32) -> SecretKey {
     if number < 3 { user(number) } else { relay(number - 3) }
@@ -117,4 +118,26 @@ fn no_census_is_held_while_it_is_voted_off() {
     assert_eq!(censuses(&mut world), 0);
     vote(&mut world, 0..3, &[Motion::Census(true)]);
     assert!(censuses(&mut world) > 0);
+}
+
+/// Open: journal/bugs/bug-scores4-9-census-voted-off.md.
+#[test]
+#[should_panic(expected = "the rows still deal by it")]
+fn no_census_is_in_force_once_it_has_been_voted_off() {
+    let mut world = seated(Params::for_epoch_ms(30_000));
+    while world.ledger.census().is_none() {
+        world.skip(1);
+        world.measure();
+    }
+    world.idle(16_000);
+    let places_bps = Vec::from_iter((0..RELAYS).map(|relay| (relay, 1_000_000)));
+    let findings = Findings::Totals { state: SinkState::HadRoom, places_bps };
+    let report = CensusReport { epoch: world.epoch(), findings };
+    let sign = |by| Transaction::Census(Signed::new(world.id(), &prober(by), report.clone()));
+    world.block((0..PROBERS).map(sign).collect());
+    vote(&mut world, 0..3, &[Motion::Census(false)]);
+    assert!(world.settle().measurements[0].census.status.in_force.is_some());
+    world.skip(1);
+    let in_force = world.settle().measurements[0].census.status.in_force;
+    assert_eq!(in_force, None, "the rows still deal by it");
 }
