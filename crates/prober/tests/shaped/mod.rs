@@ -27,18 +27,28 @@ pub fn key(id: u8) -> SecretKey {
 
 /// Runs a test on links that each lose this share of their packets.
 pub fn simulate(params: Params, loss: f64, test: fn(&mut World)) {
+    simulate_run(0, params, loss, test);
+}
+
+/// The same, with the random choices of one of several runs.
+pub fn simulate_run<T: Send + 'static>(
+    run: u64,
+    params: Params,
+    loss: f64,
+    test: fn(&mut World) -> T,
+) -> T {
     let run = move || {
         let folder = tempfile::tempdir().unwrap();
-        let seed = std::env::var("TOLLGATE_SEED").map_or(0, |seed| seed.parse().unwrap());
+        let seed = std::env::var("TOLLGATE_SEED").map_or(0, |seed| seed.parse().unwrap()) + run;
         libc_overrides::take_over(seed);
-        test(&mut World::new(folder, seed, params, loss));
+        test(&mut World::new(folder, seed, params, loss))
     };
     std::thread::Builder::new()
         .stack_size(16 << 20)
         .spawn(run)
         .unwrap()
         .join()
-        .unwrap_or_else(|panic| std::panic::resume_unwind(panic));
+        .unwrap_or_else(|panic| std::panic::resume_unwind(panic))
 }
 
 pub const TICK: Duration = Duration::from_millis(2);
