@@ -11,6 +11,8 @@ pub const FIRST_BUFFER: u64 = 256 << 10;
 const FIRST_STREAM_WINDOW: u64 = FIRST_BUFFER / 2;
 /// A stream may always hold this much, which is room for a request.
 const LEAST_SHARE: u64 = 2048;
+/// The most that a stream may hold out of the reserve. It is about 3 Mbps at a round trip of 100 ms.
+const MOST_FROM_RESERVE: u64 = 32 << 10;
 /// About what one piece or hole costs in memory, besides its bytes.
 pub(crate) const FRAGMENT_BYTES: u64 = 128;
 /// The most memory that an end keeps for repeats, whatever its peer allows. All that follows a byte which is
@@ -53,11 +55,13 @@ impl Allowed {
 
     /// How much more a stream may be given, if its reader has yet to take `untaken`. It may hold at
     /// most 7 times what is still free beyond the reserve, so streams that are not read never block the rest.
+    /// Once they have left nothing, it may hold 1/16 of what is free in the reserve's upper half.
     pub fn to_write(&self, untaken: u64) -> u64 {
         let free = self.limit.total.saturating_sub(self.written);
         let shared = free.saturating_sub(self.reserve);
         let share = shared.saturating_mul(7).saturating_sub(untaken).div_ceil(8);
-        let share = share.max(LEAST_SHARE.saturating_sub(untaken).min(free));
+        let least = (free.saturating_sub(self.reserve / 2) / 16).clamp(LEAST_SHARE, MOST_FROM_RESERVE);
+        let share = share.max(least.saturating_sub(untaken).min(free));
         share.min(self.limit.stream_window.saturating_sub(untaken))
     }
 }
@@ -124,5 +128,33 @@ impl Buffer {
             self.is_lost = false;
             self.advertised
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// What a new stream may hold, once so many others have been filled and never read.
+    fn share_beside(unread: usize) -> u64 {
+        let mut allowed = Allowed::new();
+        allowed.handle_limit(Limit { serial: 1, total: 16 << 20, stream_window: 1 << 20 });
+        for _ in 0..unread {
+            allowed.written += allowed.to_write(0);
+        }
+        allowed.to_write(0)
+    }
+
+    #[test]
+    fn streams_that_are_not_read_leave_the_next_a_useful_window() {
+        assert_eq!(share_beside(40), MOST_FROM_RESERVE);
+        assert!(share_beside(768) >= LEAST_SHARE);
+    }
+
+    /// Open: see `journal/bugs/bug-connectors-6-abandoned-uploads-starve-the-rest.md`.
+    #[test]
+    #[should_panic(expected = "it crawls")]
+    fn two_hundred_streams_that_are_not_read_leave_the_next_a_useful_window() {
+        assert!(share_beside(200) > LEAST_SHARE, "it crawls");
     }
 }

@@ -1,20 +1,20 @@
 //! Carries what is on the bypass list, with no relay.
 
+mod flow;
 mod site;
 
 use std::io;
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
-use std::pin::pin;
+use std::net::{IpAddr, SocketAddr};
 
 use futures::future::BoxFuture;
-use futures::{Stream, StreamExt};
-use tokio::net::UdpSocket;
 use tokio::time::timeout;
 use tollgate_protocol::embedded_ipv4_or_same;
 use tollgate_runtime::net::{self, TcpStream};
 
+pub(crate) use self::flow::carry_flow;
+pub use self::flow::connected_udp;
 pub(crate) use self::site::{Site, SiteWatch, Sites};
-use crate::{Recipient, timers};
+use crate::timers;
 
 /// A destination that is reached directly, for a proxy or a TUN.
 pub struct Bypassed {
@@ -56,7 +56,7 @@ impl Bypassed {
                 return Err(io::ErrorKind::PermissionDenied.into());
             }
         }
-        // A flow takes the first that has a route, and a dead IPv6 route is common.
+        // A flow begins at the first, and a dead IPv6 route is common.
         addresses.sort_by_key(SocketAddr::is_ipv6);
         Ok(addresses)
     }
@@ -70,44 +70,3 @@ fn is_on_this_machine(address: &SocketAddr) -> bool {
         || !net::has_lost_address(address.ip().to_canonical())
 }
 
-/// Carries one UDP flow until its recipient has gone, or `sent` ends. An answer may have `longest` bytes.
-pub(crate) async fn carry_flow(
-    addresses: Vec<SocketAddr>,
-    sent: impl Stream<Item: AsRef<[u8]>>,
-    longest: usize,
-    recipient: &Recipient,
-    deliver: impl Fn(&[u8]),
-) -> io::Result<()> {
-    let mut socket = Err(io::ErrorKind::NotFound.into());
-    for to in addresses {
-        if socket.is_err() {
-            socket = connected_udp(to).await;
-        }
-    }
-    let socket = socket?;
-    let mut sent = pin!(sent);
-    let mut answer = vec![0; longest];
-    loop {
-        tokio::select! {
-            payload = sent.next() => {
-                let Some(payload) = payload else { return Ok(()) };
-                socket.send(payload.as_ref()).await?;
-                recipient.handle_upload();
-            }
-            size = socket.recv(&mut answer) => {
-                recipient.handle_download();
-                deliver(&answer[..size?]);
-            }
-            () = recipient.gone() => return Ok(()),
-        }
-    }
-}
-
-/// A socket that sends to one address, and hears only that.
-pub async fn connected_udp(to: SocketAddr) -> io::Result<UdpSocket> {
-    let any =
-        if to.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() };
-    let socket = net::bind_udp(SocketAddr::new(any, 0)).await?;
-    socket.connect(to).await?;
-    Ok(socket)
-}

@@ -109,3 +109,25 @@ async fn another_device_reaches_no_address_of_this_machine() {
         assert!(head.starts_with(&format!("HTTP/1.1 {status}")), "{head}");
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_bypassed_flow_outlasts_a_datagram_that_is_refused() {
+    let world = World::new(&[true]).await;
+    let client = client(&world, "127.0.0.0/8").await;
+    let (_control, socket) = associate(&client).await;
+    let server = tokio::net::UdpSocket::bind("127.0.0.1:0").await.unwrap();
+    let address = server.local_addr().unwrap();
+    socket.send(&datagram(address, b"play")).await.unwrap();
+    let (_, flow) = server.recv_from(&mut [0; 4]).await.unwrap();
+    // A socket that is connected elsewhere refuses the flow's datagrams, and keeps its port.
+    server.connect("127.0.0.1:9").await.unwrap();
+    socket.send(&datagram(address, b"lost")).await.unwrap();
+    // The proxy takes an association's datagrams in order.
+    round_trip(&socket, &datagram(echo().await, b"later")).await;
+    server.connect(flow).await.unwrap();
+    server.send(b"stream").await.unwrap();
+    let mut answer = [0; 64];
+    let heard = tokio::time::timeout(std::time::Duration::from_secs(60), socket.recv(&mut answer));
+    let size = heard.await.expect("the flow has ended").unwrap();
+    assert_eq!(answer[..size], datagram(address, b"stream"));
+}

@@ -312,3 +312,25 @@ async fn closed_connections_to_a_bypassed_site_that_never_closes_give_way() {
     idle.read_u8().await.unwrap();
     assert_eq!(client.status().cut_uploads, 0);
 }
+
+/// Open: see `journal/bugs/bug-connectors-7-paused-downloads-starve-the-rest.md`.
+#[simulated]
+#[should_panic(expected = "it crawls")]
+async fn three_hundred_paused_downloads_do_not_slow_another_tenfold() {
+    let world = World::new(&[true]).await;
+    let client = client(&world, false).await;
+    let download = async || {
+        let began = tokio::time::Instant::now();
+        timeout(HANG, world.fetch(&client, 1_000_000)).await.expect("it crawls").unwrap();
+        began.elapsed()
+    };
+    let alone = download().await;
+    let mut paused = Vec::new();
+    for _ in 0..300 {
+        let (application, mut site) = pair(&client).await;
+        tokio::spawn(async move { tokio::io::copy(&mut tokio::io::repeat(0), &mut site).await });
+        paused.push(application);
+    }
+    sleep(10 * SECOND).await;
+    assert!(download().await < 10 * alone, "it crawls");
+}
