@@ -330,7 +330,7 @@ fn a_validator_tells_witnesses_how_far_its_backup_reaches() {
         let testify = |nonce| -> Request {
             let to = (site.machine.id(), nonce);
             let key = crate::cluster::key(50);
-            witness.record.borrow().testify(cluster.network.id(), &key, to, Vec::new())
+            witness.record.borrow().testify(cluster.network.id(), &key, to)
         };
         let Some(Response::Nonce(nonce)) = site.ask(testify(0)).await else { panic!("no nonce") };
         let Some(Response::Extension(offer)) = site.ask(testify(nonce)).await else {
