@@ -2,7 +2,7 @@
 //!
 //! A restore drops final blocks that no witness cosigned. A validator that was away still has them, with genuine
 //! votes, so no check of a certificate can tell them from the log's own. Peers therefore compare digests: each names
-//! its last final block, and the other looks that height up. A validator takes blocks and certificates only from a
+//! its last final block, and the other looks that height up. A validator takes blocks, votes and certificates only from a
 //! peer with which it has compared in this life, and found no conflict.
 //!
 //! A peer that is still before the fork conflicts with neither branch. So a validator that conflicts with more
@@ -109,7 +109,7 @@ impl Branches {
 }
 
 impl Run {
-    /// Whether this peer's blocks and certificates may be taken.
+    /// Whether this peer's blocks, votes and certificates may be taken.
     pub(super) fn shares_branch(&self, peer: ValidatorId) -> bool {
         let Some(peer) = self.branches.0.read(|known| known.peers.get(&peer).copied()) else {
             return false;

@@ -204,12 +204,15 @@ fn learn(run: &Run, past: &Past, forgotten: &mut Vec<Vote>, shown: &[Vec<u8>]) {
     }
 }
 
-/// The members' reports that were written after they had heard this run's recovery nonce.
+/// The members' reports that were written after they had heard this run's recovery nonce. A member on a dropped branch
+/// counts as absent: the votes that it remembers were cast there.
 fn answers(run: &Run, committee: &Committee) -> Vec<PeerStatus> {
     let answers =
         |report: &PeerStatus| report.echo.as_ref().is_some_and(|echo| echo.0 == run.nonce);
     (run.reports().into_iter())
-        .filter(|(peer, report)| committee.contains(*peer) && answers(report))
+        .filter(|(peer, report)| {
+            committee.contains(*peer) && answers(report) && run.shares_branch(*peer)
+        })
         .map(|(_, report)| report)
         .collect()
 }

@@ -112,7 +112,11 @@ fn start<E: Runtime>(
 ) -> Handle<()> {
     let shared = &run.shared;
     let term = at.term();
-    let link = |topic| Link::in_term(&shared.mux, topic, term);
+    // Another branch's votes and certificates are genuine, and may be of later views.
+    let link = |topic| {
+        let run = run.clone();
+        Link::in_term(&shared.mux, topic, term).only_from(move |peer| run.shares_branch(peer))
+    };
     let builder = Builder { run: run.clone(), limits: scheme.limits() };
     let terms = FixedEpocher::new(at.term_blocks());
     let automaton = Inline::new(context.child("inline"), builder, marshal.clone(), terms);
@@ -162,14 +166,8 @@ fn start<E: Runtime>(
         fetch_retry_delay: Duration::from_millis(100),
         forward: ForwardPolicy::Disabled,
     };
-    // A dropped branch's certificates are genuine, and may be of later views.
-    let of_this_branch = |topic| {
-        let run = run.clone();
-        link(topic).only_from(move |peer| run.shares_branch(peer))
-    };
     let [votes, certificates, repair] =
-        [votes, of_this_branch(Topic::Certificates), of_this_branch(Topic::Repair)]
-            .map(Link::split);
+        [votes, link(Topic::Certificates), link(Topic::Repair)].map(Link::split);
     let paced = Paced { inner: context.child("simplex"), own: pacemaker };
     let simplex = simplex::Engine::new(paced, config).start(votes, certificates, repair);
     // The automaton's tasks end with this, their parent. One with a block that was never sent would wait for ever.

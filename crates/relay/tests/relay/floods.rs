@@ -90,17 +90,18 @@ async fn a_guest_that_asks_for_streams_holds_none_of_the_relays() {
 
 #[simulated]
 async fn newcomers_get_the_longest_genesis_without_the_validators() {
-    newcomers_get_a_genesis_of(10_000).await;
+    newcomers_get_a_genesis_of(10_000).await.unwrap();
 }
 
 /// Open: journal/bugs/bug-j102-large-genesis.md.
 #[simulated]
 #[should_panic(expected = "no genesis")]
 async fn newcomers_get_a_longer_genesis_that_an_earlier_release_founded() {
-    newcomers_get_a_genesis_of(62_500).await;
+    newcomers_get_a_genesis_of(10_000).await.expect("the control is served");
+    newcomers_get_a_genesis_of(62_500).await.expect("no genesis");
 }
 
-async fn newcomers_get_a_genesis_of(accounts: i32) {
+async fn newcomers_get_a_genesis_of(accounts: i32) -> Option<()> {
     let strangers = (1..accounts).map(|number| AccountId(Digest::of("test", &number).0));
     let funds = Vec::from_iter(strangers.chain([key(0).id()]).map(|id| (id, Amount(1 << 40))));
     let chain = Chain::start_at(Pace::Manual, Params::for_epoch_ms(EPOCH_MS), &funds);
@@ -109,11 +110,10 @@ async fn newcomers_get_a_genesis_of(accounts: i32) {
     world.chain.cut(true);
     for _ in 0..20 {
         let newcomer = RelayConnection::connect(&relay.contact(), None).await.unwrap();
-        let reply = newcomer.rpc(rpc::encode(&Request::Network).into()).await.expect("no genesis");
-        let Ok(Ok(Response::Network(file))) = rpc::decode_reply(&reply) else {
-            panic!("no genesis")
-        };
+        let reply = newcomer.rpc(rpc::encode(&Request::Network).into()).await.ok()?;
+        let Ok(Ok(Response::Network(file))) = rpc::decode_reply(&reply) else { return None };
         assert_eq!(&file.genesis, world.network().genesis());
         tokio::time::sleep(std::time::Duration::from_secs(1)).await;
     }
+    Some(())
 }

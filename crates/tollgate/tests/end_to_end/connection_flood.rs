@@ -64,7 +64,7 @@ async fn a_validator_with_both_ports_full_still_has_files_for_its_disk() {
 async fn a_validator_that_may_open_only_400_files_keeps_some_for_its_disk() {
     const FEW: usize = 400;
     assert!(rlimit::increase_nofile_limit(2_048).unwrap() >= 2_048, "too few files are allowed");
-    let (net, _, config) = validator_limited_to(FEW);
+    let (net, validator, config) = validator_limited_to(FEW);
     let files = format!("/proc/{}/fd", net.all("validator")[0].pid);
     let mut held = Vec::new();
     for number in 0..2 * FEW {
@@ -74,6 +74,9 @@ async fn a_validator_that_may_open_only_400_files_keeps_some_for_its_disk() {
         tokio::time::sleep(Duration::from_millis(2)).await;
         // One that has stopped has none.
         let open = fs::read_dir(&files).map_or(0, Iterator::count);
+        let has_run_out =
+            || fs::read_to_string(&validator.log).unwrap().contains("Too many open files");
+        assert!(open > 0 || has_run_out(), "it has stopped for another reason");
         assert!((1..FEW - 16).contains(&open), "callers have taken the disk's files");
     }
 }
