@@ -173,8 +173,12 @@ fn a_backup_survives_kills_copies_only_new_files_and_is_refused_if_any_file_is_d
             check().unwrap();
         }
         let has_epoch = validator.data.join("epochs/0").exists();
-        has_epoch.then(|| run("backup", validator, &backup, &[]).unwrap())?["settled_epoch"]
+        let report = has_epoch.then(|| run("backup", validator, &backup, &[]).unwrap())?;
+        // On a slow machine the first notes are bought after epoch 0.
+        let is_notes = |path: &PathBuf| path.to_string_lossy().contains("backup.parts/notes-");
+        report["settled_epoch"]
             .as_u64()
+            .filter(|_| files_under(backup.as_ref()).iter().any(is_notes))
     });
 
     net.stop(validator, Signal::TERM);
