@@ -12,6 +12,6 @@ An outside test left these from its reading, and one from a single run.
 | 7. A restart just after dead witnesses were replaced waits for them for ever. A second outside test showed it. | The new log awaited the witnesses that the last era names. An appointment reaches an era only once new keys are made. | If the sitting witnesses lack a quorum of those, the handover names them, and the new log awaits them instead. | `a_restart_before_the_era_that_names_new_witnesses_does_not_wait_for_the_replaced_ones` |
 | 8. `export` has no `--data` | So it read another folder than the one that the validator ran with. | It has the flag. | `a_backup_whose_handover_is_damaged_still_serves` |
 
-The handover of lead 7 has format 8, which the last release cannot read, so every founder must be upgraded then. All others keep format 7 and their digests. Nodes still do not follow such a restart by themselves: that takes the approvals of the era's witnesses, which is a rule of the protocol. A note in each exporter's data folder would have needed no new format, but newcomers would lack it.
+The handover of lead 7 has format 8, which the last release cannot read, so every founder must be upgraded then. All others keep format 7 and their digests. Nodes still do not follow such a restart by themselves: that takes the approvals of the era's witnesses, which is a rule of the protocol. So the outside test's script was run as a copy that gives its wallet the new network file. A note in each exporter's data folder would have needed no new format, but newcomers would lack it.
 
 Leads 1 (empty validators stuck after a restore from a restarted log's first snapshot) and 9 (`validator upgrade` and systemd) were not tried.
