@@ -58,9 +58,13 @@ impl StoredLog for PathBuf {
     }
 
     fn has_voted(&self) -> bool {
-        let logs = [LOG, DAMAGED].map(|log| fs::read_dir(self.join(log)));
-        let mut partitions = logs.into_iter().flatten().flatten().flatten();
-        partitions.any(|entry| is_journal(&entry.file_name().to_string_lossy()))
+        // A folder that cannot be listed may have votes. Whoever then reads that log is told why it cannot.
+        [LOG, DAMAGED].into_iter().any(|log| {
+            let is_of_votes = |partition: &PathBuf| {
+                partition.file_name().is_some_and(|name| is_journal(&name.to_string_lossy()))
+            };
+            files(&self.join(log)).map_or(true, |partitions| partitions.iter().any(is_of_votes))
+        })
     }
 
     fn blocks_folder(&self) -> PathBuf {
