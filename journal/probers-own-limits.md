@@ -51,7 +51,7 @@ With four probers of nine at 8 Mbps up, and two relays of 30, on real links and 
 | --- | --- | --- |
 | Before | Over 10 | 16.6 and 18.7 |
 | First try | 4 | 24.8 |
-RESULT
+| With the first three wrong guesses below put right | 0 | 25.5 |
 
 The majority is then the slowest of five fast probers, so one low reading lowers an epoch's score. Promise 4 requires that.
 

@@ -6,6 +6,6 @@
 - **How it showed.** Relays of 120 Mbps that had rebooted minutes before read 44.4, which is 64 MiB over the pull's length.
 - **Cause.** A pull's channel was opened only if the first dial worked. The pull was then cut to the first channel.
 - **Fix.** The channels are opened after whichever dial works, and the pull is made. Dropping it would have let any relay skip its pulls by ignoring first dials. Funding every relay would lock credit up for two days at each dead one.
-- **Siblings, by reading.** Beside a neighbour that had answered, such a relay was not dialled again at all. It now is, 6 s before the streams open. A connection that was dead and not yet known to be, as after a reboot of 0.6 s, gave `unreachable`, and a channel that the first dial had been refused was never offered again. Both now get a new connection. A relay could stall a routine pull past the epoch's end, so those are now planned a minute earlier.
+- **Siblings, by reading.** Beside a neighbour that had answered, such a relay was not dialled again at all. It now is, 6 s before the streams open. A connection that was dead and not yet known to be, as after a reboot of 0.6 s, gave `unreachable`, and a channel that the first dial had been refused was never offered again. Both now get a new connection. A relay could stall a routine pull past the epoch's end, so those are now planned a minute earlier. The dead connection, the refused channel and the earlier plan have no test of their own.
 - **Tests.** `a_relay_that_misses_the_first_dial_is_pulled_in_full`, which read 29 of 120 before, and the same `_though_its_neighbour_answered`.
 - **Cost.** Such a probe starts later, by the time that a channel takes to open.

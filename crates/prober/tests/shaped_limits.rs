@@ -76,6 +76,21 @@ fn a_prober_that_is_far_slower_than_it_says_reports_floors_and_no_pulls() {
     });
 }
 
+/// Open: journal/bugs/bug-scores4-4-a-slow-upload.md.
+#[test]
+#[should_panic(expected = "it reported its own speed")]
+fn a_prober_that_is_far_slower_than_it_says_reports_no_pull_of_a_networks_first_relay() {
+    simulate(Params { pull_ms: 3_000, ..params() }, 0.0, |world| {
+        world.relays(&[10], LINK_MBPS, LINK_MBPS, &RelayHooks::default());
+        for (id, mbps) in [(20, LINK_MBPS / 3.0), (21, 20.0), (22, 20.0)] {
+            start_prober(world, id, mbps);
+        }
+        let (rows, _) = world.tables(Epoch(1));
+        let report = rows[0].report_by(key(20).id()).unwrap();
+        assert_eq!(report.pull_bps, None, "it reported its own speed");
+    });
+}
+
 #[test]
 fn a_prober_that_is_paused_in_a_pull_reports_no_figure_for_it() {
     simulate(params(), 0.0, |world| {
