@@ -3,8 +3,10 @@
 use std::net::{Ipv4Addr, SocketAddr};
 use std::os::fd::AsFd;
 use std::sync::Arc;
+use std::time::Duration;
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::time::timeout;
 use tollgate_client::Client;
 use tollgate_device::{GivenResolvers, Settings};
 use tollgate_testkit::loopback::{TcpListener, TcpStream};
@@ -78,13 +80,16 @@ async fn a_spray_of_direct_datagrams_leaves_a_tun_open_to_connections() {
     let (world, client) = covered().await;
     let sprayer = tokio::net::UdpSocket::bind((APPLICATION, 0)).await.unwrap();
     let witness = tokio::net::UdpSocket::bind((PRIVATE_SITE, 0)).await.unwrap();
+    let marker = tokio::net::UdpSocket::bind((APPLICATION, 0)).await.unwrap();
+    marker.connect(witness.local_addr().unwrap()).await.unwrap();
     for third in 0..44 {
         for fourth in 1..=100 {
             sprayer.send_to(b"anyone?", SocketAddr::from(([10, 1, third, fourth], 137))).await.unwrap();
         }
         // Waiting for this one keeps the interface's queue from overflowing.
-        sprayer.send_to(b"!", witness.local_addr().unwrap()).await.unwrap();
-        witness.recv(&mut [0]).await.unwrap();
+        marker.send(b"!").await.unwrap();
+        let heard = timeout(Duration::from_secs(60), witness.recv(&mut [0])).await;
+        heard.expect("the TUN takes no more").unwrap();
     }
     let fake = client.stand_ins().address_of("localhost").unwrap();
     let mut application = connect(fake, world.origin.port()).await;
