@@ -124,12 +124,20 @@ fn a_wiped_member_does_not_fetch_a_dropped_branch_that_the_others_have_contradic
 /// Passes for a validator of 30d6a837, which names no branch.
 struct HidesItsBranch;
 
+fn names_a_branch(topic: Topic, body: &[u8]) -> bool {
+    const BRANCH: u8 = 3;
+    topic == Topic::Gossip && body[0] == BRANCH
+}
+
 impl Interceptor for HidesItsBranch {
     fn outgoing(&self, topic: Topic, to: &[ValidatorId], body: Bytes, wire: &Arc<dyn Transport>) {
-        const BRANCH: u8 = 3;
-        if topic != Topic::Gossip || body[0] != BRANCH {
+        if !names_a_branch(topic, &body) {
             wire.send(topic, to, body);
         }
+    }
+
+    fn incoming(&self, topic: Topic, _: ValidatorId, body: &Bytes) -> bool {
+        !names_a_branch(topic, body)
     }
 }
 
