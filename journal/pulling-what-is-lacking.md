@@ -43,7 +43,16 @@ A witness holds one head's parts in memory. Validators stop after 5 s without co
 
 ## Results
 
-RESULTS
+| Case | Before | Now |
+| --- | --- | --- |
+| Real programs: 75 MB of claims offered at once, with two witnesses at 10 Mbit/s | Halted for good | The ledger answers after 32 s, so not all of that was logged |
+| Real programs: 7 MB at 2 Mbit/s and 200 ms, beside a validator and a witness of 30d6a837 | Not run | 37 s where the link needs 27, and 7.7 MB |
+| Real programs: a wiped validator at 10 Mbit/s, with a file of 22 MB | Never returned | 27 s, and 26 MB |
+| Real programs: what a witness downloads of 8.6 MB of steady claims | 4 times as much | 9 MB |
+| Simulated: a burst of 9.9 MB at 1 Mbit/s, at 0 and 200 ms | Not run | 10.4 MB |
+| Simulated: a pause of 4 s, on links of twice the log's rate, at 0 and 200 ms | Not run | 1.11 and 1.16 times the log. 8 s later a claim waits at most 0.12 and 0.87 s. |
+
+The scripts of limits 1 and 3 could not build up their load on the crowded machine that these ran on, so those two rest on the simulation.
 
 ## Wrong guesses
 
