@@ -60,7 +60,8 @@ impl Allowed {
         let free = self.limit.total.saturating_sub(self.written);
         let shared = free.saturating_sub(self.reserve);
         let share = shared.saturating_mul(7).saturating_sub(untaken).div_ceil(8);
-        let least = (free.saturating_sub(self.reserve / 2) / 16).clamp(LEAST_SHARE, MOST_FROM_RESERVE);
+        let least =
+            (free.saturating_sub(self.reserve / 2) / 16).clamp(LEAST_SHARE, MOST_FROM_RESERVE);
         let share = share.max(least.saturating_sub(untaken).min(free));
         share.min(self.limit.stream_window.saturating_sub(untaken))
     }

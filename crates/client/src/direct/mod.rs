@@ -69,4 +69,3 @@ fn is_on_this_machine(address: &SocketAddr) -> bool {
         || embedded.is_unspecified()
         || !net::has_lost_address(address.ip().to_canonical())
 }
-
