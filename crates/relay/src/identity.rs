@@ -4,11 +4,8 @@
 //! every address. Both are derived from the relay's key, its IP prefix and the configuration's
 //! `secret_generation`. The directory's descriptor tells that again, so there is nothing to lose with a disk.
 
-use std::path::{Path, PathBuf};
-
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
-use tollgate_platform::files;
 use tollgate_protocol::{
     Certified, Contact, Descriptor, Disguise, Epoch, IpPrefix, Locate, RoutedPrefix, SecretKey,
     Sighting, Signed,
@@ -17,6 +14,7 @@ use tollgate_transport::tls::{ServerInfo, TlsIdentity};
 use tollgate_uplink::{CallError, Uplink};
 
 use crate::Config;
+use crate::small_files::SmallFiles;
 
 /// Few enough to try them all in a second, and enough that one which was given up is not drawn again.
 const GENERATIONS: std::ops::Range<u32> = 0..1 << 20;
@@ -103,7 +101,7 @@ impl RotatingIdentity {
 
 /// The validators' word for the relay's address. It is kept on disk, for a start while none answers.
 pub(crate) struct AddressProofs {
-    path: PathBuf,
+    files: SmallFiles,
     current: Mutex<Proofs>,
 }
 
@@ -116,12 +114,12 @@ pub(crate) struct Proofs {
 }
 
 impl AddressProofs {
+    const FILE: &str = "address-proofs";
     const FORMAT: u32 = 1;
 
-    pub fn load(data: &Path) -> Self {
-        let path = data.join("address-proofs");
-        let saved = files::load(&path, Self::FORMAT).ok().flatten();
-        Self { current: Mutex::new(saved.unwrap_or_default()), path }
+    pub fn load(files: SmallFiles) -> Self {
+        let saved = files.load(Self::FILE, Self::FORMAT);
+        Self { current: Mutex::new(saved.unwrap_or_default()), files }
     }
 
     pub fn get(&self) -> Proofs {
@@ -129,11 +127,7 @@ impl AddressProofs {
     }
 
     pub fn set(&self, proofs: Proofs) {
-        let old = std::mem::replace(&mut *self.current.lock(), proofs.clone());
-        if old != proofs
-            && let Err(error) = files::save(&self.path, Self::FORMAT, &proofs)
-        {
-            tracing::warn!(%error, "the validators' word for the relay's address was not saved");
-        }
+        self.files.save(Self::FILE, Self::FORMAT, &proofs);
+        *self.current.lock() = proofs;
     }
 }

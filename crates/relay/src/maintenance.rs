@@ -8,7 +8,6 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
-use tollgate_platform::files::FileError;
 use tollgate_protocol::{ByteCount, Rate, RelayId};
 use tollgate_uplink::Uplink;
 
@@ -91,14 +90,6 @@ pub(crate) async fn expire_channels(uplink: Uplink, sessions: SessionTable) {
         }
         sleep(TICK).await;
     }
-}
-
-/// Runs [`persist`](crate::settle::persist::persist), and has the relay show a fault if that fails.
-pub(crate) async fn report_disk_failure(
-    persist: impl Future<Output = Result<(), FileError>>,
-    status: watch::Sender<Status>,
-) -> Result<(), FileError> {
-    persist.await.inspect_err(|_| status::change(&status, |status| status.has_disk_failed = true))
 }
 
 /// Keeps the ledger's clock, and knows whether the ledger can be reached.

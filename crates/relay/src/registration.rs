@@ -2,7 +2,6 @@
 
 use std::cmp::Reverse;
 use std::net::SocketAddr;
-use std::path::{Path, PathBuf};
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,7 +9,7 @@ use std::time::Duration;
 use futures::future::maybe_done;
 use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
-use tollgate_platform::{clock, files};
+use tollgate_platform::clock;
 use tollgate_protocol::rpc::{Request, Response, RpcError};
 use tollgate_protocol::{
     AccountState, Action, AddressTag, Amount, Certified, Contact, Descriptor, Epoch, IpPrefix,
@@ -24,6 +23,7 @@ use crate::identity::Proofs;
 use crate::reachability::{FormerWays, Host, Ingress, disagreement, last_prefix, observed_prefix};
 use crate::registration_error::RegistrationError;
 use crate::settle::ledger_time;
+use crate::small_files::SmallFiles;
 use crate::status::Status;
 use crate::timers;
 
@@ -64,7 +64,7 @@ pub(crate) async fn run(
     let pause = longest_pause(&params);
     let ingress = Ingress::restore(&host, listening);
     let ip_prefix = last_prefix(&host.config);
-    let serial = Serial::load(&host.config.data);
+    let serial = Serial::load(host.files.clone());
     let homes = Homes::default();
     let former = FormerWays::restore(&host);
     let listing =
@@ -136,7 +136,7 @@ struct Registrar {
 /// Where the relay is, and how users reach it.
 struct Listing {
     ip_prefix: IpPrefix,
-    /// Whether that is on disk.
+    /// Whether validators have said so in this run.
     is_recorded: bool,
     listening: SocketAddr,
     ingress: Option<Ingress>,
@@ -151,7 +151,7 @@ struct Listing {
 /// serial is kept on disk too, in case those clocks are set back. If the disk is lost as well, the
 /// validators show the descriptor that outranks the relay's, and it goes on from there.
 struct Serial {
-    path: PathBuf,
+    files: SmallFiles,
     last: u64,
 }
 
@@ -317,11 +317,10 @@ impl Listing {
         self.serial.follow(clocks, uplink.max_liars());
         if std::mem::replace(&mut self.ip_prefix, ip_prefix) != ip_prefix || !self.is_recorded {
             server.identity.move_to(ip_prefix);
-            let recorded = crate::carry::record_public_address(&config.data, ip_prefix);
-            self.is_recorded = recorded.is_ok();
-            if let Err(error) = recorded {
-                tracing::warn!(%error, "the relay's public address was not saved");
-            }
+            crate::carry::record_public_address(&host.files, ip_prefix);
+            server.guard.set_public_address(ip_prefix);
+            server.services.pipes.dial.set_public_address(ip_prefix);
+            self.is_recorded = true;
         }
         Ok(disagreement)
     }
@@ -340,7 +339,7 @@ impl Listing {
             }
             old => {
                 let new = Ingress::open(host, self.listening, self.ip_prefix, old.as_ref()).await?;
-                new.save(config);
+                new.save(&host.files);
                 self.former.handle_move(host, old.as_ref(), &new);
                 self.ingress.insert(new)
             }
@@ -374,11 +373,11 @@ impl Listing {
 }
 
 impl Serial {
+    const FILE: &str = "serial";
     const FORMAT: u32 = 1;
 
-    fn load(data: &Path) -> Self {
-        let path = data.join("serial");
-        Self { last: files::load(&path, Self::FORMAT).ok().flatten().unwrap_or(0), path }
+    fn load(files: SmallFiles) -> Self {
+        Self { last: files.load(Self::FILE, Self::FORMAT).unwrap_or(0), files }
     }
 
     /// Goes on from the latest time that no liar can have chosen. A serial that was too high would
@@ -394,11 +393,8 @@ impl Serial {
     async fn next(&mut self, now: Timestamp) -> u64 {
         let serial = now.0.max(self.last.saturating_add(1));
         self.last = serial;
-        let path = self.path.clone();
-        let save = move || files::save(&path, Self::FORMAT, &serial);
-        if let Ok(Err(error)) = tollgate_runtime::spawn_blocking(save).await {
-            tracing::warn!(%error, "the descriptor's serial was not saved");
-        }
+        self.files.save(Self::FILE, Self::FORMAT, &serial);
+        self.files.flush().await;
         serial
     }
 }

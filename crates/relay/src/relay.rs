@@ -34,8 +34,9 @@ use crate::settle::Earnings;
 use crate::settle::claimed::Claimed;
 use crate::settle::claims::{Books, Claimer};
 use crate::settle::payouts::Payouts;
-use crate::settle::persist::persist;
+use crate::settle::persist::Writer;
 use crate::settle::store::Store;
+use crate::small_files::SmallFiles;
 use crate::status::{self, Status};
 use crate::tasks::Tasks;
 use crate::timers;
@@ -108,6 +109,8 @@ pub fn start_with(
     let claimed = Claimed::new(&config.data, uplink.network().params());
     let (store, unsaved, archive) =
         Store::open(&config.data, (uplink.network().id(), key.id()), claimed.clone())?;
+    let reserve_error = store.hold_reserve().err().filter(|error| !error.is_out_of_files());
+    let files = SmallFiles::new(&config.data);
     if let Some(checkpoint) = archive.checkpoint {
         uplink.observe(checkpoint);
     }
@@ -127,8 +130,9 @@ pub fn start_with(
     let unreached = Arc::new(Notify::new());
     let claim = watch::Sender::new(config.claim_within_quota(params));
     let usage = Arc::new(Usage::new(params, countries, started));
-    let server =
-        assemble_server(&config, &key, &uplink, &hooks, &sessions, &earnings, &status, &usage, udp);
+    let server = assemble_server(
+        &config, &key, &uplink, &hooks, &sessions, &earnings, &status, &usage, udp, &files,
+    );
     let Server { tasks, scheduler, identity, .. } = &*server;
     tasks.spawn(server.services.blocking.clone().report(key.clone()));
     tasks.spawn(usage.report(key.clone(), uplink.clone()));
@@ -173,8 +177,10 @@ pub fn start_with(
         server: server.clone(),
         checks: CheckLimit::new().into(),
         mapper: mapper.clone(),
+        files: files.clone(),
     };
 
+    tasks.spawn(files.clone().keep_saved());
     tasks.spawn(scheduler.clone().run());
     tasks.spawn(server.clone().listen(listener));
     tasks.spawn(server.cover.clone().follow_site());
@@ -212,8 +218,9 @@ pub fn start_with(
         tokio::spawn(tollgate_web::serve(api, crate::web::routes(&sources), tasks.killed.clone()));
     }
     let disk_done = CancellationToken::new();
-    let persist = persist(store, uplink, sessions, earnings, disk_done.clone());
-    let disk = tasks.spawn(maintenance::report_disk_failure(persist, status.clone()));
+    let writer =
+        Writer { store, reserve_error, uplink, sessions, earnings, status: status.clone() };
+    let disk = tasks.spawn(writer.run(disk_done.clone()));
     Ok(Relay {
         sources,
         status,
@@ -226,6 +233,7 @@ pub fn start_with(
         drain: Duration::from_secs(config.drain_seconds),
         disk,
         disk_done,
+        files,
         tasks: tasks.clone(),
         _alive: tasks.killed.clone().drop_guard(),
     })
@@ -245,6 +253,7 @@ pub struct Relay {
     drain: Duration,
     disk: JoinHandle<Option<Result<(), FileError>>>,
     disk_done: CancellationToken,
+    files: SmallFiles,
     tasks: Tasks,
     _alive: DropGuard,
 }
@@ -276,6 +285,11 @@ impl Relay {
     /// How it is doing.
     pub fn overview(&self) -> Overview {
         Overview::of(&self.sources)
+    }
+
+    /// The settled epochs of the last week, oldest first.
+    pub fn epochs(&self) -> Vec<crate::EpochRecord> {
+        self.sources.earnings.accounts.lock().epochs().clone().into()
     }
 
     /// The parts of its page, for another page to show.
@@ -322,9 +336,10 @@ impl Relay {
         self.sources.scheduler.change_limits(|limits| limits.limit = limit);
     }
 
-    /// Resolves if the disk has failed. The relay should then be stopped, which gives the error.
+    /// Resolves if the disk has failed. The relay then carries nothing more, and should be stopped, which gives the error.
     pub async fn failed(&self) {
-        self.disk_done.cancelled().await;
+        let mut status = self.status.subscribe();
+        self.disk_done.run_until_cancelled(status.wait_for(|status| status.has_disk_failed)).await;
     }
 
     /// The network that it serves. If that [leaves its log](Network::leave), stop the relay and start it again.
@@ -348,6 +363,7 @@ impl Relay {
         let is_delivering = || {
             let used = earnings.accounts.lock().carried_this_month();
             maintenance::drain_reason(&self.config.borrow(), used) != Some(DrainReason::QuotaUsed)
+                && !self.status.borrow().has_disk_failed
                 && pipes.keep_only_ended_uploads()
         };
         if is_delivering() {
@@ -366,6 +382,7 @@ impl Relay {
             tracing::warn!("some receipts are unacknowledged; start the relay again to claim them");
         }
         earnings.count_carried();
+        self.files.flush().await;
         self.disk_done.cancel();
         let saved = self.disk.await.ok().flatten().unwrap_or(Ok(()));
         self.mapper.release().await;
@@ -378,7 +395,8 @@ impl Relay {
         let Sources { sessions, admission, pipes, .. } = &*self.sources;
         let mut seen = None;
         loop {
-            wait_until(Duration::MAX, || pipes.open_streams() == 0).await;
+            let is_over = || pipes.open_streams() == 0 || self.status.borrow().has_disk_failed;
+            wait_until(Duration::MAX, is_over).await;
             let revision = sessions.with(|sessions| sessions.revision());
             if seen.replace(revision) == Some(revision)
                 || wait_until(timers::LAST_RECEIPTS, || admission.clients() == 0).await
@@ -400,6 +418,7 @@ fn assemble_server(
     status: &watch::Sender<Status>,
     usage: &Arc<Usage>,
     udp: Option<Arc<UdpPort>>,
+    files: &SmallFiles,
 ) -> Arc<Server> {
     let tasks = Tasks::default();
     let budget = Budget::of_process(config.max_clients);
@@ -459,7 +478,7 @@ fn assemble_server(
         tickets: Tickets::new(&budget),
         windows: Default::default(),
         guard,
-        proofs: AddressProofs::load(&config.data),
+        proofs: AddressProofs::load(files.clone()),
         identity: Arc::new(RotatingIdentity::new(key, config, last_prefix(config))),
         cover,
         padding: config.padding,

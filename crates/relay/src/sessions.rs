@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::task::{Poll, Wake, Waker};
 
 use parking_lot::Mutex;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, oneshot};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 use tollgate_session::relay::{self, SessionId, Sessions};
@@ -21,6 +21,8 @@ struct Table {
     wakers: HashMap<SessionId, SessionWakers>,
     /// Of the task that writes the disk, while it waits.
     writer: Option<Waker>,
+    /// Whoever waits for that task's next sync.
+    sync_requests: Vec<oneshot::Sender<()>>,
 }
 
 /// How to wake one connection.
@@ -33,7 +35,9 @@ pub(crate) struct SessionWakers {
 
 impl SessionTable {
     pub fn new(sessions: Sessions) -> Self {
-        Self(Arc::new(Mutex::new(Table { sessions, wakers: HashMap::new(), writer: None })))
+        let table =
+            Table { sessions, wakers: HashMap::new(), writer: None, sync_requests: Vec::new() };
+        Self(Arc::new(Mutex::new(table)))
     }
 
     pub fn with<T>(&self, act: impl FnOnce(&mut Sessions) -> T) -> T {
@@ -53,11 +57,29 @@ impl SessionTable {
         result
     }
 
-    /// Waits until there are claims to write to the disk. Only one task may.
+    /// Waits until every receipt so far is synced to the disk, or a write has failed.
+    pub async fn until_synced(&self) {
+        let (request, synced) = oneshot::channel();
+        {
+            let mut table = self.0.lock();
+            // While the disk hangs, nothing else removes those that have given up.
+            table.sync_requests.retain(|request| !request.is_closed());
+            table.sync_requests.push(request);
+            table.writer.take().into_iter().for_each(Waker::wake);
+        }
+        synced.await.ok();
+    }
+
+    /// For the writer, which takes these before it takes the claims, and drops them once those are synced.
+    pub fn take_sync_requests(&self) -> Vec<oneshot::Sender<()>> {
+        std::mem::take(&mut self.0.lock().sync_requests)
+    }
+
+    /// Waits until there are claims to write to the disk, or to sync. Only one task may.
     pub async fn until_claims_change(&self) {
         poll_fn(|cx| {
             let mut table = self.0.lock();
-            if table.sessions.has_changed_claims() {
+            if table.sessions.has_changed_claims() || !table.sync_requests.is_empty() {
                 return Poll::Ready(());
             }
             table.writer = Some(cx.waker().clone());

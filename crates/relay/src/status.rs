@@ -16,7 +16,7 @@ pub(crate) struct Status {
     pub has_heard_ledger: bool,
     /// It answered the last time that it was asked.
     pub is_ledger_reachable: bool,
-    /// A write to the data folder has failed, and none is tried any more.
+    /// A write to the data folder has failed, so the relay carries nothing more.
     pub has_disk_failed: bool,
     /// What it claims just now in place of its usual claim, if it is [probed on demand](crate::settle::quota).
     pub claim_on_demand: Option<Rate>,

@@ -72,6 +72,12 @@ pub const SLOW_CERTIFICATE: Duration = Duration::from_secs(6);
 /// For the read that decides its health. It asks up to three validators in turn.
 pub const LEDGER_HEALTH: Duration = Duration::from_secs(8);
 
+// The disk.
+
+/// Whoever waits for a write goes on without it after this long, since the disk may hang. A client that leaves waits
+/// twice, and hangs up after 3 s.
+pub const SLOW_DISK: Duration = Liveness::MIN_TIMEOUT;
+
 // Stopping.
 
 /// For sites to take the uploads that have ended, after a drain of this length. Any user can make a stop take

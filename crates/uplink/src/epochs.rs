@@ -81,11 +81,14 @@ impl Uplink {
         mut on_error: impl FnMut(&CallError),
     ) -> Followed {
         const TRIES_WHEN_OVERDUE: usize = 4;
+        /// A busy validator may have the row. But one that lies must not hold a relay up for ever.
+        const TRIES_WHILE_BUSY: usize = 64;
         /// An outage's length must not decide how late the payout is noticed.
         const LONGEST_PAUSE: Duration = Duration::from_millis(700);
         let mut backoff = Backoff::between(Duration::from_millis(100), LONGEST_PAUSE);
         let mut overdue_tries = 0;
-        while overdue_tries < TRIES_WHEN_OVERDUE {
+        let mut busy_tries = 0;
+        while overdue_tries < TRIES_WHEN_OVERDUE && busy_tries < TRIES_WHILE_BUSY {
             let is_overdue = self.latest().and_then(|tip| tip.settled) > Some(epoch);
             let error = match self.payout(epoch, relay).await {
                 Ok((Some(row), summary)) => return Followed::Row(row, summary),
@@ -94,10 +97,15 @@ impl Uplink {
             };
             backoff.pause().await;
             on_error(&error);
-            // A node that is cut off still hears of later epochs, from its users' proofs.
-            let was_answered = error != CallError::Unanswered(RpcError::Unreachable);
-            if is_overdue && (was_answered || self.account(relay.account()).await.is_ok()) {
-                overdue_tries += 1;
+            // A node that is cut off still hears of later epochs, from its users' proofs, and may reach validators
+            // that are cut off with it. Only a fresh answer shows that it has been asking a quorum's side.
+            let is_gone =
+                matches!(error, CallError::Unanswered(RpcError::Pruned | RpcError::NotFound));
+            if is_overdue && (is_gone || self.account(relay.account()).await.is_ok()) {
+                match error {
+                    CallError::Unanswered(RpcError::Busy) => busy_tries += 1,
+                    _ => overdue_tries += 1,
+                }
             }
         }
         Followed::Unavailable

@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use rand::seq::SliceRandom;
+use tokio::task::JoinHandle;
 use tokio::time::timeout;
 use tollgate_config::network_file::LocalNetwork;
 use tollgate_platform::files::FileError;
@@ -35,6 +36,8 @@ const SAMPLE: usize = 3;
 const SAMPLES_PER_POLL: u32 = 24;
 /// Nodes that hear of a new era ask who sits within this part of an epoch: 10 s.
 const ERA_SPREAD_PART: u64 = 60;
+/// A list whose save takes longer is used meanwhile, since the disk may hang.
+const SLOW_SAVE: Duration = Duration::from_secs(2);
 const FALLBACK_LIST: &str = "validators.toml";
 
 /// The network file as [`Uplink::following_warily`] reads it, with the eras that such a node has saved.
@@ -69,6 +72,10 @@ struct Follower {
     was_answered: bool,
     /// How many more samples may stand in for a poll.
     samples_left: u32,
+    /// Whether the list has changed since the last save began, or that save has failed.
+    is_unsaved: bool,
+    /// The save that is under way.
+    saving: Option<JoinHandle<Result<(), FileError>>>,
 }
 
 struct Answer {
@@ -176,6 +183,8 @@ impl Follower {
             has_list: false,
             was_answered: false,
             samples_left: 0,
+            is_unsaved: false,
+            saving: None,
         }
     }
 
@@ -240,12 +249,30 @@ impl Follower {
         // The saved epoch keeps a restarted node from taking a list that is older than its file.
         let is_first_list = !had_list && self.epoch > Epoch(0);
         // The saved height keeps a validator whose data is rolled back from voting below it.
-        if (after != before || is_first_list || self.height > height)
-            && let Err(error) = file.save_endpoints(self.epoch, self.height, &after)
-        {
-            tracing::warn!(%error, "the new validators' addresses were not saved");
-        }
+        self.is_unsaved |= after != before || is_first_list || self.height > height;
+        timeout(SLOW_SAVE, self.save(file)).await.ok();
         after != before
+    }
+
+    /// Saves the list if it has changed, off this thread and after any earlier save. It may be dropped halfway.
+    async fn save(&mut self, file: &LocalNetwork) {
+        self.finish_saving().await;
+        if std::mem::take(&mut self.is_unsaved) {
+            let file = file.clone();
+            let (epoch, height, endpoints) = (self.epoch, self.height, self.endpoints());
+            let save = move || file.save_endpoints(epoch, height, &endpoints);
+            self.saving = Some(tollgate_runtime::spawn_blocking(save));
+            self.finish_saving().await;
+        }
+    }
+
+    async fn finish_saving(&mut self) {
+        let Some(saving) = &mut self.saving else { return };
+        if let Ok(Err(error)) = saving.await {
+            tracing::warn!(%error, "the new validators' addresses were not saved");
+            self.is_unsaved = true;
+        }
+        self.saving = None;
     }
 
     /// Asks a few validators, and says whether they show a recent list that leaves nothing to ask the others.

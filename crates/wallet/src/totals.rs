@@ -3,6 +3,10 @@
 //! The record is saved only every few seconds, and also takes totals on the ledger's word. This file is written before
 //! each receipt leaves, in place and with no sync, so it outlives a kill though not a power cut. Relays and the ledger
 //! have the totals too, so a failure to read or write it stops nothing.
+//!
+//! A total is *in doubt* until the ledger has been seen to have it, or to take no more. Its checksum says which it is.
+
+mod hand_in;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
@@ -14,6 +18,8 @@ use tollgate_protocol::{ByteCount, ChannelId, Digest, codec};
 
 /// A channel, its total and their checksum.
 const SLOT_BYTES: usize = 32 + 8 + 8;
+const SIGNED: &str = "tollgate/signed-total/1";
+const SETTLED: &str = "tollgate/settled-total/1";
 
 #[derive(Default)]
 pub(crate) struct Totals {
@@ -21,6 +27,8 @@ pub(crate) struct Totals {
     /// Each channel's slot in the file, and its total.
     channels: BTreeMap<ChannelId, (usize, ByteCount)>,
     free_slots: BTreeSet<usize>,
+    /// The channels whose totals are not in doubt.
+    settled: BTreeSet<ChannelId>,
 }
 
 impl Totals {
@@ -33,7 +41,14 @@ impl Totals {
         let bytes = fs::read(Self::path(folder)).unwrap_or_default();
         for (slot, bytes) in bytes.chunks_exact(SLOT_BYTES).enumerate() {
             let freed = match codec::decode::<(_, _, [u8; 8])>(bytes, SLOT_BYTES) {
-                Ok((id, total, sum)) if sum == checksum(id, total) && total > totals.get(id) => {
+                Ok((id, total, sum))
+                    if total > totals.get(id)
+                        && [SIGNED, SETTLED]
+                            .iter()
+                            .any(|kind| sum == checksum(kind, id, total)) =>
+                {
+                    totals.settled.remove(&id);
+                    totals.settled.extend((sum == checksum(SETTLED, id, total)).then_some(id));
                     totals.channels.insert(id, (slot, total)).map(|(older, _)| older)
                 }
                 _ => Some(slot),
@@ -60,11 +75,25 @@ impl Totals {
         let known = self.channels.get(&id).map(|(slot, _)| *slot);
         let slot = known.or_else(|| self.free_slots.pop_first()).unwrap_or(self.channels.len());
         self.channels.insert(id, (slot, total));
-        self.write(slot, &codec::encode(&(id, total, checksum(id, total))));
+        self.settled.remove(&id);
+        self.write(slot, &codec::encode(&(id, total, checksum(SIGNED, id, total))));
+    }
+
+    fn is_in_doubt(&self, id: ChannelId) -> bool {
+        self.channels.contains_key(&id) && !self.settled.contains(&id)
+    }
+
+    /// Ends the doubt, unless more has been signed since.
+    fn settle(&mut self, id: ChannelId, total: ByteCount) {
+        if let Some(&(slot, _)) = self.channels.get(&id).filter(|(_, own)| *own == total) {
+            self.settled.insert(id);
+            self.write(slot, &codec::encode(&(id, total, checksum(SETTLED, id, total))));
+        }
     }
 
     /// Lets other channels have the slots of those that are not wanted.
     pub fn retain(&mut self, is_wanted: impl Fn(ChannelId) -> bool) {
+        self.settled.retain(|id| is_wanted(*id));
         let unwanted = self.channels.extract_if(.., |id, _| !is_wanted(*id));
         for slot in Vec::from_iter(unwanted.map(|(_, (slot, _))| slot)) {
             // After a declared loss, a new channel may get the same id.
@@ -82,8 +111,8 @@ impl Totals {
     }
 }
 
-fn checksum(id: ChannelId, total: ByteCount) -> [u8; 8] {
-    Digest::of("tollgate/signed-total/1", &(id, total)).prefix()
+fn checksum(kind: &'static str, id: ChannelId, total: ByteCount) -> [u8; 8] {
+    Digest::of(kind, &(id, total)).prefix()
 }
 
 #[cfg(test)]

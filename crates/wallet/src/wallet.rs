@@ -116,6 +116,7 @@ impl Wallet {
         driver.start();
         if driver.history.is_some() {
             driver.spawn(Box::pin(Self { driver: driver.clone(), running: None }.keep_following()));
+            driver.spawn(Box::pin(driver.clone().hand_in_receipts()));
         }
         Self { running: Some(Arc::new(driver.stop.clone().drop_guard())), driver }
     }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use parking_lot::Mutex;
 use tokio::time::Instant;
-use tollgate_protocol::{ChannelId, Contact, Digest, Rate};
+use tollgate_protocol::{ChannelId, Contact, Digest, IpPrefix, Rate};
 use tollgate_runtime::net::{self, TcpStream};
 use tollgate_transport::punch::{Forwarder, WindowPool};
 use tollgate_transport::{Denial, RelayConnection, SiteStream, Target, Transport, tls};
@@ -39,6 +39,9 @@ pub trait Dial: Send + Sync + 'static {
 
     /// The relay's exit rules have changed. Open streams that they forbid must end.
     fn set_rules(&self, _rules: &ExitConfig) {}
+
+    /// Validators see the relay here. Behind NAT that is its operator's router, which users must not reach.
+    fn set_public_address(&self, _ip_prefix: IpPrefix) {}
 
     /// Whether it takes UDP flows now.
     fn serves_udp(&self) -> bool {
@@ -226,6 +229,10 @@ impl Internet {
 
 #[async_trait]
 impl Dial for Internet {
+    fn set_public_address(&self, ip_prefix: IpPrefix) {
+        self.guard.set_public_address(ip_prefix);
+    }
+
     async fn dial(
         &self,
         client: PayingClient,

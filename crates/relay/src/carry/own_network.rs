@@ -4,18 +4,19 @@
 //! rely on a firewall that a connection from the relay would bypass.
 
 use std::net::{IpAddr, SocketAddr};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use ipnet::IpNet;
 use tokio::sync::Mutex;
 use tokio::time::Instant;
-use tollgate_platform::files::{self, FileError};
+use tollgate_platform::files;
 use tollgate_protocol::{IpPrefix, embedded_ipv4_or_same, is_public};
 use tollgate_runtime::net;
 use tollgate_transport::Denial;
 
+use crate::small_files::SmallFiles;
 use crate::{Config, ExitConfig, port};
 
 const FILE: &str = "public-address";
@@ -23,8 +24,8 @@ const FORMAT: u32 = 1;
 
 /// Records where validators see this relay: behind NAT, that is the router's public address. It is
 /// kept on disk because a relay that restarts serves users before any validator has answered.
-pub(crate) fn record_public_address(data: &Path, ip_prefix: IpPrefix) -> Result<(), FileError> {
-    files::save(&data.join(FILE), FORMAT, &ip_prefix)
+pub(crate) fn record_public_address(files: &SmallFiles, ip_prefix: IpPrefix) {
+    files.save(FILE, FORMAT, &ip_prefix);
 }
 
 /// What [`record_public_address`] last wrote.
@@ -55,6 +56,11 @@ impl AddressGuard {
 
     pub fn set_rules(&self, rules: &ExitConfig) {
         *self.rules.write() = Arc::new(rules.clone());
+    }
+
+    /// Replaces the public address that was on disk at the start.
+    pub fn set_public_address(&self, ip_prefix: IpPrefix) {
+        *self.own_network.public_address.lock() = Some(ip_prefix);
     }
 
     /// It gives `Busy` while it cannot tell which addresses are the operator's.
@@ -92,7 +98,7 @@ struct OwnNetwork {
 }
 
 impl OwnNetwork {
-    fn read(data: &Path) -> Option<Self> {
+    fn read(public_address: Option<IpPrefix>) -> Self {
         let mut prefixes = Vec::new();
         let mut links = Vec::new();
         for interface in netdev::get_interfaces() {
@@ -103,12 +109,8 @@ impl OwnNetwork {
                 prefixes.extend(gateway.ipv6.into_iter().map(|ip| IpNet::from(IpAddr::from(ip))));
             }
         }
-        match files::load::<IpPrefix>(&data.join(FILE), FORMAT) {
-            Ok(Some(ip_prefix)) => prefixes.push(ip_prefix.first_address().into()),
-            Err(error) if error.is_out_of_files() => return None,
-            Ok(None) | Err(_) => {}
-        }
-        Some(Self { prefixes, links })
+        prefixes.extend(public_address.map(|ip_prefix| IpNet::from(ip_prefix.first_address())));
+        Self { prefixes, links }
     }
 
     fn share_a_link(&self, one: IpAddr, other: IpAddr) -> bool {
@@ -129,7 +131,7 @@ impl OwnNetwork {
 /// Reads the [`OwnNetwork`] on demand, since addresses change while a relay runs.
 #[derive(Debug)]
 struct OwnNetworkCache {
-    data: PathBuf,
+    public_address: parking_lot::Mutex<Option<IpPrefix>>,
     last: Mutex<Option<(Instant, Arc<OwnNetwork>)>>,
 }
 
@@ -137,16 +139,16 @@ impl OwnNetworkCache {
     const MAX_AGE: Duration = Duration::from_secs(1);
 
     pub fn new(data: &Path) -> Self {
-        Self { data: data.to_owned(), last: Mutex::default() }
+        Self { public_address: recorded_public_address(data).into(), last: Mutex::default() }
     }
 
     /// `None` if the system lists no address at all, which means that it could not be asked.
     pub async fn get(&self) -> Option<Arc<OwnNetwork>> {
         let mut last = self.last.lock().await;
         if last.as_ref().is_none_or(|(read_at, _)| read_at.elapsed() > Self::MAX_AGE) {
-            let data = self.data.clone();
-            let own =
-                tollgate_runtime::spawn_blocking(move || OwnNetwork::read(&data)).await.ok()??;
+            let public_address = *self.public_address.lock();
+            let read = move || OwnNetwork::read(public_address);
+            let own = tollgate_runtime::spawn_blocking(read).await.ok()?;
             *last = Some((Instant::now(), Arc::new(own)));
         }
         let (_, own) = last.as_ref()?;
@@ -178,7 +180,12 @@ mod tests {
     #[tokio::test]
     async fn the_routers_public_address_is_known_after_a_restart() {
         let data = tempfile::tempdir().unwrap();
-        record_public_address(data.path(), IpPrefix::of([81, 2, 3, 4].into())).unwrap();
+        let files = SmallFiles::new(data.path());
+        record_public_address(&files, IpPrefix::of([81, 2, 3, 4].into()));
+        tokio::spawn(files.keep_saved());
+        while recorded_public_address(data.path()).is_none() {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
         let own = OwnNetworkCache::new(data.path()).get().await.unwrap();
         assert!(contains(&own, "81.2.3.4") && !contains(&own, "81.2.3.5"));
     }

@@ -3,7 +3,6 @@
 //! Invitations and saved contacts still name them, and one may only have been rebooting. So the relay goes on
 //! standing by at each, whenever it is there.
 
-use tollgate_platform::files;
 use tollgate_protocol::IpPrefix;
 
 use super::holder::Holder;
@@ -19,8 +18,7 @@ impl FormerWays {
 
     /// Those of the last run.
     pub fn restore(relay: &Host) -> Self {
-        let saved = files::load(&relay.config.data.join(Self::FILE), Self::FORMAT);
-        let ways: Vec<Way> = saved.ok().flatten().unwrap_or_default();
+        let ways: Vec<Way> = relay.files.load(Self::FILE, Self::FORMAT).unwrap_or_default();
         Self(ways.into_iter().map(|way| (way, Holder::start(relay, way, None))).collect())
     }
 
@@ -36,11 +34,8 @@ impl FormerWays {
         });
         self.0.drain(..self.0.len().saturating_sub(Self::KEPT));
         let ways = self.ways();
-        if ways != before
-            && let Err(error) =
-                files::save(&relay.config.data.join(Self::FILE), Self::FORMAT, &ways)
-        {
-            tracing::warn!(%error, "the relay's former rendezvous were not saved");
+        if ways != before {
+            relay.files.save(Self::FILE, Self::FORMAT, &ways);
         }
     }
 

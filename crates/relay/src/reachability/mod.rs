@@ -25,7 +25,6 @@ pub(crate) use mapping::PortMapper;
 use serde::{Deserialize, Serialize};
 pub(crate) use standby::CheckLimit;
 use tokio::time::{Instant, timeout};
-use tollgate_platform::files;
 use tollgate_protocol::rpc::Request;
 use tollgate_protocol::{
     Contact, FindRendezvous, IpPrefix, Rendezvous, SecretKey, Sighting, Signed, Timestamp, codec,
@@ -38,6 +37,7 @@ use tollgate_uplink::Uplink;
 use crate::carry::Server;
 use crate::identity::RotatingIdentity;
 use crate::registration_error::RegistrationError;
+use crate::small_files::SmallFiles;
 use crate::timers;
 use crate::{Config, port};
 
@@ -163,7 +163,7 @@ pub(crate) fn last_prefix(config: &Config) -> IpPrefix {
 
 /// How users reached the relay when it last ran, or do now.
 pub fn last_contact(config: &Config, key: &SecretKey) -> Option<Contact> {
-    let Way { address, via, .. } = Way::load(config)?;
+    let Way { address, via, .. } = Way::load(&SmallFiles::new(&config.data))?;
     let identity = RotatingIdentity::new(key, config, last_prefix(config));
     Some(Contact { via, ..identity.info().contact(key.id(), address) })
 }
@@ -178,11 +178,12 @@ pub(crate) struct Host {
     pub server: Arc<Server>,
     pub checks: Arc<CheckLimit>,
     pub mapper: Arc<PortMapper>,
+    pub files: SmallFiles,
 }
 
 /// The mapper of a relay that listens on this port. It asks first for the outside port of the last run.
 pub(crate) fn port_mapper(config: &Arc<Config>, key: &SecretKey, port: u16) -> Arc<PortMapper> {
-    let saved = Way::load(config).filter(|way| way.is_mapped_to(port));
+    let saved = Way::load(&SmallFiles::new(&config.data)).filter(|way| way.is_mapped_to(port));
     let saved_port = saved.map(|way| way.address.port());
     Arc::new(PortMapper::new(config.clone(), key.clone(), port, saved_port))
 }
@@ -201,8 +202,8 @@ impl Way {
     const FILE: &str = "ingress";
     const FORMAT: u32 = 2;
 
-    fn load(config: &Config) -> Option<Self> {
-        files::load(&config.data.join(Self::FILE), Self::FORMAT).ok()?
+    fn load(files: &SmallFiles) -> Option<Self> {
+        files.load(Self::FILE, Self::FORMAT)
     }
 
     fn is_mapped_to(&self, port: u16) -> bool {
@@ -252,7 +253,7 @@ impl Ingress {
     /// Opens the mapped port or the rendezvous of the last run again, without asking the ledger.
     pub fn restore(relay: &Host, listening: SocketAddr) -> Option<Self> {
         let config = &relay.config;
-        let way = Way::load(config)?;
+        let way = Way::load(&relay.files)?;
         let fits = IpPrefix::of(way.address.ip()) == last_prefix(config)
             && (way.via.is_some() || way.is_mapped_to(listening.port()));
         let holder = fits.then(|| Holder::start(relay, way, None))?;
@@ -291,7 +292,7 @@ impl Ingress {
         let helpers = helpers(relay, ip_prefix).await;
         let address = match known {
             Some(address) => address,
-            None => match outside_ip(config, &helpers, ip_prefix).await {
+            None => match outside_ip(relay, &helpers, ip_prefix).await {
                 Some(outside) => SocketAddr::new(outside, port),
                 None => {
                     let mapped = relay.mapper.map(ip_prefix).await;
@@ -303,7 +304,7 @@ impl Ingress {
             IpPrefix::of(old.way.address.ip()) == ip_prefix
                 && old.way.via.is_some_and(|via| is_in_family(via.address, ip_prefix))
         });
-        let was_direct = Way::load(config)
+        let was_direct = Way::load(&relay.files)
             .is_some_and(|way| way.reachability == Reachability::Direct && way.address == address);
         // With nobody to ask, a port that ought to be open is taken to be. A guess is not.
         let ought_to_be = (known.is_some() || was_direct) && punched.is_none();
@@ -393,10 +394,8 @@ impl Ingress {
     }
 
     /// Keeps it for the next start.
-    pub fn save(&self, config: &Config) {
-        if let Err(error) = files::save(&config.data.join(Way::FILE), Way::FORMAT, &self.way) {
-            tracing::warn!(%error, "the way to the relay was not saved");
-        }
+    pub fn save(&self, files: &SmallFiles) {
+        files.save(Way::FILE, Way::FORMAT, &self.way);
     }
 
     /// How long a punched way is kept before all are tried again.
@@ -448,7 +447,7 @@ fn own_address(config: &Config, listening: SocketAddr, ip_prefix: IpPrefix) -> O
 /// The address that a NAT gives this machine. Validators tell only the prefix of an IPv6 address, so that is
 /// the one there that most helpers see, or else the last that they saw.
 async fn outside_ip(
-    config: &Config,
+    Host { config, files, .. }: &Host,
     helpers: &[Rendezvous],
     ip_prefix: IpPrefix,
 ) -> Option<IpAddr> {
@@ -462,7 +461,7 @@ async fn outside_ip(
     let most_seen = seen.iter().max_by_key(|&ip| seen.iter().filter(|&other| other == ip).count());
     // Earlier releases saved the first address as a guess.
     let last =
-        || Some(Way::load(config)?.address.ip()).filter(|ip| is_in_prefix(ip) && *ip != first);
+        || Some(Way::load(files)?.address.ip()).filter(|ip| is_in_prefix(ip) && *ip != first);
     most_seen.copied().or_else(last)
 }
 

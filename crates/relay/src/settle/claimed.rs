@@ -19,6 +19,8 @@ use super::claims::submit_claims;
 
 const FORMAT: u32 = 1;
 const LOOK_EVERY: Duration = Duration::from_secs(1);
+/// Between tries at a file that cannot be read.
+const LONGEST_PAUSE: Duration = Duration::from_secs(60);
 /// A restart from a backup opens claim windows again, so receipts outlast theirs by this many epochs. That is 90 days
 /// at the default length.
 const OLDEST_BACKUP_EPOCHS: u64 = 90 * 144;
@@ -58,33 +60,44 @@ impl Claimed {
     /// Claims them again whenever the ledger may have lost some. A receipt that it still has changes nothing.
     pub async fn claim_after_losses(self, key: SecretKey, uplink: Uplink) {
         let mut made_good = 0;
+        // What is still to be read for those losses: these files, or else all that are near.
+        let mut unread = Some(Vec::new());
+        let mut backoff = Backoff::between(LOOK_EVERY, LONGEST_PAUSE);
         loop {
             sleep(LOOK_EVERY).await;
             let losses = uplink.possible_losses();
-            if losses == made_good {
+            if std::mem::replace(&mut made_good, losses) != losses {
+                unread = None;
+                backoff = Backoff::between(LOOK_EVERY, LONGEST_PAUSE);
+            }
+            if unread.as_ref().is_some_and(Vec::is_empty) {
                 continue;
             }
             let Some(Checkpoint { epoch, .. }) = uplink.latest() else { continue };
             let this = self.clone();
-            let read = move || this.claimable_in(epoch);
-            let Ok(Ok(receipts)) = tollgate_runtime::spawn_blocking(read).await else {
-                continue;
+            let paths = unread.clone();
+            let read = move || paths.map_or_else(|| this.files_near(epoch), Ok).map(read_all);
+            let Ok(read) = tollgate_runtime::spawn_blocking(read).await else { continue };
+            let failures = match read {
+                Ok((receipts, failures)) => {
+                    claim_all(&key, &uplink, &receipts).await;
+                    unread = Some(failures.iter().map(|failure| failure.path.clone()).collect());
+                    failures
+                }
+                Err(failure) => vec![failure],
             };
-            let mut refused = 0;
-            for batch in receipts.chunks(Transaction::MAX_ITEMS) {
-                refused += claim(&key, &uplink, batch).await;
+            if let Some(failure) = failures.first() {
+                tracing::warn!("{failure}; its old receipts will be claimed once it can be read");
+                backoff.pause().await;
             }
-            tracing::info!(receipts = receipts.len(), refused, "old receipts were claimed again");
-            made_good = losses;
         }
     }
 
-    /// Those whose channels a ledger in this epoch may have. Later files are from epochs that a loss has undone.
-    fn claimable_in(&self, epoch: Epoch) -> Result<Vec<Receipt>, FileError> {
+    /// Those with channels that a ledger in this epoch may have. Later files are from epochs that a loss has undone.
+    fn files_near(&self, epoch: Epoch) -> Result<Vec<PathBuf>, FileError> {
         let near =
             self.files()?.filter(|(saved, _)| saved.0.abs_diff(epoch.0) <= self.window_epochs);
-        let files: Result<Vec<_>, _> = near.map(|(_, path)| read(&path)).collect();
-        Ok(highest(files?.into_iter().flatten()))
+        Ok(near.map(|(_, path)| path).collect())
     }
 
     fn files(&self) -> Result<impl Iterator<Item = (Epoch, PathBuf)>, FileError> {
@@ -96,6 +109,21 @@ impl Claimed {
             Some((Epoch(entry.file_name().to_str()?.parse().ok()?), entry.path()))
         }))
     }
+}
+
+/// The highest receipts in the files that can be read, and what is wrong with the others.
+fn read_all(paths: Vec<PathBuf>) -> (Vec<Receipt>, Vec<FileError>) {
+    let mut failures = Vec::new();
+    let files = paths.iter().filter_map(|path| read(path).map_err(|it| failures.push(it)).ok());
+    (highest(files.flatten()), failures)
+}
+
+async fn claim_all(key: &SecretKey, uplink: &Uplink, receipts: &[Receipt]) {
+    let mut refused = 0;
+    for batch in receipts.chunks(Transaction::MAX_ITEMS) {
+        refused += claim(key, uplink, batch).await;
+    }
+    tracing::info!(receipts = receipts.len(), refused, "old receipts were claimed again");
 }
 
 /// Returns how many the ledger refused, because their channels are closed or were lost.
@@ -136,6 +164,12 @@ mod tests {
     use tollgate_protocol::{ByteCount, NetworkId};
 
     use super::*;
+
+    impl Claimed {
+        fn claimable_in(&self, epoch: Epoch) -> Result<Vec<Receipt>, FileError> {
+            Ok(read_all(self.files_near(epoch)?).0)
+        }
+    }
 
     #[test]
     fn a_folder_that_cannot_be_listed_does_not_pass_for_an_empty_one() {

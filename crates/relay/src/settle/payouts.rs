@@ -54,7 +54,7 @@ impl PayoutPolling {
 }
 
 /// How many rows a relay that was away reads, to show them. Its sums need none once it has the ledger's totals.
-const MAX_MISSED_EPOCHS: u64 = 144;
+pub(super) const MAX_MISSED_EPOCHS: u64 = 144;
 
 /// Follows a relay's payouts.
 pub(crate) struct Payouts {
@@ -75,7 +75,11 @@ impl Payouts {
         self.update_limits();
         self.forget_undone_rows().await;
         let missed_row = Notify::new();
-        tokio::join!(self.follow_rows(&missed_row), self.follow_totals(&missed_row));
+        tokio::join!(
+            self.follow_rows(&missed_row),
+            self.follow_totals(&missed_row),
+            self.fetch_missed_rows()
+        );
     }
 
     async fn follow_rows(&self, missed_row: &Notify) {

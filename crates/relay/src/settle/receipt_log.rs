@@ -32,8 +32,9 @@ struct Header {
 
 /// What a log holds.
 pub(super) struct Content {
-    pub owner: Owner,
-    /// Of the write that made the snapshot.
+    /// Unknown if the header is damaged.
+    pub owner: Option<Owner>,
+    /// Of the write that made the snapshot, or 0 if that is unknown too.
     pub serial: u64,
     /// Oldest first, each with the serial of its write.
     pub records: Vec<(u64, Unsaved)>,
@@ -64,7 +65,7 @@ impl ReceiptLog {
         Self { path, unsynced: None, state: State::Unknown }
     }
 
-    /// Reads the file, if it is there and begins as a log does.
+    /// Reads the file, if it is there and has a log's header or any of its records.
     pub fn read(path: &Path) -> Result<Option<Content>, FileError> {
         let bytes = match std::fs::read(path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
@@ -73,8 +74,8 @@ impl ReceiptLog {
         let Some((first, records)) = bytes.as_chunks::<RECORD_BYTES>().0.split_first() else {
             return Ok(None);
         };
-        let Some(header) = decode::<Header>(first) else { return Ok(None) };
-        if header.format != FORMAT {
+        let header = decode::<Header>(first);
+        if let Some(header) = header.as_ref().filter(|header| header.format != FORMAT) {
             let problem = Problem::Format { found: header.format, expected: FORMAT };
             return Err(FileError::at(path)(problem));
         }
@@ -82,9 +83,14 @@ impl ReceiptLog {
         let carried = records.last().map(|(_, carried, _)| *carried).unwrap_or_default();
         let records: Vec<_> =
             records.into_iter().map(|(serial, _, claim)| (serial, claim)).collect();
+        let Some(header) = header else {
+            let content = Content { owner: None, serial: 0, records, carried, is_whole: false };
+            return Ok(Some(content).filter(|content| !content.records.is_empty()));
+        };
         let in_snapshot = records.iter().filter(|(serial, _)| *serial == header.serial).count();
         let is_whole = in_snapshot as u64 == header.snapshot_records;
-        Ok(Some(Content { owner: header.owner, serial: header.serial, records, carried, is_whole }))
+        let owner = Some(header.owner);
+        Ok(Some(Content { owner, serial: header.serial, records, carried, is_whole }))
     }
 
     pub fn can_append(&self) -> bool {

@@ -66,7 +66,15 @@ impl Settled {
 
     /// The same with the ledger's totals, unless those are older, or cannot be told from its own yet. `read` has the rows that the relay has kept.
     pub fn with_totals(self, record: &RelayRecord, read: &VecDeque<EpochRecord>) -> Option<Self> {
-        let before = match (self.current, record.totals) {
+        // The ledger has dropped the totals of these epochs, or kept none. Only their rows tell what they paid.
+        let ledgers_first = record.totals.map_or(record.unsettled, |ledger| ledger.since);
+        let uncounted = self.next.unwrap_or(ledgers_first)..ledgers_first;
+        if !uncounted.is_empty() && !has_read_to(read, uncounted.end) {
+            return None;
+        }
+        let rows = read.iter().filter(|record| uncounted.contains(&record.epoch));
+        let own = self.current.into_iter().chain(rows.filter_map(totals_of));
+        let before = match (own.reduce(RelayTotals::followed_by), record.totals) {
             (Some(own), Some(ledger)) if own.since < ledger.since => {
                 without(own, self.overlap(ledger, record.unsettled, read)?)
             }
@@ -104,14 +112,19 @@ impl Settled {
         {
             return Some(sum(ledger.since..next));
         }
-        let has_read_all = read.back().is_some_and(|newest| newest.epoch.next() >= unsettled);
-        (has_read_all || next >= unsettled).then(|| without(ledger, sum(next..unsettled)))
+        (has_read_to(read, unsettled) || next >= unsettled)
+            .then(|| without(ledger, sum(next..unsettled)))
     }
 
     fn traced(&self) -> ByteCount {
         let totals = self.totals();
         totals.probe_bytes + totals.paid_bytes + totals.held_bytes + totals.burned_bytes
     }
+}
+
+/// Whether the relay has read, or passed over, every row before this epoch's.
+fn has_read_to(read: &VecDeque<EpochRecord>, end: Epoch) -> bool {
+    read.back().is_some_and(|newest| newest.epoch.next() >= end)
 }
 
 fn totals_of(record: &EpochRecord) -> Option<RelayTotals> {
@@ -162,14 +175,34 @@ mod tests {
     fn own_sums_and_the_ledgers_count_each_epoch_once_wherever_the_ledgers_begin() {
         let own =
             Settled::own(RelayTotals { since: Epoch(0), ..sum(2..6).unwrap() }, Some(Epoch(5)));
-        let read = VecDeque::from_iter((2..6).map(record));
+        let read = VecDeque::from_iter((2..8).map(record));
         for since in 0..=8 {
-            let expected = sum(2..6).unwrap().paid_bytes.0 | sum(since..9).unwrap().paid_bytes.0;
+            let expected = sum(since.min(2)..9).unwrap().paid_bytes.0;
             let settled = own.with_totals(&ledger(since..8), &read).unwrap();
             let settled = settled.with_row(&record(8)).unwrap();
             assert_eq!(settled.totals().paid_bytes.0, expected, "since {since}");
             let again = settled.with_totals(&ledger(since..9), &VecDeque::new()).unwrap();
             assert_eq!(again.totals(), settled.totals());
+        }
+    }
+
+    #[test]
+    fn pay_that_came_after_a_relay_had_left_is_counted_though_the_ledger_has_dropped_its_totals() {
+        let was_paid = Settled::own(sum(0..3).unwrap(), Some(Epoch(2)));
+        let was_never_paid = Settled { next: Some(Epoch(3)), ..Settled::default() };
+        for (own, first) in [(was_paid, 0), (was_never_paid, 3)] {
+            // Its totals are gone, or have begun anew.
+            for since in [8, 6] {
+                let mut own = own;
+                let mut read = VecDeque::from_iter((first..3).map(record));
+                for epoch in 3..8 {
+                    own = own.with_totals(&ledger(since..8), &read).unwrap_or(own);
+                    own = own.with_row(&record(epoch)).unwrap_or(own);
+                    read.push_back(record(epoch));
+                }
+                let paid = own.with_totals(&ledger(since..8), &read).unwrap().totals().paid_bytes;
+                assert_eq!(paid, sum(first..8).unwrap().paid_bytes, "from {first}, since {since}");
+            }
         }
     }
 

@@ -21,7 +21,7 @@ use super::accounts::Carried;
 use super::claimed::{Claimed, highest};
 use super::format1::OldAccounts;
 use super::receipt_log::{Content, ReceiptLog};
-use super::{Accounts, Unsaved};
+use super::{Accounts, Unsaved, reserve};
 
 const FORMAT: u32 = 8;
 const ACCOUNTS_FORMAT: u32 = 9;
@@ -129,6 +129,17 @@ impl Store {
         Ok((store, unsaved, archive))
     }
 
+    /// Sets room aside on the disk for a last write of the log. It blocks.
+    pub fn hold_reserve(&self) -> Result<(), FileError> {
+        reserve::hold(&self.folder)
+    }
+
+    /// Gives that room up.
+    pub async fn free_reserve(&self) {
+        let store = self.clone();
+        tollgate_runtime::spawn_blocking(move || reserve::free(&store.folder)).await.ok();
+    }
+
     /// False until the log has been compacted in this run, and after a write that failed.
     pub fn can_append(&self) -> bool {
         self.log.lock().can_append()
@@ -171,14 +182,14 @@ impl Store {
 
     fn load_log(&self) -> Result<Option<Content>, FileError> {
         if let Some(log) = ReceiptLog::read(&self.folder.join("receipts"))? {
-            self.check_owner(log.owner)?;
+            log.owner.map_or(Ok(()), |owner| self.check_owner(owner))?;
             return Ok(Some(log));
         }
         let snapshot = self.load::<Receipts>("receipts")?;
         Ok(snapshot.map(|(serial, unsaved)| {
             let records = unsaved.into_iter().map(|claim| (serial, claim)).collect();
             Content {
-                owner: self.owner,
+                owner: Some(self.owner),
                 serial,
                 records,
                 carried: Carried::default(),
@@ -299,6 +310,24 @@ mod tests {
             assert_eq!(open(folder.path()).1, [10, 20]);
         }
         assert!(!open(folder.path()).0.can_append(), "a record would follow half of another");
+    }
+
+    #[tokio::test]
+    async fn a_garbled_header_hides_no_record() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("receipts");
+        let (mut store, _) = open(folder.path());
+        store.save(archive(&[claim(1, 10), claim(2, 20)]), Carried::default()).await.unwrap();
+        store.save(append(claim(1, 30)), Carried::default()).await.unwrap();
+        store.save(append(claim(3, 40)), Carried::default()).await.unwrap();
+        drop(store);
+        let whole = fs::read(&path).unwrap();
+        for place in 0..whole.len() / 5 {
+            let mut garbled = whole.clone();
+            garbled[place] ^= 1;
+            fs::write(&path, garbled).unwrap();
+            assert_eq!(open(folder.path()).1, [20, 30, 40], "byte {place}");
+        }
     }
 
     #[tokio::test]

@@ -7,6 +7,7 @@ mod backoff;
 mod carrying;
 mod datagrams;
 mod dead_sites;
+mod disks;
 mod first_hops;
 mod floods;
 mod network_restarts;

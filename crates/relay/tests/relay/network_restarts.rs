@@ -15,7 +15,7 @@ use tollgate_uplink::Route;
 use crate::world::*;
 
 /// Runs a relay that keeps the log's head, as the program does, for as long as `work` takes.
-async fn run<T>(world: &World, work: impl AsyncFnOnce(&Relay) -> T) -> T {
+pub async fn run<T>(world: &World, work: impl AsyncFnOnce(&Relay) -> T) -> T {
     let relay = world.relay().await;
     let head = world.config(0).data.join("head");
     let outcome = tokio::select! {

@@ -554,13 +554,55 @@ async fn a_relay_slows_down_before_its_quota_ends_with_pay_held() {
 
 #[simulated]
 async fn a_relay_that_is_cut_off_and_hears_of_later_epochs_from_a_user_skips_no_row() {
+    assert_no_row_is_skipped(RpcError::Unreachable).await;
+}
+
+#[simulated]
+async fn a_relay_that_is_cut_off_together_with_a_validator_skips_no_row() {
+    for answer in [RpcError::NotYet, RpcError::CatchingUp, RpcError::Busy] {
+        assert_no_row_is_skipped(answer).await;
+    }
+}
+
+#[simulated]
+async fn rows_that_no_validator_could_show_are_fetched_once_one_can() {
+    /// It is fetching the first epochs but one, while the flag is set.
+    struct Fetching(Arc<Chain>, AtomicBool);
+    #[async_trait]
+    impl Route for Fetching {
+        async fn exchange(&self, request: Bytes) -> Result<Bytes, RpcError> {
+            match rpc::decode_request(&request).unwrap() {
+                Request::Payout(Epoch(1..5), _) if self.1.load(Relaxed) => {
+                    Err(RpcError::CatchingUp)
+                }
+                _ => self.0.exchange(request).await,
+            }
+        }
+    }
+
+    let world = World::with(Params::for_epoch_ms(20_000)).await;
+    let validator = Arc::new(Fetching(world.chain.clone(), true.into()));
+    let config = world.config(0);
+    let relay = world.start_behind(validator.clone(), 0, config, RelayHooks::default()).await;
+    relay.listed().await;
+    world.chain.run_until(|checkpoint| checkpoint.settled >= Some(Epoch(0)));
+    until("the first row", || relay.overview().latest).await;
+    world.chain.run_until(|checkpoint| checkpoint.settled >= Some(Epoch(8)));
+    until("the last row", || relay.overview().latest.filter(|it| it.epoch == Epoch(8))).await;
+    validator.1.store(false, Relaxed);
+    sleep(Duration::from_secs(60)).await;
+    assert_eq!(Vec::from_iter(relay.epochs().iter().map(|it| it.epoch.0)), Vec::from_iter(0..=8));
+}
+
+/// The validator gives this `answer` while the two are cut off.
+async fn assert_no_row_is_skipped(answer: RpcError) {
     let world = World::with(Params::for_epoch_ms(20_000)).await;
     let (tell, read) = tokio::sync::watch::channel(Vec::new());
     let on_paid: tollgate_relay::PayoutObserver =
         Arc::new(move |settled| tell.send_modify(|epochs| epochs.push(settled.summary.epoch.0)));
     let hooks = RelayHooks { on_paid: Some(on_paid), ..RelayHooks::default() };
     let is_cut = Arc::new(AtomicBool::new(false));
-    let validator = Arc::new(Severable(world.chain.clone(), is_cut.clone()));
+    let validator = Arc::new(Severable(world.chain.clone(), is_cut.clone(), answer));
     let relay = world.start_behind(validator, 0, world.config(0), hooks).await;
     relay.listed().await;
     tokio::time::sleep(Duration::from_secs(2)).await;
@@ -573,14 +615,14 @@ async fn a_relay_that_is_cut_off_and_hears_of_later_epochs_from_a_user_skips_no_
     assert_eq!(*read.borrow(), [0, 1, 2, 3, 4, 5, 6]);
 }
 
-/// A validator that is out of reach while the flag is set.
-struct Severable(Arc<Chain>, Arc<AtomicBool>);
+/// A validator that gives only this error while the flag is set.
+struct Severable(Arc<Chain>, Arc<AtomicBool>, RpcError);
 
 #[async_trait]
 impl Route for Severable {
     async fn exchange(&self, request: Bytes) -> Result<Bytes, RpcError> {
         if self.1.load(Relaxed) {
-            return Err(RpcError::Unreachable);
+            return Err(self.2.clone());
         }
         self.0.exchange(request).await
     }

@@ -29,6 +29,9 @@ use crate::wire::{Attach, Binding, Ending, FromRelay, Highest, MAX_CHANNELS, Rej
 /// About 20 MB. Beyond it, idle channels are forgotten, and looked up again if they return.
 pub(super) const MAX_KNOWN_CHANNELS: usize = 50_000;
 
+/// A wallet hands in what the ledger lacks within this many epochs of its last receipt, if the channel is about to expire.
+const HAND_IN_EPOCHS: u64 = 4;
+
 /// A channel whose proof, key and receipt have been checked.
 #[derive(Clone, Debug)]
 pub struct Credentials {
@@ -99,6 +102,8 @@ pub(super) struct Channel {
     /// When it was first seen to have expired. From then on it is kept only until its holder has paid up.
     pub expired_in: Option<Epoch>,
     receipt: Option<Receipt>,
+    /// It came from the disk, which may be old or lack a crash's last receipts, and its client has not been back.
+    pub may_lack_receipt: bool,
     /// The ledger's proof, if that is the only evidence of the total.
     proof: Option<Box<Proof>>,
     /// Nothing can have happened to it that this record lacks.
@@ -119,6 +124,7 @@ impl Channel {
             renewal_shown_by: None,
             expired_in: None,
             receipt: stored.receipt,
+            may_lack_receipt: false,
             proof: None,
             is_confirmed: false,
             saved: ByteCount::ZERO,
@@ -302,12 +308,22 @@ impl Sessions {
     /// Closes and forgets the channels that have expired by this epoch. One that is in use is first
     /// revoked, so that its streams can go on with another. Its holder has `grace` epochs from then to
     /// yield it, however late a relay that was cut off learns of the expiry.
+    ///
+    /// Closing is final, so one whose last receipts may be lost stays until its wallet has had time to hand them in.
     pub fn expire(&mut self, epoch: Epoch, grace: u64, time: LedgerTime) {
+        // Until the ledger has answered, the epoch may be that of an old disk.
+        if self.horizon.is_some() {
+            self.closes_restored_from.get_or_insert(epoch.plus(HAND_IN_EPOCHS));
+        }
+        let awaits_wallets = self.closes_restored_from.is_none_or(|from| epoch < from);
         let all = self.channels.values().map(|channel| channel.account.terms);
         for terms in all.filter(|terms| terms.expires <= epoch).collect::<Vec<_>>() {
             let channel = self.channel(terms);
             let revoked_in = *channel.expired_in.get_or_insert(epoch);
             let was_closed = channel.is_closed;
+            if awaits_wallets && channel.may_lack_receipt && !was_closed {
+                continue;
+            }
             if channel.lease.holder().is_some() && epoch < revoked_in.plus(grace.max(1)) {
                 self.revoke(terms.id, true);
                 self.wake_queue(terms.id);
@@ -367,6 +383,7 @@ impl Sessions {
         let channel = self.channel(state.terms);
         channel.raise_deposit(state.terms.deposit);
         channel.is_confirmed = !is_in_doubt;
+        channel.may_lack_receipt = false;
         channel.is_closed |= state.closed;
         channel.account.raise(state.saved);
         channel.note_saved(state.saved, checkpoint.settled);

@@ -468,6 +468,21 @@ fn a_client_that_does_not_yield_an_expired_channel_has_no_credit_and_is_ended_in
 }
 
 #[test]
+fn a_channel_from_the_disk_is_not_closed_until_its_wallet_has_had_time_to_hand_in_lost_receipts() {
+    let mut pair = Pair::new();
+    let channel = pair.attach(1 << 20).id();
+    let mut restarted = relay(pair.relay.stored());
+    // An old disk's epoch.
+    restarted.expire(Epoch(1), 2, TIME);
+    restarted.handle_height(7);
+    let closed_in = (8..20).find(|&epoch| {
+        restarted.expire(Epoch(epoch), 2, TIME);
+        restarted.claims.get(channel).is_some_and(|unsaved| unsaved.close)
+    });
+    assert_eq!(closed_in, Some(12));
+}
+
+#[test]
 fn a_relay_that_learns_late_of_an_expiry_still_gives_the_holder_its_grace() {
     let mut pair = Pair::new();
     let channel = pair.attach(1 << 20).id();

@@ -269,6 +269,11 @@ impl Link {
         });
     }
 
+    /// Whether either end has [said](Self::say_last) that it is about to hang up.
+    pub fn is_ending(&self) -> bool {
+        self.0.state.lock().is_ending
+    }
+
     /// Whether it has no ordered lane.
     pub fn is_broken(&self) -> bool {
         self.0.state.lock().lanes.is_empty()
