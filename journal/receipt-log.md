@@ -9,7 +9,7 @@ and appends it on a blocking thread. The first write after a quiet spell goes at
 The statement counts a receipt once it is synced, or the ledger has it. The log is compacted whenever `channels` is written: after acknowledgements, and each minute in which there was news.
 
 Records have one size and a checksum each, so a damaged one hides no other. With length prefixes it would hide all that follow.
-A run compacts before it first appends, so nothing follows a torn tail. A failed write stops the relay, which first claims what it has.
+A run compacts before it first appends, so nothing follows a torn tail. A failed write [halts the relay](bugs/bug-record2-1-full-disk-relay-works-unpaid.md), which first claims what it has.
 
 **Choosing the pauses.** A small C program made each design's system calls and thread wake-ups, on ext4 in a busy virtual machine.
 It is a model: it leaves out encoding and hashing, and the relay itself was not timed. The figures are µs of CPU for each receipt in 3 runs, pacing included.
@@ -28,7 +28,7 @@ The chosen pauses are the shortest tried that cost no more than before.
 
 **What it costs.** A kill can lose the last 50 ms of receipts, or those that came during a slow write, where a99c1319 lost none.
 A power cut can lose 500 ms, where it lost a second. Either matters only if those users never return, and the statement has not shown them.
-Meanwhile it lists their bytes as in flight.
+Meanwhile it lists their bytes as in flight. Wallets now [hand those in](handing-in.md).
 
 **Testing a power cut.** The simulation now notes each file's length at every sync, and a cut drops the rest.
 The old test emptied a file by name, and would have passed once that name was out of use.
