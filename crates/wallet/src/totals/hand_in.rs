@@ -49,7 +49,10 @@ impl Usage {
 impl Driver {
     /// Runs for ever.
     pub(crate) async fn hand_in_receipts(self: Arc<Self>) {
-        let epoch = Duration::from_millis(self.ways.anonymous.network().params().epoch_ms);
+        let params = self.ways.anonymous.network().params();
+        let epoch = Duration::from_millis(params.epoch_ms);
+        // A question that came before the last epoch had settled would have to be asked again.
+        let settling = Duration::from_millis(params.grace_ms.saturating_mul(2)).min(epoch / 4);
         let mut usages = BTreeMap::<ChannelId, Usage>::new();
         loop {
             sleep(epoch / 4).await;
@@ -77,7 +80,7 @@ impl Driver {
             }
             usages = current;
             let visit = async |channels: &Vec<Channel>| {
-                sleep(epoch.mul_f32(tollgate_runtime::random_range(0.0..0.5))).await;
+                sleep(tollgate_runtime::random_range(settling..=epoch / 2)).await;
                 let settled = self.hand_in(channels, &usages).await;
                 settled.inspect_err(|error| tracing::debug!("no receipt was handed in: {error}"))
             };
