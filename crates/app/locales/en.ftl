@@ -3,6 +3,7 @@ connected = Connected
 not-connected = Not connected
 not-joined = Not joined yet
 not-running = The program is not running
+replaced = Out of date: a new start, or another program, has this address
 copy = Copy
 copied = Copied
 back = Back

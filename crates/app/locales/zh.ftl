@@ -5,6 +5,7 @@ connected = 已连接
 not-connected = 未连接
 not-joined = 尚未加入
 not-running = 程序未运行
+replaced = 页面已过期：此地址现由新启动的实例或其他程序占用
 copy = 复制
 copied = 已复制
 back = 返回

@@ -261,7 +261,8 @@ impl Client {
         }
         // Saved relays are the sign that it has joined, after which its page asks for no invitation.
         tasks.serve(access.clone().keep_saved(paths.clone()));
-        tasks.serve(access.detours.clone().keep_listed(access.uplink().clone()));
+        tasks
+            .serve(access.detours.clone().keep_listed(access.uplink().clone(), paths.rest.clone()));
         if config.hops != Hops::One {
             tasks.serve(complaints);
         }
@@ -383,12 +384,18 @@ impl Client {
         self.dialer.paths.handle_attention();
     }
 
-    /// Whether its [status](Self::status) would be ready. This does not wake it.
+    /// Ends a rest, and gives its paths a moment to come back or fail, so that its [status](Self::status) is of now.
+    pub async fn check_paths(&self) {
+        tokio::time::timeout(crate::timers::CHECK_PATHS, self.dialer.paths.awake()).await.ok();
+    }
+
+    /// Whether it has a path, or had one when it began to rest. This does not wake it.
     pub fn is_ready(&self) -> bool {
         self.dialer.paths.is_ready()
     }
 
-    /// How things stand. A client that is resting shows its paths as they were, and wakes to check them.
+    /// How things stand. A client that is resting wakes, and is not ready until a path is back: see
+    /// [`Self::check_paths`].
     pub fn status(&self) -> Status {
         self.wake();
         let mut status = self.dialer.paths.status(self.wallet());

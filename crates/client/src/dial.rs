@@ -338,7 +338,9 @@ impl Dialer {
         let _waiter = self.paths.add_waiter(to.cloned());
         let outcome = self.paths.until(|| {
             let empty = || self.paths.trouble(&self.wallet).filter(ConnectError::is_empty_wallet);
-            let hopeless = || empty().filter(|_| self.wallet.balance().channels.0 == 0);
+            let is_spent =
+                || self.wallet.balance().channels.0 == 0 || !self.paths.may_have_prepaid_path();
+            let hopeless = || empty().filter(|_| is_spent());
             find().map(Ok).or_else(|| hopeless().map(Err))
         });
         match self.tasks.stopping.run_until_cancelled(timeout(timers::PATH, outcome)).await {

@@ -3,7 +3,10 @@
 
 use std::sync::{Arc, OnceLock};
 
-use tollgate_protocol::{ByteCount, ChannelId, Contact, RelayId};
+use tokio::time::timeout;
+use tollgate_protocol::rpc::{self, Request, Response, RpcError};
+use tollgate_protocol::{ByteCount, ChannelId, Contact, EraNumber, RelayId};
+use tollgate_session::Liveness;
 use tollgate_transport::{
     Funding, Rejection, RelayConnection, Target, Tunnel, TunnelError, TunnelOptions,
 };
@@ -15,6 +18,8 @@ pub struct Session {
     tunnel: Tunnel,
     wallet: Wallet,
     shown: Arc<OnceLock<Secret>>,
+    /// The newest era that the relay has taken from this session.
+    shown_era: Arc<tokio::sync::Mutex<EraNumber>>,
 }
 
 /// No session shows its relay both, or that could tie the user to what she did with two hops.
@@ -56,7 +61,14 @@ impl Session {
     /// it resumes. One that the relay will never take is given back.
     pub async fn attach(&self, funding: Funding) -> Result<ByteCount, TunnelError> {
         let id = funding.key.id();
-        let resumed = self.tunnel.attach(self.wallet.network(), funding).await;
+        let network = self.wallet.network();
+        let mut resumed = self.tunnel.attach(network, funding.clone()).await;
+        // A relay also says this of a proof whose era it lacks, as when it is cut off from the validators.
+        if resumed == Err(TunnelError::Rejected(Rejection::Resting))
+            && self.show_era(funding.proof.era()).await
+        {
+            resumed = self.tunnel.attach(network, funding).await;
+        }
         match &resumed {
             Ok(total) => self.wallet.resume(id, *total),
             Err(TunnelError::Rejected(Rejection::Closed | Rejection::Expired)) => {
@@ -100,6 +112,30 @@ impl Session {
         *self.shown.get_or_init(|| secret) == secret
     }
 
+    /// Proves an era to the relay, with any before it that the relay lacks. Returns whether it took them.
+    async fn show_era(&self, era: EraNumber) -> bool {
+        let Some(mut known) = era.0.checked_sub(1).map(EraNumber) else { return false };
+        // Channels are offered several at a time, and the relay calls an era news only once.
+        let mut shown = self.shown_era.lock().await;
+        let mut may_go_back = true;
+        while *shown < era {
+            let page = self.wallet.network().eras_after(known);
+            let Some(last) = page.last().map(|proof| proof.era.number) else { return false };
+            let asked = self.tunnel.rpc(rpc::encode(&Request::ShowEras(page)).into());
+            let Ok(Ok(reply)) = timeout(Liveness::MAX_TIMEOUT, asked).await else { return false };
+            match rpc::decode_reply(&reply) {
+                Ok(Ok(Response::Shown)) => {
+                    known = last;
+                    *shown = last;
+                }
+                Ok(Err(RpcError::LacksEras(theirs))) if may_go_back => known = theirs,
+                _ => return false,
+            }
+            may_go_back = false;
+        }
+        true
+    }
+
     pub(crate) async fn on(
         wallet: &Wallet,
         link: RelayConnection,
@@ -109,6 +145,7 @@ impl Session {
         let observer = Some(wallet.observer(options.observer.clone()));
         let tunnel =
             Tunnel::on(link, contact, &TunnelOptions { observer, ..options.clone() }).await?;
-        Ok(Self { tunnel, wallet: wallet.clone(), shown: Arc::default() })
+        let shown_era = Arc::new(EraNumber::GENESIS.into());
+        Ok(Self { tunnel, wallet: wallet.clone(), shown: Arc::default(), shown_era })
     }
 }

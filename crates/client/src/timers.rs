@@ -67,3 +67,6 @@ pub const UNPAID_UPLOAD: Duration = OPEN_UPLOAD;
 pub const STUCK_UPLOAD: Duration = Liveness::LONGEST_UPLOAD_PAUSE;
 /// An application that is still writing after so much of a stop is reset, and hears that.
 pub const OPEN_UPLOAD: Duration = Duration::from_secs(300);
+
+/// How long a status waits for the paths of a client that was resting. `tollgate status` waits 5 s for its answer.
+pub const CHECK_PATHS: Duration = Duration::from_secs(3);

@@ -14,21 +14,17 @@ use hyper::body::Incoming;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
-use rustls::ServerConfig;
-use rustls::pki_types::pem::{self, PemObject};
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio::time::{Instant, sleep, timeout};
-use tokio_rustls::TlsAcceptor;
 use tollgate_limit::connections::ConnectionCap;
 use tollgate_limit::rate::Limit;
+use tollgate_protocol::IpPrefix;
 use tollgate_protocol::rpc::{self, RpcError};
-use tollgate_protocol::{Digest, IpPrefix, Mirror};
 use tollgate_runtime::net::TcpListener;
 use tollgate_transport::Transport;
 use tollgate_transport::wire::MAX_LEDGER_REQUEST_BYTES;
 use tollgate_uplink::Uplink;
 
-use crate::{Countries, forward_request};
+use crate::{Countries, MirrorCertificate, forward_request};
 
 const MAX_CONNECTIONS: usize = 900;
 /// For a handshake, and for a request's body.
@@ -37,46 +33,11 @@ const TIMEOUT: Duration = Duration::from_secs(15);
 const PREFIX_RATE: u32 = 200;
 const TOTAL_RATE: u32 = 400;
 
-/// What a mirror that is not behind another web server shows.
-#[derive(Clone)]
-pub struct MirrorCertificate {
-    acceptor: TlsAcceptor,
-    /// What its address must end in, unless an authority has signed it.
-    pub pin: Digest,
-}
-
-/// Why a certificate cannot be used.
-#[derive(Debug, thiserror::Error)]
-#[allow(missing_docs, reason = "each variant's message describes it")]
-pub enum BadCertificate {
-    #[error("no certificate in PEM: {0}")]
-    Chain(pem::Error),
-    #[error("no private key in PEM: {0}")]
-    Key(pem::Error),
-    #[error("the certificate and the key cannot be used together: {0}")]
-    Unusable(#[from] rustls::Error),
-}
-
 struct Server {
     uplink: Uplink,
     limit: Limit<IpPrefix>,
     countries: Option<Arc<Countries>>,
     started: Instant,
-}
-
-impl MirrorCertificate {
-    /// From a chain and its key.
-    pub fn from_pem(chain: &[u8], key: &[u8]) -> Result<Self, BadCertificate> {
-        let own = CertificateDer::from_pem_slice(chain).map_err(BadCertificate::Chain)?;
-        let chain: Result<_, _> = CertificateDer::pem_slice_iter(chain).collect();
-        let key = PrivateKeyDer::from_pem_slice(key).map_err(BadCertificate::Key)?;
-        let provider = rustls::crypto::aws_lc_rs::default_provider();
-        let config = ServerConfig::builder_with_provider(provider.into())
-            .with_safe_default_protocol_versions()?
-            .with_no_client_auth()
-            .with_single_cert(chain.map_err(BadCertificate::Chain)?, key)?;
-        Ok(Self { acceptor: Arc::new(config).into(), pin: Mirror::pin_of(&own) })
-    }
 }
 
 /// Serves for ever. With no certificate it speaks plain HTTP, for a web server or CDN that has one.
@@ -99,7 +60,7 @@ pub async fn serve_mirror(
         tokio::spawn(cap.enter(from.ip()).during(async move {
             let stream: Box<dyn Transport> = match certificate {
                 Some(own) => {
-                    Box::new(timeout(TIMEOUT, own.acceptor.accept(stream)).await.ok()?.ok()?)
+                    Box::new(timeout(TIMEOUT, own.acceptor().accept(stream)).await.ok()?.ok()?)
                 }
                 None => Box::new(stream),
             };

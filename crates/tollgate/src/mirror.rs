@@ -30,7 +30,7 @@ pub struct Arguments {
     /// Where to serve /health and /metrics. Keep it private.
     #[arg(long, value_name = "ADDRESS")]
     api: Option<SocketAddr>,
-    /// Speak HTTPS, with this chain of certificates in PEM.
+    /// Speak HTTPS, with this chain of certificates in PEM. A renewed one is taken up within 10 s.
     #[arg(long, requires = "key", value_name = "FILE")]
     certificate: Option<PathBuf>,
     /// The certificate's private key, in PEM.
@@ -73,7 +73,8 @@ async fn serve(arguments: &Arguments) -> anyhow::Result<Ended> {
 }
 
 fn read_certificate(chain: &Path, key: &Path) -> anyhow::Result<MirrorCertificate> {
-    let read = |path| std::fs::read(path).map_err(files::FileError::at(path));
-    MirrorCertificate::from_pem(&read(chain)?, &read(key)?)
-        .with_context(|| format!("{} and {}", chain.display(), key.display()))
+    let (certificate, follow) = MirrorCertificate::from_files(chain, key)
+        .with_context(|| format!("{} and {}", chain.display(), key.display()))?;
+    tokio::spawn(follow);
+    Ok(certificate)
 }

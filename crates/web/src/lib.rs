@@ -7,6 +7,7 @@
 pub mod chart;
 pub mod form;
 pub mod page;
+mod tab;
 
 use std::io;
 use std::net::{IpAddr, SocketAddr};
@@ -89,9 +90,12 @@ pub enum Audience {
     Public,
 }
 
-/// Keeps foreign pages from reading, framing or driving these routes.
+/// Keeps foreign pages from reading, framing or driving these routes. Each listener needs a guard of its own, by
+/// which its open pages know it.
 pub fn guard(routes: Router, audience: Audience) -> Router {
-    routes.layer(middleware::from_fn_with_state(audience, screen))
+    routes
+        .layer(middleware::from_fn_with_state(tab::TabKey::default(), tab::vouch))
+        .layer(middleware::from_fn_with_state(audience, screen))
 }
 
 /// Serves guarded routes to the node's operator until `stop`.

@@ -1,7 +1,7 @@
 //! The parts that every node's page is built from.
 //!
 //! Pages are rendered by the node, so they show the same figures as its API by construction, and
-//! work without scripts. The one script keeps a page current, and works its copy buttons.
+//! work without scripts. The one script keeps a page current, stops it when its node has gone, and works its copy buttons.
 
 use std::fmt::Display;
 
@@ -9,6 +9,11 @@ use axum::response::Html;
 use maud::DOCTYPE;
 pub use maud::{Markup, html};
 use tollgate_protocol::{Network, Timestamp, UpgradeNotice, Urgency};
+
+/// [`Frame::offline`] in English.
+pub const OFFLINE: &str = "not answering";
+/// [`Frame::replaced`] in English.
+pub const REPLACED: &str = "out of date: a new start, or another program, has this address";
 
 /// How something is going.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -45,6 +50,8 @@ pub struct Frame<'a> {
     pub status: Option<Markup>,
     /// Replaces the status while the node does not answer.
     pub offline: &'a str,
+    /// Replaces it while something else answers at the node's address, be it only the node's next start.
+    pub replaced: &'a str,
     /// Comes between the header and the content.
     pub menu: Markup,
 }
@@ -67,9 +74,8 @@ impl Frame<'_> {
                     header {
                         h1 { a href=(self.home) { "Tollgate " span { (self.role) } } }
                         span.network { (self.network) }
-                        @if let Some(status) = self.status {
-                            span #status data-offline=(self.offline) { (status) }
-                        }
+                        span #status data-live[self.status.is_some()] data-offline=(self.offline)
+                            data-replaced=(self.replaced) { (self.status.unwrap_or_default()) }
                     }
                     (self.menu)
                     main { (body) }
@@ -89,7 +95,8 @@ pub fn page(role: &str, network: &Network, status: Markup, body: Markup) -> Html
         is_right_to_left: false,
         home: "/",
         status: Some(status),
-        offline: "not answering",
+        offline: OFFLINE,
+        replaced: REPLACED,
         menu: html! {},
     };
     frame.around(body)

@@ -4,9 +4,11 @@ use std::fmt;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use axum::extract::State;
+use axum::extract::{Request, State};
 use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
+use axum::middleware::Next;
+use axum::response::Response;
 use axum::routing::get;
 use axum::{Json, Router};
 use prometheus_client::collector::Collector;
@@ -60,6 +62,15 @@ pub fn routes(site: Arc<Site>) -> Router {
         )
         .with_state(site)
         .merge(tollgate_web::common_routes(registry, health))
+}
+
+/// A resting client knows nothing of its relays, so whatever says whether it is connected has it dial them first.
+pub async fn check_paths(State(site): State<Arc<Site>>, request: Request, next: Next) -> Response {
+    let is_status = matches!(request.uri().path(), "/" | "/v1/status" | "/health" | "/metrics");
+    if let Some(client) = site.client.get().filter(|_| is_status) {
+        client.check_paths().await;
+    }
+    next.run(request).await
 }
 
 /// The proxies, as a PAC file lists them.

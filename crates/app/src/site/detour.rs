@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use axum::extract::State;
 use axum::response::Html;
 use serde::Deserialize;
 use tollgate_client::Detour;
@@ -42,11 +43,18 @@ pub async fn add(site: &Site, fields: &Fields) -> anyhow::Result<()> {
     Ok(())
 }
 
-pub async fn page(Owner(visitor): Owner, form: Shown<Fields>) -> Html<String> {
+pub async fn page(
+    State(site): State<Arc<Site>>,
+    Owner(visitor): Owner,
+    form: Shown<Fields>,
+) -> Html<String> {
+    // An empty box removes the proxy, so it is empty only if there is none, or the user has cleared it.
+    let typed = form.typed.as_ref().map(|typed| typed.address.clone());
+    let address = typed.or_else(|| Detour::proxy_saved_in(&site.data));
     let fields = html! {
         label {
             (visitor.text("detour-address"))
-            input name="address" value=[form.typed.as_ref().map(|typed| &typed.address)] dir="ltr" spellcheck="false";
+            input name="address" value=[address] dir="ltr" spellcheck="false";
         }
         button.main { (visitor.text("detour-button")) }
     };

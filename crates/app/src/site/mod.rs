@@ -143,7 +143,8 @@ fn routes(site: &Arc<Site>) -> Router {
         .merge(forms)
         .with_state(site.clone())
         .merge(api::routes(site.clone()))
-        .merge(json_actions::routes(site.clone()));
+        .merge(json_actions::routes(site.clone()))
+        .layer(from_fn_with_state(site.clone(), api::check_paths));
     if !site.tun.is_in_app() {
         return routes;
     }

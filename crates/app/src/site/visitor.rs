@@ -98,6 +98,7 @@ impl Visitor {
             home: &self.link("/"),
             status,
             offline: &self.text("not-running"),
+            replaced: &self.text("replaced"),
             menu,
         };
         frame.around(body)

@@ -12,9 +12,9 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, Either, select};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
-use tollgate_protocol::Epoch;
 use tollgate_protocol::rpc::RpcError;
-use tollgate_uplink::{Oblivious, Route};
+use tollgate_protocol::{Epoch, Network};
+use tollgate_uplink::{Oblivious, Route, follow_eras};
 
 use super::{Detours, RELAYS_FIRST};
 
@@ -23,8 +23,11 @@ const SAME_OUTAGE: Duration = RELAYS_FIRST.saturating_mul(12);
 
 /// Through relays, and by a detour too if they bring no answer in time and the client has no path. Both routes seal.
 pub(crate) struct LastResort<Relays> {
-    relays: Oblivious<Relays>,
+    relays: Arc<Oblivious<Relays>>,
     detour: Box<dyn Route>,
+    network: Network,
+    /// Whom to ask for a rival before taking an era from a detour.
+    others: Vec<Arc<dyn Route>>,
     detours: Arc<Detours>,
     proof: Mutex<Option<Proof>>,
 }
@@ -54,15 +57,25 @@ impl<Relays: Route> Route for LastResort<Relays> {
 }
 
 impl<Relays: Route> LastResort<Relays> {
-    pub fn new(relays: Oblivious<Relays>, detour: impl Route, detours: Arc<Detours>) -> Self {
-        Self { relays, detour: Box::new(detour), detours, proof: Mutex::default() }
+    /// `validators` are the client's routes besides these two.
+    pub fn new(
+        relays: Oblivious<Relays>,
+        detour: impl Route,
+        detours: Arc<Detours>,
+        network: Network,
+        validators: &[Arc<dyn Route>],
+    ) -> Self {
+        let relays = Arc::new(relays);
+        let mut others = validators.to_vec();
+        others.push(relays.clone());
+        Self { relays, detour: Box::new(detour), network, others, detours, proof: Mutex::default() }
     }
 
     async fn either<'a>(
         &'a self,
         ask: impl Fn(&'a dyn Route) -> BoxFuture<'a, Result<Bytes, RpcError>> + Sync,
     ) -> Result<Bytes, RpcError> {
-        let by_relay = ask(&self.relays);
+        let by_relay = ask(&*self.relays);
         if !self.detours.is_any() || self.detours.has_path() {
             return by_relay.await;
         }
@@ -76,7 +89,14 @@ impl<Relays: Route> LastResort<Relays> {
             if self.detours.has_path() {
                 return Err(RpcError::Unreachable);
             }
-            ask(&*self.detour).await
+            match ask(&*self.detour).await {
+                // Left to the uplink, the question for eras would be answered first by any relay that lacks them.
+                Err(RpcError::LacksEras(_)) => {
+                    follow_eras(&self.network, &*self.detour, &self.others).await;
+                    ask(&*self.detour).await
+                }
+                reply => reply,
+            }
         };
         match select(by_relay, by_detour.boxed()).await {
             Either::Left((Ok(reply), _)) | Either::Right((Ok(reply), _)) => Ok(reply),
@@ -84,7 +104,10 @@ impl<Relays: Route> LastResort<Relays> {
                 Err(RpcError::Unreachable) => Err(error),
                 reply => reply,
             },
-            Either::Right((Err(_), by_relay)) => by_relay.await,
+            Either::Right((Err(error), by_relay)) => match by_relay.await {
+                Err(RpcError::Unreachable) => Err(error),
+                reply => reply,
+            },
         }
     }
 

@@ -39,6 +39,7 @@ use self::mirror::MirrorRoute;
 use self::saved::Saved;
 use crate::config::Config;
 use crate::relays::links::{LinkCache, LinkRoute};
+use crate::rest::Rest;
 
 /// How long relays have to answer before a detour is taken.
 pub(crate) const RELAYS_FIRST: Duration = Liveness::DIAL_TIMEOUT;
@@ -156,12 +157,12 @@ impl Detours {
     }
 
     /// Asks the validators for their mirrors once a day.
-    pub async fn keep_listed(self: Arc<Self>, uplink: Uplink) {
+    pub async fn keep_listed(self: Arc<Self>, uplink: Uplink, rest: Rest) {
         let params = uplink.network().params();
         let epoch = Duration::from_millis(params.epoch_ms);
         let mut pause = epoch / 40;
         loop {
-            sleep(std::mem::replace(&mut pause, epoch)).await;
+            rest.sleep(std::mem::replace(&mut pause, epoch)).await;
             let Saved { listed, checked, .. } = self.saved.lock().clone();
             let now = tollgate_platform::clock::now();
             let is_due = now.0.abs_diff(checked.0) > params.channel_epochs * params.epoch_ms;

@@ -277,6 +277,10 @@ impl Paths {
         self.state.lock().pool.has_path(to, besides)
     }
 
+    pub fn may_have_prepaid_path(&self) -> bool {
+        self.state.lock().pool.may_have_prepaid_path()
+    }
+
     pub fn has_path_at_hand(&self) -> bool {
         self.state.lock().pool.has_path_at_hand()
     }
@@ -432,7 +436,7 @@ impl Paths {
             network: wallet.network().id(),
             account: wallet.account(),
             epoch,
-            ready: state.pool.is_ready() && !is_frozen,
+            ready: state.pool.has_path(None, &[]) && !is_frozen,
             trouble: trouble.as_ref().map(ToString::to_string),
             is_out_of_credit: trouble.as_ref().is_some_and(ConnectError::is_empty_wallet),
             locked: None,

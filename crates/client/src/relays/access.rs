@@ -201,12 +201,14 @@ impl Access {
         let direct = |endpoint| {
             Arc::new(Direct::new(uplink.network().id(), endpoint, config.source)) as Arc<dyn Route>
         };
-        let validators =
+        let validators: Vec<_> =
             endpoints.iter().map(|endpoint| hooked(hook.as_ref(), direct(endpoint))).collect();
         let fallback = LastResort::new(
             gateway_keys.through(fallback),
             gateway_keys.through(detour),
             detours.clone(),
+            uplink.network().clone(),
+            &validators,
         );
         let fallback = hooked(hook.as_ref(), Arc::new(fallback));
         let account_uplink = uplink.sibling(Vec::new());

@@ -193,7 +193,10 @@ impl Directory {
         let mut waited = last_listed.map_or(Duration::ZERO, |time| self.age(time));
         loop {
             let wait = epoch.mul_f32(tollgate_runtime::random_range(1.5..4.0));
-            sleep(wait.saturating_sub(std::mem::take(&mut waited)).max(wait / 32)).await;
+            self.paths
+                .rest
+                .sleep(wait.saturating_sub(std::mem::take(&mut waited)).max(wait / 32))
+                .await;
             self.ask_every_pass().await;
         }
     }
@@ -277,7 +280,7 @@ impl Directory {
     async fn keep_spares(&self) {
         const PAUSE: Duration = Duration::from_secs(600);
         loop {
-            sleep(PAUSE.mul_f32(tollgate_runtime::random_range(0.75..1.5))).await;
+            self.paths.rest.sleep(PAUSE.mul_f32(tollgate_runtime::random_range(0.75..1.5))).await;
             let mut policy = self.policy().await;
             if self.wants_spare(&policy) {
                 self.buy_pass(self.poorer_lane(), &mut policy).await.ok();

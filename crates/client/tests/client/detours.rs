@@ -25,14 +25,18 @@ use crate::world::{World, signed, until, watch_for};
 
 pub const USER: [u8; 4] = [127, 0, 0, 8];
 
-/// A mirror, and how many requests it has been sent. One that is not honest drops the sealed ones.
-pub fn start_mirror(world: &World, is_honest: bool) -> (Mirror, Arc<AtomicUsize>) {
+/// A new certificate and its key, in PEM.
+fn self_signed() -> (String, String) {
     let made = rcgen::generate_simple_self_signed(["mirror.example".into()]).unwrap();
     let pem = |kind, der: &[u8]| {
         format!("-----BEGIN {kind}-----\n{}\n-----END {kind}-----\n", BASE64_STANDARD.encode(der))
     };
-    let chain = pem("CERTIFICATE", made.cert.der());
-    let key = pem("PRIVATE KEY", made.signing_key.serialized_der());
+    (pem("CERTIFICATE", made.cert.der()), pem("PRIVATE KEY", made.signing_key.serialized_der()))
+}
+
+/// A mirror, and how many requests it has been sent. One that is not honest drops the sealed ones.
+pub fn start_mirror(world: &World, is_honest: bool) -> (Mirror, Arc<AtomicUsize>) {
+    let (chain, key) = self_signed();
     let certificate = MirrorCertificate::from_pem(chain.as_bytes(), key.as_bytes()).unwrap();
     let listener = listen();
     let mirror = format!("https://{}/a/path#{}", listener.local_addr().unwrap(), certificate.pin);
@@ -163,6 +167,34 @@ async fn a_newcomer_whose_invitations_relays_are_blocked_joins_by_its_mirror_and
     let since = Instant::now();
     let client = world.client(Config { invite: None, ..world.config() }, 0).await;
     assert_online_within_a_minute(&world, &client, since).await;
+}
+
+#[simulated]
+async fn a_mirror_shows_its_renewed_certificate_once_both_files_are_there() {
+    let world = World::new(&[true]).await;
+    world.relays[0].reachable.send_replace(false);
+    let [chain, key] = ["chain.pem", "key.pem"].map(|name| world.folder.path().join(name));
+    let [old, new] = [self_signed(), self_signed()];
+    std::fs::write(&chain, &old.0).unwrap();
+    std::fs::write(&key, &old.1).unwrap();
+    let (certificate, follow) = MirrorCertificate::from_files(&chain, &key).unwrap();
+    let listener = listen();
+    let address = listener.local_addr().unwrap();
+    tokio::spawn(follow);
+    tokio::spawn(serve_mirror(listener, Some(certificate), world.chain.uplink(), None));
+    let is_shown = async |(chain, key): &(String, String)| {
+        sleep(Duration::from_secs(30)).await;
+        let pin = MirrorCertificate::from_pem(chain.as_bytes(), key.as_bytes()).unwrap().pin;
+        let mirrors = vec![format!("https://{address}/#{pin}").parse().unwrap()];
+        let mut config =
+            Config { mirrors, data: world.folder.path().join(pin.to_string()), ..world.config() };
+        config.invite.as_mut().unwrap().gift = None;
+        world.try_client(config).await.is_ok()
+    };
+    std::fs::write(&chain, &new.0).unwrap();
+    assert!(!is_shown(&new).await && is_shown(&old).await, "half a renewal was taken up");
+    std::fs::write(&key, &new.1).unwrap();
+    assert!(is_shown(&new).await, "it shows the old certificate");
 }
 
 #[simulated]

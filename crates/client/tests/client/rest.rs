@@ -56,9 +56,37 @@ async fn a_resting_client_sends_nothing_until_its_status_is_read() {
     world.relays.iter().for_each(|member| _ = member.reachable.send_replace(false));
     sleep(3 * MINUTE).await;
     let status = client.status();
-    assert!(status.ready && status.paths.len() == 2 && status.departures == 0, "{status:?}");
+    assert!(status.paths.len() == 2 && status.departures == 0, "{status:?}");
+    assert!(!status.ready, "it has not checked its paths");
     sleep(Duration::from_secs(3)).await;
     assert!(!client.is_ready());
+}
+
+#[simulated]
+async fn a_client_that_is_woken_for_its_status_is_ready_only_if_a_relay_answers() {
+    for (hops, exits) in [(Hops::One, &[true; 2][..]), (Hops::Two, &[false, false, true, true])] {
+        let world = world(exits).await;
+        let client = world.client(Config { hops, ..world.config() }, 2).await;
+        for is_reachable in [true, false] {
+            sleep(MINUTE).await;
+            assert!(is_resting(&client));
+            world.relays.iter().for_each(|member| _ = member.reachable.send_replace(is_reachable));
+            timeout(Duration::from_secs(4), client.check_paths()).await.unwrap();
+            assert_eq!(client.status().ready, is_reachable, "{hops:?}");
+        }
+    }
+}
+
+#[simulated]
+async fn a_resting_client_dials_nobody_for_hours() {
+    let world = world(&[true, true]).await;
+    let client = world.client(world.config(), 2).await;
+    sleep(5 * MINUTE).await;
+    let dials = || world.relays.iter().map(|it| it.wire.dials.lock().len()).sum::<usize>();
+    let before = dials();
+    sleep(120 * MINUTE).await;
+    assert!(is_resting(&client));
+    assert_eq!(dials(), before);
 }
 
 #[simulated]

@@ -22,6 +22,8 @@ use crate::schedule::Scheduler;
 
 /// This many bytes cost as much of a rate limit as one more request.
 const BYTES_A_REQUEST: f64 = 4096.0;
+/// Checking an era takes a pairing, and the decoding of all its keys.
+const REQUESTS_AN_ERA: f64 = 8.0;
 /// Requests a second.
 const PREFIX_RATE: f64 = 200.0;
 const TOTAL_RATE: f64 = 400.0;
@@ -81,7 +83,14 @@ impl LedgerProxy {
             () = self.wait_for_turn(peer, request.len()) => {}
             () = poll_fn(|cx| body.poll_cancelled(cx)) => return Err(Denial::Busy),
         }
-        let reply = rpc::encode(&forward_request(&self.uplink, &request).await);
+        let reply = match rpc::decode_request(&request) {
+            Ok(Request::ShowEras(page)) => {
+                self.charge(peer, REQUESTS_AN_ERA * page.len() as f64);
+                peer.shown_eras.take(self.uplink.network(), page).await
+            }
+            _ => forward_request(&self.uplink, &request).await,
+        };
+        let reply = rpc::encode(&reply);
         // Validators may hold a request for many seconds, and the link may have fallen since.
         if self.must_wait(peer) {
             let turn = *self.next_turn();

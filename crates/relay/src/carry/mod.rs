@@ -25,6 +25,7 @@ mod quarantine;
 mod rendezvous;
 mod resolver;
 mod server;
+mod shown_eras;
 mod sink;
 mod source_address;
 mod udp;

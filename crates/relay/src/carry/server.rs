@@ -32,6 +32,7 @@ use super::dial_limits::DialLimits;
 use super::lanes::Joined;
 use super::meter::Meter;
 use super::overhead::OverheadAccount;
+use super::shown_eras::ShownEras;
 use super::{
     AddressGuard, Admission, Backlog, Control, Cover, LedgerProxy, Overhead, Pipes,
     RendezvousService, Tickets, UdpService,
@@ -99,6 +100,7 @@ pub(super) struct Peer {
     pub complaints: Mutex<Bucket>,
     /// Its one place among the requests that wait for a link that crawls.
     pub queued_request: Semaphore,
+    pub shown_eras: ShownEras,
     pub link: Link,
     pub overhead: Arc<OverheadAccount>,
     connected: Instant,
@@ -219,6 +221,7 @@ impl Server {
             open_requests: Semaphore::new(32),
             complaints: Mutex::new(Bucket::full(2.0 / 60.0, 32.0, Duration::ZERO)),
             queued_request: Semaphore::new(1),
+            shown_eras: ShownEras::default(),
             has_control: AtomicBool::new(false),
         };
         let span = debug_span!("session", id = ?peer.meter.id());

@@ -631,6 +631,18 @@ impl Pool {
         self.funds.prepaid.contains(&relay)
     }
 
+    /// Whether the channels that are open, or being opened, might make a whole path.
+    pub fn may_have_prepaid_path(&self) -> bool {
+        let has_first_hop = self.funds.prepaid.len() > 1 && self.settings.hops != Hops::One;
+        let is_usable_exit = |relay: &Relay| {
+            let candidate = &relay.candidate;
+            let needs_first_hop = self.settings.hops == Hops::Two || candidate.is_second_hop_only();
+            candidate.exit.is_some() && (has_first_hop || !needs_first_hop)
+        };
+        self.funds.prepaid.iter().any(|id| self.relays.get(id).is_none_or(is_usable_exit))
+            || self.sessions.values().any(|session| session.opening == Opening::Granted)
+    }
+
     /// Whether any connection leaves by this session's relay.
     pub fn has_connections(&self, id: SessionId) -> bool {
         self.sessions.get(&id).is_some_and(|session| !session.connections.is_empty())

@@ -564,9 +564,11 @@ impl Pool {
     /// Whether a direct path should make way for one through a volunteer that can be paid for.
     fn should_lengthen(&self, id: SessionId, tally: Tally, clock: &Clock) -> bool {
         let search = Search { to: None, tally, fees: self.allowance(), clock };
+        // Only a dial can clear a failure, and none is made while the direct paths are good.
+        let is_forgiven = |at| clock.has_reached(at + MAX_BACKOFF_EPOCHS * self.epoch());
         let is_at_hand = |relay: &Relay| {
             !relay.serves(None)
-                && relay.reputation.backoff(Way::Direct).last_failure().is_none()
+                && relay.reputation.backoff(Way::Direct).last_failure().is_none_or(is_forgiven)
                 && self.fees_at(relay) <= search.fees
                 && self.is_available(relay, None, search)
         };

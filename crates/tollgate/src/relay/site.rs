@@ -251,7 +251,8 @@ impl Site {
             is_right_to_left: false,
             home: &self.link("/"),
             status: None,
-            offline: "",
+            offline: tollgate_web::page::OFFLINE,
+            replaced: tollgate_web::page::REPLACED,
             menu: html! {},
         };
         frame.around(body)

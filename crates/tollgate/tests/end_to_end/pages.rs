@@ -130,3 +130,75 @@ fn the_open_page_of_a_frozen_node_says_that_it_is_offline() {
     net.signal(&client, Signal::CONT);
     browser.text("#status .good");
 }
+
+/// Serves one answer to every request, and returns the first line of each.
+fn squat(node: &Node, answer: String) -> std::sync::mpsc::Receiver<String> {
+    use std::io::{BufRead, BufReader, Write};
+    let address = node.api.trim_start_matches("http://");
+    let listener = wait("the port", || std::net::TcpListener::bind(address).ok());
+    let (heard, requests) = std::sync::mpsc::channel();
+    std::thread::spawn(move || {
+        for mut stream in listener.incoming().flatten() {
+            let (heard, answer) = (heard.clone(), answer.clone());
+            std::thread::spawn(move || {
+                let lines = BufReader::new(&stream).lines().map_while(Result::ok);
+                let head = Vec::from_iter(lines.take_while(|line| !line.is_empty()));
+                head.into_iter().take(1).for_each(|line| _ = heard.send(line));
+                stream.write_all(answer.as_bytes()).ok();
+            });
+        }
+    });
+    requests
+}
+
+/// An answer with a false page, and all that another user could have learnt from the real one.
+fn false_page(node: &Node) -> String {
+    let page = node.text("/").unwrap().replace("<main>", "<main><p id=false>Pay here</p>");
+    let tab = page.split(r#"name="tab" content=""#).nth(1).unwrap_or_default();
+    let proof = tab.split([' ', '"']).nth(1).unwrap_or_default();
+    format!("HTTP/1.0 200 OK\r\nContent-Type: text/html\r\nTollgate-Proof: {proof}\r\n\r\n{page}")
+}
+
+#[test]
+fn an_open_tab_shows_nothing_from_whoever_takes_its_port() {
+    let net = Devnet::without_validators(1);
+    let browser = Browser::start();
+    for node in [net.client(), net.all("relay").remove(0)] {
+        let answer = false_page(&node);
+        browser.open(&node.api);
+        net.stop(&node, Signal::KILL);
+        let requests = squat(&node, answer);
+        // The second is made only once the first answer has been dealt with.
+        requests.iter().filter(|line| line.starts_with("GET / ")).nth(1).unwrap();
+        assert_eq!(
+            browser.run("return !!document.getElementById('false')"),
+            false,
+            "{}",
+            node.role
+        );
+        assert!(browser.text("#status .bad").contains("another program"));
+    }
+}
+
+#[test]
+fn an_open_form_sends_nothing_to_whoever_takes_its_port_and_its_links_lead_nowhere() {
+    let net = Devnet::without_validators(1);
+    let client = net.client();
+    let key = std::fs::read_to_string(client.data.join("page.key")).unwrap();
+    let answer = false_page(&client);
+    let browser = Browser::start();
+    browser.open(&format!("{}/redeem?key={}", client.api, key.trim()));
+    browser.fill("[name=link]", "a gift");
+    // A hidden tab does not poll, so the click is the first to meet the stranger.
+    browser.run("Object.defineProperty(document, 'hidden', { value: true }); window.isOld = true");
+    net.stop(&client, Signal::KILL);
+    let requests = squat(&client, answer);
+    for selector in ["form button", "h1 a"] {
+        browser.run("document.getElementById('status')?.replaceChildren()");
+        browser.run(&format!("document.querySelector('{selector}').click()"));
+        assert_eq!(requests.recv().unwrap(), "GET /page.css HTTP/1.1", "{selector}");
+        assert!(browser.text("#status .bad").contains("another program"));
+        assert_eq!(browser.run("return window.isOld"), true, "{selector}");
+    }
+    assert!(requests.try_iter().all(|line| line.starts_with("GET /page.css")));
+}

@@ -149,6 +149,22 @@ fn direct_paths_give_way_to_volunteers_in_the_first_pause_once_the_network_has_v
 }
 
 #[test]
+fn a_user_goes_back_to_volunteers_that_have_been_away() {
+    for seed in 0..4 {
+        let mut world = through_volunteers(&one_pass(), Hops::Auto, seed);
+        browse(&mut world);
+        world.relays[2..].iter_mut().for_each(|relay| relay.state = State::Dead);
+        browse(&mut world);
+        world.relays[2..].iter_mut().for_each(|relay| relay.state = State::Up);
+        for _ in 0..HOUR.as_secs() / crate::Liveness::KEEPALIVE.as_secs() {
+            world.run(crate::Liveness::KEEPALIVE);
+        }
+        let (first_hops, _) = browse(&mut world);
+        assert!(first_hops > 0.9, "seed {seed}: {first_hops}, {:?}", world.dials);
+    }
+}
+
+#[test]
 fn an_approved_exit_is_preferred_behind_a_first_hop_and_never_dialled() {
     let relays = [&[approved(20.0); 2][..], &one_pass()].concat();
     for (seed, hops) in (0..6).zip([Hops::Auto, Hops::Two, Hops::One].into_iter().cycle()) {

@@ -229,6 +229,26 @@ fn the_page_says_that_a_detour_was_saved_and_that_a_bare_invitation_added_no_cre
 }
 
 #[test]
+fn the_saved_proxy_is_shown_and_goes_only_when_its_box_is_cleared() {
+    const PROXY: &str = "socks5://me:p%40ss@127.0.0.1:9050";
+    let net = Devnet::without_validators(1);
+    let client = net.client();
+    let key = fs::read_to_string(client.data.join("page.key")).unwrap();
+    let browser = Browser::start();
+    for (edit, expected) in
+        [(Some(PROXY), PROXY), (None, PROXY), (Some("https://127.0.0.1:9/"), PROXY), (Some(""), "")]
+    {
+        browser.open(&format!("{}/detour?key={}", client.api, key.trim()));
+        edit.inspect(|text| browser.fill("[name=address]", text));
+        browser.follow("form button");
+        browser.text(".notice.good");
+        assert_eq!(typed(&browser, "[name=address]"), expected, "after {edit:?}");
+        let saved = tollgate_client::Detour::proxy_saved_in(&client.data);
+        assert_eq!(saved.unwrap_or_default(), expected, "after {edit:?}");
+    }
+}
+
+#[test]
 fn one_bad_limit_loses_none_of_the_others() {
     let net = Devnet::without_validators(1);
     let browser = relays_own_page(&net);
