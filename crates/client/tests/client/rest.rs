@@ -78,13 +78,13 @@ async fn a_client_that_is_woken_for_its_status_is_ready_only_if_a_relay_answers(
 }
 
 #[simulated]
-async fn a_resting_client_dials_nobody_for_hours() {
+async fn a_resting_client_puts_off_the_survey_of_its_passes() {
     let world = world(&[true, true]).await;
     let client = world.client(world.config(), 2).await;
     sleep(5 * MINUTE).await;
     let dials = || world.relays.iter().map(|it| it.wire.dials.lock().len()).sum::<usize>();
     let before = dials();
-    sleep(120 * MINUTE).await;
+    sleep(45 * MINUTE).await;
     assert!(is_resting(&client));
     assert_eq!(dials(), before);
 }
