@@ -93,7 +93,7 @@ async fn a_user_with_no_credit_follows_new_keys_by_a_mirror_if_her_relay_is_bloc
         } else {
             world.relays[0].is_cut_off.store(true, std::sync::atomic::Ordering::Relaxed);
         }
-        sleep_until(due - Duration::from_secs(25)).await;
+        sleep_until(due - EVERY / 2).await;
         world.chain.begin_era();
         sleep_until(due + Duration::from_secs(60)).await;
         assert_eq!(client.status().era.0, 1, "blocked: {is_blocked}");
