@@ -164,6 +164,23 @@ fn a_user_goes_back_to_volunteers_that_have_been_away() {
     }
 }
 
+/// Open: see `journal/bugs/bug-record2-4-volunteers-never-come-back.md`.
+#[test]
+#[should_panic(expected = "she still dials exits")]
+fn a_user_who_never_pauses_goes_back_to_volunteers_too() {
+    let mut world = through_volunteers(&one_pass(), Hops::Auto, 0);
+    browse(&mut world);
+    world.relays[2..].iter_mut().for_each(|relay| relay.state = State::Dead);
+    browse(&mut world);
+    world.relays[2..].iter_mut().for_each(|relay| relay.state = State::Up);
+    for site in 0..3600 {
+        world.fetch(&format!("{site}.example"), 200_000);
+        world.run(SECOND);
+    }
+    let (first_hops, _) = browse(&mut world);
+    assert!(first_hops > 0.9, "she still dials exits: {first_hops}");
+}
+
 #[test]
 fn an_approved_exit_is_preferred_behind_a_first_hop_and_never_dialled() {
     let relays = [&[approved(20.0); 2][..], &one_pass()].concat();
