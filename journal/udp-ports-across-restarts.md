@@ -35,5 +35,18 @@ With the list deleted too, an a99c1319 client with a second exit had 400 of 400 
 **What it costs.** An exit has no UDP for 2 minutes after a reboot, a new container, a move, a stop of over 2 minutes, the upgrade from
 a99c1319, and any restart on a system other than Linux. TCP is not affected. A user with only that exit has no UDP meanwhile.
 
-**What is left.** Exits with different keys share no list. So a new key at the same address within 2 minutes, or two exits on one address, can still meet each other's ports.
+## Several exits on one machine
+
+Exits with different keys shared no list. So two on one address, or a new key within 2 minutes, could meet each other's ports.
+
+| Option | Verdict (reasoned) |
+| --- | --- |
+| Keep each socket open through its quarantine | 120,000 descriptors at 1,000 flows a second, a port is then taken for every destination, and a kill frees them all. |
+| Lease blocks of ports, by keeping one bound | It reaches containers on the host's network, but a kill ends the leases, and a busy exit takes them all. |
+| Read the other exits' lists | The shipped unit gives each service its own user and folder. |
+| **One table in `/dev/shm`, which every user may write** | Chosen. Binding the port is the lock, and it outlives a kill. |
+
+A slot has 4 bytes for each port and each of 64 checksums of a destination. So it takes up to 7 MB with Linux's usual ports, and a flow costs one read and two writes. Exits on one machine now share each destination's ports, even with different addresses. Any local user can read those ports and checksums, as she could read the open sockets.
+
+**What is left.** Exits that share an address and no `/dev/shm`, such as containers on the host's network or machines behind one NAT, and a neighbour of an earlier release. systemd deletes the table when its maker's service stops, which loses that exit's ports, and the others' for up to 10 s.
 A virtual machine that is restored with its memory goes on with an old quarantine.

@@ -12,3 +12,4 @@
 - **Rejected, and wrong guesses.** The first fix kept a quarter of the ports for a run's first 2 minutes, to spare that write. An outside test broke it three ways: 3,500 ports shut newcomers out (ports 3), a user's own ports came round after 1,000 flows (4), and a few quick restarts left none (5). All three cases hold with the file. Saving whole destinations would leave users' sites on the disk. Refusing UDP after each start stops DNS and calls.
 - **A second fix, for a run with no file or a short one.** For its first 2 minutes, a run prefers ports from 61,000 up, which Linux by default gave neither to c20f3a7e nor to any run after its own first 2 minutes. Unlike the first fix it is only a preference: after 32 draws the system chooses, so nobody is shut out. `an_exit_that_comes_back_with_an_empty_disk_avoids_the_ports_of_a_long_run` is back. In those minutes a port has 12 random bits, where it had 15. So if a run of under 2 minutes loses its file, a clash is 6 times likelier than before: an outside test saw 6 in 200. The fix stays, since it ends them after every longer run.
 - **What those two left.** After a lost disk, a power cut or the upgrade, within 2 minutes: flows that the last run opened in its own first 2 minutes, a destination with over 4,000 new flows, and systems that choose such high ports themselves, as macOS and Windows do. We wrote that an empty disk looks like a new exit's. The ledger tells them apart.
+- **Two exits at one address.** Each kept its own quarantine, so one could give out the port that the other's user had just left, and so could a new key. They now [share a table](../udp-ports-across-restarts.md#several-exits-on-one-machine). Test: `two_exits_at_one_address_give_nobody_a_port_that_the_others_user_just_had`.

@@ -17,6 +17,7 @@ use super::datagram::UdpFlow;
 use super::open_exits::OpenExits;
 use super::own_network::AddressGuard;
 use super::resolver::Resolver;
+use super::shared_ports::SharedPorts;
 use super::source_address::SourceAddresses;
 use super::udp_ports::UdpPorts;
 use crate::budget::Budget;
@@ -83,7 +84,7 @@ impl Internet {
             source: config.source,
             listen: config.listen.ip(),
             sources: SourceAddresses::default(),
-            udp_ports: UdpPorts::load(config),
+            udp_ports: UdpPorts::load(config).sharing(SharedPorts::of_machine()),
             limit: Mutex::new(config.limit()),
             resolver: Resolver::default(),
             uplink: uplink.clone(),

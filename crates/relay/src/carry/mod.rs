@@ -25,6 +25,7 @@ mod quarantine;
 mod rendezvous;
 mod resolver;
 mod server;
+mod shared_ports;
 mod sink;
 mod source_address;
 mod udp;

@@ -23,6 +23,7 @@ use tollgate_platform::{clock, files};
 use tollgate_protocol::{Digest, Timestamp, codec};
 
 use super::quarantine::{Mapping, QUARANTINE};
+use super::shared_ports::SharedPorts;
 use crate::Config;
 
 /// How often the log is to be [rewritten](PortLog::rewrite).
@@ -31,7 +32,10 @@ pub(super) const REWRITE_EVERY: Duration = Duration::from_secs(10);
 const OLD_FOLDER: &str = "recent-ports";
 
 /// A port, and the checksum of its destination.
-type Key = [u8; 3];
+pub(super) type Key = [u8; 3];
+pub(super) const CHECKSUMS: u8 = 64;
+/// How long other exits keep off an open flow's mapping, in case this one is killed before its next rewrite.
+const WHILE_OPEN: Duration = QUARANTINE.saturating_add(REWRITE_EVERY);
 
 /// [`Entry`]s follow it, up to the end of the file.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -55,6 +59,7 @@ pub(super) struct PortLog {
     /// When the quarantine of each mapping of an earlier run ends.
     inherited: HashMap<Key, Instant>,
     own: HashMap<Key, Flows>,
+    shared: SharedPorts,
 }
 
 struct Flows {
@@ -82,9 +87,21 @@ impl PortLog {
         }
         let complete_at =
             header.map_or(now + QUARANTINE, |header| after(header.seconds_until_complete));
-        let mut log = Self { place, file: None, complete_at, inherited, own: HashMap::new() };
+        let mut log = Self {
+            place,
+            file: None,
+            complete_at,
+            inherited,
+            own: HashMap::new(),
+            shared: SharedPorts::default(),
+        };
         log.rewrite();
         log
+    }
+
+    /// From now on it also tells the machine's other exits of its mappings, and avoids theirs.
+    pub fn share(&mut self, shared: SharedPorts) {
+        self.shared = shared;
     }
 
     pub fn is_complete(&self) -> bool {
@@ -97,15 +114,18 @@ impl PortLog {
         self.rewrite();
     }
 
-    /// Whether an earlier run may have had this mapping in the last 2 minutes.
+    /// Whether an earlier run, or another exit, may have had this mapping in the last 2 minutes.
     pub fn is_inherited(&self, mapping: Mapping) -> bool {
-        self.inherited.get(&key_of(mapping)).is_some_and(|&until| Instant::now() < until)
+        let key = key_of(mapping);
+        self.inherited.get(&key).is_some_and(|&until| Instant::now() < until)
+            || self.shared.is_anothers(key)
     }
 
     /// Call it before the flow sends.
     pub fn handle_open(&mut self, mapping: Mapping) {
         let key = key_of(mapping);
         self.own.entry(key).or_insert(Flows { open: 0, last_end: Instant::now() }).open += 1;
+        self.shared.reserve(key, WHILE_OPEN);
         let entry = codec::encode(&Entry { key, seconds_left: whole_seconds(QUARANTINE) });
         if let Some(Err(error)) = self.file.as_mut().map(|file| file.write_all(&entry)) {
             self.discard(&error);
@@ -115,6 +135,7 @@ impl PortLog {
     pub fn handle_close(&mut self, mapping: Mapping) {
         if let Some(flows) = self.own.get_mut(&key_of(mapping)) {
             *flows = Flows { open: flows.open - 1, last_end: Instant::now() };
+            self.shared.reserve(key_of(mapping), WHILE_OPEN);
         }
     }
 
@@ -123,6 +144,10 @@ impl PortLog {
         let now = Instant::now();
         self.inherited.retain(|_, until| now < *until);
         self.own.retain(|_, flows| flows.open > 0 || now < flows.last_end + QUARANTINE);
+        let is_new_table = self.shared.reopen();
+        for (&key, _) in self.own.iter().filter(|(_, flows)| flows.open > 0 || is_new_table) {
+            self.shared.reserve(key, WHILE_OPEN);
+        }
         let Some(place) = &self.place else { return };
         let left = |until: Instant| whole_seconds(until.saturating_duration_since(now));
         let header =
@@ -166,7 +191,7 @@ fn whole_seconds(time: Duration) -> u8 {
 fn key_of(Mapping { port, destination }: Mapping) -> Key {
     let add = |sum: u8, byte| sum.wrapping_mul(37).wrapping_add(byte);
     let [low, high] = port.to_le_bytes();
-    [low, high, destination.to_string().bytes().fold(0, add) % 64]
+    [low, high, destination.to_string().bytes().fold(0, add) % CHECKSUMS]
 }
 
 #[cfg(all(test, target_os = "linux"))]

@@ -12,6 +12,7 @@ use tollgate_runtime::net;
 
 use super::port_log::{PortLog, REWRITE_EVERY};
 use super::quarantine::{Mapping, Quarantine};
+use super::shared_ports::SharedPorts;
 use super::source_address::{Gone, SourceAddresses};
 use crate::Config;
 
@@ -38,6 +39,12 @@ impl UdpPorts {
         let log = Arc::new(Mutex::new(PortLog::load(config)));
         tokio::spawn(keep_current(Arc::downgrade(&log), config.exit.enabled));
         Self { quarantine: Arc::default(), log, sources: SourceAddresses::default() }
+    }
+
+    /// Keeps apart from the other exits that use this table.
+    pub fn sharing(self, shared: SharedPorts) -> Self {
+        self.log.lock().share(shared);
+        self
     }
 
     /// Whether it knows which ports were in use in the last 2 minutes. Until then it gives out none.
@@ -200,6 +207,26 @@ mod tests {
         std::fs::remove_dir_all(folder.path()).unwrap();
         let his = ports_of(&UdpPorts::load(&config(&folder)), 1, 2500);
         assert!(hers.is_disjoint(&his), "another user has her port");
+    }
+
+    #[tokio::test(start_paused = true)]
+    #[cfg(unix)]
+    async fn two_exits_at_one_address_give_nobody_a_port_that_the_others_user_just_had() {
+        let folders = [(); 3].map(|()| tempfile::tempdir().unwrap());
+        let table = folders[0].path().join("table");
+        let start = |place: usize| first_run(&folders[place]).sharing(SharedPorts::at(&table));
+        let exits = [start(0), start(1)];
+        let mut used = HashSet::new();
+        let mut serve = |exit: &UdpPorts| {
+            assert!(ports_of(exit, 0, 1000).into_iter().all(|port| used.insert(port)));
+        };
+        exits.iter().for_each(&mut serve);
+        std::fs::remove_file(&table).unwrap();
+        exits.iter().for_each(|exit| exit.log.lock().rewrite());
+        exits.iter().for_each(&mut serve);
+        // A new key takes their place.
+        drop(exits);
+        serve(&start(2));
     }
 
     /// It has lost its memory too, as after a reboot or a move.
