@@ -33,7 +33,7 @@ With no route, IPv4 takes a tied socket's destination to be on its link, even af
 
 - We chose `suppress_ifgroup` in the belief that IPv6 would suppress an unreachable default under `suppress_prefixlength 0`. Tried by hand on Linux 7.3, it does not. The group stayed, since it does not depend on that.
 - One family's failure ended each repair, so with IPv6 turned off no IPv4 rule came back. Each part is now repaired by itself.
-- We removed the whole gate and set it again at each change, and trusted the filter for that gap. But a kill in the gap leaves no gate, and a reload then takes the filter. The reload's test failed once on a busy machine. We take this for the cause, and did not reproduce it. Changes are now made in place. The gap remains at a start, and after another program has removed a rule.
+- We removed the whole gate and set it again at each change, and trusted the filter for that gap. But a kill in the gap leaves no gate, and a reload then takes the filter. The reload's test failed once on a busy machine. We take this for the cause, and did not reproduce it. Changes are now made in place. At a start, a rule that refuses everyone but the client now stands in while an earlier run's gate is replaced (routes 2): `a_kill_while_a_start_replaces_the_gate_leaves_the_machine_offline_after_a_reload`. A kill just then also cuts off the local network, until the next start. The gap remains after another program has removed a rule.
 
 ## Dials from an ended server's port, and to port 65535
 

@@ -17,3 +17,4 @@
 - **The last case.** With `ndots` above 1, a name under a top-level domain that no list has looks like `films.nas.lan`, and was asked locally.
 - **The refusal.** No answer to such a query is right, so the TUN no longer starts with `ndots` above 1 and a search domain, and says what to change. With no search list, the domain of the machine's own name counts, as it does for glibc. A refusal at the start alone would miss a lease that brings a search list later, so every query is then refused until the file is mended. That deleted the third fix and its 4 s timer. Tests: `the_tun_refuses_a_search_that_would_ask_the_router_for_a_site_under_an_unknown_domain`, `the_tun_refuses_a_search_that_would_end_at_a_wildcard`, `the_tun_refuses_a_search_that_no_exit_would_answer`.
 - **What is left (reasoned, not run).** A container's own `resolv.conf`, or a program's `RES_OPTIONS`, cannot be seen. With `ndots` above 1 there, a search can still end at the wrong name, and the router can hear a name under an unlisted top-level domain. The third fix never covered them, since it read the same files.
+- **A fourth fix, for guests.** The TUN now [knows a guest's query](../fake-ips-and-guests.md). A guest's name with several labels before its private or search domain is not asked of the router, unless it is bypassed. That ends the leak from containers, and costs them `films.nas.lan`. The wrong site remains, and so does the leak from a program on the machine, from a guest that asks by a DNS server there, and under a bypassed search domain. Tests: `a_guests_search_takes_no_name_under_an_unknown_domain_to_the_router`, `a_guest_behind_a_masquerade_learns_nothing_of_the_users_lookups`.

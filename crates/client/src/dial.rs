@@ -153,12 +153,18 @@ impl Dialer {
         waking_timeout(timers::CONNECT, tries).await.unwrap_or(Err(TunnelError::Silent.into()))
     }
 
-    /// Where a proxy goes instead of to an exit, if the target is on the bypass list.
-    pub fn bypassed(
-        &self,
-        target: &Target,
-        is_for_guest: impl FnOnce() -> bool,
-    ) -> Option<Bypassed> {
+    /// Where a proxy goes instead of to an exit, if the target is on the bypass list. A guest who asks for one of the
+    /// user's fake IPs goes nowhere.
+    pub fn bypassed(&self, target: &Target, is_for_guest: impl Fn() -> bool) -> Option<Bypassed> {
+        if let Target::Host { host, .. } | Target::Datagrams { host, .. } = target
+            && let Ok(address) = host.trim_matches(['[', ']']).parse()
+            && self.stand_ins.is_kept_from_guests(address, || false)
+            && is_for_guest()
+        {
+            return Some(Bypassed::new(async { Err(std::io::ErrorKind::NotFound.into()) }, || {
+                true
+            }));
+        }
         let bypass = Some(self.bypass.lock().clone()).filter(|bypass| !bypass.is_empty())?;
         let named = self.named(target);
         let (Target::Host { host, port } | Target::Datagrams { host, port }) =

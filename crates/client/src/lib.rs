@@ -63,7 +63,7 @@ pub use relays::membership::hears_of_restart;
 pub use relays::roster::choice_weight;
 pub use rest::Rest;
 pub use session::Session;
-pub use stand_ins::StandIns;
+pub use stand_ins::{Asker, StandIns};
 pub use status::{HopStatus, Locked, PathStatus, Status};
 pub use stop::{StopReason, StopReport};
 pub use tollgate_session::paths::{Health, Hops, Stall};

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 use std::io;
-use std::net::{IpAddr, SocketAddr};
+use std::net::IpAddr;
 use std::os::fd::OwnedFd;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -11,12 +11,13 @@ use smoltcp::wire::{TcpControl, TcpRepr};
 use tokio::io::AsyncWriteExt;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
-use tollgate_client::{Client, Flow, Flows, Uploads};
+use tollgate_client::{Asker, Client, Flow, Flows, Uploads};
 use tollgate_protocol::HostRule;
 
 use crate::direct::Direct;
 use crate::dns::{DNS_PORT, Dns, GivenResolvers, Resolvers, Transport, is_made_up};
 use crate::fragments::Fragments;
+use crate::guests::{Sources, has_forwarder};
 use crate::machine::is_private;
 use crate::tcp::Connection;
 use crate::tun::{Ends, MTU, Packet, Tun};
@@ -82,7 +83,8 @@ async fn carry_among(
         tun: Tun::new(tun)?,
         flows: client.flows(),
         uploads: uploads.clone(),
-        dns: Dns { client, resolvers: Resolvers::install(settings), recent: Arc::default() },
+        dns: Dns::new(client, Resolvers::install(settings)),
+        sources: Sources::default(),
         connections: HashMap::new(),
         tasks: JoinSet::new(),
         queries: JoinSet::new(),
@@ -103,6 +105,7 @@ struct Device {
     tun: Tun,
     uploads: Uploads,
     dns: Dns,
+    sources: Sources,
     connections: HashMap<Ends, Weak<Connection>>,
     flows: Flows<Ends>,
     /// One for each connection, which returns its ends.
@@ -168,7 +171,7 @@ impl Device {
         // Dropping it answers with a reset.
         if let Some(connection) = Connection::new(&self.tun, ends, segment).map(Arc::new)
             && self.has_room()
-            && let Some(way) = self.way_to(ends.destination)
+            && let Some(way) = self.way_to(ends)
         {
             self.connections.insert(ends, Arc::downgrade(&connection));
             let uploads = self.uploads.clone();
@@ -182,7 +185,7 @@ impl Device {
     fn handle_datagram(&mut self, ends: Ends, payload: &[u8]) {
         let tun = self.tun.clone();
         let deliver = move |answer: &[u8]| tun.answer(ends, answer);
-        let (host, port, direct) = match self.way_to(ends.destination) {
+        let (host, port, direct) = match self.way_to(ends) {
             Some(Way::Tollgate(host, port)) => (host, port, None),
             Some(Way::Direct(direct)) => (String::new(), ends.destination.port(), Some(direct)),
             Some(Way::Dns(dns, asked)) => {
@@ -207,13 +210,14 @@ impl Device {
         });
     }
 
-    /// There is none to a stand-in whose name is not known.
-    fn way_to(&self, destination: SocketAddr) -> Option<Way> {
+    /// There is none to a stand-in whose name is not known, or is not a guest's to know.
+    fn way_to(&mut self, Ends { application, destination }: Ends) -> Option<Way> {
         let Dns { client, resolvers, .. } = &self.dns;
         let address = destination.ip();
         let port = destination.port();
+        let asker = self.sources.asker_at(application.ip());
         if port == DNS_PORT {
-            return Some(Way::Dns(self.dns.clone(), address));
+            return Some(Way::Dns(self.dns.for_asker(asker), address));
         }
         if !is_made_up(address) {
             // An app's TUN may have no routes that exempt the local network.
@@ -222,8 +226,11 @@ impl Device {
             }
             return Some(Way::Tollgate(address.to_string(), port));
         }
+        if asker == Asker::Guest && client.stand_ins().is_kept_from_guests(address, has_forwarder) {
+            return None;
+        }
         let name = client.stand_ins().name_of(address)?;
-        if self.dns.is_bypassed(&name) {
+        if self.dns.is_bypassed(&name, asker) {
             return Some(Way::Direct(Direct::Name(name, resolvers.clone())));
         }
         Some(Way::Tollgate(name, port))

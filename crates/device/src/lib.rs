@@ -9,6 +9,7 @@ mod device;
 mod direct;
 mod dns;
 mod fragments;
+mod guests;
 #[cfg(target_os = "linux")]
 mod linux;
 mod machine;

@@ -7,18 +7,19 @@ mod recent;
 mod resolvers;
 mod scope;
 
+use std::collections::BTreeMap;
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use simple_dns::rdata::{PTR, RData};
-use simple_dns::{CLASS, Name, Packet, PacketFlag, QTYPE, RCODE, ResourceRecord, TYPE};
+use simple_dns::rdata::RData;
+use simple_dns::{CLASS, Packet, PacketFlag, QTYPE, RCODE, ResourceRecord, TYPE};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout};
-use tollgate_client::{Client, Flow};
+use tollgate_client::{Asker, Client, Flow};
 
 use self::recent::RecentSites;
 pub use self::resolvers::GivenResolvers;
@@ -44,7 +45,9 @@ const IDLE: Duration = Duration::from_secs(30);
 pub(crate) struct Dns {
     pub client: Arc<Client>,
     pub resolvers: Arc<Resolvers>,
-    pub recent: Arc<Mutex<RecentSites>>,
+    recent: Arc<Mutex<BTreeMap<Asker, RecentSites>>>,
+    /// Whose queries this clone answers.
+    asker: Asker,
 }
 
 /// How a query came. It is passed on in the same way, so that its answer fits.
@@ -55,7 +58,7 @@ pub(crate) enum Transport {
 }
 
 enum Verdict {
-    Answer(RCODE, Option<RData<'static>>),
+    Answer(RCODE),
     StandIn,
     Direct(Vec<SocketAddr>),
     Exit,
@@ -67,8 +70,16 @@ pub(crate) fn is_made_up(address: IpAddr) -> bool {
 }
 
 impl Dns {
-    pub fn is_bypassed(&self, name: &str) -> bool {
-        !self.resolvers.bypass.is_empty() && self.scope(name) == Scope::Bypassed
+    pub fn new(client: Arc<Client>, resolvers: Arc<Resolvers>) -> Self {
+        Self { client, resolvers, recent: Arc::default(), asker: Asker::User }
+    }
+
+    pub fn for_asker(&self, asker: Asker) -> Self {
+        Self { asker, ..self.clone() }
+    }
+
+    pub fn is_bypassed(&self, name: &str, asker: Asker) -> bool {
+        self.resolvers.bypass.names(name) && self.scope(name, asker, true) == Scope::Bypassed
     }
 
     /// Anything but a query with one question has no answer.
@@ -95,9 +106,9 @@ impl Dns {
         };
         let name = question.qname.to_string().to_ascii_lowercase();
         let answer = match self.judge(&name, question.qtype, asked) {
-            Verdict::Answer(code, record) => return reply(code, record),
+            Verdict::Answer(code) => return reply(code, None),
             Verdict::StandIn => {
-                let address = self.client.stand_ins().address_of(&name);
+                let address = self.client.stand_ins().address_for(self.asker, &name);
                 address.and_then(|address| reply(RCODE::NoError, Some(RData::A(address.into()))))
             }
             Verdict::Direct(resolvers) => {
@@ -120,21 +131,13 @@ impl Dns {
     fn judge(&self, name: &str, kind: QTYPE, asked: IpAddr) -> Verdict {
         // The interface refuses to start so, but the file can change under it.
         if Lookups::read().searches_first() {
-            return Verdict::Answer(RCODE::Refused, None);
+            return Verdict::Answer(RCODE::Refused);
         }
-        let no_such_name = Verdict::Answer(RCODE::NameError, None);
+        let no_such_name = Verdict::Answer(RCODE::NameError);
         let is_address = matches!(kind, QTYPE::TYPE(TYPE::A | TYPE::AAAA));
         let scope = match scope::reversed_address(name) {
-            Some(address) if is_made_up(address) => {
-                let Some(name) = self.client.stand_ins().name_of(address) else {
-                    return no_such_name;
-                };
-                let record = RData::PTR(PTR(Name::new_unchecked(&name).into_owned()));
-                return Verdict::Answer(
-                    RCODE::NoError,
-                    (kind == TYPE::PTR.into()).then_some(record),
-                );
-            }
+            // A name would tell what others have looked up, to a guest or to another app on a phone.
+            Some(address) if is_made_up(address) => return no_such_name,
             Some(address)
                 if machine::local_ranges().iter().any(|range| range.contains(&address)) =>
             {
@@ -144,9 +147,12 @@ impl Dns {
             _ if !is_address && !name.contains('.') && scope::is_public_suffix(name) => {
                 Scope::Public
             }
-            // A site's name has a stand-in, which ends a search for this type.
-            _ if kind == TYPE::A.into() => self.scope(name),
-            _ => self.recent.lock().handle_query(name, self.scope(name), Instant::now()),
+            _ if kind == TYPE::A.into() => self.scope(name, self.asker, true),
+            _ => {
+                let scope = self.scope(name, self.asker, false);
+                let mut recent = self.recent.lock();
+                recent.entry(self.asker).or_default().handle_query(name, scope, Instant::now())
+            }
         };
         if matches!(scope, Scope::Private | Scope::Searched) {
             let resolvers = self.resolvers.local(asked);
@@ -159,15 +165,22 @@ impl Dns {
             (_, QTYPE::TYPE(TYPE::A)) => Verdict::StandIn,
             // These would lead around the stand-in. The exit tries both families.
             (_, QTYPE::TYPE(TYPE::AAAA | TYPE::HTTPS | TYPE::SVCB)) => {
-                Verdict::Answer(RCODE::NoError, None)
+                Verdict::Answer(RCODE::NoError)
             }
             (Scope::Bypassed, _) => Verdict::Direct(self.resolvers.all()),
             (Scope::Public | Scope::Searched, _) => Verdict::Exit,
         }
     }
 
-    fn scope(&self, name: &str) -> Scope {
-        Scope::of(name, &Lookups::read().search, &self.resolvers.bypass)
+    /// `has_stand_in` is for an `A` query, and for a connection to its answer.
+    fn scope(&self, name: &str, asker: Asker, has_stand_in: bool) -> Scope {
+        let search = &Lookups::read().search;
+        let bypass = &self.resolvers.bypass;
+        match asker {
+            Asker::Guest => Scope::for_guest(name, search, bypass),
+            Asker::User if has_stand_in => Scope::of_address(name, search, bypass),
+            Asker::User => Scope::of(name, search, bypass),
+        }
     }
 
     async fn ask_exit(&self, query: &[u8], transport: Transport) -> Option<Vec<u8>> {

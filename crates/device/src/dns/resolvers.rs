@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -96,8 +97,7 @@ impl Resolvers {
     }
 
     pub async fn look_up(&self, name: &str) -> io::Result<Vec<IpAddr>> {
-        let found = self.look_up_kind(name, TYPE::A).await?;
-        if found.is_empty() { self.look_up_kind(name, TYPE::AAAA).await } else { Ok(found) }
+        both_families(self.look_up_kind(name, TYPE::A), self.look_up_kind(name, TYPE::AAAA)).await
     }
 
     fn known(&self) -> Vec<SocketAddr> {
@@ -128,11 +128,7 @@ impl Resolvers {
         names.push(name);
         for name in names {
             if found.is_empty() {
-                let (ipv4, ipv6) = tokio::join!(
-                    self.look_up_kind(&name, TYPE::A),
-                    self.look_up_kind(&name, TYPE::AAAA)
-                );
-                found = [ipv4?, ipv6.unwrap_or_default()].concat();
+                found = self.look_up(&name).await?;
             }
         }
         Ok(found)
@@ -161,6 +157,26 @@ impl Resolvers {
         // A stand-in would lead back into the interface.
         Ok(addresses.filter(|&address| !is_made_up(address)).collect())
     }
+}
+
+/// Some resolvers never answer for IPv6, so once there is an IPv4 address that answer has only a moment.
+async fn both_families(
+    ipv4: impl Future<Output = io::Result<Vec<IpAddr>>>,
+    ipv6: impl Future<Output = io::Result<Vec<IpAddr>>>,
+) -> io::Result<Vec<IpAddr>> {
+    let mut ipv4 = pin!(ipv4);
+    let mut ipv6 = pin!(ipv6);
+    let (ipv4, ipv6) = tokio::select! {
+        found = &mut ipv6 => (ipv4.await, found),
+        found = &mut ipv4 => match found {
+            Ok(found) if !found.is_empty() => {
+                (Ok(found), timeout(HEAD_START, ipv6).await.unwrap_or(Ok(Vec::new())))
+            }
+            none => (none, ipv6.await),
+        },
+    };
+    let found = Vec::from_iter(ipv4.iter().chain(&ipv6).flatten().copied());
+    if found.is_empty() { ipv4.and(ipv6) } else { Ok(found) }
 }
 
 /// The first answer of any resolver. A refusal or a failure counts only if no other has better.
@@ -207,4 +223,24 @@ async fn ask(resolver: SocketAddr, query: &[u8], transport: Transport) -> io::Re
 /// A packet does not say which link a link-local address is on.
 fn is_reachable(asked: IpAddr) -> bool {
     !is_made_up(asked) && !matches!(asked, IpAddr::V6(address) if address.is_unicast_link_local())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_name_has_its_addresses_of_both_families_unless_one_answer_never_comes() {
+        let addresses: [IpAddr; 2] = [Ipv4Addr::LOCALHOST.into(), Ipv6Addr::LOCALHOST.into()];
+        let answer = async |family: usize, ms| {
+            sleep(Duration::from_millis(ms)).await;
+            Ok(vec![addresses[family]])
+        };
+        for (ipv4_ms, ipv6_ms) in [(10, 100), (2000, 10)] {
+            let found = both_families(answer(0, ipv4_ms), answer(1, ipv6_ms)).await;
+            assert_eq!(found.unwrap(), addresses);
+        }
+        let found = both_families(answer(0, 10), std::future::pending()).await;
+        assert_eq!(found.unwrap(), addresses[..1]);
+    }
 }

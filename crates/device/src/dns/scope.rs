@@ -49,6 +49,30 @@ impl Scope {
             Self::Public
         }
     }
+
+    /// For an `A` query of this machine's. A site's own name gets a stand-in, which ends a search, so this name is meant.
+    pub fn of_address(name: &str, search: &[String], bypass: &Bypass) -> Self {
+        match Self::of(name, search, bypass) {
+            Self::Public | Self::Void if bypass.names(name) => Self::Bypassed,
+            scope => scope,
+        }
+    }
+
+    /// A guest may search before it tries a name alone. So any host of several labels may be a site, whatever its
+    /// top-level domain.
+    pub fn for_guest(name: &str, search: &[String], bypass: &Bypass) -> Self {
+        let domains = search.iter().map(String::as_str).chain(PRIVATE_DOMAINS);
+        let is_one_host = domains.filter_map(|domain| under(name, domain)).any(|host| {
+            // Those of a service, such as `_ipp._tcp`, name no site.
+            host.split('.').filter(|label| !label.starts_with('_')).count() <= 1
+        });
+        match Self::of(name, search, bypass) {
+            scope if is_one_host || !name.contains('.') || bypass.names(name) => scope,
+            Self::Private => Self::Void,
+            Self::Searched => Self::Public,
+            scope => scope,
+        }
+    }
 }
 
 pub(super) fn is_public_suffix(domain: &str) -> bool {
@@ -125,6 +149,29 @@ mod tests {
         }
         assert_eq!(scope("notfritz.box", "fritz.box"), Scope::Public);
         assert_eq!(scope("db.prod.internal", ""), Scope::Bypassed);
+    }
+
+    #[test]
+    fn a_bypassed_domain_keeps_all_its_hosts_when_it_is_also_the_search_domain() {
+        let search = ["uni.ir".to_owned()];
+        let bypass = Bypass::new(&["uni.ir".parse().unwrap()]);
+        for name in ["www.ee.uni.ir", "git.dev.uni.ir"] {
+            assert_eq!(Scope::of_address(name, &search, &bypass), Scope::Bypassed);
+        }
+    }
+
+    #[test]
+    fn a_guests_search_takes_no_name_under_an_unknown_domain_to_the_router() {
+        let search = ["fritz.box".to_owned(), "office.lan".to_owned()];
+        let bypass = Bypass::new(&["nas.lan".parse().unwrap()]);
+        let scope = |name| Scope::for_guest(name, &search, &bypass);
+        assert_eq!(scope("news.geek.lan"), Scope::Void);
+        assert_eq!(scope("news.geek.office.lan"), Scope::Void);
+        assert_eq!(scope("news.geek.fritz.box"), Scope::Public);
+        assert_eq!(scope("nas.fritz.box"), Scope::Searched);
+        for name in ["tv", "tv.lan", "tv.office.lan", "_ipp._tcp.home.arpa", "films.nas.lan"] {
+            assert_eq!(scope(name), Scope::Private, "{name}");
+        }
     }
 
     #[test]

@@ -17,7 +17,9 @@ use super::servers::FIRST_UNPRIVILEGED_PORT;
 use crate::dns::is_made_up;
 
 /// They come just before the rules that route into the interface.
-const PRIORITIES: RangeInclusive<u32> = EXEMPT..=END;
+const PRIORITIES: RangeInclusive<u32> = GUARD..=END;
+/// Refuses all but the client while it replaces an earlier run's rules.
+const GUARD: u32 = EXEMPT - 1;
 const EXEMPT: u32 = 9090;
 const TIED: u32 = EXEMPT + 5;
 const TIED_REFUSAL: u32 = TIED + 2;
@@ -31,11 +33,15 @@ const LINKS: u32 = MARK + 4;
 const TABLES: [u32; 3] = [QUERIES, OTHERS, LINKS];
 const GROUP: u32 = MARK;
 const FAMILIES: [Family; 2] = [Family::V4, Family::V6];
+/// A tied socket needs a rule for each range, and the kernel compares a new rule with every other. With more ranges than
+/// this, it reaches only the local ones.
+const MAX_TIED_RANGES: usize = 1024;
 
 /// Dropping it leaves the rules.
 #[derive(Default)]
 pub(super) struct Gate {
     set: Option<Setting>,
+    has_begun: bool,
 }
 
 /// What the gate was last set for, and how each family was then listed.
@@ -65,9 +71,16 @@ impl Gate {
                 return Ok(());
             }
             Some(_) => {}
-            // The filter guards this gap.
-            None => remove(),
+            // Another program has broken the gate already, and the guard would fail the TUN's connections.
+            None if self.has_begun => remove_from(EXEMPT),
+            None => {
+                if is_set() {
+                    guard("add");
+                }
+                remove_from(EXEMPT);
+            }
         }
+        self.has_begun = true;
         let old = whole.map(|set| set.plan);
         run("ip", &["link", "set", NAME, "group", &GROUP.to_string(), "up"], "")?;
         for family in FAMILIES {
@@ -82,6 +95,7 @@ impl Gate {
                 batch(family, &changes(Plan::routes_and_rules))?;
             }
         }
+        guard("del");
         let priorities = FAMILIES.map(own_priorities);
         self.set = Some(Setting { plan, priorities, routes: FAMILIES.map(routes) });
         Ok(())
@@ -95,9 +109,22 @@ pub(super) fn is_set() -> bool {
 
 /// Removes whichever rules and tables are there.
 pub(super) fn remove() {
+    remove_from(GUARD);
+}
+
+/// A kill may have left it there already, and a kernel may have no IPv6.
+fn guard(verb: &str) {
+    for family in FAMILIES {
+        let rule =
+            format!("rule {verb} priority {GUARD} protocol kernel not fwmark {MARK} unreachable\n");
+        batch(family, &rule).ok();
+    }
+}
+
+fn remove_from(first: u32) {
     for family in FAMILIES {
         // The refusals go before their exemptions.
-        let priorities = own_priorities(family).into_iter().rev();
+        let priorities = own_priorities(family).into_iter().rev().filter(|&it| it >= first);
         let rules = priorities.map(|priority| format!("rule del priority {priority}\n"));
         batch(family, &String::from_iter(rules)).ok();
         for table in TABLES {
@@ -170,7 +197,9 @@ impl Plan {
         rule(EXEMPT + 3, &format!("lookup {OTHERS} suppress_ifgroup {GROUP}"));
         rule(EXEMPT + 4, &format!("goto {END}"));
         rule(TIED, &format!("dport 53 goto {TIED_REFUSAL}"));
-        for range in self.ranges.of(family) {
+        let local = Ranges::now(&[]);
+        let is_long = self.ranges.of(family).count() > MAX_TIED_RANGES;
+        for range in if is_long { &local } else { &self.ranges }.of(family) {
             rule(TIED + 1, &format!("to {range} goto {END}"));
         }
         rule(TIED_REFUSAL, &format!("lookup {LINKS}"));
@@ -239,6 +268,19 @@ fn routes(family: Family) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_countrys_ranges_add_routes_and_no_rules() {
+        let commands = |count: u32| {
+            let range = |n: u32| IpAddr::V4(((20 << 24) + (n << 10)).into()).into();
+            let ranges = Ranges::now(&Vec::from_iter((0..count).map(range)));
+            let plan = Plan { ranges, ports: BTreeSet::new(), addresses: BTreeSet::new() };
+            plan.routes_and_rules(Family::V4)
+        };
+        let [none, all] = [0, 22_000].map(commands);
+        assert_eq!(all.matches("rule add").count(), none.matches("rule add").count());
+        assert!(all.matches("throw").count() > 22_000);
+    }
 
     #[test]
     fn a_change_of_servers_touches_no_other_rule() {

@@ -32,6 +32,8 @@ const FIRST_RULE: u32 = 9100;
 const LAST_RULE: u32 = FIRST_RULE + 9;
 /// A route with this prefix or a shorter one is a default route, or a part of one as VPNs add.
 const DEFAULT_PREFIX: u8 = 7;
+/// The first NAT to match decides. A masquerade would make a guest's packets pass for this machine's.
+const BEFORE_OTHER_NATS: i32 = -199;
 /// For `nft -f`. The first line lets the second succeed.
 pub(super) const FILTER_REMOVAL: &str = "table inet tollgate\ndelete table inet tollgate\n";
 
@@ -158,6 +160,11 @@ impl Ranges {
                 iifname {NAME} ip6 daddr . oifname @guests6 meta mark set {ANSWER}
                 iifname {NAME} meta mark {ANSWER} accept
                 iifname {NAME} reject
+            }}
+            chain keep_sources {{
+                type nat hook postrouting priority {BEFORE_OTHER_NATS}
+                oifname {NAME} meta nfproto ipv4 snat ip to ip saddr
+                oifname {NAME} meta nfproto ipv6 snat ip6 to ip6 saddr
             }}
             {link_local}
             }}\n"
