@@ -1,6 +1,6 @@
 # J92: The TUN switch is forgotten at a restart
 
-**Partly fixed.**
+**Fixed,** but `"auto"` dials its own exits, by design.
 
 - **Found by** reading.
 - **How it showed.** After a restart, traffic went directly.
@@ -14,3 +14,4 @@
 - **What failed.** Keeping those channels from every client with fewer hops. That cut off a blocked user in a halt: `dialling_a_blocked_exit_does_not_keep_it_from_being_a_second_hop_without_the_ledger`.
 - **Rejected for `auto`.** Never dialling an exit that has served behind a first hop. It hides nothing that `auto` hides otherwise: without the block, the same sites would have gone to that exit directly. It would also end a download that can now move to one hop.
 - **What is left.** [lanes 4](bug-lanes-2-fewer-hops-after-two.md).
+- **A fourth fix: two hops are remembered.** The log of dials now says that the client last ran with two hops, and what `hops` in the settings then was. A start with no flag keeps two until that setting changes, and says so. An old log's `spares_exits` counts as such a record. Test: `two_hops_last_until_the_user_chooses_or_sets_otherwise`. It costs a user who meant the flag for one run a second flag. Writing it to `client.toml` was rejected, since a file that `--config` names is never written, and so was a file in `data`, which can be lost. A program that embeds the client still says so at each start.

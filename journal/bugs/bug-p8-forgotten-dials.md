@@ -1,6 +1,6 @@
 # P8: A two-hop client that lost its `data` exits through relays that saw its address
 
-**Fixed for a restored phrase, by a refusal** (see the end). A key or a folder that is copied from a backup cannot tell that it is behind, so it can still be given an exit that it dialled since, if the ledger shows no channel of its there. Expected to fail: `a_relay_that_a_lost_device_only_dialled_is_not_the_exit_of_a_copied_key`.
+**Fixed by a refusal,** for a restored phrase, a copied key and a restored folder (see the end).
 
 - **How it showed.** After its folder was wiped, a client used its earlier first hop as its exit.
 - **Cause.** The dials were only in `data/dialled`, and a missing file was read as none.
@@ -42,3 +42,12 @@ The log now records the acceptance. A recovered channel is still given up, but t
 The flag does not undo a gap that an earlier start has logged. Test: `a_user_who_accepts_lost_dials_keeps_an_exit_that_she_only_reached_by_a_first_hop`.
 
 We looked again for a rule that would catch a copied key. A key with no log is also what `found --key` and a devnet make, and an old backup has a log that looks whole. So that case stays open.
+
+## A copied key refuses two hops too
+
+Both of those objections can be met. `found --key`, a devnet and the client now start a log with each key that they make, so a key with no log is a copy. And the log has the key file's time of birth, or its inode where there is none, which no copy keeps. A log beside another file no longer vouches for its key. Either is refused two hops until `--accept-lost-dials` is given once.
+
+- **Tests.** `a_relay_that_a_lost_device_only_dialled_is_not_the_exit_of_a_copied_key`, now of the refusal; `a_log_vouches_for_its_key_after_a_move_and_not_after_a_restore_from_a_backup`; `a_log_of_format_5_keeps_its_dials_and_its_two_hops`.
+- **Cost.** Format 6, and one write at each start. A move to another disk asks once, and so does a key that an earlier release made and that never dialled. A key that is mounted anew at each start needs the setting. `found --key` leaves a small `.dialled` file beside any new key.
+- **Rejected (reasoned).** The inode alone: FAT and overlays change it, and a deleted file's is used again.
+- **What is left.** A disk image that is rolled back, a backup that is written over the same files, and a backup of a folder that was once restored from its phrase. The last must take a foreign log, since the guide says to bring one.

@@ -16,7 +16,7 @@ use tollgate_transport::TunnelOptions;
 use tollgate_wallet::{Invitation, Wallet, WalletError};
 
 use crate::bypass::Bypass;
-use crate::config::{Config, Hooks};
+use crate::config::{Config, Hooks, HopsSource};
 use crate::connection::Connection;
 use crate::detour::Detour;
 use crate::dial::Dialer;
@@ -136,7 +136,7 @@ impl Client {
 
     async fn launch(
         owner: &Ownership,
-        config: Config,
+        mut config: Config,
         key: Option<SecretKey>,
         network: Option<(Network, Vec<Endpoint>)>,
         hooks: Hooks,
@@ -161,6 +161,19 @@ impl Client {
 
         let account = key.as_ref().map(SecretKey::id);
         let dial_log = DialLog::load(owner, &config.data, account)?;
+        let mut hops_setting = config.hops;
+        match config.hops_source {
+            HopsSource::ChosenOver(setting) => hops_setting = setting,
+            HopsSource::Settings
+                if config.hops != Hops::Two && dial_log.remembers_two_hops(config.hops) =>
+            {
+                tracing::warn!(
+                    "two hops stay on from the last run, at twice the price; to end that, start once with --hops auto"
+                );
+                config.hops = Hops::Two;
+            }
+            HopsSource::Settings | HopsSource::Caller => {}
+        }
         let lost = DialLog::lost_copies(owner, &config.data);
         if config.hops == Hops::Two && !lost.is_empty() {
             return Err(StartError::LostDials(lost));
@@ -174,7 +187,7 @@ impl Client {
                 return Err(StartError::RestoredWithoutDials(config.key.with_extension("dialled")));
             }
         }
-        dial_log.set_spares_exits(config.hops == Hops::Two);
+        dial_log.set_hops(config.hops, hops_setting);
         let access = Access::find_for(
             Caller::Client,
             account,
@@ -209,8 +222,10 @@ impl Client {
                 wallet.discard().await.ok();
                 return Err(error.into());
             }
-            dial_log.assume_complete(key.id());
+            dial_log.assume_complete(key.id(), &config.key);
         }
+        // Each dial tries again, and with two hops waits for it.
+        dial_log.save().await.ok();
         let (tasks, running) = Tasks::new(Cuts::load(&config.data));
         let treasury =
             Arc::new(Treasury::new(wallet.clone(), config.first_channel_bytes, config.hops));

@@ -57,7 +57,7 @@ pub struct Config {
     pub relays_at_once: usize,
     /// How many relays a path goes through.
     pub hops: Hops,
-    /// Whether a wallet that was restored from its phrase may use two hops without its old device's record of dials.
+    /// Whether a wallet that was restored from its phrase, or copied, may use two hops without its old device's record of dials.
     // Off by default, since its exit may then have seen the user's address. Turn it on if that record is gone for good.
     // It has no gain to measure. See journal/bugs/bug-p8-forgotten-dials.md.
     pub accept_lost_dials: bool,
@@ -74,6 +74,21 @@ pub struct Config {
     /// Carries the proxies' listeners across a restart of the network. It is no setting.
     #[serde(skip)]
     pub kept_ports: KeptPorts,
+    /// Where `hops` comes from. It is no setting.
+    #[serde(skip)]
+    pub hops_source: HopsSource,
+}
+
+/// Decides whether a client keeps the two hops of its last run.
+#[derive(Clone, Copy, Debug, Default)]
+pub enum HopsSource {
+    /// The program that embeds the client says so at each start.
+    #[default]
+    Caller,
+    /// The user's settings. If she has chosen two hops since she last changed them, those stay.
+    Settings,
+    /// The user's choice at this start, over what her settings say.
+    ChosenOver(Hops),
 }
 
 impl Default for Config {
@@ -102,6 +117,7 @@ impl Default for Config {
             optimistic: true,
             first_channel_bytes: ChannelSize::FIRST.value().buys(),
             kept_ports: KeptPorts::default(),
+            hops_source: HopsSource::default(),
         }
     }
 }

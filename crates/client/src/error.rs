@@ -51,13 +51,14 @@ pub enum StartError {
     OpenProxy(SocketAddr),
     #[error(
         "every record of the relays that have seen this device's address is damaged, so two hops cannot hide it \
-         from an exit. Restore the key's `.dialled` file from a recent backup, or accept that risk; then delete {0:?}"
+         from an exit. Restore the key's `.dialled` file from a recent backup, or accept that risk with \
+         --accept-lost-dials; either way, first delete {0:?}"
     )]
     LostDials(Vec<PathBuf>),
     #[error(
-        "this wallet was restored from its phrase, and does not know which relays saw your address before. With two \
-         hops, one of them could become your exit. Copy the old device's `wallet.dialled` to {0:?}, or accept that risk \
-         by starting once with --accept-lost-dials"
+        "this wallet was restored from its phrase or copied, and may not know which relays saw your address before. With \
+         two hops, one of them could become your exit. Copy the old device's newest `wallet.dialled` to {0:?}. If the \
+         key's file was copied too, or to accept that risk, start once with --accept-lost-dials"
     )]
     RestoredWithoutDials(PathBuf),
     #[error(transparent)]

@@ -44,7 +44,7 @@ mod treasury;
 
 pub use bypass::Bypass;
 pub use client::{Addresses, Client};
-pub use config::{Config, ConnectionHook, FailureHook, Hooks, RouteHook};
+pub use config::{Config, ConnectionHook, FailureHook, Hooks, HopsSource, RouteHook};
 pub use connection::Connection;
 pub use detour::{BadDetour, Detour, UpstreamProxy};
 pub use dial::known_suffix;
@@ -59,6 +59,7 @@ pub use proxy::recipient::Recipient;
 pub use proxy::uploads::Uploads;
 pub use relays::FailureReason;
 pub use relays::access::Access;
+pub use relays::dial_log::start_dial_log;
 pub use relays::membership::hears_of_restart;
 pub use relays::roster::choice_weight;
 pub use rest::Rest;

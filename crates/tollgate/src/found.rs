@@ -120,7 +120,13 @@ pub fn run(arguments: Arguments, output: Output) -> anyhow::Result<()> {
         files::read_key(&key)
             .context("give --key the file that you made for your id in the plan")?
     } else {
-        files::read_or_create_key(&key)?
+        let is_new = !key.exists();
+        let identity = files::read_or_create_key(&key)?;
+        if is_new {
+            // It may become a user's wallet.
+            tollgate_client::start_dial_log(&key, identity.id())?;
+        }
+        identity
     };
     let me: ValidatorId = identity.id();
     let Some(plan) = plan else {

@@ -7,19 +7,21 @@
 //!
 //! Nothing else can tell of a dial that led to no channel. So the log is kept twice, in the data folder
 //! and with the key, and whatever either copy has counts. A lost or old folder then forgets nothing.
-//! A key that was restored from its phrase has dials that a new log lacks, so the log says for which keys it is complete.
+//! A key that was restored from its phrase or copied has dials that its log may lack. So the log says for which keys it
+//! is complete, whatever makes a key starts its log, and a log vouches only for the key file that it was written beside.
 //! Only the key's owner dials, so nobody else changes either.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 use tollgate_platform::files::{self, FileError, Problem};
 use tollgate_platform::home::{Ownership, WeakOwnership};
 use tollgate_protocol::{AccountId, ChannelId, Contact, Digest, RelayId};
+use tollgate_session::paths::Hops;
 use tollgate_wallet::{Lane, Wallet};
 
 use crate::session::Secret;
@@ -52,6 +54,10 @@ struct Contents {
     exit_channels: Vec<ChannelId>,
     /// For each key that has used this log, whether the log has all of its dials.
     coverage: BTreeMap<AccountId, Coverage>,
+    /// The [identity](identity_of) of the key's file.
+    key_file: Option<u128>,
+    /// If the client last ran with two hops, what its settings then said of hops.
+    two_hops_over: Option<u8>,
 }
 
 /// Where two copies differ, the later variant counts.
@@ -65,7 +71,7 @@ enum Coverage {
 
 impl DialLog {
     const FILE: &str = "dialled";
-    const FORMAT: u32 = 5;
+    const FORMAT: u32 = 6;
     const DAMAGED: &str = "damaged";
     /// A year at the rate at which a client that is always blocked buys passes, each relay with a rendezvous.
     const MAX_DIALLED: usize = 2 * 8192;
@@ -78,11 +84,13 @@ impl DialLog {
         folder: &Path,
         account: Option<AccountId>,
     ) -> Result<Self, FileError> {
-        let mut current = Contents::default();
+        let key_file = identity_of(owner.home().key());
+        let is_restored = Wallet::is_restored(folder);
+        let mut current = Contents { key_file, ..Contents::default() };
         let mut damaged = Vec::new();
         let mut has_whole_copy = false;
         for path in [folder.join(Self::FILE)].into_iter().chain(owner.files(Self::FILE)) {
-            match Contents::load(&path, account) {
+            match Contents::load(&path, account, key_file, is_restored) {
                 Err(error) if matches!(error.problem, Problem::Damaged) => {
                     tracing::warn!(
                         "{error}, so it no longer tells which relays have seen this address"
@@ -91,8 +99,12 @@ impl DialLog {
                     damaged.push(path);
                 }
                 saved => {
-                    if let Some(saved) = saved? {
+                    if let Some(mut saved) = saved? {
                         has_whole_copy = true;
+                        // After a restore from the phrase, the user is asked to bring the old device's log.
+                        if saved.key_file != key_file && !is_restored {
+                            saved.coverage.values_mut().for_each(|it| *it = Coverage::Incomplete);
+                        }
                         current.merge(saved);
                     }
                 }
@@ -108,7 +120,9 @@ impl DialLog {
         }
         if let Some(account) = account {
             current.coverage.entry(account).or_insert_with(|| {
-                if Wallet::is_restored(folder) { Coverage::Incomplete } else { Coverage::Complete }
+                // Damage has its own refusal, which the user ends by deleting the copies.
+                let is_copied = key_file.is_some() && Self::lost_copies(owner, folder).is_empty();
+                if is_restored || is_copied { Coverage::Incomplete } else { Coverage::Complete }
             });
         }
         Ok(Self {
@@ -135,8 +149,22 @@ impl DialLog {
     }
 
     /// For a key that has just been made.
-    pub fn assume_complete(&self, account: AccountId) {
-        self.current.lock().coverage.insert(account, Coverage::Complete);
+    pub fn assume_complete(&self, account: AccountId, key_file: &Path) {
+        let mut current = self.current.lock();
+        current.key_file = identity_of(key_file);
+        current.coverage.insert(account, Coverage::Complete);
+    }
+
+    /// Whether the client last ran with two hops, and its settings' `hops` has not changed since.
+    pub fn remembers_two_hops(&self, setting: Hops) -> bool {
+        self.current.lock().two_hops_over == Some(setting as u8)
+    }
+
+    /// Notes how many hops a client runs with, and what its settings say.
+    pub fn set_hops(&self, hops: Hops, setting: Hops) {
+        let mut current = self.current.lock();
+        current.spares_exits = hops == Hops::Two;
+        current.two_hops_over = current.spares_exits.then_some(setting as u8);
     }
 
     /// The user of this key would rather have an exit that may have seen her address than none.
@@ -282,26 +310,60 @@ impl DialLog {
     }
 }
 
+/// Records, beside a key file that has just been made, that the key has dialled nobody. Without that it is taken for a
+/// copy, and is refused two hops. A log that is there already is left as it is.
+pub fn start_dial_log(key_file: &Path, account: AccountId) -> Result<(), FileError> {
+    let path = key_file.with_extension(DialLog::FILE);
+    if path.exists() {
+        return Ok(());
+    }
+    let coverage = [(account, Coverage::Complete)].into();
+    let log = Contents { coverage, key_file: identity_of(key_file), ..Contents::default() };
+    files::save(&path, DialLog::FORMAT, &log)
+}
+
+/// What a file keeps when it is renamed, and no copy of it has: its time of birth, or else its inode.
+fn identity_of(file: &Path) -> Option<u128> {
+    let metadata = file.metadata().ok()?;
+    #[cfg(unix)]
+    let inode = std::os::unix::fs::MetadataExt::ino(&metadata);
+    #[cfg(not(unix))]
+    let inode = 0_u64;
+    let born = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+    Some(born.map_or(inode.into(), |time| time.as_nanos()))
+}
+
 impl Contents {
-    /// A log of format 4 names no key, and is taken to be this one's.
-    fn load(path: &Path, account: Option<AccountId>) -> Result<Option<Self>, FileError> {
-        match files::load(path, DialLog::FORMAT) {
+    /// A log of format 4 names no key, and one of format 5 no file. They are taken to be this key's.
+    fn load(
+        path: &Path,
+        account: Option<AccountId>,
+        key_file: Option<u128>,
+        is_restored: bool,
+    ) -> Result<Option<Self>, FileError> {
+        let old = match files::load(path, DialLog::FORMAT) {
             Err(FileError { problem: Problem::Format { found: 4, .. }, .. }) => {
-                let coverage =
-                    account.into_iter().map(|account| (account, Coverage::Complete)).collect();
-                Ok(files::load(path, 4)?.map(|(spares_exits, dialled, exit_channels)| Self {
-                    spares_exits,
-                    dialled,
-                    exit_channels,
-                    coverage,
-                }))
+                let complete = account.map(|account| (account, Coverage::Complete));
+                files::load(path, 4)?.map(|lists| (lists, BTreeMap::from_iter(complete)))
             }
-            loaded => loaded,
+            Err(FileError { problem: Problem::Format { found: 5, .. }, .. }) => {
+                files::load(path, 5)?
+            }
+            loaded => return loaded,
+        };
+        let Some(((spares_exits, dialled, exit_channels), mut coverage)) = old else {
+            return Ok(None);
+        };
+        if let Some(account) = account.filter(|_| !is_restored) {
+            coverage.entry(account).or_insert(Coverage::Complete);
         }
+        let two_hops_over = bool::then_some(spares_exits, Hops::Auto as u8);
+        Ok(Some(Self { spares_exits, dialled, exit_channels, coverage, key_file, two_hops_over }))
     }
 
     fn merge(&mut self, other: Self) {
         self.spares_exits |= other.spares_exits;
+        self.two_hops_over = other.two_hops_over.or(self.two_hops_over);
         append_new(&mut self.dialled, other.dialled);
         append_new(&mut self.exit_channels, other.exit_channels);
         for (account, theirs) in other.coverage {
@@ -381,6 +443,36 @@ mod tests {
         let log = device.log();
         assert!(log.spares_exits() && log.contains(relay) && log.is_exit_channel(channel));
         assert!(log.is_complete(ACCOUNT));
+    }
+
+    #[tokio::test]
+    async fn a_log_of_format_5_keeps_its_dials_and_its_two_hops() {
+        let device = Device::new();
+        std::fs::write(device.path().join("wallet.key"), "a key").unwrap();
+        let relay = contact(1).relay;
+        let coverage = BTreeMap::from([(ACCOUNT, Coverage::GapsAccepted)]);
+        let old = (true, vec![relay], Vec::<ChannelId>::new(), coverage);
+        files::save(&device.path().join("wallet.dialled"), 5, &old).unwrap();
+        device.log().save().await.unwrap();
+        let log = device.log();
+        assert!(log.contains(relay) && log.are_gaps_accepted(ACCOUNT));
+        assert!(log.remembers_two_hops(Hops::Auto));
+    }
+
+    #[test]
+    fn a_log_vouches_for_its_key_after_a_move_and_not_after_a_restore_from_a_backup() {
+        let [made, moved, restored] = [(); 3].map(|()| Device::new());
+        let key = made.path().join("wallet.key");
+        std::fs::write(&key, "a key").unwrap();
+        start_dial_log(&key, ACCOUNT).unwrap();
+        // A file's times go by the kernel's tick.
+        std::thread::sleep(Duration::from_millis(30));
+        for name in ["wallet.key", "wallet.dialled"] {
+            std::fs::copy(made.path().join(name), restored.path().join(name)).unwrap();
+            std::fs::rename(made.path().join(name), moved.path().join(name)).unwrap();
+        }
+        assert!(moved.log().is_complete(ACCOUNT));
+        assert!(!restored.log().is_complete(ACCOUNT));
     }
 
     #[tokio::test]

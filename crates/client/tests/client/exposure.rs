@@ -1,12 +1,14 @@
 //! With two hops, whoever has seen the user's address must not become her exit, however they saw it.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use tollgate_client::{Access, Client, Config, Hooks, Hops, StartError};
+use tollgate_client::{
+    Access, Client, Config, Hooks, Hops, HopsSource, StartError, start_dial_log,
+};
 use tollgate_platform::files::{self, FolderLock};
 use tollgate_platform::home::Home;
 use tollgate_protocol::rpc::RpcError;
@@ -28,6 +30,12 @@ pub async fn command(config: &Config, network: Option<&Network>) -> Access {
 /// It is there only in the tests that write it. In the others, a lost folder takes everything with it.
 fn key_file(world: &World) -> PathBuf {
     world.folder.path().join("wallet.key")
+}
+
+/// As `found --key` does.
+fn make_key(world: &World, file: &Path) {
+    files::write_key(file, &world.key).unwrap();
+    start_dial_log(file, world.key.id()).unwrap();
 }
 
 /// A configuration whose invitation names only these of the world's relays.
@@ -99,14 +107,14 @@ async fn a_relay_at_which_a_lost_folder_had_a_channel_is_not_the_exit() {
 #[simulated]
 async fn a_relay_that_a_lost_folder_only_dialled_is_not_the_exit() {
     let world = World::new(&[false, true, true]).await;
-    files::write_key(&key_file(&world), &world.key).unwrap();
+    make_key(&world, &key_file(&world));
     assert_a_dial_is_remembered(&world, "new").await;
 }
 
 #[simulated]
 async fn a_relay_that_was_only_dialled_since_a_backup_of_the_folder_is_not_the_exit() {
     let world = World::new(&[false, true, true]).await;
-    files::write_key(&key_file(&world), &world.key).unwrap();
+    make_key(&world, &key_file(&world));
     command(&invited_to(&world, &[0], "old", Hops::Two), None).await;
     assert_a_dial_is_remembered(&world, "old").await;
 }
@@ -126,13 +134,37 @@ async fn a_relay_that_a_lost_device_only_dialled_is_not_the_exit() {
     }
 }
 
-/// Open: see `journal/bugs/bug-p8-forgotten-dials.md`.
 #[simulated]
-#[should_panic(expected = "it saw the address")]
 async fn a_relay_that_a_lost_device_only_dialled_is_not_the_exit_of_a_copied_key() {
     let world = World::new(&[false, true, true]).await;
     dial_from_a_lost_device(&world).await;
-    assert_the_dialled_relay_is_not_the_exit(&world, "new").await;
+    let started = world.try_client(invited_to(&world, &[0, 2, 1], "new", Hops::Two)).await;
+    let error = started.err().expect("it saw the address");
+    assert!(matches!(error, StartError::RestoredWithoutDials(_)), "{error}");
+}
+
+#[simulated]
+async fn two_hops_last_until_the_user_chooses_or_sets_otherwise() {
+    use Hops::{Auto, One, Two};
+    use HopsSource::{ChosenOver, Settings};
+    let world = World::new(&[false, true]).await;
+    for (hops, hops_source, used) in [
+        (Two, ChosenOver(Auto), Two),
+        (Auto, Settings, Two),
+        (Auto, Settings, Two),
+        (Auto, ChosenOver(Auto), Auto),
+        (Auto, Settings, Auto),
+        (Two, ChosenOver(One), Two),
+        (One, Settings, Two),
+        (Two, Settings, Two),
+        (One, Settings, One),
+    ] {
+        let client = world.client(Config { hops, hops_source, ..world.config() }, 0).await;
+        assert_eq!(client.hops(), used, "{hops:?} from {hops_source:?}");
+        client.stop().await.unwrap();
+        drop(client);
+        until("its tasks to end", || FolderLock::take(&world.config().data).is_ok()).await;
+    }
 }
 
 #[simulated]
@@ -159,7 +191,7 @@ async fn a_restored_phrase_has_two_hops_for_good_once_its_user_accepts_the_risk(
 
 /// Dials relay 1, and leaves only the key. The device's log is now `lost.dialled`.
 async fn dial_from_a_lost_device(world: &World) {
-    files::write_key(&key_file(world), &world.key).unwrap();
+    make_key(world, &key_file(world));
     command(&invited_to(world, &[1], "lost", Hops::Two), None).await;
     let log = key_file(world).with_extension("dialled");
     std::fs::rename(&log, log.with_file_name("lost.dialled")).unwrap();
@@ -186,7 +218,7 @@ async fn assert_the_dialled_relay_is_not_the_exit(world: &World, folder: &str) {
 #[simulated]
 async fn a_lost_folder_does_not_cost_a_user_her_only_exit() {
     let world = World::new(&[false, true]).await;
-    files::write_key(&key_file(&world), &world.key).unwrap();
+    make_key(&world, &key_file(&world));
     for data in ["lost", "new"] {
         let client = world.client(invited_to(&world, &[0, 1], data, Hops::Two), 1).await;
         until("any recovery to end", || client.wallet().known_balance().is_some()).await;
@@ -220,7 +252,7 @@ impl Route for DeafOnceOpened {
 #[simulated]
 async fn a_channel_that_opened_as_the_client_was_killed_does_not_cost_a_recovery_its_only_exit() {
     let world = World::new(&[false, true]).await;
-    files::write_key(&key_file(&world), &world.key).unwrap();
+    make_key(&world, &key_file(&world));
     let exit = world.relays[1].id();
     let chain = world.chain.clone();
     let deafen =
@@ -310,7 +342,7 @@ async fn a_network_of_one_exit_and_one_relay_behind_it_carries_nothing_and_the_c
 async fn no_command_or_second_client_can_dial_beside_a_client_by_any_name_of_its_key() {
     let world = World::new(&[false, true]).await;
     let path = |name| world.folder.path().join(name);
-    files::write_key(&path("vault.key"), &world.key).unwrap();
+    make_key(&world, &path("vault.key"));
     std::os::unix::fs::symlink(path("vault.key"), key_file(&world)).unwrap();
     std::os::unix::fs::symlink(path("vault.key"), path("second.key")).unwrap();
     std::os::unix::fs::symlink(key_file(&world), path("chained.key")).unwrap();
@@ -332,7 +364,7 @@ async fn no_command_or_second_client_can_dial_beside_a_client_by_any_name_of_its
 async fn a_command_in_another_folder_dials_nothing_that_a_stopped_client_would_not_learn_of() {
     let world = World::new(&[false, true]).await;
     let path = |name| world.folder.path().join(name);
-    files::write_key(&path("vault.key"), &world.key).unwrap();
+    make_key(&world, &path("vault.key"));
     // This is in the way even for root, whom no permissions stop.
     std::fs::create_dir(path("vault.key.home")).unwrap();
     // Her files are beside the link already, and so stay there.

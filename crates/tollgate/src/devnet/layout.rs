@@ -198,6 +198,9 @@ impl Layout {
         let config_file = folder.join(role).with_extension("toml");
         files::create_folder(&folder)?;
         files::write_key(&folder.join(key_file), &key)?;
+        if role == "client" {
+            tollgate_client::start_dial_log(&folder.join(key_file), key.id())?;
+        }
         tollgate_config::save(&config_file, config)?;
         if amount > Amount::ZERO {
             self.plan.accounts.push(Allocation { account: key.id(), amount });
