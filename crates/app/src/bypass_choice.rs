@@ -56,8 +56,26 @@ impl BypassChoice {
     }
 
     pub fn set(&mut self, list: &[HostRule]) {
-        self.chosen = list.into();
+        if self.chosen != list {
+            self.chosen = list.into();
+            self.is_saved = false;
+        }
+    }
+
+    /// Takes in the list that earlier releases kept with the TUN's switch, unless a choice has been saved since. That
+    /// does not say whether a rule was added on the page or deleted from the settings, so only what both have stays.
+    pub fn narrow_to(&mut self, listed: Vec<String>) {
+        if self.file.exists() {
+            return;
+        }
+        let listed = BTreeSet::from_iter(listed);
+        self.chosen.retain(|rule| listed.contains(&rule.to_string()));
         self.is_saved = false;
+        if self.chosen.len() < listed.len() {
+            tracing::warn!(
+                "bypass rules that were kept only with the switch no longer apply; add them again under Whole device"
+            );
+        }
     }
 
     /// Writes any change. Call it only while this process owns the data folder.
@@ -70,7 +88,7 @@ impl BypassChoice {
     }
 }
 
-pub(crate) fn texts(rules: &[HostRule]) -> Vec<String> {
+fn texts(rules: &[HostRule]) -> Vec<String> {
     rules.iter().map(HostRule::to_string).collect()
 }
 

@@ -9,14 +9,17 @@ use std::time::Duration;
 use clap::{Args, ValueEnum};
 use serde_json::json;
 use tokio::time::sleep;
-use tollgate_client::{Access, Addresses, Client, Config, Hops, KeptPorts, StartError, StopReason};
+use tollgate_client::{
+    Access, Addresses, Client, Config, Hops, HopsSource, KeptPorts, StartError, StopReason,
+};
 use tollgate_platform::home::Ownership;
 use tollgate_platform::process::StopSignals;
 use tollgate_platform::{files, process};
 use tollgate_uplink::Backoff;
 use tollgate_wallet::Invitation;
 
-use crate::device::{BypassList, Device, Switch, WAY_BACK};
+use crate::bypass_list::BypassList;
+use crate::device::{Device, Switch, WAY_BACK};
 use crate::folder::Home;
 use crate::output::Output;
 use crate::owner::{self, Owner};
@@ -55,10 +58,10 @@ pub struct Arguments {
     /// Where the page is served [default: 127.0.0.1:1082].
     #[arg(long, value_name = "ADDRESS")]
     api: Option<SocketAddr>,
-    /// How many relays each connection goes through. Each is paid.
+    /// How many relays each connection goes through. Each is paid. Two are remembered, until you choose otherwise.
     #[arg(long)]
     hops: Option<HopsFlag>,
-    /// After a restore from the phrase, allow two hops though the exit may have seen your address. It is remembered.
+    /// After a restore or a copy of the wallet, allow two hops though the exit may have seen your address. It is remembered.
     // Off by default, as the setting of this name is.
     #[arg(long)]
     accept_lost_dials: bool,
@@ -184,6 +187,8 @@ async fn serve(
     for file in config.bypass_files.iter().chain(&bypass_file) {
         config.bypass.extend(crate::bypass_file::read(file)?);
     }
+    config.hops_source =
+        if hops.is_some() { HopsSource::ChosenOver(config.hops) } else { HopsSource::Settings };
     config.hops = match hops {
         Some(HopsFlag::Auto) => Hops::Auto,
         Some(HopsFlag::One) => Hops::One,

@@ -2,35 +2,41 @@
 //! that an app gives (`--app`).
 
 use std::path::Path;
-use std::str::FromStr;
 use std::sync::Arc;
 
 use anyhow::Context;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 use tollgate_client::{Client, Config};
-use tollgate_platform::files;
-use tollgate_protocol::{BadHostRule, HostRule};
+use tollgate_platform::files::{self, FileError, Problem};
+use tollgate_protocol::HostRule;
 
 #[cfg(target_os = "linux")]
 use self::linux::{Cover, Parent, call_parent};
 #[cfg(not(target_os = "linux"))]
 use self::unsupported::{Cover, Parent, call_parent};
-use crate::bypass_choice::{BypassChoice, texts};
+use crate::bypass_choice::BypassChoice;
 
 /// How to get back online after a client has ended with its TUN on.
 pub(crate) const WAY_BACK: &str = "start it again, or run: sudo tollgate client --go-direct";
-/// In the data folder. It is there while the switch is on, and has the bypass list.
+/// In the data folder. It is there while the switch is on.
 const SWITCH_FILE: &str = "tun";
-const SWITCH_FORMAT: u32 = 1;
+const SWITCH_FORMAT: u32 = 2;
+/// It had its own copy of the bypass list.
+const LISTING_SWITCH_FORMAT: u32 = 1;
 
-type Request = (Setting, oneshot::Sender<anyhow::Result<()>>);
+type Request = (Change, oneshot::Sender<anyhow::Result<Setting>>);
 
-/// Domains and ranges as people type them: parted by commas, semicolons, spaces or lines.
-#[derive(Clone, Debug)]
-pub(crate) struct BypassList(pub Vec<HostRule>);
+/// What is asked of the switch. It is also the body of `POST /v1/tun`.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Change {
+    pub enabled: bool,
+    /// Without it, the list stays as the requests before this one leave it.
+    pub bypass: Option<Vec<HostRule>>,
+}
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize)]
 pub(crate) struct Setting {
@@ -121,35 +127,31 @@ impl Device {
     }
 
     fn cover(config: &Config, is_relied_on: bool) -> anyhow::Result<Self> {
-        let choice = BypassChoice::load(&config.data, &config.bypass)?;
-        let mut setting =
-            Setting { enabled: config.tun || is_relied_on, bypass: choice.list().into() };
+        let mut choice = BypassChoice::load(&config.data, &config.bypass)?;
         let file = config.data.join(SWITCH_FILE);
-        let mut resume = || {
-            let Some(bypass) = load_switch(&file)? else { return Ok(None) };
-            setting = Setting { enabled: true, bypass };
-            Cover::prepare(config, &setting.bypass).map(Some)
-        };
         let left_on =
             || format!("Whole device was left on (to start without it, delete {})", file.display());
-        let mut cover = if config.tun { None } else { resume().with_context(left_on)? };
-        if setting.enabled && cover.is_none() {
-            cover = Some(Cover::prepare(config, &setting.bypass)?);
+        let is_left_on = load_switch(&file, &mut choice)
+            .or_else(|error| if config.tun { Ok(false) } else { Err(error) })
+            .with_context(left_on)?;
+        let enabled = config.tun || is_relied_on || is_left_on;
+        let setting = Setting { enabled, bypass: choice.list().into() };
+        let mut cover = enabled.then(|| Cover::prepare(config, &setting.bypass)).transpose();
+        if is_left_on && !config.tun {
+            cover = cover.with_context(left_on);
         }
         let (sender, requests) = mpsc::channel(1);
         let switch =
             Switch { setting: watch::Sender::new(setting), requests: sender, is_in_app: false };
-        let device =
-            Self { cover, carrying: None, parent: None, is_relied_on, choice, switch, requests };
-        // A switch that was left on stays on, with the list that was last in force.
-        if config.tun
-            && matches!(load_switch(&file), Ok(Some(saved)) if saved != device.choice.list())
-            && let Err(error) = save_switch(&file, device.choice.list())
-        {
-            device.cover.filter(|_| !is_relied_on).map(Cover::release).transpose()?;
-            return Err(error);
-        }
-        Ok(device)
+        Ok(Self {
+            cover: cover?,
+            carrying: None,
+            parent: None,
+            is_relied_on,
+            choice,
+            switch,
+            requests,
+        })
     }
 
     /// Opens the machine after a clean stop that `was_requested`. A start that has failed leaves it as it was found.
@@ -192,8 +194,8 @@ impl Device {
                 Some(is_on) = async { Some(self.parent.as_mut()?.follow(client).await) } => {
                     self.switch.show(is_on?);
                 }
-                Some((setting, outcome)) = self.requests.recv() => {
-                    outcome.send(self.apply(setting, client, config).await).ok();
+                Some((change, outcome)) = self.requests.recv() => {
+                    outcome.send(self.apply(change, client, config).await).ok();
                 }
             }
         }
@@ -201,10 +203,12 @@ impl Device {
 
     async fn apply(
         &mut self,
-        setting: Setting,
+        Change { enabled, bypass }: Change,
         client: &Arc<Client>,
         config: &Config,
-    ) -> anyhow::Result<()> {
+    ) -> anyhow::Result<Setting> {
+        let before = self.switch.setting();
+        let setting = Setting { enabled, bypass: bypass.unwrap_or_else(|| before.bypass.clone()) };
         let file = config.data.join(SWITCH_FILE);
         if !setting.enabled {
             remove_switch(&file)?;
@@ -217,35 +221,53 @@ impl Device {
             self.cover.take().map(Cover::release).transpose()?;
         } else if self.cover.is_none() {
             let mut cover = Cover::prepare(config, &setting.bypass)?;
-            match save_switch(&file, &setting.bypass).and_then(|()| cover.carry(client.clone())) {
+            // The list goes first, so that a crash cannot leave the switch on with the old one.
+            self.choice.set(&setting.bypass);
+            let saved = self.choice.save().and_then(|()| save_switch(&file));
+            match saved.and_then(|()| cover.carry(client.clone())) {
                 Ok(carrying) => self.carrying = Some(carrying),
-                Err(error) => return cover.release().and(remove_switch(&file)).and(Err(error)),
+                Err(error) => {
+                    self.choice.set(&before.bypass);
+                    let undone = cover.release().and(remove_switch(&file));
+                    self.choice.save().ok();
+                    return undone.and(Err(error));
+                }
             }
             self.cover = Some(cover);
-        } else if setting == self.switch.setting() {
-            save_switch(&file, &setting.bypass)?;
+        } else if setting == before {
+            save_switch(&file)?;
         } else {
             return Err(SwitchError::OtherBypass.into());
         }
         client.set_bypass(tollgate_client::Bypass::new(&setting.bypass));
-        if self.switch.setting.send_replace(setting.clone()).bypass != setting.bypass {
-            self.choice.set(&setting.bypass);
-        }
-        self.choice.save().context("the bypass list is in force, and will not outlast a restart")
+        self.switch.setting.send_replace(setting.clone());
+        self.choice.set(&setting.bypass);
+        self.choice
+            .save()
+            .context("the bypass list is in force, and will not outlast a restart")?;
+        Ok(setting)
     }
 }
 
-fn load_switch(file: &Path) -> anyhow::Result<Option<Vec<HostRule>>> {
-    let Some(rules) = files::load::<Vec<String>>(file, SWITCH_FORMAT)? else { return Ok(None) };
-    Ok(Some(rules.iter().map(|rule| rule.parse()).collect::<Result<_, _>>()?))
+/// Whether the switch was left on.
+fn load_switch(file: &Path, choice: &mut BypassChoice) -> anyhow::Result<bool> {
+    match files::load::<()>(file, SWITCH_FORMAT) {
+        Err(FileError {
+            problem: Problem::Format { found: LISTING_SWITCH_FORMAT, .. }, ..
+        }) => {
+            choice.narrow_to(files::load(file, LISTING_SWITCH_FORMAT)?.unwrap_or_default());
+            Ok(true)
+        }
+        saved => Ok(saved?.is_some()),
+    }
 }
 
-fn save_switch(file: &Path, bypass: &[HostRule]) -> anyhow::Result<()> {
-    Ok(files::save(file, SWITCH_FORMAT, &texts(bypass))?)
+fn save_switch(file: &Path) -> anyhow::Result<()> {
+    Ok(files::save(file, SWITCH_FORMAT, &())?)
 }
 
 fn remove_switch(file: &Path) -> anyhow::Result<()> {
-    match std::fs::remove_file(file).map_err(files::FileError::at(file)) {
+    match std::fs::remove_file(file).map_err(FileError::at(file)) {
         Err(error) if !error.is_missing() => Err(error.into()),
         _ => Ok(()),
     }
@@ -266,21 +288,11 @@ impl Switch {
     }
 
     /// Returns once the routes have changed. After an error they are as they were.
-    pub async fn set(&self, setting: Setting) -> anyhow::Result<()> {
+    pub async fn set(&self, change: Change) -> anyhow::Result<Setting> {
         anyhow::ensure!(!self.is_in_app, SwitchError::InApp);
         let (sender, outcome) = oneshot::channel();
-        self.requests.send((setting, sender)).await.ok();
+        self.requests.send((change, sender)).await.ok();
         outcome.await.context("the client is stopping")?
-    }
-}
-
-impl FromStr for BypassList {
-    type Err = BadHostRule;
-
-    fn from_str(text: &str) -> Result<Self, BadHostRule> {
-        let is_separator = |letter: char| letter.is_whitespace() || ",;،؛，；、".contains(letter);
-        let words = text.split(is_separator).filter(|word| !word.is_empty());
-        words.map(str::parse).collect::<Result<_, _>>().map(Self)
     }
 }
 
@@ -414,12 +426,19 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_bypass_list_is_read_however_its_items_are_parted() {
-        let typed = " Bank.example, *.ir،.рф\r\n\r\n10.1.0.0/16；qq.example,";
-        let BypassList(rules) = typed.parse().unwrap();
-        let rules = Vec::from_iter(rules.iter().map(HostRule::to_string));
-        assert_eq!(rules, ["bank.example", "ir", "xn--p1ai", "10.1.0.0/16", "qq.example"]);
-        let error = "a.example, https://b.example/".parse::<BypassList>().unwrap_err();
-        assert!(error.to_string().starts_with("`https://b.example/` is not"), "{error}");
+    fn an_old_switchs_list_sends_nothing_directly_that_the_settings_or_the_page_have_dropped() {
+        let data = tempfile::tempdir().unwrap();
+        let file = data.path().join(SWITCH_FILE);
+        files::save(&file, LISTING_SWITCH_FORMAT, &vec!["kept.example", "deleted.example"])
+            .unwrap();
+        let start = |configured: &[&str]| {
+            let configured = Vec::from_iter(configured.iter().map(|rule| rule.parse().unwrap()));
+            let mut choice = BypassChoice::load(data.path(), &configured).unwrap();
+            assert!(load_switch(&file, &mut choice).unwrap());
+            choice.save().unwrap();
+            crate::bypass_list::lines(choice.list())
+        };
+        assert_eq!(start(&["kept.example", "removed.example"]), "kept.example");
+        assert_eq!(start(&["new.example", "removed.example"]), "new.example");
     }
 }

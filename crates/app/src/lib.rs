@@ -6,6 +6,7 @@ mod actions;
 pub mod api_address;
 mod bypass_choice;
 mod bypass_file;
+mod bypass_list;
 pub mod client;
 mod device;
 mod embedded;

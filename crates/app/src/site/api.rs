@@ -1,23 +1,21 @@
-//! What a client serves to programs: a PAC file, metrics, a health check and JSON.
+//! What a client serves to programs: metrics, a health check and JSON.
 
 use std::fmt;
-use std::net::SocketAddr;
 use std::sync::Arc;
 
 use axum::extract::State;
 use axum::http::StatusCode;
-use axum::http::header::CONTENT_TYPE;
 use axum::routing::get;
 use axum::{Json, Router};
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::DescriptorEncoder;
 use prometheus_client::metrics::MetricType;
 use prometheus_client::registry::Registry;
-use tollgate_client::{Addresses, ConnectError, Status};
+use tollgate_client::{ConnectError, Status};
 use tollgate_protocol::Urgency;
 
+use super::pac;
 use super::state::{Running, Site};
-use super::visitor::Visitor;
 
 /// The answer to `/v1/status`.
 #[derive(serde::Serialize)]
@@ -40,10 +38,6 @@ pub fn routes(site: Arc<Site>) -> Router {
         status if status.ready => Ok(()),
         status => Err(status.trouble.unwrap_or_else(|| ConnectError::NoRelay.to_string())),
     };
-    let pac = async |visitor: Visitor, Running(client)| {
-        let script = super::pac::script(&proxies(client.addresses(), &visitor), &client.bypass());
-        ([(CONTENT_TYPE, "application/x-ns-proxy-autoconfig")], script)
-    };
     let status = async |State(site): State<Arc<Site>>, Running(client)| {
         client.wallet().review().await;
         let status = client.status();
@@ -52,7 +46,7 @@ pub fn routes(site: Arc<Site>) -> Router {
         (if is_whole { StatusCode::OK } else { StatusCode::SERVICE_UNAVAILABLE }, Json(status))
     };
     Router::new()
-        .route("/proxy.pac", get(pac))
+        .route(pac::PATH, get(pac::serve))
         .route("/v1/status", get(status))
         .route(
             "/v1/channels",
@@ -60,15 +54,6 @@ pub fn routes(site: Arc<Site>) -> Router {
         )
         .with_state(site)
         .merge(tollgate_web::common_routes(registry, health))
-}
-
-/// The proxies, as a PAC file lists them.
-fn proxies(addresses: Addresses, visitor: &Visitor) -> String {
-    let proxy = |kind, address: SocketAddr| format!("{kind} {}", visitor.address_of(address));
-    let socks = addresses.socks.map(|address| proxy("SOCKS5", address));
-    let http = addresses.http.map(|address| proxy("PROXY", address));
-    let proxies: Vec<_> = http.into_iter().chain(socks).collect();
-    proxies.join("; ")
 }
 
 struct Metrics(Arc<Site>);

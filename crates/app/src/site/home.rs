@@ -1,5 +1,7 @@
 //! The main page: whether the client works and what to do if not, its credit, and its relays.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use axum::response::Html;
 use jiff::Timestamp;
 use jiff::tz::TimeZone;
@@ -10,13 +12,15 @@ use tollgate_web::chart::{Series, chart};
 use tollgate_web::page::{self, Markup, Tone, badge, figure, html, id, section, table, text};
 
 use super::language::Language;
+use super::state::Site;
 use super::visitor::Visitor;
 
 const EPOCHS_SHOWN: u64 = 24;
 const CHANNELS_SHOWN: usize = 20;
 const GIGABYTE: u64 = 1_000_000_000;
 
-pub fn render(visitor: &Visitor, client: &Client, has_tun: bool) -> Html<String> {
+pub fn render(visitor: &Visitor, client: &Client, site: &Site) -> Html<String> {
+    let has_tun = site.tun.setting().enabled;
     let wallet = client.wallet();
     wallet.refresh_later();
     let status = client.status();
@@ -68,6 +72,9 @@ pub fn render(visitor: &Visitor, client: &Client, has_tun: bool) -> Html<String>
             (page::notice(Tone::Bad, visitor.text("rivals"), visitor.text("rivals-advice")))
         }
         (warning(visitor, client, &status))
+        @if site.is_pac_used.load(Relaxed) {
+            (page::notice(Tone::Warning, visitor.text("pac-used"), visitor.text("pac-used-advice")))
+        }
         @for held in &status.allowances { (allowance(visitor, held)) }
         (two_hops(visitor, client, &status))
         (page::tiles(tiles.map(|(label, value, remark)| (visitor.text(label), value, text(remark)))))
@@ -246,7 +253,6 @@ fn proxies(visitor: &Visitor, client: &Client) -> Markup {
     html! {
         @if let Some(socks) = addresses.socks { (visitor.copyable("socks", "use-socks", visitor.address_of(socks))) }
         @if let Some(http) = addresses.http { (visitor.copyable("web-proxy", "use-http", visitor.address_of(http))) }
-        (visitor.copyable("pac", "use-pac", format_args!("http://{}/proxy.pac", visitor.host)))
     }
 }
 

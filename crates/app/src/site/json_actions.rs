@@ -72,7 +72,10 @@ pub fn routes(site: Arc<Site>) -> Router {
         .route("/v1/redeem", post(redeem))
         .route("/v1/invite", post(invite))
         .route("/v1/detour", post(detour))
-        .route("/v1/tun", get(super::tun::read).post(super::tun::change))
+        .route(
+            "/v1/tun",
+            get(super::tun::read).post(super::tun::change).layer(super::tun::BODY_LIMIT),
+        )
         .route("/v1/backup", post(backup))
         .merge(super::gifts::json_routes())
         .route("/v1/offers", get(offers))

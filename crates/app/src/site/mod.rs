@@ -22,13 +22,14 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 
 use axum::Router;
-use axum::extract::State;
-use axum::middleware::{from_extractor_with_state, from_fn_with_state};
-use axum::response::Html;
+use axum::extract::{Request, State};
+use axum::http::StatusCode;
+use axum::middleware::{Next, from_extractor_with_state, from_fn_with_state};
+use axum::response::{Html, Response};
 use axum::routing::get;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use tokio_util::sync::CancellationToken;
-use tollgate_client::{Client, Config};
+use tollgate_client::{Addresses, Client, Config};
 use tollgate_platform::files;
 use tollgate_runtime::net::TcpListener;
 use tollgate_web::form::{self, Forms, Shown};
@@ -46,8 +47,8 @@ use crate::owner::Service;
 pub(crate) struct Server {
     site: Arc<Site>,
     joins: mpsc::Receiver<Join>,
-    /// Until there is something to show. Requests wait in their queues meanwhile.
-    listeners: Vec<TcpListener>,
+    /// Until then, all requests wait but those for the PAC file, since a browser that gets none goes directly.
+    has_page: watch::Sender<bool>,
     stop: CancellationToken,
 }
 
@@ -68,13 +69,20 @@ impl Server {
             service,
             tun,
             client: OnceLock::new(),
+            proxies: Addresses { socks: config.socks, http: config.http },
+            is_pac_used: false.into(),
             joins: sender,
             is_joining: false.into(),
             may_show_phrase: false.into(),
             forms: Forms::open(&config.data),
         });
-        let listeners = listener.into_iter().chain([owners_listener]).collect();
-        Ok(Self { site, joins, listeners, stop: CancellationToken::new() })
+        let has_page = watch::Sender::new(false);
+        let stop = CancellationToken::new();
+        let routes = routes(&site).layer(from_fn_with_state(has_page.subscribe(), wait_for_page));
+        for listener in listener.into_iter().chain([owners_listener]) {
+            tokio::spawn(tollgate_web::serve(listener, routes.clone(), stop.clone()));
+        }
+        Ok(Self { site, joins, has_page, stop })
     }
 
     /// Where it was asked to listen.
@@ -106,10 +114,19 @@ impl Server {
     }
 
     fn serve(&mut self) {
-        for listener in self.listeners.drain(..) {
-            tokio::spawn(tollgate_web::serve(listener, routes(&self.site), self.stop.clone()));
-        }
+        self.has_page.send_replace(true);
     }
+}
+
+async fn wait_for_page(
+    State(mut has_page): State<watch::Receiver<bool>>,
+    request: Request,
+    next: Next,
+) -> Result<Response, StatusCode> {
+    if request.uri().path() != pac::PATH {
+        has_page.wait_for(|&has_page| has_page).await.or(Err(StatusCode::SERVICE_UNAVAILABLE))?;
+    }
+    Ok(next.run(request).await)
 }
 
 impl Drop for Server {
@@ -126,7 +143,7 @@ fn routes(site: &Arc<Site>) -> Router {
         .merge(form::route::<buy::Fields>())
         .merge(form::route::<invite::Fields>())
         .merge(form::route::<detour::Fields>())
-        .merge(form::route::<tun::Fields>())
+        .merge(form::route::<tun::Fields>().layer(tun::BODY_LIMIT))
         .merge(gifts::forms())
         .route_layer(from_extractor_with_state::<Owner, _>(site.clone()));
     let routes = Router::new()
@@ -159,7 +176,7 @@ async fn main_page(
 ) -> Html<String> {
     // A form for joining can fail after the client has joined by other means.
     match site.client.get().filter(|_| join.typed.is_none()) {
-        Some(client) => home::render(&visitor, client, site.tun.setting().enabled),
+        Some(client) => home::render(&visitor, client, &site),
         None => actions::join_page(&visitor, &join, site.is_joining.load(Relaxed)),
     }
 }
@@ -220,6 +237,21 @@ mod tests {
         start(&config).await.ok();
         let saved = files::read_secret(&config.data.join("page.key")).unwrap();
         assert_eq!(saved.trim(), running.site.key);
+    }
+
+    #[tokio::test]
+    async fn a_client_that_is_starting_or_has_not_joined_gives_a_pac_file_that_names_a_proxy() {
+        use tokio::io::{AsyncReadExt, AsyncWriteExt};
+        let folder = tempfile::tempdir().unwrap();
+        let server = start(&Config::default().within(folder.path())).await.unwrap();
+        let mut browser = tokio::net::TcpStream::connect(server.address()).await.unwrap();
+        let request = format!("GET /proxy.pac HTTP/1.0\r\nHost: {}\r\n\r\n", server.address());
+        browser.write_all(request.as_bytes()).await.unwrap();
+        let mut answer = String::new();
+        let patience = std::time::Duration::from_secs(30);
+        tokio::time::timeout(patience, browser.read_to_string(&mut answer)).await.unwrap().unwrap();
+        assert!(answer.contains("var proxies = \"PROXY 127.0.0.1:"), "{answer}");
+        assert!(server.site.is_pac_used.load(Relaxed));
     }
 
     /// A browser gives a service worker every request to its origin.

@@ -1,18 +1,53 @@
-//! The proxy auto-configuration script.
+//! The proxy auto-configuration script, for browsers that are still set up with it.
 //!
-//! It never falls back on a direct connection, and looks up no name, since either would show the user's firewall where
-//! she goes. What it leaves to the proxies, such as IPv6 ranges, they bypass themselves.
+//! A browser that cannot fetch it, as when the client has died, goes directly. So its address is offered nowhere, and
+//! whoever uses it is told to change that setting. Not serving it would send those browsers directly at once.
+//!
+//! The script looks up no name, since that would show the user's firewall where she goes. What it leaves to the proxies,
+//! such as IPv6 ranges, they bypass themselves.
 
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
+use axum::extract::State;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::IntoResponse;
 use serde_json::{Map, Value, json};
-use tollgate_client::Bypass;
+use tollgate_client::{Addresses, Bypass};
 
+use super::state::Site;
+use super::visitor::Visitor;
+
+pub const PATH: &str = "/proxy.pac";
+/// A browser takes an empty list of proxies for `DIRECT`. Nothing listens here.
+const NO_PROXY: &str = "PROXY 127.0.0.1:1";
 /// Chromium refuses a script of over 1 MiB, and then uses no proxy at all.
 const MAX_LIST_BYTES: usize = 512 << 10;
 
+/// It answers before the client has started or joined, too.
+pub async fn serve(State(site): State<Arc<Site>>, visitor: Visitor) -> impl IntoResponse {
+    if !site.is_pac_used.swap(true, Relaxed) {
+        tracing::warn!(
+            "a browser uses {PATH}, and so goes directly whenever this client is not running; give it the proxy's address instead"
+        );
+    }
+    let addresses = site.client.get().map_or(site.proxies, |client| client.addresses());
+    let script = script(&proxies(addresses, &visitor), &Bypass::new(&site.tun.setting().bypass));
+    ([(CONTENT_TYPE, "application/x-ns-proxy-autoconfig")], script)
+}
+
+/// The proxies, as a PAC file lists them.
+fn proxies(addresses: Addresses, visitor: &Visitor) -> String {
+    let proxy = |kind, address: SocketAddr| format!("{kind} {}", visitor.address_of(address));
+    let socks = addresses.socks.map(|address| proxy("SOCKS5", address));
+    let http = addresses.http.map(|address| proxy("PROXY", address));
+    let proxies: Vec<_> = http.into_iter().chain(socks).collect();
+    if proxies.is_empty() { NO_PROXY.into() } else { proxies.join("; ") }
+}
+
 /// `proxies` is what it answers for a host that is not reached directly.
-pub fn script(proxies: &str, bypass: &Bypass) -> String {
+fn script(proxies: &str, bypass: &Bypass) -> String {
     // The dot keeps a domain apart from what every object inherits, such as `constructor`.
     let domains = Map::from_iter(bypass.domains().map(|domain| (format!(".{domain}"), json!(1))));
     let ranges = bypass.ranges().iter().filter_map(|range| match range {

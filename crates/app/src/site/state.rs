@@ -10,7 +10,7 @@ use axum::extract::FromRequestParts;
 use axum::http::StatusCode;
 use axum::http::request::Parts;
 use tokio::sync::{mpsc, oneshot};
-use tollgate_client::Client;
+use tollgate_client::{Addresses, Client};
 use tollgate_protocol::SecretKey;
 use tollgate_wallet::Invitation;
 use tollgate_web::form::Forms;
@@ -37,6 +37,10 @@ pub struct Site {
     pub(crate) tun: Switch,
     /// Set once the client has started.
     pub client: OnceLock<Arc<Client>>,
+    /// Where the proxies are to listen, once there is a client.
+    pub proxies: Addresses,
+    /// Whether a browser has fetched the PAC file in this run.
+    pub is_pac_used: AtomicBool,
     pub joins: mpsc::Sender<Join>,
     /// Whether one of those is being tried.
     pub is_joining: AtomicBool,

@@ -3,11 +3,10 @@
 use std::sync::Arc;
 
 use axum::Json;
-use axum::extract::State;
+use axum::extract::{DefaultBodyLimit, State};
 use axum::response::Html;
 use serde::Deserialize;
 use serde_json::json;
-use tollgate_protocol::HostRule;
 use tollgate_web::form::{Form, Shown};
 use tollgate_web::page::{html, section};
 
@@ -15,21 +14,16 @@ use super::failure;
 use super::json_actions::{Body, Outcome, running};
 use super::state::{Running, Site};
 use super::visitor::{Owner, Visitor};
-use crate::device::{BypassList, Setting};
+use crate::bypass_list::{self, BypassList};
+use crate::device::{Change, Setting};
+
+/// A whole file's list, as a form or JSON spells it.
+pub const BODY_LIMIT: DefaultBodyLimit = DefaultBodyLimit::max(4 * crate::bypass_file::MAX_BYTES);
 
 #[derive(Default, Deserialize)]
 pub struct Fields {
     enabled: bool,
-    bypass: String,
-}
-
-/// The body of `POST /v1/tun`.
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Change {
-    enabled: bool,
-    /// Without it, the list stays as it is.
-    bypass: Option<Vec<HostRule>>,
+    bypass: Option<String>,
 }
 
 impl Form for Fields {
@@ -44,8 +38,9 @@ impl Form for Fields {
 
     async fn carry_out(self, site: Arc<Site>, _: String) -> anyhow::Result<()> {
         site.running()?;
-        let BypassList(bypass) = self.bypass.parse()?;
-        site.tun.set(Setting { enabled: self.enabled, bypass }).await
+        let bypass = self.bypass.map(|typed| typed.parse()).transpose()?;
+        let bypass = bypass.map(|BypassList(rules)| rules);
+        site.tun.set(Change { enabled: self.enabled, bypass }).await.map(drop)
     }
 }
 
@@ -55,11 +50,9 @@ pub async fn read(State(site): State<Arc<Site>>) -> Outcome {
 }
 
 pub async fn change(State(site): State<Arc<Site>>, body: Body<Change>) -> Outcome {
-    let Json(Change { enabled, bypass }) = body?;
+    let Json(change) = body?;
     running(&site)?;
-    let setting = Setting { enabled, bypass: bypass.unwrap_or(site.tun.setting().bypass) };
-    site.tun.set(setting.clone()).await?;
-    Ok(Json(json!(setting)))
+    Ok(Json(json!(site.tun.set(change).await?)))
 }
 
 /// Says which programs go through the client.
@@ -74,8 +67,8 @@ pub async fn page(
     form: Shown<Fields>,
 ) -> Html<String> {
     let Setting { enabled: is_on, bypass } = site.tun.setting();
-    let bypass = Vec::from_iter(bypass.iter().map(HostRule::to_string)).join("\n");
-    let bypass = form.typed.as_ref().map_or(&bypass, |typed| &typed.bypass);
+    let typed = form.typed.as_ref().and_then(|typed| typed.bypass.clone());
+    let bypass = typed.unwrap_or_else(|| bypass_list::lines(&bypass));
     let switch = html! {
         p { strong { (describe(&visitor, is_on)) } }
         (form.around(html! {

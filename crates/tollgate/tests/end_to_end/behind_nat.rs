@@ -273,3 +273,28 @@ fn the_tun_refuses_a_search_that_no_exit_would_answer() {
 fn an_upload_outlives_its_interface_though_its_site_answers_and_reads_slowly() {
     run("device_cases.sh", Some("lost_interface"));
 }
+
+#[test]
+fn a_rule_that_is_deleted_from_the_settings_ends_though_the_switch_is_on() {
+    run("device_cases.sh", Some("deleted_setting"));
+}
+
+#[test]
+fn a_request_with_no_list_does_not_undo_the_one_that_it_waited_for() {
+    run("device_cases.sh", Some("queued_switches"));
+}
+
+#[test]
+fn the_page_turns_the_tun_on_with_a_countrys_domains() {
+    run("device_cases.sh", Some("long_list"));
+}
+
+#[test]
+fn a_guest_behind_a_masquerade_learns_nothing_of_the_users_lookups() {
+    run("device_cases.sh", Some("curious_guest"));
+}
+
+#[test]
+fn a_kill_while_a_start_replaces_the_gate_leaves_the_machine_offline_after_a_reload() {
+    run("device_cases.sh", Some("kill_while_the_gate_is_replaced"));
+}

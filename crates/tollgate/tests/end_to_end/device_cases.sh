@@ -418,6 +418,74 @@ lasting_bypass() {
   done
 }
 
+deleted_setting() {
+  printf '%s\n' "invite = '$invitation'" "bypass = ['$foreign']" >>user/client.toml
+  start_plain
+  [ "$(switch '{"enabled": true}')" = 200 ]
+  is_direct $foreign
+  stop TERM
+  sed -i '/^bypass/d' user/client.toml
+  start_plain
+  is_tunnelled $foreign || { echo "a deleted range is still bypassed" >&2 && false; }
+}
+
+queued_switches() {
+  start --invite "$invitation" --api 127.0.0.1:1082
+  router tc qdisc add dev wan root tbf rate 4mbit burst 20k latency 100ms
+  ask upload blocked.example 1500000
+  switch '{"enabled": false, "bypass": []}' >off.status &
+  off=$!
+  eventually grep 'waiting for uploads' user.log
+  [ "$(switch '{"enabled": true}')" = 200 ]
+  wait $off
+  is_tunnelled $listed || { echo "a removed range is bypassed again" >&2 && false; }
+}
+
+long_list() {
+  echo "invite = '$invitation'" >>user/client.toml
+  start_plain
+  { seq -f 'shop%06g.example' 130000 && echo domestic.example; } >long.txt
+  [ "$(page /tun -d enabled=true --data-urlencode bypass@long.txt)" = 303 ]
+  is_direct domestic.example
+  is_tunnelled $foreign
+}
+
+curious_guest() {
+  add_container
+  start --invite "$invitation"
+  look_up() { "$@" getent ahostsv4 blocked.example | sed -n '1s/ .*//p'; }
+  hers=$(look_up user)
+  is_tunnelled "$hers"
+  fails ip netns exec box getent hosts "$hers"
+  fails seen_by "$hers" || { echo "a guest reached her site" >&2 && false; }
+  its=$(ask_from_box() { ip netns exec box sh -c 'mount --bind /dev/null /etc/hosts && exec "$@"' - "$@"; } && look_up ask_from_box)
+  [[ $its = 198.19.* && $its != "$hers" ]]
+  [ "$(seen_by "$its")" = $world ]
+  fails ip netns exec box getent ahostsv4 news.geek.lan
+  fails grep geek resolver.log
+  # Once the machine has a resolver, a guest's lookup may have come by that.
+  ask forward 172.17.0.1 192.168.3.1 &
+  eventually listens user udp 172.17.0.1:53
+  [ "$(seen_by "$(look_up user)")" = $world ]
+}
+
+kill_while_the_gate_is_replaced() {
+  start --invite "$invitation"
+  stop KILL
+  # This `ip` kills its caller just after the old rules have gone.
+  mkdir bin
+  printf '#!/bin/sh\n[ "$1 $2 $3" = "link set tollgate0" ] && kill -KILL $PPID && exit\nexec %s "$@"\n' "$(command -v ip)" >bin/ip
+  chmod +x bin/ip
+  user env PATH="$PWD/bin:$PATH" "$tollgate" client --dir user >killed.log 2>&1 || true
+  fails user sh -c 'ip rule | grep ^9092'
+  user nft flush ruleset
+  fails ask address $foreign || { echo "the machine is open" >&2 && false; }
+  start_plain
+  is_tunnelled $foreign
+  stop TERM
+  is_as_before
+}
+
 own_forwarder() {
   ask forward 192.168.3.2 192.168.3.1 &
   eventually listens user udp 192.168.3.2:53

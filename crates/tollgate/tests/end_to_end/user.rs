@@ -120,7 +120,10 @@ fn a_person_joins_redeems_invites_and_backs_up_through_the_page_and_nobody_else_
     user.await_connection();
     assert_eq!(browser.text("#status .good"), "Connected");
     assert_eq!(Some(browser.text("#socks")), user.node.socks);
-    assert_eq!(browser.text("#pac"), format!("{}/proxy.pac", user.node.api));
+    assert!(
+        !browser.text("body").contains("proxy.pac"),
+        "a browser that cannot fetch it goes directly"
+    );
     origin.download(&user.node, Proxy::Socks, 3_000_000);
     browser.devtools(
         "Browser.grantPermissions",
