@@ -65,8 +65,7 @@ async fn a_tuns_bypassed_site_is_probed_while_it_is_idle() {
     let listener = TcpListener::bind((PRIVATE_SITE, 0).into()).unwrap();
     let _application = connect(PRIVATE_SITE, listener.local_addr().unwrap().port()).await;
     let (_site, caller) = listener.accept().await.unwrap();
-    let socket =
-        std::process::Command::new("ss").args(["-Htno", "src", &caller.to_string()]).output();
+    let socket = std::process::Command::new("ss").args(["-Htno", "src", &caller.to_string()]).output();
     let socket = String::from_utf8(socket.unwrap().stdout).unwrap();
     assert!(socket.contains("keepalive"), "{socket}");
 }
@@ -81,10 +80,7 @@ async fn a_spray_of_direct_datagrams_leaves_a_tun_open_to_connections() {
     let witness = tokio::net::UdpSocket::bind((PRIVATE_SITE, 0)).await.unwrap();
     for third in 0..44 {
         for fourth in 1..=100 {
-            sprayer
-                .send_to(b"anyone?", SocketAddr::from(([10, 1, third, fourth], 137)))
-                .await
-                .unwrap();
+            sprayer.send_to(b"anyone?", SocketAddr::from(([10, 1, third, fourth], 137))).await.unwrap();
         }
         // Waiting for this one keeps the interface's queue from overflowing.
         sprayer.send_to(b"!", witness.local_addr().unwrap()).await.unwrap();

@@ -92,7 +92,10 @@ impl Dns {
         let query =
             Packet::parse(message).ok().filter(|query| !query.has_flags(PacketFlag::RESPONSE))?;
         let [question] = &query.questions[..] else { return None };
-        self.resolvers.handle_query_to(asked);
+        // Or a guest could choose who hears the user's bypassed names.
+        if self.asker == Asker::User {
+            self.resolvers.handle_query_to(asked);
+        }
         let reply = |code, record: Option<RData<'static>>| {
             let mut reply = Packet::new_reply(query.id());
             *reply.rcode_mut() = code;
