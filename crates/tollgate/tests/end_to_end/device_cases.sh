@@ -473,10 +473,10 @@ kill_while_the_gate_is_replaced() {
   start --invite "$invitation"
   stop KILL
   # This `ip` kills its caller just after the old rules have gone.
-  mkdir bin
-  printf '#!/bin/sh\n[ "$1 $2 $3" = "link set tollgate0" ] && kill -KILL $PPID && exit\nexec %s "$@"\n' "$(command -v ip)" >bin/ip
-  chmod +x bin/ip
-  user env PATH="$PWD/bin:$PATH" "$tollgate" client --dir user >killed.log 2>&1 || true
+  mkdir bin && cp "$(command -v ip)" bin/ip
+  printf '#!/bin/sh\n[ "$1 $2 $3" = "link set tollgate0" ] && kill -KILL $PPID && exit\nexec %s "$@"\n' "$PWD/bin/ip" >killer
+  chmod +x killer
+  user sh -c 'mount --bind killer "$(command -v ip)" && exec timeout 60 "$@"' - "$tollgate" client --dir user >killed.log 2>&1 || true
   fails user sh -c 'ip rule | grep ^9092'
   user nft flush ruleset
   fails ask address $foreign || { echo "the machine is open" >&2 && false; }
