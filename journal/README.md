@@ -35,6 +35,7 @@ With an hour to spare, read [sustained scores](sustained-scores.md), [paths](pat
 | [lying-partners](lying-partners.md) | What can a lying lead or partner do to a team? |
 | [attacking-teams](attacking-teams.md) | What did a second attack on teams find, and what does the finished design score? |
 | [scoring-crate](scoring-crate.md) | Where does the scoring rule live, and how can it change without changing a public format? |
+| [probers-own-limits](probers-own-limits.md) | How is a prober's own limit told from the relay's? |
 
 ## Money and the ledger
 
@@ -66,6 +67,9 @@ With an hour to spare, read [sustained scores](sustained-scores.md), [paths](pat
 | [years-of-notes](years-of-notes.md) | Why is a validator's disk not under 300 GB, and how does a wiped one come back? |
 | [held-pay](held-pay.md) | What becomes of a leaver's pay, if it is never burned? |
 | [old-payments](old-payments.md) | One confirmation in the history, in place of guesses from nonces |
+| [handing-in](handing-in.md) | How does a wallet hand in the receipts that its relay has lost? |
+| [following-the-ledger](following-the-ledger.md) | How is a wallet brought up to date, whichever way it is opened? |
+| [returned-gifts](returned-gifts.md) | How is a gift that came back told from one that its holder kept? |
 
 ## Validators
 
@@ -106,6 +110,10 @@ With an hour to spare, read [sustained scores](sustained-scores.md), [paths](pat
 | [forgetful-witnesses](forgetful-witnesses.md) | Only a witness that knows what it has cosigned shows where the log ends, and a restart waits for the last witnesses. |
 | [torn-disks](torn-disks.md) | A validator passes over a snapshot whose files no member has, or halts. |
 | [witnesses-by-default](witnesses-by-default.md) | Why a plan must name witnesses, how an older network is refused, and what replaced the guards |
+| [bounded-decoding](bounded-decoding.md) | How much memory may a message take once it is decoded? |
+| [pulling-what-is-lacking](pulling-what-is-lacking.md) | How does a witness or a validator that is behind catch up over any link? |
+| [witness-retention](witness-retention.md) | What does a witness keep, on whose word, and what goes when its disk is full? |
+| [best-base](best-base.md) | Which snapshot does an export begin at, and how does it stay small? |
 
 ## Relays and clients
 
@@ -172,6 +180,10 @@ With an hour to spare, read [sustained scores](sustained-scores.md), [paths](pat
 | [receipt-log](receipt-log.md) | A relay's log of receipts, and the cost of syncing it |
 | [routes-fail-closed](routes-fail-closed.md) | Staying offline after a crash and a firewall's reload |
 | [udp-ports-across-restarts](udp-ports-across-restarts.md) | How a restarted exit knows which UDP ports are safe, and when it waits |
+| [how-a-connection-ends](how-a-connection-ends.md) | What does a connection deliver before it ends, and who is told of a cut upload? |
+| [showing-eras-to-relays](showing-eras-to-relays.md) | How does a relay that is cut off learn the validators' new keys? |
+| [open-tabs](open-tabs.md) | How does an open tab know its node? |
+| [fake-ips-and-guests](fake-ips-and-guests.md) | How are a TUN's guests kept from its user's lookups? |
 
 ## How we test it
 
@@ -203,6 +215,7 @@ With an hour to spare, read [sustained scores](sustained-scores.md), [paths](pat
 | [executor-pipeline](executor-pipeline.md) | What must the ledger's own thread do, and what can others? |
 | [full-blocks](full-blocks.md) | What held one validator below five times Driftway? |
 | [cost-of-a-newcomer](cost-of-a-newcomer.md) | Why did a crowd's first byte take 85 s, what did witnesses cost the flood, and do fewer batches help? |
+| [baseline-of-version-4](baseline-of-version-4.md) | What do the tests compare with since 30d6a837, and what code for older programs went? |
 
 ## What the runs showed
 
@@ -218,6 +231,7 @@ With an hour to spare, read [sustained scores](sustained-scores.md), [paths](pat
 | [bugs-found](bugs-found.md) | Bugs found from outside each part, and what became of them |
 | [following-the-guides](following-the-guides.md) | What stopped someone who had read only the guides, and what was done about it |
 | [What version 3's fixes cost](cost-of-version-3.md) | The flood was up to 12% slower by its median, and the relay the same |
+| [first-fixes-under-load](first-fixes-under-load.md) | The outside scripts on 32 cores, after the first fixes to 30d6a837 |
 
 ## Bugs
 
@@ -878,6 +892,99 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [users small wallet faults](bugs/bug-users-small-wallet-faults.md) | Three small faults of the wallet's commands | Fixed |
 | [outside phrase restores another wallet](bugs/bug-outside-phrase-restores-another-wallet.md) | A sheet with a seed phrase restored another wallet | Fixed |
 | [outside sale said to be beyond recall](bugs/bug-outside-sale-said-to-be-beyond-recall.md) | A sale was said to be beyond recall while it could be called off | Fixed |
+| [bypass 2](bugs/bug-bypass-2-list-stored-twice.md) | A rule that is deleted from the settings stays direct while the switch is on | Fixed |
+| [clients4 1](bugs/bug-clients4-1-last-message-is-lost.md) | A program that sends and closes loses its data, if it has left anything unread | Fixed |
+| [clients4 10](bugs/bug-clients4-10-long-hello-hangs.md) | A TLS hello of over 16 kB hangs for ever | Fixed |
+| [clients4 11](bugs/bug-clients4-11-closed-connections-fill-the-proxy.md) | Closed connections to a bypassed site fill the proxy for good | Fixed |
+| [clients4 12](bugs/bug-clients4-12-app-flows-block-the-device.md) | With `--app`, one program's datagrams take the whole device offline | Fixed |
+| [clients4 13](bugs/bug-clients4-13-tun-bypassed-connection-hangs.md) | Under the TUN, a connection to a bypassed domain outlives its site for ever | Fixed |
+| [clients4 16](bugs/bug-clients4-16-resting-client-calls-out.md) | A resting client goes on calling out | Partly fixed |
+| [clients4 2](bugs/bug-clients4-2-reset-drops-a-paid-tail.md) | The proxies drop the end of a whole answer, and the user pays for it | Fixed |
+| [clients4 3](bugs/bug-clients4-3-moved-connection-loses-data.md) | A connection that is moved from a silent exit misses what its site had sent | Fixed |
+| [clients4 4](bugs/bug-clients4-4-bypassed-cut-looks-whole.md) | A cut download from a bypassed site passes for a whole one | Fixed |
+| [clients4 5](bugs/bug-clients4-5-stop-hides-a-cut-bypassed-upload.md) | A stop cuts an upload to a bypassed site, and exits with 0 | Fixed |
+| [clients4 6](bugs/bug-clients4-6-guest-reaches-loopback.md) | Another device reaches this one's loopback | Fixed |
+| [clients4 7](bugs/bug-clients4-7-guest-reads-lookups.md) | A guest of the TUN can list the sites that its user has looked up | Partly fixed |
+| [clients4 9](bugs/bug-clients4-9-stop-leaves-machine-offline.md) | Ctrl-C leaves a TUN's machine offline | Fixed |
+| [clients4 lead 4](bugs/bug-clients4-lead-4-goodbyes-blame-the-exit.md) | A site's goodbyes after a clean close count against the exit | Fixed |
+| [clients5 2](bugs/bug-clients5-2-stale-purchase-asks-for-payment.md) | A purchase asks for payment hours after its deadline | Fixed |
+| [code 4](bugs/bug-code-4-kept-receipts-dropped.md) | Three ways in which a relay dropped receipts that it had kept | Fixed |
+| [connectors 1](bugs/bug-connectors-1-progress-lines-cut-a-closed-upload.md) | A finished upload is cut when its site speaks after the program's clean close | Fixed |
+| [connectors 10](bugs/bug-connectors-10-bypassed-search-domain.md) | A bypassed domain's hosts go through an exit if it is also the search domain | Fixed |
+| [connectors 3](bugs/bug-connectors-3-switch-brings-back-a-list.md) | `POST /v1/tun` brings back a bypass list that was just emptied | Fixed |
+| [connectors 4](bugs/bug-connectors-4-bypassed-flow-tries-one-address.md) | A bypassed name is tried at one address only | Fixed |
+| [connectors 4](bugs/bug-connectors-4-tun-looks-up-one-family.md) | The TUN looks a bypassed name up in one family only | Fixed |
+| [connectors 5](bugs/bug-connectors-5-icmp-error-ends-a-bypassed-flow.md) | One ICMP error ends a bypassed UDP flow | Fixed |
+| [connectors 6](bugs/bug-connectors-6-abandoned-uploads-starve-the-rest.md) | Abandoned uploads to one hung site starve every upload through that exit | Partly fixed |
+| [connectors 7](bugs/bug-connectors-7-paused-downloads-starve-the-rest.md) | Paused downloads slow the other downloads at their exit | Open |
+| [connectors 9](bugs/bug-connectors-9-tun-drops-a-paid-tail.md) | The TUN drops a paid tail if its program pauses for 10 s | Fixed |
+| [delay 3](bugs/bug-delay-3-far-validators-never-connect.md) | Validators that are far apart cannot connect again | Fixed |
+| [floors 1](bugs/bug-floors-1-committee-is-gone.md) | The engine panics with "floor finalization epoch unavailable" | Fixed |
+| [inputs 1, 2](bugs/bug-inputs-1-2-decoding-kills-nodes.md) | A few megabytes of messages kill a node | Fixed |
+| [inputs 3 and 4](bugs/bug-inputs-3-4-a-leads-orders.md) | A lead kills its partners, or has them dial their own loopback | Fixed |
+| [inputs 5](bugs/bug-inputs-5-kept-gift-listed-as-returned.md) | A gift that its holder kept is listed as returned | Fixed |
+| [J115](bugs/bug-j115-cut-upload-is-not-reported.md) | A kill or a lost exit cuts an upload, and nobody is told | Partly fixed |
+| [J94](bugs/bug-j94-open-tab-trusts-its-port.md) | An open tab trusts whoever takes its port | Fixed |
+| [limits 1](bugs/bug-limits-1-returning-witness.md) | A witness that was away cannot catch up after a power cut | Fixed |
+| [limits 2](bugs/bug-limits-2-burst-halts-slow-witnesses.md) | One burst halts the ledger for good if two witnesses have slow links | Fixed |
+| [limits 3](bugs/bug-limits-3-hiccup-cripples-ledger.md) | After one short pause of two witnesses, the ledger crawls | Fixed |
+| [limits 4](bugs/bug-limits-4-wiped-validator.md) | A wiped validator on a slow link never returns, and calls for a restart of the network | Fixed |
+| [limits 5](bugs/bug-limits-5-stale-usage.md) | A validator that is cut off reports no traffic | Fixed |
+| [limits 6](bugs/bug-limits-6-false-rollback.md) | Witnesses report a rollback after a clean restart, if two of them start late | Fixed |
+| [lists](bugs/bug-lists-backup-leftovers-and-alert.md) | A full backup disk keeps leftovers, and `BackupStale` blames a restored validator | Fixed |
+| [lists](bugs/bug-lists-bypass-file-takes-words.md) | Each word of a bypass file becomes a domain | Fixed |
+| [lists](bugs/bug-lists-long-lists-under-the-tun.md) | A country's list makes the TUN start slowly, and the page cannot turn it on | Partly fixed |
+| [lists](bugs/bug-lists-mirror-serves-an-expired-certificate.md) | A mirror serves its old certificate after a renewal | Fixed |
+| [lists](bugs/bug-lists-pac-goes-direct.md) | A browser with the PAC address goes directly once the client has died | Fixed |
+| [money4 1](bugs/bug-money4-1-confirmed-history-blocks-swaps.md) | After `confirm-history`, a key can lock no credit | Fixed |
+| [money4 10](bugs/bug-money4-10-single-reclaim-not-redone.md) | A lost `gifts reclaim single` is not made again | Fixed |
+| [money4 2](bugs/bug-money4-2-restored-client-collects-nothing.md) | A restored client collects no allowance | Fixed |
+| [money4 3](bugs/bug-money4-3-cap-misses-later-links.md) | A cap misses the links that are finished afterwards | Fixed |
+| [money4 4](bugs/bug-money4-4-history-miscounts-returns.md) | A giver's history counts returned allowances twice, or not at all | Fixed |
+| [money4 5](bugs/bug-money4-5-holder-of-two-is-not-told.md) | A holder of two allowances is not told of a revocation | Fixed |
+| [money4 6](bugs/bug-money4-6-treasurys-balance-redoes-nothing.md) | A treasury's `wallet balance` does not make a lost revocation again | Fixed |
+| [money4 7](bugs/bug-money4-7-first-gift-counts-other-credit.md) | A newcomer's first gift is reported as worth her whole account | Fixed |
+| [money4 8](bugs/bug-money4-8-relay-api-sells-an-old-id.md) | A relay's `POST /v1/sell` sells an old id again | Fixed |
+| [money4 9](bugs/bug-money4-9-retaken-allowance-never-renews.md) | An allowance that is redeemed again after a loss never renews | Fixed |
+| [money4 leads](bugs/bug-money4-leads.md) | Five smaller faults of gifts and allowances | Fixed |
+| [outside](bugs/bug-outside-prober-takes-a-listening-address.md) | `prober init` takes 0.0.0.0 as its origin | Fixed |
+| [pages4 1](bugs/bug-pages4-1-second-invitation-pays-twice.md) | A second invitation pays twice | Fixed |
+| [pages4 11](bugs/bug-pages4-11-tiny-gifts-and-the-phrase.md) | A tiny invitation shows as taken, and Back shows the seed phrase | Fixed |
+| [pages4 2](bugs/bug-pages4-2-revoked-allowance-still-promised.md) | A revoked allowance is still promised | Fixed |
+| [pages4 5](bugs/bug-pages4-5-saved-proxy-is-invisible.md) | The saved proxy is invisible, and Save deletes it | Fixed |
+| [probers 1](bugs/bug-probers-1-no-probes-after-a-pause.md) | After a pause, no prober probed for five epochs | Partly fixed |
+| [record2 1](bugs/bug-record2-1-full-disk-relay-works-unpaid.md) | A relay with a full disk works on, and loses those receipts | Fixed |
+| [record2 2](bugs/bug-record2-2-cut-off-relay-and-a-new-era.md) | A relay that is cut off while an era begins refuses a channel that it has been serving | Fixed |
+| [record2 3](bugs/bug-record2-3-restart-closes-the-proxies.md) | After a restart of the network, one call keeps a client's proxies closed | Fixed |
+| [record2 4](bugs/bug-record2-4-volunteers-never-come-back.md) | Once its volunteers have been away, a client never enters through them again | Partly fixed |
+| [record2 5](bugs/bug-record2-5-resting-client-says-ready.md) | A resting client says that it is connected when it is not | Fixed |
+| [record6 1](bugs/bug-record6-1-hung-disk-freezes-a-relay.md) | A relay whose disk hangs still freezes | Fixed |
+| [record6 2](bugs/bug-record6-2-statement-lacks-epochs.md) | After a partition, a relay's statement lacks epochs for ever | Fixed |
+| [restores 2, 3](bugs/bug-restores-2-3-slow-links.md) | A restore over slow links starts again, or calls for an operator | Fixed |
+| [scores4 1](bugs/bug-scores4-1-unused-channels-fill-the-allowance.md) | After an outage, probers lose whole pulls to relays | Fixed |
+| [scores4 2](bugs/bug-scores4-2-no-score-over-a-gigabit.md) | No relay can score over 1.03 Gbps | Fixed |
+| [scores4 3](bugs/bug-scores4-3-a-reboot-shrinks-pulls.md) | A relay that missed the first dial is pulled for one small channel | Fixed |
+| [scores4 4](bugs/bug-scores4-4-a-slow-upload.md) | A prober reports its own upload as the relay's speed | Partly fixed |
+| [scores4 5](bugs/bug-scores4-5-restart-forgets-partners.md) | After validators restart, no lead finds a partner | Fixed |
+| [scores4 6](bugs/bug-scores4-6-partners-evict-their-lead.md) | At a full relay, partners evict their own lead | Fixed |
+| [scores4 7](bugs/bug-scores4-7-an-idle-partner.md) | A slow lead with an idle partner reports its own limit as the relay's | Fixed |
+| [scores4 8](bugs/bug-scores4-8-a-paused-prober.md) | A prober that stands still in a pull blames the relay | Fixed |
+| [scores4 9](bugs/bug-scores4-9-census-voted-off.md) | With the census voted off, rows still deal by the last one | Partly fixed |
+| [service 1](bugs/bug-service-1-blocked-user-misses-new-keys.md) | A blocked user with no credit does not follow new keys through her mirror | Fixed |
+| [service 4](bugs/bug-service-4-empty-wallet-hangs.md) | With no credit, each new connection hangs for 20 s | Fixed |
+| [stops 9](bugs/bug-stops-9-unconfirmed-upload-holds-a-stop.md) | An exit that never confirms an upload holds a stop for ever | Fixed |
+| [tools 1](bugs/bug-tools-1-backup-before-new-witnesses.md) | A backup from before the sitting witnesses succeeds | Fixed |
+| [tools 2](bugs/bug-tools-2-newest-copies-pruned-first.md) | After a restart, witnesses delete the ended log's newest copies first | Fixed |
+| [tools 3](bugs/bug-tools-3-export-ignores-own-disk.md) | An export from an old backup ignores the survivors' disks | Fixed |
+| [tools 4](bugs/bug-tools-4-witnesses-fill-their-disks.md) | Witnesses fill a disk of 4 GB, and halt the ledger | Fixed |
+| [tools 5](bugs/bug-tools-5-rotten-epoch-dropped.md) | An export drops a backup's damaged old epoch | Fixed |
+| [tools 6](bugs/bug-tools-6-failed-reads.md) | A failed read passes for an empty or missing file | Fixed |
+| [tools 8](bugs/bug-tools-8-dropped-branch.md) | A validator that returns after a restore crashes the others, for good | Partly fixed |
+| [tools 9](bugs/bug-tools-9-rotten-handover.md) | A damaged handover makes a whole backup unusable | Fixed |
+| [tools](bugs/bug-tools-leads.md) | The leads | Fixed |
+| [tools5 1](bugs/bug-tools5-1-lost-era-hides-undone-payments.md) | After a loss that undoes a change of era, undone payments are called done | Fixed |
+| [tools5 5](bugs/bug-tools5-5-returning-relay-lacks-its-last-pay.md) | A relay that leaves and comes back never shows its last pay | Fixed |
+| [tools5 6 and 7](bugs/bug-tools5-6-7-commands-miss-a-loss.md) | Commands miss a loss, and never take an undone gift again | Fixed |
 
 ## Old words
 

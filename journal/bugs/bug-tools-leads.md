@@ -1,5 +1,7 @@
 # tools: the leads
 
+**Fixed.**
+
 An outside test left these from its reading, and one from a single run.
 
 | Lead | Cause | Fix | Test |

@@ -1,6 +1,6 @@
 # A verdict for every known bug
 
-This table has the bugs that were known at c20f3a7e, or have been found since. An open row that names no test has no expected failure yet.
+This table has the bugs that were known at c20f3a7e, or have been found since. Those of 30d6a837 that nobody has worked on yet are not all here. An open row that names no test has no expected failure yet.
 
 A bug is named by the test that found it, and a number. `J` rows are faults that this journal admitted, and `manual` rows are those in the manual,
 the source and the tests' history. Both kinds were read and not run, so some of the open ones may no longer happen. Where an open row links to an
@@ -199,7 +199,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | device 4 | One user's short UDP flows shut others out of a destination | Fixed: [entry](bug-device-4-quarantine-shuts-users-out.md) |
 | device 5 | The switch cuts an upload to a bypassed domain | Fixed: [entry](bug-device-5-switch-cuts-a-trickle.md) |
 | device 6 | The TUN's routes and address are not put back | Fixed: [entry](bug-device-6-upkeep-misses.md) |
-| device 7 | A few names still reach the router by the search list | Fixed by a refusal: [entry](bug-device-7-unlisted-domains.md). Left: a container's or a program's own `ndots` |
+| device 7 | A few names still reach the router by the search list | Fixed by a refusal, for guests too: [entry](bug-device-7-unlisted-domains.md). Left: a program's own `ndots`, and a guest behind the machine's DNS server |
 | device 8 | Through SOCKS5, datagrams to a closed socket are paid for | Fixed: [entry](bug-device-2-stream-outlives-its-socket.md) |
 | upgrade 1 | `verify` accuses validators after an epoch with no committee | Fixed: [entry](bug-upgrade-1-verify-lacks-a-draw.md) |
 | upgrade 2 | A node exits if it may not enter a folder above its own | Fixed: [entry](bug-upgrade-2-closed-parent.md) |
@@ -281,8 +281,8 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | J31 | A client leaves with its credit window unpaid | Open ([entry](bug-n45-credit-window-discount.md)). Expected to fail: `a_client_that_widens_its_window_and_runs_has_paid_for_all_that_it_took` |
 | J32 | Neighbours that take turns cut a score | Open ([entry](bug-l7-neighbours-take-turns.md)). Expected to fail: `one_false_pull_lets_neighbours_that_take_turns_take_nothing_from_a_steady_relay` |
 | J33 | A short pause in a census costs a relay its users | Partly fixed: [entry](bug-j33-paused-in-a-census.md). Left: one epoch, or a block with no repeat to spare. Expected to fail: `an_honest_relay_that_is_paused_for_one_window_is_still_dealt_users` |
-| J34 | A relay's crash or lost disk loses unclaimed receipts | Fixed for all that the statement has shown: [entry](bug-j34-j35-unclaimed-receipts.md). Left: the last 50 ms at a kill, 500 ms at a power cut, and a lost disk |
-| J35 | A relay cut off beyond the claim window loses receipts | No fix possible: [entry](bug-j34-j35-unclaimed-receipts.md) |
+| J34 | A relay's crash or lost disk loses unclaimed receipts | Fixed: [entry](bug-j34-j35-unclaimed-receipts.md). Left: users whose wallets do not run again before their channels close |
+| J35 | A relay cut off beyond the claim window loses receipts | Fixed likewise: [entry](bug-j34-j35-unclaimed-receipts.md) |
 | J36 | An overloaded or unmeasured relay's held pay is burned | Fixed in version 4: [entry](bug-j36-pay-beyond-the-caps.md) |
 | J37 | A relay with a tiny quota is never paid in full | Partly fixed: [entry](bug-j37-tiny-quota.md). Expected to fail: `users_with_no_other_relay_get_the_full_speed_for_nine_tenths_of_a_quota` |
 | J38 | Honest relays score too low | Open ([entry](bug-j38-honest-scores-read-low.md)). Expected to fail: `an_honest_relay_on_a_lossy_path_scores_nine_tenths_of_its_link` |
@@ -350,9 +350,9 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | J89 | Old sightings and forged checks aim a relay's datagrams | Open ([entry](bug-r7-next-hop-reaches-home.md)). Expected to fail: `a_first_hop_sends_nothing_to_an_address_that_its_next_hop_has_left` |
 | J90 | Cheap floods slow a relay, or shut out newcomers | Open ([entry](bug-j82-censors-and-floods.md)). Expected to fail: `a_flood_from_a_newcomers_own_address_does_not_push_her_out` |
 | J91 | Mirrors see users, and applications can follow the client round the TUN | Partly fixed: [entry](bug-j91-mirror-round-the-tun.md). Left: mirrors are public, and are called with no disguise. Expected to fail: `a_hello_to_a_mirror_offers_the_old_ciphers_that_browsers_do` |
-| J92 | The TUN's switch is forgotten; an exit may later be dialled directly | Partly fixed: [entry](bug-j92-tun-switch-forgotten.md). Left: `"auto"` dials its own exits, by design |
+| J92 | The TUN's switch is forgotten; an exit may later be dialled directly | Fixed, and two hops are remembered: [entry](bug-j92-tun-switch-forgotten.md). Left: `"auto"` dials its own exits, by design |
 | J93 | A relay behind NAT can cost a two-hop user an exit | Open ([entry](bug-n102-rendezvous-with-a-new-key.md)). Expected to fail: `a_relay_that_falsely_names_an_exit_as_its_rendezvous_does_not_cost_that_exit` |
-| J94 | Another local user can put up a false page | No fix possible: any local user can serve any page on a free port, and no Tollgate code runs then ([entry](bug-w9-page-key.md)) |
+| J94 | An open tab trusts whoever takes its port | Fixed: [entry](bug-j94-open-tab-trusts-its-port.md). A reload or a bookmark still loads whatever has the port. |
 | J95 | A channel makes an exit send 256 unanswered datagrams a second | Open ([entry](bug-j82-censors-and-floods.md)). Expected to fail: `more_flows_send_no_more_to_a_host_that_never_answers` |
 | J96 | The upgrade from format 1 mishandles lost epochs | Fixed: [entry](bug-j96-to-j98-format-1.md) |
 | J97 | The upgrade from format 1 stops traffic, and adds fields to old epochs | Open ([entry](bug-j96-to-j98-format-1.md)). Expected to fail: `the_upgrade_adds_no_field_to_a_settled_epochs_answers` |
@@ -368,12 +368,12 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | J107 | The record of spent notes grows for ever | Open ([entry](bug-n168-notes-are-kept-for-ever.md)). Expected to fail: `a_spent_note_is_forgotten_in_the_end` |
 | J108 | A past quorum misleads a node that hears only it | No fix possible: both histories pass the same checks, so only newer outside knowledge tells them apart ([entry](bug-k13-past-keys.md)) |
 | J109 | A token bucket scores over its lasting rate | No fix possible: for the length of a pull it sends what a faster link would, and longer pulls only move the limit |
-| J110 | After a restore, an exit may have seen the user's address | Partly fixed: a restored phrase refuses two hops, but a copied key or an old backup cannot tell ([entry](bug-p8-forgotten-dials.md)). Expected to fail: `a_relay_that_a_lost_device_only_dialled_is_not_the_exit_of_a_copied_key` |
+| J110 | After a restore, an exit may have seen the user's address | Fixed by a refusal: [entry](bug-p8-forgotten-dials.md). Left, with no test: a disk that is rolled back, a backup written over the same files, and a backup of a folder that was once restored |
 | J111 | Former validators read a returning user's passes | Open ([entry](bug-k16-old-keys-and-lists.md)). Expected to fail: `half_of_a_past_committee_that_replays_an_old_checkpoint_reads_no_pass`, `a_former_validator_reads_no_request_of_a_client_whose_clock_is_behind` |
 | J112 | One relay and one validator confine a newcomer | No fix possible: all that she hears comes from the two, and they need only keep silent ([entry](bug-k15-one-validator-deals.md)). Expected to fail: `a_newcomer_whose_only_relay_forwards_to_a_lying_validator_learns_of_others` |
 | J113 | A balance is too high after a kill, or beside a second device | Partly fixed: [entry](bug-j113-killed-client-shows-too-much.md). Left: a second device. Expected to fail: `a_running_wallet_does_not_show_what_a_copy_has_spent_on_their_channel`, `a_running_wallet_does_not_show_what_a_copy_has_bought_from_their_purse` |
 | J114 | A relay that loses its disk exceeds its quota | Open ([entry](bug-n67-quota-after-a-lost-disk.md)). No fix possible while promise 5 holds. Expected to fail: `an_empty_disk_gives_no_new_quota_to_a_relay_that_cannot_reach_the_ledger` |
-| J115 | An application that has closed is not told of a cut upload | No fix possible: [entry](bug-n202-a-stop-cuts-an-answered-upload.md). Expected to fail: `an_application_that_has_had_a_whole_answer_learns_that_a_kill_has_cut_its_upload` |
+| J115 | An application that has closed is not told of a cut upload | Its user is now told: [entry](bug-j115-cut-upload-is-not-reported.md). The application cannot be. Expected to fail: `an_application_that_has_had_a_whole_answer_learns_that_a_kill_has_cut_its_upload` |
 | J116 | An epoch with no copy left cannot be checked | No fix possible: no copy exists. `verify` names the epoch ([entry](bug-n164-damaged-before-a-restart.md)) |
 | J117 | A hostile rendezvous aims a relay's datagrams | Open ([entry](bug-r7-next-hop-reaches-home.md)). Expected to fail: `a_relay_behind_nat_sends_nothing_to_a_caller_that_its_rendezvous_made_up` |
 | J118 | A restore shows a note that another device may then spend | Open ([entry](bug-j50-purses-link.md)). Expected to fail: `a_note_that_a_restore_has_shown_goes_into_no_new_purse_of_another_device` |
@@ -481,7 +481,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | apps 7 | A firewall reload deafens a guest's quiet connections | Fixed: [entry](bug-apps-7-reload-forgets-guests.md) |
 | apps 8 | A kept socket to a link-local resolver is deaf after a crash | Fixed: [entry](bug-apps-8-forwarders-port.md) |
 | apps 9 | A site in a bypassed range goes by the exit when it is visited by name | Not a bug: only an exit or the censor could say where a name leads ([entry](bug-apps-9-range-by-name.md)) |
-| device 10 | A restarted exit can give a user the UDP port that another just had | Fixed: [entry](bug-device-10-restart-forgets-ports.md). Left: exits with different keys at one address |
+| device 10 | A restarted exit can give a user the UDP port that another just had | Fixed: [entry](bug-device-10-restart-forgets-ports.md). Left, with no test: exits that share an address but no `/dev/shm` |
 | heals 1 | An export without a file of idle channels can undo a settled epoch | Fixed: [entry](bug-heals-1-export-undoes-an-epoch.md) |
 | heals 2 | A dead branch returns once the list of witnesses has shrunk | Fixed: [entry](bug-ledger-3-dead-branch.md) |
 | heals 3 | With no witnesses and a member down, upgrading two at once needs `--resume-at` | Fixed: [entry](bug-heals-3-lost-mark.md) |
@@ -574,7 +574,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | blames 5 | More error rows are skipped, and an empty comment is a label | Fixed: [entry](bug-datagrams-9-rows-taken-for-comments.md) |
 | copies 7 | An older batch whose labels had an invisible line cannot be repeated | Not a bug: it is the cost of [datagrams 9](bug-datagrams-9-rows-taken-for-comments.md), and the changelog gives the step |
 | datagrams 10 | A sound phrase is refused under a title | Fixed: [entry](bug-datagrams-10-title-makes-a-second-phrase.md) |
-| record5 2 | A disk that hangs freezes the whole relay or client | Partly fixed: [entry](bug-record5-2-stalled-disk.md). Left: the client, and the relay's rare saves of its address |
+| record5 2 | A disk that hangs freezes the whole relay or client | Partly fixed: [entry](bug-record5-2-stalled-disk.md). Left: the client |
 | datagrams 1 | An IPv6 relay makes IPv4 relays unreachable | Fixed: [entry](bug-datagrams-1-helpers-of-another-family.md) |
 | datagrams 2 | A UDP flow stays dead, and paid for, after its exit's address changes | Fixed: [entry](bug-datagrams-2-flow-outlives-its-address.md) |
 | datagrams 4 | An IPv6 relay announces an address that it has lost | Fixed: [entry](bug-datagrams-4-renumbered-within-a-prefix.md) |
@@ -640,7 +640,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | redeem 2 | Two copies of a key that redeem one gift at the same moment can both report all of it | Fixed: [entry](bug-redeem-2-two-copies-report-one-gift.md) |
 | backups 11 | Emptied witnesses vouch that no block is missing | Fixed: [entry](../forgetful-witnesses.md) |
 | backups 12 | Nodes do not follow a restart after a repeated ceremony, or on a first day with a witness replaced | Fixed: [entry](../recovery.md#restarts-that-nodes-did-not-follow) |
-| routes 2 | A kill while the gate is being set again leaves none | Fixed, except at a start: [entry](../routes-fail-closed.md) |
+| routes 2 | A kill while the gate is being set again leaves none | Fixed: [entry](../routes-fail-closed.md) |
 | hello 1 | Bytes that follow a hello inside its record reach the site twice when the connection moves | Fixed: [entry](../firewall-rules.md#a-silent-exit) |
 | freezes 1 | With most relays frozen, a first page over two hops or a first download over one can be lost, and `status` says "connected" | Fixed for two hops, and for `status`: [entry](../firewall-rules.md#two-hops-among-frozen-relays). Left: with one hop that download crawls. Expected to fail: `with_one_hop_a_download_from_a_frozen_exit_is_prompt` |
 | rest 2 | An idle client does not always rest while the ledger is unreachable | Fixed: the wallet's retries looked like uploads, and each began the 45 s again. Its test failed on 9 of 30 seeds, and now on none. We first blamed a granted opening, and then a missing timer |
@@ -661,10 +661,108 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | first era | On a network founded at version 4, released relays and clients know of no witnesses for 13 weeks, and not for a day | Fixed: [entry](bug-j84-to-j86-old-keys.md) |
 | bypass 1 | A `bypass` that was set by `/v1/tun` gives way to `client.toml` at a restart | Fixed: [entry](bug-bypass-1-list-lost-at-a-restart.md) |
 | restores of dials 1 | `--accept-lost-dials` leaves a restored user with no exit | Fixed: [entry](bug-p8-forgotten-dials.md#accepting-the-risk-left-no-exit) |
-| probers 1 | After every prober was paused for 15 s, none probed for five epochs | Open, with no test. It showed in 1 of 7 runs, whose logs were not kept, and [not in 45 more pauses](../attacking-teams.md#probers-that-stopped-after-a-pause). |
+| probers 1 | After every prober was paused for 15 s, none probed for five epochs | One possible cause is removed, and one is open: [entry](bug-probers-1-no-probes-after-a-pause.md) |
 | passes 1 | A client that was off for over a day can buy a pass that it does not need | Fixed: [entry](bug-passes-1-bought-without-the-ledger.md) |
 | money 1 | An outside check (seed 9701, at fa889ef9) could not find 64 MiB of a restored wallet | Not a bug: the check adds up readings from before and after a withdrawal ([entry](bug-checks-3-credit-unaccounted-for.md#seed-9701)) |
 | halts 1 | In the same run five transfers failed in halts or outages with credit prepaid, one user stalled for 31 s, and receipts settled after 21.5 s where 18 are allowed | Partly fixed ([entry](bug-halts-1-seed-9701.md)): channels are no longer given back in a halt. The check counted its own pause in the stall. The four uploads and the wait are put down to an overloaded machine, which is not proved, and have no test. |
 | starved 1 | Validators on a twelfth of a core settle after 33 to 42 s, in epochs of 10 s | Open, with no test but the outside check. It is probably worse since relays stopped resending: [entry](../measured-again.md#starved-validators-settle-late) |
-| bypass 2 | While the page's switch for the TUN is on, a rule that is deleted from `client.toml` stays direct | Open, with no test. The page's list holds until the switch is off. |
-| floors 1 | A slow validator's consensus engine once panicked with "floor finalization epoch unavailable" after a restart | Open, not reproduced, with no test. Its supervisor started it again. |
+| bypass 2 | While the page's switch for the TUN is on, a rule that is deleted from `client.toml` stays direct | Fixed: [entry](bug-bypass-2-list-stored-twice.md) |
+| floors 1 | A slow validator's consensus engine panics with "floor finalization epoch unavailable" | Fixed: [entry](bug-floors-1-committee-is-gone.md) |
+| inputs 1, 2 | A stranger's requests, or a lying validator's replies, exhaust a node's memory | Fixed: [entry](bug-inputs-1-2-decoding-kills-nodes.md) |
+| limits 5 | A validator that is cut off reports no traffic | Fixed: [entry](bug-limits-5-stale-usage.md) |
+| delay 3 | Validators that are far apart cannot connect again | Fixed: [entry](bug-delay-3-far-validators-never-connect.md) |
+| tools 7 | A motion with enough votes stays waiting, if the committee shrank after them | Open, with no test but the outside script. It needs a rule of the ledger. |
+| tools 8 | A validator that returns after a restore crashes the others | Fixed for an honest one: [entry](bug-tools-8-dropped-branch.md). Expected to fail: `a_liar_with_a_dropped_branch_makes_nobody_set_its_log_aside` |
+| restores 2 | A slow restore from witnesses says `needs_operator` | Fixed: [entry](bug-restores-2-3-slow-links.md) |
+| restores 3 | Empty validators discard the one restored validator's snapshot whenever it is late | Fixed: [entry](bug-restores-2-3-slow-links.md) |
+| limits 1 | A witness that was away cannot catch up after a power cut, and the ledger halts | Fixed: [entry](bug-limits-1-returning-witness.md) |
+| limits 2 | One burst halts the ledger for good if two witnesses have slow links | Fixed: [entry](bug-limits-2-burst-halts-slow-witnesses.md) |
+| limits 3 | After a short pause of two witnesses, the ledger crawls while the load lasts | Fixed: [entry](bug-limits-3-hiccup-cripples-ledger.md) |
+| limits 4 | A wiped validator on a slow link never returns, and calls for a restart of the network | Fixed: [entry](bug-limits-4-wiped-validator.md) |
+| limits 6 | Witnesses report a rollback after a clean restart, if two start late | Fixed: [entry](bug-limits-6-false-rollback.md) |
+| limits lead 1 | Witnesses cannot give back a run of over 128 MiB that only its last block proves final | Open, from the code, with no test. Validators halt, and the way out is an export: [entry](../pulling-what-is-lacking.md#what-is-left) |
+| tools 1 | A backup from before the sitting witnesses succeeds, and cannot be brought up to date | Fixed: [entry](bug-tools-1-backup-before-new-witnesses.md) |
+| tools 2 | After a restart, witnesses delete the ended log's newest copies first | Fixed: [entry](bug-tools-2-newest-copies-pruned-first.md) |
+| tools 3 | An export from an old backup ignores the survivors' disks | Fixed: [entry](bug-tools-3-export-ignores-own-disk.md) |
+| tools 4 | Witnesses fill a disk of 4 GB, and halt the ledger | Fixed: [entry](bug-tools-4-witnesses-fill-their-disks.md) |
+| tools 5 | An export drops a backup's damaged old epoch without a word | Fixed: [entry](bug-tools-5-rotten-epoch-dropped.md) |
+| tools 6 | A failed read passes for an empty or missing file, and `export-copies` miscounts | Fixed: [entry](bug-tools-6-failed-reads.md) |
+| tools 9 | A damaged `handover.bin` makes a whole backup unusable | Fixed: [entry](bug-tools-9-rotten-handover.md) |
+| tools leads 2 to 5, 7, 8 | `--after` across a restart; backups that lack epochs, drop merged notes or copy damaged papers; a restart that waits for replaced witnesses | Fixed: [entry](bug-tools-leads.md) |
+| lists, backups | A full backup disk keeps leftovers, and `BackupStale` blames a restored validator | Fixed: [entry](bug-lists-backup-leftovers-and-alert.md) |
+| old backups | Witnesses delete blocks that no backup has | Partly fixed: [entry](../witness-retention.md). They still do once their disks are full |
+| export's memory | An export holds every replayed epoch in memory | Fixed, and not measured at full size: [entry](../best-base.md#memory) |
+| clients4 1 | A program that sends and closes loses its data, if it has left anything unread | Fixed: [entry](bug-clients4-1-last-message-is-lost.md) |
+| clients4 2 | The proxies drop the end of a whole answer, which is paid for | Fixed: [entry](bug-clients4-2-reset-drops-a-paid-tail.md) |
+| clients4 3 | A moved connection misses what its site had sent | Fixed: [entry](bug-clients4-3-moved-connection-loses-data.md) |
+| clients4 4 | A cut download from a bypassed site passes for a whole one | Fixed: [entry](bug-clients4-4-bypassed-cut-looks-whole.md) |
+| clients4 5 | A stop cuts an upload to a bypassed site, and exits with 0 | Fixed: [entry](bug-clients4-5-stop-hides-a-cut-bypassed-upload.md) |
+| clients4 6 | Another device reaches this one's loopback | Fixed: [entry](bug-clients4-6-guest-reaches-loopback.md) |
+| clients4 9 | Ctrl-C leaves a TUN's machine offline | Fixed: [entry](bug-clients4-9-stop-leaves-machine-offline.md) |
+| clients4 10 | A TLS hello of over 16 kB hangs | Fixed: [entry](bug-clients4-10-long-hello-hangs.md) |
+| clients4 11 | Closed connections to a bypassed site fill the proxy or the TUN | Fixed: [entry](bug-clients4-11-closed-connections-fill-the-proxy.md) |
+| clients4 12 | With `--app`, one program's datagrams take the device offline | Fixed: [entry](bug-clients4-12-app-flows-block-the-device.md) |
+| clients4 13 | A TUN's connection outlives its bypassed site, or its guest | Fixed: [entry](bug-clients4-13-tun-bypassed-connection-hangs.md) |
+| clients4 lead 4 | A site's goodbyes after a clean close count against the exit | Fixed: [entry](bug-clients4-lead-4-goodbyes-blame-the-exit.md) |
+| record2 3 | After a restart of the network, one call keeps the proxies closed | Fixed: [entry](bug-record2-3-restart-closes-the-proxies.md) |
+| stops 9 | An exit that never confirms an upload holds a stop for ever | Fixed: [entry](bug-stops-9-unconfirmed-upload-holds-a-stop.md) |
+| connectors 1 | A finished upload is cut when its site speaks after the close | Fixed: [entry](bug-connectors-1-progress-lines-cut-a-closed-upload.md) |
+| connectors 4 | A bypassed name is tried at one address only | Fixed for [the proxies](bug-connectors-4-bypassed-flow-tries-one-address.md) and [the TUN](bug-connectors-4-tun-looks-up-one-family.md) |
+| connectors 5 | One ICMP error ends a bypassed UDP flow | Fixed: [entry](bug-connectors-5-icmp-error-ends-a-bypassed-flow.md) |
+| connectors 6 | Abandoned uploads to a hung site starve other uploads | Partly fixed: [entry](bug-connectors-6-abandoned-uploads-starve-the-rest.md). Expected to fail: `two_hundred_streams_that_are_not_read_leave_the_next_a_useful_window` |
+| connectors 7 | Paused downloads slow the others at their exit | Open ([entry](bug-connectors-7-paused-downloads-starve-the-rest.md)). Expected to fail: `three_hundred_paused_downloads_do_not_slow_another_tenfold` |
+| connectors 9 | The TUN drops a paid tail after a pause of 10 s | Fixed: [entry](bug-connectors-9-tun-drops-a-paid-tail.md) |
+| money4 1 | After `confirm-history`, a key can lock no credit | Fixed: [entry](bug-money4-1-confirmed-history-blocks-swaps.md) |
+| money4 2 | A restored client collects no allowance | Fixed: [entry](bug-money4-2-restored-client-collects-nothing.md) |
+| money4 3 | A cap misses the links that are finished afterwards | Fixed: [entry](bug-money4-3-cap-misses-later-links.md) |
+| money4 4 | A giver's history counts returned allowances twice, or not at all | Fixed: [entry](bug-money4-4-history-miscounts-returns.md) |
+| money4 5 | A holder of two allowances is not told of a revocation | Fixed: [entry](bug-money4-5-holder-of-two-is-not-told.md) |
+| money4 6 | A treasury's `wallet balance` does not make a lost revocation again | Fixed: [entry](bug-money4-6-treasurys-balance-redoes-nothing.md) |
+| money4 7 | A newcomer's first gift is reported as worth her whole account | Fixed: [entry](bug-money4-7-first-gift-counts-other-credit.md) |
+| money4 8 | A relay's `POST /v1/sell` sells an old id again | Fixed: [entry](bug-money4-8-relay-api-sells-an-old-id.md) |
+| money4 9 | An allowance that is redeemed again after a loss never renews | Fixed: [entry](bug-money4-9-retaken-allowance-never-renews.md) |
+| money4 10 | A lost `gifts reclaim single` is not made again | Fixed: [entry](bug-money4-10-single-reclaim-not-redone.md) |
+| money4 leads | A 17th allowance, an empty giver's lost file, an unreported period, a stopped decision, and a giver who is not told that she is short | Fixed: [entry](bug-money4-leads.md) |
+| inputs 5 | A gift that its holder kept is listed as returned | Fixed: [entry](bug-inputs-5-kept-gift-listed-as-returned.md) |
+| pages4 1 | A second invitation pays twice | Fixed: [entry](bug-pages4-1-second-invitation-pays-twice.md) |
+| pages4 2 | A revoked allowance is still promised | Fixed: [entry](bug-pages4-2-revoked-allowance-still-promised.md) |
+| pages4 11 | A tiny invitation shows as taken, and Back shows the seed phrase | Fixed: [entry](bug-pages4-11-tiny-gifts-and-the-phrase.md) |
+| tools5 1 | After a loss that undoes a change of era, undone payments are called done | Fixed: [entry](bug-tools5-1-lost-era-hides-undone-payments.md) |
+| tools5 6 | The first listing after a loss calls an undone gift taken | Fixed: [entry](bug-tools5-6-7-commands-miss-a-loss.md) |
+| tools5 7 | A wallet with no client never redeems its undone gift again | Fixed: [entry](bug-tools5-6-7-commands-miss-a-loss.md) |
+| clients5 2 | A purchase asks for payment hours after its deadline | Fixed: [entry](bug-clients5-2-stale-purchase-asks-for-payment.md) |
+| scores4 1 | After an outage, probers lose whole pulls to relays | Fixed: [entry](bug-scores4-1-unused-channels-fill-the-allowance.md) |
+| scores4 2 | No relay can score over 1.03 Gbps | Fixed: [entry](bug-scores4-2-no-score-over-a-gigabit.md) |
+| scores4 3 | A relay that missed the first dial is pulled for one small channel | Fixed: [entry](bug-scores4-3-a-reboot-shrinks-pulls.md) |
+| scores4 4 | A prober reports its own upload as the relay's speed | Fixed once a second prefix has a score, and open before that: [entry](bug-scores4-4-a-slow-upload.md) |
+| scores4 5 | After validators restart, no lead finds a partner | Fixed: [entry](bug-scores4-5-restart-forgets-partners.md) |
+| scores4 6 | At a full relay, partners evict their own lead | Fixed: [entry](bug-scores4-6-partners-evict-their-lead.md) |
+| scores4 7 | A slow lead with an idle partner reports its own limit | Fixed: [entry](bug-scores4-7-an-idle-partner.md) |
+| scores4 8 | A paused prober blames the relay | Fixed: [entry](bug-scores4-8-a-paused-prober.md) |
+| scores4 9 | With the census voted off, rows still deal by the last one | Fixed in `relay explain` and the explorer. Open in the rows and on the relay's page: [entry](bug-scores4-9-census-voted-off.md) |
+| inputs 3 | A lead kills its partners with long orders | Fixed: [entry](bug-inputs-3-4-a-leads-orders.md) |
+| inputs 4 | A prober makes others dial their own loopback | Fixed: [entry](bug-inputs-3-4-a-leads-orders.md) |
+| outside: origin | `prober init` takes 0.0.0.0 as its origin | Fixed: [entry](bug-outside-prober-takes-a-listening-address.md) |
+| record2 1 | A relay with a full disk works on, and loses those receipts | Fixed: [entry](bug-record2-1-full-disk-relay-works-unpaid.md) |
+| code 4 | A shortage of files, an unreadable file or a flipped header drops receipts that a relay had kept | Fixed: [entry](bug-code-4-kept-receipts-dropped.md) |
+| record6 1 | A relay whose disk hangs still freezes | Fixed: [entry](bug-record6-1-hung-disk-freezes-a-relay.md) |
+| record6 2 | After a partition, a relay's statement lacks epochs | Fixed: [entry](bug-record6-2-statement-lacks-epochs.md) |
+| tools5 5 | A relay that leaves and comes back never shows its last pay | Fixed: [entry](bug-tools5-5-returning-relay-lacks-its-last-pay.md) |
+| record2 2 | A relay that is cut off while an era begins refuses its channels | Fixed: [entry](bug-record2-2-cut-off-relay-and-a-new-era.md) |
+| record2 4 | A client never goes back to volunteers that have been away | Open for a user who never pauses for 25 s; fixed for one who does: [entry](bug-record2-4-volunteers-never-come-back.md) |
+| record2 5 | A resting client says that it is connected when it is not | Fixed: [entry](bug-record2-5-resting-client-says-ready.md) |
+| service 1 | A blocked user with no credit misses new keys | Fixed: [entry](bug-service-1-blocked-user-misses-new-keys.md) |
+| service 4 | With no credit, each new connection hangs for 20 s | Fixed: [entry](bug-service-4-empty-wallet-hangs.md) |
+| lists | A mirror serves its old certificate after a renewal | Fixed: [entry](bug-lists-mirror-serves-an-expired-certificate.md) |
+| pages4 5 | The saved proxy is invisible, and Save deletes it | Fixed: [entry](bug-pages4-5-saved-proxy-is-invisible.md) |
+| clients4 16 | A resting client goes on calling out | Partly fixed, and open: [entry](bug-clients4-16-resting-client-calls-out.md) |
+| lists, PAC | A browser with the PAC address goes directly once the client has died | Fixed, with an upgrade step: [entry](bug-lists-pac-goes-direct.md) |
+| lists, words | Each word of a bypass file becomes a domain | Fixed: [entry](bug-lists-bypass-file-takes-words.md) |
+| lists, long | A country's list slows the TUN's start, and the page cannot turn it on | The page is fixed, and the start partly: [entry](bug-lists-long-lists-under-the-tun.md) |
+| clients4 7 | A guest of the TUN can list the sites that its user has looked up | Fixed, unless a DNS server runs on the machine: [entry](bug-clients4-7-guest-reads-lookups.md). Expected to fail: `a_guest_of_this_machines_resolver_cannot_reach_a_site_that_the_user_has_just_looked_up` |
+| connectors 3 | `POST /v1/tun` brings back a list that was just emptied | Fixed: [entry](bug-connectors-3-switch-brings-back-a-list.md) |
+| connectors 10 | A bypassed search domain's hosts go through an exit | Fixed for the machine's own connections: [entry](bug-connectors-10-bypassed-search-domain.md) |
+| clients4 8, 14 | A seek in a download, or a rest, moves other sites to another exit | Open, with no test but the outside scripts |
+| clients4 15 | A user's own outages pass for a firewall | Open, with no test but the outside script |
+| connectors 8 | Connections that need no answer move every site off an honest exit | Open, with no test but the outside script |
+| outside: addresses | A relay calls its own second address wrong, and misses a lost IPv6 address under `ip_nonlocal_bind` | Open, with no test but the outside scripts |

@@ -1,6 +1,6 @@
 //! Fetching the copies of large blocks, and giving copies back. The caller supplies the clock and the sockets.
 
-use tollgate_protocol::rpc::{self, Request, Response};
+use tollgate_protocol::rpc::{Request, Response};
 use tollgate_protocol::{Digest, NetworkId, ReturnedCopies, SecretKey, Signed, ValidatorId, codec};
 
 use crate::prefetch::Prefetcher;
@@ -65,7 +65,8 @@ pub async fn give_back<Reply: Future<Output = Option<Response>>>(
     copies: &[Vec<u8>],
     ask: impl Fn(Request) -> Reply,
 ) {
-    const PIECE_BYTES: usize = rpc::MAX_REQUEST_BYTES / 2;
+    /// A validator waits 10 s for a request's body, and a slow link may be shared among all of them.
+    const PIECE_BYTES: usize = 64 << 10;
     let encoded = codec::encode(&copies);
     for (place, piece) in encoded.chunks(PIECE_BYTES).enumerate() {
         let offset = place * PIECE_BYTES;

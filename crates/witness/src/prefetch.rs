@@ -326,5 +326,7 @@ mod tests {
         let sets = state.named.values().chain([&state.begun]).flat_map(|recent| &recent.0);
         assert!(sets.into_iter().all(|digests| digests.len() <= REMEMBERED));
         assert_eq!((state.ahead.len(), state.spare_bytes), (REMEMBERED, MAX_SPARE_BYTES));
+        (0..2 * REMEMBERED).for_each(|number| state.keep(Digest::of("empty", &number), Vec::new()));
+        assert_eq!(state.spare.len(), REMEMBERED);
     }
 }

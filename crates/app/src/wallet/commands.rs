@@ -107,8 +107,12 @@ impl Session {
 
     pub async fn balance(&self) -> anyhow::Result<()> {
         let Some(data) = &self.files.data else {
-            self.follow_ledger().await?;
-            let account = self.account().await?;
+            // The answer tells of any restart. Only one can have lost a decision, and following waits for other commands.
+            let mut account = self.account().await?;
+            if self.uplink.network().origin().restart.is_some() {
+                self.follow_ledger().await?;
+                account = self.account().await?;
+            }
             return balance::show_account(self.key.id(), account, &self.uplink, self.output);
         };
         let request = Request::Balance { data: data.into() };

@@ -237,7 +237,7 @@ fn a_detour_on_the_same_machine_reaches_its_server_under_the_tun() {
 
 /// Open: see `journal/bugs/bug-apps-7-reload-forgets-guests.md`.
 #[test]
-#[should_panic(expected = "Operation not permitted")]
+#[should_panic(expected = "the saved firewall does not load")]
 fn a_firewall_that_was_saved_under_the_tun_can_be_loaded_under_it() {
     run("device_cases.sh", Some("saved_firewall"));
 }

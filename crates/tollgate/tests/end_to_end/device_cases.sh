@@ -693,7 +693,9 @@ silent_search() {
 
 saved_firewall() {
   start --invite "$invitation"
-  user sh -c '(echo flush ruleset; nft list ruleset) >saved; nft -f saved'
+  user sh -c '(echo flush ruleset; nft list ruleset) >saved'
+  grep -q tollgate saved
+  user nft -f saved || { echo "the saved firewall does not load" >&2; exit 1; }
 }
 
 kept_resolver_socket() {

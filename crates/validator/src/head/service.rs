@@ -341,7 +341,8 @@ impl Heads {
             return Err(RpcError::Forbidden);
         }
         let piece = signed.verify(context.network.id()).or(Err(RpcError::Forbidden))?;
-        context.recover(|recovery, view| recovery.hear_piece(witness, piece.offset, view.now));
+        let sent = piece.offset.saturating_add(piece.bytes.len() as u64);
+        context.recover(|recovery, view| recovery.hear_piece(witness, sent, view.now));
         Ok(match self.copies.pieces.assemble(witness, piece) {
             Some(copies) => Response::Behind(self.restore(witness, copies).await),
             None => Response::Shown,

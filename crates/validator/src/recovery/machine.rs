@@ -26,7 +26,7 @@ use crate::sync::torn::Lost;
 use crate::timers;
 
 /// Half of an honest witness's piece. So a liar cannot put off an alarm for ever.
-const LEAST_PIECE_BYTES: u64 = 128 << 10;
+const LEAST_PIECE_BYTES: u64 = 32 << 10;
 
 /// All that a validator has learnt, since its start, of where the log ends.
 pub struct Recovery {
@@ -203,7 +203,7 @@ impl Recovery {
         Some(height)
     }
 
-    /// A witness has sent the piece of its copies at this offset. On a slow link the rest may take minutes.
+    /// A witness has sent its copies up to this offset. On a slow link the rest may take minutes.
     pub fn hear_piece(&mut self, witness: WitnessId, offset: u64, now: Duration) {
         let Some(asked) = &mut self.asked else { return };
         let furthest = asked.offsets.entry(witness).or_default();
@@ -602,7 +602,7 @@ mod tests {
         scene.ask_witnesses(false);
         let mut after_piece = |offset: u64| {
             scene.now += 2 * timers::COPIES_OVERDUE;
-            scene.recovery.hear_piece(WitnessId([1; 32]), offset << 20, scene.now);
+            scene.recovery.hear_piece(WitnessId([1; 32]), offset << 16, scene.now);
             scene.phase()
         };
         assert_eq!([1, 2, 3].map(&mut after_piece), [Phase::Fetching(Source::Witnesses); 3]);

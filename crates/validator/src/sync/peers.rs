@@ -6,7 +6,7 @@
 //! A liar can also answer, but slowly. So peers that lag far behind the quickest are asked last, and
 //! a file that can be checked only as a whole is fetched in [turns](Attempts) of limited length.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -37,6 +37,8 @@ pub struct Peers {
     link: Link<ValidatorId>,
     /// What each peer's last chunk took.
     paces: Mutex<BTreeMap<ValidatorId, Duration>>,
+    /// When each peer last sent a chunk that was pulled, within the last [`SILENCE`].
+    suppliers: Mutex<BTreeMap<ValidatorId, Duration>>,
 }
 
 /// One peer after another gets a time in which to send a whole file. Whoever runs out of it goes to
@@ -69,7 +71,7 @@ impl Peers {
         let serial = context.random() as u64;
         let asked = Mutex::new(Asked { serial, open: BTreeMap::new() });
         let link = Link::new(clock(&context), MAX_WINDOW, CHUNK_TIMEOUT);
-        Self { context, asked, link, paces: Mutex::default() }
+        Self { context, asked, link, paces: Mutex::default(), suppliers: Mutex::default() }
     }
 
     /// Those that can be reached, starting from a random one so that no liar is always asked first.
@@ -106,7 +108,19 @@ impl Peers {
     /// that has come before it would be lost.
     pub async fn pull<T>(&self, want: Fetch, check: impl Fn(Vec<u8>) -> Option<T>) -> Option<T> {
         let context = &self.context;
-        let ask = |peer| self.ask_for_as_long(peer, want.clone()).map(|bytes| check(bytes?));
+        let refusers = Mutex::new(BTreeSet::new());
+        let ask = |peer| {
+            let (check, refusers) = (&check, &refusers);
+            self.ask_for_as_long(peer, want.clone()).map(move |bytes| {
+                let chunk = bytes.and_then(check);
+                if chunk.is_some() {
+                    self.suppliers.lock().insert(peer, context.now());
+                } else {
+                    refusers.lock().insert(peer);
+                }
+                chunk
+            })
+        };
         let mut silent_since = None;
         loop {
             let slot = self.link.slot().await;
@@ -114,12 +128,21 @@ impl Peers {
                 Ok(chunk) => return Some(chunk),
                 Err(Missed { refusals }) => refusals,
             };
-            let is_gone = refusals > context.committee().max_faults();
+            // After a restore on one validator, all the others refuse, and that one may only be late.
+            let is_gone = refusals > context.committee().max_faults()
+                && self.recent_suppliers().is_subset(&refusers.lock());
             if is_gone || context.now() > *silent_since.get_or_insert(context.now()) + SILENCE {
                 return None;
             }
             context.host.sleep(RETRY).await;
         }
+    }
+
+    fn recent_suppliers(&self) -> BTreeSet<ValidatorId> {
+        let now = self.context.now();
+        let mut suppliers = self.suppliers.lock();
+        suppliers.retain(|_, supplied| now <= *supplied + SILENCE);
+        suppliers.keys().copied().collect()
     }
 
     /// A window of its own, for a file that one peer must send whole. The caller limits that peer's turn.

@@ -13,6 +13,7 @@ use tollgate_validator::{Standing, Status};
 
 use crate::clients::Clients;
 use crate::cluster::{Cluster, RELAY, Site, TERM_BLOCKS, key};
+use crate::operators::{destroy, make_backup, restore_backup};
 use crate::restores::{assert_nothing_is_lost, back_up, customers, restore, with_witnesses};
 use crate::witnesses::{Witness, ids, witnessed, witnesses};
 use crate::{IN_CALM, soon};
@@ -241,6 +242,35 @@ fn a_wiped_validator_on_a_slow_link_fetches_its_state_once_and_raises_no_alarm()
             assert!(received < lacked * 3 / 2);
         });
     }
+}
+
+#[test]
+fn a_pause_of_the_only_holder_of_a_snapshot_costs_none_of_what_has_come() {
+    with_epochs_of(20_000, 80_000, async |cluster, _, all| {
+        let simulation = &cluster.simulation;
+        simulation.wait(Duration::from_secs(45)).await;
+        let [holder, site, ..] = &cluster.hosts[..] else { unreachable!() };
+        let backup = make_backup(cluster, holder).await;
+        let bytes = sizes(holder, "snapshots/").into_iter().max().unwrap();
+        destroy(cluster, &cluster.hosts);
+        all.iter().for_each(|witness| witness.is_down.set(true));
+        restore_backup(cluster, holder, &backup);
+        simulation.set_downlink(&site.machine, 1);
+        cluster.hosts.iter().for_each(|site| site.machine.boot());
+        let others = &cluster.hosts[2..];
+        let refusers = Vec::from_iter(others.iter().map(|site| site.machine.clone()));
+        simulation.partition(std::slice::from_ref(&holder.machine), &refusers);
+        let fetched = || sizes(site, "snapshots/").into_iter().sum::<usize>();
+        simulation.expect("a part of the snapshot", IN_CALM, || fetched() > 0).await;
+        let before = fetched();
+        assert!(before < bytes / 2);
+        simulation
+            .partition(std::slice::from_ref(&holder.machine), std::slice::from_ref(&site.machine));
+        simulation.wait(Duration::from_secs(40)).await;
+        assert!(fetched() >= before);
+        simulation.heal();
+        simulation.expect("the rest", IN_CALM, || fetched() >= bytes).await;
+    });
 }
 
 #[test]
