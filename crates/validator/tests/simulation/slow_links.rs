@@ -1,5 +1,6 @@
 //! Witnesses and validators catch up over slow and long links. See journal/pulling-what-is-lacking.md.
 
+use std::slice::from_ref;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -259,17 +260,17 @@ fn a_pause_of_the_only_holder_of_a_snapshot_costs_none_of_what_has_come() {
         cluster.hosts.iter().for_each(|site| site.machine.boot());
         let others = &cluster.hosts[2..];
         let refusers = Vec::from_iter(others.iter().map(|site| site.machine.clone()));
-        simulation.partition(std::slice::from_ref(&holder.machine), &refusers);
-        let fetched = || sizes(site, "snapshots/").into_iter().sum::<usize>();
-        simulation.expect("a part of the snapshot", IN_CALM, || fetched() > 0).await;
-        let before = fetched();
-        assert!(before < bytes / 2);
-        simulation
-            .partition(std::slice::from_ref(&holder.machine), std::slice::from_ref(&site.machine));
+        simulation.partition(from_ref(&holder.machine), &refusers);
+        let before = simulation.received_bytes(&site.machine);
+        let received = || simulation.received_bytes(&site.machine) - before;
+        simulation.expect("most of the snapshot", IN_CALM, || received() > bytes * 2 / 3).await;
+        simulation.cut(from_ref(&holder.machine), from_ref(&site.machine));
         simulation.wait(Duration::from_secs(40)).await;
-        assert!(fetched() >= before);
+        assert_eq!(site.status().height, 0);
         simulation.heal();
-        simulation.expect("the rest", IN_CALM, || fetched() >= bytes).await;
+        simulation.expect("the rest", IN_CALM, || site.status().height > 0).await;
+        println!("{} bytes for {bytes}", received());
+        assert!(received() < bytes * 3 / 2);
     });
 }
 
