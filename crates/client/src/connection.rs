@@ -6,8 +6,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll};
 
 use tokio::io::{AsyncBufRead, AsyncWrite};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 use tollgate_protocol::{ByteCount, RelayId};
+use tollgate_session::Liveness;
 use tollgate_session::paths::{ConnectionEvent, Stall, Stopwatch, Transfer};
 use tollgate_transport::link::SendWatch;
 use tollgate_transport::{Stream, Target, TunnelError};
@@ -29,6 +30,8 @@ pub struct Connection {
     opened: Instant,
     stopwatch: Stopwatch,
     is_download_cancelled: bool,
+    /// Its application has gone.
+    is_deserted: bool,
     span: Span,
 }
 
@@ -72,6 +75,7 @@ impl Connection {
             opened: Instant::now(),
             stopwatch,
             is_download_cancelled: false,
+            is_deserted: false,
             span: Span::current(),
         })
     }
@@ -91,8 +95,32 @@ impl Connection {
     }
 
     /// See [`Stream::fail_upload`].
-    pub(crate) fn fail_upload(&self) {
+    pub(crate) fn fail_upload(&mut self) {
+        self.is_deserted = true;
         self.stream.fail_upload();
+    }
+
+    /// Ends the connection. One whose upload was [failed](Self::fail_upload) keeps its place on its path for as long
+    /// as its exit keeps one.
+    pub(crate) async fn close(mut self, is_abandoned: bool) {
+        if is_abandoned {
+            self.slot.fail(Stall::Abandoned, self.opened);
+        }
+        if !self.is_deserted {
+            return;
+        }
+        // An exit that is busy sending tells of a slow site's progress only when it is asked.
+        let ask = async {
+            loop {
+                sleep(Liveness::GIVE_UP_AFTER / 3).await;
+                _ = self.slot.tunnel.ping().await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = self.stream.see_off() => {}
+            () = ask => {}
+        }
     }
 
     /// See [`Stream::cancel_download`].

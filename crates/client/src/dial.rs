@@ -60,6 +60,15 @@ struct Failure {
     error: TunnelError,
 }
 
+/// The connections that give way to new ones.
+#[derive(Clone, Copy)]
+pub(crate) enum Spare {
+    /// Its upload has been delivered, and its site is silent.
+    HalfClosed,
+    /// Its application has gone, and a direct connection would have dropped what its site has yet to take.
+    Deserted,
+}
+
 impl Dialer {
     /// Waits until some path can take a connection.
     pub async fn wait_for_path(&self) -> Result<(), ConnectError> {
@@ -310,20 +319,28 @@ impl Dialer {
     /// Frees streams for a connection that is waiting. An application that closes its socket looks like
     /// one that has only finished sending, so a site that never closes would keep their streams for ever.
     async fn make_room(&self, to: &Destination) -> Infallible {
-        self.paths.evict(Some(to), timers::ABANDONED_AFTER, usize::MAX);
+        let evict_one = |kind| self.paths.evict(kind, Some(to), timers::EVICT_AFTER, 1);
+        if !self.paths.evict(Spare::HalfClosed, Some(to), timers::ABANDONED_AFTER, usize::MAX) {
+            evict_one(Spare::Deserted);
+        }
         loop {
             sleep(timers::EVICT_AFTER).await;
-            self.paths.evict(Some(to), timers::EVICT_AFTER, 1);
+            if !evict_one(Spare::Deserted) {
+                evict_one(Spare::HalfClosed);
+            }
         }
     }
 
     /// The same on any path or on none, for a proxy or a TUN that can accept no more. Such streams keep their sockets
     /// too. Returns whether it has freed any.
     pub fn free_sockets(&self) -> bool {
-        let evict = |silence, most| {
-            self.paths.evict(None, silence, most) | self.direct_sites.evict(silence, most)
+        let evict = |kind, silence, most| {
+            self.paths.evict(kind, None, silence, most)
+                | self.direct_sites.evict(kind, silence, most)
         };
-        evict(timers::ABANDONED_AFTER, usize::MAX) || evict(timers::EVICT_AFTER, 1)
+        evict(Spare::HalfClosed, timers::ABANDONED_AFTER, usize::MAX)
+            || evict(Spare::Deserted, timers::EVICT_AFTER, 1)
+            || evict(Spare::HalfClosed, timers::EVICT_AFTER, 1)
     }
 
     /// Has a path built without delay, until `find` finds one. An empty wallet is not waited for.

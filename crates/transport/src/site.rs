@@ -22,7 +22,8 @@ use crate::tcp::LONGEST_RTO;
 
 /// A connection to a site. It is watched while a write, a flush or its shutdown waits, and by each empty write.
 ///
-/// A flush waits until the site has acknowledged everything. Dropping it before a shutdown resets it.
+/// A flush waits until the site has acknowledged everything. Dropping it before a shutdown resets it, so a flush
+/// before a shutdown is for an upload that its application has reset. That allows the site no long pause.
 pub struct SiteStream {
     stream: TcpStream,
     give_up_after: Duration,
@@ -39,6 +40,9 @@ pub struct SiteStream {
     is_put_off: bool,
     /// What the site took between the last two looks, unless something has been written since.
     freed: usize,
+    is_shut_down: bool,
+    /// What a flush before a shutdown is waiting for, and since when.
+    unflushed: Option<(Option<u64>, Instant)>,
 }
 
 impl SiteStream {
@@ -80,6 +84,8 @@ impl SiteStream {
             active_at: Instant::now(),
             is_put_off: false,
             freed: 0,
+            is_shut_down: false,
+            unflushed: None,
         }
     }
 
@@ -113,6 +119,13 @@ impl SiteStream {
         if std::mem::replace(&mut self.is_put_off, is_excused) != is_excused {
             self.stream.limit_silence(if is_excused { Self::NEVER } else { self.give_up_after });
         }
+    }
+
+    fn is_flush_stuck(&mut self) -> bool {
+        let left = self.stream.unacknowledged_bytes();
+        self.unflushed.take_if(|(before, _)| *before != left);
+        self.unflushed.get_or_insert_with(|| (left, Instant::now())).1.elapsed()
+            > self.give_up_after
     }
 
     fn restore_timeout(&mut self) {
@@ -155,12 +168,17 @@ impl AsyncWrite for SiteStream {
     fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
         if Pin::new(&mut self.stream).poll_flush(cx)?.is_pending() {
             self.watch(cx)?;
+            if !self.is_shut_down && self.is_flush_stuck() {
+                return Poll::Ready(Err(io::ErrorKind::TimedOut.into()));
+            }
             return Poll::Pending;
         }
+        self.unflushed = None;
         Poll::Ready(Ok(()))
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        self.is_shut_down = true;
         if Pin::new(&mut self.stream).poll_shutdown(cx)?.is_pending() {
             self.watch(cx)?;
             return Poll::Pending;

@@ -94,6 +94,11 @@ impl Stream {
         self.raw.fail();
     }
 
+    /// See [`RawStream::see_off`]. A lack of credit is not the destination's pause.
+    pub async fn see_off(&self) {
+        self.raw.see_off(|| self.tunnel.status().credit_blocked).await;
+    }
+
     /// Gives the download up, as dropping the stream would, and leaves the upload open.
     pub fn cancel_download(&mut self) {
         self.report_end();

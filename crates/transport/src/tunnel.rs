@@ -282,6 +282,11 @@ impl Tunnel {
         self.link().half_closed()
     }
 
+    /// The streams that only wait for the upload of an application that has gone, and since when they have not moved.
+    pub fn deserted(&self) -> Vec<(Instant, u32)> {
+        self.link().deserted()
+    }
+
     /// Has a stream's reader fail, so that its owner gives it up.
     pub fn evict(&self, stream: u32) {
         self.link().evict(stream);

@@ -14,6 +14,8 @@ use tollgate_runtime::net::TcpStream;
 use tollgate_transport::SiteStream;
 use tollgate_transport::link::{Outgoing, SendState};
 
+use crate::dial::Spare;
+
 /// A client's open connections to bypassed sites. Clones share them.
 #[derive(Clone, Default)]
 pub(crate) struct Sites(Arc<Mutex<BTreeMap<u64, SiteWatch>>>);
@@ -40,6 +42,10 @@ struct State {
     delivered_at: Option<Instant>,
     /// A read that is waiting, and since when.
     reader: Option<(Waker, Instant)>,
+    /// When its application went.
+    deserted_at: Option<Instant>,
+    /// What last waited for the upload.
+    writer: Option<Waker>,
     is_evicted: bool,
 }
 
@@ -52,6 +58,8 @@ impl Sites {
             has_ended: false,
             delivered_at: None,
             reader: None,
+            deserted_at: None,
+            writer: None,
             is_evicted: false,
         })));
         let mut sites = self.0.lock();
@@ -60,13 +68,15 @@ impl Sites {
         Ok(Site { state, sites: self.clone(), serial })
     }
 
-    /// Resets up to `most` of those whose uploads have been delivered, and whose sites have since been silent for so
-    /// long. Returns whether there were any.
-    pub fn evict(&self, silence: Duration, most: usize) -> bool {
+    /// Resets up to `most` of those that have been of this kind for so long. Returns whether there were any.
+    pub fn evict(&self, kind: Spare, silence: Duration, most: usize) -> bool {
         let sites = self.0.lock();
         let silent_since = |site: &SiteWatch| {
             let state = site.0.lock();
-            let since = state.reader.as_ref()?.1.max(state.delivered_at?);
+            let since = match kind {
+                Spare::HalfClosed => state.reader.as_ref()?.1.max(state.delivered_at?),
+                Spare::Deserted => state.writer.as_ref().and(state.deserted_at)?,
+            };
             (since.elapsed() >= silence).then_some(since)
         };
         let mut silent =
@@ -75,9 +85,8 @@ impl Sites {
         for (_, site) in silent.iter().take(most) {
             let mut state = site.0.lock();
             state.is_evicted = true;
-            if let Some((reader, _)) = state.reader.take() {
-                reader.wake();
-            }
+            let reader = state.reader.take().map(|(reader, _)| reader);
+            reader.into_iter().chain(state.writer.take()).for_each(Waker::wake);
         }
         !silent.is_empty()
     }
@@ -90,9 +99,15 @@ impl Site {
 
     /// Ends the upload, and waits until the site has all of it. Unless it was shut down, dropping it then resets the site.
     pub fn poll_delivered(&self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        self.desert();
         let mut site = self.state.0.lock();
-        site.has_ended = true;
+        site.end(cx)?;
         site.stream()?.poll_flush(cx)
+    }
+
+    /// Its application has gone.
+    pub fn desert(&self) {
+        self.state.0.lock().deserted_at.get_or_insert_with(Instant::now);
     }
 
     /// Call it while there is nothing to write. Otherwise a pause in the site's reading counts as silence.
@@ -128,6 +143,21 @@ impl SiteWatch {
 }
 
 impl State {
+    fn check_place(&self) -> io::Result<()> {
+        if self.is_evicted {
+            return Err(io::Error::other("it has given way to another connection"));
+        }
+        Ok(())
+    }
+
+    /// Nothing more will be written, and this task waits for the site to have it all.
+    fn end(&mut self, cx: &Context<'_>) -> io::Result<()> {
+        self.check_place()?;
+        self.has_ended = true;
+        self.writer = Some(cx.waker().clone());
+        Ok(())
+    }
+
     fn stream(&mut self) -> io::Result<Pin<&mut SiteStream>> {
         self.stream.as_mut().map(Pin::new).map_err(|_| io::ErrorKind::NotConnected.into())
     }
@@ -151,9 +181,7 @@ impl AsyncRead for Site {
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         let mut site = self.state.0.lock();
-        if site.is_evicted {
-            return Poll::Ready(Err(io::Error::other("it has given way to another connection")));
-        }
+        site.check_place()?;
         let read = site.stream()?.poll_read(cx, buffer);
         let since = site.reader.take().map_or_else(Instant::now, |(_, since)| since);
         site.reader = read.is_pending().then(|| (cx.waker().clone(), since));
@@ -181,7 +209,7 @@ impl AsyncWrite for Site {
     /// Waits until the site has everything, since nobody could be told of a later failure.
     fn poll_shutdown(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
         let mut site = self.state.0.lock();
-        site.has_ended = true;
+        site.end(cx)?;
         ready!(site.stream()?.poll_shutdown(cx))?;
         ready!(site.stream()?.poll_flush(cx))?;
         site.delivered_at = Some(Instant::now());

@@ -29,6 +29,7 @@ use tollgate_wallet::{Wallet, WalletError};
 
 pub(crate) use self::supervisor::Supervisor;
 use crate::config::{Config, Hooks};
+use crate::dial::Spare;
 use crate::error::ConnectError;
 use crate::relays::FailureReason;
 use crate::relays::links::LinkCache;
@@ -238,9 +239,15 @@ impl Paths {
         })
     }
 
-    /// Resets up to `most` connections whose uploads are over, and that have been silent for this long.
+    /// Resets up to `most` connections of this kind that have been silent for this long.
     /// The longest silent go first. With a destination, only the full paths that serve it are looked at.
-    pub fn evict(&self, to: Option<&Destination>, silence: Duration, most: usize) -> bool {
+    pub fn evict(
+        &self,
+        kind: Spare,
+        to: Option<&Destination>,
+        silence: Duration,
+        most: usize,
+    ) -> bool {
         let state = self.state.lock();
         let paths: Vec<_> = match to {
             Some(to) => state.pool.full_paths(to).collect(),
@@ -249,7 +256,11 @@ impl Paths {
         let sessions = paths.iter().filter_map(|id| state.hops.get(id)?.session.as_ref());
         let mut streams = Vec::new();
         for tunnel in sessions.map(Session::tunnel) {
-            let silent = tunnel.half_closed().into_iter().filter(|(at, _)| at.elapsed() >= silence);
+            let spare = match kind {
+                Spare::HalfClosed => tunnel.half_closed(),
+                Spare::Deserted => tunnel.deserted(),
+            };
+            let silent = spare.into_iter().filter(|(at, _)| at.elapsed() >= silence);
             streams.extend(silent.map(|(since, stream)| (since, stream, tunnel)));
         }
         streams.sort_by_key(|&(since, ..)| since);

@@ -66,8 +66,9 @@ impl Onward {
     }
 
     pub fn cancel_download(&mut self) {
-        if let Self::Exit(connection) = self {
-            connection.cancel_download();
+        match self {
+            Self::Exit(connection) => connection.cancel_download(),
+            Self::Direct(site) => site.get_ref().desert(),
         }
     }
 

@@ -119,14 +119,15 @@ impl<A: AsyncRead + AsyncWrite + Unpin> Pipe<A> {
             carried
         });
         let carried = carried.await;
+        drop((self.application, self.lingering));
         if let Onward::Exit(connection) = self.onward {
             if self.framing.is_broken() {
                 // A destination could do this too, to chase its visitors from relay to relay. So the relay
                 // loses quality and goes unpaid for it, but is not branded a cheat.
                 connection.fail(Stall::Garbled);
-            } else if self.is_abandoned {
-                // Usually a user who has lost interest. It is also all that TLS does about forged records.
-                connection.fail(Stall::Abandoned);
+            } else {
+                // Abandoning is usually a user who has lost interest. It is also all that TLS does about forged records.
+                connection.close(self.is_abandoned).await;
             }
         }
         carried

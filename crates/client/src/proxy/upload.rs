@@ -16,6 +16,7 @@ use futures::future::{Fuse, FusedFuture};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep};
+use tollgate_session::Liveness;
 use tollgate_transport::Tunnel;
 use tollgate_transport::link::{Outgoing, SendState, SendWatch};
 
@@ -28,6 +29,8 @@ use crate::timers;
 
 /// Writes that are closer together than this are one burst.
 const PAUSE: Duration = Duration::from_secs(1);
+/// A site that has closed refuses bytes within a round trip. An end that comes later than this is a timeout.
+const LATEST_REFUSAL: Duration = Duration::from_secs(Liveness::GIVE_UP_AFTER.as_secs() / 2);
 /// An exit's socket takes a smaller burst at once, whether or not the site is reading.
 pub(super) const SMALLEST_UPLOAD: u64 = 32 << 10;
 /// What a peer may send once the other is done, and only be saying goodbye, as with TLS's `close_notify`.
@@ -91,6 +94,14 @@ impl Watch {
         }
     }
 
+    /// Whether the site has acknowledged what was taken, which could otherwise have died in an exit's socket.
+    fn is_acknowledged(&self) -> bool {
+        match self {
+            Self::Exit { stream, .. } => stream.is_acknowledged(),
+            Self::Direct(_) => true,
+        }
+    }
+
     fn tunnel(&self) -> Option<&Tunnel> {
         match self {
             Self::Exit { tunnel, .. } => Some(tunnel),
@@ -108,6 +119,10 @@ struct Progress {
     answered_bytes: Option<u64>,
     burst_bytes: u64,
     moved: Instant,
+    /// When a write last found all before it passed on.
+    caught_up: Instant,
+    /// Some of it has been met with silence for too long for its end to be a refusal.
+    is_overdue: bool,
     writer: Writer,
     /// Some of it has not been written to the stream yet.
     is_blocked: bool,
@@ -136,6 +151,8 @@ impl Upload {
             answered_bytes: None,
             burst_bytes: 0,
             moved: Instant::now(),
+            caught_up: Instant::now(),
+            is_overdue: false,
             writer: Writer::Open,
             is_blocked: false,
             is_followed: false,
@@ -149,6 +166,12 @@ impl Upload {
         let now = Instant::now();
         if !progress.is_followed && now > progress.moved + PAUSE {
             progress.burst_bytes = 0;
+        }
+        if now > progress.caught_up + PAUSE
+            && progress.bytes.saturating_sub(progress.answered_bytes.unwrap_or(0)) <= GOODBYE_BYTES
+            && self.watch.outgoing().taken >= progress.bytes
+        {
+            progress.caught_up = now;
         }
         progress.bytes += bytes as u64;
         progress.formal_bytes = 0;
@@ -175,6 +198,8 @@ impl Upload {
     /// The site has said something.
     pub fn handle_answer(&self) {
         let mut progress = self.progress.lock();
+        progress.caught_up = Instant::now();
+        progress.is_overdue = false;
         if progress.answered_bytes != Some(progress.bytes) {
             progress.answered_bytes = Some(self.watch.outgoing().taken);
         }
@@ -242,8 +267,13 @@ impl Upload {
     fn review(&self, progress: &mut Progress) -> (bool, u64) {
         let Outgoing { state, taken, .. } = self.watch.outgoing();
         let unpassed = progress.bytes.saturating_sub(taken);
+        if state.is_live() {
+            progress.is_overdue = unpassed > 0 && progress.caught_up.elapsed() > LATEST_REFUSAL;
+        }
         let is_complete = state == SendState::Delivered
-            || !state.is_live() && progress.has_only_said_goodbye() && self.watch.is_refused();
+            || !state.is_live()
+                && (progress.has_only_said_goodbye() && self.watch.is_refused()
+                    || progress.is_answered() && self.watch.is_acknowledged());
         if !is_complete && progress.is_in_doubt(unpassed, self.tasks.draining.is_cancelled()) {
             progress.unconfirmed.get_or_insert_with(|| self.tasks.unconfirmed_upload());
         } else {
@@ -323,7 +353,12 @@ impl Progress {
     /// Whether the site has answered all but a few last words, which a site that has closed meets with a reset.
     fn has_only_said_goodbye(&self) -> bool {
         let since_answer = self.answered_bytes.map(|answered| self.bytes.saturating_sub(answered));
-        !self.is_blocked && matches!(since_answer, Some(1..=GOODBYE_BYTES))
+        !self.is_blocked && !self.is_overdue && matches!(since_answer, Some(1..=GOODBYE_BYTES))
+    }
+
+    /// Whether the site has spoken since all of it was passed on.
+    fn is_answered(&self) -> bool {
+        !self.is_blocked && self.answered_bytes == Some(self.bytes)
     }
 
     fn stop_waiting(&mut self) {

@@ -14,6 +14,8 @@ use crate::world::{Act, World, content};
 
 const SECOND: Duration = Duration::from_secs(1);
 const SIZE: u64 = 700_000;
+/// A little more than a site's socket takes.
+const HUNG_SIZE: usize = 140_000;
 
 /// Its application has closed, and its site has read nothing.
 async fn closed_upload(client: &Client) -> TcpStream {
@@ -91,6 +93,113 @@ async fn a_goodbye_that_a_closed_site_refuses_is_no_cut_upload() {
         sleep(10 * SECOND).await;
         assert_eq!(client.status().cut_uploads, 0, "bypassed: {is_bypassed}");
     }
+}
+
+#[simulated(and_real)]
+async fn an_answered_upload_whose_site_then_resets_is_cut_only_if_the_site_lacks_some() {
+    for (is_bypassed, is_read) in [(false, true), (true, true), (false, false), (true, false)] {
+        let world = World::new(&[true]).await;
+        let client = client(&world, is_bypassed).await;
+        let (mut application, mut site) = pair(&client).await;
+        site.reset_unless_shut_down().unwrap();
+        let upload = content(if is_read { 100_000 } else { SIZE });
+        application.write_all(&upload).await.unwrap();
+        if is_read {
+            site.read_exact(&mut upload.clone()).await.unwrap();
+        }
+        sleep(SECOND / 5).await;
+        site.write_all(b"200").await.unwrap();
+        application.read_exact(&mut [0; 3]).await.unwrap();
+        if !is_read {
+            application.shutdown().await.unwrap();
+        }
+        drop(site);
+        sleep(SECOND / 5).await;
+        drop(application);
+        client.stop().await.ok();
+        assert_eq!(client.status().cut_uploads, u64::from(!is_read), "bypassed: {is_bypassed}");
+    }
+}
+
+/// Its application has sent this much and reset its connection, and its site has read nothing.
+async fn reset_upload(client: &Client, size: u64) -> TcpStream {
+    let (mut application, site) = pair(client).await;
+    application.reset_unless_shut_down().unwrap();
+    application.write_all(&content(size)).await.unwrap();
+    application.flush().await.unwrap();
+    site
+}
+
+#[simulated]
+async fn a_reset_upload_to_a_hung_site_holds_a_stop_for_under_two_minutes() {
+    for (is_bypassed, size) in [(false, 300_000), (false, SIZE), (true, 300_000)] {
+        let world = World::new(&[true]).await;
+        let client = client(&world, is_bypassed).await;
+        let mut site = reset_upload(&client, size).await;
+        let stop = client.stop_for(StopReason::Quit, std::future::pending());
+        let report = timeout(120 * SECOND, stop).await.expect("it waits");
+        assert_eq!(report.uploads.unwrap_err().0, 1);
+        sleep(SECOND).await;
+        let mut arrived = Vec::new();
+        site.read_to_end(&mut arrived).await.unwrap_err();
+        assert!(arrived.len() < size as usize, "it was kept");
+    }
+}
+
+#[simulated]
+async fn a_reset_upload_reaches_a_site_that_reads_it_for_minutes() {
+    for is_bypassed in [false, true] {
+        let world = World::new(&[true]).await;
+        let client = client(&world, is_bypassed).await;
+        let mut site = reset_upload(&client, SIZE).await;
+        for _ in 0..SIZE / 20_000 {
+            sleep(7 * SECOND).await;
+            site.read_exact(&mut [0; 20_000]).await.unwrap();
+        }
+        assert_eq!(client.status().cut_uploads, 0, "bypassed: {is_bypassed}");
+    }
+}
+
+#[simulated]
+async fn last_words_that_a_bypassed_site_meets_with_silence_are_a_cut_upload() {
+    let world = World::new(&[true]).await;
+    let client = client(&world, true).await;
+    let (mut application, mut site) = pair(&client).await;
+    application.reset_unless_shut_down().unwrap();
+    // All but 200 bytes fit in the site's socket.
+    application.write_all(&[0; (128 << 10) + 200]).await.unwrap();
+    sleep(SECOND).await;
+    site.write_u8(1).await.unwrap();
+    application.read_u8().await.unwrap();
+    drop(application);
+    sleep(120 * SECOND).await;
+    assert_eq!(client.status().cut_uploads, 1);
+}
+
+/// Each connection takes the place of one of these, once there is no other.
+async fn reset_uploads_give_way(is_bypassed: bool, count: usize) {
+    let world = World::new(&[true]).await;
+    let client = client(&world, is_bypassed).await;
+    let mut sites = Vec::new();
+    for _ in 0..count {
+        let opened = timeout(15 * SECOND, pair(&client)).await;
+        let (mut application, site) = opened.expect("there is no place");
+        application.reset_unless_shut_down().unwrap();
+        application.write_all(&[0; HUNG_SIZE]).await.unwrap();
+        application.flush().await.unwrap();
+        sites.push(site);
+    }
+    assert!(client.status().cut_uploads > 0, "the sites have taken everything");
+}
+
+#[simulated]
+async fn reset_uploads_to_a_hung_site_give_way_at_an_exit() {
+    reset_uploads_give_way(false, 800).await;
+}
+
+#[simulated]
+async fn reset_uploads_to_a_hung_bypassed_site_give_way() {
+    reset_uploads_give_way(true, 4120).await;
 }
 
 #[simulated]

@@ -249,6 +249,7 @@ impl Drop for Pipe<'_> {
     /// The client takes its upload for delivered, and may have hung up. The socket still counts as a stream.
     fn drop(&mut self) {
         if let Some(last_bytes) = self.last_bytes
+            && !self.stream.is_abandoned()
             && let Some(permit) = self.permit.take()
             && let Ok(runtime) = tokio::runtime::Handle::try_current()
             && (last_bytes == LastBytes::Leave || self.onward.flush().now_or_never().is_none())
@@ -321,7 +322,11 @@ impl Ends for Pipe<'_> {
             // The stream lives on for its download. An application that is blocked in a write reads
             // nothing, and would not learn of this otherwise.
             Way::Up => {
-                self.stream.stop();
+                if self.is_site && matches!(self.onward.flush().now_or_never(), Some(Ok(()))) {
+                    self.stream.stop_acknowledged();
+                } else {
+                    self.stream.stop();
+                }
                 self.last_bytes = None;
                 self.entry.handle_upload_over();
             }

@@ -104,6 +104,8 @@ struct Entry {
     waiting_since: Option<Instant>,
     delivered_at: Option<Instant>,
     is_evicted: bool,
+    /// See [`Link::deserted`].
+    deserted_at: Option<Instant>,
 }
 
 /// What the driver is asked to do to its connections.
@@ -428,6 +430,12 @@ impl Link {
         self.0.state.lock().entries.iter().filter_map(silence).collect()
     }
 
+    /// The streams that only wait for the upload of an application that has gone, and since when they have not moved.
+    pub fn deserted(&self) -> Vec<(Instant, StreamId)> {
+        let since = |(&id, entry): (_, &Entry)| Some((entry.deserted_at?, id));
+        self.0.state.lock().entries.iter().filter_map(since).collect()
+    }
+
     /// Has a stream's reader fail, so that its owner gives it up.
     pub fn evict(&self, id: StreamId) {
         self.0.state.lock().entries.get_mut(&id).map(Entry::evict);
@@ -513,6 +521,7 @@ impl State {
 impl Entry {
     fn evict(&mut self) {
         self.is_evicted = true;
+        self.deserted_at = None;
         self.waiting_since = None;
         self.wake();
     }

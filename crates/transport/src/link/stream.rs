@@ -3,14 +3,15 @@
 use std::future::poll_fn;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use bytes::Bytes;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 use tokio_util::sync::CancellationToken;
 use tollgate_mux::{Outgoing, Read, SendState, StreamId, Streams};
 use tollgate_protocol::{ByteCount, Version, codec};
-use tollgate_session::Denial;
 use tollgate_session::wire::{self, Answer};
+use tollgate_session::{Denial, Liveness};
 
 use super::{Entry, Link, LinkError, State};
 use crate::error::TunnelError;
@@ -19,6 +20,10 @@ use crate::error::TunnelError;
 pub(super) const CLEAN: u64 = 0;
 const CANCELLED: u64 = 1;
 const FAILED: u64 = 2;
+/// Only a stop has it. The destination takes no more, and has acknowledged all that was taken.
+const SATISFIED: u64 = 3;
+
+const DESERTED_LOOK: Duration = Duration::from_secs(2);
 
 /// A stream. Clones share it, and one task may read while another writes.
 ///
@@ -48,7 +53,12 @@ impl SendWatch {
 
     /// Whether the peer has said that its destination takes no more.
     pub fn is_refused(&self) -> bool {
-        self.outgoing().state == SendState::Reset(FAILED)
+        matches!(self.outgoing().state, SendState::Reset(FAILED | SATISFIED))
+    }
+
+    /// Whether it has also said that the destination has acknowledged all that was taken.
+    pub fn is_acknowledged(&self) -> bool {
+        self.outgoing().state == SendState::Reset(SATISFIED)
     }
 }
 
@@ -233,6 +243,40 @@ impl RawStream {
         })
     }
 
+    /// Keeps the stream's place for as long as the peer does, once it has ended and its application has gone.
+    ///
+    /// It is abandoned if it is [evicted](Link::deserted), or stands still. Time that `is_excused` does not count.
+    pub async fn see_off(&self, is_excused: impl Fn() -> bool) {
+        let mut progress = None;
+        let mut still = Duration::ZERO;
+        loop {
+            let outgoing = self.0.link.0.state.lock().mux.streams.outgoing(self.id());
+            let Some(Outgoing { state: SendState::Finished(code), written, taken, .. }) = outgoing
+            else {
+                return;
+            };
+            if progress.replace(taken) != Some(taken) {
+                still = Duration::ZERO;
+                self.change(|_, entry| entry.deserted_at = Some(Instant::now()));
+            }
+            // Once the peer has taken all, only it can see whether its destination reads.
+            let longest = if code == FAILED && taken < written {
+                Liveness::GIVE_UP_AFTER
+            } else {
+                Liveness::LONGEST_UPLOAD_PAUSE
+            };
+            if still > longest {
+                return self.reset();
+            }
+            match timeout(DESERTED_LOOK, poll_fn(|cx| self.poll_delivered(cx))).await {
+                Ok(Err(LinkError::Evicted)) => return self.reset(),
+                Ok(_) => return,
+                Err(_) if is_excused() => {}
+                Err(_) => still += DESERTED_LOOK,
+            }
+        }
+    }
+
     /// Waits until the peer has given the stream up, in either direction.
     pub fn poll_cancelled(&self, cx: &mut Context<'_>) -> Poll<()> {
         let cancelled = self.wait(Half::Writer, cx, |streams, _| {
@@ -248,6 +292,11 @@ impl RawStream {
             (streams.end_code(self.id()) == Some(CANCELLED)).then_some(Ok(()))
         });
         abandoned.map(drop)
+    }
+
+    /// Whether the peer has abandoned its own direction.
+    pub fn is_abandoned(&self) -> bool {
+        self.0.link.0.state.lock().mux.streams.end_code(self.id()) == Some(CANCELLED)
     }
 
     /// The next bytes, or nothing at the end. They fill the window until they are [taken](Self::take).
@@ -296,6 +345,11 @@ impl RawStream {
     /// Discards the other direction, and tells the peer that nothing more of it will be passed on.
     pub fn stop(&self) {
         self.change(|streams, _| streams.stop(self.id(), FAILED));
+    }
+
+    /// The same, and that the destination has acknowledged all that was [taken](Self::take).
+    pub fn stop_acknowledged(&self) {
+        self.change(|streams, _| streams.stop(self.id(), SATISFIED));
     }
 
     /// Has [`Link::take_discarded`] count up to `most` of what has arrived and is not taken, or still arrives.
@@ -349,8 +403,6 @@ impl Drop for Handle {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use futures::FutureExt;
     use tokio::time::sleep;
     use tollgate_session::wire::Request;
