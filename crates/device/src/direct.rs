@@ -55,7 +55,7 @@ fn parse_end(text: &str) -> Option<(IpAddr, u16)> {
 
 #[cfg(test)]
 mod tests {
-    use std::net::{TcpListener, TcpStream};
+    use std::net::{TcpListener, TcpStream, UdpSocket};
 
     use super::*;
 
@@ -70,5 +70,16 @@ mod tests {
         // A guest behind a NAT here can choose a port that some local socket holds.
         let elsewhere = ([198, 19, 0, 1], 631).into();
         assert!(!has_socket_here(Ends { destination: elsewhere, ..ends }, Transport::Tcp));
+    }
+
+    /// Open: see `journal/bugs/bug-endings-4-own-sendto-taken-for-a-guests.md`.
+    #[test]
+    #[should_panic(expected = "it is taken for a guest")]
+    fn an_unconnected_socket_that_has_sent_is_this_machines() {
+        let [own, site] = [(); 2].map(|()| UdpSocket::bind("127.0.0.1:0").unwrap());
+        let [application, destination] = [&own, &site].map(|socket| socket.local_addr().unwrap());
+        own.send_to(b"x", destination).unwrap();
+        let ends = Ends { application, destination };
+        assert!(has_socket_here(ends, Transport::Udp), "it is taken for a guest");
     }
 }
