@@ -109,13 +109,12 @@ async fn an_answered_upload_whose_site_then_resets_is_cut_only_if_the_site_lacks
         }
         sleep(SECOND / 5).await;
         site.write_all(b"200").await.unwrap();
+        // The application must close before its reset has come.
+        let site = (!is_read).then_some(site);
         application.read_exact(&mut [0; 3]).await.unwrap();
-        if !is_read {
-            application.shutdown().await.unwrap();
-        }
-        drop(site);
-        sleep(SECOND / 5).await;
         drop(application);
+        sleep(SECOND / 5).await;
+        drop(site);
         client.stop().await.ok();
         assert_eq!(client.status().cut_uploads, u64::from(!is_read), "bypassed: {is_bypassed}");
     }
