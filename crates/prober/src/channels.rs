@@ -4,14 +4,14 @@
 use std::collections::BTreeMap;
 
 use parking_lot::Mutex;
-use tollgate_protocol::{ByteCount, Contact, Params, Rate, RelayId, Reports};
+use tollgate_protocol::{ByteCount, Contact, Params, Rate, RelayId, Reports, RosterRelay};
 use tollgate_wallet::ChannelSize;
 
-use crate::UndisclosedChannels;
 use crate::measurer::{ChannelUsage, RelayChannel};
 use crate::paid_flow::share;
 use crate::round::ProbeRound;
 use crate::state::ChannelUse;
+use crate::{UndisclosedChannels, team_link};
 
 /// How many channels one allowance covers.
 pub const MAX_CHANNELS: usize = 2 * Reports::CHANNELS_PER_PROBE;
@@ -120,6 +120,24 @@ pub fn top_ups(params: &Params, mut needs: Vec<Need>, most: usize) -> Vec<(usize
     std::iter::from_fn(next).take(most).collect()
 }
 
+/// For how long these `funds` can pay for a relay's pull. Only at several Gbps is that less than the whole length.
+///
+/// A shorter pull flatters a token bucket. So one that can still ask for 7/5 of the expected rate is made smaller instead,
+/// whatever the relay claims. What has just been `probed` is expected too, or the cut would hide a true rise.
+pub fn affordable_pull_ms(
+    params: &Params,
+    relay: &RosterRelay,
+    probed: Rate,
+    funds: ByteCount,
+) -> u64 {
+    let expected = relay.expected.max(probed);
+    let size = team_link([&RosterRelay { expected, ..*relay }]).over_ms(params.pull_ms);
+    if funds >= size {
+        return params.pull_ms;
+    }
+    (params.pull_ms.saturating_mul(funds.0) / size.0).max(1)
+}
+
 fn size_for(params: &Params, bytes: ByteCount) -> ChannelSize {
     ChannelSize::covering(bytes + params.open_fee.buys()).max(ChannelSize::FIRST)
 }
@@ -131,6 +149,8 @@ fn funds_for(params: &Params, bytes: ByteCount) -> ByteCount {
 
 #[cfg(test)]
 mod tests {
+    use tollgate_protocol::AddressTag;
+
     use super::*;
 
     /// Which flows get further channels, if they have these weights and each wants a GB for each unit of its weight.
@@ -151,5 +171,19 @@ mod tests {
         assert_eq!(topped_up(&[6]), [0; 2]);
         assert_eq!(topped_up(&[43]), [0; 7]);
         assert_eq!(topped_up(&[30, 13]), [0, 1, 0, 0, 1, 0]);
+    }
+
+    #[test]
+    fn a_relay_cannot_shorten_its_pull_by_its_claim() {
+        let params = Params::for_epoch_ms(600_000);
+        let funds = Rate::mbps(3_500).over_ms(params.pull_ms);
+        let pull_ms = |expected, probed| {
+            let relay = RosterRelay::new(RelayId([0; 32]), Rate::mbps(10_000), AddressTag([0; 16]));
+            let relay = RosterRelay { expected: Rate::mbps(expected), newcomer: false, ..relay };
+            affordable_pull_ms(&params, &relay, Rate::mbps(probed), funds)
+        };
+        assert_eq!(pull_ms(2_500, 2_500), 34_000);
+        assert_eq!(pull_ms(2_500, 5_000), 17_000);
+        assert_eq!(pull_ms(10_000, 10_000), 11_900);
     }
 }

@@ -27,7 +27,6 @@ mod fault;
 mod first_hops;
 mod hooks;
 mod host;
-mod intake;
 #[cfg(test)]
 mod launch;
 mod limit;

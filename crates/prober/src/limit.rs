@@ -5,7 +5,7 @@
 //! faster than every team would never have one.
 //!
 //! A relay must not be able to have its pull dropped. So a starved partner excuses only a team that would have
-//! been too slow with it.
+//! been too slow with it. And slow readings of other relays excuse nothing, since relays can slow down together.
 
 use tollgate_protocol::{ProbeStatus, Rate, Report, RosterRelay};
 
@@ -23,8 +23,6 @@ enum Limit {
     Links,
     /// The lead had too little help.
     Partners,
-    /// A machine is on a [plateau](crate::intake), which it reached or which is under what the relays should give.
-    Plateau,
     /// The prober lacked money or time, stood still, or lost a machine, its origin or its way there.
     Prober,
 }
@@ -59,7 +57,6 @@ pub struct Means {
     pub partners: Rate,
     /// The team is smaller than it should be.
     pub lacks_partners: bool,
-    pub is_on_plateau: bool,
 }
 
 impl Figure {
@@ -109,15 +106,16 @@ impl Means {
         for (relay, figure) in figures.filter(|(_, figure)| figure.bps > Rate::ZERO) {
             bps += figure.bps;
             own_bps += figure.own_bps;
-            expected += relay.expected;
+            // What is expected of a newcomer may be only its own word.
+            if !relay.newcomer {
+                expected += relay.expected;
+            }
         }
         let whole = own + self.partners;
         if fills(bps, whole) {
             Limit::Links
         } else if self.partners > Rate::ZERO && whole < expected && fills(own_bps, own) {
             Limit::Partners
-        } else if self.is_on_plateau {
-            Limit::Plateau
         } else {
             Limit::Relay
         }
@@ -141,7 +139,7 @@ fn pull_figure(relay: &RosterRelay, bps: Rate, limit: Limit) -> Option<Rate> {
         Limit::Failure(_) => Some(Rate::ZERO),
         // A low figure would only outvote pulls by faster probers.
         Limit::Links => Some(bps).filter(|_| relay.newcomer || bps >= relay.expected),
-        Limit::Partners | Limit::Plateau | Limit::Prober => None,
+        Limit::Partners | Limit::Prober => None,
     }
 }
 
@@ -181,14 +179,18 @@ mod tests {
     }
 
     #[test]
-    fn a_full_team_reports_a_pull_that_confirms_the_score() {
-        assert_eq!(reported(team_of_three(15), 14, 42), (ProbeStatus::ProberLimited, Some(42)));
+    fn a_relay_cannot_skip_a_pull_by_the_claims_of_new_neighbours() {
+        let finding = |id, newcomer, bps| {
+            let relay = RosterRelay::new(RelayId([id; 32]), Rate::mbps(40), AddressTag([0; 16]));
+            let probe = Figure { bps, own_bps: bps, ..Figure::default() };
+            Finding { relay: RosterRelay { newcomer, ..relay }, probe, pull: Some(probe) }
+        };
+        let findings = [finding(0, false, Rate::mbps(14)), finding(1, true, Rate(1_000))];
+        assert_eq!(team_of_three(14).reports(&findings)[0].pull_bps, Some(Rate::mbps(14)));
     }
 
     #[test]
-    fn a_plateau_excuses_a_slow_relay_and_not_one_that_has_stopped() {
-        let means = Means { is_on_plateau: true, ..team_of_three(100) };
-        assert_eq!(reported(means, 8, 8), (ProbeStatus::ProberLimited, None));
-        assert_eq!(reported(means, 0, 0), (ProbeStatus::Measured, Some(0)));
+    fn a_full_team_reports_a_pull_that_confirms_the_score() {
+        assert_eq!(reported(team_of_three(15), 14, 42), (ProbeStatus::ProberLimited, Some(42)));
     }
 }

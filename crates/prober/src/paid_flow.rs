@@ -25,9 +25,6 @@ pub struct PaidFlow<'a> {
     /// How many of them the flow has been given.
     pub given: usize,
     pub hop_channel: Option<ChannelId>,
-    /// What it took in, if it is the prober's own: in the short probe's last try, or in the pull if that is more. One try in
-    /// ten reads a lossy path far too high, and is then followed by another.
-    pub intake: Rate,
     /// The shortest round trip so far, or why it is not connected.
     pub round_trip: Result<Duration, Fault>,
 }

@@ -14,7 +14,6 @@ use tokio::sync::{Notify, Semaphore, SemaphorePermit, watch};
 use tokio::time::{sleep, timeout};
 use tollgate_protocol::{ByteCount, Rate, Reports};
 
-use crate::intake::Intake;
 use crate::measurer::Measurer;
 use crate::timers;
 
@@ -26,7 +25,6 @@ pub struct Machine {
     pub name: String,
     pub link: Rate,
     pub measurer: Arc<dyn Measurer>,
-    pub intake: Intake,
     /// In kilobits a second.
     free: Semaphore,
     /// What is arriving for other probers' teams.
@@ -143,7 +141,6 @@ impl Machine {
             name,
             link,
             measurer,
-            intake: Intake::default(),
             free,
             lent,
             recall: Notify::new(),

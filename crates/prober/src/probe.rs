@@ -14,9 +14,7 @@ use tollgate_protocol::{
 };
 
 use crate::dial_policy::may_dial;
-use crate::intake::Taken;
 use crate::limit::{Figure, Finding, Means};
-use crate::pool::SelectedMeasurers;
 use crate::round::ProbeRound;
 use crate::target::ProbeTarget;
 use crate::team::Team;
@@ -120,7 +118,7 @@ async fn measure<'a>(
     }
     let (link, partners) = (selection.link(), team.partners_link());
     let lacks_partners = round.has_teams && link + partners < team_link(&probe.relays);
-    let means = Means { link, free: room.ceiling, partners, lacks_partners, is_on_plateau: false };
+    let means = Means { link, free: room.ceiling, partners, lacks_partners };
     let lease = async {
         if let Some(lease_ms) = probe.lease_ms {
             sleep(Duration::from_millis(lease_ms)).await;
@@ -133,7 +131,6 @@ async fn measure<'a>(
         findings = fetch(round, probe, targets) => findings,
         never = lease => never,
     };
-    let means = Means { is_on_plateau: note_intake(round, &selection, targets), ..means };
     reports.extend(means.reports(&findings).into_iter().map(|report| probe.report(report)));
     reports
 }
@@ -155,7 +152,8 @@ async fn fetch(
     });
     let mut findings = join_all(probes).await;
     if probe.pull.is_some() {
-        for (finding, pulled) in findings.iter_mut().zip(pull(round, targets).await) {
+        let pulls = pull(round, targets, &findings).await;
+        for (finding, pulled) in findings.iter_mut().zip(pulls) {
             finding.pull = Some(pulled);
         }
     }
@@ -163,8 +161,14 @@ async fn fetch(
 }
 
 /// Pulls at one moment and for one length from all, so that relays on one link cannot take turns with it.
-async fn pull(round: &ProbeRound, targets: &mut [ProbeTarget<'_>]) -> Vec<Figure> {
-    let lengths = targets.iter().map(|target| target.affordable_pull_ms(round.params()));
+async fn pull(
+    round: &ProbeRound,
+    targets: &mut [ProbeTarget<'_>],
+    findings: &[Finding],
+) -> Vec<Figure> {
+    let probed = targets.iter().zip(findings);
+    let lengths =
+        probed.map(|(target, found)| target.affordable_pull_ms(round.params(), found.probe.bps));
     let pull_ms = lengths.fold(round.params().pull_ms, u64::min);
     let params = Params { pull_ms, ..round.params().clone() };
     if Instant::now() + pull_window(&params) > round.ends {
@@ -179,27 +183,6 @@ async fn pull(round: &ProbeRound, targets: &mut [ProbeTarget<'_>]) -> Vec<Figure
     let figure =
         |(figure, was_silent)| if was_silent && was_cut_off { Figure::missed() } else { figure };
     pulled.into_iter().map(figure).collect()
-}
-
-/// Notes what each machine got from a prefix, and says whether a plateau kept one from more.
-fn note_intake(round: &ProbeRound, selection: &SelectedMeasurers, targets: &[ProbeTarget]) -> bool {
-    let Some(tag) = targets.first().map(|target| target.relay.tag) else { return false };
-    let mut is_on_plateau = false;
-    for machine in &selection.0 {
-        let [mut got, mut due] = [Rate::ZERO; 2];
-        let mut shares = Vec::new();
-        for target in targets {
-            let Some((rate, share)) = target.intake(machine) else { continue };
-            got += rate;
-            due += Rate((target.relay.expected.0 as f64 * share) as u64);
-            shares.push((target.relay.id, share));
-        }
-        machine.intake.note(tag, Taken { epoch: round.epoch(), got, shares });
-        let plateau = machine.intake.plateau(machine.link, round.draw(), Some(tag));
-        // The machine's other fetches may have had the rest of it.
-        is_on_plateau |= plateau.is_some_and(|rate| fills(got, rate) || !fills(rate, due));
-    }
-    is_on_plateau
 }
 
 /// Whether a reading is so near what the prober could take in that it is only a floor.

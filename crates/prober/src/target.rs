@@ -9,7 +9,7 @@ use tollgate_protocol::{
     RosterRelay, Signed,
 };
 
-use crate::channels::{Holder, MAX_CHANNELS, Need, PaidChannel, top_ups};
+use crate::channels::{Holder, MAX_CHANNELS, Need, PaidChannel, affordable_pull_ms, top_ups};
 use crate::fault::Fault;
 use crate::limit::Figure;
 use crate::measurer::{ClaimWhen, Fetched, Flow, Limits, ProbeJob, RelayChannel};
@@ -126,7 +126,6 @@ impl<'a> ProbeTarget<'a> {
             channels: vec![channel],
             given: 1,
             hop_channel: None,
-            intake: Rate::ZERO,
         };
         // The wait for its answer counts too.
         account.patience.spend(due.elapsed());
@@ -176,7 +175,6 @@ impl<'a> ProbeTarget<'a> {
             channels: vec![channel],
             given: 1,
             hop_channel,
-            intake: Rate::ZERO,
             round_trip,
         })
     }
@@ -254,6 +252,7 @@ impl<'a> ProbeTarget<'a> {
         let link = self.flows.iter().map(|paid| paid.weight).sum();
         let expected = self.relay.expected;
         let mut is_short_handed = false;
+        let mut own_bps = Rate::ZERO;
         let mut probe = ShortProbe::new(round.params(), &self.relay, link, self.round_trip());
         let mut fault = None;
         let mut claim = self.claim_if_slow(round.params());
@@ -268,9 +267,7 @@ impl<'a> ProbeTarget<'a> {
                 true => trace.peak_rate(expected, round_trip),
                 false => trace.mean_rate(timeout),
             };
-            for (paid, trace) in self.own_flows().zip(&fetched.own) {
-                paid.intake = rate_of(trace);
-            }
+            own_bps = rate_of(&fetched.tally.lead.0);
             let reading = fetched.tally.read(expected, rate_of);
             if fetched.is_whole {
                 is_short_handed |= reading.is_short_handed;
@@ -286,21 +283,10 @@ impl<'a> ProbeTarget<'a> {
         let bps = probe.reading().min(self.relay.ceiling());
         Figure {
             bps,
-            own_bps: self.flows.iter().map(|paid| paid.intake).sum(),
+            own_bps,
             fault,
             is_short_handed: is_short_handed && bps < short_probe::confirming(expected),
         }
-    }
-
-    fn own_flows(&mut self) -> impl Iterator<Item = &mut PaidFlow<'a>> {
-        self.flows.iter_mut().filter(|paid| paid.is_own())
-    }
-
-    /// What one of the prober's machines has taken in from the relay, and its share of the bytes.
-    pub fn intake(&self, machine: &Machine) -> Option<(Rate, f64)> {
-        let is_its = |paid: &&PaidFlow| matches!(paid.member, Member::Own(own) if std::ptr::eq(own, machine));
-        let paid = self.flows.iter().find(is_its).filter(|paid| paid.intake > Rate::ZERO)?;
-        Some((paid.intake, paid.weight.0 as f64 / self.whole.0 as f64))
     }
 
     /// Fetches a byte now and then. A relay takes a pause of 2 s for the end of a download, so a slow
@@ -316,19 +302,17 @@ impl<'a> ProbeTarget<'a> {
         }
     }
 
-    /// For how long its channels can pay for a pull. Only at several Gbps is that less than the whole length.
-    pub fn affordable_pull_ms(&self, params: &Params) -> u64 {
-        if self.pull_funds != PullFunds::Open {
-            return params.pull_ms;
-        }
+    /// For how long its channels can pay for a pull, after a short probe that read `probed`.
+    pub fn affordable_pull_ms(&self, params: &Params, probed: Rate) -> u64 {
+        let length = |funds| affordable_pull_ms(params, &self.relay, probed, funds);
+        self.affordable_pull().map_or(params.pull_ms, length)
+    }
+
+    /// The largest pull that its channels can pay for, once they are open.
+    fn affordable_pull(&self) -> Option<ByteCount> {
         let whole = |paid: &PaidFlow| share(paid.payload_funds(), self.whole, paid.weight);
         let funds = self.flows.iter().map(whole).min().unwrap_or_default();
-        let affordable = funds.saturating_sub(self.relay.probe_bytes());
-        let size = self.relay.pull_bytes(params);
-        if affordable >= size {
-            return params.pull_ms;
-        }
-        (params.pull_ms.saturating_mul(affordable.0) / size.0).max(1)
+        (self.pull_funds == PullFunds::Open).then(|| funds.saturating_sub(self.relay.probe_bytes()))
     }
 
     /// Makes a long pull of the length that `params` give. It also says whether bytes stopped coming for a while.
@@ -337,6 +321,7 @@ impl<'a> ProbeTarget<'a> {
             return (Figure::missed(), false);
         }
         let size = self.relay.pull_bytes(params);
+        let size = self.affordable_pull().map_or(size, |most| size.min(most));
         // With no pause to earn it priority, a pull would find only a user's share of a rise.
         let may_have_risen =
             self.relay.pulls > 0 && self.relay.claim.0 / 5 * 4 > self.relay.expected.0;
@@ -349,9 +334,6 @@ impl<'a> ProbeTarget<'a> {
         };
         let window = pull_window(params);
         let fetched = self.fetch_pull(round, size, window, claim).await;
-        for (paid, trace) in self.own_flows().zip(&fetched.own) {
-            paid.intake = paid.intake.max(trace.mean_rate(window));
-        }
         let (own, _) = &fetched.tally.lead;
         let figure = Figure {
             bps: fetched.tally.sustained(params, size, self.relay.expected).bps,
@@ -481,8 +463,7 @@ impl<'a> ProbeTarget<'a> {
         let own_weight = self.whole - partners.iter().map(|&(_, weight)| weight).sum();
         let tally = Tally { lead: (trace, own_weight), partners };
         tracing::trace!(target: "traces", relay = %self.relay.id, size = size.0, ?fault, ?tally);
-        let own = own.into_iter().map(|(_, flow)| flow.trace).collect();
-        TeamFetch { tally, own, fault, is_whole }
+        TeamFetch { tally, fault, is_whole }
     }
 
     /// Ends the fetching, and notes how far its channels are used.
@@ -518,8 +499,6 @@ impl<'a> ProbeTarget<'a> {
 /// What came of a fetch on all of a target's flows.
 struct TeamFetch {
     tally: Tally,
-    /// The trace of each of the prober's own machines.
-    own: Vec<Trace>,
     /// Of the prober's own machines. A partner's word never fails a relay.
     fault: Option<Fault>,
     /// Likewise.

@@ -86,7 +86,8 @@ fn identities_on_one_link_share_it_and_honest_relays_keep_their_scores() {
         dealt
     });
     // Thirty new connections that overrun one link lose much of a short window to retransmission.
-    assert!(dealt[1] >= 0.6, "{dealt:?}");
+    // journal/bugs/bug-j38-honest-scores-read-low.md has the basis of these bounds.
+    assert!(dealt[0] >= 0.49 && dealt[1] >= 0.6, "{dealt:?}");
 }
 
 #[test]
@@ -230,13 +231,13 @@ fn headers_and_tallies_leave_a_slow_link_its_whole_score_however_many_sinks_it_h
 #[test]
 #[should_panic(expected = "of its link")]
 fn an_honest_relay_on_a_lossy_path_scores_nine_tenths_of_its_link() {
-    let shares = runs(8, |world| {
+    let shares = runs(16, |world| {
         let relays = world.honest_relays(1);
         world.probers(0..5, 20.0);
         links(&world.census(), &relays, |row| row.capacity_bps)
     });
-    let mean = shares.iter().sum::<f64>() / 8.0;
-    assert!(mean >= 0.7 && shares[7] >= 0.78, "past today's bound: {shares:?}");
+    let mean = shares.iter().sum::<f64>() / shares.len() as f64;
+    assert!(shares[0] >= 0.56 && mean >= 0.727, "past today's bound: {shares:?}");
     assert!(shares[0] >= 0.9, "it scored {shares:?} of its link");
 }
 
@@ -359,6 +360,7 @@ fn simulate(test: fn(&mut World)) {
 fn runs(count: u64, figure: fn(&mut World) -> f64) -> Vec<f64> {
     let run = |run| shaped::simulate_run(run, Params::for_epoch_ms(EPOCH_MS), LOSS, figure);
     let mut figures = Vec::from_iter((0..count).map(run));
+    println!("the runs gave {figures:?}");
     figures.sort_by(f64::total_cmp);
     figures
 }

@@ -110,9 +110,7 @@ impl Partnering {
         let place = draw.committee(group).position(|drawn| drawn == lead)?;
         draw.partners(lead, invite.tag).iter().find(|partner| partner.id == prober.id)?;
         let lead_link = draw.roster().probers[group.committee[place] as usize].link;
-        let machine = prober.pool.own()?;
-        let link = machine.intake.plateau(machine.link, draw, None).unwrap_or(machine.link);
-        let wanted = invite.room.min(lead_link).min(link);
+        let wanted = invite.room.min(lead_link).min(prober.pool.own()?.link);
         let start_ms = starts.saturating_duration_since(*start).as_millis() as u64;
         let bytes = |room: Rate, length: Duration| {
             room.over_ms((length + timers::PARTNER_LATE).as_millis() as u64)

@@ -117,6 +117,10 @@ impl Wallet {
         if let Some(earlier) = self.decisions()?.into_iter().find(|it| it.has_subject_of(&decision))
         {
             decision.former_caps.extend(earlier.former_caps);
+            // What the earlier one has returned without a name is no longer there to take back.
+            if matches!(earlier.status, Status::Sent(_)) {
+                decision.names_returns &= earlier.names_returns;
+            }
         }
         self.append_to_campaigns(&decision).await?;
         decision.status = self.carry_out(campaign, &decision.change).await?;

@@ -107,6 +107,26 @@ async fn gifts_that_a_revocation_alone_has_returned_are_listed_so() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_gift_that_an_earlier_release_has_returned_stays_so_when_its_command_is_repeated() {
+    let mut world = World::with_holder(2).await;
+    world.givers_folder = tempdir().unwrap();
+    world.giver().await.revoke_unlisted_allowances().await.unwrap();
+    world.giver().await.order_gifts(order(2)).await.unwrap();
+    // Release 30d6a837 revoked by number as this one revokes what is unlisted.
+    let path = world.givers_folder.path().join("wallet.campaigns");
+    let lines = std::fs::read_to_string(&path).unwrap();
+    let named = lines.replace(r#""campaign":null"#, &format!(r#""campaign":"{NAME}""#));
+    assert_ne!(named, lines);
+    std::fs::write(path, named).unwrap();
+
+    let giver = world.giver().await;
+    giver.revoke_allowances(NAME, Some(&[1, 2])).await.unwrap();
+    assert_eq!(states(&giver).await, [State::Revoked, State::Returned]);
+    drop(giver);
+    world.assert_history_adds_up().await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_gift_that_its_holder_has_kept_is_never_listed_as_returned() {
     for is_by_number in [false, true] {
         let world = World::new();
