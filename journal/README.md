@@ -964,7 +964,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [scores4 1](bugs/bug-scores4-1-unused-channels-fill-the-allowance.md) | After an outage, probers lose whole pulls to relays | Fixed |
 | [scores4 2](bugs/bug-scores4-2-no-score-over-a-gigabit.md) | No relay can score over 1.03 Gbps | Fixed |
 | [scores4 3](bugs/bug-scores4-3-a-reboot-shrinks-pulls.md) | A relay that missed the first dial is pulled for one small channel | Fixed |
-| [scores4 4](bugs/bug-scores4-4-a-slow-upload.md) | A prober reports its own upload as the relay's speed | Partly fixed |
+| [scores4 4](bugs/bug-scores4-4-a-slow-upload.md) | A prober reports its own upload as the relay's speed | Open |
 | [scores4 5](bugs/bug-scores4-5-restart-forgets-partners.md) | After validators restart, no lead finds a partner | Fixed |
 | [scores4 6](bugs/bug-scores4-6-partners-evict-their-lead.md) | At a full relay, partners evict their own lead | Fixed |
 | [scores4 7](bugs/bug-scores4-7-an-idle-partner.md) | A slow lead with an idle partner reports its own limit as the relay's | Fixed |
@@ -985,6 +985,14 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [tools5 1](bugs/bug-tools5-1-lost-era-hides-undone-payments.md) | After a loss that undoes a change of era, undone payments are called done | Fixed |
 | [tools5 5](bugs/bug-tools5-5-returning-relay-lacks-its-last-pay.md) | A relay that leaves and comes back never shows its last pay | Fixed |
 | [tools5 6 and 7](bugs/bug-tools5-6-7-commands-miss-a-loss.md) | Commands miss a loss, and never take an undone gift again | Fixed |
+| [endings 1](bugs/bug-endings-1-reset-uploads-fill-the-exit.md) | Reset uploads to a hung site fill the exit, or the proxy | Partly fixed |
+| [endings 2](bugs/bug-endings-2-answered-upload-counted-as-cut.md) | A whole, answered upload is reported as cut | Partly fixed |
+| [endings 3](bugs/bug-endings-3-timeout-taken-for-a-refusal.md) | A last message that timed out is taken for a refused goodbye | Partly fixed |
+| [endings 4](bugs/bug-endings-4-own-sendto-taken-for-a-guests.md) | Under a TUN, this machine's `sendto` to a bypassed name for this machine is dropped | Open |
+| [money4 11](bugs/bug-money4-11-a-repeat-turns-a-return-into-a-payment.md) | Repeating an old revocation turns a returned link into a paid one | Fixed |
+| [scores4 10](bugs/bug-scores4-10-two-relays-skip-their-pulls.md) | Two relays that slow down together skip their pulls | Fixed |
+| [scores4 11](bugs/bug-scores4-11-newcomers-widen-an-excuse.md) | New neighbours let a relay skip a team's pull | Fixed |
+| [scores4 12](bugs/bug-scores4-12-a-claim-shortens-a-pull.md) | A relay shortens its pull by its claim | Fixed |
 
 ## Old words
 

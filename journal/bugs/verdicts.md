@@ -734,8 +734,8 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | scores4 1 | After an outage, probers lose whole pulls to relays | Fixed: [entry](bug-scores4-1-unused-channels-fill-the-allowance.md) |
 | scores4 2 | No relay can score over 1.03 Gbps | Fixed: [entry](bug-scores4-2-no-score-over-a-gigabit.md) |
 | scores4 3 | A relay that missed the first dial is pulled for one small channel | Fixed: [entry](bug-scores4-3-a-reboot-shrinks-pulls.md) |
-| scores4 4 | A prober reports its own upload as the relay's speed | Fixed once a second prefix has a score, and open before that: [entry](bug-scores4-4-a-slow-upload.md) |
-| scores4 5 | After validators restart, no lead finds a partner | Fixed: [entry](bug-scores4-5-restart-forgets-partners.md) |
+| scores4 4 | A prober reports its own upload as the relay's speed | Open. Its fix let relays skip pulls, and was undone: [entry](bug-scores4-4-a-slow-upload.md) |
+| scores4 5 | After validators restart, no lead finds a partner | Fixed: [entry](bug-scores4-5-restart-forgets-partners.md). Left, with no test but the outside script: [teams can still read low in an epoch that was mostly a halt](../first-fixes-under-load.md) |
 | scores4 6 | At a full relay, partners evict their own lead | Fixed: [entry](bug-scores4-6-partners-evict-their-lead.md) |
 | scores4 7 | A slow lead with an idle partner reports its own limit | Fixed: [entry](bug-scores4-7-an-idle-partner.md) |
 | scores4 8 | A paused prober blames the relay | Fixed: [entry](bug-scores4-8-a-paused-prober.md) |
@@ -766,3 +766,11 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | clients4 15 | A user's own outages pass for a firewall | Open, with no test but the outside script |
 | connectors 8 | Connections that need no answer move every site off an honest exit | Open, with no test but the outside script |
 | outside: addresses | A relay calls its own second address wrong, and misses a lost IPv6 address under `ip_nonlocal_bind` | Open, with no test but the outside scripts |
+| endings 1 | Reset uploads to a hung site fill the exit or the proxy, and hold a stop for an hour | Fixed: [entry](bug-endings-1-reset-uploads-fill-the-exit.md) |
+| endings 2 | A whole, answered upload is reported as cut | Fixed, except behind an exit of 30d6a837: [entry](bug-endings-2-answered-upload-counted-as-cut.md) |
+| endings 3 | A last message to a bypassed site times out unreported | Fixed: [entry](bug-endings-3-timeout-taken-for-a-refusal.md) |
+| endings 4 | Under a TUN, this machine's `sendto` to a bypassed name for this machine is dropped | Open: [entry](bug-endings-4-own-sendto-taken-for-a-guests.md) |
+| scores4 10 | Two relays that slow down together skip their pulls | Fixed, by undoing the fix of scores4 4: [entry](bug-scores4-10-two-relays-skip-their-pulls.md) |
+| scores4 11 | New neighbours let a relay skip a team's pull | Fixed: [entry](bug-scores4-11-newcomers-widen-an-excuse.md) |
+| scores4 12 | A relay shortens its pull by its claim | Fixed: [entry](bug-scores4-12-a-claim-shortens-a-pull.md) |
+| money4 11 | Repeating an old revocation turns a returned link into a paid one | Fixed: [entry](bug-money4-11-a-repeat-turns-a-return-into-a-payment.md) |
