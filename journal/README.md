@@ -985,9 +985,9 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [tools5 1](bugs/bug-tools5-1-lost-era-hides-undone-payments.md) | After a loss that undoes a change of era, undone payments are called done | Fixed |
 | [tools5 5](bugs/bug-tools5-5-returning-relay-lacks-its-last-pay.md) | A relay that leaves and comes back never shows its last pay | Fixed |
 | [tools5 6 and 7](bugs/bug-tools5-6-7-commands-miss-a-loss.md) | Commands miss a loss, and never take an undone gift again | Fixed |
-| [endings 1](bugs/bug-endings-1-reset-uploads-fill-the-exit.md) | Reset uploads to a hung site fill the exit, or the proxy | Partly fixed |
+| [endings 1](bugs/bug-endings-1-reset-uploads-fill-the-exit.md) | Reset uploads to a hung site fill the exit, or the proxy | Fixed |
 | [endings 2](bugs/bug-endings-2-answered-upload-counted-as-cut.md) | A whole, answered upload is reported as cut | Partly fixed |
-| [endings 3](bugs/bug-endings-3-timeout-taken-for-a-refusal.md) | A last message that timed out is taken for a refused goodbye | Partly fixed |
+| [endings 3](bugs/bug-endings-3-timeout-taken-for-a-refusal.md) | A last message that timed out is taken for a refused goodbye | Fixed |
 | [endings 4](bugs/bug-endings-4-own-sendto-taken-for-a-guests.md) | Under a TUN, this machine's `sendto` to a bypassed name for this machine is dropped | Open |
 | [money4 11](bugs/bug-money4-11-a-repeat-turns-a-return-into-a-payment.md) | Repeating an old revocation turns a returned link into a paid one | Fixed |
 | [scores4 10](bugs/bug-scores4-10-two-relays-skip-their-pulls.md) | Two relays that slow down together skip their pulls | Fixed |
