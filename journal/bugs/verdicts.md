@@ -671,7 +671,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | inputs 1, 2 | A stranger's requests, or a lying validator's replies, exhaust a node's memory | Fixed: [entry](bug-inputs-1-2-decoding-kills-nodes.md) |
 | limits 5 | A validator that is cut off reports no traffic | Fixed: [entry](bug-limits-5-stale-usage.md) |
 | delay 3 | Validators that are far apart cannot connect again | Fixed: [entry](bug-delay-3-far-validators-never-connect.md) |
-| tools 7 | A motion with enough votes stays waiting, if the committee shrank after them | Open, with no test but the outside script. It needs a rule of the ledger. |
+| tools 7 | A motion with enough votes stays waiting, if the committee shrank after them | Open, since it needs a new rule of the ledger. Expected to fail: `a_motion_passes_once_its_votes_are_a_quorum_of_a_smaller_committee` |
 | tools 8 | A validator that returns after a restore crashes the others | Fixed for an honest one: [entry](bug-tools-8-dropped-branch.md). Expected to fail: `a_liar_with_a_dropped_branch_makes_nobody_set_its_log_aside` |
 | restores 2 | A slow restore from witnesses says `needs_operator` | Fixed: [entry](bug-restores-2-3-slow-links.md) |
 | restores 3 | Empty validators discard the one restored validator's snapshot whenever it is late | Fixed: [entry](bug-restores-2-3-slow-links.md) |

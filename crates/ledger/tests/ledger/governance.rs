@@ -52,6 +52,18 @@ fn a_motion_takes_a_quorum_of_present_members_and_holds_from_the_next_settlement
     assert_eq!(entry(&mut world), TxResult::Entry(Entry::AnyRelay));
 }
 
+/// Open: see tools 7 in journal/bugs/verdicts.md.
+#[test]
+#[should_panic(expected = "the motion is still waiting")]
+fn a_motion_passes_once_its_votes_are_a_quorum_of_a_smaller_committee() {
+    let mut world = World::with(params());
+    world.seat(&[0, 1, 2, 3, 4].map(member));
+    vote(&mut world, 0..3, &[Motion::Entry(Entry::AnyRelay)]);
+    world.seat(&[0, 1, 2, 3].map(member));
+    world.skip(2);
+    assert!(entry(&mut world) == TxResult::Entry(Entry::AnyRelay), "the motion is still waiting");
+}
+
 #[test]
 fn votes_for_different_lists_do_not_add_up_and_the_winner_is_in_every_snapshot() {
     let mut world = seated(params());
