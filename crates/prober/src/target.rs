@@ -267,8 +267,8 @@ impl<'a> ProbeTarget<'a> {
                 true => trace.peak_rate(expected, round_trip),
                 false => trace.mean_rate(timeout),
             };
-            own_bps = rate_of(&fetched.tally.lead.0);
             let reading = fetched.tally.read(expected, rate_of);
+            own_bps = rate_of(&fetched.tally.lead.0);
             if fetched.is_whole {
                 is_short_handed |= reading.is_short_handed;
                 probe.record(size, reading.bps);
