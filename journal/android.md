@@ -50,9 +50,11 @@ No large library was unneeded. What it did not need was unwinding: its panic hoo
 | `panic = "abort"`, no unwind tables, one codegen unit | 12.0 MB, and an APK of 6.2 | 15.55 MB |
 | Also one copy of the suffix list, and `opt-level = "z"` for six cold crates, on a later commit | | 14.94 MB without its symbols |
 | The same without `"z"`, and with `.eh_frame` discarded by the linker | | 14.38 MB |
+| With bounded decoding, and some of the other fixes to 30d6a837 | | 14.79 MB |
+| With all of its first fixes, and `"z"` again for five crates that carry no traffic | | 14.13 MB |
 
 - **A wrong guess:** that `-C force-unwind-tables=no` is enough. With rustup's prebuilt library, 1.27 MB of tables stayed, probably for the sake of its debug information.
-- `"z"` was undone. It made 0.3 MB more of those tables, risks the packet path's speed, and a package's override silently drops the profile's `strip`.
+- `"z"` was undone. It made 0.3 MB more of those tables, risks the packet path's speed, and a package's override silently drops the profile's `strip`. It came back once the tables were gone and the limit was near, with `strip` repeated and the last step left at `"s"`. Its effect on speed was not measured.
 - `psl` is inlined into each crate that calls it. On arm64 its two copies had 0.95 MB.
 
 CI builds the real profile at the lowest priority beside its other work. That takes 14 CPU-minutes from nothing, about half of it in one thread. The size of the ordinary release build would be free, but it is no guide: the number of codegen units alone [moves it by a quarter](quick-tests.md). The Windows program keeps its tables, and its size is not known.
