@@ -960,7 +960,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [record2 5](bugs/bug-record2-5-resting-client-says-ready.md) | A resting client says that it is connected when it is not | Fixed |
 | [record6 1](bugs/bug-record6-1-hung-disk-freezes-a-relay.md) | A relay whose disk hangs still freezes | Fixed |
 | [record6 2](bugs/bug-record6-2-statement-lacks-epochs.md) | After a partition, a relay's statement lacks epochs for ever | Fixed |
-| [restores 2, 3](bugs/bug-restores-2-3-slow-links.md) | A restore over slow links starts again, or calls for an operator | Fixed |
+| [restores 2, 3](bugs/bug-restores-2-3-slow-links.md) | A restore over slow links starts again, or calls for an operator | Partly fixed |
 | [scores4 1](bugs/bug-scores4-1-unused-channels-fill-the-allowance.md) | After an outage, probers lose whole pulls to relays | Fixed |
 | [scores4 2](bugs/bug-scores4-2-no-score-over-a-gigabit.md) | No relay can score over 1.03 Gbps | Fixed |
 | [scores4 3](bugs/bug-scores4-3-a-reboot-shrinks-pulls.md) | A relay that missed the first dial is pulled for one small channel | Fixed |

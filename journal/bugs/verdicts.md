@@ -674,7 +674,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | tools 7 | A motion with enough votes stays waiting, if the committee shrank after them | Open, since it needs a new rule of the ledger. Expected to fail: `a_motion_passes_once_its_votes_are_a_quorum_of_a_smaller_committee` |
 | tools 8 | A validator that returns after a restore crashes the others | Fixed for an honest one: [entry](bug-tools-8-dropped-branch.md). Expected to fail: `a_liar_with_a_dropped_branch_makes_nobody_set_its_log_aside` |
 | restores 2 | A slow restore from witnesses says `needs_operator` | Fixed: [entry](bug-restores-2-3-slow-links.md) |
-| restores 3 | Empty validators discard the one restored validator's snapshot whenever it is late | Fixed: [entry](bug-restores-2-3-slow-links.md) |
+| restores 3 | Empty validators discard the one restored validator's snapshot whenever it is late | Partly fixed: [entry](bug-restores-2-3-slow-links.md). Left, with no test: they replay witnesses' copies instead |
 | limits 1 | A witness that was away cannot catch up after a power cut, and the ledger halts | Fixed: [entry](bug-limits-1-returning-witness.md) |
 | limits 2 | One burst halts the ledger for good if two witnesses have slow links | Fixed: [entry](bug-limits-2-burst-halts-slow-witnesses.md) |
 | limits 3 | After a short pause of two witnesses, the ledger crawls while the load lasts | Fixed: [entry](bug-limits-3-hiccup-cripples-ledger.md) |
@@ -774,3 +774,4 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | scores4 11 | New neighbours let a relay skip a team's pull | Fixed: [entry](bug-scores4-11-newcomers-widen-an-excuse.md) |
 | scores4 12 | A relay shortens its pull by its claim | Fixed: [entry](bug-scores4-12-a-claim-shortens-a-pull.md) |
 | money4 11 | Repeating an old revocation turns a returned link into a paid one | Fixed: [entry](bug-money4-11-a-repeat-turns-a-return-into-a-payment.md) |
+| lists, places | A hosting list takes a home provider; a list of countries takes a continent for one, and calls a compressed file bad text | Open, with no test but the outside scripts |
