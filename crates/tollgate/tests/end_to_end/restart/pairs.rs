@@ -292,6 +292,8 @@ fn a_backup_whose_handover_is_damaged_still_serves() {
     operators.carry_out(Restart);
     let first = &operators.net.all("validator")[0];
     let backup = backups::back_up(first);
+    let again = || backups::run("backup", first, &backup, &[]).ok();
+    wait("a backup with an epoch", || again()?["settled_epoch"].as_u64());
     operators.net.stop(first, Signal::KILL);
     let handover = Config::load(config_file(first)).unwrap().genesis_snapshot.unwrap();
     fs::remove_file(&handover).unwrap();
