@@ -25,4 +25,4 @@ pub use tollgate_testkit_macros::simulated;
 pub use crate::apart::{ip, ran_apart};
 pub use crate::chain::{Chain, Fate, Pace};
 #[cfg(feature = "virtual-time")]
-pub use crate::run::{run_real, run_seeded, run_simulated, run_simulated_for};
+pub use crate::run::{count_seeds, run_real, run_seeded, run_simulated, run_simulated_for};

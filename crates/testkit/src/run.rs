@@ -50,6 +50,21 @@ pub fn run_seeded(seed: u64, test: impl FnOnce() -> LocalBoxFuture<'static, ()> 
     run_on_thread(seed, LONGEST, test);
 }
 
+/// In how many of the first `seeds` a trial holds. One seed cannot show a bug that depends on chance.
+pub fn count_seeds(seeds: u64, trial: impl AsyncFn() -> bool + Copy + Send + 'static) -> u64 {
+    let held = Arc::new(Mutex::new(0));
+    for seed in 0..seeds {
+        let held = held.clone();
+        run_seeded(seed, move || {
+            Box::pin(async move {
+                let holds = trial().await;
+                *held.lock() += u64::from(holds);
+            })
+        });
+    }
+    *held.lock()
+}
+
 fn run_on_thread(
     seed: u64,
     longest: Duration,

@@ -201,7 +201,8 @@ async fn a_relay_that_calls_four_purchases_in_a_row_closed_is_left() {
 
 #[simulated]
 async fn a_restart_does_not_make_a_blocked_user_without_a_detour_buy_passes_faster() {
-    let world = World::under(Params::for_epoch_ms(600_000), &[true; 40]).await;
+    // Her passes must keep showing new relays, since a client that knows them all buys none.
+    let world = World::under(Params::for_epoch_ms(600_000), &[true; 120]).await;
     let mut config = world.config();
     config.invite.iter_mut().for_each(|invitation| invitation.relays.truncate(1));
     let set_reachable = |is_reachable| {

@@ -78,9 +78,13 @@ async fn a_client_that_is_woken_for_its_status_is_ready_only_if_a_relay_answers(
 }
 
 /// Open: see `journal/bugs/bug-clients4-16-resting-client-calls-out.md`.
-#[simulated]
+#[test]
 #[should_panic(expected = "it has called out")]
-async fn a_resting_client_dials_nobody() {
+fn a_resting_client_dials_nobody() {
+    assert_eq!(tollgate_testkit::count_seeds(8, rests_in_silence), 8, "it has called out");
+}
+
+async fn rests_in_silence() -> bool {
     let world = world(&[true, true]).await;
     let client = world.client(world.config(), 2).await;
     sleep(5 * MINUTE).await;
@@ -89,7 +93,7 @@ async fn a_resting_client_dials_nobody() {
     sleep(45 * MINUTE).await;
     assert!(is_resting(&client));
     assert!(dials() <= before + 1, "past today's bound: {} dials", dials() - before);
-    assert_eq!(dials(), before, "it has called out");
+    dials() == before
 }
 
 #[simulated]

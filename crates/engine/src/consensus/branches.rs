@@ -25,7 +25,7 @@ use crate::block::RecoveryNonce;
 /// Bounds the lookups that a peer can cause by naming new lives.
 const BETWEEN_ROUNDS: Duration = Duration::from_millis(10);
 
-/// What a validator sends a peer before each report.
+/// What a validator sends a peer with each report.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserializeBounded)]
 pub(crate) struct Branch {
     /// The sender's life.
@@ -103,6 +103,11 @@ impl Branches {
         self.0.update(|known| _ = known.peers.entry(from).or_default().enter(nonce));
     }
 
+    /// Whether this peer has named a tip in its present life.
+    pub fn compares(&self, peer: ValidatorId) -> bool {
+        self.0.read(|known| known.peers.get(&peer).is_some_and(|peer| peer.said.is_some()))
+    }
+
     pub fn retain(&self, peers: &[ValidatorId]) {
         self.0.update(|known| known.peers.retain(|peer, _| peers.contains(peer)));
     }
@@ -119,14 +124,13 @@ impl Run {
     }
 
     /// Names this validator's tip to a peer, and says what it has found of that peer's.
-    pub(super) fn tell_branch(&self, to: ValidatorId) {
-        let branch = self.branches.0.read(|known| {
+    pub(super) fn branch_for(&self, to: ValidatorId) -> Branch {
+        self.branches.0.read(|known| {
             let peer = known.peers.get(&to).copied().unwrap_or_default();
             let found = peer.said.zip(peer.conflicts);
             let verdict = found.map(|(said, conflicts)| Verdict { nonce: said.nonce, conflicts });
             Branch { nonce: self.nonce, tip: known.tip, verdict, is_astray: known.is_astray }
-        });
-        gossip::send(self, to, &Gossip::Branch(branch));
+        })
     }
 }
 
@@ -187,6 +191,6 @@ async fn look_up(run: &Run, marshal: &Marshal, id: ValidatorId, said: Branch) {
         tracing::warn!(peer = %id, height = said.tip.height, "a peer has another final block");
     }
     if news.is_some() {
-        run.tell_branch(id);
+        gossip::send(run, id, &Gossip::Branch(run.branch_for(id)));
     }
 }

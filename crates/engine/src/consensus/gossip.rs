@@ -58,9 +58,14 @@ pub(super) struct Heard {
 #[derive(BorshSerialize, BorshDeserializeBounded)]
 pub(crate) enum Gossip {
     PeerStatus(PeerStatus),
-    Floor { finalization: Vec<u8>, block: Vec<u8> },
+    Floor {
+        finalization: Vec<u8>,
+        block: Vec<u8>,
+    },
     Whereabouts(Vec<Whereabouts>),
     Branch(Branch),
+    /// Both at once, since a starved validator pays for each message. Release 30d6a837 cannot read it.
+    BranchAndStatus(Branch, PeerStatus),
 }
 
 impl Run {
@@ -91,18 +96,10 @@ pub(super) async fn gossip(run: &Run, marshal: &Marshal) -> Infallible {
                 continue;
             }
             match inbound.decode() {
-                Some(Gossip::PeerStatus(mut report)) => {
-                    if let Some((echoed, votes)) = &mut report.echo {
-                        if *echoed == run.nonce {
-                            run.peer_votes.hear(inbound.peer, report.last_votes);
-                        }
-                        votes.retain(|vote| vote.len() <= Topic::Votes.max_bytes());
-                        votes.truncate(KEPT_VOTES);
-                        votes.shrink_to_fit();
-                    }
-                    run.branches.hear_report(inbound.peer, report.nonce);
-                    let heard = Heard { report, at: shared.host.uptime() };
-                    run.heard.update(|all| all.insert(inbound.peer, heard));
+                Some(Gossip::PeerStatus(report)) => hear_report(run, inbound.peer, report),
+                Some(Gossip::BranchAndStatus(branch, report)) => {
+                    run.branches.hear(inbound.peer, branch);
+                    hear_report(run, inbound.peer, report);
                 }
                 Some(Gossip::Floor { finalization, block }) if run.shares_branch(inbound.peer) => {
                     take_floor(run, marshal, finalization, block);
@@ -192,8 +189,13 @@ fn report(
             echo,
             wants_floor: floor.filter(|(asked, _)| *asked == peer).map(|(_, height)| height),
         };
-        run.tell_branch(peer);
-        send(run, peer, &Gossip::PeerStatus(report));
+        let branch = run.branch_for(peer);
+        if run.branches.compares(peer) {
+            send(run, peer, &Gossip::BranchAndStatus(branch, report));
+        } else {
+            send(run, peer, &Gossip::Branch(branch));
+            send(run, peer, &Gossip::PeerStatus(report));
+        }
     }
 }
 
@@ -301,6 +303,20 @@ fn take_floor(run: &Run, marshal: &Marshal, finalization: Vec<u8>, block: Vec<u8
     marshal.set_floor(finalization);
     shared.progress.update(|progress| progress.oldest = height);
     Some(())
+}
+
+fn hear_report(run: &Run, from: ValidatorId, mut report: PeerStatus) {
+    if let Some((echoed, votes)) = &mut report.echo {
+        if *echoed == run.nonce {
+            run.peer_votes.hear(from, report.last_votes);
+        }
+        votes.retain(|vote| vote.len() <= Topic::Votes.max_bytes());
+        votes.truncate(KEPT_VOTES);
+        votes.shrink_to_fit();
+    }
+    run.branches.hear_report(from, report.nonce);
+    let heard = Heard { report, at: run.shared.host.uptime() };
+    run.heard.update(|all| all.insert(from, heard));
 }
 
 pub(super) fn send(run: &Run, to: ValidatorId, message: &Gossip) {

@@ -212,9 +212,15 @@ async fn a_probe_that_an_outage_kept_from_fetching_is_made_on_the_same_channels(
     assert!(channels.iter().filter(|channel| channel.expires == expires).count() <= 8);
 }
 
-#[simulated]
-async fn a_purchase_that_is_not_answered_does_not_stop_the_next_epochs_probes() {
-    assert_eq!(probes_beside_an_unanswered_purchase(1).await, 1);
+/// Open: journal/bugs/bug-probers-1-no-probes-after-a-pause.md.
+#[test]
+#[should_panic(expected = "it missed the next epoch")]
+fn a_purchase_that_is_not_answered_does_not_stop_the_next_epochs_probes() {
+    let probed = tollgate_testkit::count_seeds(16, async || {
+        probes_beside_an_unanswered_purchase(1).await == 1
+    });
+    assert!(probed >= 5, "past today's bound: it probed in {probed} runs");
+    assert_eq!(probed, 16, "it missed the next epoch");
 }
 
 /// Open: journal/bugs/bug-probers-1-no-probes-after-a-pause.md.

@@ -78,8 +78,14 @@ fn old_disks_that_all_lack_a_file_say_that_they_are_rolled_back() {
         let cluster = cluster(&simulation);
         let (clients, file) = leave_idle(&cluster).await;
         soon(&simulation, "a claim", clients.pay()).await;
-        simulation.wait(Duration::from_secs(1)).await;
+        let claimed = cluster.hosts[0].status().height;
+        // With no witnesses, a head is certified only once a second.
+        simulation.wait(Duration::from_secs(3)).await;
         let head = crate::restores::newest_head(&cluster.hosts[0]).await;
+        assert!(
+            head.unverified().height() > claimed,
+            "the head shows no block that needs the file"
+        );
         for site in &cluster.hosts {
             site.machine.disk().remove(&file);
             site.restart_process();
