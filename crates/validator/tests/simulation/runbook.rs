@@ -290,8 +290,10 @@ fn a_backup_keeps_the_notes_that_a_lost_file_was_merged_from_and_copies_no_damag
         let is_kept =
             |name: &&String| parts.iter().any(|it| it.starts_with(&format!("notes-{name}-")));
         let notes = disk.list("notes");
-        let merged = notes.iter().filter(|name| !is_kept(name)).min().unwrap();
-        disk.remove(&format!("notes/{merged}"));
+        // An older snapshot may still have its own merger of them.
+        for merged in notes.iter().filter(|name| name.starts_with("2-") && !is_kept(name)) {
+            disk.remove(&format!("notes/{merged}"));
+        }
         let refusal = back_up(cluster, site, &former);
         assert!(matches!(refusal, Err(BackupError::Incomplete(_))), "{refusal:?} of {parts:?}");
         assert_eq!(former.list(PARTS), parts);
