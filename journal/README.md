@@ -967,7 +967,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [scores4 4](bugs/bug-scores4-4-a-slow-upload.md) | A prober reports its own upload as the relay's speed | Open |
 | [scores4 5](bugs/bug-scores4-5-restart-forgets-partners.md) | After validators restart, no lead finds a partner | Fixed |
 | [scores4 6](bugs/bug-scores4-6-partners-evict-their-lead.md) | At a full relay, partners evict their own lead | Fixed |
-| [scores4 7](bugs/bug-scores4-7-an-idle-partner.md) | A slow lead with an idle partner reports its own limit as the relay's | Fixed |
+| [scores4 7](bugs/bug-scores4-7-an-idle-partner.md) | A slow lead with an idle partner reports its own limit as the relay's | Partly fixed |
 | [scores4 8](bugs/bug-scores4-8-a-paused-prober.md) | A prober that stands still in a pull blames the relay | Fixed |
 | [scores4 9](bugs/bug-scores4-9-census-voted-off.md) | With the census voted off, rows still deal by the last one | Partly fixed |
 | [service 1](bugs/bug-service-1-blocked-user-misses-new-keys.md) | A blocked user with no credit does not follow new keys through her mirror | Fixed |

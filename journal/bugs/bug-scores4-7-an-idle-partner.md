@@ -1,6 +1,6 @@
 # scores4 7: A slow lead with an idle partner reports its own limit as the relay's
 
-**Fixed.**
+**Partly fixed.** The outside script holds. But in 4 simulated runs of 8, a slow lead still reports a pull of 0.4 to 2.7 Mbps for a relay of 16, which the other probers outvote. The cause is not traced, and may be that of [scores4 4](bug-scores4-4-a-slow-upload.md). So its test is expected to fail.
 
 - **Found by** an outside test.
 - **How it showed.** Teams of 6 Mbps each, one of whose partners had no route, reported failures and pulls of 11.3 at relays of 40.

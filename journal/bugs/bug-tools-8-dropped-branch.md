@@ -8,7 +8,7 @@
 - **Fix.** Peers name their last final block to each other, and each looks that height up in its own log (`engine/src/consensus/branches.rs`). Blocks, floors, votes and certificates are taken only from a peer with no conflict. A validator that conflicts with over a third of the members says that it is astray, which protects one that is still before the fork. And a stored block that does not follow is now damage: the log is set aside, and put back only up to the fork. That also heals a disk which 30d6a837 has spoilt.
 - **Tests.** The four in `engine/tests/engine/dropped_branches.rs`, and `blocks_of_another_branch_are_not_put_back`.
 - **Two siblings that the tests found.** A conflict was forgotten once the new log had passed the old one's end. And a member that restarted beside the stray was shown its own votes from the dropped branch, took them for lost ones, and halted the log. The stray now counts as absent there.
-- **Cost.** 70 more bytes with each report, and a lookup in the archive four times a second for each peer that is not voting. Certificates from a peer are dropped for the first round trip of a life. Validators of 30d6a837 ignore the message, and are trusted as before.
+- **Cost.** 70 more bytes in each report (as a message of its own, it kept starved validators from settling), and a lookup in the archive four times a second for each peer that is not voting. Certificates from a peer are dropped for the first round trip of a life. Validators of 30d6a837 ignore the message, and are trusted as before.
 
 ## Options
 

@@ -737,7 +737,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | scores4 4 | A prober reports its own upload as the relay's speed | Open. Its fix let relays skip pulls, and was undone: [entry](bug-scores4-4-a-slow-upload.md) |
 | scores4 5 | After validators restart, no lead finds a partner | Fixed: [entry](bug-scores4-5-restart-forgets-partners.md). Left, with no test but the outside script: [teams can still read low in an epoch that was mostly a halt](../first-fixes-under-load.md) |
 | scores4 6 | At a full relay, partners evict their own lead | Fixed: [entry](bug-scores4-6-partners-evict-their-lead.md) |
-| scores4 7 | A slow lead with an idle partner reports its own limit | Fixed: [entry](bug-scores4-7-an-idle-partner.md) |
+| scores4 7 | A slow lead with an idle partner reports its own limit | Partly fixed: [entry](bug-scores4-7-an-idle-partner.md). Expected to fail: `a_lead_that_is_too_slow_even_with_partners_blames_no_relay_when_one_of_them_is_idle` |
 | scores4 8 | A paused prober blames the relay | Fixed: [entry](bug-scores4-8-a-paused-prober.md) |
 | scores4 9 | With the census voted off, rows still deal by the last one | Fixed in `relay explain` and the explorer. Open in the rows and on the relay's page: [entry](bug-scores4-9-census-voted-off.md) |
 | inputs 3 | A lead kills its partners with long orders | Fixed: [entry](bug-inputs-3-4-a-leads-orders.md) |
@@ -776,3 +776,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | money4 11 | Repeating an old revocation turns a returned link into a paid one | Fixed: [entry](bug-money4-11-a-repeat-turns-a-return-into-a-payment.md) |
 | lists, places | A hosting list takes a home provider; a list of countries takes a continent for one, and calls a compressed file bad text | Open, with no test but the outside scripts |
 | hand-in 1 | A wallet that runs only briefly hands in nothing | Open, with no test: [entry](bug-hand-in-1-short-runs.md) |
+| hops 1 | The upgrade forgets `--hops two` if the settings say `hops = "one"` | Open, with no test. An old log of dials is taken to have been written under `"auto"`. |
+| hops 2 | After `--hops two` is refused, a start with only the advised `--accept-lost-dials` has one hop | Open, with no test. A refused choice is not remembered. |
+| service, alerts | A blackout's alert clears while it lasts; an eviction takes a mistyped id, and a newcomer uses an evicted exit | Open, with no test but the outside scripts |
+| record2 6 | Fees take 6.7% of a small gift | Open, with no test but the outside script |
