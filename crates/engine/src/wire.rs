@@ -25,6 +25,18 @@ pub fn block_request(height: u64) -> Bytes {
     (0_u64, 0_u8, 1_u8, Height::new(height)).encode()
 }
 
+/// Where a peer's report begins in this message, if it has one. Its first fields are its last final block and its oldest.
+pub fn report_start(topic: Topic, body: &[u8]) -> Option<usize> {
+    use consensus::Gossip::{BranchAndStatus, PeerStatus};
+    (topic == Topic::Gossip).then_some(())?;
+    match codec::decode(body, topic.max_bytes()).ok()? {
+        PeerStatus(report) | BranchAndStatus(_, report) => {
+            Some(body.len() - codec::encode(&report).len())
+        }
+        _ => None,
+    }
+}
+
 /// Whether a message is well formed for its topic, by the decoders that an engine uses. Messages are
 /// the application's affair, and requests for repair or backfill are Commonware's: any will do.
 pub fn is_well_formed(topic: Topic, body: &[u8]) -> bool {

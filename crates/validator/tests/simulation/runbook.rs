@@ -290,10 +290,10 @@ fn a_backup_keeps_the_notes_that_a_lost_file_was_merged_from_and_copies_no_damag
         let is_kept =
             |name: &&String| parts.iter().any(|it| it.starts_with(&format!("notes-{name}-")));
         let notes = disk.list("notes");
-        // An older snapshot may still have its own merger of them.
-        for merged in notes.iter().filter(|name| name.starts_with("2-") && !is_kept(name)) {
-            disk.remove(&format!("notes/{merged}"));
-        }
+        // An older snapshot may still have a shorter merger of them.
+        let ends = notes.iter().filter(|name| !is_kept(name));
+        let end = ends.filter_map(|name| name.strip_prefix("2-")?.parse::<u64>().ok()).max();
+        disk.remove(&format!("notes/2-{}", end.unwrap()));
         let refusal = back_up(cluster, site, &former);
         assert!(matches!(refusal, Err(BackupError::Incomplete(_))), "{refusal:?} of {parts:?}");
         assert_eq!(former.list(PARTS), parts);
