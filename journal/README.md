@@ -994,6 +994,7 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [scores4 11](bugs/bug-scores4-11-newcomers-widen-an-excuse.md) | New neighbours let a relay skip a team's pull | Fixed |
 | [scores4 12](bugs/bug-scores4-12-a-claim-shortens-a-pull.md) | A relay shortens its pull by its claim | Fixed |
 | [hand-in 1](bugs/bug-hand-in-1-short-runs.md) | A wallet that runs only briefly hands in nothing | Open |
+| [clocks](bugs/bug-clocks-slow-log-with-f-down.md) | With two of seven validators down and one clock behind, the log crawls | Open |
 
 ## Old words
 
