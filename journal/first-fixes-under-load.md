@@ -55,4 +55,6 @@ Its first run after the merge failed 9 of 3,428 tests.
 | `a_backup_keeps_the_notes_…`, `a_backup_whose_handover_is_damaged_…` | One removed a superseded file, and the other looked for an epoch before any had settled | Their set-ups were mended |
 | `a_validator_that_was_away_fetches_the_log_once_…` | At 200 ms it took 3.1 times what it lacked | Nothing. With the first row's change it takes 1.4 times. So the target of 1.5 is met only with some timings. |
 
-A second reading of those changes found that the first had disarmed three tests, whose liars knew a report by its first byte. They now decode it. It also refused a floor of 0.49 that had been fitted to a failing run of `identities_on_one_link_…`, so the old floor of 0.6 is back, as an expected failure. The bounds of the two probers' tests rest on today's counts, and not on 30d6a837's.
+A second reading of those changes found that the first had disarmed three tests, whose liars knew a report by its first byte. They now decode it. It also refused a floor of 0.49 that had been fitted to a failing run of `identities_on_one_link_…`, so the old floor of 0.6 is back. After the merge its three runs give 0.69 to 0.73. The bounds of the two probers' tests rest on today's counts, and not on 30d6a837's.
+
+That run took 33 minutes on 8 cores, with 16 tests at once and other work beside it, and no test on the real clock was starved. So CI runs 12 at once there.

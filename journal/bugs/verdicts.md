@@ -780,5 +780,5 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | hops 2 | After `--hops two` is refused, a start with only the advised `--accept-lost-dials` has one hop | Open, with no test. A refused choice is not remembered. |
 | service, alerts | A blackout's alert clears while it lasts; an eviction takes a mistyped id, and a newcomer uses an evicted exit | Open, with no test but the outside scripts |
 | record2 6 | Fees take 6.7% of a small gift | Open, with no test but the outside script |
-| census, low | Relays that share one link are now and then dealt only half of it | Open: [entry](bug-j38-honest-scores-read-low.md). Expected to fail: `identities_on_one_link_are_dealt_most_of_it_in_every_run` |
+| census, low | Relays that share one link are now and then dealt only half of it | Open, and today's seeds miss it: [entry](bug-j38-honest-scores-read-low.md) |
 | clocks | With two of seven validators down and one clock 10 s behind, the log crawls | Open: [entry](bug-clocks-slow-log-with-f-down.md). Expected to fail: `with_two_of_seven_down_and_one_clock_10_s_behind_the_log_keeps_its_pace` |
