@@ -333,6 +333,8 @@ async fn a_network_of_one_exit_and_one_relay_behind_it_carries_nothing_and_the_c
     assert_eq!(client.status().trouble, Some(error));
     world.add_wired(2, true).await;
     while world.fetch(&client, 1000).await.is_err() {}
+    // A first fetch rides behind the channel's proof, and may end before the status shows its path.
+    until("its path to be shown", || !client.status().paths.is_empty()).await;
     assert_eq!(world.exit_of(&client).id(), world.relays[2].id());
 }
 
