@@ -6,7 +6,7 @@
 
 - **What it signs.** Only a total from `totals`. The record also has totals on the ledger's word, which may be a false network's ([J88](bugs/bug-j88-false-network-file.md)).
 - **What it shows.** The question has the form of a look for change, and takes the same anonymous way. Each purse draws its own moment, within half an epoch. At first that could fall in the grace, before the second epoch had settled, and about one question in six of the tests was then asked twice. The claim is signed by the channel's key, which the receipt names anyway. Validators learn that this purse's wallet was running 2 to 3 epochs after its last use. Looks for change tell them the same at other times, so it is no new kind of fact, but it is one more instance.
-- **It asks once.** A total that the ledger has is marked in `totals`, by another checksum, so a later start asks nothing. The released program would take such a slot for a damaged one, and use the record's total.
+- **It asks once.** A total that the ledger has is marked in `totals`, so a later start asks nothing. One in doubt has the epoch in which it was signed, so the wait [outlasts a restart](bugs/bug-hand-in-1-short-runs.md). The released program would take either slot for a damaged one, and use the record's total.
 - **Probes are left out.** Their receipts go with their disclosure.
 
 ## When to ask

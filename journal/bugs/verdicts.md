@@ -281,7 +281,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | J31 | A client leaves with its credit window unpaid | Open ([entry](bug-n45-credit-window-discount.md)). Expected to fail: `a_client_that_widens_its_window_and_runs_has_paid_for_all_that_it_took` |
 | J32 | Neighbours that take turns cut a score | Open ([entry](bug-l7-neighbours-take-turns.md)). Expected to fail: `one_false_pull_lets_neighbours_that_take_turns_take_nothing_from_a_steady_relay` |
 | J33 | A short pause in a census costs a relay its users | Partly fixed: [entry](bug-j33-paused-in-a-census.md). Left: one epoch, or a block with no repeat to spare. Expected to fail: `an_honest_relay_that_is_paused_for_one_window_is_still_dealt_users` |
-| J34 | A relay's crash or lost disk loses unclaimed receipts | Partly fixed: [entry](bug-j34-j35-unclaimed-receipts.md). Left: users whose wallets do not run again before their channels close, and hand-in 1 |
+| J34 | A relay's crash or lost disk loses unclaimed receipts | Partly fixed: [entry](bug-j34-j35-unclaimed-receipts.md). Left: users whose wallets do not run again before their channels close |
 | J35 | A relay cut off beyond the claim window loses receipts | Fixed likewise: [entry](bug-j34-j35-unclaimed-receipts.md) |
 | J36 | An overloaded or unmeasured relay's held pay is burned | Fixed in version 4: [entry](bug-j36-pay-beyond-the-caps.md) |
 | J37 | A relay with a tiny quota is never paid in full | Partly fixed: [entry](bug-j37-tiny-quota.md). Expected to fail: `users_with_no_other_relay_get_the_full_speed_for_nine_tenths_of_a_quota` |
@@ -775,7 +775,7 @@ entry that says "Fixed", the row is what that fix left. A fixed bug's entry name
 | scores4 12 | A relay shortens its pull by its claim | Fixed: [entry](bug-scores4-12-a-claim-shortens-a-pull.md) |
 | money4 11 | Repeating an old revocation turns a returned link into a paid one | Fixed: [entry](bug-money4-11-a-repeat-turns-a-return-into-a-payment.md) |
 | lists, places | A hosting list takes a home provider; a list of countries takes a continent for one, and calls a compressed file bad text | Open, with no test but the outside scripts |
-| hand-in 1 | A wallet that runs only briefly hands in nothing | Open, with no test: [entry](bug-hand-in-1-short-runs.md) |
+| hand-in 1 | A wallet that runs only briefly hands in nothing | Fixed: [entry](bug-hand-in-1-short-runs.md) |
 | hops 1 | The upgrade forgets `--hops two` if the settings say `hops = "one"` | Open, with no test. An old log of dials is taken to have been written under `"auto"`. |
 | hops 2 | After `--hops two` is refused, a start with only the advised `--accept-lost-dials` has one hop | Open, with no test. A refused choice is not remembered. |
 | service, alerts | A blackout's alert clears while it lasts; an eviction takes a mistyped id, and a newcomer uses an evicted exit | Open, with no test but the outside scripts |

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use tokio::sync::SetOnce;
 use tollgate_platform::files::{self, FileError, FolderLock, Problem};
-use tollgate_protocol::{AccountId, ByteCount, ChannelId, Network, NetworkId};
+use tollgate_protocol::{AccountId, ByteCount, ChannelId, Epoch, Network, NetworkId};
 
 use crate::error::WalletError;
 use crate::format1;
@@ -175,10 +175,10 @@ impl Store {
     }
 
     /// Notes a total for which this wallet's key has signed a receipt.
-    pub fn note_signed(&self, id: ChannelId, total: ByteCount) {
+    pub fn note_signed(&self, id: ChannelId, total: ByteCount, now: Option<Epoch>) {
         // Only a save frees the slots of closed channels.
         if self.file.is_some() {
-            self.totals.lock().raise(id, total);
+            self.totals.lock().raise(id, total, now);
         }
     }
 

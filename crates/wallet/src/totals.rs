@@ -4,7 +4,7 @@
 //! each receipt leaves, in place and with no sync, so it outlives a kill though not a power cut. Relays and the ledger
 //! have the totals too, so a failure to read or write it stops nothing.
 //!
-//! A total is *in doubt* until the ledger has been seen to have it, or to take no more. Its checksum says which it is.
+//! A total is *in doubt* until the ledger has been seen to have it, or to take no more.
 
 mod hand_in;
 
@@ -14,21 +14,56 @@ use std::io::{Seek, SeekFrom, Write};
 use std::path::{Path, PathBuf};
 
 use tollgate_platform::files;
-use tollgate_protocol::{ByteCount, ChannelId, Digest, codec};
+use tollgate_protocol::{ByteCount, ChannelId, Digest, Epoch, codec};
 
-/// A channel, its total and their checksum.
+/// A channel, its total and their [`Standing::seal`].
 const SLOT_BYTES: usize = 32 + 8 + 8;
-const SIGNED: &str = "tollgate/signed-total/1";
-const SETTLED: &str = "tollgate/settled-total/1";
 
 #[derive(Default)]
 pub(crate) struct Totals {
     file: Option<File>,
-    /// Each channel's slot in the file, and its total.
-    channels: BTreeMap<ChannelId, (usize, ByteCount)>,
+    channels: BTreeMap<ChannelId, Entry>,
     free_slots: BTreeSet<usize>,
-    /// The channels whose totals are not in doubt.
-    settled: BTreeSet<ChannelId>,
+}
+
+#[derive(Clone, Copy)]
+struct Entry {
+    slot: usize,
+    total: ByteCount,
+    standing: Standing,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Standing {
+    /// In doubt. It was signed while the epoch was unknown, or by format 4's program.
+    Undated,
+    /// In doubt. It was signed in this epoch, or before.
+    SignedBy(Epoch),
+    Settled,
+}
+
+impl Standing {
+    const SETTLED: u32 = u32::MAX;
+
+    /// An undated total's checksum, or else 4 bytes of standing and 4 of checksum.
+    fn seal(self, id: ChannelId, total: ByteCount) -> [u8; 8] {
+        let mark = match self {
+            Self::Undated => return Digest::of("tollgate/signed-total/1", &(id, total)).prefix(),
+            Self::SignedBy(epoch) => epoch.0.min(u64::from(Self::SETTLED) - 1) as u32,
+            Self::Settled => Self::SETTLED,
+        };
+        let mut seal: [u8; 8] = Digest::of("tollgate/signed-total/2", &(id, total, mark)).prefix();
+        seal[..4].copy_from_slice(&mark.to_le_bytes());
+        seal
+    }
+
+    fn unseal(id: ChannelId, total: ByteCount, seal: [u8; 8]) -> Option<Self> {
+        let marked = match u32::from_le_bytes(*seal.first_chunk()?) {
+            Self::SETTLED => Self::Settled,
+            epoch => Self::SignedBy(Epoch(epoch.into())),
+        };
+        [Self::Undated, marked].into_iter().find(|standing| standing.seal(id, total) == seal)
+    }
 }
 
 impl Totals {
@@ -40,18 +75,13 @@ impl Totals {
         let mut totals = Self::default();
         let bytes = fs::read(Self::path(folder)).unwrap_or_default();
         for (slot, bytes) in bytes.chunks_exact(SLOT_BYTES).enumerate() {
-            let freed = match codec::decode::<(_, _, [u8; 8])>(bytes, SLOT_BYTES) {
-                Ok((id, total, sum))
-                    if total > totals.get(id)
-                        && [SIGNED, SETTLED]
-                            .iter()
-                            .any(|kind| sum == checksum(kind, id, total)) =>
-                {
-                    totals.settled.remove(&id);
-                    totals.settled.extend((sum == checksum(SETTLED, id, total)).then_some(id));
-                    totals.channels.insert(id, (slot, total)).map(|(older, _)| older)
-                }
-                _ => Some(slot),
+            let freed = if let Ok((id, total, seal)) = codec::decode(bytes, SLOT_BYTES)
+                && total > totals.get(id)
+                && let Some(standing) = Standing::unseal(id, total, seal)
+            {
+                totals.channels.insert(id, Entry { slot, total, standing }).map(|older| older.slot)
+            } else {
+                Some(slot)
             };
             totals.free_slots.extend(freed);
         }
@@ -65,41 +95,54 @@ impl Totals {
     }
 
     pub fn get(&self, id: ChannelId) -> ByteCount {
-        self.channels.get(&id).map_or(ByteCount::ZERO, |(_, total)| *total)
+        self.channels.get(&id).map_or(ByteCount::ZERO, |entry| entry.total)
     }
 
-    pub fn raise(&mut self, id: ChannelId, total: ByteCount) {
+    pub fn raise(&mut self, id: ChannelId, total: ByteCount, now: Option<Epoch>) {
         if total <= self.get(id) {
             return;
         }
-        let known = self.channels.get(&id).map(|(slot, _)| *slot);
+        let known = self.channels.get(&id).map(|entry| entry.slot);
         let slot = known.or_else(|| self.free_slots.pop_first()).unwrap_or(self.channels.len());
-        self.channels.insert(id, (slot, total));
-        self.settled.remove(&id);
-        self.write(slot, &codec::encode(&(id, total, checksum(SIGNED, id, total))));
+        let standing = now.map_or(Standing::Undated, Standing::SignedBy);
+        self.put(id, Entry { slot, total, standing });
     }
 
-    fn is_in_doubt(&self, id: ChannelId) -> bool {
-        self.channels.contains_key(&id) && !self.settled.contains(&id)
+    /// A total that is in doubt, and the epoch by which it was signed. One with no date gets `now`, and so does one
+    /// that a declared loss has left in the future.
+    fn in_doubt(&mut self, id: ChannelId, now: Epoch) -> Option<(ByteCount, Epoch)> {
+        let entry = *self.channels.get(&id)?;
+        match entry.standing {
+            Standing::Settled => None,
+            Standing::SignedBy(epoch) if epoch <= now => Some((entry.total, epoch)),
+            Standing::SignedBy(_) | Standing::Undated => {
+                self.put(id, Entry { standing: Standing::SignedBy(now), ..entry });
+                Some((entry.total, now))
+            }
+        }
     }
 
     /// Ends the doubt, unless more has been signed since.
     fn settle(&mut self, id: ChannelId, total: ByteCount) {
-        if let Some(&(slot, _)) = self.channels.get(&id).filter(|(_, own)| *own == total) {
-            self.settled.insert(id);
-            self.write(slot, &codec::encode(&(id, total, checksum(SETTLED, id, total))));
+        if let Some(&entry) = self.channels.get(&id).filter(|entry| entry.total == total) {
+            self.put(id, Entry { standing: Standing::Settled, ..entry });
         }
     }
 
     /// Lets other channels have the slots of those that are not wanted.
     pub fn retain(&mut self, is_wanted: impl Fn(ChannelId) -> bool) {
-        self.settled.retain(|id| is_wanted(*id));
         let unwanted = self.channels.extract_if(.., |id, _| !is_wanted(*id));
-        for slot in Vec::from_iter(unwanted.map(|(_, (slot, _))| slot)) {
+        for slot in Vec::from_iter(unwanted.map(|(_, entry)| entry.slot)) {
             // After a declared loss, a new channel may get the same id.
             self.write(slot, &[0; SLOT_BYTES]);
             self.free_slots.insert(slot);
         }
+    }
+
+    fn put(&mut self, id: ChannelId, entry: Entry) {
+        self.channels.insert(id, entry);
+        let seal = entry.standing.seal(id, entry.total);
+        self.write(entry.slot, &codec::encode(&(id, entry.total, seal)));
     }
 
     fn write(&mut self, slot: usize, bytes: &[u8]) {
@@ -109,10 +152,6 @@ impl Totals {
             file.write_all(bytes).ok();
         }
     }
-}
-
-fn checksum(kind: &'static str, id: ChannelId, total: ByteCount) -> [u8; 8] {
-    Digest::of(kind, &(id, total)).prefix()
 }
 
 #[cfg(test)]
@@ -126,11 +165,11 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let saved = || IDS.map(|id| Totals::read(folder.path()).get(id).0);
         let mut totals = Totals::open(folder.path());
-        totals.raise(IDS[0], ByteCount(5));
-        totals.raise(IDS[1], ByteCount(7));
+        totals.raise(IDS[0], ByteCount(5), None);
+        totals.raise(IDS[1], ByteCount(7), None);
         totals.retain(|id| id == IDS[1]);
-        totals.raise(IDS[2], ByteCount(9));
-        totals.raise(IDS[1], ByteCount(6));
+        totals.raise(IDS[2], ByteCount(9), Some(Epoch(4)));
+        totals.raise(IDS[1], ByteCount(6), None);
         assert_eq!(saved(), [0, 7, 9]);
 
         let whole = fs::read(Totals::path(folder.path())).unwrap();
@@ -144,10 +183,20 @@ mod tests {
     }
 
     #[test]
+    fn a_total_of_format_4_is_read_and_keeps_the_date_of_the_first_look() {
+        let folder = tempfile::tempdir().unwrap();
+        let total = ByteCount(5);
+        let sum: [u8; 8] = Digest::of("tollgate/signed-total/1", &(IDS[0], total)).prefix();
+        fs::write(Totals::path(folder.path()), codec::encode(&(IDS[0], total, sum))).unwrap();
+        let look = |now| Totals::open(folder.path()).in_doubt(IDS[0], Epoch(now));
+        assert_eq!([7, 9, 3].map(look), [7, 7, 3].map(|epoch| Some((total, Epoch(epoch)))));
+    }
+
+    #[test]
     fn a_channel_whose_id_recurs_after_a_declared_loss_does_not_get_the_old_total() {
         let folder = tempfile::tempdir().unwrap();
         let mut totals = Totals::open(folder.path());
-        totals.raise(IDS[0], ByteCount(5));
+        totals.raise(IDS[0], ByteCount(5), None);
         totals.retain(|_| false);
         assert_eq!(Totals::read(folder.path()).get(IDS[0]), ByteCount::ZERO);
     }

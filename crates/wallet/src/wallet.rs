@@ -360,7 +360,7 @@ impl Wallet {
                 let epoch = Now::of(&driver.ways.anonymous).epoch;
                 let more = driver.machine.lock().handle_signed(terms.id, total, epoch);
                 driver.signed.fetch_add(more.0, Relaxed);
-                driver.store.note_signed(terms.id, total);
+                driver.store.note_signed(terms.id, total, epoch);
                 driver.store.save_later();
             }
             if let Some(next) = &next {
@@ -371,7 +371,7 @@ impl Wallet {
 
     /// Takes note of a total that was signed earlier, and that a relay has shown.
     pub fn resume(&self, id: ChannelId, total: ByteCount) {
-        self.driver.store.note_signed(id, total);
+        self.driver.store.note_signed(id, total, None);
         if self.driver.machine.lock().handle_signed(id, total, None) > ByteCount::ZERO {
             self.driver.store.save_later();
         }

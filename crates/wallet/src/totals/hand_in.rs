@@ -7,7 +7,7 @@
 //! already know to belong together. It takes the anonymous way to the ledger, at a random time for each purse. The
 //! receipt is the one that the relay would have shown. `journal/handing-in.md` has the costs.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -27,23 +27,12 @@ const QUIET_EPOCHS: u64 = 2;
 /// A channel that was used again after a question must be quiet this many times longer before the next.
 const GROWTH: u64 = 4;
 
-/// The recent use of a channel.
-#[derive(Clone, Copy)]
-struct Usage {
-    total: ByteCount,
-    /// It was signed in this epoch, or before.
-    signed_by: Epoch,
-    /// How often this run has asked for the channel's sake.
-    questions: u32,
-}
-
-impl Usage {
-    /// The epoch in which to ask. Its relay closes the channel once it `expires`, and the ledger then takes no more.
-    fn due(&self, expires: Epoch) -> Epoch {
-        let quiet = QUIET_EPOCHS.saturating_mul(GROWTH.saturating_pow(self.questions));
-        let until_last_call = expires.0.saturating_sub(self.signed_by.plus(QUIET_EPOCHS).0);
-        self.signed_by.plus(quiet.min(until_last_call).max(QUIET_EPOCHS))
-    }
+/// The epoch in which to ask about a channel, after so many questions in this run. Its relay closes it once it `expires`,
+/// and the ledger then takes no more.
+fn due(signed_by: Epoch, questions: u32, expires: Epoch) -> Epoch {
+    let quiet = QUIET_EPOCHS.saturating_mul(GROWTH.saturating_pow(questions));
+    let until_last_call = expires.0.saturating_sub(signed_by.plus(QUIET_EPOCHS).0);
+    signed_by.plus(quiet.min(until_last_call).max(QUIET_EPOCHS))
 }
 
 impl Driver {
@@ -53,39 +42,33 @@ impl Driver {
         let epoch = Duration::from_millis(params.epoch_ms);
         // A question that came before the last epoch had settled would have to be asked again.
         let settling = Duration::from_millis(params.grace_ms.saturating_mul(2)).min(epoch / 4);
-        let mut usages = BTreeMap::<ChannelId, Usage>::new();
+        let mut questions = BTreeMap::<ChannelId, u32>::new();
+        // The run may be short, so the first looks come sooner.
+        let mut pause = epoch / 128;
         loop {
-            sleep(epoch / 4).await;
+            sleep(pause).await;
+            pause = (2 * pause).min(epoch / 4);
             let Some(now) = Now::of(&self.ways.anonymous).epoch else { continue };
             let purses = self.live_channels();
-            let mut current = BTreeMap::new();
-            let mut due = Vec::new();
-            for channels in &purses {
-                let mut is_due = false;
-                for terms in channels.iter().map(|channel| channel.terms) {
-                    let totals = self.store.totals.lock();
-                    let total = totals.get(terms.id);
-                    let mut usage = Usage { total, signed_by: now, questions: 0 };
-                    if let Some(old) = usages.get(&terms.id) {
-                        usage = if old.total == total {
-                            *old
-                        } else {
-                            Usage { questions: old.questions, ..usage }
-                        };
-                    }
-                    is_due |= totals.is_in_doubt(terms.id) && usage.due(terms.expires) <= now;
-                    current.insert(terms.id, usage);
-                }
-                due.extend(is_due.then_some(channels));
+            let live = BTreeSet::from_iter(purses.iter().flatten().map(|channel| channel.terms.id));
+            questions.retain(|id, _| live.contains(id));
+            let mut signed = BTreeMap::new();
+            for id in live {
+                signed.extend(self.store.totals.lock().in_doubt(id, now).map(|doubt| (id, doubt)));
             }
-            usages = current;
+            let is_due = |Channel { terms, .. }: &Channel| {
+                let asked = questions.get(&terms.id).copied().unwrap_or(0);
+                signed.get(&terms.id).is_some_and(|&(_, by)| due(by, asked, terms.expires) <= now)
+            };
             let visit = async |channels: &Vec<Channel>| {
                 sleep(tollgate_runtime::random_range(settling..=epoch / 2)).await;
-                let settled = self.hand_in(channels, &usages).await;
+                let settled = self.hand_in(channels, &signed).await;
                 settled.inspect_err(|error| tracing::debug!("no receipt was handed in: {error}"))
             };
-            for id in join_all(due.into_iter().map(visit)).await.into_iter().flatten().flatten() {
-                usages.entry(id).and_modify(|usage| usage.questions += 1);
+            let visits = purses.iter().filter(|channels| channels.iter().any(is_due)).map(visit);
+            let visits = join_all(visits);
+            for id in visits.await.into_iter().flatten().flatten() {
+                *questions.entry(id).or_default() += 1;
             }
         }
     }
@@ -106,7 +89,7 @@ impl Driver {
     async fn hand_in(
         &self,
         channels: &[Channel],
-        usages: &BTreeMap<ChannelId, Usage>,
+        signed: &BTreeMap<ChannelId, (ByteCount, Epoch)>,
     ) -> Result<Vec<ChannelId>, CallError> {
         let uplink = &self.ways.anonymous;
         let network = uplink.network().id();
@@ -117,11 +100,8 @@ impl Driver {
         let mut sender = None;
         for channel in channels {
             let id = channel.terms.id;
-            let Usage { total, signed_by, .. } = usages[&id];
-            let is_unchanged = {
-                let totals = self.store.totals.lock();
-                totals.is_in_doubt(id) && totals.get(id) == total
-            };
+            let Some(&(total, signed_by)) = signed.get(&id) else { continue };
+            let is_unchanged = self.store.totals.lock().get(id) == total;
             let lacks = |state: &ChannelState| {
                 !state.closed && state.saved < total && state.terms.is_same_channel(&channel.terms)
             };
@@ -142,7 +122,7 @@ impl Driver {
             uplink.submit(Transaction::Claims(claims)).await?;
         }
         for id in &settled {
-            self.store.totals.lock().settle(*id, usages[id].total);
+            self.store.totals.lock().settle(*id, signed[id].0);
         }
         Ok(settled)
     }

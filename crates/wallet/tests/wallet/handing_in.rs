@@ -70,6 +70,29 @@ async fn a_wallet_that_was_stopped_hands_in_at_its_next_start_and_asks_nothing_a
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_wallet_that_only_runs_briefly_hands_in_though_it_uses_another_channel_in_each_run() {
+    let world = world(144).await;
+    let wallet = world.wallet().await;
+    let lost = world.open(&wallet).await.unwrap();
+    let used = world.open(&wallet).await.unwrap();
+    sign(&world, &wallet, &lost, 5_000);
+    wallet.stop().await.unwrap();
+    drop(wallet);
+    let mut saved = Vec::new();
+    for run in 1..=20 {
+        let wallet = world.wallet().await;
+        // A client learns the epoch from its first relay.
+        wallet.uplink().tip().await.unwrap();
+        sleep(EPOCH / 3).await;
+        sign(&world, &wallet, &used, run);
+        wallet.stop().await.unwrap();
+        saved.push(state(&world, &lost).saved.0);
+    }
+    assert_eq!((saved[2], saved[19]), (0, 5_000), "{saved:?}");
+    assert_eq!(state(&world, &used).saved, ByteCount::ZERO);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_day_of_pauses_costs_four_questions_and_the_last_comes_before_the_channel_expires() {
     let world = world(144).await;
     let wallet = world.wallet().await;
