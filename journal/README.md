@@ -993,7 +993,9 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [scores4 10](bugs/bug-scores4-10-two-relays-skip-their-pulls.md) | Two relays that slow down together skip their pulls | Fixed |
 | [scores4 11](bugs/bug-scores4-11-newcomers-widen-an-excuse.md) | New neighbours let a relay skip a team's pull | Fixed |
 | [scores4 12](bugs/bug-scores4-12-a-claim-shortens-a-pull.md) | A relay shortens its pull by its claim | Fixed |
-| [hand-in 1](bugs/bug-hand-in-1-short-runs.md) | A wallet that runs only briefly hands in nothing | Open |
+| [hand-in 1](bugs/bug-hand-in-1-short-runs.md) | A wallet that runs only briefly hands in nothing | Fixed |
+| [halts 2](bugs/bug-halts-2-remembered-delay.md) | After a halt, one missing validator delays every payout by 8 s | Fixed |
+| [a flaky test](bugs/bug-flake-status-behind-first-fetch.md) | A test read a client's paths before its status showed them | Fixed |
 | [clocks](bugs/bug-clocks-slow-log-with-f-down.md) | With two of seven validators down and one clock behind, the log crawls | Open |
 
 ## Old words

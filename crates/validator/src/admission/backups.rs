@@ -11,6 +11,7 @@ use std::time::Duration;
 use tollgate_protocol::rpc;
 
 use crate::admission::queue::{Class, Waiting};
+use crate::mempool::recent_delay::RecentDelay;
 
 /// A batch takes this long to reach a quorum 200 ms away, with no backlog. Senders wait longer by themselves.
 const USUAL_DELAY: Duration = Duration::from_millis(300);
@@ -21,21 +22,19 @@ const LONGEST_HOLD: Duration = Duration::from_millis(rpc::WAIT_MS * 4 / 5);
 pub struct Backups {
     /// Each with how long it waited in its queue.
     held: Vec<(Class, Waiting, Duration)>,
-    /// The longest recent delay fades by 1 s a second, and is gone at this time. So a validator that has got
-    /// through its backlog still waits for peers whose backlog was a little longer.
-    delayed_until: Duration,
+    delay: RecentDelay,
 }
 
 impl Backups {
     /// Takes note of how long claims waited for their turn, or a batch for a quorum.
     pub fn observe(&mut self, delay: Duration, now: Duration) {
-        self.delayed_until = self.delayed_until.max(now + delay);
+        self.delay.observe(delay, now);
     }
 
     /// Holds back a backup whose turn has come, or gives it back if that would be for no time.
     pub fn hold(&mut self, class: Class, waiting: Waiting, now: Duration) -> Option<Waiting> {
         let queued_for = now.saturating_sub(waiting.arrived);
-        if now >= held_until(&waiting, queued_for, self.delayed_until.saturating_sub(now)) {
+        if now >= held_until(&waiting, queued_for, self.delay.at(now)) {
             return Some(waiting);
         }
         self.held.push((class, waiting, queued_for));
@@ -48,7 +47,7 @@ impl Backups {
         now: Duration,
         is_backup: impl Fn(&Waiting) -> bool,
     ) -> Vec<(Class, Waiting)> {
-        let delay = self.delayed_until.saturating_sub(now);
+        let delay = self.delay.at(now);
         let is_due = |(_, waiting, queued_for): &mut (_, Waiting, Duration)| {
             now >= held_until(waiting, *queued_for, delay) || !is_backup(waiting)
         };

@@ -6,6 +6,7 @@ pub mod dissemination;
 pub mod pace;
 pub mod pool;
 mod recent;
+pub mod recent_delay;
 mod unchecked;
 mod unordered;
 pub mod validity;

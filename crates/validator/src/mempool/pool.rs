@@ -18,6 +18,7 @@ use tollgate_engine::Committee;
 use tollgate_protocol::{Digest, ValidatorId};
 
 use crate::mempool::recent::RecentDigests;
+use crate::mempool::recent_delay::RecentDelay;
 use crate::wire::batch::{Batch, Entry, Payload};
 
 /// How much of its own a validator has waiting to be executed: its share of an epoch's last claims
@@ -62,8 +63,8 @@ pub struct Pool<T> {
     weight: usize,
     transactions: usize,
     arrivals: u64,
-    /// The longest recent wait of this validator's own batches fades by 1 s a second, and is gone at this time.
-    delayed_until: Duration,
+    /// Of this validator's own batches.
+    recent_wait: RecentDelay,
     /// The last block that was executed.
     height: u64,
     /// How much of a block each peer's batches may weigh.
@@ -142,7 +143,7 @@ impl<T> Pool<T> {
             weight: 0,
             transactions: 0,
             arrivals: 0,
-            delayed_until: Duration::ZERO,
+            recent_wait: RecentDelay::default(),
             height: 0,
             share: MAX_SHARE,
             proposed: None,
@@ -268,7 +269,7 @@ impl<T> Pool<T> {
 
     /// Remembers how long this validator's own batches are waiting, for when they are through and its peers' are not.
     pub fn note_wait(&mut self, now: Duration) {
-        self.delayed_until = now + self.own_wait(now);
+        self.recent_wait.observe(self.oldest_wait(now), now);
     }
 
     pub fn companion(&self, digest: Digest) -> Option<&T> {
@@ -467,8 +468,11 @@ impl<T> Pool<T> {
     }
 
     fn own_wait(&self, now: Duration) -> Duration {
-        let oldest = self.oldest_own();
-        now.saturating_sub(oldest.unwrap_or(now)).max(self.delayed_until.saturating_sub(now))
+        self.oldest_wait(now).max(self.recent_wait.at(now))
+    }
+
+    fn oldest_wait(&self, now: Duration) -> Duration {
+        now.saturating_sub(self.oldest_own().unwrap_or(now))
     }
 
     fn load(&self, origin: ValidatorId) -> Load {
@@ -699,6 +703,18 @@ mod tests {
         let is_reliable_at =
             |s| table.pool.is_reliable(peers, &table.committee, Duration::from_secs(s));
         assert_eq!([39, 41].map(is_reliable_at), [true, false]);
+    }
+
+    #[test]
+    fn a_batch_that_is_kept_from_the_others_is_not_relied_on_for_as_long_as_an_earlier_halt() {
+        let mut table = Table::new();
+        let own = table.add(0, 500_000, false, &[]);
+        let withheld = table.add(1, 500_000, false, &[1]);
+        table.pool.note_wait(Duration::from_secs(780));
+        table.pool.remove(own);
+        let is_reliable_at =
+            |s| table.pool.is_reliable(withheld, &table.committee, Duration::from_secs(s));
+        assert_eq!([781, 800].map(is_reliable_at), [true, false]);
     }
 
     #[test]

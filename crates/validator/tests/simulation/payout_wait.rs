@@ -2,6 +2,7 @@
 //!
 //! `TOLLGATE_VALIDATORS=31`, with `--nocapture`, tells the same stories with Driftway's committee.
 
+use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -9,7 +10,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::join_all;
-use tollgate_engine::simulation::Simulation;
+use tollgate_engine::simulation::{Image, Simulation};
 use tollgate_engine::wire::{Interceptor, Topic, Transport};
 use tollgate_engine::{Application, Block, Priority, Quorum, Subject};
 use tollgate_protocol::rpc::{Request, Response, RpcError};
@@ -207,7 +208,12 @@ impl World<'_> {
     }
 
     fn claims(&self, total: u64) -> Request {
-        let claims = Claims { receipts: vec![self.clients.receipt(total)], close: vec![] };
+        self.claims_of(total..total + 1)
+    }
+
+    fn claims_of(&self, totals: Range<u64>) -> Request {
+        let receipts = totals.map(|total| self.clients.receipt(total)).collect();
+        let claims = Claims { receipts, close: vec![] };
         let signed = Signed::new(self.cluster.network.id(), &key(RELAY), claims);
         Request::Submit(Transaction::Claims(signed))
     }
@@ -426,6 +432,50 @@ fn a_member_that_restarts_after_it_has_abstained_still_takes_no_claims_for_that_
             assert!(starved.ask(world.claims(10_000 * epoch.0 + 1)).await.is_none());
         };
         world.loaded(story).await;
+    });
+}
+
+#[test]
+fn a_member_that_votes_while_it_waits_for_a_ledger_holds_up_no_payout_for_long() {
+    tell(async |world| {
+        let wiped = &world.cluster.hosts[world.faults()].machine;
+        let wipe = || {
+            wiped.restore(Image::default());
+            wiped.set_work_time(Priority::Ledger, ms(20_000));
+            wiped.boot();
+        };
+        let wait = world.wait_ms("one is wiped", 3_000, &CLAIMS_MS, wipe);
+        assert!(world.loaded(wait).await <= 2_500);
+    });
+}
+
+#[test]
+fn an_earlier_halt_does_not_slow_the_claims_of_a_relay_whose_first_validator_has_gone() {
+    tell(async |world| {
+        let Cluster { simulation, hosts, .. } = world.cluster;
+        let machines = Vec::from_iter(hosts.iter().map(|site| site.machine.clone()));
+        let (one, other) = machines.split_at(machines.len() / 2);
+        simulation.partition(one, other);
+        // Each has a batch so large that it waits for a quorum.
+        for (site, first) in hosts.iter().zip((1..).step_by(400)) {
+            site.ask_and_forget(world.claims_of(first..first + 400));
+        }
+        simulation.wait(ms(90_000)).await;
+        simulation.heal();
+        simulation.wait(ms(2 * EPOCH_MS)).await;
+
+        let epoch = world.until_before_the_end(0).await;
+        let backup = async |(site, total): (&Site, u64)| {
+            simulation.wait(ms(CLAIMS_MS[1])).await;
+            assert!(site.ask_as_backup(world.claims(total)).await.is_some());
+        };
+        let paid = async {
+            let end = simulation.host().now();
+            assert!(hosts[0].ask(Request::Payout(epoch, key(RELAY).id())).await.is_some());
+            simulation.host().now().ms_since(end) + TRIP_MS
+        };
+        let (_, waited_ms) = futures::join!(join_all(hosts.iter().zip(10_000..).map(backup)), paid);
+        assert!(waited_ms <= 2_500, "{waited_ms} ms");
     });
 }
 
