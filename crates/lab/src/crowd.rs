@@ -288,7 +288,8 @@ impl Load {
         let after = meter.read().await;
         sleep_until(self.start + length + LEAD_OUT).await;
         let last = meter.read().await;
-        let own = Findings { strain: strain.read(), ..std::mem::take(&mut *self.findings.lock()) };
+        let own =
+            Findings { strain: strain.read(&[]), ..std::mem::take(&mut *self.findings.lock()) };
         let hosts = self.cluster.gather("findings", own).await?;
 
         Strain::report(&Vec::from_iter(hosts.iter().map(|host| host.strain)), report);

@@ -13,7 +13,7 @@ use super::findings::{Counts, Findings};
 use super::identity::Identity;
 use super::setup::Setup;
 use super::world::World;
-use crate::generator::Strain;
+use crate::generator::StrainMeter;
 use crate::measures::{RelayEpoch, RelayHistory, quantile, ratio};
 use crate::outages::{Healing, Outages};
 use crate::population::Member;
@@ -85,7 +85,9 @@ impl Judge {
         }
     }
 
-    pub fn findings(&self, mut strain: Strain) -> Findings {
+    pub fn findings(&self, strain: &StrainMeter) -> Findings {
+        let ends = Vec::from_iter(self.epochs.iter().map(|epoch| epoch.summary.end_ms));
+        let mut strain = strain.read(&ends);
         let counters = &self.world.counters;
         let late = ratio(counters.late_wakings.get() as f64, counters.wakings.get() as f64);
         strain.late_share = strain.late_share.max(late.unwrap_or(0.0));

@@ -83,7 +83,7 @@ pub async fn orchestrate(
         world.counters.attack_events.lock().extend(attack_events);
     }
     let last_reading = rig.meter.read().await;
-    let mut own = judge.findings(strain.read());
+    let mut own = judge.findings(&strain);
     report.measures.set("cosigning_witnesses", rig.cosigning_witnesses().await);
     report.measures.set("footprint_growth", judge.footprint_growth());
     report.measures.set("node_rejoin_epochs", faults.longest_rejoin(&world.setup, world.now()));
