@@ -11,6 +11,7 @@ pub mod coordinator;
 mod cores;
 pub mod crowd;
 mod disk;
+pub mod ending;
 pub mod flood;
 pub mod full;
 mod generator;

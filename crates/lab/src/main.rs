@@ -10,6 +10,7 @@ use clap::Parser;
 use tollgate_lab::attack::Censor;
 use tollgate_lab::coordinator::Hosts;
 use tollgate_lab::crowd::Crowd;
+use tollgate_lab::ending::Ending;
 use tollgate_lab::flood::Flood;
 use tollgate_lab::pace::Pace;
 use tollgate_lab::rejoin::Rejoin;
@@ -37,6 +38,8 @@ enum Command {
     Flood(Flood),
     /// Offers the validators more than they can carry for a while, and times their recovery.
     Surge(Surge),
+    /// Runs an epoch's last seconds with a whole committee and real claimers, in slow motion.
+    Ending(Ending),
     /// Runs many idle relays against the validators, each with its own address and connections.
     Swarm(Swarm),
     /// Brings a crowd of newcomers to the mint, and times their first bytes.
@@ -99,6 +102,7 @@ fn main() -> ExitCode {
         Command::Run(run) => run.act(),
         Command::Flood(flood) => flood.run(),
         Command::Surge(surge) => surge.run(),
+        Command::Ending(ending) => ending.run(),
         Command::Swarm(swarm) => swarm.run(),
         Command::SwarmRelays { batch } => Batch::run(&batch).map(|()| ExitCode::SUCCESS),
         Command::Crowd(crowd) => crowd.run(),

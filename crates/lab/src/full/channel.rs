@@ -8,9 +8,9 @@ use tollgate_session::relay::ChannelCredit;
 use tollgate_wallet::ChannelSize;
 
 use super::identity::Identity;
-use super::receipt::PackedKey;
 use super::wallets::SharedWallet;
 use super::world::World;
+use crate::generator::PackedKey;
 
 pub struct Channel {
     key: PackedKey,

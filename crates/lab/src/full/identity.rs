@@ -19,7 +19,7 @@ pub struct Identity {
 }
 
 pub struct ReceiptState {
-    /// Its receipts are [not signed yet](super::receipt).
+    /// Its receipts are [not signed yet](crate::generator::PackedKey).
     pub book: PendingClaims,
     /// Signed by honest users, and not refused.
     pub honest_bytes: u64,

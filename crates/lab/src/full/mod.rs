@@ -27,7 +27,6 @@ mod mail;
 mod member_faults;
 mod orchestrator;
 mod prober;
-mod receipt;
 mod record;
 mod relay;
 mod setup;

@@ -21,12 +21,12 @@ use tollgate_uplink::Uplink;
 use tollgate_wallet::{ChannelSize, Lane, Usage, Wallet};
 
 use super::mail::Message;
-use super::receipt::PackedKey;
 use super::setup::rate;
 use super::team::ModelTeam;
 use super::wallets;
 use super::world::World;
 use crate::attack::{Bias, PeerKind};
+use crate::generator::PackedKey;
 use crate::generator::open_channel;
 use crate::population::Member;
 use crate::rig::retry;

@@ -3,7 +3,7 @@
 //! Each has its own [`Uplink`], and so its own favourite validator and its own failover, as a real
 //! node does. Only the sockets are shared: forty thousand nodes use a few hundred.
 
-use std::net::Ipv4Addr;
+use std::net::{IpAddr, Ipv4Addr};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,7 +14,9 @@ use tollgate_protocol::rpc::RpcError;
 use tollgate_protocol::{Challenge, Endpoint, Network, ProofOfWork, Refusal, ValidatorId};
 use tollgate_uplink::{Backoff, CallError, Direct, Route, Uplink};
 
+use super::own_connections::Dialler;
 use super::{Rig, wait_out};
+use crate::generator::RelayConnections;
 
 /// Connections to every validator.
 #[derive(Clone)]
@@ -25,13 +27,15 @@ pub struct Connections {
     routes: Arc<[Vec<Arc<dyn Route>>]>,
     /// Whether distant nodes do their proofs of work, and do not just [wait them out](wait_out).
     does_work: bool,
+    is_local: bool,
+    dialler: Arc<Dialler>,
 }
 
 /// The round trip from a node to the validator at some place just now, or `None` if they are cut off.
 pub type RoundTrip = Arc<dyn Fn(usize) -> Option<Duration> + Send + Sync>;
 
 impl Connections {
-    const COUNT: u8 = 200;
+    const COUNT: usize = 200;
 
     /// With all that passes over them on record.
     pub fn to(rig: &Rig, recorder: &Recorder) -> Self {
@@ -48,20 +52,27 @@ impl Connections {
         Self::wrapped(rig, |route| route)
     }
 
-    /// On loopback each connection has an address of its own, since validators are fair among addresses.
     fn wrapped(rig: &Rig, wrap: impl Fn(Arc<dyn Route>) -> Arc<dyn Route>) -> Self {
         let line = |line| {
-            let source = rig.local.then_some(Ipv4Addr::new(127, 0, 1, line).into());
+            let source = Self::source(rig.local, line);
             let route =
                 |endpoint: &Endpoint| Arc::new(Direct::new(rig.network.id(), endpoint, source));
             rig.endpoints.iter().map(|endpoint| wrap(route(endpoint))).collect()
         };
+        let endpoints: Arc<[_]> = rig.endpoints.as_slice().into();
         Self {
             network: rig.network.clone(),
-            endpoints: rig.endpoints.as_slice().into(),
+            dialler: Dialler::new(rig.network.id(), endpoints.clone()),
+            endpoints,
             does_work: false,
-            routes: (1..=Self::COUNT).map(line).collect(),
+            is_local: rig.local,
+            routes: (0..Self::COUNT).map(line).collect(),
         }
+    }
+
+    /// On loopback each connection has an address of its own, since validators are fair among addresses.
+    fn source(is_local: bool, node: usize) -> Option<IpAddr> {
+        is_local.then_some(Ipv4Addr::new(127, 0, 1, 1 + (node % Self::COUNT) as u8).into())
     }
 
     /// The uplink of a node that is next door to the validators.
@@ -74,7 +85,28 @@ impl Connections {
         delayed(self.routes[node % self.routes.len()].iter().cloned(), reach, self.does_work)
     }
 
-    /// The uplink of such a node over connections of its own, which are not recorded.
+    /// The same for a relay.
+    pub fn relay_routes(
+        &self,
+        node: usize,
+        reach: &RoundTrip,
+        connections: RelayConnections,
+    ) -> Vec<Arc<dyn Route>> {
+        let routes = self.routes(node, reach);
+        match connections {
+            RelayConnections::Shared => routes,
+            RelayConnections::Own => {
+                self.dialler.fit(routes, Self::source(self.is_local, node), reach)
+            }
+        }
+    }
+
+    /// How many handshakes those relays have made.
+    pub fn handshakes(&self) -> u64 {
+        self.dialler.handshakes()
+    }
+
+    /// The uplink of a distant node over connections of its own, which are not recorded.
     pub fn own_uplink(&self, reach: &RoundTrip) -> Uplink {
         distant_uplink(&self.network, &self.endpoints, reach)
     }

@@ -104,7 +104,12 @@ impl Reading {
 
     /// That of the average validator.
     pub fn mean_cpu_s_since(&self, earlier: &Self) -> f64 {
-        self.cpu_s_of_each(earlier).sum::<f64>() / self.validators.len() as f64
+        self.all_cpu_s_since(earlier) / self.validators.len() as f64
+    }
+
+    /// That of all validators together.
+    pub fn all_cpu_s_since(&self, earlier: &Self) -> f64 {
+        self.cpu_s_of_each(earlier).sum()
     }
 
     /// How much a counter has risen since then, on all validators together. A restart loses what one had counted.

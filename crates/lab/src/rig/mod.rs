@@ -8,6 +8,7 @@ mod connections;
 mod liar;
 mod meter;
 mod node;
+mod own_connections;
 mod tap;
 mod wan;
 mod work;
@@ -43,7 +44,7 @@ pub use self::work::wait_out;
 use crate::api::{self, Status};
 use crate::attack::AttackEvent;
 use crate::disk::{self, Disk};
-use crate::libc_shim::{self, Condition};
+use crate::libc_shim::{self, Condition, SlowMotion};
 use crate::traffic::{Source, Trace};
 use crate::usage::Usage;
 use crate::witnesses::WitnessKeys;
@@ -151,6 +152,7 @@ impl Rig {
     const TRACED_EPOCH: &str = "traced-epoch.json";
     const TRACE: &str = "trace.csv";
     const MACHINES: &str = "machines.json";
+    const SLOW_MOTION: &str = "slow-motion";
 
     /// Founds a network in the folder `rig` under `out`, replacing any that was there.
     pub fn found(
@@ -255,6 +257,11 @@ impl Rig {
     /// Gives validators that are started from now on less than the whole host.
     pub fn confine(&self, machines: Machines) -> std::io::Result<()> {
         fs::write(self.folder.join(Self::MACHINES), json(&machines))
+    }
+
+    /// A clock that this process follows from now on, as do validators that are started later.
+    pub(crate) fn slow_motion(&self) -> std::io::Result<&'static SlowMotion> {
+        SlowMotion::join(&self.folder.join(Self::SLOW_MOTION))
     }
 
     /// Has validators that are started from now on record the work that comes to them in an epoch.

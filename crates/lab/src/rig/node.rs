@@ -16,7 +16,7 @@ use super::wan::Wan;
 use super::{Lies, Paths, Rig};
 use crate::cores::Cores;
 use crate::disk::Disk;
-use crate::libc_shim::{self, Condition};
+use crate::libc_shim::{self, Condition, SlowMotion};
 use crate::timeline::follow_stages;
 use crate::usage::Usage;
 
@@ -51,6 +51,9 @@ impl Machines {
 /// paths and its condition from its input, a line of JSON each, and ends with that input.
 pub fn serve(folder: &Path, place: usize, attended: bool) -> anyhow::Result<()> {
     tollgate_platform::process::stop_on_panic();
+    if folder.join(Rig::SLOW_MOTION).exists() {
+        SlowMotion::join(&folder.join(Rig::SLOW_MOTION))?;
+    }
     let (network, endpoints) = tollgate_config::load_network(&folder.join(Rig::NETWORK))?;
     let endpoint = endpoints.get(place).context("there is no such validator")?;
     let listen = |address: &str| -> anyhow::Result<SocketAddr> {

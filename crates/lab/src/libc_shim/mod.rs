@@ -3,8 +3,11 @@
 //! This program defines `clock_gettime`, `fsync` and `fdatasync` itself, so every library linked into
 //! it, however deep, gets them in place of the C library's. The nodes need no switch, and cannot tell.
 //! A process has one set of [`MachineFaults`]; a thread that acts out a user adopts that user's own.
+//! It also defines the calls that wait, so that a whole rig can run in [`SlowMotion`].
 
-#![allow(unsafe_code, reason = "it stands in for three functions of the C library")]
+#![allow(unsafe_code, reason = "it stands in for functions of the C library")]
+
+mod slow_motion;
 
 use std::cell::Cell;
 use std::sync::OnceLock;
@@ -15,6 +18,8 @@ use std::time::Duration;
 use nix::libc::{self, c_int, clockid_t, timespec};
 use serde::{Deserialize, Serialize};
 use tollgate_protocol::Timestamp;
+
+pub use self::slow_motion::SlowMotion;
 
 const NANOS: i64 = 1_000_000_000;
 
@@ -91,6 +96,7 @@ pub fn true_time_ns() -> i64 {
     let mut time = timespec { tv_sec: 0, tv_nsec: 0 };
     // SAFETY: `time` outlives the call.
     unsafe { real_clock()(libc::CLOCK_REALTIME, &raw mut time) };
+    slow_motion::adjust(libc::CLOCK_REALTIME, &mut time);
     time.tv_sec * NANOS + time.tv_nsec + host_behind_ns()
 }
 
@@ -109,9 +115,13 @@ fn real_clock() -> Clock {
 unsafe extern "C" fn clock_gettime(clock: clockid_t, time: *mut timespec) -> c_int {
     // SAFETY: the caller has promised what the real function asks.
     let failed = unsafe { real_clock()(clock, time) };
-    if failed == 0 && matches!(clock, libc::CLOCK_REALTIME | libc::CLOCK_REALTIME_COARSE) {
-        // SAFETY: the real function has just written there.
-        let time = unsafe { &mut *time };
+    if failed != 0 {
+        return failed;
+    }
+    // SAFETY: the real function has just written there.
+    let time = unsafe { &mut *time };
+    slow_motion::adjust(clock, time);
+    if matches!(clock, libc::CLOCK_REALTIME | libc::CLOCK_REALTIME_COARSE) {
         let nanos = time.tv_nsec
             + host_behind_ns()
             + ADOPTED.get().clock_ahead_ns.load(Relaxed)
@@ -119,7 +129,7 @@ unsafe extern "C" fn clock_gettime(clock: clockid_t, time: *mut timespec) -> c_i
         time.tv_sec = (time.tv_sec + nanos.div_euclid(NANOS)).max(0);
         time.tv_nsec = nanos.rem_euclid(NANOS);
     }
-    failed
+    0
 }
 
 #[unsafe(no_mangle)]
@@ -134,8 +144,12 @@ extern "C" fn fdatasync(file: c_int) -> c_int {
 
 fn sync(call: libc::c_long, file: c_int) -> c_int {
     std::thread::sleep(Duration::from_micros(ADOPTED.get().sync_us.load(Relaxed)));
+    // One disk cannot stand for a whole committee's.
+    if slow_motion::is_on() {
+        return 0;
+    }
     // SAFETY: both calls take one integer.
-    unsafe { libc::syscall(call, file) as c_int }
+    unsafe { slow_motion::kernel(call, [file.into(), 0, 0, 0, 0, 0]) as c_int }
 }
 
 #[cfg(test)]

@@ -21,12 +21,12 @@ impl PackedKey {
         SecretKey::deserialize(&mut self.0.as_slice()).expect("it was packed from a key")
     }
 
-    /// A receipt for [`sign`].
+    /// A receipt for [`sign_receipt`].
     pub fn unsigned_receipt(&self, channel: ChannelId, total: ByteCount) -> Receipt {
         Receipt { channel, total, signature: Signature(self.0) }
     }
 }
 
-pub fn sign(network: NetworkId, unsigned: &Receipt) -> Receipt {
+pub fn sign_receipt(network: NetworkId, unsigned: &Receipt) -> Receipt {
     *Receipt::sign(network, &PackedKey(unsigned.signature.0).unpack(), unsigned.total)
 }

@@ -1,0 +1,42 @@
+//! Two loads that real members bring, and that modelled ones may leave out. `journal/real-load.md` has their counts.
+
+use rand::RngExt;
+use rand_distr::Exp1;
+
+use crate::rng_seed::Prng;
+
+/// What a modelled user signs a receipt for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Receipts {
+    /// Each megabyte.
+    Megabyte,
+    /// Each transfer, however small, as the real client does.
+    Object,
+}
+
+/// How modelled relays reach the validators.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum RelayConnections {
+    /// Over a few connections that are always open.
+    Shared,
+    /// With a handshake whenever a real relay would make one.
+    Own,
+}
+
+impl Receipts {
+    /// The mean bytes from one to the next, for a user whose transfers have this mean size.
+    pub(crate) fn bytes(self, object_bytes: f64) -> f64 {
+        match self {
+            Self::Megabyte => 1e6,
+            Self::Object => object_bytes,
+        }
+    }
+
+    /// Draws the time until the next, as a multiple of its mean. Transfers come at random, as in the live form.
+    pub(crate) fn spread(self, prng: &mut Prng) -> f64 {
+        match self {
+            Self::Megabyte => prng.random_range(0.5..1.5),
+            Self::Object => prng.sample(Exp1),
+        }
+    }
+}
