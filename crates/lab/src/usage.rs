@@ -1,6 +1,9 @@
 //! What a process costs, by the kernel's count.
 
 use serde::{Deserialize, Serialize};
+use tollgate_protocol::Timestamp;
+
+use crate::libc_shim::true_time;
 
 /// Reports give memory in these.
 pub const GIB: f64 = (1u64 << 30) as f64;
@@ -8,6 +11,8 @@ pub const GIB: f64 = (1u64 << 30) as f64;
 /// What a process is using.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Usage {
+    /// When it was read, which on a busy host may be long after it was asked for.
+    pub at: Timestamp,
     /// Resident memory.
     pub bytes: u64,
     /// The most that there has been.
@@ -39,7 +44,8 @@ impl Usage {
         let io = read("io").unwrap_or_default();
         let written = io.lines().find_map(|line| line.strip_prefix("write_bytes: ")?.parse().ok());
         let written_bytes = written.unwrap_or_default();
-        Some(Self { bytes: bytes("VmRSS:")?, peak_bytes: bytes("VmHWM:")?, cpu_s, written_bytes })
+        let peak_bytes = bytes("VmHWM:")?;
+        Some(Self { at: true_time(), bytes: bytes("VmRSS:")?, peak_bytes, cpu_s, written_bytes })
     }
 }
 

@@ -172,16 +172,19 @@ impl Reading {
     }
 
     fn add(&mut self, at: Instant, usage: Vec<Option<Usage>>, metrics: Vec<Option<Metrics>>) {
-        let span = at - std::mem::replace(&mut self.at, at);
+        self.at = at;
         for (validator, usage) in self.validators.iter_mut().zip(usage) {
             let Some(usage) = usage else { continue };
-            let before_s = validator.usage.replace(usage).map_or(0.0, |before| before.cpu_s);
+            let before = validator.usage.replace(usage);
+            let before_s = before.map_or(0.0, |before| before.cpu_s);
             let is_new = usage.cpu_s < before_s;
             let used_s = if is_new { usage.cpu_s } else { usage.cpu_s - before_s };
             validator.cpu_s += used_s;
             validator.has_restarted |= is_new;
             validator.peak_bytes = validator.peak_bytes.max(usage.peak_bytes);
-            if before_s > 0.0 && span >= Meter::PERIOD {
+            // A validator may have missed readings, so the span is its own.
+            let span = Duration::from_millis(before.map_or(0, |it| usage.at.ms_since(it.at)));
+            if span >= Meter::PERIOD / 2 {
                 self.peak_cores = self.peak_cores.max(used_s / span.as_secs_f64());
             }
         }
@@ -198,15 +201,33 @@ impl Reading {
 mod tests {
     use super::*;
 
-    #[test]
-    fn a_restart_loses_no_cpu_time_and_its_replayed_receipts_are_not_counted_as_logged_twice() {
-        let start = Reading {
+    fn unread(validators: usize) -> Reading {
+        Reading {
             at: Instant::now(),
-            validators: vec![Validator::default(); 2],
+            validators: vec![Validator::default(); validators],
             peak_cores: 0.0,
             longest_settling: Duration::ZERO,
-        };
-        let used = |cpu_s| Some(Usage { bytes: 0, peak_bytes: 0, cpu_s, written_bytes: 0 });
+        }
+    }
+
+    fn used_by(second: u64, cpu_s: f64) -> Option<Usage> {
+        let at = Timestamp(1_000 * second);
+        Some(Usage { at, bytes: 0, peak_bytes: 0, cpu_s, written_bytes: 0 })
+    }
+
+    #[test]
+    fn what_a_validator_used_while_it_missed_readings_is_no_peak() {
+        let mut reading = unread(1);
+        for usage in [used_by(10, 1.0), None, None, used_by(42, 225.0)] {
+            reading.add(reading.at + Meter::PERIOD, vec![usage], vec![None]);
+        }
+        assert_eq!(reading.peak_cores(), 7.0);
+    }
+
+    #[test]
+    fn a_restart_loses_no_cpu_time_and_its_replayed_receipts_are_not_counted_as_logged_twice() {
+        let start = unread(2);
+        let used = |cpu_s| used_by(0, cpu_s);
         let ran =
             |count| Some(Metrics::parse(&format!("tollgate_validator_receipts_total {count}")));
         let mut reading = start.clone();
