@@ -1,6 +1,7 @@
 //! From the settled epochs and the members' counts to one host's findings.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -244,7 +245,8 @@ impl Judge {
             let history = seen.entry(identity.index).or_default();
             history.honest_saved_bytes += identity.honest_saved_bytes();
             for (epoch, settled) in self.epochs.iter().enumerate() {
-                let connected = self.is_up(identity.index, epoch as f64 + 0.5);
+                let end = self.span(epoch).end;
+                let connected = self.is_up(identity.index, end - 0.5..end.max(settled.at) + 0.5);
                 let covered = identity.covered_at(Epoch(epoch as u64));
                 let until = covered.map(|at| at.unwrap_or_else(|| world.recorder.now()));
                 let record = &mut history.epochs[epoch];
@@ -262,8 +264,9 @@ impl Judge {
     /// What was really so for a relay in an epoch.
     fn truth(&self, index: usize, epoch: usize) -> RelayEpoch {
         let relay = &self.world.relays[index];
-        let link_bps = relay.link_bps(&self.world, epoch as f64 + 0.5);
-        let up = self.is_up(index, epoch as f64);
+        let span = self.span(epoch);
+        let link_bps = relay.link_bps(&self.world, span.start.midpoint(span.end));
+        let up = self.is_up(index, span);
         let probed_bytes = relay.state.lock().probed_bytes.get(epoch).copied().unwrap_or(0);
         let before =
             epoch.checked_sub(1).map_or((0, 0), |previous| self.delivered[previous][index]);
@@ -281,15 +284,25 @@ impl Judge {
         }
     }
 
-    /// Whether a relay runs, and can reach some validator, for an epoch's length from this time.
-    fn is_up(&self, index: usize, from: f64) -> bool {
+    /// When one of the ledger's epochs ran, in the scenario's time. A halt makes it longer, and all later ones late.
+    fn span(&self, epoch: usize) -> Range<f64> {
+        let EpochSummary { start_ms, end_ms, .. } = self.epochs[epoch].summary;
+        let first = self.world.member_faults.first;
+        let at =
+            |time: Timestamp| time.ms_since(first) as f64 / self.world.setup.params.epoch_ms as f64;
+        at(start_ms)..at(end_ms)
+    }
+
+    /// Whether a relay runs, and can reach some validator, throughout this time.
+    fn is_up(&self, index: usize, span: Range<f64>) -> bool {
         let world = &*self.world;
         let reaches = |at| {
             let mut validators = (0..world.setup.all.validators.len()).map(Member::Validator);
             validators
                 .any(|validator| world.member_faults.carries(Member::Relay(index), validator, at))
         };
-        let mut samples = (0..=20).map(|step| from + f64::from(step) / 20.0);
+        let mut samples =
+            (0..=20).map(|step| span.start + (span.end - span.start) * f64::from(step) / 20.0);
         samples.all(|at| world.relays[index].is_running_at(world, at) && reaches(at))
     }
 }
