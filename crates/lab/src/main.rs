@@ -88,6 +88,8 @@ struct Run {
     #[command(flatten)]
     live: live::Options,
     #[command(flatten)]
+    realism: full::Realism,
+    #[command(flatten)]
     hosts: Hosts,
     #[command(flatten)]
     placement: Placement,
@@ -135,6 +137,9 @@ impl Run {
         let scenario = Scenario::parse(&text, self.form, &self.changes).with_context(unreadable)?;
         match self.form {
             Form::Live if self.trace.is_some() => bail!("only the full form records a trace"),
+            Form::Live if self.realism != full::Realism::default() => {
+                bail!("only the full form takes --receipts and --connections")
+            }
             Form::Live => live::run(text, self.changes, &self.live, &self.hosts, &self.out),
             Form::Full => {
                 let options = full::Options {
@@ -144,6 +149,7 @@ impl Run {
                     hosts: &self.hosts,
                     placement: &self.placement,
                     traced_epoch: self.trace.map(Epoch),
+                    realism: self.realism,
                 };
                 full::run(&scenario, &options, &self.out)
             }

@@ -181,8 +181,9 @@ impl Ending {
         watch.report_work("", &first, &last, report);
         watch.report_payouts(healed, report);
         report.measures.set("opening_p99_s", quantile(&users.waits_s(), 0.99));
-        let ended = watch.relays.iter().find_map(|relay| relay.paid.get()).map(|paid| paid.end);
-        Strain::report(&[strain.read(&[ended.unwrap_or(end)])], report);
+        // A halt postpones the end to shortly before the payout.
+        let ended = if healed.is_some() { Timestamp(last.at.0 - 3_000) } else { end };
+        Strain::report(&[strain.read(&[ended])], report);
         Ok(())
     }
 

@@ -84,7 +84,7 @@ pub fn arrivals(
                 total += more;
                 all.push(Arrival { ms: ms.floor() as i64, channel, total, more });
             }
-            ms += 1e3 * gap_s * receipts.spread(prng);
+            ms += 1e3 * gap_s * receipts.spread(false, prng);
         }
     }
     all.sort_unstable_by_key(|arrival| (arrival.ms, arrival.total));

@@ -20,6 +20,8 @@ pub struct Findings {
     pub catch_up_epochs: Option<f64>,
     pub attack_events: Vec<AttackEvent>,
     pub strain: Strain,
+    /// Those that stand for its relays' own connections.
+    pub handshakes: u64,
     pub violations: Vec<String>,
 }
 
@@ -51,6 +53,7 @@ pub fn report(
     let Setup { scenario, all, .. } = setup;
     let counts: Vec<_> = hosts.iter().map(|host| host.counts).collect();
     report_load(setup, &counts, validators, &mut report.measures);
+    report.measures.set("handshakes", hosts.iter().map(|host| host.handshakes).sum::<u64>() as f64);
     Strain::report(&Vec::from_iter(hosts.iter().map(|host| host.strain)), report);
     let mut seen = vec![RelayHistory::default(); all.relays.len()];
     let mut first_byte_s = Vec::new();

@@ -99,6 +99,7 @@ impl Judge {
             catch_up_epochs: self.catch_up_epochs(),
             attack_events: counters.attack_events.lock().clone(),
             strain,
+            handshakes: self.world.connections.handshakes(),
             violations: Vec::new(),
         }
     }

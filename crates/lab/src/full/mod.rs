@@ -47,13 +47,27 @@ use self::goodput::Goodput;
 use self::setup::Setup;
 use self::user::Users;
 use crate::coordinator::Hosts;
-use crate::generator::Cluster;
+use crate::generator::{Cluster, Receipts, RelayConnections};
 use crate::measures::{self, Histories};
 use crate::population::{Member, Population};
 use crate::report::Report;
 use crate::rig::{Placement, Rig};
 use crate::scenario::Scenario;
 use crate::timeline::follow_machine;
+
+/// How closely modelled members follow real ones.
+// Both are off by default, since they take more hosts and every older result is without them. Turn them on for
+// the load that real members bring; journal/real-load.md has its counts.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::Args)]
+#[command(next_help_heading = "The full form's load")]
+pub struct Realism {
+    /// What users sign a receipt for.
+    #[arg(long, value_enum, default_value_t)]
+    receipts: Receipts,
+    /// Whether relays make the handshakes that connections of their own would take.
+    #[arg(long, value_enum, default_value_t)]
+    connections: RelayConnections,
+}
 
 /// How to act a scenario out.
 pub struct Options<'a> {
@@ -69,19 +83,21 @@ pub struct Options<'a> {
     pub placement: &'a Placement,
     /// The epoch of which to write a trace.
     pub traced_epoch: Option<Epoch>,
+    /// What load its members bring.
+    pub realism: Realism,
 }
 
 /// Acts out this host's share of a scenario. The first host writes the report.
 pub fn run(scenario: &Scenario, options: &Options, out: &Path) -> anyhow::Result<ExitCode> {
-    let &Options { tuning, control, hosts, placement, traced_epoch, .. } = options;
+    let &Options { tuning, control, hosts, placement, traced_epoch, realism, .. } = options;
     let mut rules =
         toml::Table::try_from(Params::for_epoch_ms((scenario.size.epoch_s * 1e3) as u64))?;
     for change in tuning {
         let change = change.strip_prefix("params.").context("the full form tunes only params")?;
         crate::scenario::apply(&mut rules, change)?;
     }
-    let params = &rules.try_into()?;
-    let job = format!("{} {tuning:?} {control}", options.job);
+    let params: &Params = &rules.try_into()?;
+    let job = format!("{} {tuning:?} {control} {realism:?}", options.job);
     let cluster = Cluster::join(hosts, placement, scenario.size.settlement_nodes, &job)?;
     let mut report = Report { not_run: scenario.not_run.clone(), ..Report::default() };
     let [moved, moved_calmly, moved_truthfully] =
@@ -92,7 +108,8 @@ pub fn run(scenario: &Scenario, options: &Options, out: &Path) -> anyhow::Result
             return Ok(None);
         }
         let out = out.join(format!("control-{name}"));
-        let seen = act(&world, moved, params, &cluster.beside(beside), None, &out, &mut report)?;
+        let setup = Setup::new(world, params.clone(), realism, cluster.beside(beside))?;
+        let seen = act(setup, moved, None, &out, &mut report)?;
         anyhow::Ok(seen.map(|seen| (seen, report)))
     };
     let calm = || {
@@ -108,7 +125,10 @@ pub fn run(scenario: &Scenario, options: &Options, out: &Path) -> anyhow::Result
             &moved_truthfully,
         )
     };
-    let mut stormy = || act(scenario, &moved, params, &cluster, traced_epoch, out, &mut report);
+    let mut stormy = || {
+        let setup = Setup::new(scenario.clone(), params.clone(), realism, cluster.clone())?;
+        act(setup, &moved, traced_epoch, out, &mut report)
+    };
     // Validators that were placed by hand cannot tell when one run is over, so they serve all at once.
     let (seen, calm, truthful) = if cluster.includes_validators() {
         (stormy()?, calm()?, truthful()?)
@@ -149,15 +169,13 @@ pub fn run(scenario: &Scenario, options: &Options, out: &Path) -> anyhow::Result
 
 /// One run. Only the first host sees what came of it.
 fn act(
-    scenario: &Scenario,
+    setup: Setup,
     goodput: &Arc<Goodput>,
-    params: &Params,
-    cluster: &Cluster,
     traced_epoch: Option<Epoch>,
     out: &Path,
     report: &mut Report,
 ) -> anyhow::Result<Option<Histories>> {
-    let setup = Setup::new(scenario.clone(), params.clone(), cluster.clone())?;
+    let Setup { scenario, cluster, .. } = &setup;
     let mut users = Users { channels: user::founders(&setup), wallets: wallets::deal(&setup) };
     let fill = |preload: &mut _| {
         setup.fill(preload);

@@ -11,6 +11,7 @@ use super::identity::Identity;
 use super::setup::rate;
 use super::world::{ModelRelay, RelayState, World};
 use crate::attack::{self, AttackEvent, Strategy};
+use crate::generator::RelayConnections;
 use crate::population::Member;
 
 impl ModelRelay {
@@ -127,7 +128,8 @@ pub async fn announce(world: Arc<World>, index: usize) {
     loop {
         let identity = me.state.lock().identity.clone();
         if let Some(identity) = identity.filter(|_| me.is_running(&world)) {
-            let uplink = if index < world.kept_connections {
+            let dials_anyway = world.setup.realism.connections == RelayConnections::Own;
+            let uplink = if dials_anyway || index < world.kept_connections {
                 identity.uplink.clone()
             } else {
                 world.connections.own_uplink(&world.reach(member))

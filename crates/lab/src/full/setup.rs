@@ -11,6 +11,7 @@ use tollgate_protocol::{
     ProberId, Rate, RelayId, SecretKey,
 };
 
+use super::Realism;
 use crate::attack::Bias;
 use crate::attack::{self, RelayView, Strategy};
 use crate::generator::Cluster;
@@ -22,6 +23,7 @@ pub struct Setup {
     pub scenario: Scenario,
     pub all: Population,
     pub params: Params,
+    pub realism: Realism,
     pub keys: Keys,
     pub cluster: Cluster,
     /// Every key that a relay will have: its place in the population, and how many it had before.
@@ -31,13 +33,19 @@ pub struct Setup {
 }
 
 impl Setup {
-    pub fn new(scenario: Scenario, params: Params, cluster: Cluster) -> anyhow::Result<Self> {
+    pub fn new(
+        scenario: Scenario,
+        params: Params,
+        realism: Realism,
+        cluster: Cluster,
+    ) -> anyhow::Result<Self> {
         let all = Population::of(&scenario);
         let keys = cluster.placement.keys();
         let mut setup = Self {
             scenario,
             all,
             params,
+            realism,
             keys,
             cluster,
             relay_keys: HashMap::new(),

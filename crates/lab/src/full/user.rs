@@ -1,6 +1,6 @@
 //! A user: sessions of traffic through a relay or two, paid for as it goes.
 //!
-//! It pays once for each megabyte, at least once an epoch, and as a session ends. It takes a relay
+//! It pays for each megabyte or each transfer, at least once an epoch, and as a session ends. It takes a relay
 //! as clients do, by score, and leaves one that is gone, full or sends junk. Where not all
 //! relays are exits, each of its paths has two places: for a first hop, and for an exit if that is none.
 
@@ -42,7 +42,6 @@ pub struct GenesisChannel {
     terms: ChannelTerms,
 }
 
-const RECEIPT_BYTES: f64 = 1e6;
 /// What a client has taken by the time that its own TLS shows it to be junk: one record.
 const JUNK_BYTES: ByteCount = ByteCount(16 << 10);
 /// The longest that the real payer leaves bytes unsigned.
@@ -187,7 +186,10 @@ impl User<'_> {
         self.book_all(1.0);
         let epoch_bytes = self.demand_bps() * self.paths() as f64 * scenario.size.epoch_s / 8.0;
         let mut last = world.now();
-        let mut spread = 0.0..1.0;
+        let receipts = world.setup.realism.receipts;
+        let class = &scenario.traffic.classes[world.setup.all.users[self.index].class];
+        let receipt_bytes = receipts.bytes(class.object_kb * 1e3);
+        let mut is_first = true;
         while last < ends {
             for place in 0..self.channels.len() {
                 if !self.needs(place)
@@ -202,9 +204,8 @@ impl User<'_> {
             }
             let devices = 1.0 + f64::from(world.member_faults.is_cloned(member, last));
             let load = scenario.traffic.load_at(last) * devices;
-            let gap = (RECEIPT_BYTES / (epoch_bytes * load)).min(1.0);
-            // The first gap is of any length, so that those who start together do not stay in step.
-            let gap = gap * self.prng.random_range(std::mem::replace(&mut spread, 0.5..1.5));
+            let gap = (receipt_bytes / (epoch_bytes * load)).min(1.0);
+            let gap = gap * receipts.spread(std::mem::take(&mut is_first), &mut self.prng);
             let from = world.now();
             last = (from + gap).min(ends).max(from);
             world.until(last).await;

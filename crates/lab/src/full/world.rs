@@ -210,7 +210,14 @@ impl World {
     }
 
     fn routes_from(&self, connections: &Connections, member: Member) -> Vec<Arc<dyn Route>> {
-        let routes = connections.routes(self.setup.place_on_host(member), &self.reach(member));
+        let node = self.setup.place_on_host(member);
+        let reach = self.reach(member);
+        let routes = match member {
+            Member::Relay(_) => {
+                connections.relay_routes(node, &reach, self.setup.realism.connections)
+            }
+            _ => connections.routes(node, &reach),
+        };
         DuplicatedRoute::fit(routes, member, &self.member_faults)
     }
 

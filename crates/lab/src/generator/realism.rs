@@ -6,18 +6,20 @@ use rand_distr::Exp1;
 use crate::rng_seed::Prng;
 
 /// What a modelled user signs a receipt for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum)]
 pub enum Receipts {
     /// Each megabyte.
+    #[default]
     Megabyte,
     /// Each transfer, however small, as the real client does.
     Object,
 }
 
 /// How modelled relays reach the validators.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum)]
 pub enum RelayConnections {
     /// Over a few connections that are always open.
+    #[default]
     Shared,
     /// With a handshake whenever a real relay would make one.
     Own,
@@ -33,8 +35,10 @@ impl Receipts {
     }
 
     /// Draws the time until the next, as a multiple of its mean. Transfers come at random, as in the live form.
-    pub(crate) fn spread(self, prng: &mut Prng) -> f64 {
+    pub(crate) fn spread(self, is_first: bool, prng: &mut Prng) -> f64 {
         match self {
+            // The first is of any length, so that those who start together do not stay in step.
+            Self::Megabyte if is_first => prng.random_range(0.0..1.0),
             Self::Megabyte => prng.random_range(0.5..1.5),
             Self::Object => prng.sample(Exp1),
         }
