@@ -1,7 +1,6 @@
 //! Starts this program again, to play one node.
 
 use std::os::unix::process::CommandExt;
-use std::path::Path;
 use std::process::Command;
 
 /// A command for a node that the lab may pause.
@@ -10,12 +9,7 @@ use std::process::Command;
 /// the shell that started the lab exited during the pause, since that orphans the group.
 pub fn node() -> Command {
     // By this name it is still the same program if someone has rebuilt the file meanwhile.
-    node_of(Path::new("/proc/self/exe"))
-}
-
-/// The same, from another build of the lab.
-pub fn node_of(program: &Path) -> Command {
-    let mut command = Command::new(program);
+    let mut command = Command::new("/proc/self/exe");
     command.process_group(0);
     command
 }

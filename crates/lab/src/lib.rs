@@ -29,7 +29,6 @@ pub mod rig;
 pub mod rng_seed;
 pub mod scenario;
 pub mod soak;
-pub mod solo;
 mod stored_ledger;
 pub mod surge;
 pub mod swarm;

@@ -3,7 +3,6 @@
 use std::io::{IsTerminal, Write};
 use std::path::PathBuf;
 use std::process::ExitCode;
-use std::time::Duration;
 
 use anyhow::{Context, bail};
 use clap::Parser;
@@ -17,7 +16,6 @@ use tollgate_lab::rejoin::Rejoin;
 use tollgate_lab::rig::{self, Placement};
 use tollgate_lab::scenario::{Changes, Form, Scenario};
 use tollgate_lab::soak::Soak;
-use tollgate_lab::solo::{self, Solo};
 use tollgate_lab::surge::Surge;
 use tollgate_lab::swarm::{Batch, Swarm};
 use tollgate_lab::{full, live};
@@ -50,8 +48,6 @@ enum Command {
     Soak(Soak),
     /// Feeds a ledger of full size a multiplied trace, on virtual time, and says whether it keeps up.
     Pace(Pace),
-    /// Replays the end of a large network's epoch to one real validator and witness, beside a stand-in for the rest.
-    Solo(Solo),
     /// Measures what a censor learns of the relays in a day, with funded clients or with one prober.
     Censor(Censor),
     /// Writes a live run's reports again, from what it left in its folder.
@@ -65,9 +61,6 @@ enum Command {
     /// Plays one validator of a flood or of the full form.
     #[command(hide = true)]
     RigValidator { folder: PathBuf, place: usize },
-    /// Plays the witness of `solo`.
-    #[command(hide = true)]
-    SoloWitness { network: PathBuf, validator_key: PathBuf, count: usize, rtt_ms: u64 },
 }
 
 #[derive(clap::Args)]
@@ -80,7 +73,7 @@ struct Run {
     /// Where the report, the record and the logs go.
     #[arg(long, value_name = "DIR")]
     out: PathBuf,
-    /// In the full form, write this epoch's work to `trace.csv`, for `pace` and `solo` to multiply.
+    /// In the full form, write this epoch's work to `trace.csv`, for `pace` to multiply.
     #[arg(long, value_name = "EPOCH")]
     trace: Option<u64>,
     #[command(flatten)]
@@ -111,12 +104,6 @@ fn main() -> ExitCode {
         Command::Rejoin(rejoin) => rejoin.run(),
         Command::Soak(soak) => soak.run(),
         Command::Pace(pace) => pace.run(),
-        Command::Solo(solo) => solo.run(),
-        Command::SoloWitness { network, validator_key, count, rtt_ms } => {
-            let round_trip = Duration::from_millis(rtt_ms);
-            solo::serve_witness(&network, &validator_key, count, round_trip)
-                .map(|()| ExitCode::SUCCESS)
-        }
         Command::Censor(censor) => censor.run(),
         Command::RigValidator { folder, place } => {
             rig::serve(&folder, place, true).map(|()| ExitCode::SUCCESS)

@@ -24,12 +24,6 @@ impl WitnessKeys {
         Ok(Some(Vec::from_iter(self.0.iter().map(|(_, key)| key.id())).try_into()?))
     }
 
-    /// The first alone, and the others' keys.
-    pub fn split_first(mut self) -> (Self, Vec<SecretKey>) {
-        let others = self.0.split_off(self.0.len().min(1));
-        (self, others.into_iter().map(|(_, key)| key).collect())
-    }
-
     /// Those at some places.
     pub fn only(mut self, is_kept: impl Fn(usize) -> bool) -> Self {
         self.0.retain(|&(place, _)| is_kept(place));

@@ -124,16 +124,11 @@ fn a_ledger_with_channels_on_disk_counts_each_claim_of_a_multiplied_trace_once()
 }
 
 #[test]
-fn one_validator_beside_a_stand_in_credits_each_claim_of_an_epochs_end_once() {
-    let size = "--multiple 0.005 --seconds 3 --after-s 3 --validators 7 --witnesses 4 --validator-rtt-ms 40";
-    let kept = tempfile::tempdir().unwrap();
-    let command = ["solo", "--keep", kept.path().to_str().unwrap()];
-    let report = lab(&Vec::from_iter(command.into_iter().chain(size.split(' '))));
-    for counted in
-        ["idle_files_gib", "receipts", "paid_share", "payout_wait_max_s", "claim_wait_p99_s"]
-    {
-        assert!(report.measures.get(counted).unwrap() > 0.0, "{counted}");
-    }
+fn a_committee_in_slow_motion_credits_every_relay_what_was_signed_by_an_epochs_end() {
+    // The slow clock leaves a busy machine time to start before the end.
+    let size = "--multiple 0.001 --validators 4 --witnesses 4 --cores 0.5 --lead-s 6 --before-s 4";
+    let report = lab(&Vec::from_iter(["ending"].into_iter().chain(size.split(' '))));
+    assert!(report.measures.get("receipts").unwrap() > 0.0);
 }
 
 #[test]

@@ -305,7 +305,7 @@ fn paths(validators: &[Endpoint], from: usize, is_parted: bool) -> Paths {
         let is_open = !is_parted || from % RTT_MS.len() == to % RTT_MS.len();
         (validator.id, is_open.then(|| round_trip(from, to) / 2))
     };
-    Paths { delays: validators.iter().enumerate().map(path).collect(), ..Paths::default() }
+    Paths { delays: validators.iter().enumerate().map(path).collect(), mbps: None }
 }
 
 fn reach(node: usize) -> RoundTrip {

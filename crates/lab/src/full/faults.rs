@@ -317,11 +317,8 @@ impl Faults {
             };
             let factor = member_faults.throttle(Member::Validator(place), member_faults.now());
             let mbps = (factor != 1.0).then(|| (factor * Population::VALIDATOR_MBPS).max(0.001));
-            let paths = Paths {
-                delays: rig.endpoints.iter().enumerate().map(path).collect(),
-                mbps,
-                ..Paths::default()
-            };
+            let paths =
+                Paths { delays: rig.endpoints.iter().enumerate().map(path).collect(), mbps };
             if paths != machine.paths {
                 rig.shape(place, &paths);
                 machine.paths = paths;

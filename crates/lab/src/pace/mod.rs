@@ -62,7 +62,7 @@ struct Run {
 impl Pace {
     /// Runs it, and writes the report.
     pub fn run(self) -> anyhow::Result<ExitCode> {
-        let traffic = Traffic::new(&self.scale, None)?;
+        let traffic = Traffic::new(&self.scale)?;
         let params = traffic.params();
         let epoch_ms = params.epoch_ms;
         fs::create_dir_all(&self.out)
@@ -75,7 +75,7 @@ impl Pace {
             folder.path(),
             |preload| traffic.fill(preload),
         )?;
-        traffic::age(&mut stored.ledger, Timestamp(0), drop);
+        traffic::age(&mut stored.ledger, Timestamp(0));
         stored.begin_snapshot();
         stored.end_snapshot()?;
         ensure!(

@@ -39,7 +39,6 @@ pub use self::meter::{Meter, Reading};
 use self::node::Update;
 pub use self::node::{Machines, serve};
 pub use self::wan::Paths;
-pub(crate) use self::wan::Wan;
 pub use self::work::wait_out;
 use crate::api::{self, Status};
 use crate::attack::AttackEvent;
@@ -94,8 +93,6 @@ pub struct Rig {
     pub local: bool,
     /// Reads what they use.
     pub meter: Meter,
-    /// Another build of the lab, to run the validators instead of this one.
-    pub program: Option<PathBuf>,
     /// The one that runs here, if not all do.
     served: Option<usize>,
     folder: PathBuf,
@@ -204,7 +201,7 @@ impl Rig {
     }
 
     /// Takes up the network that has been founded in this folder. No validator is running yet.
-    pub(crate) fn open(folder: PathBuf, placement: &Placement) -> anyhow::Result<Self> {
+    fn open(folder: PathBuf, placement: &Placement) -> anyhow::Result<Self> {
         let Contents { genesis, endpoints, eras, .. } =
             tollgate_config::load(&folder.join(Self::NETWORK))?;
         let network = Network::with_eras(genesis, &eras)?;
@@ -216,7 +213,6 @@ impl Rig {
             disks: disks.collect::<Result<_, _>>()?,
             conditions: vec![Condition::default(); endpoints.len()],
             processes: endpoints.iter().map(|_| None).collect(),
-            program: None,
             network,
             endpoints,
             local,
@@ -334,16 +330,6 @@ impl Rig {
         self.folder.join(Self::GENESIS)
     }
 
-    /// What the key ceremony has left.
-    pub(crate) fn founding(&self) -> anyhow::Result<Founding> {
-        Ok(Founding::from_bytes(&fs::read(self.folder.join(Self::FOUNDING))?)?)
-    }
-
-    /// The file of a validator's key.
-    pub(crate) fn key_file(&self, place: usize) -> PathBuf {
-        node::identity(&self.folder, place)
-    }
-
     /// A validator's data folder.
     pub fn data(&self, place: usize) -> PathBuf {
         Disk::data_under(&node::home(&self.folder, place))
@@ -353,8 +339,7 @@ impl Rig {
     pub fn start(&mut self, place: usize, paths: &Paths) -> anyhow::Result<()> {
         if self.is_here(place) && !self.is_running(place) {
             let log = File::options().create(true).append(true).open(self.log(place))?;
-            let mut command =
-                self.program.as_deref().map_or_else(crate::child::node, crate::child::node_of);
+            let mut command = crate::child::node();
             command.arg("rig-validator").arg(&self.folder).arg(place.to_string());
             let process = command.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(log).spawn();
             let process = process.context("cannot start a validator")?;

@@ -20,20 +20,18 @@ pub struct Paths {
     pub delays: BTreeMap<ValidatorId, Option<Duration>>,
     /// The speed of its link, if that has a limit.
     pub mbps: Option<f64>,
-    /// Whether it asks for their part of every signature at once, since they have no ledger to tell them what to sign.
-    pub asks_at_once: bool,
 }
 
 impl Paths {
     /// The same round trip to every validator.
     pub fn uniform(validators: &[Endpoint], round_trip: Duration, mbps: Option<f64>) -> Self {
         let delays = validators.iter().map(|validator| (validator.id, Some(round_trip / 2)));
-        Self { delays: delays.collect(), mbps, asks_at_once: false }
+        Self { delays: delays.collect(), mbps }
     }
 }
 
 /// Holds each message back for as long as its path takes, and keeps them in order.
-pub(crate) struct Wan {
+pub(super) struct Wan {
     pub paths: RwLock<Paths>,
     runtime: Handle,
     /// When its link will have sent all that it has been given.
@@ -92,11 +90,5 @@ impl Interceptor for Wan {
             }
         }
         wire.send(topic, &near, body);
-    }
-
-    fn signing(&self, holders: &[ValidatorId], request: &Bytes, wire: &Arc<dyn Transport>) {
-        if self.paths.read().asks_at_once {
-            self.outgoing(Topic::Signing, holders, request.clone(), wire);
-        }
     }
 }

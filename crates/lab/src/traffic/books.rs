@@ -2,11 +2,9 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use tollgate_protocol::{ByteCount, Payout, RelayId};
 
 /// The bytes that each relay's channels have signed for, and that no row has shown yet.
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct Books {
     places: HashMap<RelayId, usize>,
     owed: Vec<i128>,

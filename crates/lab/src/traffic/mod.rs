@@ -16,18 +16,17 @@ use std::path::PathBuf;
 use anyhow::{Context, ensure};
 use rand::RngExt;
 use rayon::prelude::*;
-use tollgate_ledger::{Block, Event, IDLE_EPOCHS, Ledger, Preload, Settlement};
+use tollgate_ledger::{Block, IDLE_EPOCHS, Ledger, Preload};
 use tollgate_protocol::testing::Authority;
 use tollgate_protocol::{Body, Checked, Epoch, Network, Params, Timestamp, Transaction, Verified};
 
 pub use self::books::Books;
+use self::members::Members;
 pub use self::members::unsigned;
-use self::members::{ChannelKey, Members, Role};
 use self::probes::Probes;
 pub use self::purses::key_of;
 pub use self::trace::{Counts, Source, Trace, Work};
 use self::users::{Opening, Users};
-use crate::rig::Keys;
 
 /// The time between blocks on virtual time. It is about that of validators who are 200 ms apart.
 pub const BLOCK_MS: u64 = 5 * Trace::SLOT_MS;
@@ -49,7 +48,6 @@ pub struct Scale {
 }
 
 /// Makes the transactions. Times are in milliseconds since the start of [`FIRST_EPOCH`].
-#[derive(Clone)]
 pub struct Traffic {
     trace: Trace,
     /// How many times the trace's work comes.
@@ -65,18 +63,14 @@ pub struct Traffic {
     authority: Authority,
 }
 
-/// A transaction that is not signed yet.
+/// A transaction with no signatures.
 struct Draft {
     transaction: Transaction,
-    /// For claims: each receipt's signer.
-    payers: Vec<ChannelKey>,
-    sender: (Role, usize),
     opening: Option<Opening>,
 }
 
 impl Traffic {
-    /// Only with `keys` can it [sign](Self::signed). Making the channels' takes 15 µs each.
-    pub fn new(scale: &Scale, keys: Option<&Keys>) -> anyhow::Result<Self> {
+    pub fn new(scale: &Scale) -> anyhow::Result<Self> {
         ensure!(
             (0.001..=100.0).contains(&scale.multiple),
             "the multiple must be from 0.001 to 100"
@@ -88,7 +82,7 @@ impl Traffic {
                 read().with_context(|| format!("cannot read {}", path.display()))?
             }
         };
-        let members = Members::new((scale.multiple * DRIFTWAY_RELAYS) as usize, keys);
+        let members = Members::new((scale.multiple * DRIFTWAY_RELAYS) as usize);
         Ok(Self {
             factor: members.relays.len() as f64 / trace.source.relays as f64,
             trace,
@@ -118,11 +112,6 @@ impl Traffic {
         self.users.bytes() + self.members.bytes()
     }
 
-    /// Frees all but its books.
-    pub fn into_books(self) -> Books {
-        self.books
-    }
-
     /// The next block's transactions, with no signatures. It includes the beacon, if that is awaited.
     pub fn block(
         &mut self,
@@ -131,7 +120,7 @@ impl Traffic {
         span: Range<u64>,
     ) -> Vec<Verified<Checked>> {
         self.probes.follow(ledger.draw().map(|draw| &**draw), &self.members);
-        let drafts = self.drafts(network, span, 1.0);
+        let drafts = self.drafts(network, span);
         let (transactions, openings): (Vec<_>, Vec<_>) =
             drafts.into_iter().map(|draft| (draft.transaction, draft.opening)).unzip();
         let check = |part| Transaction::check_vouched(network, part);
@@ -142,8 +131,8 @@ impl Traffic {
                 (Ok(Body::Pay { key, .. }), Some(Opening::Probe(duty))) => {
                     self.probes.opened(duty, (*key).into());
                 }
-                (Ok(Body::Pay { key, .. }), Some(Opening::User { relay, key: secret })) => {
-                    self.users.opened(relay, (*key).into(), secret);
+                (Ok(Body::Pay { key, .. }), Some(Opening::User { relay, bought })) => {
+                    self.users.opened(relay, (*key).into(), bought);
                 }
                 _ => {}
             }
@@ -159,25 +148,10 @@ impl Traffic {
         checked
     }
 
-    /// One slot's transactions at `surge` times the trace's rate, signed, each with its sender's number. They and
-    /// all later ones are valid in any order. They spend no notes, which only the mint could sign, and disclose no probes.
-    pub fn signed(
-        &mut self,
-        network: &Network,
-        span: Range<u64>,
-        surge: f64,
-    ) -> Vec<(usize, Transaction)> {
-        self.users.begin_signing();
-        self.probes.stop_disclosing();
-        let drafts = self.drafts(network, span, surge);
-        let sign = |draft: Draft| (draft.sender.1, self.members.sign(network.id(), draft));
-        drafts.into_par_iter().map(sign).collect()
-    }
-
-    fn drafts(&mut self, network: &Network, span: Range<u64>, surge: f64) -> Vec<Draft> {
+    fn drafts(&mut self, network: &Network, span: Range<u64>) -> Vec<Draft> {
         let epoch = FIRST_EPOCH.plus(span.start / self.trace.source.epoch_ms);
         let Self { trace, due, members, users, probes, books, .. } = self;
-        due.add(&trace.between(span), self.factor * surge);
+        due.add(&trace.between(span), self.factor);
         let mut drafts = users.claims(due, members, books);
         // Relays ask again when an answer is late.
         let again = drafts.iter().filter(|_| users.prng.random_ratio(1, 100));
@@ -192,25 +166,20 @@ impl Traffic {
 }
 
 impl Draft {
-    fn new(transaction: Transaction, sender: (Role, usize)) -> Self {
-        Self { transaction, payers: Vec::new(), sender, opening: None }
+    fn new(transaction: Transaction) -> Self {
+        Self { transaction, opening: None }
     }
 
     fn copy(&self) -> Self {
-        Self { payers: self.payers.clone(), ..Self::new(self.transaction.clone(), self.sender) }
+        Self::new(self.transaction.clone())
     }
 }
 
 /// Runs a new ledger through empty epochs, the first of which begins at `began`, until [`FIRST_EPOCH`] takes claims.
-pub fn age(ledger: &mut Ledger, began: Timestamp, mut keep: impl FnMut(Settlement)) {
+pub fn age(ledger: &mut Ledger, began: Timestamp) {
     for height in 1.. {
         let time = began.plus_ms((height - 1) * BLOCK_MS);
         let executed = ledger.execute(&Block { height, time, drained: true, transactions: &[] });
-        for event in executed.events {
-            if let Event::Settled(settlement) = event {
-                keep(*settlement);
-            }
-        }
         if executed.checkpoint.settled == FIRST_EPOCH.previous() {
             return;
         }

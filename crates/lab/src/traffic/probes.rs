@@ -7,7 +7,7 @@ use tollgate_protocol::{
     Report, Reports, Transaction,
 };
 
-use super::members::{Members, NO_SIGNATURE, RELAY_SPEED, Role, unsigned};
+use super::members::{Members, NO_SIGNATURE, RELAY_SPEED, unsigned};
 use super::{Books, Counts, Draft, Work, share};
 
 /// A probe uses all of its deposit, which closes its channel.
@@ -22,7 +22,6 @@ pub struct Probes {
     /// How many of those have a channel, or have asked for one.
     opened: usize,
     reported: usize,
-    is_discreet: bool,
 }
 
 #[derive(Clone)]
@@ -56,15 +55,10 @@ impl Probes {
         self.duties.sort_by_key(|duty| duty.prober);
     }
 
-    /// From now on it opens no channels, and reports name none.
-    pub fn stop_disclosing(&mut self) {
-        self.is_discreet = true;
-    }
-
     /// The next duty that needs a channel, and its relay.
     pub fn next_to_open(&mut self) -> Option<(usize, RelayId)> {
         let place = self.opened.max(self.reported);
-        let relay = self.duties.get(place).filter(|_| !self.is_discreet)?.relay;
+        let relay = self.duties.get(place)?.relay;
         self.opened = place + 1;
         Some((place, relay))
     }
@@ -88,16 +82,15 @@ impl Probes {
             self.reported = self.duties.len().min(first + count);
             let by_prober = self.duties[first..self.reported].chunk_by(|a, b| a.prober == b.prober);
             for duties in by_prober.flat_map(|duties| duties.chunks(MAX_REPORTS_AT_ONCE)) {
-                let disclosed = duties.iter().filter(|_| !self.is_discreet);
                 let reports = Reports {
                     epoch,
                     ticket: None,
                     reports: duties.iter().map(Duty::report).collect(),
-                    channels: disclosed.filter_map(|duty| duty.disclose(books)).collect(),
+                    channels: duties.iter().filter_map(|duty| duty.disclose(books)).collect(),
                 };
                 let prober = duties[0].prober;
                 let reports = unsigned(members.probers[prober].key(), reports);
-                drafts.push(Draft::new(Transaction::Reports(reports), (Role::Prober, prober)));
+                drafts.push(Draft::new(Transaction::Reports(reports)));
             }
         }
         drafts

@@ -13,7 +13,7 @@ use tollgate_protocol::{
     PublicKey, Purchase, Query, Receipt, ThresholdSignature, Transaction, Withdrawal,
 };
 
-use super::members::{ChannelKey, Members, NO_SIGNATURE, Role, USERS_TO_A_RELAY, unsigned};
+use super::members::{Members, NO_SIGNATURE, USERS_TO_A_RELAY, preloaded_channel, unsigned};
 use super::probes::{PROBE_BYTES, Probes};
 use super::purses::Purses;
 use super::{Books, Counts, Draft, FIRST_EPOCH, Work, share};
@@ -29,7 +29,6 @@ const CLAIMS_TO_AN_IDLE_RECEIPT: u32 = 100;
 /// Of the genesis's idle channels, one in so many may be claimed. That lasts for 6 hours.
 const IDLE_TO_A_CLAIMED: u32 = 16;
 
-#[derive(Clone)]
 pub struct Users {
     pub prng: Prng,
     /// Picks a relay, in proportion to its share of the users.
@@ -38,17 +37,13 @@ pub struct Users {
     /// The genesis's idle channels, one for each user, have the first numbers.
     idle: u32,
     idle_claimed: u32,
-    /// They have no secret keys, so where transactions may be signed the buyers pay instead.
-    purses: Option<Purses>,
+    purses: Purses,
     /// Each buyer's next nonce for a withdrawal.
     nonces: Vec<u32>,
-    /// While signing, buyers withdraw in turn, so that no withdrawal waits for another's nonce.
-    last_withdrawer: usize,
     /// Makes each payment, note and read unlike any other.
     serial: u64,
     /// Probes' channels are among a trace's closes, and here they close by themselves.
     spared_closes: usize,
-    is_signing: bool,
 }
 
 /// The channels that one relay is serving.
@@ -57,20 +52,27 @@ struct InUse {
     /// Oldest first. When it is full, a new one makes the oldest be abandoned.
     channels: VecDeque<Channel>,
     room: usize,
-    /// While signing, only so many of the oldest may be closed, and they get no receipt but their last.
-    set_aside: usize,
 }
 
 #[derive(Clone, Copy)]
 struct Channel {
     id: ChannelId,
-    key: ChannelKey,
+    /// Unless it is in the genesis.
+    bought: Option<Bought>,
     total: u32,
+}
+
+/// The payment that opened a channel.
+#[derive(Clone, Copy)]
+pub struct Bought {
+    buyer: u32,
+    nonce: u32,
+    valid_through: u16,
 }
 
 /// Whose channel a payment opens.
 pub enum Opening {
-    User { relay: usize, key: ChannelKey },
+    User { relay: usize, bought: Bought },
     Probe(usize),
 }
 
@@ -86,15 +88,10 @@ impl Users {
             next += ((pull * channels_per_pull) as u32).max(4);
             first..next
         }));
-        let channel = |number| Channel {
-            id: members.channel(number, true),
-            key: ChannelKey::Preloaded(number),
-            total: 0,
-        };
+        let channel = |number| Channel { id: preloaded_channel(number), bought: None, total: 0 };
         let in_use = |numbers: std::ops::Range<u32>| InUse {
             room: numbers.len(),
             channels: numbers.map(channel).collect(),
-            set_aside: 0,
         };
         Self {
             prng,
@@ -102,12 +99,10 @@ impl Users {
             relays: numbers.into_par_iter().map(in_use).collect(),
             idle: users as u32,
             idle_claimed: 0,
-            purses: (!members.can_sign).then(|| Purses::new(members.buyers.len())),
+            purses: Purses::new(members.buyers.len()),
             nonces: vec![0; members.buyers.len()],
-            last_withdrawer: 0,
             serial: 0,
             spared_closes: 0,
-            is_signing: false,
         }
     }
 
@@ -132,10 +127,8 @@ impl Users {
                 preload.purse_channel(purse(prng.random_range(0..self.idle)), terms);
             }
         }
-        let idle: Vec<_> = (0..self.idle)
-            .into_par_iter()
-            .map(|number| self.idle_channel(members, number))
-            .collect();
+        let idle: Vec<_> =
+            (0..self.idle).into_par_iter().map(|number| self.idle_channel(number)).collect();
         for ((id, relay), age) in idle.into_iter().zip(0..) {
             let expires = Epoch(1 + age % params.channel_epochs);
             preload.channel(ChannelTerms {
@@ -151,26 +144,16 @@ impl Users {
         let channels: usize = self.relays.iter().map(|in_use| in_use.channels.capacity()).sum();
         (channels * size_of::<Channel>() + size_of_val(&*self.relays) + size_of_val(&*self.nonces))
             as u64
-            + self.purses.as_ref().map_or(0, Purses::bytes)
-    }
-
-    /// The log has been restarted. From now on no receipt can be overtaken by its channel's close, and no payment has a note.
-    pub fn begin_signing(&mut self) {
-        if !std::mem::replace(&mut self.is_signing, true) {
-            self.nonces.fill(0);
-            for in_use in &mut self.relays {
-                in_use.set_aside = in_use.channels.len() / 4;
-            }
-        }
+            + self.purses.bytes()
     }
 
     /// Begins to use a channel.
-    pub fn opened(&mut self, relay: usize, id: ChannelId, key: ChannelKey) {
-        let InUse { channels, room, .. } = &mut self.relays[relay];
+    pub fn opened(&mut self, relay: usize, id: ChannelId, bought: Bought) {
+        let InUse { channels, room } = &mut self.relays[relay];
         if channels.len() == *room {
             channels.pop_front();
         }
-        channels.push_back(Channel { id, key, total: 0 });
+        channels.push_back(Channel { id, bought: Some(bought), total: 0 });
     }
 
     pub(super) fn claims(
@@ -184,21 +167,19 @@ impl Users {
         due[Work::Closes] -= spared as f64;
         let mut drafts = Vec::new();
         for left in (1..=due.take(Work::Claims)).rev() {
-            let mut idle = self.next_idle_claim(members);
+            let mut idle = self.next_idle_claim();
             let relay = idle.map_or_else(|| self.pull.sample(&mut self.prng), |(_, relay)| relay);
-            let InUse { channels, room, set_aside } = &mut self.relays[relay];
+            let InUse { channels, room } = &mut self.relays[relay];
             let wanted = share(due, Work::Receipts, left).clamp(1, Transaction::MAX_ITEMS / 2);
-            let closable = if self.is_signing { *set_aside } else { channels.len() - *room / 2 };
+            let closable = channels.len() - *room / 2;
             let closes = share(due, Work::Closes, left).min(closable).min(wanted);
             let mut closed = Vec::from_iter(channels.drain(..closes));
-            *set_aside = set_aside.saturating_sub(closes);
 
             let mut claims = Claims {
                 receipts: Vec::new(),
                 close: closed.iter().map(|channel| channel.id).collect(),
             };
-            let mut payers = Vec::new();
-            let open = channels.len() - *set_aside;
+            let open = channels.len();
             let first = self.prng.random_range(0..open);
             let mut claim = |channel: &mut Channel| {
                 let step =
@@ -211,16 +192,15 @@ impl Users {
                     total,
                     signature: NO_SIGNATURE,
                 });
-                payers.push(channel.key);
             };
             closed.iter_mut().chain(idle.as_mut().map(|(channel, _)| channel)).for_each(&mut claim);
             for nth in 0..(wanted - closes).min(open) {
-                claim(&mut channels[*set_aside + (first + nth) % open]);
+                claim(&mut channels[(first + nth) % open]);
             }
             due[Work::Receipts] -= claims.receipts.len() as f64;
             due[Work::Closes] -= closes as f64;
             let claims = Transaction::Claims(unsigned(members.relays[relay].key(), claims));
-            drafts.push(Draft { payers, ..Draft::new(claims, (Role::Relay, relay)) });
+            drafts.push(Draft::new(claims));
         }
         drafts
     }
@@ -246,7 +226,7 @@ impl Users {
             let mut opening = None;
             let newest =
                 self.relays[relay].channels.back().expect("a relay keeps half its channels");
-            let purchase = match (work, newest.key) {
+            let purchase = match (work, newest.bought) {
                 (Work::Openings, _) => {
                     let probe =
                         self.prng.random_ratio(1, 2).then(|| probes.next_to_open()).flatten();
@@ -255,21 +235,15 @@ impl Users {
                         opening = Some(Opening::Probe(duty));
                         Purchase::Channel { relay, deposit: PROBE_BYTES }
                     } else {
-                        let key = ChannelKey::Bought {
-                            buyer,
-                            nonce,
-                            valid_through: valid_through.0 as u16,
-                        };
-                        opening = Some(Opening::User { relay, key });
+                        let bought = Bought { buyer, nonce, valid_through: valid_through.0 as u16 };
+                        opening = Some(Opening::User { relay, bought });
                         Purchase::Channel { relay: members.relays[relay], deposit: DEPOSIT }
                     }
                 }
                 (
                     Work::Renewals,
-                    ChannelKey::Bought { buyer: owner, valid_through: bought, nonce: opened },
-                ) if u64::from(bought) > epoch.0
-                    && self.purses.as_ref().is_none_or(|purses| purses.has_paid(owner, opened)) =>
-                {
+                    Some(Bought { buyer: owner, valid_through: bought, nonce: opened }),
+                ) if u64::from(bought) > epoch.0 && self.purses.has_paid(owner, opened) => {
                     buyer = owner;
                     Purchase::Renewal { channel: newest.id, amount: DEPOSIT }
                 }
@@ -278,12 +252,13 @@ impl Users {
             let mut payer = members.buyers[buyer as usize];
             let mut filling = None;
             let is_probe = matches!(opening, Some(Opening::Probe(_)));
-            if let Some(purses) = self.purses.as_mut().filter(|_| !is_probe) {
+            if !is_probe {
                 if matches!(purchase, Purchase::Channel { .. }) {
-                    purses.wear(buyer);
+                    self.purses.wear(buyer);
                 }
                 let needs_note;
-                (payer, needs_note) = purses.pay(buyer, nonce, purchase.price(network.params()));
+                (payer, needs_note) =
+                    self.purses.pay(buyer, nonce, purchase.price(network.params()));
                 filling = needs_note.then(|| Digest::of("filling", &nonce).0);
                 due[Work::NotesSpent] -= f64::from(needs_note);
             }
@@ -300,7 +275,7 @@ impl Users {
             let notes = small.chain(filling.map(|key| note(key, Denomination::LARGEST))).collect();
             let pay = Pay { valid_through, nonce: nonce.into(), notes, purchase };
             let pay = Transaction::Pay(unsigned(payer, pay));
-            drafts.push(Draft { opening, ..Draft::new(pay, (Role::Buyer, buyer as usize)) });
+            drafts.push(Draft { opening, ..Draft::new(pay) });
         }
         drafts
     }
@@ -323,12 +298,7 @@ impl Users {
             if notes.is_empty() {
                 continue;
             }
-            let buyer = if self.is_signing {
-                self.last_withdrawer = (self.last_withdrawer + 1) % members.buyers.len();
-                self.last_withdrawer
-            } else {
-                self.prng.random_range(0..members.buyers.len())
-            };
+            let buyer = self.prng.random_range(0..members.buyers.len());
             let action = Action::Withdraw(Withdrawal::new(era, notes));
             let order = AccountTx {
                 nonce: self.next_nonce(buyer, era),
@@ -336,7 +306,7 @@ impl Users {
                 action,
             };
             let order = Transaction::Account(unsigned(members.buyers[buyer], order));
-            drafts.push(Draft::new(order, (Role::Buyer, buyer)));
+            drafts.push(Draft::new(order));
         }
         drafts
     }
@@ -351,7 +321,7 @@ impl Users {
                 Query::Purses(vec![purse(user)])
             };
             let read = Transaction::Query { nonce: self.next_serial().into(), query };
-            Draft::new(read, (Role::Buyer, user as usize))
+            Draft::new(read)
         };
         (0..due.take(Work::Reads)).map(read).collect()
     }
@@ -364,14 +334,13 @@ impl Users {
         left: usize,
     ) -> impl Iterator<Item = [u8; 32]> {
         const MAX_NOTES: usize = 8;
-        let is_left_out = self.is_signing && matches!(work, Work::NotesSpent);
-        let count = if is_left_out { 0 } else { share(due, work, left).min(MAX_NOTES) };
+        let count = share(due, work, left).min(MAX_NOTES);
         due[work] -= count as f64;
         (0..count).map(|_| Digest::of("note", &self.next_serial()).0)
     }
 
     /// Now and then, an idle channel that has not been claimed yet, and its relay.
-    fn next_idle_claim(&mut self, members: &Members) -> Option<(Channel, usize)> {
+    fn next_idle_claim(&mut self) -> Option<(Channel, usize)> {
         let number = self.idle_claimed;
         if number >= self.idle / IDLE_TO_A_CLAIMED
             || !self.prng.random_ratio(1, CLAIMS_TO_AN_IDLE_RECEIPT)
@@ -379,13 +348,12 @@ impl Users {
             return None;
         }
         self.idle_claimed += 1;
-        let (id, relay) = self.idle_channel(members, number);
-        Some((Channel { id, key: ChannelKey::Preloaded(number), total: 0 }, relay))
+        let (id, relay) = self.idle_channel(number);
+        Some((Channel { id, bought: None, total: 0 }, relay))
     }
 
-    fn idle_channel(&self, members: &Members, number: u32) -> (ChannelId, usize) {
-        let id = members.channel(number, number < self.idle / IDLE_TO_A_CLAIMED);
-        (id, number as usize % self.relays.len())
+    fn idle_channel(&self, number: u32) -> (ChannelId, usize) {
+        (preloaded_channel(number), number as usize % self.relays.len())
     }
 
     /// A later era is that of a restart, whose log has nonces of its own.
