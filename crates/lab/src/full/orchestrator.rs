@@ -294,7 +294,7 @@ async fn keep_time(world: Arc<World>) {
             sleep(Duration::from_millis(20)).await;
         }
     };
-    // Every relay does this before each epoch's end, and so reads the validators' clocks one trip late.
+    // So receipts are dated as by a relay, which reads the validators' clocks one trip late.
     let synchronise = async {
         let relay =
             world.observer.sibling(world.connections.routes(0, &world.reach(Member::Relay(0))));
