@@ -51,6 +51,7 @@ With an hour to spare, read [sustained scores](sustained-scores.md), [paths](pat
 | [quorum-grace](quorum-grace.md) | How can 31 validators pay as soon as 4, and 200,000 relays be scored beside the log? |
 | [thirty-one-machines](thirty-one-machines.md) | What binds at Driftway, and at five times that, with a machine for each of 31 validators? **Partly superseded:** its figures by [whole-runs](whole-runs.md). |
 | [where-the-time-goes](where-the-time-goes.md) | On 31 machines with witnesses, which stage takes a payout's time, and are validators busy or waiting? |
+| [halt-at-full-size](halt-at-full-size.md) | Where does the time go when Driftway returns from a halt of 13 minutes? |
 | [whole-runs](whole-runs.md) | Does Driftway pass when it runs whole, and how many times Driftway do 31 validators carry? |
 | [against-the-release](against-the-release.md) | What did the flood and the crowd gain since e217baac? |
 | [measured-again](measured-again.md) | What does version 4 give, beside a99c1319, and what did the last checks find? |
@@ -211,7 +212,9 @@ With an hour to spare, read [sustained scores](sustained-scores.md), [paths](pat
 | [shedding-and-witnesses](shedding-and-witnesses.md) | What is shed in overload, when do reports close, how do distant witnesses keep up, and how fast may relays join? |
 | [payout-path](payout-path.md) | What did a payout wait for among 31 validators, and can witnesses cosign during execution? |
 | [late-payouts](late-payouts.md) | Why did late payouts get later, and how can a grace end without a starved validator? |
-| [settlement-on-one-machine](settlement-on-one-machine.md) | How can one machine show whether settlement keeps up? |
+| [settlement-on-one-machine](settlement-on-one-machine.md) | How can one machine show whether settlement keeps up? **Partly superseded:** `solo` by [ending-rig](ending-rig.md). |
+| [ending-rig](ending-rig.md) | How can one machine show a whole committee's overload, and why do 21 validators still check each batch? |
+| [real-load](real-load.md) | How many more receipts and handshakes do real clients and relays bring than the lab's? |
 | [executor-pipeline](executor-pipeline.md) | What must the ledger's own thread do, and what can others? |
 | [full-blocks](full-blocks.md) | What held one validator below five times Driftway? |
 | [cost-of-a-newcomer](cost-of-a-newcomer.md) | Why did a crowd's first byte take 85 s, what did witnesses cost the flood, and do fewer batches help? |
@@ -546,6 +549,9 @@ One entry for each bug that the reviews for correctness found: how it showed, it
 | [N270](bugs/bug-n270-rented-figures-last.md) | A ring that rents links for one census keeps their figures by missing the next | **Open** |
 | [N290](bugs/bug-n290-bulk-stops-with-the-other-first-hop.md) | A two-hop session's bulk stops when its other first hop leaves | Fixed |
 | [N310](bugs/bug-n310-rolled-back-as-an-era-begins.md) | A quorum that is rolled back just after an era begins cannot use the one current disk | Fixed |
+| [N340](bugs/bug-n340-departed-relays-wait-after-a-halt.md) | The lab counts relays that left during a halt as waiting for pay | Fixed |
+| [N341](bugs/bug-n341-peak-cores-over-missed-readings.md) | The lab gives a validator more cores than its host has | Fixed |
+| [N342](bugs/bug-n342-late-at-an-end-is-not-void.md) | The lab accepts a run whose load was late at an epoch's end | Fixed |
 | [clients 1](bugs/bug-clients-1-detour-lost-during-a-join.md) | A detour that is posted during a join is erased | Fixed |
 | [clients 2](bugs/bug-clients-2-mirror-called-in-a-halt.md) | In a halt, clients call a mirror though no relay is blocked | Partly fixed |
 | [clients 3](bugs/bug-clients-3-no-page-line.md) | Under `--json`, a client that cannot connect prints no `page` line | Fixed |

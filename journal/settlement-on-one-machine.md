@@ -2,7 +2,7 @@
 
 `fivefold.toml` takes about 55 machines for an hour, and its last run paid relays after 35 s. Nobody can try a design a day at that price.
 Three things had also never been in any large run: witnesses at a distance, a network older than an hour, and enough hours to see memory level.
-So the lab has two cheap tests, `pace` and `solo`. [The format](../docs/spec/scenarios.md#pace-and-solo) defines their measures.
+So the lab has two cheap tests, `pace` and `solo`. [The format](../docs/spec/scenarios.md#pace-and-ending) defines the first's measures. [`ending`](ending-rig.md) has since replaced the second.
 
 ## Baseline
 

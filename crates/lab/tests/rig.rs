@@ -69,6 +69,16 @@ fn a_validator_that_vouches_for_forged_receipts_gets_none_saved() {
 }
 
 #[test]
+fn relays_that_left_in_a_halt_are_not_counted_as_waiting() {
+    let scenario = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios/small-halt.toml");
+    let load = "--form full --receipts object --connections own".split(' ');
+    let report = lab(&Vec::from_iter(["run", scenario].into_iter().chain(load)));
+    // The halt lasts 1.3 epochs. Those who left would wait until the run ends, for about 5.
+    assert!(report.measures.get("exempt_wait_max_epochs").unwrap() < 3.0);
+    assert!(report.measures.get("handshakes").unwrap() > 0.0);
+}
+
+#[test]
 fn a_small_swarm_is_listed_and_gets_payouts_though_the_leader_is_killed() {
     let report = lab(&["swarm", "--relays", "30", "--epoch-s", "8", "--epochs", "3"]);
     assert_eq!(report.measures.get("listed_share"), Some(1.0));

@@ -87,7 +87,7 @@ pub struct Ending {
     /// How long after the end, or the halt, to give up.
     #[arg(long, default_value_t = 90)]
     after_s: u64,
-    /// The cores that the validators share, as in `4-7`. The default is up to half, and the lab keeps to the rest.
+    /// The cores that the validators share, as in `4-7`. The default is up to 3 in 8, and the lab keeps to the rest.
     #[arg(long, value_name = "LIST")]
     validator_cpus: Option<Cores>,
     /// Where the report, the logs and the validators' data go.
@@ -107,7 +107,7 @@ impl Ending {
         setrlimit(Resource::RLIMIT_NOFILE, most_files, most_files)?;
         let allowed = Cores::allowed()?;
         let shared = self.validator_cpus.clone().unwrap_or_else(|| {
-            let count = (allowed.0.len() / 2).min(self.all_cores() as usize).max(1);
+            let count = (allowed.0.len() * 3 / 8).min(self.all_cores() as usize).max(1);
             Cores(allowed.0.iter().rev().take(count).copied().collect())
         });
         let left_over = allowed.without([&shared].into_iter())?;
