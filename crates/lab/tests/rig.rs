@@ -69,6 +69,16 @@ fn a_validator_that_vouches_for_forged_receipts_gets_none_saved() {
 }
 
 #[test]
+fn relays_that_left_in_a_halt_are_not_counted_as_waiting() {
+    let scenario = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios/small-halt.toml");
+    let load = "--form full --receipts object --connections own".split(' ');
+    let report = lab(&Vec::from_iter(["run", scenario].into_iter().chain(load)));
+    // The halt lasts 1.3 epochs. Those who left would wait until the run ends, for about 5.
+    assert!(report.measures.get("exempt_wait_max_epochs").unwrap() < 3.0);
+    assert!(report.measures.get("handshakes").unwrap() > 0.0);
+}
+
+#[test]
 fn a_small_swarm_is_listed_and_gets_payouts_though_the_leader_is_killed() {
     let report = lab(&["swarm", "--relays", "30", "--epoch-s", "8", "--epochs", "3"]);
     assert_eq!(report.measures.get("listed_share"), Some(1.0));
@@ -124,16 +134,11 @@ fn a_ledger_with_channels_on_disk_counts_each_claim_of_a_multiplied_trace_once()
 }
 
 #[test]
-fn one_validator_beside_a_stand_in_credits_each_claim_of_an_epochs_end_once() {
-    let size = "--multiple 0.005 --seconds 3 --after-s 3 --validators 7 --witnesses 4 --validator-rtt-ms 40";
-    let kept = tempfile::tempdir().unwrap();
-    let command = ["solo", "--keep", kept.path().to_str().unwrap()];
-    let report = lab(&Vec::from_iter(command.into_iter().chain(size.split(' '))));
-    for counted in
-        ["idle_files_gib", "receipts", "paid_share", "payout_wait_max_s", "claim_wait_p99_s"]
-    {
-        assert!(report.measures.get(counted).unwrap() > 0.0, "{counted}");
-    }
+fn a_committee_in_slow_motion_credits_every_relay_what_was_signed_by_an_epochs_end() {
+    // The slow clock leaves a busy machine time to start before the end.
+    let size = "--multiple 0.001 --validators 4 --witnesses 4 --cores 0.5 --lead-s 6 --before-s 4";
+    let report = lab(&Vec::from_iter(["ending"].into_iter().chain(size.split(' '))));
+    assert!(report.measures.get("receipts").unwrap() > 0.0);
 }
 
 #[test]

@@ -87,7 +87,7 @@ pub struct Ending {
     /// How long after the end, or the halt, to give up.
     #[arg(long, default_value_t = 90)]
     after_s: u64,
-    /// The cores that the validators share, as in `4-7`. The default is up to half, and the lab keeps to the rest.
+    /// The cores that the validators share, as in `4-7`. The default is up to 3 in 8, and the lab keeps to the rest.
     #[arg(long, value_name = "LIST")]
     validator_cpus: Option<Cores>,
     /// Where the report, the logs and the validators' data go.
@@ -107,7 +107,7 @@ impl Ending {
         setrlimit(Resource::RLIMIT_NOFILE, most_files, most_files)?;
         let allowed = Cores::allowed()?;
         let shared = self.validator_cpus.clone().unwrap_or_else(|| {
-            let count = (allowed.0.len() / 2).min(self.all_cores() as usize).max(1);
+            let count = (allowed.0.len() * 3 / 8).min(self.all_cores() as usize).max(1);
             Cores(allowed.0.iter().rev().take(count).copied().collect())
         });
         let left_over = allowed.without([&shared].into_iter())?;
@@ -181,8 +181,9 @@ impl Ending {
         watch.report_work("", &first, &last, report);
         watch.report_payouts(healed, report);
         report.measures.set("opening_p99_s", quantile(&users.waits_s(), 0.99));
-        let ended = watch.relays.iter().find_map(|relay| relay.paid.get()).map(|paid| paid.end);
-        Strain::report(&[strain.read(&[ended.unwrap_or(end)])], report);
+        // A halt postpones the end to shortly before the payout.
+        let ended = if healed.is_some() { Timestamp(last.at.0 - 3_000) } else { end };
+        Strain::report(&[strain.read(&[ended])], report);
         Ok(())
     }
 
@@ -304,7 +305,7 @@ fn paths(validators: &[Endpoint], from: usize, is_parted: bool) -> Paths {
         let is_open = !is_parted || from % RTT_MS.len() == to % RTT_MS.len();
         (validator.id, is_open.then(|| round_trip(from, to) / 2))
     };
-    Paths { delays: validators.iter().enumerate().map(path).collect(), ..Paths::default() }
+    Paths { delays: validators.iter().enumerate().map(path).collect(), mbps: None }
 }
 
 fn reach(node: usize) -> RoundTrip {
