@@ -152,7 +152,9 @@ impl Ending {
         let users = self.start_users(stage, &relays, spawner, load_begins);
         let rig = &mut stage.rig;
 
-        sleep_until(Timestamp(load_begins.0 - 1_000)).await;
+        sleep_until(Timestamp(load_begins.0 - 2_000)).await;
+        let is_on_time = rig.ready().await?.epoch_ends_ms == end;
+        ensure!(is_on_time, "the log stalled before the load began; is the machine busy?");
         (0..self.dead).for_each(|count| rig.kill(3 * count + count % 3));
         clock.slow_by(factor);
         eprintln!("a second now takes {factor:.1}");
@@ -199,7 +201,6 @@ impl Ending {
         spawner
             .run_witnesses(|| keys.witnesses(self.witnesses).start(&rig.network_file(), uplink))?;
         let status = rig.ready().await?;
-        ensure!(status.epoch_ends_ms == *end, "the log stalled as it began, which moved the end");
         let now = status.time_ms.plus_ms(2_000);
         libc_shim::set_host_behind_ns(now.ms_since(true_time()) as i64 * 1_000_000);
         rig.correct_clocks();

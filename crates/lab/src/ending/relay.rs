@@ -34,8 +34,6 @@ pub struct Relay {
 #[derive(Clone, Copy)]
 pub struct Paid {
     pub at: Timestamp,
-    /// When the epoch ended, after any postponement.
-    pub end: Timestamp,
     /// What it was credited, beside what its users signed.
     pub credit: Ordering,
 }
@@ -74,14 +72,13 @@ impl Relay {
             sleep(Duration::from_millis((time.epoch_ends.ms_since(time.now) / 4).max(200))).await;
         }
         let uplink = self.uplink.with_hedge_delay(polling.hedge_delay);
-        let (signed, summary) =
-            match Box::pin(uplink.follow_payout(EPOCH, self.key.id(), |_| {})).await {
-                Followed::Row(row, summary) => (row.signed_bytes, summary),
-                Followed::Absent(summary) => (ByteCount::ZERO, summary),
-                Followed::Unavailable => return,
-            };
+        let signed = match Box::pin(uplink.follow_payout(EPOCH, self.key.id(), |_| {})).await {
+            Followed::Row(row, _) => row.signed_bytes,
+            Followed::Absent(_) => ByteCount::ZERO,
+            Followed::Unavailable => return,
+        };
         let credit = signed.cmp(&self.books.lock().owed);
-        self.paid.get_or_init(|| Paid { at: true_time(), end: summary.end_ms, credit });
+        self.paid.get_or_init(|| Paid { at: true_time(), credit });
     }
 
     fn time(&self) -> Option<LedgerTime> {

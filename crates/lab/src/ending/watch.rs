@@ -74,13 +74,13 @@ impl Watch {
         set("receipts", Some((to.saved - from.saved) as f64));
     }
 
-    /// Reports how long relays waited, and any that were not credited what their users signed. After a halt, waits
-    /// count from when that `healed`.
+    /// Reports how long relays waited, and any that were not credited what their users signed. Waits count from
+    /// when the end was due, even if a stall has postponed it, or else from when a halt `healed`.
     pub fn report_payouts(&self, healed: Option<Timestamp>, report: &mut Report) {
         let paid = Vec::from_iter(self.relays.iter().filter_map(|relay| relay.paid.get()));
         let in_full = paid.iter().filter(|paid| paid.credit.is_eq());
         let mut waits_s =
-            Vec::from_iter(in_full.map(|paid| seconds(healed.unwrap_or(paid.end), paid.at)));
+            Vec::from_iter(in_full.map(|paid| seconds(healed.unwrap_or(self.end), paid.at)));
         waits_s.resize(self.relays.len(), f64::INFINITY);
         for (name, share) in [("p50", 0.5), ("p99", 0.99), ("max", 1.0)] {
             report.measures.set(&format!("payout_wait_{name}_s"), quantile(&waits_s, share));
